@@ -1,0 +1,148 @@
+// Package api holds the JSON vocabulary of POST /v1/query, shared by servers and clients.
+package api
+
+// Status says whether a reply met its accuracy.
+type Status string
+
+// Both kinds of reply hold the true value. Only an answer is as narrow as was asked.
+const (
+	Answer  Status = "answer"
+	Refusal Status = "refusal"
+)
+
+// Reason is why a query was refused.
+type Reason string
+
+// NoServer comes only from client libraries.
+const (
+	Unreachable Reason = "unreachable"
+	TooSlow     Reason = "too_slow"
+	NoQuorum    Reason = "no_quorum"
+	Overloaded  Reason = "overloaded"
+	NoServer    Reason = "no_server"
+)
+
+// Verdict is the outcome of a decision such as sum(load) > 15500.
+type Verdict string
+
+// Unknown comes only with a refusal.
+const (
+	Yes     Verdict = "yes"
+	No      Verdict = "no"
+	Unknown Verdict = "unknown"
+)
+
+// The deadlines that a server accepts.
+const (
+	MinDeadlineMs = 20
+	MaxDeadlineMs = 60_000
+)
+
+// Request is one question.
+type Request struct {
+	Query string `json:"query"`
+	// Accuracy is required unless the query is a decision.
+	Accuracy   Accuracy `json:"accuracy,omitzero"`
+	DeadlineMs int      `json:"deadline_ms"`
+	Explain    bool     `json:"explain,omitempty"`
+	// List asks for Reply.Certain and Reply.Possible.
+	List             bool `json:"list,omitempty"`
+	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
+	// SampledAfter is "now" or the ID of an earlier reply. Only samples taken since then are used.
+	SampledAfter string `json:"sampled_after,omitempty"`
+}
+
+// Reply is an answer or a refusal. Low and High are infinite only for NoServer.
+// With groups, Low and High span all the groups' intervals, and the reply is an answer only if every group is.
+type Reply struct {
+	Status  Status  `json:"status"`
+	Reason  Reason  `json:"reason,omitempty"`
+	Verdict Verdict `json:"verdict,omitempty"`
+	Low     float64 `json:"low"`
+	High    float64 `json:"high"`
+	Unit    string  `json:"unit"`
+
+	Sensors     int    `json:"sensors"`
+	Unreachable int    `json:"unreachable"`
+	Probed      int    `json:"probed"`
+	Version     uint64 `json:"version"`
+	// Cost is the field cost of the probes sent for this query.
+	Cost float64 `json:"cost"`
+	ID   string  `json:"id,omitempty"`
+	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the leading server's wall clock.
+	InstantMs int64 `json:"instant_ms,omitempty"`
+
+	// Blockers names the widest MaxBlockers of the sensors that could not be tightened in time.
+	Blockers        []string         `json:"blockers,omitempty"`
+	BlockedStations []BlockedStation `json:"blocked_stations,omitempty"`
+	Reachable       *Reachable       `json:"reachable,omitempty"`
+
+	Groups []Group `json:"groups,omitempty"`
+	// Certain and Possible are the sensors that surely, or only perhaps, pass a count's comparison or hold a min or max.
+	Certain  []string      `json:"certain,omitempty"`
+	Possible []string      `json:"possible,omitempty"`
+	Skipped  []string      `json:"skipped,omitempty"`
+	Explain  []Explanation `json:"explain,omitempty"`
+}
+
+// MaxBlockers keeps a refusal small when a whole region is cut off.
+const MaxBlockers = 100
+
+// BlockedStation groups a refusal's blockers.
+type BlockedStation struct {
+	Station  string   `json:"station"`
+	Sensors  []string `json:"sensors"`
+	SilentMs int64    `json:"silent_ms"`
+}
+
+// Reachable is the aggregate over the sensors that did not block.
+type Reachable struct {
+	Sensors int     `json:"sensors"`
+	Low     float64 `json:"low"`
+	High    float64 `json:"high"`
+}
+
+// Group is one value of a by (label) clause.
+type Group struct {
+	Value   string  `json:"value"`
+	Status  Status  `json:"status"`
+	Verdict Verdict `json:"verdict,omitempty"`
+	Low     float64 `json:"low"`
+	High    float64 `json:"high"`
+	Sensors int     `json:"sensors"`
+}
+
+// Explanation is one sensor's part in a reply.
+// (Incarnation, Seq) orders a sensor's reports. Both are zero when no report was used and the sensor stands at its limits.
+type Explanation struct {
+	Sensor      string  `json:"sensor"`
+	Station     string  `json:"station"`
+	Low         float64 `json:"low"`
+	High        float64 `json:"high"`
+	Incarnation uint64  `json:"incarnation"`
+	Seq         uint32  `json:"seq"`
+	Probed      bool    `json:"probed"`
+	Why         Why     `json:"why"`
+}
+
+// Why says why a sensor was or was not probed.
+type Why string
+
+// The values of Explanation.Why.
+const (
+	WhyProbed       Why = "probed"
+	WhyExact        Why = "already_exact"
+	WhyTightEnough  Why = "tight_enough"
+	WhyTooSlow      Why = "too_slow"
+	WhySilent       Why = "silent"
+	WhyBadReading   Why = "bad_reading"
+	WhyOutOfService Why = "out_of_service"
+)
+
+// Error is the body of every reply that is not status 200.
+type Error struct {
+	Message string `json:"error"`
+	Code    string `json:"code"`
+}
+
+func (e *Error) Error() string { return e.Message }

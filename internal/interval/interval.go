@@ -1,0 +1,26 @@
+// Package interval is closed ranges of real numbers.
+package interval
+
+// Interval is the closed range [Lo, Hi].
+type Interval struct{ Lo, Hi float64 }
+
+// Point is the interval that holds only v.
+func Point(v float64) Interval { return Interval{v, v} }
+
+// Width is Hi - Lo.
+func (a Interval) Width() float64 { return a.Hi - a.Lo }
+
+// Mid is the centre.
+func (a Interval) Mid() float64 { return a.Lo + (a.Hi-a.Lo)/2 }
+
+// Contains is false for NaN.
+func (a Interval) Contains(v float64) bool { return a.Lo <= v && v <= a.Hi }
+
+// Hull is the smallest interval that holds both.
+func (a Interval) Hull(b Interval) Interval { return Interval{min(a.Lo, b.Lo), max(a.Hi, b.Hi)} }
+
+// Meet is the part that both share. It has Lo > Hi if they share none.
+func (a Interval) Meet(b Interval) Interval { return Interval{max(a.Lo, b.Lo), min(a.Hi, b.Hi)} }
+
+// Negate mirrors the interval about zero.
+func (a Interval) Negate() Interval { return Interval{-a.Hi, -a.Lo} }

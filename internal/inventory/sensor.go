@@ -1,0 +1,33 @@
+// Package inventory is the list of sensors: what each measures, where it is attached and what it costs to contact.
+package inventory
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/interval"
+)
+
+// Sensor is one row of the inventory. Its labels are kept by the Inventory.
+type Sensor struct {
+	ID       string
+	Station  string
+	Quantity string
+	Unit     string
+	Limits   interval.Interval
+	Period   time.Duration
+	// MaxRate is the most that the value can change per second. It is +Inf if none is declared.
+	MaxRate float64
+	Cost    float64
+	// Latency is the typical round trip of a probe.
+	Latency time.Duration
+	// Source names the device register or node to read. It is empty for a simulated sensor.
+	Source string
+	// OutOfService is the reason given for taking the sensor out. It is empty while the sensor is in service.
+	OutOfService string
+}
+
+// Station is a run of Inventory.Sensors, from First up to but excluding End.
+type Station struct {
+	Name       string
+	First, End int32
+}

@@ -1,0 +1,76 @@
+// Package query parses query text and resolves it against an inventory.
+package query
+
+import "halden.example/bracket/internal/interval"
+
+// Aggregate is what a query computes.
+type Aggregate uint8
+
+// The aggregates.
+const (
+	Count Aggregate = iota
+	Sum
+	Avg
+	Min
+	Max
+)
+
+// Operator is one of >, >=, < and <=.
+type Operator uint8
+
+// The operators.
+const (
+	Above Operator = iota
+	AtLeast
+	Below
+	AtMost
+)
+
+// Comparison is a count's test of each sensor, or a decision's test of the aggregate.
+type Comparison struct {
+	Operator Operator
+	Limit    float64
+}
+
+// Holds reports whether v passes.
+func (c Comparison) Holds(v float64) bool {
+	switch c.Operator {
+	case Above:
+		return v > c.Limit
+	case AtLeast:
+		return v >= c.Limit
+	case Below:
+		return v < c.Limit
+	default:
+		return v <= c.Limit
+	}
+}
+
+// Set is the sensors that a selector, or one of its groups, matches. It is immutable and never empty.
+type Set struct {
+	// Key is equal for sets that come from the same selector and group, however they were spelled.
+	Key string
+	// Value is the group's label value, or empty without a by clause.
+	Value string
+	// Members are indexes into the inventory's sensors, ascending.
+	Members []int32
+}
+
+// Question is a query resolved against one inventory. It is immutable.
+type Question struct {
+	// Key is equal for questions that compute the same thing. It leaves out Decision.
+	Key       string
+	Aggregate Aggregate
+	// Test is set for Count only.
+	Test Comparison
+	// Decision is nil unless the query compares its aggregate with a limit.
+	Decision *Comparison
+	Unit     string
+	// Grouped says that the query has a by clause. Without one there is exactly one set.
+	Grouped bool
+	Sets    []*Set
+	// Limits holds, for each set, the aggregate of its sensors' physical limits.
+	Limits []interval.Interval
+	// Skipped are the out-of-service sensors that were left out of Sets on request.
+	Skipped []int32
+}

@@ -1,0 +1,37 @@
+package wire
+
+//msgp:tuple Report Command
+//msgp:ignore Signal
+
+// Signal is a sensor's free supervision signal, one for each sample that it does not push.
+// It says only that sample Sample is inside promise Promise. Promise 0 is the physical limits.
+type Signal struct {
+	Sample  int64
+	Promise uint32
+}
+
+// Report is the sensor's half of a contact: a push, or the reply to a probe.
+type Report struct {
+	// Sensor is the index in the station's roster.
+	Sensor uint16
+	// Seq counts the sensor's reports from 1.
+	Seq    uint32
+	Pushed bool
+	// Values are the last few samples, ending with sample Sample. NaN is a bad reading.
+	Sample     int64
+	Values     []float64
+	Promise    Promise
+	Profile    Profile
+	RateBroken bool
+}
+
+// Command is the server's half of a contact: a probe, or the acknowledgement of a push.
+type Command struct {
+	Sensor uint16
+	// Probe asks for samples From to Through, and any later ones that have been taken.
+	Probe         bool
+	From, Through int64
+	Terms         Terms
+	// Offer, in an acknowledgement, replaces the promise of the push that it acknowledges.
+	Offer Promise
+}
