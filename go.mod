@@ -1,6 +1,6 @@
 module halden.example/bracket
 
-go 1.26
+go 1.26.0
 
 tool github.com/tinylib/msgp
 
@@ -12,5 +12,7 @@ require (
 require (
 	github.com/philhofer/fwd v1.2.0 // indirect
 	golang.org/x/mod v0.18.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+	golang.org/x/time v0.16.0 // indirect
 	golang.org/x/tools v0.22.0 // indirect
 )

@@ -1,0 +1,106 @@
+package fieldlink
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+// recorder writes down what a hub tells its handler.
+type recorder chan string
+
+func (r recorder) LinkUp(link uint64)   { r <- fmt.Sprint("up ", link) }
+func (r recorder) LinkDown(link uint64) { r <- fmt.Sprint("down ", link) }
+func (r recorder) FromField(link uint64, up *wire.Up) {
+	r <- fmt.Sprint("session ", up.Session, " on ", link)
+}
+
+func (r recorder) expect(t *testing.T, want string) {
+	t.Helper()
+	select {
+	case got := <-r:
+		if got != want {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	case <-time.After(10 * time.Second):
+		t.Fatalf("never got %q", want)
+	}
+}
+
+func serve(t *testing.T, addr string) (hub *Hub, events recorder, bound string, stop func()) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	events = make(recorder, 100)
+	hub = NewHub(events, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	var served sync.WaitGroup
+	served.Go(func() { hub.Serve(ctx, listener) })
+	stop = func() { cancel(); served.Wait() }
+	t.Cleanup(stop)
+	return hub, events, listener.Addr().String(), stop
+}
+
+func roundTrip(t *testing.T, hub *Hub, events recorder, links *Links, session uint64) {
+	t.Helper()
+	hub.Send(1, &wire.Down{Session: session})
+	if in := <-links.Inbox(); in.Down.Session != session {
+		t.Fatalf("got session %d, want %d", in.Down.Session, session)
+	}
+	links.Send(0, &wire.Up{Session: session})
+	events.expect(t, fmt.Sprint("session ", session, " on 1"))
+}
+
+func TestLinkReturnsAfterServerRestart(t *testing.T) {
+	hub, events, addr, stop := serve(t, "127.0.0.1:0")
+	links := Dial(t.Context(), []string{addr}, nil)
+	events.expect(t, "up 1")
+	roundTrip(t, hub, events, links, 7)
+	stop()
+	events.expect(t, "down 1")
+
+	hub, events, _, _ = serve(t, addr)
+	events.expect(t, "up 1")
+	roundTrip(t, hub, events, links, 8)
+	if links.Bytes() == 0 {
+		t.Error("no bytes were counted")
+	}
+}
+
+func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
+	hub, events, addr, _ := serve(t, "127.0.0.1:0")
+	links := Dial(t.Context(), []string{addr}, nil)
+	events.expect(t, "up 1")
+	for i, bad := range []string{"\x00\x00\x00\x03abc", "\xff\xff\xff\xff", "\x00\x00\x00\x05\x93\x01\xc2\x90!"} {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := io.WriteString(conn, magic+"\x01"+bad); err != nil {
+			t.Fatal(err)
+		}
+		events.expect(t, fmt.Sprint("up ", i+2))
+		events.expect(t, fmt.Sprint("down ", i+2))
+		_ = conn.Close()
+	}
+	roundTrip(t, hub, events, links, 7)
+}
+
+func TestNewerVersionIsRefusedByName(t *testing.T) {
+	ours, theirs := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, theirs) }()
+	go func() { _, _ = io.WriteString(theirs, magic+"\x09") }()
+	defer func() { _ = theirs.Close() }()
+	if _, err := greet(t.Context(), ours); err == nil || !strings.Contains(err.Error(), "version 9") {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,140 @@
+package fieldlink
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	redialAfter = 100 * time.Millisecond
+	dialTimeout = 2 * time.Second
+	// complainEvery keeps a server that stays away from filling the log.
+	complainEvery = time.Minute
+)
+
+// Incoming is a message, and the index of the server that sent it.
+type Incoming struct {
+	Server int
+	Down   *wire.Down
+}
+
+// Links is a field process's end: one connection to each server.
+type Links struct {
+	streams   []atomic.Pointer[stream]
+	tlsConfig func() *tls.Config
+	inbox     chan Incoming
+	bytes     atomic.Uint64
+}
+
+// Dial keeps a connection to each address until ctx ends. With a nil tlsConfig the links are plain TCP.
+// A configuration's VerifyConnection is asked again every second, so that a revoked server loses its live links.
+func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Links {
+	l := &Links{
+		streams:   make([]atomic.Pointer[stream], len(addrs)),
+		tlsConfig: tlsConfig,
+		inbox:     make(chan Incoming, queueLength),
+	}
+	for server, addr := range addrs {
+		go l.keep(ctx, server, addr)
+	}
+	return l
+}
+
+// Send never blocks. The message is lost if the link is down or full. The caller must not change it afterwards.
+func (l *Links) Send(server int, up *wire.Up) {
+	if s := l.streams[server].Load(); s != nil {
+		s.send(up)
+	}
+}
+
+// Inbox delivers what the servers send. It is never closed.
+func (l *Links) Inbox() <-chan Incoming { return l.inbox }
+
+// Bytes counts what the sockets have carried in both directions, TLS included.
+func (l *Links) Bytes() uint64 { return l.bytes.Load() }
+
+func (l *Links) keep(ctx context.Context, server int, addr string) {
+	// Servers and stations often start together, so the first seconds of failure are not news.
+	quietUntil := time.Now().Add(3 * time.Second)
+	for {
+		err := l.connect(ctx, server, addr)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(redialAfter/2 + rand.N(redialAfter)): //nolint:gosec // Jitter needs no secrecy.
+		}
+		if time.Now().After(quietUntil) && ctx.Err() == nil {
+			slog.Warn("no link to server, retrying", "address", addr, "cause", err)
+			quietUntil = time.Now().Add(complainEvery)
+		}
+	}
+}
+
+// connect returns when the connection has failed.
+func (l *Links) connect(ctx context.Context, server int, addr string) error {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = socket.Close() }()
+	if err := giveUpWhenUnheard(socket); err != nil {
+		return err
+	}
+	conn, stillTrusted := l.secure(countingConn{socket, &l.bytes}, addr)
+	s, err := greet(ctx, conn)
+	if err != nil {
+		return err
+	}
+	l.streams[server].Store(s)
+	defer l.streams[server].Store(nil)
+	return s.run(ctx, func(data []byte) error {
+		down := new(wire.Down)
+		if err := decode(data, down); err != nil {
+			return err
+		}
+		select {
+		case l.inbox <- Incoming{server, down}:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}, stillTrusted)
+}
+
+func (l *Links) secure(socket net.Conn, addr string) (conn net.Conn, stillTrusted func() error) {
+	if l.tlsConfig == nil {
+		return socket, func() error { return nil }
+	}
+	config := l.tlsConfig().Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr) // The address has just been dialled, so it splits.
+	}
+	secured := tls.Client(socket, config)
+	return secured, func() error {
+		if config.VerifyConnection == nil {
+			return nil
+		}
+		return config.VerifyConnection(secured.ConnectionState())
+	}
+}
+
+type countingConn struct {
+	net.Conn
+	bytes *atomic.Uint64
+}
+
+func (c countingConn) Read(p []byte) (int, error)  { return c.count(c.Conn.Read(p)) }
+func (c countingConn) Write(p []byte) (int, error) { return c.count(c.Conn.Write(p)) }
+
+func (c countingConn) count(n int, err error) (int, error) {
+	c.bytes.Add(uint64(max(n, 0)))
+	return n, err
+}
