@@ -1,0 +1,122 @@
+// Package creds issues a site's credentials, and turns one party's folder of them into TLS settings.
+//
+// Certificates have no expiry date, because nothing in Bracket may depend on a wall clock. They end by revocation.
+package creds
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// The files in a party's folder.
+const (
+	AuthorityFile = "ca.pem"
+	// The key shares a file with its certificate, so that one rename replaces both.
+	identityFile  = "identity.pem"
+	revokedFile   = "revoked.pem"
+	tokenHashFile = "admin-token.sha256"
+	TokenFile     = "token"
+)
+
+// folder is the checked content of a party's folder at one moment.
+type folder struct {
+	roots       *x509.CertPool
+	certificate tls.Certificate
+	revoked     map[string]bool
+	tokenHash   string
+}
+
+func readFolder(dir string) (*folder, error) {
+	authority, err := readCertificate(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{roots: x509.NewCertPool(), revoked: map[string]bool{}}
+	f.roots.AddCert(authority)
+	if f.certificate, err = readIdentity(dir); err != nil {
+		return nil, err
+	}
+	if err := f.certificate.Leaf.CheckSignatureFrom(authority); err != nil {
+		return nil, fmt.Errorf("%s is not from the authority in %s: %w", filepath.Join(dir, identityFile), AuthorityFile, err)
+	}
+	list, err := readRevoked(dir, authority)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range list.RevokedCertificateEntries {
+		f.revoked[entry.SerialNumber.String()] = true
+	}
+	if isServer(f.certificate.Leaf) {
+		hash, err := os.ReadFile(filepath.Join(dir, tokenHashFile))
+		if err != nil {
+			return nil, err
+		}
+		f.tokenHash = strings.TrimSpace(string(hash))
+	}
+	return f, nil
+}
+
+func readIdentity(dir string) (tls.Certificate, error) {
+	path := filepath.Join(dir, identityFile)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return certificate, fmt.Errorf("%s: %w", path, err)
+	}
+	return certificate, nil
+}
+
+func readCertificate(path string) (*x509.Certificate, error) {
+	return readPEM(path, x509.ParseCertificate)
+}
+
+func readRevoked(dir string, authority *x509.Certificate) (*x509.RevocationList, error) {
+	return readPEM(filepath.Join(dir, revokedFile), func(der []byte) (*x509.RevocationList, error) {
+		list, err := x509.ParseRevocationList(der)
+		if err != nil {
+			return nil, err
+		}
+		return list, list.CheckSignatureFrom(authority)
+	})
+}
+
+func readPEM[T any](path string, parse func(der []byte) (*T, error)) (*T, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s is not a PEM file", path)
+	}
+	parsed, err := parse(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+func encodePEM(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+// writeFile replaces a file in one step, since a running party may be reading it. Only its owner can read it.
+func writeFile(dir, name string, content []byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(dir, "."+name)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), filepath.Join(dir, name))
+}

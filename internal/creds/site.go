@@ -1,0 +1,265 @@
+package creds
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const (
+	authorityFolder = "authority"
+	// AdminFolder holds the first administrator's token, and the authority's certificate for clients.
+	AdminFolder = "admin"
+	// Go's TLS refuses a certificate message above 256 KiB.
+	maxCertificateBytes = 250 << 10
+)
+
+// The end is RFC 5280's date for "no expiry". The start allows for a device that boots with its clock at zero.
+var (
+	validFrom  = time.Date(1969, 1, 1, 0, 0, 0, 0, time.UTC)
+	validUntil = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+)
+
+// Site is the folder that holds a site's authority, and a folder to hand to each party.
+type Site struct {
+	dir       string
+	authority tls.Certificate
+}
+
+// Create makes a new site in dir, which must not exist, with an administrator's token and those parties.
+func Create(dir string, parties ...Party) (*Site, error) {
+	if err := os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	s := &Site{dir: dir}
+	if err := s.populate(parties); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	return s, nil
+}
+
+func (s *Site) populate(parties []Party) error {
+	identity, err := s.sign(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Bracket site " + rand.Text()[:8]},
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	})
+	if err != nil {
+		return err
+	}
+	if s.authority, err = tls.X509KeyPair(identity, identity); err != nil {
+		return err
+	}
+	if err := errors.Join(
+		writeFile(s.Folder(authorityFolder), identityFile, identity),
+		writeFile(s.Folder(AdminFolder), AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)),
+		s.publishRevoked(nil),
+		s.Replace(AdminFolder),
+	); err != nil {
+		return err
+	}
+	for _, p := range parties {
+		if err := s.Issue(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenSite opens a site that Create made.
+func OpenSite(dir string) (*Site, error) {
+	authority, err := readIdentity(filepath.Join(dir, authorityFolder))
+	if err != nil {
+		return nil, fmt.Errorf("%s does not hold a site's authority: %w", dir, err)
+	}
+	return &Site{dir: dir, authority: authority}, nil
+}
+
+// Folder returns the path of the named party's folder.
+func (s *Site) Folder(name string) string { return filepath.Join(s.dir, name) }
+
+// Parties lists the servers and field processes whose folders hold a certificate.
+func (s *Site) Parties() ([]Party, error) {
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	var parties []Party
+	for _, entry := range entries {
+		if !entry.IsDir() || entry.Name() == authorityFolder {
+			continue
+		}
+		c, err := readCertificate(filepath.Join(s.Folder(entry.Name()), identityFile))
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		parties = append(parties, partyIn(c))
+	}
+	return parties, nil
+}
+
+// Issue makes the folder of a new party.
+func (s *Site) Issue(p Party) error {
+	if _, err := s.certificateOf(p.Name); err == nil {
+		return fmt.Errorf("%s already has credentials: replace or revoke them", p.Name)
+	}
+	return s.writeFolder(p)
+}
+
+// Replace gives the named party a new key with the same rights, and revokes the old one.
+// For AdminFolder it makes a new token.
+func (s *Site) Replace(name string) error {
+	if name == AdminFolder {
+		token := rand.Text()
+		return errors.Join(writeFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(hashToken(token)))
+	}
+	old, err := s.certificateOf(name)
+	if err != nil {
+		return err
+	}
+	return s.Reissue(partyIn(old))
+}
+
+// Reissue gives an existing party a new key with p's rights, and revokes the old one.
+func (s *Site) Reissue(p Party) error {
+	old, err := s.certificateOf(p.Name)
+	if err != nil {
+		return err
+	}
+	if err := s.writeFolder(p); err != nil {
+		return err
+	}
+	return s.revoke(old)
+}
+
+// Revoke ends the named party's certificate, or for AdminFolder the token.
+func (s *Site) Revoke(name string) error {
+	if name == AdminFolder {
+		return errors.Join(s.publishTokenHash(""), os.Remove(filepath.Join(s.Folder(name), TokenFile)))
+	}
+	old, err := s.certificateOf(name)
+	if err != nil {
+		return err
+	}
+	if err := s.revoke(old); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(s.Folder(name), identityFile))
+}
+
+func (s *Site) certificateOf(name string) (*x509.Certificate, error) {
+	c, err := readCertificate(filepath.Join(s.Folder(name), identityFile))
+	if errors.Is(err, os.ErrNotExist) || name == authorityFolder {
+		return nil, fmt.Errorf("%s has no server or field process named %q", s.dir, name)
+	}
+	return c, err
+}
+
+func (s *Site) writeFolder(p Party) error {
+	template, err := p.template()
+	if err != nil {
+		return err
+	}
+	identity, err := s.sign(template)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	shared := []string{revokedFile}
+	if p.Server {
+		shared = append(shared, tokenHashFile)
+	}
+	dir := s.Folder(p.Name)
+	for _, name := range shared {
+		content, err := os.ReadFile(filepath.Join(s.Folder(authorityFolder), name))
+		if err != nil {
+			return err
+		}
+		if err := writeFile(dir, name, content); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writeFile(dir, AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)), writeFile(dir, identityFile, identity))
+}
+
+// sign returns an identity file with a new key. A site's first certificate signs itself.
+func (s *Site) sign(template *x509.Certificate) ([]byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	template.NotBefore, template.NotAfter = validFrom, validUntil
+	parent, signer := s.authority.Leaf, s.authority.PrivateKey
+	if parent == nil {
+		parent, signer = template, key
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return nil, err
+	}
+	if len(certificate) > maxCertificateBytes {
+		return nil, fmt.Errorf("%d stations do not fit one certificate: divide them among more field processes", len(template.URIs))
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	return append(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", private)...), err
+}
+
+func (s *Site) revoke(c *x509.Certificate) error {
+	list, err := readRevoked(s.Folder(authorityFolder), s.authority.Leaf)
+	if err != nil {
+		return err
+	}
+	return s.publishRevoked(append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: c.SerialNumber, RevocationTime: time.Now()}))
+}
+
+func (s *Site) publishRevoked(entries []x509.RevocationListEntry) error {
+	key, ok := s.authority.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return errors.New("the authority's key is not an ECDSA key")
+	}
+	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+		Number:                    big.NewInt(int64(len(entries))),
+		RevokedCertificateEntries: entries,
+		ThisUpdate:                validFrom,
+		NextUpdate:                validUntil,
+	}, s.authority.Leaf, key)
+	if err != nil {
+		return err
+	}
+	return s.publish(revokedFile, encodePEM("X509 CRL", list), false)
+}
+
+func (s *Site) publishTokenHash(hash string) error {
+	return s.publish(tokenHashFile, []byte(hash+"\n"), true)
+}
+
+// publish writes a file to the authority's folder, and copies it to the parties' folders.
+func (s *Site) publish(name string, content []byte, serversOnly bool) error {
+	parties, err := s.Parties()
+	if err != nil {
+		return err
+	}
+	err = writeFile(s.Folder(authorityFolder), name, content)
+	for _, p := range parties {
+		if p.Server || !serversOnly {
+			err = errors.Join(err, writeFile(s.Folder(p.Name), name, content))
+		}
+	}
+	return err
+}
