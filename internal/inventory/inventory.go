@@ -1,8 +1,90 @@
 package inventory
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // Inventory is an immutable, valid list of sensors. Everything else names a sensor by its index in Sensors.
 type Inventory struct {
 	// Sensors is sorted by station, then period, then quantity, then ID.
 	Sensors  []Sensor
 	Stations []Station
+
+	ids, stations, quantities *Column
+	// labels is sorted by name.
+	labels []*Column
+}
+
+// Find returns the index of the sensor with this ID.
+func (v *Inventory) Find(id string) (int32, bool) {
+	code, ok := v.ids.Lookup(id)
+	if !ok {
+		return 0, false
+	}
+	return v.ids.Sensors(code)[0], true
+}
+
+// Station returns the index in Stations of the station with this name.
+func (v *Inventory) Station(name string) (int32, bool) {
+	i, ok := slices.BinarySearchFunc(v.Stations, name, func(s Station, name string) int {
+		return strings.Compare(s.Name, name)
+	})
+	return int32(i), ok
+}
+
+// Quantities indexes the sensors by what they measure.
+func (v *Inventory) Quantities() *Column { return v.quantities }
+
+// Column returns a label's column, or that of id or station. It returns nil if there is none.
+// The name may be spelled in any way that a header may.
+func (v *Inventory) Column(name string) *Column {
+	for _, c := range v.labels {
+		if c.name == name {
+			return c
+		}
+	}
+	switch plain := columnName(name); {
+	case plain == fieldID:
+		return v.ids
+	case plain == fieldStation:
+		return v.stations
+	case plain != name:
+		return v.Column(plain)
+	}
+	return nil
+}
+
+// Label returns a sensor's value for a label, or "" if it lacks that label.
+func (v *Inventory) Label(sensor int32, name string) string {
+	c := v.Column(name)
+	if c == nil {
+		return ""
+	}
+	return c.Of(sensor)
+}
+
+// LabelNames lists the labels in alphabetical order.
+func (v *Inventory) LabelNames() []string {
+	names := make([]string, len(v.labels))
+	for i, c := range v.labels {
+		names[i] = c.name
+	}
+	return names
+}
+
+// WithOutOfService returns a copy in which one sensor is out of service or, if reason is empty, back in service.
+func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
+	i, ok := v.Find(id)
+	if !ok {
+		return nil, fmt.Errorf("the inventory has no sensor %.80q", id)
+	}
+	if err := checkNote("the reason", reason); err != nil {
+		return nil, err
+	}
+	next := *v
+	next.Sensors = slices.Clone(v.Sensors)
+	next.Sensors[i].OutOfService = reason
+	return &next, nil
 }

@@ -1,0 +1,160 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// New validates and sorts sensors. labels[name][i] belongs to sensors[i]; "" means that the sensor lacks the label.
+func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
+	names := slices.Sorted(maps.Keys(labels))
+	b, err := newBuilder("sensor", names)
+	if err != nil {
+		return nil, err
+	}
+	columns := make([][]string, len(names))
+	for j, name := range names {
+		if columns[j] = labels[name]; len(columns[j]) != len(sensors) {
+			return nil, fmt.Errorf("label %s has %d values for %d sensors", name, len(columns[j]), len(sensors))
+		}
+	}
+	b.sensors = make([]Sensor, 0, len(sensors))
+	row := make([]string, len(names))
+	for i := range sensors {
+		for j := range row {
+			row[j] = columns[j][i]
+		}
+		if err := b.add(i+1, sensors[i], row); err != nil {
+			return nil, fmt.Errorf("sensor %d: %w", i+1, err)
+		}
+	}
+	return b.finish(), nil
+}
+
+// builder takes sensors one at a time and enforces the rules that span several of them.
+type builder struct {
+	// placeKind and places say where each sensor came from, such as "line" and 12.
+	placeKind string
+	places    []int32
+
+	sensors                   []Sensor
+	ids, stations, quantities *Column
+	labels                    []*Column
+	stationSizes              []int
+	// firstOfQuantity maps a quantity, in lower case, to the first sensor that measures it.
+	firstOfQuantity map[string]int
+}
+
+func newBuilder(placeKind string, labelNames []string) (*builder, error) {
+	if len(labelNames) > maxLabels {
+		return nil, fmt.Errorf("there are %d labels; the most is %d", len(labelNames), maxLabels)
+	}
+	b := &builder{
+		placeKind: placeKind, firstOfQuantity: map[string]int{},
+		ids: newColumn(fieldID), stations: newColumn(fieldStation), quantities: newColumn(fieldQuantity),
+	}
+	for _, written := range labelNames {
+		name := columnName(written)
+		if err := checkName("a label's name", name); err != nil {
+			return nil, err
+		}
+		if fieldNamed(name) != nil || slices.ContainsFunc(b.labels, func(c *Column) bool { return c.name == name }) {
+			return nil, fmt.Errorf("there are two columns named %s", name)
+		}
+		b.labels = append(b.labels, newColumn(name))
+	}
+	return b, nil
+}
+
+// add takes one sensor. After an error the builder is of no further use.
+func (b *builder) add(place int, s Sensor, labels []string) error {
+	if len(b.sensors) == maxSensors {
+		return fmt.Errorf("an inventory holds at most %d sensors", maxSensors)
+	}
+	if err := s.check(); err != nil {
+		return err
+	}
+	id, first := b.ids.add(s.ID)
+	if !first {
+		return fmt.Errorf("duplicate id %q: %s has it too", s.ID, b.place(int(id)))
+	}
+	s.ID, s.Source, s.OutOfService = b.ids.values[id], strings.Clone(s.Source), strings.Clone(s.OutOfService)
+	if err := cmp.Or(b.joinStation(&s), b.joinQuantity(&s)); err != nil {
+		return err
+	}
+	for j, c := range b.labels {
+		if _, first := c.add(labels[j]); first {
+			if err := checkNote(c.name, labels[j]); err != nil {
+				return err
+			}
+		}
+	}
+	b.sensors = append(b.sensors, s)
+	b.places = append(b.places, int32(place))
+	return nil
+}
+
+func (b *builder) place(sensor int) string {
+	return fmt.Sprintf("%s %d", b.placeKind, b.places[sensor])
+}
+
+func (b *builder) joinStation(s *Sensor) error {
+	code, first := b.stations.add(s.Station)
+	if first {
+		b.stationSizes = append(b.stationSizes, 0)
+	}
+	if b.stationSizes[code]++; b.stationSizes[code] > MaxStationSensors {
+		return fmt.Errorf("station %q has more than %d sensors; use the station column to spread them over several",
+			s.Station, MaxStationSensors)
+	}
+	s.Station = b.stations.values[code]
+	return nil
+}
+
+func (b *builder) joinQuantity(s *Sensor) error {
+	code, _ := b.quantities.add(s.Quantity)
+	s.Quantity = b.quantities.values[code]
+	folded := strings.ToLower(s.Quantity)
+	i, seen := b.firstOfQuantity[folded]
+	if !seen {
+		b.firstOfQuantity[folded] = len(b.sensors)
+		return nil
+	}
+	model := &b.sensors[i]
+	if s.Quantity != model.Quantity {
+		return fmt.Errorf("quantity %q differs only in letter case from %q (%s); spell them alike",
+			s.Quantity, model.Quantity, b.place(i))
+	}
+	if s.Unit != model.Unit {
+		return fmt.Errorf("mixed units: %s is in %q here but in %q (%s); a quantity has one unit",
+			s.Quantity, s.Unit, model.Unit, b.place(i))
+	}
+	s.Unit = model.Unit
+	return nil
+}
+
+func (b *builder) finish() *Inventory {
+	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels}
+	b.stations.index()
+	order := make([]int32, 0, len(b.sensors))
+	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {
+		first := len(order)
+		order = append(order, b.stations.Sensors(b.stations.codeOf[name])...)
+		slices.SortFunc(order[first:], b.compareWithinStation)
+		v.Stations = append(v.Stations, Station{Name: name, First: int32(first), End: int32(len(order))})
+	}
+	v.Sensors = permuted(b.sensors, order)
+	for _, c := range append([]*Column{v.ids, v.stations, v.quantities}, v.labels...) {
+		c.reorder(order)
+	}
+	slices.SortFunc(v.labels, func(a, b *Column) int { return strings.Compare(a.name, b.name) })
+	return v
+}
+
+func (b *builder) compareWithinStation(i, j int32) int {
+	x, y := &b.sensors[i], &b.sensors[j]
+	return cmp.Or(cmp.Compare(x.Period, y.Period), strings.Compare(x.Quantity, y.Quantity), strings.Compare(x.ID, y.ID))
+}

@@ -1,0 +1,82 @@
+package inventory
+
+import "strings"
+
+// Column is one text attribute of every sensor. Each distinct value is kept once, under a small number: its code.
+type Column struct {
+	name   string
+	values []string
+	codeOf map[string]int32
+	// codes has one entry for each sensor.
+	codes []int32
+	// The sensors with code c are holders[starts[c]:starts[c+1]].
+	starts, holders []int32
+}
+
+func newColumn(name string) *Column { return &Column{name: name, codeOf: map[string]int32{}} }
+
+// Name is the column's name in its plain spelling.
+func (c *Column) Name() string { return c.name }
+
+// Values lists the distinct values by code. It includes "" if some sensor lacks the label. Callers must not change it.
+func (c *Column) Values() []string { return c.values }
+
+// Lookup returns the code of a value that some sensor has.
+func (c *Column) Lookup(value string) (int32, bool) {
+	code, ok := c.codeOf[value]
+	return code, ok
+}
+
+// Code returns the code of a sensor's value.
+func (c *Column) Code(sensor int32) int32 { return c.codes[sensor] }
+
+// Of returns a sensor's value.
+func (c *Column) Of(sensor int32) string { return c.values[c.codes[sensor]] }
+
+// Sensors lists, ascending, the sensors whose value has this code. Callers must not change the list.
+func (c *Column) Sensors(code int32) []int32 {
+	return c.holders[c.starts[code]:c.starts[code+1]:c.starts[code+1]]
+}
+
+// add gives the next sensor a value, and reports whether it is the first to have it.
+func (c *Column) add(value string) (code int32, first bool) {
+	code, known := c.codeOf[value]
+	if !known {
+		code = int32(len(c.values))
+		value = strings.Clone(value) // or it would keep its whole line of the file alive
+		c.values = append(c.values, value)
+		c.codeOf[value] = code
+	}
+	c.codes = append(c.codes, code)
+	return code, !known
+}
+
+// reorder makes the sensor at order[i] sensor i.
+func (c *Column) reorder(order []int32) {
+	c.codes = permuted(c.codes, order)
+	c.index()
+}
+
+// index is a counting sort of the sensors by code.
+func (c *Column) index() {
+	c.starts = make([]int32, len(c.values)+2)
+	for _, code := range c.codes {
+		c.starts[code+2]++
+	}
+	for i := 2; i < len(c.starts); i++ {
+		c.starts[i] += c.starts[i-1]
+	}
+	c.holders = make([]int32, len(c.codes))
+	for sensor, code := range c.codes {
+		c.holders[c.starts[code+1]] = int32(sensor)
+		c.starts[code+1]++
+	}
+}
+
+func permuted[T any](items []T, order []int32) []T {
+	out := make([]T, len(order))
+	for i, from := range order {
+		out[i] = items[from]
+	}
+	return out
+}

@@ -1,0 +1,88 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+)
+
+// MaxStationSensors is the most sensors that one station may have.
+const MaxStationSensors = 1000
+
+const (
+	maxSensors   = 10_000_000
+	maxLabels    = 64
+	maxNameBytes = 200
+	maxNoteBytes = 1000
+	// maxMagnitude is about where a float64 stops holding every whole number. No sum of such limits can overflow.
+	maxMagnitude = 1e15
+	maxCost      = 1e9
+	minPeriod    = 50 * time.Millisecond
+	maxDuration  = time.Hour
+)
+
+// check enforces the rules that concern one sensor alone.
+func (s *Sensor) check() error {
+	err := cmp.Or(
+		checkName(fieldID, s.ID),
+		checkName(fieldStation, s.Station),
+		checkName(fieldQuantity, s.Quantity),
+		checkText(fieldUnit, s.Unit, maxNameBytes, ""),
+		checkText(fieldSource, s.Source, maxNoteBytes, ""),
+		checkNote(fieldOutOfService, s.OutOfService),
+		checkRange(fieldMin, s.Limits.Lo, -maxMagnitude, maxMagnitude),
+		checkRange(fieldMax, s.Limits.Hi, -maxMagnitude, maxMagnitude),
+		checkRange(fieldPeriod, milliseconds(s.Period), milliseconds(minPeriod), milliseconds(maxDuration)),
+		checkRange(fieldLatency, milliseconds(s.Latency), 0, milliseconds(maxDuration)),
+		checkRange(fieldCost, s.Cost, 1, maxCost),
+	)
+	switch {
+	case err != nil:
+		return err
+	case s.Limits.Lo > s.Limits.Hi:
+		return fmt.Errorf("min %v is above max %v", s.Limits.Lo, s.Limits.Hi)
+	case math.IsInf(s.MaxRate, 1):
+		return nil
+	}
+	return checkRange(fieldMaxRate, s.MaxRate, 0, maxMagnitude)
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+func checkRange(what string, v, least, most float64) error {
+	if least <= v && v <= most {
+		return nil
+	}
+	return fmt.Errorf("%s is %.10g; it must be from %.10g to %.10g", what, v, least, most)
+}
+
+func checkName(what, text string) error {
+	if text == "" {
+		return fmt.Errorf("%s is empty", what)
+	}
+	return checkText(what, text, maxNameBytes, "")
+}
+
+// checkNote is for free text, which may run over several lines.
+func checkNote(what, text string) error { return checkText(what, text, maxNoteBytes, "\n\t") }
+
+func checkText(what, text string, maxBytes int, allowedControls string) error {
+	switch {
+	case len(text) > maxBytes:
+		return fmt.Errorf("%s is %d bytes long; the most is %d", what, len(text), maxBytes)
+	case !utf8.ValidString(text):
+		return fmt.Errorf(`%s %q is not UTF-8; save the file as "CSV UTF-8"`, what, text)
+	case strings.TrimSpace(text) != text:
+		return fmt.Errorf("%s %q begins or ends with a space", what, text)
+	}
+	for _, r := range text {
+		if unicode.IsControl(r) && !strings.ContainsRune(allowedControls, r) {
+			return fmt.Errorf("%s %q contains a control character", what, text)
+		}
+	}
+	return nil
+}
