@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"halden.example/bracket/internal/interval"
+)
+
+// Options size a generated workload. A zero stands for the default.
+type Options struct {
+	// Scale 1, the default, is 100,000 sensors.
+	Scale float64
+	// Duration (default 2 minutes) and QPS (default 3,000) shape the queries and faults. Values never end.
+	Duration time.Duration
+	QPS      float64
+}
+
+const (
+	maxScale   = 100
+	maxQueries = 200_000_000
+)
+
+// Each part of a workload has its own random stream, so that it is the same whichever others are made.
+const (
+	partGrid = iota
+	partTraffic
+	partFaults
+)
+
+// Names lists the workloads that Generate makes. The first is the built-in grid.
+func Names() []string {
+	names := make([]string, len(recipes))
+	for i, r := range recipes {
+		names[i] = r.name
+	}
+	return names
+}
+
+// Builtin makes the grid that runs when no workload is named.
+func Builtin(seed uint64, o Options) (*Workload, error) { return Generate(recipes[0].name, seed, o) }
+
+// Generate makes one of the workloads in Names. The same arguments give the same workload.
+func Generate(name string, seed uint64, o Options) (*Workload, error) {
+	index := slices.Index(Names(), name)
+	if index < 0 {
+		return nil, fmt.Errorf("no workload is called %q: choose from %s", name, strings.Join(Names(), ", "))
+	}
+	o = Options{Scale: cmp.Or(o.Scale, 1), Duration: cmp.Or(o.Duration, 2*time.Minute), QPS: cmp.Or(o.QPS, 3000)}
+	if !span(0, maxScale).Contains(o.Scale) {
+		return nil, fmt.Errorf("scale is %g, and must be above 0 and at most %d", o.Scale, maxScale)
+	}
+	if o.QPS < 0 || !span(0, maxQueries).Contains(o.QPS*o.Duration.Seconds()) {
+		return nil, fmt.Errorf("%g queries a second for %s: both must be positive, and give at most %d queries", o.QPS, o.Duration, maxQueries)
+	}
+	r := &recipes[index]
+	g, err := newGrid(r, seed, o.Scale)
+	if err != nil {
+		return nil, err
+	}
+	return &Workload{
+		Inventory: g.inventory,
+		Truth:     func(keep func(int) bool) ([]Series, error) { return g.truth(keep), nil },
+		Queries:   func() ([]Query, error) { return traffic(g, o, rand.New(rand.NewPCG(seed, partTraffic))), nil },
+		Faults: func() ([]Fault, error) {
+			if !r.faulty {
+				return nil, nil
+			}
+			return randomFaults(g.inventory, o.Duration, rand.New(rand.NewPCG(seed, partFaults))), nil
+		},
+	}, nil
+}
+
+func uniform(random *rand.Rand, in interval.Interval) float64 {
+	return in.Lo + random.Float64()*in.Width()
+}
+
+func logUniform(random *rand.Rand, in interval.Interval) float64 {
+	return in.Lo * math.Pow(in.Hi/in.Lo, random.Float64())
+}

@@ -1,0 +1,53 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// The files of a workload's folder.
+const (
+	SensorsFile = "sensors.csv"
+	valuesFile  = "values.csv"
+	queriesFile = "queries.jsonl"
+	faultsFile  = "faults.jsonl"
+)
+
+// Open reads the inventory of the workload in dir. The other files are read when they are asked for.
+func Open(dir string) (*Workload, error) {
+	file, err := os.Open(filepath.Join(dir, SensorsFile))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	v, err := inventory.Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return &Workload{
+		Inventory: v,
+		Truth: func(keep func(int) bool) ([]Series, error) {
+			return readValues(filepath.Join(dir, valuesFile), v, keptSensors(v, keep))
+		},
+		Queries: func() ([]Query, error) {
+			queries, err := parseLines(filepath.Join(dir, queriesFile), parseQuery)
+			slices.SortStableFunc(queries, func(a, b Query) int { return cmp.Compare(a.At, b.At) })
+			return queries, err
+		},
+		Faults: func() ([]Fault, error) {
+			faults, err := parseLines(filepath.Join(dir, faultsFile), func(line []byte) (Fault, error) { return parseFault(line, v) })
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil, nil
+			}
+			slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+			return faults, err
+		},
+	}, nil
+}

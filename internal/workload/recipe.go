@@ -1,0 +1,57 @@
+package workload
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/interval"
+)
+
+// recipe describes a generated workload at scale 1.
+type recipe struct {
+	name     string
+	families []family
+	// Station sizes, costs and round trips are drawn evenly on a log scale, so that large ones are rare.
+	stationSize, cost, latencyMs interval.Interval
+	topics                       []topic
+	// scripts is how many clients each repeat one question.
+	scripts int
+	// novelShare of the queries are drawn afresh, as by an operator looking around.
+	novelShare float64
+	// faulty adds random faults of every kind.
+	faulty bool
+}
+
+// family is the sensors of one quantity.
+type family struct {
+	quantity, unit string
+	count          int
+	period         time.Duration
+	signal         signal
+	declaresRate   bool
+	labels         []label
+}
+
+// label divides a family into equal parts, named by numbers from 0.
+type label struct {
+	name   string
+	values int
+	// A scattered label is dealt at random. Otherwise its parts are neighbours, and share stations.
+	scattered bool
+}
+
+// topic is a kind of question.
+type topic struct {
+	aggregate, quantity string
+	// by names the labels that the selector fixes. The first decides how popular a question is.
+	by []string
+	// operator and threshold make a count's comparison.
+	operator  string
+	threshold interval.Interval
+	// accuracy is per sensor for a count or a sum.
+	accuracy   interval.Interval
+	deadlineMs int
+	// weight is the topic's share of the clients.
+	weight float64
+}
+
+func span(lo, hi float64) interval.Interval { return interval.Interval{Lo: lo, Hi: hi} }

@@ -1,0 +1,95 @@
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// hotPart is the label value that scripts ask about most. Those after it get ever less attention.
+const hotPart = 17
+
+const operators = 40
+
+// ScriptPrefix begins the name of a client that repeats one question.
+const ScriptPrefix = "script-"
+
+// traffic draws queries that arrive independently, most from scripts and a few from operators.
+func traffic(g *grid, o Options, random *rand.Rand) []Query {
+	scripts := make([]Query, g.scripts)
+	for i := range scripts {
+		scripts[i] = Query{Client: ScriptPrefix + strconv.Itoa(i), Request: g.request(random, true)}
+	}
+	queries := make([]Query, 0, int(o.QPS*o.Duration.Seconds()*1.01))
+	for at := 0.0; at < o.Duration.Seconds(); at += random.ExpFloat64() / o.QPS {
+		q := scripts[random.IntN(len(scripts))]
+		if random.Float64() < g.novelShare {
+			q = Query{Client: "operator-" + strconv.Itoa(random.IntN(operators)), Request: g.request(random, false)}
+		}
+		q.At = time.Duration(at*1000) * time.Millisecond
+		queries = append(queries, q)
+	}
+	return queries
+}
+
+// request draws a question. Its selector is read off a real sensor, so it never matches nothing.
+func (g *grid) request(random *rand.Rand, skewed bool) api.Request {
+	t := g.topic(random)
+	f := g.family(t.quantity)
+	sample := member{f, random.IntN(g.count(f))}
+	size := float64(g.count(f))
+	var matchers []string
+	for i, name := range t.by {
+		l := f.labels[slices.IndexFunc(f.labels, func(l label) bool { return l.name == name })]
+		if parts := g.parts(l); i == 0 && skewed {
+			rank := int(logUniform(random, span(1, float64(parts+1)))) - 1
+			sample = g.memberIn(sample, l, (hotPart+rank)%parts)
+		}
+		size /= float64(g.parts(l))
+		matchers = append(matchers, fmt.Sprintf(`%s="%d"`, name, g.labelValue(sample, l)))
+	}
+	text := t.quantity
+	if len(matchers) > 0 {
+		text += "{" + strings.Join(matchers, ",") + "}"
+	}
+	accuracy := logUniform(random, t.accuracy)
+	switch t.aggregate {
+	case "count":
+		text += fmt.Sprintf(" %s %.0f", t.operator, uniform(random, t.threshold))
+		accuracy = math.Round(accuracy * size)
+	case "sum":
+		accuracy = math.Ceil(accuracy * max(1, size))
+	default:
+		accuracy = math.Ceil(accuracy*10) / 10
+	}
+	return api.Request{Query: t.aggregate + "(" + text + ")", Accuracy: api.Within(accuracy), DeadlineMs: t.deadlineMs}
+}
+
+// memberIn returns the next sensor from m onwards that has the label value, or m if none has.
+func (g *grid) memberIn(m member, l label, value int) member {
+	count := g.count(m.family)
+	for i := range count {
+		if next := (member{m.family, (m.n + i) % count}); g.labelValue(next, l) == value {
+			return next
+		}
+	}
+	return m
+}
+
+func (g *grid) topic(random *rand.Rand) *topic {
+	var chosen *topic
+	var total float64
+	for i := range g.topics {
+		t := &g.topics[i]
+		if total += t.weight; random.Float64()*total < t.weight {
+			chosen = t
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,46 @@
+// Package workload is a grid, what its sensors measure, what clients ask and what breaks.
+// A workload is read from a folder or generated from a seed.
+package workload
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// WarmUp is the start of a run, whose cost and answer rate are reported apart.
+const WarmUp = 30 * time.Second
+
+// Workload loads each of its large parts only on request, since no process needs them all.
+// Times are measured from the workload's start.
+type Workload struct {
+	Inventory *inventory.Inventory
+	// Truth returns a series for each of Inventory.Sensors. If keep is not nil,
+	// only the stations that it keeps are filled in.
+	Truth func(keep func(station int) bool) ([]Series, error)
+	// Queries returns the load in time order.
+	Queries func() ([]Query, error)
+	// Faults returns what breaks in time order.
+	Faults func() ([]Fault, error)
+}
+
+// Choose opens the workload in dir, or without one makes the built-in grid.
+func Choose(dir string, seed uint64, o Options) (*Workload, error) {
+	if dir == "" {
+		return Builtin(seed, o)
+	}
+	return Open(dir)
+}
+
+// keptSensors turns a choice of stations into a flag for each sensor.
+func keptSensors(v *inventory.Inventory, keep func(station int) bool) []bool {
+	kept := make([]bool, len(v.Sensors))
+	for i, station := range v.Stations {
+		if keep == nil || keep(i) {
+			for s := station.First; s < station.End; s++ {
+				kept[s] = true
+			}
+		}
+	}
+	return kept
+}
