@@ -1,0 +1,92 @@
+package source
+
+import (
+	"encoding/hex"
+	"math"
+	"strings"
+	"testing"
+)
+
+func TestDecode(t *testing.T) {
+	unknown := math.NaN()
+	for _, c := range []struct {
+		options, wire string
+		want          float64
+	}{
+		{"type=uint32", "01020304", 0x01020304},
+		{"type=uint32&order=CDAB", "03040102", 0x01020304},
+		{"type=uint32&order=badc", "02010403", 0x01020304},
+		{"type=uint32&order=dcba", "04030201", 0x01020304},
+		{"type=float64&order=cdab", "0000000000003ff8", 1.5},
+		{"type=int16&scale=0.5&offset=1e+1", "fffc", 8},
+		{"type=uint16", "ffff", unknown},
+		{"type=uint16&nodata=none", "ffff", 65535},
+		{"type=int16", "ffff", unknown},
+		{"type=int32&order=cdab", "00008000", unknown},
+		{"type=int16&nodata=0x8000", "ffff", -1},
+		{"type=int16&nodata=-999", "fc19", unknown},
+		{"type=float32&nodata=-1", "bf800000", unknown},
+	} {
+		s, err := Parse("modbus://meter/holding/0?" + c.options)
+		if err != nil {
+			t.Fatalf("%s: %v", c.options, err)
+		}
+		raw, _ := hex.DecodeString(c.wire)
+		got, err := s.(Register).Decode(raw)
+		if math.IsNaN(c.want) != (err != nil) || err == nil && got != c.want {
+			t.Errorf("%s of %s: got %v, %v; want %v", c.options, c.wire, got, err, c.want)
+		}
+	}
+}
+
+func TestAddresses(t *testing.T) {
+	s, err := Parse("modbus://[::1]/input/0100?type=int16&unit=0x11")
+	if r, _ := s.(Register); err != nil || r.Unit != (Unit{"[::1]:502", 17}) || !r.Input || r.First != 100 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	s, err = Parse("opc.tcp://plc/ua?node=ns=2;s=A+B%26C#1")
+	if want := (Node{Endpoint{URL: "opc.tcp://plc:4840/ua"}, "ns=2;s=A+B&C#1", Scaling{Scale: 1}}); err != nil || s != want {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+var mistakes = map[string]string{
+	"meter:502":                                        "a source is",
+	"modbus://m/holding/1":                             "type",
+	"modbus://m/coil/1?type=int16":                     "table",
+	"modbus://m/holding/65535?type=int32":              "0 to 65534",
+	"modbus://m:0/holding/1?type=int16":                "port",
+	"modbus://m/holding/1?type=int16&unit=256":         "unit",
+	"modbus://m/holding/1?type=int16&order=big":        "order",
+	"modbus://m/holding/1?type=int16&scale=0,1":        "decimal point",
+	"modbus://m/holding/1?type=int16&scale=0":          "cannot be 0",
+	"modbus://m/holding/1?type=int16&sacle=2":          "unknown option",
+	"modbus://m/holding/1?type=int16&type=int32":       "twice",
+	"modbus://m/holding/1?type=int16&nodata=40000":     "nodata",
+	"opc.tcp://plc?node=Load":                          "node id",
+	"opc.tcp://me:secret@plc?node=i=1":                 "login",
+	"opc.tcp://plc?node=i=1&security=sign":             "security",
+	"opc.tcp://plc?node=i=1&fingerprint=ab":            "64 hexadecimal",
+	"opc.tcp://plc?node=i=1&user=../me":                "user",
+	"opc.tcp://plc?node=i=1&user=reader&security=none": "password",
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for text, cause := range mistakes {
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v, want an error about %q", text, err, cause)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	for text := range mistakes {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		s, err := Parse(text)
+		if r, ok := s.(Register); ok && err == nil && int(r.First)+r.Words() > 1<<16 {
+			t.Errorf("%s runs past the last register", text)
+		}
+	})
+}
