@@ -1,0 +1,40 @@
+package api
+
+import (
+	"encoding/json"
+	"math"
+)
+
+// NoServerReply is the refusal that a client library makes up when no server replied. It claims nothing.
+func NoServerReply() *Reply {
+	return &Reply{Status: Refusal, Reason: NoServer, Low: math.Inf(-1), High: math.Inf(1)}
+}
+
+// plainReply is Reply without its JSON methods.
+type plainReply Reply
+
+// MarshalJSON writes an infinite bound as null.
+// Hot paths call it directly, which skips the second pass that json.Marshal makes over a marshaler's output.
+func (r Reply) MarshalJSON() ([]byte, error) {
+	if !math.IsInf(r.Low, 0) && !math.IsInf(r.High, 0) {
+		return json.Marshal((*plainReply)(&r))
+	}
+	return json.Marshal(struct {
+		*plainReply
+		Low  *float64 `json:"low"`
+		High *float64 `json:"high"`
+	}{(*plainReply)(&r), finite(r.Low), finite(r.High)})
+}
+
+// UnmarshalJSON reads a null or missing bound as infinite, never as zero.
+func (r *Reply) UnmarshalJSON(data []byte) error {
+	r.Low, r.High = math.Inf(-1), math.Inf(1)
+	return json.Unmarshal(data, (*plainReply)(r))
+}
+
+func finite(bound float64) *float64 {
+	if math.IsInf(bound, 0) {
+		return nil
+	}
+	return &bound
+}

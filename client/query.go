@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// Refusal is the error for a query that could not be answered as tightly as was asked.
+// Its interval still holds the true value.
+type Refusal struct {
+	Reply *api.Reply
+	// Cause says what went wrong with the servers, when the reason is no_server.
+	Cause error
+}
+
+func (r *Refusal) Error() string {
+	if r.Cause != nil {
+		return fmt.Sprintf("refused (%s): %v", r.Reply.Reason, r.Cause)
+	}
+	return fmt.Sprintf("refused (%s): between %g and %g", r.Reply.Reason, r.Reply.Low, r.Reply.High)
+}
+
+// Query returns an answer, or else an error: a *Refusal, an *api.Error for a mistake in the request
+// or the token, or the context's error. It returns by the request's deadline, or the context's if that is sooner.
+func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, error) {
+	if request.DeadlineMs < api.MinDeadlineMs || request.DeadlineMs > api.MaxDeadlineMs {
+		return nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
+			"the deadline must be from %d to %d ms, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, request.DeadlineMs)}
+	}
+	deadline := time.Now().Add(time.Duration(request.DeadlineMs) * time.Millisecond)
+	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
+		deadline = sooner
+	}
+	reply, err := newRace(c, request, deadline).run(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply == nil:
+		return nil, &Refusal{Reply: api.NoServerReply(), Cause: c.faults()}
+	case reply.Status != api.Answer:
+		return nil, &Refusal{Reply: reply}
+	}
+	return reply, nil
+}
+
+// Ask is Query for programs that record or show replies and do not act on them:
+// a refusal comes back as a reply, so the caller must read its Status.
+func (c *Client) Ask(ctx context.Context, request api.Request) (*api.Reply, error) {
+	reply, err := c.Query(ctx, request)
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Reply, nil
+	}
+	return reply, err
+}
+
+var errSilent = errors.New("no reply in time")
+
+func (c *Client) faults() error {
+	var faults []error
+	for _, s := range c.servers {
+		if fault := s.fault.Load(); fault != nil && s.health() != ready {
+			faults = append(faults, *fault)
+		}
+	}
+	if len(faults) == 0 {
+		return errSilent
+	}
+	return errors.Join(faults...)
+}

@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+const (
+	// returnMargin is the most that is kept back from a deadline for a timer that fires late.
+	returnMargin = 5 * time.Millisecond
+	// retryPause is the least time between two rounds of the servers.
+	retryPause = 20 * time.Millisecond
+	// A request that lost its race may run on this long past the deadline. Cancelling it would
+	// close its connection, and at high rates the closed connections would use up the local ports.
+	lingering = time.Second
+)
+
+// standing is where one server stands in one race.
+type standing uint8
+
+const (
+	untried standing = iota
+	running
+	failed     // may be tried again after a pause
+	overloaded // asking again would only add to the load
+)
+
+type outcome struct {
+	server int
+	reply  *api.Reply
+	err    error
+}
+
+// race is one query's tour of the servers. It keeps one request running on the healthiest server to be had.
+type race struct {
+	client   *Client
+	request  api.Request
+	deadline time.Time
+	first    int
+	standing []standing
+	outcomes chan outcome
+	best     *api.Reply // the tightest refusal so far
+}
+
+func newRace(c *Client, request api.Request, deadline time.Time) *race {
+	return &race{
+		client: c, request: request, deadline: deadline, first: c.nextTurn(),
+		standing: make([]standing, len(c.servers)),
+		outcomes: make(chan outcome, len(c.servers)),
+	}
+}
+
+// nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
+func (c *Client) nextTurn() (i int) {
+	for range c.servers {
+		i = int(c.turn.Add(1) % uint32(len(c.servers)))
+		if c.servers[i].health() == ready {
+			break
+		}
+	}
+	return i
+}
+
+// run returns neither a reply nor an error if no server replied.
+func (r *race) run(ctx context.Context) (*api.Reply, error) {
+	left := time.Until(r.deadline)
+	expiry := time.NewTimer(left - min(returnMargin, left/10))
+	defer expiry.Stop()
+	var pause <-chan time.Time
+	for {
+		changed := r.client.changes.next()
+		if !r.advance() {
+			if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
+				return r.best, nil
+			}
+			if pause == nil {
+				pause = time.After(retryPause)
+			}
+		}
+		select {
+		case o := <-r.outcomes:
+			if r.settles(o) {
+				return o.reply, o.err
+			}
+		case <-changed:
+		case <-pause:
+			pause = nil
+			r.forgive()
+		case <-expiry.C:
+			return r.best, nil
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return r.best, nil
+			}
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// advance sends the query to a server that is healthier than any that has it, if there is one.
+// It reports whether a ready server now has the query.
+func (r *race) advance() bool {
+	toBeat := down
+	if r.best != nil {
+		toBeat = unready // one refusal is enough
+	}
+	choice, choiceHealth := -1, down
+	for offset := range r.standing {
+		i := (r.first + offset) % len(r.standing)
+		s := r.client.servers[i]
+		h := s.health()
+		if h != ready {
+			s.attend()
+		}
+		if r.standing[i] == running {
+			toBeat = min(toBeat, h)
+		} else if r.standing[i] == untried && h < choiceHealth {
+			choice, choiceHealth = i, h
+		}
+	}
+	if choiceHealth >= toBeat {
+		return toBeat == ready
+	}
+	r.standing[choice] = running
+	request := r.request
+	request.DeadlineMs = max(api.MinDeadlineMs, int(time.Until(r.deadline).Round(time.Millisecond).Milliseconds()))
+	go func() {
+		reply, err := r.client.attempt(r.client.servers[choice], &request, r.deadline)
+		r.outcomes <- outcome{choice, reply, err}
+	}()
+	return choiceHealth == ready
+}
+
+// settles records an outcome, and reports whether no other server could do better.
+func (r *race) settles(o outcome) bool {
+	r.standing[o.server] = failed
+	if o.err != nil {
+		return isMistake(o.err)
+	}
+	if o.reply.Reason == api.Overloaded {
+		r.standing[o.server] = overloaded
+	} else if o.reply.Reason != api.NoQuorum {
+		return true
+	}
+	if r.best == nil || o.reply.High-o.reply.Low <= r.best.High-r.best.Low {
+		r.best = o.reply
+	}
+	return false
+}
+
+func (r *race) forgive() {
+	for i, s := range r.standing {
+		if s == failed {
+			r.standing[i] = untried
+		}
+	}
+}
+
+// attempt asks one server, and updates its health from what comes back.
+func (c *Client) attempt(s *server, request *api.Request, deadline time.Time) (*api.Reply, error) {
+	s.owed.Add(1)
+	defer s.owed.Add(-1)
+	s.attend()
+	ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(lingering))
+	defer cancel()
+	reply, err := c.post(ctx, s, request)
+	if err != nil && !isMistake(err) {
+		if ctx.Err() == nil {
+			s.fail(down, err)
+		}
+		return nil, err
+	}
+	s.replies.Add(1)
+	if err == nil && reply.Reason == api.NoQuorum {
+		s.setHealth(unready)
+	}
+	return reply, err
+}
+
+func (c *Client) post(ctx context.Context, s *server, request *api.Request) (*api.Reply, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"}
+	}
+	response, err := c.send(ctx, s, http.MethodPost, "/v1/query", body)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return decodeReply(data)
+}
+
+func decodeReply(data []byte) (*api.Reply, error) {
+	reply := new(api.Reply)
+	if err := reply.UnmarshalJSON(data); err != nil || (reply.Status != api.Answer && reply.Status != api.Refusal) {
+		return nil, fmt.Errorf("not a Bracket reply: %.80q", data)
+	}
+	return reply, nil
+}
