@@ -1,0 +1,169 @@
+// Package registry is what the servers keep in the replicated log: the inventory and the clients' tokens.
+package registry
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// format is the first byte of every change and snapshot.
+const format = 1
+
+// State is the registry at one revision. It is immutable.
+type State struct {
+	// Revision counts all changes, and InventoryVersion those that set the inventory. Zero means never.
+	Revision, InventoryVersion uint64
+	// LastChange is the Change.ID that made this revision.
+	LastChange uint64
+	Inventory  *inventory.Inventory
+	Tokens     []Token
+
+	byHash map[Hash]*Token
+}
+
+// Authenticate finds the token that has this secret.
+func (s *State) Authenticate(secret string) (*Token, bool) {
+	token, ok := s.byHash[sha256.Sum256([]byte(secret))]
+	return token, ok
+}
+
+// Change is one step from a revision to the next. It is ignored unless it finds the revision that it was made from,
+// so a proposal that commits late cannot undo a newer one.
+type Change struct {
+	ID, Base uint64
+	// Inventory, unless empty, is the binary form of the new inventory.
+	Inventory []byte
+	// Mark takes one sensor out of service, or puts it back.
+	Mark *Mark
+	// SetTokens says that Tokens replaces the list, even if it is empty.
+	SetTokens bool
+	Tokens    []Token
+}
+
+// Mark has an empty reason for a sensor that returns to service.
+type Mark struct{ Sensor, Reason string }
+
+// Encode gives the log entry for Registry.Apply.
+func (c *Change) Encode() ([]byte, error) { return encode(c) }
+
+type snapshot struct {
+	Revision, InventoryVersion, LastChange uint64
+	Inventory                              []byte
+	Tokens                                 []Token
+}
+
+// Registry is a cluster.StateMachine. State may be called from any goroutine.
+type Registry struct {
+	state   atomic.Pointer[State]
+	initial *State
+	adopt   func(*inventory.Inventory)
+	fail    func(error)
+}
+
+// New returns an empty registry. It calls adopt with each new inventory before State shows it,
+// and fail when it meets data that it cannot read, after which the server must stop.
+func New(adopt func(*inventory.Inventory), fail func(error)) (*Registry, error) {
+	empty, err := inventory.New(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	r := &Registry{initial: &State{Inventory: empty}, adopt: adopt, fail: fail}
+	r.state.Store(r.initial)
+	return r, nil
+}
+
+// State returns the latest revision that this server has applied.
+func (r *Registry) State() *State { return r.state.Load() }
+
+// Apply takes an encoded Change.
+func (r *Registry) Apply(data []byte) { r.publish(r.State().after(data)) }
+
+// Restore takes what Snapshot gave, or nothing for the empty registry.
+func (r *Registry) Restore(data []byte) {
+	if len(data) == 0 {
+		r.publish(*r.initial, nil)
+		return
+	}
+	r.publish(restore(data))
+}
+
+// Snapshot encodes the whole state.
+func (r *Registry) Snapshot() []byte {
+	s := r.State()
+	sensors, marshalErr := s.Inventory.MarshalBinary()
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens})
+	if err := errors.Join(marshalErr, encodeErr); err != nil {
+		// Returning would let the log be compacted against a snapshot that holds nothing.
+		panic(fmt.Sprintf("registry: encode in memory: %v", err))
+	}
+	return data
+}
+
+func (r *Registry) publish(next State, err error) {
+	if err != nil {
+		r.fail(fmt.Errorf("replicated state: %w", err))
+		return
+	}
+	next.byHash = make(map[Hash]*Token, len(next.Tokens))
+	for i := range next.Tokens {
+		next.byHash[next.Tokens[i].Hash] = &next.Tokens[i]
+	}
+	if next.Inventory != r.State().Inventory {
+		r.adopt(next.Inventory)
+	}
+	r.state.Store(&next)
+}
+
+func (s *State) after(data []byte) (State, error) {
+	next := *s
+	var c Change
+	err := decode(data, &c)
+	if err != nil || c.Base != s.Revision {
+		return next, err
+	}
+	next.Revision++
+	next.LastChange = c.ID
+	if c.SetTokens {
+		next.Tokens = c.Tokens
+	}
+	switch {
+	case len(c.Inventory) > 0:
+		next.InventoryVersion++
+		next.Inventory, err = inventory.Unmarshal(c.Inventory)
+	case c.Mark != nil:
+		next.InventoryVersion++
+		next.Inventory, err = s.Inventory.WithOutOfService(c.Mark.Sensor, c.Mark.Reason)
+	}
+	return next, err
+}
+
+func restore(data []byte) (State, error) {
+	var s snapshot
+	if err := decode(data, &s); err != nil {
+		return State{}, err
+	}
+	sensors, err := inventory.Unmarshal(s.Inventory)
+	return State{Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, Tokens: s.Tokens}, err
+}
+
+func encode(value any) ([]byte, error) {
+	out := bytes.NewBuffer([]byte{format})
+	err := gob.NewEncoder(out).Encode(value)
+	return out.Bytes(), err
+}
+
+func decode(data []byte, into any) error {
+	if len(data) == 0 {
+		return errors.New("an entry is empty")
+	}
+	if data[0] != format {
+		return fmt.Errorf("it has format %d and this build reads format %d: upgrade this server", data[0], format)
+	}
+	return gob.NewDecoder(bytes.NewReader(data[1:])).Decode(into)
+}

@@ -1,0 +1,106 @@
+package registry
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+)
+
+// Role is what a token may do.
+type Role string
+
+// A reader asks and looks. An administrator also changes things.
+const (
+	Reader Role = "reader"
+	Admin  Role = "admin"
+)
+
+// Priority says whose queries are refused first under overload.
+type Priority string
+
+// The priorities.
+const (
+	Low    Priority = "low"
+	Normal Priority = "normal"
+	High   Priority = "high"
+)
+
+// Rank is -1, 0 or 1, from Low to High.
+func (p Priority) Rank() int {
+	switch p {
+	case Low:
+		return -1
+	case High:
+		return 1
+	default:
+		return 0
+	}
+}
+
+// SiteAdmin names the token that comes with a site's credentials. It is not kept in the registry.
+const SiteAdmin = "admin"
+
+const maxTokens = 10_000
+
+var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+// Token is a named client. Only a hash of its secret is kept.
+type Token struct {
+	Name     string   `json:"name"`
+	Role     Role     `json:"role"`
+	Priority Priority `json:"priority"`
+	// Budget is the field cost per second that its queries may spend on probes. Zero is no limit.
+	Budget float64 `json:"budget"`
+	Hash   Hash    `json:"sha256,omitzero"`
+}
+
+// Hash is the SHA-256 of a secret. Secrets hold 128 random bits, so a slow hash would add nothing.
+type Hash [sha256.Size]byte
+
+// NewSecret returns a fresh secret and its hash.
+func NewSecret() (string, Hash) {
+	secret := "bracket_" + rand.Text()
+	return secret, sha256.Sum256([]byte(secret))
+}
+
+// MarshalText writes hexadecimal.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads what MarshalText writes.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return errors.New("a token's sha256 must be 64 hexadecimal digits")
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// CheckTokens says what is wrong with a list of tokens.
+func CheckTokens(tokens []Token) error {
+	if len(tokens) > maxTokens {
+		return fmt.Errorf("a site may have at most %d tokens", maxTokens)
+	}
+	taken := map[string]bool{SiteAdmin: true}
+	for _, t := range tokens {
+		switch {
+		case !tokenName.MatchString(t.Name):
+			return fmt.Errorf("token name %.70q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", t.Name)
+		case taken[t.Name]:
+			return fmt.Errorf("there is already a token named %q", t.Name)
+		case t.Role != Reader && t.Role != Admin:
+			return fmt.Errorf("role must be reader or admin, not %.40q", t.Role)
+		case t.Priority != Low && t.Priority != Normal && t.Priority != High:
+			return fmt.Errorf("priority must be low, normal or high, not %.40q", t.Priority)
+		case !(t.Budget >= 0) || math.IsInf(t.Budget, 0):
+			return fmt.Errorf("budget must be a finite number, zero or more, not %v", t.Budget)
+		case t.Hash == Hash{}:
+			return fmt.Errorf("token %q has no sha256", t.Name)
+		}
+		taken[t.Name] = true
+	}
+	return nil
+}
