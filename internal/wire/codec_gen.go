@@ -64,9 +64,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Probe)
 	o = msgp.AppendInt64(o, z.From)
 	o = msgp.AppendInt64(o, z.Through)
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendBool(o, z.Terms.Stream)
+	o, err = z.Terms.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Terms")
+		return
+	}
 	o, err = z.Offer.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Offer")
@@ -107,19 +109,9 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Through")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Terms.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Terms")
-		return
-	}
-	if zb0002 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0002}
-		return
-	}
-	z.Terms.Stream, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Terms", "Stream")
 		return
 	}
 	bts, err = z.Offer.UnmarshalMsg(bts)
@@ -133,7 +125,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Command) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + 1 + msgp.BoolSize + z.Offer.Msgsize()
+	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Terms.Msgsize() + z.Offer.Msgsize()
 	return
 }
 
@@ -219,13 +211,14 @@ func (z *Down) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendBool(o, z.Snapshot)
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendDuration(o, z.VouchEvery)
 	o = msgp.AppendInt64(o, int64(z.Echo))
 	o = msgp.AppendDuration(o, z.Held)
 	o = msgp.AppendInt64(o, int64(z.Sampling))
@@ -286,8 +279,8 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 13 {
-		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Station, bts, err = msgp.ReadStringBytes(bts)
@@ -313,6 +306,11 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
+	z.VouchEvery, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "VouchEvery")
 		return
 	}
 	{
@@ -519,7 +517,7 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Frame) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Reports {
 		s += z.Reports[za0001].Msgsize()
 	}
@@ -603,11 +601,12 @@ func (z *Health) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Station)
 	o = msgp.AppendUint64(o, z.Ack)
 	o = msgp.AppendBool(o, z.Resync)
+	o = msgp.AppendUint64(o, z.Rejected)
 	if z.Roster == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -646,8 +645,8 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Station, bts, err = msgp.ReadStringBytes(bts)
@@ -663,6 +662,11 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Resync, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Resync")
+		return
+	}
+	z.Rejected, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejected")
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -761,7 +765,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	if z.Roster == nil {
 		s += msgp.NilSize
 	} else {
@@ -816,13 +820,14 @@ func (z Profile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Promise) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Number)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendFloat64(o, z.Lo)
 	o = msgp.AppendFloat64(o, z.Hi)
 	o = msgp.AppendFloat64(o, z.Slope)
+	o = msgp.AppendFloat64(o, z.Shrink)
 	o = msgp.AppendInt64(o, z.PushUntil)
 	return
 }
@@ -835,8 +840,8 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -864,6 +869,11 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Slope")
 		return
 	}
+	z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
+		return
+	}
 	z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "PushUntil")
@@ -875,7 +885,7 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Promise) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size
 	return
 }
 
@@ -1063,6 +1073,34 @@ func (z *Roster) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Rule(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rule) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -1189,9 +1227,11 @@ func (z *Standing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendBool(o, z.Stream)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint8(o, uint8(z.Rule))
+	o = msgp.AppendFloat64(o, z.Width)
+	o = msgp.AppendFloat64(o, z.Shrink)
 	return
 }
 
@@ -1203,13 +1243,27 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	z.Stream, bts, err = msgp.ReadBoolBytes(bts)
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rule")
+			return
+		}
+		z.Rule = Rule(zb0002)
+	}
+	z.Width, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Stream")
+		err = msgp.WrapError(err, "Width")
+		return
+	}
+	z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
 		return
 	}
 	o = bts
@@ -1218,7 +1272,7 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Terms) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize
+	s = 1 + msgp.Uint8Size + msgp.Float64Size + msgp.Float64Size
 	return
 }
 

@@ -16,7 +16,8 @@ import (
 type Up struct {
 	// Session is the last that the process was greeted with. Frames of any other session are ignored.
 	Session uint64
-	// Seek asks to be greeted through this server, because acknowledgements have stopped.
+	// Seek asks for a reply through this server, because acknowledgements have stopped.
+	// The reply is a new greeting if the leader did not issue Session.
 	Seek   bool
 	Frames []Frame
 }
@@ -37,11 +38,13 @@ type Frame struct {
 	Seq     uint64
 
 	// Snapshot replaces all that the server knows of the station's promises and health.
-	// It carries no readings. Digest and Incarnation are set only with it.
+	// It carries no readings. Digest, Incarnation and VouchEvery are set only with it.
 	Snapshot bool
 	Digest   uint64
 	// Incarnation is the first session that this start of the station took part in.
 	Incarnation uint64
+	// VouchEvery is the standing order that the station holds, so that a new leader can keep it up.
+	VouchEvery time.Duration
 
 	// Echo is the last Down.Sent heard, Held how long ago that was, and Sampling the sampling clock now.
 	Echo     clock.Time
@@ -93,8 +96,9 @@ type Order struct {
 	Station string
 	// Ack acknowledges every frame up to this one. It is zero in an order that answers no frame.
 	Ack uint64
-	// Resync asks for a snapshot.
-	Resync bool
+	// Resync asks for a snapshot, unless one has been sent since frame Rejected.
+	Resync   bool
+	Rejected uint64
 	// Roster replaces the station's sensors.
 	Roster *Roster
 	// VouchNow asks for one vouch for the current sample. The station replies even if it has nothing to vouch for.
@@ -121,4 +125,10 @@ type Spec struct {
 	// MaxRate is +Inf if none is declared.
 	MaxRate float64
 	Source  string
+}
+
+// MaxStep is the most that a value can move between two samples. It leans high by a little more than
+// rounding can account for, so that a signal moving at exactly its declared rate keeps within it.
+func MaxStep(maxRate float64, period time.Duration, lo, hi float64) float64 {
+	return maxRate*period.Seconds()*(1+1e-12) + 1e-15*max(hi, -lo)
 }

@@ -1,0 +1,46 @@
+package sensor
+
+import "math"
+
+// historyLen bounds how far back a probe can reach.
+const historyLen = 32
+
+// history is the last samples. A sample that was bad, or was never taken, is NaN.
+type history struct {
+	values [historyLen]float64
+	latest int64
+	count  int64
+}
+
+// add records sample k, and reports whether it follows the last with none missed.
+func (h *history) add(k int64, v float64) (unbroken bool) {
+	missed := int64(0)
+	if h.count > 0 {
+		missed = min(k-h.latest-1, historyLen)
+	}
+	for j := k - missed; j < k; j++ {
+		h.values[j&(historyLen-1)] = math.NaN()
+	}
+	h.values[k&(historyLen-1)] = v
+	h.latest, h.count = k, min(h.count+missed+1, historyLen)
+	return missed == 0
+}
+
+func (h *history) oldest() int64 { return h.latest - h.count + 1 }
+
+func (h *history) at(k int64) float64 {
+	if k < h.oldest() || k > h.latest {
+		return math.NaN()
+	}
+	return h.values[k&(historyLen-1)]
+}
+
+// since copies the samples from k on, as far as they are kept.
+func (h *history) since(k int64) []float64 {
+	k = max(k, h.oldest())
+	values := make([]float64, 0, h.latest-k+1)
+	for ; k <= h.latest; k++ {
+		values = append(values, h.at(k))
+	}
+	return values
+}

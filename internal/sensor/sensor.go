@@ -1,0 +1,121 @@
+// Package sensor keeps one sensor's promise. It is handed one sample at a time, and is the same for real and simulated sensors.
+package sensor
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/wire"
+)
+
+// recentSamples ride on every report, so that it also speaks about instants just past.
+const recentSamples = 3
+
+// Sensor holds this invariant: every sample from promise.Start to the latest is inside the promise.
+// So one signal proves them all, and a lost signal is made good by the next.
+type Sensor struct {
+	promise    wire.Promise
+	limits     interval.Interval
+	step       float64
+	index      uint16
+	seq        uint32
+	bad        bool
+	rateBroken bool
+	// awaited is a probe for a sample that has not been taken yet.
+	awaited *wire.Command
+	terms   wire.Terms
+	profile wire.Profile
+	history history
+}
+
+// New returns a sensor that has promised nothing.
+func New(index uint16, spec wire.Spec) *Sensor {
+	return &Sensor{
+		index:  index,
+		limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
+		step:   wire.MaxStep(spec.MaxRate, spec.Period, spec.Min, spec.Max),
+	}
+}
+
+// Renumber gives the sensor its index in a new roster.
+func (s *Sensor) Renumber(index uint16) { s.index = index }
+
+// Sample takes sample k, where NaN is a bad reading. If it returns a report, that is sent instead of the signal.
+func (s *Sensor) Sample(k int64, v float64) (wire.Signal, *wire.Report) {
+	if !s.limits.Contains(v) {
+		v = math.NaN()
+	}
+	previous := s.history.at(k - 1)
+	unbroken := s.history.add(k, v)
+
+	news := s.bad != math.IsNaN(v)
+	s.bad = math.IsNaN(v)
+	if math.Abs(v-previous) > s.step && !s.rateBroken {
+		s.rateBroken, news = true, true
+	}
+	// Until a first contact, no server holds anything that the news could correct.
+	push := news && s.seq > 0 || s.terms.Rule == wire.Stream
+	if s.promise.Live() && (!unbroken || !s.promise.At(k).Contains(v)) {
+		push = push || k <= s.promise.PushUntil
+		s.promise = wire.Promise{}
+	}
+
+	switch probe := s.awaited; {
+	case probe != nil && probe.Through <= k:
+		s.awaited = nil
+		return wire.Signal{}, s.report(probe.From, false)
+	case push:
+		return wire.Signal{}, s.report(k, true)
+	default:
+		return wire.Signal{Sample: k, Promise: s.promise.Number}, nil
+	}
+}
+
+// Obey takes a probe or an acknowledgement. It returns the probe's reply, unless that must wait for a sample.
+func (s *Sensor) Obey(c *wire.Command) *wire.Report {
+	s.terms = c.Terms
+	switch {
+	case !c.Probe:
+		s.consider(&c.Offer)
+	case s.history.count == 0 || c.Through > s.history.latest:
+		probe := *c
+		if s.awaited != nil {
+			probe.From = min(probe.From, s.awaited.From)
+		}
+		s.awaited = &probe
+	default:
+		return s.report(c.From, false)
+	}
+	return nil
+}
+
+// consider takes an offer that answers the latest report and has held since then.
+func (s *Sensor) consider(offer *wire.Promise) {
+	if offer.Number != 2*s.seq+1 {
+		return
+	}
+	for k := offer.Start; k <= s.history.latest; k++ {
+		if !offer.At(k).Contains(s.history.at(k)) {
+			return
+		}
+	}
+	s.promise = *offer
+}
+
+func (s *Sensor) report(from int64, pushed bool) *wire.Report {
+	k := s.history.latest
+	s.seq++
+	s.promise = wire.Promise{}
+	if !s.bad {
+		if promise, ok := shape.Choose(&s.terms, &s.profile, s.limits, k, s.history.at(k)); ok {
+			s.promise = promise
+			s.promise.Number = 2 * s.seq
+		}
+	}
+	return &wire.Report{
+		Sensor: s.index, Seq: s.seq, Pushed: pushed,
+		Sample: k, Values: s.history.since(min(from, k-recentSamples+1)),
+		Promise: s.promise, Profile: s.profile, RateBroken: s.rateBroken,
+	}
+}

@@ -1,0 +1,219 @@
+package station
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// Driver is the sensors' side of a host's stations. A station is named by its index in Config.Stations.
+type Driver interface {
+	// Enrol replaces a station's sensors, and drops their messages in flight.
+	// kept[i] is the old index of a sensor that is unchanged, or -1 for one that starts afresh.
+	Enrol(station int, roster []wire.Spec, kept []int)
+	// Command carries c to its sensor.
+	Command(station int, c *wire.Command)
+	// Clocks returns the station's own monotonic clock, and its sampling clock, on which
+	// sample k of a sensor with period P is current from k*P until (k+1)*P.
+	Clocks(station int, now clock.Time) (local, sampling clock.Time)
+}
+
+// Uplink is the servers' side. A server is named by an index from 0, and a message may be lost.
+type Uplink interface {
+	Send(server int, up *wire.Up)
+}
+
+// Config describes a Host.
+type Config struct {
+	Stations []string
+	Servers  int
+	Driver   Driver
+	Uplink   Uplink
+	Seed     uint64
+}
+
+const (
+	// firstSeek outlasts an election, whose winner greets the host unasked.
+	firstSeek = 300 * time.Millisecond
+	lastSeek  = 800 * time.Millisecond
+)
+
+// Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
+// and when acknowledgements stop it tries the other servers in turn, which relay to the leader.
+type Host struct {
+	Config
+	stations []station
+	byName   map[string]int
+	// due is when each station is next looked at, on the caller's clock.
+	due    []clock.Time
+	random *rand.Rand
+
+	session uint64
+	server  int
+	// ungreeted is set while a station that has just started waits for a session of its own.
+	ungreeted bool
+	seekAt    clock.Time
+	seekGap   time.Duration
+	seeks     int
+}
+
+// NewHost returns a host whose stations have no sensors until the leader sends their rosters.
+func NewHost(config Config) *Host {
+	h := &Host{
+		Config: config, byName: make(map[string]int, len(config.Stations)),
+		random:    rand.New(rand.NewPCG(config.Seed, 0)),
+		ungreeted: true, seekAt: clock.Never, seekGap: firstSeek,
+	}
+	for i, name := range config.Stations {
+		h.stations, h.due = append(h.stations, newStation(name)), append(h.due, clock.Never)
+		h.byName[name] = i
+	}
+	return h
+}
+
+// Restart empties a station's memory.
+func (h *Host) Restart(now clock.Time, station int) {
+	h.stations[station] = newStation(h.Stations[station])
+	h.Driver.Enrol(station, nil, nil)
+	h.ungreeted, h.seekAt = true, now
+}
+
+// Signal takes a sensor's supervision signal.
+func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Signal) {
+	if s, m, sampling := h.member(now, station, sensor); m != nil {
+		m.signal(signal, sampling)
+		s.heardFrom(m, sampling)
+	}
+}
+
+// Report takes a sensor's push, or its reply to a probe.
+func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
+	if s, m, sampling := h.member(now, station, r.Sensor); m != nil {
+		m.report(r, sampling)
+		s.heardFrom(m, sampling)
+		s.reports = append(s.reports, *r)
+	}
+}
+
+// member finds a sensor that has just been heard, and has its station looked at in the next Tick.
+func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *member, clock.Time) {
+	s := &h.stations[station]
+	if int(sensor) >= len(s.members) {
+		return nil, nil, 0
+	}
+	h.due[station] = now
+	_, sampling := h.Driver.Clocks(station, now)
+	return s, &s.members[sensor], sampling
+}
+
+// Receive takes a message from a server.
+func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
+	switch {
+	case down.Session < h.session:
+		return
+	case down.Session > h.session:
+		h.session, h.server, h.ungreeted = down.Session, server, false
+		h.forAll(now, down, func(s *station) {
+			s.snapshotDue = true
+			if s.incarnation == 0 {
+				s.incarnation = h.session
+			}
+		})
+	case server != h.server && h.seeks > 0:
+		// The leader replies to each station along the path of its last frame, so each must send one.
+		h.server = server
+		h.forAll(now, down, func(s *station) { s.speakBy = -clock.Never })
+	}
+	if server == h.server && !h.ungreeted {
+		h.seekAt, h.seekGap, h.seeks = clock.Never, firstSeek, 0
+	}
+	for i := range down.Orders {
+		if index, ok := h.byName[down.Orders[i].Station]; ok && h.stations[index].incarnation != 0 {
+			h.order(now, index, down, &down.Orders[i])
+		}
+	}
+}
+
+func (h *Host) forAll(now clock.Time, down *wire.Down, do func(*station)) {
+	for i := range h.stations {
+		s, _ := h.hear(now, i, down)
+		do(s)
+	}
+}
+
+// hear gives a station the leader's time to echo.
+func (h *Host) hear(now clock.Time, index int, down *wire.Down) (s *station, sampling clock.Time) {
+	s = &h.stations[index]
+	s.echo, h.due[index] = down.Sent, now
+	s.echoHeardAt, sampling = h.Driver.Clocks(index, now)
+	return s, sampling
+}
+
+func (h *Host) order(now clock.Time, index int, down *wire.Down, o *wire.Order) {
+	s, sampling := h.hear(now, index, down)
+	switch {
+	case o.Roster == nil:
+		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
+	case o.Roster.Digest != s.digest:
+		s.incarnation = h.session
+		h.Driver.Enrol(index, o.Roster.Sensors, s.enrol(o.Roster, sampling))
+	}
+}
+
+// Tick sends what is due, and returns the latest time at which to call it again.
+func (h *Host) Tick(now clock.Time) (next clock.Time) {
+	next = clock.Never
+	var frames []wire.Frame
+	for i := range h.due {
+		if h.due[i] <= now {
+			frames = h.look(now, i, frames)
+		}
+		next = min(next, h.due[i])
+	}
+	for batch := range wire.Batches(frames, (*wire.Frame).Entries) {
+		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Frames: batch})
+	}
+	if now >= h.seekAt {
+		h.seek(now)
+	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted) {
+		h.seekLater(now)
+	}
+	return min(next, h.seekAt)
+}
+
+func (h *Host) look(now clock.Time, index int, frames []wire.Frame) []wire.Frame {
+	s := &h.stations[index]
+	h.due[index] = clock.Never
+	if s.incarnation == 0 {
+		return frames
+	}
+	local, sampling := h.Driver.Clocks(index, now)
+	frame, wake := s.speak(local, sampling)
+	if wake != clock.Never {
+		h.due[index] = now.Add(max(wake.Sub(sampling), time.Millisecond))
+	}
+	if frame == nil {
+		return frames
+	}
+	return append(frames, *frame)
+}
+
+func (h *Host) seek(now clock.Time) {
+	up := &wire.Up{Seek: true}
+	if !h.ungreeted {
+		up.Session = h.session
+	}
+	h.Uplink.Send((h.server+h.seeks)%h.Servers, up)
+	h.seeks++
+	if h.seeks > h.Servers {
+		h.seekGap = lastSeek
+	}
+	h.seekLater(now)
+}
+
+// seekLater adds jitter, so that hosts which lost a server together do not return together.
+func (h *Host) seekLater(now clock.Time) {
+	h.seekAt = now.Add(h.seekGap + time.Duration(h.random.Int64N(int64(h.seekGap/4))))
+}

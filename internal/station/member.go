@@ -1,0 +1,123 @@
+package station
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// lagMemory is how many signals the lag is averaged over.
+	lagMemory = 8
+	// A lag this many times longer or shorter than usual is a changed link, not jitter.
+	lagJump    = 2.5
+	lagFloor   = 5 * time.Millisecond
+	minSilence = 500 * time.Millisecond
+	// probeRetry is how long a repeat of a probe counts as a duplicate.
+	probeRetry = 400 * time.Millisecond
+)
+
+// member is what a station knows of one of its sensors.
+type member struct {
+	period time.Duration
+	// promise is known to have held through sample through. The server has been told so through sample told.
+	promise       wire.Promise
+	through, told int64
+	// heard is the latest sample of which anything has been heard.
+	heard   int64
+	lag     time.Duration
+	signals int
+	// late is set while the sensor is not worth holding a vouch back for.
+	late bool
+
+	seq            uint32
+	offer          wire.Promise
+	promiseChanged bool
+	// reportFrame is the frame that carried the latest report.
+	reportFrame     uint64
+	bad, rateBroken bool
+	toldLag         time.Duration
+	toldSilent      bool
+
+	probedFrom, probedThrough int64
+	probedAt                  clock.Time
+}
+
+func newMember(period time.Duration, sampling clock.Time) member {
+	return member{period: period, heard: sampling.Sample(period), probedThrough: math.MinInt64}
+}
+
+// learnLag notes that sample k was heard of at the given time.
+func (m *member) learnLag(k int64, sampling clock.Time) {
+	lag := max(0, sampling.Sub(clock.StartOf(k, m.period)))
+	if ratio := float64(lag+lagFloor) / float64(m.lag+lagFloor); ratio > lagJump || ratio < 1/lagJump {
+		m.signals = 0
+	}
+	m.signals = min(m.signals+1, lagMemory)
+	m.lag += (lag - m.lag) / time.Duration(m.signals)
+}
+
+func (m *member) signal(s wire.Signal, sampling clock.Time) {
+	m.learnLag(s.Sample, sampling)
+	m.heard = max(m.heard, s.Sample)
+	if s.Promise != 0 && s.Promise == m.offer.Number {
+		m.promise, m.offer, m.promiseChanged = m.offer, wire.Promise{}, true
+	}
+	switch {
+	case !m.promise.Live():
+	case s.Promise == m.promise.Number:
+		m.through = max(m.through, s.Sample)
+	case s.Sample > m.through && (s.Promise == 0 || s.Promise > m.promise.Number):
+		// The promise has lapsed, or a report that replaced it has not arrived.
+		m.promise, m.promiseChanged = wire.Promise{}, true
+	}
+}
+
+func (m *member) report(r *wire.Report, sampling clock.Time) {
+	if r.Pushed {
+		m.learnLag(r.Sample, sampling)
+	}
+	m.heard = max(m.heard, r.Sample)
+	if r.Seq <= m.seq {
+		return
+	}
+	m.seq, m.promise, m.offer, m.promiseChanged = r.Seq, r.Promise, wire.Promise{}, false
+	m.through, m.told = r.Sample, r.Sample
+	m.bad, m.rateBroken = math.IsNaN(r.Values[len(r.Values)-1]), r.RateBroken
+}
+
+// repeats reports whether a recent probe already asks for all that c does, and otherwise remembers c.
+func (m *member) repeats(c *wire.Command, sampling clock.Time) bool {
+	if c.From >= m.probedFrom && c.Through <= m.probedThrough && sampling.Sub(m.probedAt) < probeRetry {
+		return true
+	}
+	m.probedFrom, m.probedThrough, m.probedAt = c.From, c.Through, sampling
+	return false
+}
+
+// silentFor is how long the sensor's next signal has been missing, or zero while lag can explain it.
+func (m *member) silentFor(sampling clock.Time) time.Duration {
+	overdue := sampling.Sub(clock.StartOf(m.heard+1, m.period))
+	if overdue < max(minSilence, 3*m.lag) {
+		return 0
+	}
+	return overdue
+}
+
+// recovered reports whether the server thinks the sensor much worse off than it is, and so would never ask.
+func (m *member) recovered(sampling clock.Time) bool {
+	return m.toldSilent && m.silentFor(sampling) == 0 || float64(m.toldLag) > lagJump*float64(m.lag+4*lagFloor)
+}
+
+// health returns the sensor's health, and whether it differs enough from what the server was last told.
+func (m *member) health(index int, sampling clock.Time, always bool) (wire.Health, bool) {
+	silentFor := m.silentFor(sampling)
+	moved := (m.lag - m.toldLag).Abs() > m.toldLag/4+lagFloor
+	if !always && !moved && m.toldSilent == (silentFor > 0) {
+		return wire.Health{}, false
+	}
+	m.toldLag, m.toldSilent = m.lag, silentFor > 0
+	return wire.Health{Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, RateBroken: m.rateBroken}, true
+}

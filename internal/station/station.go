@@ -1,0 +1,181 @@
+// Package station is the field side of the protocol. A station relays its sensors' reports,
+// hears their signals, and vouches for their promises. It does no I/O and reads no clock.
+package station
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// knockEvery is how often a station with unacknowledged frames, and nothing else to say, tries again.
+	knockEvery = time.Second
+	// noticeDelay gathers the recoveries of one sample into one frame.
+	noticeDelay = 200 * time.Millisecond
+)
+
+// station keeps the latest promise of every sensor, so it can always rebuild the server's knowledge with one snapshot.
+// That is why it never resends a frame: the server answers a gap by asking for the snapshot.
+type station struct {
+	name        string
+	incarnation uint64
+	digest      uint64
+	roster      []wire.Spec
+	members     []member
+	periods     []time.Duration
+	vouching
+
+	sent, acked, snapshotSeq uint64
+	snapshotDue              bool
+	reports                  []wire.Report
+	// speakBy is when a frame must leave even if there is nothing to vouch for, on the sampling clock.
+	speakBy, knockAt clock.Time
+
+	echo, echoHeardAt clock.Time
+}
+
+func newStation(name string) station {
+	return station{
+		name: name, speakBy: clock.Never, knockAt: clock.Never,
+		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
+	}
+}
+
+// enrol replaces the roster, and returns for each sensor its old index, or -1 if it starts afresh.
+func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
+	old := make(map[wire.Spec]int, len(s.roster))
+	for i, spec := range s.roster {
+		old[spec] = i
+	}
+	members := make([]member, len(roster.Sensors))
+	s.periods = nil
+	for i, spec := range roster.Sensors {
+		was, ok := old[spec]
+		if ok {
+			members[i] = s.members[was]
+		} else {
+			members[i], was = newMember(spec.Period, sampling), -1
+		}
+		kept = append(kept, was)
+		if !slices.Contains(s.periods, spec.Period) {
+			s.periods = append(s.periods, spec.Period)
+		}
+	}
+	s.roster, s.digest, s.members = roster.Sensors, roster.Digest, members
+	s.reports, s.snapshotDue = nil, true
+	return kept
+}
+
+// heardFrom arranges to tell the server, soon, of a sensor that it has given up on and that is back.
+func (s *station) heardFrom(m *member, sampling clock.Time) {
+	if m.recovered(sampling) {
+		s.speakBy = min(s.speakBy, sampling.Add(noticeDelay))
+	}
+}
+
+// obey takes an order, and hands relay each command that should go on to its sensor.
+func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Command)) {
+	if o.Resync {
+		s.snapshotDue = s.snapshotDue || s.snapshotSeq <= o.Rejected
+		return
+	}
+	if s.acked = max(s.acked, o.Ack); s.acked == s.sent {
+		s.knockAt = clock.Never
+	}
+	s.standingOrder(o, sampling)
+	for i := range o.Commands {
+		c := o.Commands[i]
+		if int(c.Sensor) >= len(s.members) {
+			continue
+		}
+		m := &s.members[c.Sensor]
+		if c.Probe {
+			c.Through = max(c.Through, sampling.Sample(m.period))
+			if m.repeats(&c, sampling) {
+				continue
+			}
+		} else if c.Offer.Number == 2*m.seq+1 {
+			m.offer = c.Offer
+		}
+		relay(&c)
+	}
+}
+
+// speak returns the frame to send now, if any, and the latest time to look again.
+func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
+	if s.snapshotDue {
+		return s.snapshot(local, sampling), sampling
+	}
+	var vouch *wire.Vouch
+	mustSpeak := len(s.reports) > 0 || sampling >= min(s.speakBy, s.knockAt)
+	due, wake := s.vouchDue(sampling)
+	if due {
+		// A lapse is news even when it leaves nothing to vouch for.
+		mustSpeak = mustSpeak || s.asked || slices.ContainsFunc(s.members, func(m member) bool { return m.promiseChanged && !m.promise.Live() })
+		// A reply to VouchNow is owed until a beat reaches the newest sample.
+		s.asked = s.asked && s.beat < s.latestBoundary(sampling)
+		vouch, wake = s.vouch(sampling), sampling
+	}
+	if vouch != nil || mustSpeak {
+		frame = s.frame(local, sampling)
+		frame.Vouch = vouch
+		if due || len(frame.Reports) == 0 || sampling >= s.speakBy {
+			s.tell(frame, sampling)
+		}
+	}
+	return frame, min(wake, s.speakBy, s.knockAt)
+}
+
+func (s *station) frame(local, sampling clock.Time) *wire.Frame {
+	s.sent++
+	frame := &wire.Frame{
+		Station: s.name, Seq: s.sent, Reports: s.reports,
+		Echo: s.echo, Held: local.Sub(s.echoHeardAt), Sampling: sampling,
+	}
+	for i := range s.reports {
+		s.members[s.reports[i].Sensor].reportFrame = s.sent
+	}
+	s.reports, s.knockAt = nil, sampling.Add(knockEvery)
+	return frame
+}
+
+// tell adds the changes of promise and of health that the server has not been told of.
+func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
+	s.speakBy = clock.Never
+	for i := range s.members {
+		m := &s.members[i]
+		if m.promiseChanged || frame.Snapshot && m.promise.Live() {
+			frame.Promises = append(frame.Promises, wire.Standing{Sensor: uint16(i), Seq: m.seq, Promise: m.promise})
+			m.promiseChanged = false
+		}
+		if health, changed := m.health(i, sampling, frame.Snapshot); changed {
+			frame.Health = append(frame.Health, health)
+		}
+	}
+}
+
+func (s *station) snapshot(local, sampling clock.Time) *wire.Frame {
+	var resent []uint16
+	for i := range s.members {
+		m := &s.members[i]
+		if m.reportFrame > s.acked && m.promise.Live() {
+			resent = append(resent, uint16(i))
+			m.reportFrame = s.sent + 1
+		}
+		m.told, m.probedThrough = m.promise.Start-1, math.MinInt64
+	}
+	frame := s.frame(local, sampling)
+	frame.Snapshot, frame.Digest, frame.Incarnation, frame.Resent = true, s.digest, s.incarnation, resent
+	if sampling < s.until {
+		frame.VouchEvery = s.every
+	}
+	s.snapshotDue, s.snapshotSeq = false, s.sent
+	s.beat, s.waiting, s.asked = s.latestBoundary(sampling), true, false
+	frame.Vouch = s.vouch(sampling)
+	s.tell(frame, sampling)
+	return frame
+}

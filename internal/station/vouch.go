@@ -1,0 +1,125 @@
+package station
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// waveGrowth spaces the follow-up vouches for slow sensors, so that there are few however the lags are spread.
+const waveGrowth = 2.5
+
+// vouching decides when a station vouches. All its times are on the sampling clock.
+//
+// A beat is a sample boundary that the server wants vouched for. Its vouch leaves as soon as every punctual
+// sensor has been heard, or when patience runs out. Sensors left behind get a follow-up.
+type vouching struct {
+	every, patience time.Duration
+	until           clock.Time
+	// asked is set while the server awaits a reply to VouchNow.
+	asked bool
+
+	beat    clock.Time
+	waiting bool
+	// nextWave is when sensors left behind are next vouched for, or Never if there are none.
+	nextWave clock.Time
+}
+
+// latestBoundary is when the newest sample of any sensor began.
+func (s *station) latestBoundary(sampling clock.Time) clock.Time {
+	latest := -clock.Never
+	for _, period := range s.periods {
+		latest = max(latest, clock.StartOf(sampling.Sample(period), period))
+	}
+	return latest
+}
+
+// nextBeat is the first boundary after the current beat that the standing order covers.
+func (s *station) nextBeat() clock.Time {
+	next := clock.Never
+	for _, period := range s.periods {
+		from := s.beat.Add(max(0, s.every-period))
+		next = min(next, clock.StartOf(from.Sample(period)+1, period))
+	}
+	if next >= s.until {
+		return clock.Never
+	}
+	return next
+}
+
+// standingOrder renews or cancels the order to vouch unasked.
+func (s *station) standingOrder(o *wire.Order, sampling clock.Time) {
+	if !s.waiting && s.until <= sampling && o.VouchFor > 0 {
+		s.beat = max(s.beat, s.latestBoundary(sampling)-1) // boundaries that went by before the order are not owed
+	}
+	s.every, s.patience, s.until = o.VouchEvery, o.Patience, sampling.Add(o.VouchFor)
+	s.asked = s.asked || o.VouchNow
+}
+
+// vouchDue reports whether to vouch now and, if not, the latest time to look again.
+func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
+	if !s.waiting {
+		if next := s.nextBeat(); s.asked {
+			s.beat, s.waiting = s.latestBoundary(sampling), true
+		} else if next <= sampling {
+			// After a pause, one vouch covers all the beats that were missed.
+			s.beat, s.waiting = max(next, s.latestBoundary(sampling.Add(-s.patience))), true
+		}
+	}
+	if s.waiting {
+		limit := s.beat.Add(s.patience)
+		return sampling >= limit || s.allHeard(func(m *member) bool { return m.late }), limit
+	}
+	if s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
+		return true, sampling
+	}
+	return false, min(s.nextWave, s.nextBeat())
+}
+
+// allHeard reports whether every promise is known to hold at the beat, apart from the excused.
+func (s *station) allHeard(excused func(*member) bool) bool {
+	for i := range s.members {
+		if m := &s.members[i]; m.promise.Live() && m.missing(s.beat) && !excused(m) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *member) missing(beat clock.Time) bool { return clock.StartOf(m.through+1, m.period) <= beat }
+
+// vouch returns the vouch for the beat, or nil if it would tell the server nothing that is worth its cost.
+func (s *station) vouch(sampling clock.Time) *wire.Vouch {
+	first := s.waiting
+	vouch := wire.Vouch{Through: s.beat}
+	worthwhile, awaited := false, false
+	for i := range s.members {
+		m := &s.members[i]
+		if !m.promise.Live() {
+			continue
+		}
+		missing := m.missing(s.beat)
+		if first {
+			m.late = missing && (m.lag > s.patience/2 || m.heard < s.beat.Sample(m.period)-1)
+		}
+		if missing {
+			vouch.Behind = append(vouch.Behind, wire.Behind{Sensor: uint16(i), Through: m.through})
+			awaited = awaited || !m.toldSilent
+		}
+		worthwhile = worthwhile || m.told < min(m.through, s.beat.Sample(m.period)) && (first || !missing)
+	}
+	s.waiting, s.nextWave = false, clock.Never
+	if awaited {
+		s.nextWave = s.beat.Add(time.Duration(waveGrowth * float64(max(sampling.Sub(s.beat), s.patience, lagFloor))))
+	}
+	// The server must also learn who is behind, or it would take the whole station for silent.
+	if !worthwhile && (!first || vouch.Behind == nil) {
+		return nil
+	}
+	for i := range s.members {
+		m := &s.members[i]
+		m.told = max(m.told, min(m.through, s.beat.Sample(m.period)))
+	}
+	return &vouch
+}
