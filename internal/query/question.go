@@ -15,10 +15,13 @@ const (
 	Max
 )
 
+// CountUnit is the unit of a count.
+const CountUnit = "sensors"
+
 // Operator is one of >, >=, < and <=.
 type Operator uint8
 
-// The operators.
+// The operators. Question.Term relies on their order.
 const (
 	Above Operator = iota
 	AtLeast
@@ -72,5 +75,6 @@ type Question struct {
 	// Limits holds, for each set, the aggregate of its sensors' physical limits.
 	Limits []interval.Interval
 	// Skipped are the out-of-service sensors that were left out of Sets on request.
-	Skipped []int32
+	Skipped    []int32
+	skippedIDs []string
 }

@@ -1,0 +1,53 @@
+package query
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+
+	"halden.example/bracket/api"
+)
+
+// The values of api.Error.Code for a mistaken request.
+const (
+	CodeMalformed       = "malformed_query"
+	CodeUnknownQuantity = "unknown_quantity"
+	CodeUnknownLabel    = "unknown_label"
+	CodeNoMatch         = "no_match"
+	CodeTooManyGroups   = "too_many_groups"
+	CodeBadAccuracy     = "bad_accuracy"
+	CodeBadDeadline     = "bad_deadline"
+	CodeBadList         = "bad_list"
+	CodeBadSampledAfter = "bad_sampled_after"
+)
+
+func mistake(code, format string, args ...any) error {
+	return &api.Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// hint ends a message about an unknown word: with its near miss, or else with a short list of what is known.
+func hint(word string, known []string) string {
+	const mostCompared, mostListed, longestWord = 10_000, 12, 64
+	if len(known) > mostCompared || len(word) > longestWord {
+		return ""
+	}
+	best, tolerance := "", min(2, len(word)/2)
+	for _, k := range known {
+		if d := levenshtein.ComputeDistance(strings.ToLower(word), strings.ToLower(k)); k != "" && d <= tolerance {
+			best, tolerance = k, d-1
+		}
+	}
+	// One number is no misspelling of another, and suggesting it could send an operator to the wrong feeder.
+	if _, err := strconv.Atoi(best); best != "" && err != nil {
+		return fmt.Sprintf("; did you mean %q?", best)
+	}
+	listed := slices.DeleteFunc(slices.Clone(known), func(k string) bool { return k == "" })
+	if len(listed) == 0 || len(listed) > mostListed {
+		return ""
+	}
+	slices.Sort(listed)
+	return "; choose from " + strings.Join(listed, ", ")
+}

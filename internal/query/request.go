@@ -1,0 +1,32 @@
+package query
+
+import (
+	"math"
+	"regexp"
+
+	"halden.example/bracket/api"
+)
+
+var sampledAfter = regexp.MustCompile(`^(now|[0-9a-z]{1,13}-[0-9a-z]{1,13}-[0-9a-z]{1,20})$`)
+
+// Check resolves a request's query and vets its other fields. Errors are *api.Error.
+func (c *Catalog) Check(r *api.Request) (*Question, error) {
+	q, err := c.Resolve(r.Query, r.SkipOutOfService)
+	switch {
+	case err != nil:
+		return nil, err
+	case q.Decision != nil && r.Accuracy.Given:
+		return nil, mistake(CodeBadAccuracy, "a decision takes no accuracy: it is narrowed until its verdict is certain")
+	case q.Decision == nil && !r.Accuracy.Given:
+		return nil, mistake(CodeBadAccuracy, `accuracy is required: the greatest width allowed, such as 25 or "2%%"`)
+	case !(r.Accuracy.Value >= 0) || math.IsInf(r.Accuracy.Value, 1):
+		return nil, mistake(CodeBadAccuracy, "accuracy must be a finite number, zero or more, not %v", r.Accuracy)
+	case r.DeadlineMs < api.MinDeadlineMs || r.DeadlineMs > api.MaxDeadlineMs:
+		return nil, mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
+	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg):
+		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
+	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
+		return nil, mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
+	}
+	return q, nil
+}

@@ -1,0 +1,124 @@
+package query
+
+import (
+	"maps"
+	"slices"
+
+	"halden.example/bracket/internal/interval"
+)
+
+// MaxGroups is the most groups that a by clause may make.
+const MaxGroups = 10_000
+
+// inService ends the key of a selector that leaves out sensors that are out of service.
+const inService = " in service"
+
+// selection is what a selector matches. Questions that differ only in aggregate or threshold share one.
+type selection struct {
+	key     string
+	unit    string
+	grouped bool
+	sets    []*Set
+	// limits has one entry for each set.
+	limits     []setLimits
+	skipped    []int32
+	skippedIDs []string
+}
+
+// key is equal for selectors that are sure to give the same selection.
+func (s *selector) key(skip bool) string {
+	key := s.text()
+	if s.by != nil {
+		key += " by (" + s.by.Name() + ")"
+	}
+	if skip {
+		key += inService
+	}
+	return key
+}
+
+func (s *selector) selection() (*selection, error) {
+	members, err := s.match()
+	if err != nil {
+		return nil, err
+	}
+	sensors := s.inventory.Sensors
+	sel := &selection{unit: sensors[members[0]].Unit, grouped: s.by != nil}
+	if s.skip {
+		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
+			out := sensors[i].OutOfService != ""
+			if out {
+				sel.skipped, sel.skippedIDs = append(sel.skipped, i), append(sel.skippedIDs, sensors[i].ID)
+			}
+			return out
+		})
+	}
+	if len(members) == 0 {
+		return nil, mistake(CodeNoMatch, "every sensor that matches %.200s is out of service", s.text())
+	}
+	sel.key = s.key(len(sel.skipped) > 0)
+	if s.by == nil {
+		sel.sets = []*Set{{Key: sel.key, Members: members}}
+	} else if sel.sets, err = s.groups(members, len(sel.skipped) > 0); err != nil {
+		return nil, err
+	}
+	sel.limits = make([]setLimits, len(sel.sets))
+	for i, set := range sel.sets {
+		sel.limits[i] = summarize(sensors, set.Members)
+	}
+	return sel, nil
+}
+
+// groups are in the order of their values. Sensors that lack the label form a group whose value is empty.
+// A group has the key of the selector that names it outright, so the two share evidence and probes.
+func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
+	byValue := map[string]*Set{}
+	for _, i := range members {
+		value := s.by.Of(i)
+		set := byValue[value]
+		if set == nil {
+			if len(byValue) == MaxGroups {
+				return nil, mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.by.Name(), MaxGroups)
+			}
+			set = &Set{Key: s.text(condition(s.by, "=", value)), Value: value}
+			if skipped {
+				set.Key += inService
+			}
+			byValue[value] = set
+		}
+		set.Members = append(set.Members, i)
+	}
+	sets := make([]*Set, 0, len(byValue))
+	for _, value := range slices.Sorted(maps.Keys(byValue)) {
+		sets = append(sets, byValue[value])
+	}
+	return sets, nil
+}
+
+// question takes time in proportion to the number of sets, not of sensors.
+func (sel *selection) question(st *statement) *Question {
+	q := &Question{
+		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Test: st.test, Decision: st.decision,
+		Unit: sel.unit, Grouped: sel.grouped, Sets: sel.sets, Limits: make([]interval.Interval, len(sel.sets)),
+		Skipped: sel.skipped, skippedIDs: sel.skippedIDs,
+	}
+	if st.aggregate == Count {
+		q.Key += " " + st.test.String()
+		q.Unit = CountUnit
+	}
+	q.Key += ")"
+	for i := range sel.limits {
+		q.Limits[i] = sel.limits[i].aggregate(st.aggregate, st.test)
+	}
+	return q
+}
+
+// bytes estimates the memory that the selection holds.
+func (sel *selection) bytes() int {
+	const perSet, perMember, perSkipped, perLimit = 256, 4, 20, 16
+	total := len(sel.key) + perSkipped*len(sel.skipped)
+	for i, set := range sel.sets {
+		total += perSet + len(set.Key) + perMember*cap(set.Members) + perLimit*(len(sel.limits[i].lows)+len(sel.limits[i].highs))
+	}
+	return total
+}
