@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 )
@@ -42,7 +43,7 @@ func (c *Client) CallServer(ctx context.Context, index int, method, path string,
 
 // call gives up on a server that stops passing health checks, so that a paused one cannot hang the caller.
 func (c *Client) call(ctx context.Context, s *server, method, path string, body []byte) ([]byte, error) {
-	ctx, release := s.until(ctx, down)
+	ctx, release := s.whileUp(ctx)
 	defer release()
 	response, err := c.send(ctx, s, method, path, body)
 	if err != nil {
@@ -52,10 +53,10 @@ func (c *Client) call(ctx context.Context, s *server, method, path string, body 
 	return io.ReadAll(response.Body)
 }
 
-// until keeps the server under watch, and returns a context that ends if its health changes to bad or worse.
-func (s *server) until(ctx context.Context, bad health) (context.Context, func()) {
+// whileUp keeps the server under watch, and returns a context that ends if it is found to be down from now on.
+func (s *server) whileUp(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	changed, before := s.changes.next(), s.health()
+	earlier := s.fault.Load()
 	s.owed.Add(1)
 	s.attend()
 	go func() {
@@ -64,13 +65,10 @@ func (s *server) until(ctx context.Context, bad health) (context.Context, func()
 			select {
 			case <-ctx.Done():
 				return
-			case <-changed:
-				changed = s.changes.next()
-				now := s.health()
-				if now != before && now >= bad {
+			case <-time.After(checkTimeout):
+				if s.fault.Load() != earlier && s.health() == down {
 					cancel(errSilent)
 				}
-				before = now
 			}
 		}
 	}()

@@ -9,22 +9,22 @@ import (
 	"halden.example/bracket/api"
 )
 
-// Refusal is the error for a query that could not be answered as tightly as was asked.
+// RefusalError is the error for a query that could not be answered as tightly as was asked.
 // Its interval still holds the true value.
-type Refusal struct {
+type RefusalError struct {
 	Reply *api.Reply
 	// Cause says what went wrong with the servers, when the reason is no_server.
 	Cause error
 }
 
-func (r *Refusal) Error() string {
+func (r *RefusalError) Error() string {
 	if r.Cause != nil {
 		return fmt.Sprintf("refused (%s): %v", r.Reply.Reason, r.Cause)
 	}
 	return fmt.Sprintf("refused (%s): between %g and %g", r.Reply.Reason, r.Reply.Low, r.Reply.High)
 }
 
-// Query returns an answer, or else an error: a *Refusal, an *api.Error for a mistake in the request
+// Query returns an answer, or else an error: a *RefusalError, an *api.Error for a mistake in the request
 // or the token, or the context's error. It returns by the request's deadline, or the context's if that is sooner.
 func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, error) {
 	if request.DeadlineMs < api.MinDeadlineMs || request.DeadlineMs > api.MaxDeadlineMs {
@@ -36,13 +36,18 @@ func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, er
 		deadline = sooner
 	}
 	reply, err := newRace(c, request, deadline).run(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case reply == nil:
-		return nil, &Refusal{Reply: api.NoServerReply(), Cause: c.faults()}
-	case reply.Status != api.Answer:
-		return nil, &Refusal{Reply: reply}
+	}
+	if reply == nil {
+		return nil, &RefusalError{Reply: api.NoServerReply(), Cause: c.faults()}
+	}
+	return onlyAnswer(reply)
+}
+
+func onlyAnswer(reply *api.Reply) (*api.Reply, error) {
+	if reply.Status != api.Answer {
+		return nil, &RefusalError{Reply: reply}
 	}
 	return reply, nil
 }
@@ -51,7 +56,7 @@ func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, er
 // a refusal comes back as a reply, so the caller must read its Status.
 func (c *Client) Ask(ctx context.Context, request api.Request) (*api.Reply, error) {
 	reply, err := c.Query(ctx, request)
-	if refusal, ok := errors.AsType[*Refusal](err); ok {
+	if refusal, ok := errors.AsType[*RefusalError](err); ok {
 		return refusal.Reply, nil
 	}
 	return reply, err

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+var (
+	anAnswer  = api.Reply{Status: api.Answer, Low: 1, High: 2}
+	aQuestion = api.Request{Query: "sum(load)", Accuracy: api.Within(5), DeadlineMs: 10_000}
+)
+
+func refusal(reason api.Reason, width float64) *api.Reply {
+	return &api.Reply{Status: api.Refusal, Reason: reason, High: width}
+}
+
+// fake is a server whose reply can be set, and which can be paused like a stopped process.
+type fake struct {
+	*httptest.Server
+	reply      atomic.Pointer[api.Reply]
+	delay      atomic.Int64
+	queries    atomic.Int64
+	deadlineMs atomic.Int64 // of the last query
+	running    sync.RWMutex
+	paused     bool
+}
+
+func (f *fake) pause() {
+	f.running.Lock()
+	f.paused = true
+}
+
+func (f *fake) resume() {
+	if f.paused {
+		f.paused = false
+		f.running.Unlock()
+	}
+}
+
+func (f *fake) kill() {
+	_ = f.Listener.Close()
+	f.CloseClientConnections()
+}
+
+func (f *fake) current() *api.Reply {
+	f.running.RLock()
+	defer f.running.RUnlock()
+	return f.reply.Load()
+}
+
+func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/readyz":
+		if f.current().Reason == api.NoQuorum {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	case "/v1/query":
+		var request api.Request
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		f.queries.Add(1)
+		f.deadlineMs.Store(int64(request.DeadlineMs))
+		time.Sleep(time.Duration(f.delay.Load()))
+		_ = json.NewEncoder(w).Encode(f.current())
+	case "/v1/watch":
+		for r.Context().Err() == nil {
+			data, _ := json.Marshal(f.current())
+			_, _ = fmt.Fprintf(w, "event: heartbeat\ndata: {}\n\nevent: reply\ndata: %s\n\n", data)
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// cluster starts n fakes that answer with their own index as the version. The client starts on the first.
+func cluster(tb testing.TB, n int) (*Client, []*fake) {
+	tb.Helper()
+	fakes := make([]*fake, n)
+	var addresses []string
+	for i := range fakes {
+		f, answer := new(fake), anAnswer
+		answer.Version = uint64(i)
+		f.reply.Store(&answer)
+		f.Server = httptest.NewServer(f)
+		tb.Cleanup(f.Close)
+		tb.Cleanup(f.resume)
+		fakes[i], addresses = f, append(addresses, f.Listener.Addr().String())
+	}
+	return connect(tb, Config{Servers: addresses}), fakes
+}
+
+func connect(tb testing.TB, config Config) *Client {
+	tb.Helper()
+	c, err := New(config)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(c.Close)
+	c.turn.Store(uint32(len(config.Servers) - 1))
+	return c
+}
+
+func mustAnswer(t *testing.T, c *Client) *api.Reply {
+	t.Helper()
+	answer, err := c.Query(t.Context(), aQuestion)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return answer
+}

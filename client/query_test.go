@@ -1,0 +1,196 @@
+package client
+
+import (
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+func mustRefuse(t *testing.T, c *Client, deadlineMs int) *RefusalError {
+	t.Helper()
+	request := aQuestion
+	request.DeadlineMs = deadlineMs
+	answer, err := c.Query(t.Context(), request)
+	refused, ok := errors.AsType[*RefusalError](err)
+	if answer != nil || !ok {
+		t.Fatalf("want a refusal and no answer, got %+v, %v", answer, err)
+	}
+	return refused
+}
+
+func TestSlowRepliesAreSpreadAndNotHedged(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	for i, f := range fakes {
+		f.delay.Store(int64(100 * time.Millisecond))
+		c.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
+	}
+	for range 6 {
+		mustAnswer(t, c)
+	}
+	for i, f := range fakes {
+		if got := f.queries.Load(); got != 2 {
+			t.Errorf("server %d got %d queries, want 2", i, got)
+		}
+	}
+}
+
+func TestFailsOverFromASickServer(t *testing.T) {
+	for name, sicken := range map[string]func(*fake){
+		"killed":     (*fake).kill,
+		"paused":     (*fake).pause,
+		"no quorum":  func(f *fake) { f.reply.Store(refusal(api.NoQuorum, 9)) },
+		"overloaded": func(f *fake) { f.reply.Store(refusal(api.Overloaded, 9)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, fakes := cluster(t, 2)
+			sicken(fakes[0])
+			if got := mustAnswer(t, c).Version; got != 1 {
+				t.Errorf("answered by server %d", got)
+			}
+		})
+	}
+}
+
+func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	c.servers[1].checkTime = time.Minute
+	fakes[0].pause()
+	mustAnswer(t, c)
+	if left := fakes[1].deadlineMs.Load(); left >= int64(aQuestion.DeadlineMs) {
+		t.Errorf("the hedge was given %d ms, not the time left", left)
+	}
+	for range 20 {
+		mustAnswer(t, c)
+	}
+	if got := fakes[0].queries.Load(); got > 1 {
+		t.Errorf("the paused server was sent %d queries", got)
+	}
+	fakes[0].resume()
+	for limit := time.Now().Add(10 * time.Second); mustAnswer(t, c).Version != 0; {
+		if time.Now().After(limit) {
+			t.Fatal("the resumed server was never used again")
+		}
+	}
+}
+
+func TestWaitsOutAnElection(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	for _, f := range fakes {
+		f.reply.Store(refusal(api.NoQuorum, 9))
+	}
+	time.AfterFunc(200*time.Millisecond, func() { fakes[0].reply.Store(&anAnswer) })
+	mustAnswer(t, c)
+}
+
+func TestKeepsTheTightestRefusal(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	for i, width := range []float64{9, 4, 7} {
+		fakes[i].reply.Store(refusal(api.Overloaded, width))
+		c.servers[i].checkTime = time.Minute
+	}
+	if got := mustRefuse(t, c, 10_000).Reply; got.High != 4 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestRefusalAboutSensorsIsFinal(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	c.servers[0].checkTime = time.Minute
+	fakes[0].reply.Store(refusal(api.Unreachable, 9))
+	if got := mustRefuse(t, c, 10_000).Reply; got.Reason != api.Unreachable || fakes[1].queries.Load() != 0 {
+		t.Errorf("got %+v after %d retries", got, fakes[1].queries.Load())
+	}
+}
+
+func TestNoServerIsUnbounded(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	fakes[0].kill()
+	fakes[1].pause()
+	got := mustRefuse(t, c, 300)
+	if got.Reply.Reason != api.NoServer || !math.IsInf(got.Reply.Low, -1) || !math.IsInf(got.Reply.High, 1) || got.Cause == nil {
+		t.Errorf("got %+v, %v", got.Reply, got.Cause)
+	}
+}
+
+func TestTokenAndAuthority(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/query" && r.Header.Get("Authorization") != "Bearer secret" {
+			w.WriteHeader(http.StatusUnauthorized)
+			_ = json.NewEncoder(w).Encode(api.Error{Code: "unauthorized", Message: "unknown token"})
+			return
+		}
+		_ = json.NewEncoder(w).Encode(anAnswer)
+	}))
+	defer server.Close()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	address := []string{server.Listener.Addr().String()}
+	mustAnswer(t, connect(t, Config{Servers: address, Token: "secret", CAFile: authority}))
+
+	_, err := connect(t, Config{Servers: address, Token: "guess", CAFile: authority}).Query(t.Context(), aQuestion)
+	if mistake, ok := errors.AsType[*api.Error](err); !ok || mistake.Code != "unauthorized" {
+		t.Errorf("a wrong token gave %v", err)
+	}
+	untrusted := mustRefuse(t, connect(t, Config{Servers: []string{server.URL}, Token: "secret"}), 1500)
+	if !strings.Contains(untrusted.Error(), "certificate") {
+		t.Errorf("an unknown authority gave %v", untrusted)
+	}
+}
+
+func TestBareAddressIsPlainOnlyOnLoopback(t *testing.T) {
+	for address, want := range map[string]string{
+		"127.0.0.1:7400":      "http://127.0.0.1:7400",
+		"[::1]:7400":          "http://[::1]:7400",
+		"grid.example:7400":   "https://grid.example:7400",
+		"http://192.0.2.1:1/": "http://192.0.2.1:1",
+		"ftp://grid.example":  "",
+		"":                    "",
+	} {
+		if got, err := baseURL(address, false); got != want || (err != nil) != (want == "") {
+			t.Errorf("%q gave %q, %v", address, got, err)
+		}
+	}
+}
+
+func TestCallLeavesSickServers(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	fakes[0].kill()
+	fakes[1].pause()
+	if body, err := c.Call(t.Context(), http.MethodGet, "/v1/query", nil); err != nil || !strings.Contains(string(body), `"version":2`) {
+		t.Errorf("got %s, %v", body, err)
+	}
+}
+
+func TestCallNeverRepeatsAChange(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	fakes[0].pause()
+	if _, err := c.Call(t.Context(), http.MethodPost, "/v1/query", nil); err == nil || fakes[1].queries.Load() != 0 {
+		t.Errorf("got %v after %d repeats", err, fakes[1].queries.Load())
+	}
+}
+
+// BenchmarkQuery includes the fake servers' work.
+func BenchmarkQuery(b *testing.B) {
+	c, _ := cluster(b, 3)
+	b.SetParallelism(32)
+	b.ReportAllocs()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			if _, err := c.Query(b.Context(), aQuestion); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
