@@ -1,0 +1,86 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"halden.example/bracket/api"
+)
+
+// admit judges what a reply says of itself. It returns nil if the reply cannot be compared with the truth.
+func (h hearing) admit(t *trial) *inquiry {
+	r := t.Reply
+	in := &inquiry{trial: t}
+	if t.question.by == "" {
+		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
+	} else {
+		in.claims = slices.SortedFunc(slices.Values(r.Groups), func(a, b api.Group) int { return cmp.Compare(a.Value, b.Value) })
+	}
+	if !slices.EqualFunc(in.claims, h.tracks, func(c api.Group, k *track) bool { return c.Value == k.value && c.Sensors == len(k.sensors) }) {
+		h.offences.add(t, dropped, "it speaks of %d sensors in %d groups, not of the %d in %d that match", r.Sensors, len(in.claims), h.sensors(), len(h.tracks))
+		return nil
+	}
+	for i := range in.claims {
+		if flaw := in.flaw(&in.claims[i]); flaw != "" {
+			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
+		}
+	}
+	// A server without a quorum, or without the time, has nothing to explain.
+	if t.Request.Explain && (len(r.Explain) > 0 || r.Status == api.Answer) {
+		if in.explained = h.explained(r); in.explained == nil {
+			h.offences.add(t, dropped, "its %d explanations are not of the %d sensors that match", len(r.Explain), h.sensors())
+		}
+	}
+	return in
+}
+
+// flaw says how one group's claim contradicts itself or the request, if it does.
+func (in *inquiry) flaw(claim *api.Group) string {
+	s, decision := claimed(claim), in.question.decision
+	switch {
+	case !(span{in.Reply.Low, in.Reply.High}).covers(s, 0):
+		return "lies outside the reply's interval"
+	case claim.Status == api.Refusal && in.Reply.Status == api.Answer:
+		return "is refused within an answer"
+	case claim.Status == api.Refusal && decision.operator != "" && claim.Verdict != api.Unknown:
+		return fmt.Sprintf("is refused with the verdict %q", claim.Verdict)
+	case claim.Status == api.Refusal:
+		return ""
+	case claim.Status != api.Answer:
+		return fmt.Sprintf("has the status %q", claim.Status)
+	case decision.operator == "" && s.width() > s.allowed(in.Request.Accuracy):
+		return fmt.Sprintf("is answered with width %.17g", s.width())
+	case decision.operator != "" && (claim.Verdict == api.Unknown || string(claim.Verdict) != decision.verdict(s.low, s.high)):
+		return fmt.Sprintf("is answered with the verdict %q, which %v does not prove", claim.Verdict, s)
+	}
+	return ""
+}
+
+// explained returns the sensor of each explanation, or nil unless they are exactly the sensors that match.
+func (h hearing) explained(r *api.Reply) []int32 {
+	sensors := make([]int32, len(r.Explain))
+	for i := range r.Explain {
+		var known bool
+		if sensors[i], known = h.Inventory.Find(r.Explain[i].Sensor); !known {
+			return nil
+		}
+	}
+	var matching []int32
+	for _, t := range h.tracks {
+		matching = append(matching, t.sensors...)
+	}
+	slices.Sort(matching)
+	if !slices.Equal(slices.Sorted(slices.Values(sensors)), matching) {
+		return nil
+	}
+	return sensors
+}
+
+func (s *sweep) sensors() int {
+	n := 0
+	for _, t := range s.tracks {
+		n += len(t.sensors)
+	}
+	return n
+}

@@ -1,0 +1,100 @@
+package check
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// stretch is the length of time that one class covers.
+const stretch = 10 * time.Second
+
+// trial is one record and what has been found out about it.
+type trial struct {
+	*Record
+	question *question
+	familiar bool
+	// excused says that a server fault frees the reply from having to be good.
+	excused bool
+	guilty  charges
+}
+
+type judge struct {
+	*Run
+	// trials are in order of sending.
+	trials   []trial
+	faults   *faults
+	index    *index
+	offences *offences
+}
+
+// Judge applies the whole rule for a valid run. It leaves the run unchanged.
+func Judge(run Run) *Result {
+	j := &judge{
+		Run:      &run,
+		trials:   inOrderOfSending(run.Records),
+		faults:   newFaults(&run),
+		index:    newIndex(run.Inventory),
+		offences: &offences{warmUp: run.WarmUp},
+	}
+	j.judgeAlone()
+	j.markFamiliar()
+	j.judgeVersions()
+	j.judgeReadings()
+	j.judgeTruth()
+	return j.result()
+}
+
+func inOrderOfSending(records []Record) []trial {
+	trials := make([]trial, len(records))
+	for i := range records {
+		trials[i].Record = &records[i]
+	}
+	slices.SortFunc(trials, func(a, b trial) int { return cmp.Compare(a.Sent, b.Sent) })
+	return trials
+}
+
+// judgeAlone parses each query, and finds what can be seen without the truth or another reply.
+func (j *judge) judgeAlone() {
+	questions := map[string]*question{}
+	for i := range j.trials {
+		t := &j.trials[i]
+		t.excused = j.faults.excuses(t.Sent, t.Received)
+		if t.Reply == nil {
+			j.offences.add(t, failed, "%s", t.Failure)
+			continue
+		}
+		if t.question = questions[t.Request.Query]; t.question == nil {
+			var err error
+			if t.question, err = parse(t.Request.Query); err != nil {
+				j.offences.add(t, failed, "the checker cannot read the query: %v", err)
+				continue
+			}
+			questions[t.Request.Query] = t.question
+		}
+		if took := t.Received - t.Sent; took > t.deadline() {
+			j.offences.add(t, late, "took %v", took)
+		} else if t.Reply.Reason == api.NoServer && !t.excused {
+			j.offences.add(t, late, "no server replied, and no server fault excuses that")
+		}
+	}
+}
+
+// inParallel calls do for every item, on all cores.
+func inParallel[T any](items []T, do func(T)) {
+	var taken atomic.Int64
+	var workers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0), len(items)) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= int64(len(items)); n = taken.Add(1) {
+				do(items[n-1])
+			}
+		})
+	}
+	workers.Wait()
+}

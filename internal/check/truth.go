@@ -1,0 +1,201 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// hearing judges the trials that can share one sweep.
+type hearing struct {
+	*judge
+	*sweep
+	// unknown caches, for each track, the places of the sensors that some circumstances put out of reach.
+	unknown map[circumstances][][]int32
+}
+
+// standing is how much of a reply held at the best instant tried so far. Each level includes those before it.
+type standing int
+
+const (
+	nothingHolds standing = iota
+	holdsTruth
+	holdsSilent
+	holdsAll
+)
+
+// inquiry is the search for an instant at which all of a reply holds.
+type inquiry struct {
+	*trial
+	// claims run parallel to the tracks.
+	claims    []api.Group
+	explained []int32
+	best      standing
+	bestAt    time.Duration
+	// found is the truth, or the silent sensors' bound, or the yardstick, that the reply then failed against.
+	found objection
+}
+
+type objection struct {
+	about string
+	span  span
+}
+
+// judgeTruth sweeps each set of sensors once for each stretch, whatever the number of replies and of count limits.
+func (j *judge) judgeTruth() {
+	type key struct {
+		aggregate, selector, by, operator string
+		skipOutOfService                  bool
+		stretch                           time.Duration
+	}
+	dockets := map[key][]*trial{}
+	for i := range j.trials {
+		t := &j.trials[i]
+		if q := t.question; q != nil && t.bounded() {
+			k := key{q.aggregate, q.selector, q.by, q.test.operator, t.Request.SkipOutOfService, t.Sent / stretch}
+			dockets[k] = append(dockets[k], t)
+		}
+	}
+	longestFirst := func(a, b []*trial) int { return len(b) - len(a) }
+	inParallel(slices.SortedFunc(maps.Values(dockets), longestFirst), j.hear)
+}
+
+func (j *judge) hear(docket []*trial) {
+	q := docket[0].question
+	groups := j.index.groups(q, docket[0].Request.SkipOutOfService)
+	if len(groups) == 0 {
+		for _, t := range docket {
+			j.offences.add(t, wrong, "the selector matches no sensor, so the reply should have been an error")
+		}
+		return
+	}
+	var limits []float64
+	if q.aggregate == "count" {
+		for _, t := range docket {
+			limits = append(limits, t.question.test.limit)
+		}
+		limits = easiestFirst(q.test.operator, limits)
+	}
+	h := hearing{j, j.newSweep(q, groups, limits), map[circumstances][][]int32{}}
+	var open []*inquiry
+	for _, t := range docket {
+		start := t.Sent - j.ClockError
+		open = h.pursue(open, start)
+		h.advance(start)
+		if in := h.admit(t); in != nil && !h.try(in, start) {
+			open = append(open, in)
+		}
+	}
+	h.pursue(open, never)
+}
+
+// pursue tries the open inquiries at every change of the truth up to until, and returns those still open.
+func (h hearing) pursue(open []*inquiry, until time.Duration) []*inquiry {
+	for len(open) > 0 && h.nextChange() <= until {
+		now := h.nextChange()
+		h.advance(now)
+		open = slices.DeleteFunc(open, func(in *inquiry) bool {
+			if now > in.Received+h.ClockError {
+				h.convict(in)
+				return true
+			}
+			return h.try(in, now)
+		})
+	}
+	return open
+}
+
+// try reports whether all of the reply holds now.
+func (h hearing) try(in *inquiry, now time.Duration) bool {
+	reached, found := h.test(in, now)
+	if reached > in.best || in.found.about == "" {
+		in.best, in.bestAt, in.found = reached, now, found
+	}
+	return reached == holdsAll
+}
+
+func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
+	test := in.question.test
+	for i, t := range h.tracks {
+		truth, doubt := t.gauge.read(test)
+		if exact := (span{truth, truth}); !claimed(&in.claims[i]).covers(exact, doubt) {
+			return nothingHolds, objection{t.name(), exact}
+		}
+	}
+	for i, sensor := range in.explained {
+		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.Sensors[sensor], &h.Truth[sensor]
+		v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(sampleAt(now, truth.Phase, spec.Period)))
+		if v < e.Low || e.High < v {
+			return nothingHolds, objection{e.Sensor, span{v, v}}
+		}
+	}
+	if c := h.faults.silence(in.trial); c.faults != "" {
+		for i, places := range h.outOfReach(c) {
+			least := h.tracks[i].withUnknown(places, test)
+			if !claimed(&in.claims[i]).covers(least, least.rounding()) {
+				return holdsTruth, objection{h.tracks[i].name(), least}
+			}
+		}
+	}
+	if in.Reply.Status == api.Answer || in.excused {
+		return holdsAll, objection{}
+	}
+	for i, places := range h.outOfReach(h.faults.hindrance(in.trial)) {
+		if claim := &in.claims[i]; claim.Status != api.Answer {
+			if yardstick := h.tracks[i].withUnknown(places, test); !in.justifies(yardstick, claimed(claim)) {
+				return holdsSilent, objection{h.tracks[i].name(), yardstick}
+			}
+		}
+	}
+	return holdsAll, objection{}
+}
+
+// justifies reports whether a refusal is good, given the yardstick.
+func (in *inquiry) justifies(yardstick, refusal span) bool {
+	if decision := in.question.decision; decision.operator != "" {
+		return decision.verdict(yardstick.low, yardstick.high) == string(api.Unknown)
+	}
+	accuracy := in.Request.Accuracy
+	farthest := max(-yardstick.low, yardstick.high)
+	slack := span{farthest, farthest}.allowed(accuracy) + refusal.rounding()
+	return yardstick.width() > yardstick.allowed(accuracy) && refusal.width() <= yardstick.width()+slack
+}
+
+func (h hearing) outOfReach(c circumstances) [][]int32 {
+	places, known := h.unknown[c]
+	if !known {
+		places = make([][]int32, len(h.tracks))
+		for i, t := range h.tracks {
+			for place, sensor := range t.sensors {
+				if h.faults.outOfReach(c, sensor) {
+					places[i] = append(places[i], int32(place))
+				}
+			}
+		}
+		h.unknown[c] = places
+	}
+	return places
+}
+
+func (h hearing) convict(in *inquiry) {
+	switch f := in.found; in.best {
+	case nothingHolds:
+		h.offences.add(in.trial, wrong, "true at no instant of its window; at %v %s was %.10g", in.bestAt, f.about, f.span.low)
+	case holdsTruth:
+		h.offences.add(in.trial, dropped, "with its unreachable sensors at their limits, %s is at least %v", f.about, f.span)
+	default:
+		h.offences.add(in.trial, badRefusal, "the yardstick for %s is %v, of width %.6g", f.about, f.span, f.span.width())
+	}
+}
+
+func claimed(g *api.Group) span { return span{g.Low, g.High} }
+
+func (t *track) name() string {
+	if t.value == "" {
+		return "the " + t.aggregate
+	}
+	return fmt.Sprintf("the %s of group %q", t.aggregate, t.value)
+}
