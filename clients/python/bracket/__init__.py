@@ -1,0 +1,27 @@
+"""Client for Bracket: bounded answers, on time, over sensors that are costly to contact."""
+
+from .client import Client
+from .replies import (
+    Answer,
+    BlockedStation,
+    Explanation,
+    Group,
+    Interval,
+    Reachable,
+    Refusal,
+    RefusedGroup,
+    RequestError,
+)
+
+__all__ = [
+    "Answer",
+    "BlockedStation",
+    "Client",
+    "Explanation",
+    "Group",
+    "Interval",
+    "Reachable",
+    "Refusal",
+    "RefusedGroup",
+    "RequestError",
+]

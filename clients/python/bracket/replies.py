@@ -1,0 +1,153 @@
+"""What a query returns.
+
+A refusal has no `low`, `high` or `verdict`, so code that forgets about refusals fails loudly.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
+
+Reason = Literal["unreachable", "too_slow", "no_quorum", "overloaded", "no_server"]
+
+
+class RequestError(Exception):
+    """A mistake in the query or the token. No server would accept it."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class Interval(NamedTuple):
+    """Holds the true value."""
+
+    low: float
+    high: float
+
+
+@dataclass(frozen=True)
+class Group:
+    """An answered group of a `by (label)` query."""
+
+    low: float
+    high: float
+    sensors: int
+    verdict: bool | None
+
+
+@dataclass(frozen=True)
+class RefusedGroup:
+    """A group that could not be made as tight as was asked."""
+
+    bound: Interval
+    sensors: int
+
+
+@dataclass(frozen=True)
+class BlockedStation:
+    """The blockers at one station."""
+
+    station: str
+    sensors: list[str]
+    silent_ms: int
+
+
+@dataclass(frozen=True)
+class Reachable:
+    """The aggregate over the sensors that did not block."""
+
+    sensors: int
+    low: float
+    high: float
+
+
+@dataclass(frozen=True)
+class Explanation:
+    """One sensor's part in a reply."""
+
+    sensor: str
+    station: str
+    low: float
+    high: float
+    incarnation: int
+    seq: int
+    probed: bool
+    why: str
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Reply:
+    unit: str = ""
+    sensors: int = 0
+    unreachable: int = 0
+    probed: int = 0
+    version: int = 0
+    cost: float = 0
+    id: str | None = None
+    instant_ms: int | None = None
+    certain: list[str] = field(default_factory=list)
+    possible: list[str] = field(default_factory=list)
+    skipped: list[str] = field(default_factory=list)
+    explain: list[Explanation] = field(default_factory=list)
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError("a reply is neither true nor false: test isinstance(reply, Answer), then its verdict")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Answer(_Reply):
+    """An interval as tight as was asked. `verdict` is None unless the query is a decision."""
+
+    low: float
+    high: float
+    verdict: bool | None = None
+    groups: Mapping[str, Group] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Refusal(_Reply):
+    """No answer. `bound` still holds the true value; for `no_server` it is infinite and `cause` says why."""
+
+    reason: Reason
+    bound: Interval = field(default=Interval(-math.inf, math.inf))
+    blockers: list[str] = field(default_factory=list)
+    blocked_stations: list[BlockedStation] = field(default_factory=list)
+    reachable: Reachable | None = None
+    groups: Mapping[str, Group | RefusedGroup] = field(default_factory=dict)
+    cause: str = ""
+
+
+def parse_reply(data: dict[str, Any]) -> Answer | Refusal:
+    """Raises KeyError or TypeError for JSON that is not a reply."""
+    data["explain"] = _build_all(Explanation, data.get("explain", []))
+    data["groups"] = {group["value"]: _parse_group(group) for group in data.get("groups", [])}
+    if data["status"] == "answer":
+        return _build(Answer, data | {"verdict": _verdict(data)})
+    data["blocked_stations"] = _build_all(BlockedStation, data.get("blocked_stations", []))
+    if "reachable" in data:
+        data["reachable"] = _build(Reachable, data["reachable"])
+    return _build(Refusal, data | {"bound": Interval(data["low"], data["high"])})
+
+
+def _parse_group(data: dict[str, Any]) -> Group | RefusedGroup:
+    if data["status"] == "answer":
+        return Group(data["low"], data["high"], data["sensors"], _verdict(data))
+    return RefusedGroup(Interval(data["low"], data["high"]), data["sensors"])
+
+
+def _verdict(data: dict[str, Any]) -> bool | None:
+    return {"yes": True, "no": False, None: None}[data.get("verdict")]
+
+
+_T = TypeVar("_T", Answer, Refusal, BlockedStation, Explanation, Reachable)
+
+
+def _build_all(kind: type[_T], items: list[dict[str, Any]]) -> list[_T]:
+    """Leaves out keys that a newer server has added."""
+    names = [f.name for f in fields(kind)]
+    return [kind(**{name: item[name] for name in names if name in item}) for item in items]
+
+
+def _build(kind: type[_T], data: dict[str, Any]) -> _T:
+    return _build_all(kind, [data])[0]

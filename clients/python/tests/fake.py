@@ -1,0 +1,53 @@
+"""A server whose reply can be set, and which can be paused like a stopped process."""
+
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+
+class Fake(ThreadingHTTPServer):
+    def __init__(self, version: int) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.status = 200
+        self.reply: dict[str, Any] = {"status": "answer", "low": 1, "high": 2, "version": version}
+        self.delay = 0.0
+        self.requests: list[dict[str, Any]] = []
+        self.running = threading.Event()
+        self.running.set()
+        threading.Thread(target=self.serve_forever, args=(0.01,), daemon=True).start()
+
+    def refuse(self, reason: str, width: float = 9) -> None:
+        self.reply = {"status": "refusal", "reason": reason, "low": 0, "high": width}
+
+    def kill(self) -> None:
+        self.running.set()
+        self.shutdown()
+        self.server_close()
+
+    def handle_error(self, request: object, client_address: object) -> None:
+        """Clients hang up on a paused server."""
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Fake
+
+    def do_GET(self) -> None:
+        self.respond(503 if self.server.reply.get("reason") == "no_quorum" else 200)
+
+    def do_POST(self) -> None:
+        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.requests.append(request | {"authorization": self.headers["Authorization"]})
+        time.sleep(self.server.delay)
+        self.respond(self.server.status)
+
+    def respond(self, status: int) -> None:
+        self.server.running.wait()
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(json.dumps(self.server.reply).encode())
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Keeps the test output readable."""

@@ -1,0 +1,107 @@
+import itertools
+import math
+import threading
+import time
+import unittest
+from unittest import mock
+
+from bracket import Answer, Client, Group, Interval, Refusal, RefusedGroup, RequestError
+
+from .fake import Fake
+
+# A busy test machine must not look like silence in the tests that count requests.
+never_silent = mock.patch("bracket._server.CHECK_GRACE", 60)
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.fakes = [Fake(version) for version in range(2)]
+        with mock.patch("random.randrange", return_value=0):
+            self.client = Client([fake.address for fake in self.fakes], token="secret")
+        self.addCleanup(self.client.close)
+        for fake in self.fakes:
+            self.addCleanup(fake.kill)
+
+    def answer(self) -> Answer:
+        reply = self.client.query("sum(load)", accuracy=0, deadline_ms=10_000)
+        assert isinstance(reply, Answer), reply
+        return reply
+
+    def refusal(self, deadline_ms: int = 10_000) -> Refusal:
+        reply = self.client.query("sum(load)", accuracy=0, deadline_ms=deadline_ms)
+        assert isinstance(reply, Refusal), reply
+        return reply
+
+    @never_silent
+    def test_slow_replies_are_spread_and_not_hedged(self) -> None:
+        for fake in self.fakes:
+            fake.delay = 0.1
+        self.assertEqual([self.answer().version for _ in range(4)], [0, 1, 0, 1])
+        self.assertEqual([len(fake.requests) for fake in self.fakes], [2, 2])
+
+    def test_sends_token_and_zero_accuracy(self) -> None:
+        self.answer()
+        request = self.fakes[0].requests[0]
+        self.assertEqual((request["authorization"], request["accuracy"]), ("Bearer secret", 0))
+
+    def test_leaves_a_killed_server(self) -> None:
+        self.fakes[0].kill()
+        self.assertEqual(self.answer().version, 1)
+
+    def test_leaves_a_server_that_is_not_bracket(self) -> None:
+        self.fakes[0].reply = {"hello": "world"}
+        self.assertEqual(self.answer().version, 1)
+
+    def test_hedges_past_a_paused_server_and_returns_to_it(self) -> None:
+        self.fakes[0].running.clear()
+        self.assertEqual(self.answer().version, 1)
+        self.assertLess(self.fakes[1].requests[0]["deadline_ms"], 10_000)
+        self.fakes[0].running.set()
+        limit = time.monotonic() + 10
+        while self.answer().version != 0:
+            self.assertLess(time.monotonic(), limit)
+
+    def test_waits_out_an_election(self) -> None:
+        answer = self.fakes[0].reply
+        for fake in self.fakes:
+            fake.refuse("no_quorum")
+        threading.Timer(0.2, setattr, (self.fakes[0], "reply", answer)).start()
+        self.assertEqual(self.answer().version, 0)
+
+    @never_silent
+    def test_keeps_the_tightest_refusal(self) -> None:
+        self.fakes[0].refuse("overloaded", 4)
+        self.fakes[1].refuse("overloaded", 9)
+        self.assertEqual(self.refusal().bound, (0, 4))
+        self.assertEqual([len(fake.requests) for fake in self.fakes], [1, 1])
+
+    def test_no_server_is_unbounded(self) -> None:
+        self.fakes[0].kill()
+        self.fakes[1].running.clear()
+        refusal = self.refusal(300)
+        self.assertEqual((refusal.reason, refusal.bound), ("no_server", (-math.inf, math.inf)))
+        self.assertIn("ConnectionRefused", refusal.cause)
+
+    @never_silent
+    def test_a_refusal_cannot_be_used_as_an_answer(self) -> None:
+        self.fakes[0].refuse("unreachable")
+        self.fakes[0].reply["groups"] = [
+            {"value": "1", "status": "answer", "verdict": "no", "low": 0, "high": 1, "sensors": 3},
+            {"value": "2", "status": "refusal", "verdict": "unknown", "low": 0, "high": 9, "sensors": 4},
+        ]
+        refusal = self.refusal()
+        self.assertFalse(any(hasattr(refusal, name) for name in ("low", "high", "verdict")))
+        self.assertRaises(TypeError, bool, refusal)
+        self.assertEqual(refusal.groups, {"1": Group(0, 1, 3, False), "2": RefusedGroup(Interval(0, 9), 4)})
+
+    @never_silent
+    def test_a_mistake_is_raised(self) -> None:
+        self.fakes[0].status, self.fakes[0].reply = 400, {"code": "no_match", "error": "no such feeder"}
+        self.assertRaisesRegex(RequestError, "no such feeder", self.answer)
+        self.assertRaisesRegex(RequestError, "deadline_ms", self.refusal, 5)
+
+    @never_silent
+    def test_watch_yields_refusals_too(self) -> None:
+        self.fakes[1].refuse("too_slow")
+        replies = self.client.watch("sum(load)", accuracy=1, every_ms=1, deadline_ms=10_000)
+        self.assertEqual([type(reply) for reply in itertools.islice(replies, 3)], [Answer, Refusal, Answer])
