@@ -105,8 +105,8 @@ func encodePEM(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
-// writeFile replaces a file in one step, since a running party may be reading it. Only its owner can read it.
-func writeFile(dir, name string, content []byte) error {
+// WriteFile replaces a file in one step, since a running party may be reading it. Only its owner can read it.
+func WriteFile(dir, name string, content []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}

@@ -23,16 +23,10 @@ const (
 	maxCertificateBytes = 250 << 10
 )
 
-// The end is RFC 5280's date for "no expiry". The start allows for a device that boots with its clock at zero.
-var (
-	validFrom  = time.Date(1969, 1, 1, 0, 0, 0, 0, time.UTC)
-	validUntil = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
-)
-
 // Site is the folder that holds a site's authority, and a folder to hand to each party.
 type Site struct {
 	dir       string
-	authority tls.Certificate
+	authority *tls.Certificate
 }
 
 // Create makes a new site in dir, which must not exist, with an administrator's token and those parties.
@@ -61,12 +55,14 @@ func (s *Site) populate(parties []Party) error {
 	if err != nil {
 		return err
 	}
-	if s.authority, err = tls.X509KeyPair(identity, identity); err != nil {
+	authority, err := tls.X509KeyPair(identity, identity)
+	if err != nil {
 		return err
 	}
+	s.authority = &authority
 	if err := errors.Join(
-		writeFile(s.Folder(authorityFolder), identityFile, identity),
-		writeFile(s.Folder(AdminFolder), AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)),
+		WriteFile(s.Folder(authorityFolder), identityFile, identity),
+		WriteFile(s.Folder(AdminFolder), AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)),
 		s.publishRevoked(nil),
 		s.Replace(AdminFolder),
 	); err != nil {
@@ -86,7 +82,7 @@ func OpenSite(dir string) (*Site, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold a site's authority: %w", dir, err)
 	}
-	return &Site{dir: dir, authority: authority}, nil
+	return &Site{dir: dir, authority: &authority}, nil
 }
 
 // Folder returns the path of the named party's folder.
@@ -128,7 +124,7 @@ func (s *Site) Issue(p Party) error {
 func (s *Site) Replace(name string) error {
 	if name == AdminFolder {
 		token := rand.Text()
-		return errors.Join(writeFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(hashToken(token)))
+		return errors.Join(WriteFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(hashToken(token)))
 	}
 	old, err := s.certificateOf(name)
 	if err != nil {
@@ -191,11 +187,11 @@ func (s *Site) writeFolder(p Party) error {
 		if err != nil {
 			return err
 		}
-		if err := writeFile(dir, name, content); err != nil {
+		if err := WriteFile(dir, name, content); err != nil {
 			return err
 		}
 	}
-	return errors.Join(writeFile(dir, AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)), writeFile(dir, identityFile, identity))
+	return errors.Join(WriteFile(dir, AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)), WriteFile(dir, identityFile, identity))
 }
 
 // sign returns an identity file with a new key. A site's first certificate signs itself.
@@ -204,20 +200,11 @@ func (s *Site) sign(template *x509.Certificate) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	template.NotBefore, template.NotAfter = validFrom, validUntil
-	parent, signer := s.authority.Leaf, s.authority.PrivateKey
-	if parent == nil {
-		parent, signer = template, key
-	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
-	if err != nil {
-		return nil, err
-	}
+	identity, certificate, err := Sign(template, key, s.authority)
 	if len(certificate) > maxCertificateBytes {
 		return nil, fmt.Errorf("%d stations do not fit one certificate: divide them among more field processes", len(template.URIs))
 	}
-	private, err := x509.MarshalPKCS8PrivateKey(key)
-	return append(encodePEM("CERTIFICATE", certificate), encodePEM("PRIVATE KEY", private)...), err
+	return identity, err
 }
 
 func (s *Site) revoke(c *x509.Certificate) error {
@@ -255,10 +242,10 @@ func (s *Site) publish(name string, content []byte, serversOnly bool) error {
 	if err != nil {
 		return err
 	}
-	err = writeFile(s.Folder(authorityFolder), name, content)
+	err = WriteFile(s.Folder(authorityFolder), name, content)
 	for _, p := range parties {
 		if p.Server || !serversOnly {
-			err = errors.Join(err, writeFile(s.Folder(p.Name), name, content))
+			err = errors.Join(err, WriteFile(s.Folder(p.Name), name, content))
 		}
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -65,10 +66,8 @@ func (r Register) Decode(raw []byte) (float64, error) {
 		}
 		bits = bits<<16 | uint64(high)<<8 | uint64(low)
 	}
-	for _, pattern := range r.noData {
-		if bits == pattern {
-			return math.NaN(), ErrNoData
-		}
+	if slices.Contains(r.noData, bits) {
+		return math.NaN(), ErrNoData
 	}
 	return r.Apply(r.kind.value(bits)), nil
 }
