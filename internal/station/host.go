@@ -91,9 +91,9 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 // Report takes a sensor's push, or its reply to a probe.
 func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 	if s, m, sampling := h.member(now, station, r.Sensor); m != nil {
-		m.report(r, sampling)
-		s.heardFrom(m, sampling)
 		s.reports = append(s.reports, *r)
+		m.report(&s.reports[len(s.reports)-1], sampling)
+		s.heardFrom(m, sampling)
 	}
 }
 

@@ -34,6 +34,7 @@ type member struct {
 
 	seq            uint32
 	offer          wire.Promise
+	lastOffer      uint32
 	promiseChanged bool
 	// reportFrame is the frame that carried the latest report.
 	reportFrame     uint64
@@ -81,11 +82,21 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 	}
 	m.heard = max(m.heard, r.Sample)
 	if r.Seq <= m.seq {
+		r.Promise = wire.Promise{} // it was overtaken, and vouches will not speak for it
 		return
 	}
 	m.seq, m.promise, m.offer, m.promiseChanged = r.Seq, r.Promise, wire.Promise{}, false
 	m.through, m.told = r.Sample, r.Sample
 	m.bad, m.rateBroken = math.IsNaN(r.Values[len(r.Values)-1]), r.RateBroken
+}
+
+// offered remembers an offer on its way to the sensor. A number must never name two promises, so a repeat is blanked.
+func (m *member) offered(offer *wire.Promise) {
+	if offer.Number != 2*m.seq+1 || offer.Number == m.lastOffer {
+		*offer = wire.Promise{}
+		return
+	}
+	m.offer, m.lastOffer = *offer, offer.Number
 }
 
 // repeats reports whether a recent probe already asks for all that c does, and otherwise remembers c.

@@ -98,8 +98,8 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			if m.repeats(&c, sampling) {
 				continue
 			}
-		} else if c.Offer.Number == 2*m.seq+1 {
-			m.offer = c.Offer
+		} else {
+			m.offered(&c.Offer)
 		}
 		relay(&c)
 	}

@@ -1,0 +1,181 @@
+package evidence
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// Fits reports whether a frame speaks only of the station's own sensors, and makes sense.
+func (s *Store) Fits(station int32, f *wire.Frame) bool {
+	size := s.Inventory.Stations[station].End - s.Inventory.Stations[station].First
+	ok := f.Held >= 0
+	own := func(sensor uint16) { ok = ok && int32(sensor) < size }
+	for i := range f.Reports {
+		own(f.Reports[i].Sensor)
+		ok = ok && f.Reports[i].Seq > 0 && len(f.Reports[i].Values) > 0
+	}
+	for i := range f.Promises {
+		own(f.Promises[i].Sensor)
+	}
+	for i := range f.Health {
+		own(f.Health[i].Sensor)
+	}
+	for _, sensor := range f.Resent {
+		own(sensor)
+	}
+	for i := 0; f.Vouch != nil && i < len(f.Vouch.Behind); i++ {
+		own(f.Vouch.Behind[i].Sensor)
+		ok = ok && (i == 0 || f.Vouch.Behind[i-1].Sensor < f.Vouch.Behind[i].Sensor)
+	}
+	return ok
+}
+
+// Apply takes the next frame of a station, which must fit. It calls brokeRate for each sensor that has newly
+// lost its declared rate, and returns the cost of the cheapest sensor that the vouch extended, or zero for none.
+func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRate func(sensor int32)) (vouchCost float64) {
+	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	if f.Snapshot {
+		s.forgetPromises(station)
+		if f.Incarnation != state.Incarnation {
+			s.forgetSamples(station)
+			state.Incarnation, state.sampling = f.Incarnation, clock.Relation{}
+		}
+	}
+	state.sampling.Observe(f.Echo, f.Held, f.Sampling, arrived)
+
+	loseRate := func(sensor int32, broken bool) {
+		if step := &s.Sensors[sensor].Step; broken && !math.IsInf(*step, 1) {
+			*step = math.Inf(1)
+			brokeRate(sensor)
+		}
+	}
+	for i := range f.Reports {
+		r := &f.Reports[i]
+		loseRate(first+int32(r.Sensor), r.RateBroken)
+		s.report(first+int32(r.Sensor), r)
+	}
+	for i := range f.Promises {
+		sensor := &s.Sensors[first+int32(f.Promises[i].Sensor)]
+		sensor.Seq, sensor.Promise = f.Promises[i].Seq, f.Promises[i].Promise
+	}
+	for _, health := range f.Health {
+		loseRate(first+int32(health.Sensor), health.RateBroken)
+		s.Sensors[first+int32(health.Sensor)].learn(arrived, health)
+	}
+	if f.Vouch == nil {
+		return 0
+	}
+	state.Vouched = max(state.Vouched, f.Vouch.Through)
+	return s.vouch(station, f.Vouch)
+}
+
+func (s *Store) forgetPromises(station int32) {
+	for i, end := s.Inventory.Stations[station].First, s.Inventory.Stations[station].End; i < end; i++ {
+		s.Sensors[i].Promise, s.Sensors[i].Seq = wire.Promise{}, 0
+	}
+}
+
+// forgetSamples is for a station that has restarted, and so may number its samples anew.
+func (s *Store) forgetSamples(station int32) {
+	state := &s.Stations[station]
+	if state.Incarnation == 0 {
+		return
+	}
+	state.Vouched = -clock.Never
+	for _, bank := range s.Banks[state.FirstBank:state.EndBank] {
+		for k := range bank.rowMask + 1 {
+			clear(s.row(&bank, k))
+		}
+		for i := bank.First; i < bank.End; i++ {
+			s.Sensors[i].Latest, s.Sensors[i].latestSeq = s.Sensors[i].Limits, 0
+		}
+	}
+}
+
+func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
+	if health.Lag > 0 {
+		sensor.Lag = health.Lag
+	}
+	sensor.Bad, sensor.SilentSince = health.Bad, clock.Never
+	if health.SilentFor > 0 {
+		sensor.SilentSince = arrived.Add(-health.SilentFor)
+	}
+}
+
+func (s *Store) report(index int32, r *wire.Report) {
+	sensor := &s.Sensors[index]
+	bad := false
+	for i, v := range r.Values {
+		value := interval.Point(v)
+		if bad = !sensor.Limits.Contains(v); bad {
+			value = sensor.Limits
+		}
+		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
+	}
+	if r.Seq > sensor.Seq {
+		sensor.Seq, sensor.Promise, sensor.Bad = r.Seq, r.Promise, bad
+	}
+}
+
+func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
+	state, first, behind := &s.Stations[station], s.Inventory.Stations[station].First, vouch.Behind
+	for b := state.FirstBank; b < state.EndBank; b++ {
+		bank := &s.Banks[b]
+		current := vouch.Through.Sample(bank.Period)
+		for i := bank.First; i < bank.End; i++ {
+			through := current
+			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
+				through, behind = min(through, behind[0].Through), behind[1:]
+			}
+			if s.extend(bank, i, through) && cheapest != 1 {
+				if cost := s.Inventory.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
+					cheapest = cost
+				}
+			}
+		}
+	}
+	return cheapest
+}
+
+// extend turns a sensor's promise into evidence through a sample, and reports whether that added any.
+func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
+	sensor := &s.Sensors[index]
+	if !sensor.Promise.Live() || sensor.OutOfService {
+		return false
+	}
+	from := max(sensor.Promise.Start, through-bank.rowMask)
+	if sensor.latestSeq != 0 {
+		from = max(from, sensor.LatestSample+1)
+	}
+	for k := from; k <= through; k++ {
+		band := sensor.Promise.At(k).Meet(sensor.Limits)
+		byRate, _ := sensor.widened(k, bank.Period)
+		if both := band.Meet(byRate); both.Lo <= both.Hi {
+			band = both
+		}
+		if band.Lo <= band.Hi {
+			s.record(index, k, band, 2*sensor.Seq+1)
+		}
+	}
+	return from <= through
+}
+
+// record keeps evidence about sample k, unless its cell has gone to a newer sample.
+func (s *Store) record(index int32, k int64, value interval.Interval, mark uint32) {
+	sensor := &s.Sensors[index]
+	bank := &s.Banks[sensor.Bank]
+	if sensor.OutOfService || sensor.latestSeq != 0 && sensor.LatestSample-k > bank.rowMask {
+		return
+	}
+	c := &s.row(bank, k)[index-bank.First]
+	if c.holds(k) {
+		mark = max(mark, c.mark)&^1 | mark&1
+	}
+	*c = cell{Interval: value, sample: uint32(k), mark: mark}
+	if sensor.latestSeq == 0 || k >= sensor.LatestSample {
+		sensor.Latest, sensor.LatestSample, sensor.latestSeq = value, k, mark>>1
+	}
+}

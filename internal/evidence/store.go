@@ -1,0 +1,132 @@
+// Package evidence is what the leader can prove: for each sensor and recent sample, an interval that holds its value.
+//
+// Silence proves nothing. A promise becomes evidence only for the samples that a vouch covers, and evidence is
+// about numbered samples, so it never goes stale. It only stops being about the present.
+package evidence
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// Overdue is how long a declared rate may stand in for a silent sensor.
+	Overdue = 5 * time.Second
+	// Memory is how far back evidence is kept.
+	Memory = 5 * time.Second
+)
+
+// Store is the evidence about one inventory. Only Apply changes it.
+type Store struct {
+	Inventory *inventory.Inventory
+	Sensors   []Sensor
+	Banks     []Bank
+	Stations  []Station
+	cells     []cell
+}
+
+// Sensor is the present state of one sensor.
+type Sensor struct {
+	Bank int32
+	// Seq is the number of the latest report.
+	Seq    uint32
+	Limits interval.Interval
+	// Step is the most that the value can move in one sample: +Inf without a declared rate, or once that was broken.
+	Step float64
+	// Latest is the interval of the newest sample with evidence, LatestSample. It is the limits if latestSeq is zero.
+	Latest       interval.Interval
+	LatestSample int64
+	latestSeq    uint32
+
+	Bad, OutOfService bool
+	// Lag is the typical one-way delay between the sensor and its station.
+	Lag time.Duration
+	// SilentSince is clock.Never unless the station has reported the sensor silent.
+	SilentSince clock.Time
+	Promise     wire.Promise
+}
+
+// Bank is the sensors of one station that share a period, and so take each sample together.
+type Bank struct {
+	Station    int32
+	First, End int32
+	Period     time.Duration
+	// The bank's cells start at firstCell, one row for each of the last rowMask+1 samples.
+	firstCell int
+	rowMask   int64
+}
+
+// Station is what relates one station's samples to the leader's time.
+type Station struct {
+	Incarnation uint64
+	// Vouched is the latest time on the sampling clock that a vouch has spoken of.
+	Vouched            clock.Time
+	FirstBank, EndBank int32
+	sampling           clock.Relation
+}
+
+// cell is the evidence about one sample. It is empty while mark is zero.
+type cell struct {
+	interval.Interval
+	// sample is the low bits of the sample's number.
+	sample uint32
+	// mark is twice the report's Seq, plus one if the cell rests on a vouch.
+	mark uint32
+}
+
+// NewStore returns a store in which every sensor stands at its physical limits.
+func NewStore(inv *inventory.Inventory) *Store {
+	s := &Store{Inventory: inv, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations))}
+	cells := 0
+	for n, station := range inv.Stations {
+		firstBank := int32(len(s.Banks))
+		for first := station.First; first < station.End; {
+			bank := s.newBank(int32(n), first, station.End)
+			bank.firstCell = cells
+			cells += int(bank.rowMask+1) * int(bank.End-bank.First)
+			s.Banks, first = append(s.Banks, bank), bank.End
+		}
+		s.Stations[n] = Station{Vouched: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks))}
+	}
+	s.cells = make([]cell, cells)
+	return s
+}
+
+func (s *Store) newBank(station, first, stationEnd int32) Bank {
+	bank := Bank{Station: station, First: first, End: first, Period: s.Inventory.Sensors[first].Period}
+	for ; bank.End < stationEnd && s.Inventory.Sensors[bank.End].Period == bank.Period; bank.End++ {
+		row := &s.Inventory.Sensors[bank.End]
+		s.Sensors[bank.End] = Sensor{
+			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits,
+			Step:         wire.MaxStep(row.MaxRate, row.Period, row.Limits.Lo, row.Limits.Hi),
+			OutOfService: row.OutOfService != "", Lag: row.Latency / 2, SilentSince: clock.Never,
+		}
+	}
+	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
+	return bank
+}
+
+// row returns the cells in which the bank keeps sample k.
+func (s *Store) row(bank *Bank, k int64) []cell {
+	size := int(bank.End - bank.First)
+	first := bank.firstCell + int(k&bank.rowMask)*size
+	return s.cells[first : first+size]
+}
+
+func (c *cell) holds(k int64) bool { return c.sample == uint32(k) && c.mark != 0 }
+
+// widened is what the declared rate proves about sample k, given the latest evidence.
+func (sensor *Sensor) widened(k int64, period time.Duration) (interval.Interval, uint32) {
+	steps := max(k-sensor.LatestSample, sensor.LatestSample-k)
+	if sensor.latestSeq == 0 || math.IsInf(sensor.Step, 1) || steps > int64(Overdue/period) {
+		return sensor.Limits, 0
+	}
+	reach := sensor.Step * float64(steps)
+	return sensor.Limits.Meet(interval.Interval{Lo: sensor.Latest.Lo - reach, Hi: sensor.Latest.Hi + reach}), sensor.latestSeq
+}

@@ -1,0 +1,87 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+)
+
+// View is one bank at one instant of the leader's clock. It is good until the next Apply.
+type View struct {
+	// The sample current at the instant is one of First to Last. They differ when a boundary lies within the clocks' doubt.
+	First, Last int64
+	// Began is about when sample Last began, and Ends is the soonest that it may end, on the leader's clock.
+	Began, Ends clock.Time
+	Doubt       time.Duration
+	// Known is false until the station's clock has been related to the leader's. The other fields are then zero.
+	Known bool
+
+	store *Store
+	bank  *Bank
+	row   []cell
+}
+
+// View returns a bank as it was at an instant.
+func (s *Store) View(bank int32, instant clock.Time) View {
+	b := &s.Banks[bank]
+	sampling := &s.Stations[b.Station].sampling
+	if !sampling.Known() {
+		return View{store: s, bank: b}
+	}
+	earliest, latest := sampling.Theirs(instant)
+	last := latest.Sample(b.Period)
+	began := clock.StartOf(last, b.Period)
+	first := last
+	if earliest < began {
+		first = earliest.Sample(b.Period)
+	}
+	return View{
+		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
+		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.Period))),
+		store: s, bank: b, row: s.row(b, last),
+	}
+}
+
+// Basis is what an interval rests on. Where several samples may apply, it is the weakest of theirs.
+type Basis uint8
+
+// From strongest to weakest.
+const (
+	// Read means that the sensor reported the sample itself.
+	Read Basis = iota
+	Vouched
+	// Missing means that nothing has been heard of the sample, so only the declared rate or the limits bound it.
+	Missing
+)
+
+// At returns an interval that holds the sensor's value at the view's instant,
+// and the Seq of the newest report that it rests on, which is zero for none.
+func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
+	if v.First == v.Last && v.Known {
+		if c := &v.row[sensor-v.bank.First]; c.holds(v.Last) {
+			return c.Interval, Basis(c.mark & 1), c.mark >> 1
+		}
+	}
+	return v.hull(sensor)
+}
+
+func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
+	state := &v.store.Sensors[sensor]
+	if !v.Known || v.Last-v.First > v.bank.rowMask {
+		return state.Limits, Missing, 0
+	}
+	hull = interval.Interval{Lo: state.Limits.Hi, Hi: state.Limits.Lo}
+	for k := v.First; k <= v.Last; k++ {
+		c := v.store.row(v.bank, k)[sensor-v.bank.First]
+		basis, seq := Basis(c.mark&1), c.mark>>1
+		if !c.holds(k) {
+			basis = Missing
+			if c.Interval, seq = state.widened(k, v.bank.Period); seq == 0 {
+				return state.Limits, Missing, 0
+			}
+		}
+		hull, weakest, newest = hull.Hull(c.Interval), max(weakest, basis), max(newest, seq)
+	}
+	return hull, weakest, newest
+}
