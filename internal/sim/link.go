@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// Receive takes a message from a server, counted from 0. Orders to stations that are cut off are lost.
+func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
+	f.catchUp(now)
+	f.meter.down(down)
+	heard := *down
+	heard.Orders = make([]wire.Order, 0, len(down.Orders))
+	for i := range down.Orders {
+		order := &down.Orders[i]
+		index, hosted := f.byName[order.Station]
+		if !hosted {
+			continue
+		}
+		s := &f.sites[index]
+		f.meter.order(index, order, s.cut)
+		if s.cut {
+			continue
+		}
+		heard.Orders = append(heard.Orders, *order)
+		if f.config.Acknowledged != nil && order.Ack != 0 {
+			s.ledger.acknowledged(time.Duration(now), down.Session, order.Ack, f.config.Acknowledged)
+		}
+	}
+	// A message that was all for stations that are cut off tells the others nothing, unless it greets them.
+	greets := down.Session > f.session
+	if !f.faults.allCut && (greets || len(heard.Orders) > 0 || len(down.Orders) == 0) {
+		f.session = max(f.session, down.Session)
+		f.host.Receive(now, server, &heard)
+	}
+}
+
+// uplink meters what the stations send, and loses the frames of those that are cut off.
+type uplink struct{ *Field }
+
+func (f uplink) Send(server int, up *wire.Up) {
+	f.meter.up(up)
+	sent := *up
+	sent.Frames = make([]wire.Frame, 0, len(up.Frames))
+	for i := range up.Frames {
+		frame := &up.Frames[i]
+		index := f.byName[frame.Station]
+		s := &f.sites[index]
+		if s.down {
+			continue
+		}
+		f.meter.frame(index, frame)
+		if f.config.Acknowledged != nil {
+			s.ledger.sent(time.Duration(f.now), up.Session, frame, s.devices)
+		}
+		if !s.cut {
+			sent.Frames = append(sent.Frames, *frame)
+		}
+	}
+	if !f.faults.allCut && (up.Seek || len(sent.Frames) > 0 || len(up.Frames) == 0) {
+		f.config.Uplink.Send(server, &sent)
+	}
+}

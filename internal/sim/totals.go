@@ -1,0 +1,53 @@
+package sim
+
+// Totals is what a field has cost and carried since it started.
+type Totals struct {
+	SensorCost  float64 `json:"sensor_cost"`
+	StationCost float64 `json:"station_cost"`
+	// ByQuantity divides SensorCost.
+	ByQuantity map[string]float64 `json:"sensor_cost_by_quantity"`
+
+	// Probes, Pushes and Retries are the contacts. A retry is a report that a station sent again.
+	Probes  uint64 `json:"probes"`
+	Pushes  uint64 `json:"pushes"`
+	Retries uint64 `json:"retries"`
+	// Vouches, BareFrames and BareOrders make up StationCost. The last two are exchanges without a contact.
+	Vouches    uint64 `json:"vouches"`
+	BareFrames uint64 `json:"bare_frames"`
+	BareOrders uint64 `json:"bare_orders"`
+	// DoubleProbes reached a sensor that had already been probed for the same sample.
+	DoubleProbes uint64 `json:"double_probes"`
+	Signals      uint64 `json:"signals"`
+	// Bytes is filled in by whoever owns the sockets.
+	Bytes uint64 `json:"bytes"`
+}
+
+// Add adds the totals of another part of the field.
+func (t *Totals) Add(u Totals) { t.combine(u, 1) }
+
+// Since returns what has been spent after an earlier reading of the same field.
+func (t Totals) Since(earlier Totals) Totals {
+	var spent Totals
+	spent.Add(t)
+	spent.combine(earlier, -1)
+	return spent
+}
+
+func (t *Totals) combine(u Totals, sign int) {
+	t.SensorCost += float64(sign) * u.SensorCost
+	t.StationCost += float64(sign) * u.StationCost
+	if t.ByQuantity == nil {
+		t.ByQuantity = map[string]float64{}
+	}
+	for quantity, cost := range u.ByQuantity {
+		t.ByQuantity[quantity] += float64(sign) * cost
+	}
+	others := u.counts()
+	for i, count := range t.counts() {
+		*count += uint64(sign) * *others[i]
+	}
+}
+
+func (t *Totals) counts() []*uint64 {
+	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes}
+}
