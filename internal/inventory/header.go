@@ -14,6 +14,8 @@ const (
 	// maxTitleLines is how far down the header is looked for.
 	maxTitleLines  = 50
 	maxHeaderBytes = 64 << 10
+	// zipSignature begins every .xlsx and .ods file.
+	zipSignature = "PK\x03\x04"
 )
 
 // header is the row that names the columns.
@@ -26,6 +28,9 @@ type header struct {
 
 // findHeader consumes lines up to and including the first that names every required column.
 func findHeader(in *bufio.Reader) (header, error) {
+	if start, _ := in.Peek(len(zipSignature)); string(start) == zipSignature {
+		return header{}, errors.New(`this is a spreadsheet or an archive; save the sheet as "CSV UTF-8"`)
+	}
 	var closest header
 	for line := 1; line <= maxTitleLines; line++ {
 		text, err := in.ReadSlice('\n')

@@ -15,6 +15,8 @@ type Inventory struct {
 	ids, stations, quantities *Column
 	// labels is sorted by name.
 	labels []*Column
+	// silentOnMarks is set for a file that had no out_of_service column.
+	silentOnMarks bool
 }
 
 // Find returns the index of the sensor with this ID.
@@ -87,4 +89,22 @@ func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
 	next.Sensors = slices.Clone(v.Sensors)
 	next.Sensors[i].OutOfService = reason
 	return &next, nil
+}
+
+// WithMarksOf carries old's out-of-service marks over to an inventory read from a file that has no column for them.
+// Otherwise applying an ordinary sensor list would put every broken sensor back in service.
+func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
+	if !v.silentOnMarks {
+		return v
+	}
+	next := *v
+	next.Sensors = slices.Clone(v.Sensors)
+	for j := range old.Sensors {
+		if s := &old.Sensors[j]; s.OutOfService != "" {
+			if i, ok := v.Find(s.ID); ok {
+				next.Sensors[i].OutOfService = s.OutOfService
+			}
+		}
+	}
+	return &next
 }

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"halden.example/bracket/internal/source"
 )
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.
@@ -44,7 +46,9 @@ func Read(r io.Reader) (*Inventory, error) {
 	if err := t.numbers.settle(); err != nil {
 		return nil, err
 	}
-	return t.builder.finish(), nil
+	v := t.builder.finish()
+	v.silentOnMarks = !slices.Contains(h.names, fieldOutOfService)
+	return v, nil
 }
 
 func atLine(line int, err error) error { return fmt.Errorf("line %d: %w", line, err) }
@@ -93,6 +97,11 @@ func (t *table) addRow(line int, cells []string) error {
 	t.sensor, t.labels, t.numbers.line = defaults, t.labels[:0], line
 	for i, cell := range cells {
 		if err := t.addCell(i, cell); err != nil {
+			return err
+		}
+	}
+	if t.sensor.Source != "" {
+		if _, err := source.Parse(t.sensor.Source); err != nil {
 			return err
 		}
 	}

@@ -13,11 +13,10 @@ func (q *Question) Term(v interval.Interval) (term interval.Interval) {
 	if q.Aggregate != Count {
 		return v
 	}
-	limit, operator := q.Test.Limit, q.Test.Operator
-	if operator >= Below {
+	limit, inclusive := q.Test.Limit, q.Test.Operator&1 == 1
+	if q.Test.Operator >= Below {
 		v.Lo, v.Hi, limit = -v.Hi, -v.Lo, -limit
 	}
-	inclusive := operator&1 == 1
 	if v.Lo > limit || inclusive && v.Lo == limit {
 		term.Lo = 1
 	}

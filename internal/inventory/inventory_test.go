@@ -1,0 +1,98 @@
+package inventory
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func checkRoundTrips(t *testing.T, v *Inventory) {
+	t.Helper()
+	data, err := v.MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	restored, err := Unmarshal(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for form, back := range map[string]*Inventory{"binary": restored, "CSV": mustRead(t, exported(t, v))} {
+		if !slices.Equal(v.Sensors, back.Sensors) || !slices.Equal(v.LabelNames(), back.LabelNames()) || !Diff(v, back).Empty() {
+			t.Errorf("the %s form changed\n%s to\n%s", form, exported(t, v), exported(t, back))
+		}
+	}
+}
+
+func TestEmptyInventoryRoundTrips(t *testing.T) {
+	v, err := New(nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkRoundTrips(t, v)
+}
+
+func TestExportKeepsTextAsText(t *testing.T) {
+	for text, cell := range map[string]string{
+		"=1+1": "'=1+1", "+x": "'+x", "-x": "'-x", "@x": "'@x", "'=x": "''=x", "007": "'007", "3-4": "'3-4", "1.10": "'1.10",
+		"123456789012": "'123456789012", "17": "17", "'tis": "'tis", "a,\"b\"\nc": "\"a,\"\"b\"\"\nc\"", "a;=b": "a;=b",
+	} {
+		v, err := New(mustRead(t, clean).Sensors[:1], map[string][]string{"note": {text}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if v, err = v.WithOutOfService("l2", text); err != nil {
+			t.Fatal(err)
+		}
+		if got := exported(t, v); !strings.HasSuffix(got, ","+cell+","+cell+"\n") {
+			t.Errorf("%q was exported as %s", text, got)
+		}
+		checkRoundTrips(t, v)
+	}
+}
+
+func TestUnmarshalRefusesNewerAndDamagedData(t *testing.T) {
+	data, err := mustRead(t, clean).MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for end := range data {
+		if _, err := Unmarshal(data[:end]); err == nil {
+			t.Fatalf("accepted the first %d of %d bytes", end, len(data))
+		}
+	}
+	data[0]++
+	if _, err := Unmarshal(data); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestMarksOutliveAFileThatDoesNotMentionThem(t *testing.T) {
+	plain := mustRead(t, clean)
+	marked, err := plain.WithOutOfService("l2", "flooded")
+	if err != nil || plain.Sensors[0].OutOfService != "" {
+		t.Fatalf("error %v, original %+v", err, plain.Sensors[0])
+	}
+	if got := mustRead(t, clean).WithMarksOf(marked).Sensors[0].OutOfService; got != "flooded" {
+		t.Errorf("a file with no column for marks left %q", got)
+	}
+	if got := mustRead(t, exported(t, plain)).WithMarksOf(marked).Sensors[0].OutOfService; got != "" {
+		t.Errorf("an empty cell left %q", got)
+	}
+	if _, err := plain.WithOutOfService("nobody", "x"); err == nil {
+		t.Error("marked a sensor that does not exist")
+	}
+}
+
+func TestDiff(t *testing.T) {
+	next := strings.NewReplacer("t1,", "t2,", "l1,mill", "l1,dock", "2.25", "3", "south", "east").Replace(clean)
+	want := Changes{
+		Added:   []string{"t2"},
+		Edited:  []Edit{{"l2", []string{"max", "region"}}},
+		Moved:   []Move{{"l1", "mill", "dock"}},
+		Retired: []string{"t1"},
+	}
+	if got := Diff(mustRead(t, clean), mustRead(t, next)); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %#v", got)
+	}
+}
