@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"halden.example/bracket/internal/interval"
 )
 
 const (
@@ -17,8 +19,8 @@ const (
 	redialAfter   = time.Second
 )
 
-// ErrLate is the cause of a reading that did not arrive in time.
-var ErrLate = errors.New("no reply in time")
+// errLate is the cause of a reading that did not arrive in time.
+var errLate = errors.New("no reply in time")
 
 // Reading is a value in the inventory's unit, or NaN and the cause.
 type Reading struct {
@@ -42,8 +44,9 @@ type Device struct {
 	// Period is that of all its sensors.
 	Period time.Duration
 
-	wait time.Duration
-	dial func(ctx context.Context) (connection, error)
+	limits []interval.Interval
+	wait   time.Duration
+	dial   func(ctx context.Context) (connection, error)
 
 	// turn is held while the fields below are in use, which can be for longer than Read waits.
 	turn       chan struct{}
@@ -58,9 +61,12 @@ func (d *Device) Read(ctx context.Context) []Reading {
 	ctx, cancel := context.WithTimeout(ctx, d.wait)
 	defer cancel()
 	var mu sync.Mutex
-	readings := slices.Repeat([]Reading{unknown(ErrLate)}, len(d.Sensors))
+	readings := slices.Repeat([]Reading{unknown(errLate)}, len(d.Sensors))
 	deadline, _ := ctx.Deadline()
 	deliver := func(point int, r Reading) {
+		if limits := d.limits[point]; r.Err == nil && !limits.Contains(r.Value) {
+			r = unknown(fmt.Errorf("%g is not within its limits, %g to %g", r.Value, limits.Lo, limits.Hi))
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		// After a pause of this process, a reply can get here before the timer has ended ctx.
@@ -77,7 +83,7 @@ func (d *Device) Read(ctx context.Context) []Reading {
 		}()
 	case <-ctx.Done():
 	}
-	failure := ErrLate
+	failure := errLate
 	select {
 	case err := <-done:
 		if err != nil && time.Now().Before(deadline) {
@@ -88,7 +94,7 @@ func (d *Device) Read(ctx context.Context) []Reading {
 	mu.Lock()
 	defer mu.Unlock()
 	for i, r := range readings {
-		if errors.Is(r.Err, ErrLate) {
+		if errors.Is(r.Err, errLate) {
 			readings[i].Err = failure
 		}
 	}
@@ -108,7 +114,7 @@ func (d *Device) exchange(ctx context.Context, deliver func(int, Reading)) (err 
 		return nil
 	}
 	if ctx.Err() != nil {
-		return ErrLate
+		return errLate
 	}
 	if err := d.connect(ctx); err != nil || ctx.Err() != nil {
 		return err

@@ -23,7 +23,7 @@ func group(t *testing.T, o Options, sources ...string) []*Device {
 	t.Helper()
 	specs := make([]wire.Spec, len(sources))
 	for i, s := range sources {
-		specs[i] = wire.Spec{Period: time.Second, Source: s}
+		specs[i] = wire.Spec{Min: -1e18, Max: 1e18, Period: time.Second, Source: s}
 	}
 	devices := Group(specs, o)
 	for _, d := range devices {

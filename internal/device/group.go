@@ -1,24 +1,28 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/source"
 	"halden.example/bracket/internal/wire"
 )
 
-// ErrNoSource is the cause of every reading of a sensor whose source is empty.
-var ErrNoSource = errors.New("the inventory gives no source")
+var errNoSource = errors.New("the inventory gives no source")
 
 // Options are what a station knows of its devices beyond the inventory.
 type Options struct {
 	// OPCUADir holds the station's OPC UA certificate and passwords.
 	OPCUADir string
-	// Wait is how long a read may take. Zero means three quarters of the sensor's period, and at most 2 s.
+	// Wait is how long a read may take. Zero means WaitFor the sensor's period.
 	Wait time.Duration
 }
+
+// WaitFor returns how long a read may take, so that its outcome is known while its sample is still current.
+func WaitFor(period time.Duration) time.Duration { return min(period*3/4, 2*time.Second) }
 
 // Group puts each sensor in the Device of its Modbus unit or OPC UA server, and its period. It connects to nothing.
 // A sensor without a valid source gets a Device that gives the cause.
@@ -34,15 +38,13 @@ func Group(specs []wire.Spec, o Options) []*Device {
 		k := key{period: spec.Period}
 		sources[i], k.where = locate(spec.Source)
 		if byKey[k] == nil {
-			byKey[k] = &Device{Period: spec.Period, wait: o.Wait, turn: make(chan struct{}, 1)}
+			byKey[k] = &Device{Period: spec.Period, wait: cmp.Or(o.Wait, WaitFor(spec.Period)), turn: make(chan struct{}, 1)}
 			devices = append(devices, byKey[k])
 		}
-		byKey[k].Sensors = append(byKey[k].Sensors, i)
+		d := byKey[k]
+		d.Sensors, d.limits = append(d.Sensors, i), append(d.limits, interval.Interval{Lo: spec.Min, Hi: spec.Max})
 	}
 	for k, d := range byKey {
-		if d.wait == 0 {
-			d.wait = min(d.Period*3/4, 2*time.Second)
-		}
 		d.dial = func(ctx context.Context) (connection, error) {
 			switch where := k.where.(type) {
 			case source.Unit:
@@ -59,7 +61,7 @@ func Group(specs []wire.Spec, o Options) []*Device {
 // locate returns a source and its source.Unit or source.Endpoint, or else an error in their place.
 func locate(text string) (source.Source, any) {
 	if text == "" {
-		return nil, ErrNoSource
+		return nil, errNoSource
 	}
 	parsed, err := source.Parse(text)
 	if err != nil {

@@ -46,11 +46,8 @@ func TestModbusUnknownsSpareTheirNeighbours(t *testing.T) {
 	server.Do("set 1 holding 299 int16 abcd -50")
 	at := "modbus://" + server.Address + "/holding/"
 	readings := group(t, Options{Wait: patience}, at+"294?type=uint32", at+"298?type=int16", at+"299?type=int16&scale=0.5",
-		at+"300?type=int16", at+"296?type=float32")[0].Read(t.Context())
-	expect(t, readings[:4], "no-data", 0.0, -25.0, "illegal data address")
-	if !math.IsNaN(readings[4].Value) {
-		t.Errorf("NaN was read as %v", readings[4].Value)
-	}
+		at+"300?type=int16", at+"296?type=float32", at+"299?type=int16&scale=1e18")[0].Read(t.Context())
+	expect(t, readings, "no-data", 0.0, -25.0, "illegal data address", "NaN is not within", "-5e+19 is not within")
 }
 
 func TestModbusRequestsAreFewAndLegal(t *testing.T) {

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/device"
+	"halden.example/bracket/internal/driver"
+	"halden.example/bracket/internal/fieldlink"
+)
+
+func init() { register("station", "Run one field process that reads real devices.", &stationCommand{}) }
+
+// deviceFlags is embedded by the commands that read real devices.
+type deviceFlags struct {
+	OPCUADir string `name:"opcua-dir" env:"BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine's OPC UA certificate and passwords are kept."`
+}
+
+type stationCommand struct {
+	Server      []string `required:"" placeholder:"HOST:PORT" help:"Every server's field address."`
+	Credentials string   `type:"existingdir" placeholder:"DIR" help:"This process's folder from 'bracket credentials'. Needed unless every server is on loopback."`
+	Station     []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
+	deviceFlags
+}
+
+func (c *stationCommand) Run(ctx context.Context) error {
+	dialing, err := c.openCredentials(ctx)
+	if err != nil {
+		return err
+	}
+	stations := slices.Compact(slices.Sorted(slices.Values(c.Station)))
+	if len(stations) == 0 {
+		return errors.New("name the stations to host with --station, or give a field process's --credentials")
+	}
+	slog.Info("station process started", "stations", len(stations), "servers", c.Server)
+	driver.Run(ctx, driver.Config{
+		Stations: stations,
+		Servers:  len(c.Server),
+		Links:    fieldlink.Dial(ctx, c.Server, dialing),
+		Devices:  device.Options{OPCUADir: c.OPCUADir},
+	})
+	return nil
+}
+
+// openCredentials returns the TLS settings, if there are any, and settles which stations are hosted.
+func (c *stationCommand) openCredentials(ctx context.Context) (func() *tls.Config, error) {
+	if c.Credentials == "" {
+		return nil, creds.RequireLoopback(c.Server...)
+	}
+	identity, err := creds.Open(ctx, c.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	party := identity.Party()
+	if len(c.Station) == 0 {
+		c.Station = party.Stations
+	}
+	for _, name := range c.Station {
+		if !party.SpeaksFor(name) {
+			return nil, fmt.Errorf("the credentials of %s do not name station %q", party.Name, name)
+		}
+	}
+	return identity.Dialing, nil
+}

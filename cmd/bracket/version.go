@@ -1,0 +1,21 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+)
+
+func init() { register("version", "Print the version of this program.", &versionCommand{}) }
+
+type versionCommand struct{}
+
+// Run prints what the go command stamped on the binary: a release tag, or else the commit's time and hash.
+func (*versionCommand) Run() error {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return errors.New("this binary was built without version information")
+	}
+	fmt.Println("bracket", info.Main.Version, info.GoVersion)
+	return nil
+}
