@@ -1,0 +1,64 @@
+// The parts of the HTTP API that the console uses. api/openapi.json describes the whole.
+
+interface Question {
+  query: string;
+  accuracy: string;
+  deadline_ms: number;
+}
+
+interface Reply {
+  status: "answer" | "refusal";
+  reason?: string;
+  verdict?: string;
+  low: number;
+  high: number;
+  unit: string;
+  sensors: number;
+  unreachable: number;
+  probed: number;
+  cost: number;
+  blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
+  reachable?: { sensors: number; low: number; high: number };
+  groups?: { value: string; status: string; verdict?: string; low: number; high: number; sensors: number }[];
+  explain?: Explanation[];
+}
+
+interface Explanation {
+  sensor: string;
+  station: string;
+  low: number;
+  high: number;
+  probed: boolean;
+  why: string;
+}
+
+interface Field {
+  stations: number;
+  stations_synced: number;
+  unreachable: number;
+  unreachable_sensors?: { sensor: string; station: string; silent_ms: number }[];
+  probes: number;
+  pushes: number;
+  vouches: number;
+  sensor_cost: number;
+  station_cost: number;
+  streaming_cost_per_s: number;
+}
+
+interface Status {
+  server: number;
+  leader: number;
+  epoch: number;
+  ready: boolean;
+  policy: string;
+  sandbox: boolean;
+  inventory_version: number;
+  sensors: number;
+  out_of_service: number;
+  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number }[];
+  field?: Field;
+}
+
+interface Catalog {
+  quantities?: { name: string; sensors: number; labels?: { name: string; values: string[] }[] }[];
+}

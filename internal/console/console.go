@@ -1,0 +1,25 @@
+// Package console serves the web console: plain files that use only the public HTTP API.
+package console
+
+import (
+	"embed"
+	"net/http"
+	"path"
+)
+
+//go:embed static
+var files embed.FS
+
+// policy lets the page load nothing from outside, and makes the browser refuse to parse any string as HTML.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+
+// Handler serves the console from the root. The files hold no data, so they need no token.
+func Handler() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-cache")
+		http.ServeFileFS(w, r, files, path.Join("static", path.Clean("/"+r.URL.Path)))
+	})
+}

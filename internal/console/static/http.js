@@ -1,0 +1,49 @@
+import { find, findAs, setText } from "./dom.js";
+
+/** The server's complaint about a request. Asking again would not help. */
+export class Mistake extends Error {}
+
+const dialog = findAs("#sign-in", HTMLDialogElement);
+dialog.addEventListener("cancel", (event) => event.preventDefault());
+find("#sign-in form").addEventListener("submit", () => {
+  const input = findAs("#token", HTMLInputElement);
+  sessionStorage.setItem("token", input.value.trim());
+  input.value = "";
+});
+
+/** @param {boolean} rejected whether a token was tried */
+function askForToken(rejected) {
+  setText("#sign-in-note", rejected ? "That token was not accepted." : "It is kept only until this tab is closed.");
+  if (!dialog.open) dialog.showModal();
+  return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+}
+
+/**
+ * Returns only a successful response.
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function call(path, options) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
+  if (response.ok) return response;
+  const { error } = await response.json();
+  if (response.status === 401) {
+    if (token === sessionStorage.getItem("token")) await askForToken(token !== null);
+    throw new Error(error);
+  }
+  throw response.status < 500 ? new Mistake(error) : new Error(error);
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function getJSON(path, options = {}) {
+  return (await call(path, { signal: AbortSignal.timeout(3000), ...options })).json();
+}
+
+/** @param {number} ms */
+export function sleep(ms) {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

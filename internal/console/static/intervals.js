@@ -1,0 +1,133 @@
+// A question's sensors, each drawn as its interval. Drawing is bounded by pixels, not by sensors.
+import { find, findAs, setText } from "./dom.js";
+import { interval, number, words } from "./format.js";
+import { Plot } from "./plot.js";
+
+const ZOOMED_SENSORS = 300;
+const CANNOT_TIGHTEN = new Set(["too_slow", "silent", "bad_reading", "out_of_service"]);
+
+/** @type {Record<string, (sensor: Explanation) => number>} */
+const ORDERS = { value: (s) => s.low + s.high, width: (s) => s.high - s.low };
+
+const canvas = findAs("#intervals", HTMLCanvasElement);
+const order = findAs("#order", HTMLSelectElement);
+/** @type {Reply | undefined} */
+let current;
+/** @type {Explanation[]} */
+let shown = [];
+/** @type {number | undefined} the position of the first sensor shown, when zoomed in */
+let zoom;
+/** @type {number | undefined} the pointer's place across the plot, from 0 to 1 */
+let pointer;
+let area = { left: 0, right: 1 };
+
+order.addEventListener("change", () => arrange());
+find("#zoom-out").addEventListener("click", () => zoomTo(undefined));
+canvas.addEventListener("pointerleave", () => point(undefined));
+canvas.addEventListener("pointermove", (event) => point((event.offsetX - area.left) / (area.right - area.left)));
+canvas.addEventListener("click", () => {
+  if (pointer === undefined || shown.length <= ZOOMED_SENSORS) return;
+  zoomTo(Math.round(pointer * (shown.length - ZOOMED_SENSORS)));
+});
+
+export function resetIntervals() {
+  current = undefined;
+  zoomTo(undefined);
+}
+
+/** @param {Reply} reply */
+export function showIntervals(reply) {
+  current = reply;
+  arrange();
+}
+
+/** @param {number | undefined} first */
+function zoomTo(first) {
+  zoom = first;
+  find("#zoom-out").hidden = first === undefined;
+  arrange();
+}
+
+function arrange() {
+  const all = current?.explain ?? [];
+  const key = ORDERS[order.value];
+  shown = key ? all.toSorted((a, b) => key(a) - key(b)) : all;
+  if (zoom !== undefined) shown = shown.slice(zoom, zoom + ZOOMED_SENSORS);
+  const part = zoom === undefined ? "" : ` of ${number(all.length)}`;
+  const counts = `${number(shown.filter((s) => s.probed).length)} probed, ${number(shown.filter(blocks).length)} blocking`;
+  setText("#sensors-title", shown.length > 0 ? `${number(shown.length)}${part} sensors: ${counts}` : "Sensors");
+  drawIntervals();
+  point(pointer);
+}
+
+/** @param {Explanation} sensor */
+function blocks(sensor) {
+  return current?.status === "refusal" && CANNOT_TIGHTEN.has(sensor.why);
+}
+
+/** @param {number | undefined} place */
+function point(place) {
+  pointer = place !== undefined && place >= 0 && place < 1 ? place : undefined;
+  const sensor = pointer === undefined ? undefined : shown[Math.floor(pointer * shown.length)];
+  const about = sensor && `${sensor.sensor} at ${sensor.station}: ${interval(sensor, "")}, ${words(sensor.why)}.`;
+  setText("#pointed", (about ?? "Point at a sensor to read it.") + (shown.length > ZOOMED_SENSORS ? " Click to zoom in." : ""));
+}
+
+export function drawIntervals() {
+  if (canvas.clientWidth === 0) return;
+  const plot = new Plot(canvas);
+  area = plot;
+  if (shown.length === 0) return;
+  // Blockers stand at physical limits, which would flatten the rest.
+  const scaled = shown.every(blocks) ? shown : shown.filter((s) => !blocks(s));
+  plot.valueAxis(
+    scaled.reduce((least, s) => Math.min(least, s.low), Infinity),
+    scaled.reduce((most, s) => Math.max(most, s.high), -Infinity));
+  plot.text("probed", plot.left - 8, plot.bottom + 12, "right", plot.colours.muted);
+  plot.text("blocking", plot.left - 8, plot.top - 12, "right", plot.colours.muted);
+
+  const columns = Math.min(shown.length, Math.floor((plot.right - plot.left) / 3));
+  const pitch = (plot.right - plot.left) / columns;
+  const width = Math.min(24, columns < shown.length ? pitch : pitch * 0.75);
+  for (let i = 0; i < columns; i++) {
+    const sensors = shown.slice(Math.floor((i * shown.length) / columns), Math.floor(((i + 1) * shown.length) / columns));
+    const middle = plot.left + (i + 0.5) * pitch;
+    drawColumn(plot, sensors, Math.round(middle - width / 2), Math.round(middle + width / 2));
+  }
+}
+
+/**
+ * Where several sensors share a column, it is darker where more of their intervals lie.
+ * @param {Plot} plot
+ * @param {Explanation[]} sensors
+ * @param {number} left
+ * @param {number} right
+ */
+function drawColumn(plot, sensors, left, right) {
+  const { band, bandFill, alarm } = plot.colours;
+  const changes = new Int32Array(Math.ceil(plot.bottom) + 3);
+  for (const sensor of sensors) {
+    changes[Math.round(plot.y(sensor.high)) - 1]++;
+    changes[Math.round(plot.y(sensor.low)) + 1]--;
+  }
+  let [depth, since] = [0, 0];
+  changes.forEach((change, y) => {
+    if (change === 0) return;
+    if (depth > 0) {
+      plot.pen.globalAlpha = 0.25 + (0.75 * depth) / sensors.length;
+      plot.box(left, since, right, y, bandFill);
+    }
+    [depth, since] = [depth + change, y];
+  });
+  plot.pen.globalAlpha = 1;
+
+  const probed = sensors.filter((s) => s.probed);
+  for (const s of probed) plot.box(left, plot.y(s.high) - 1.5, right, plot.y(s.low) + 1.5, band);
+  if (probed.length > 0) plot.text("▲", (left + right) / 2, plot.bottom + 12, "center", band);
+  const blocking = sensors.filter(blocks);
+  if (blocking.length === 0) return;
+  const top = blocking.reduce((y, s) => Math.min(y, plot.y(s.high)), plot.bottom);
+  const bottom = blocking.reduce((y, s) => Math.max(y, plot.y(s.low)), plot.top);
+  for (let y = top; y <= bottom; y += 8) plot.box(left, y, right, Math.min(y + 5, bottom), alarm);
+  plot.text("✕", (left + right) / 2, plot.top - 12, "center", alarm);
+}
