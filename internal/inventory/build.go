@@ -21,7 +21,6 @@ func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
 			return nil, fmt.Errorf("label %s has %d values for %d sensors", name, len(columns[j]), len(sensors))
 		}
 	}
-	b.sensors = make([]Sensor, 0, len(sensors))
 	row := make([]string, len(names))
 	for i := range sensors {
 		for j := range row {
@@ -34,18 +33,21 @@ func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
 	return b.finish(), nil
 }
 
+const blockSize = 256
+
 // builder takes sensors one at a time and enforces the rules that span several of them.
 type builder struct {
 	// placeKind and places say where each sensor came from, such as "line" and 12.
 	placeKind string
 	places    []int32
 
-	sensors                   []Sensor
+	// blocks holds the sensors in the order given. One growing slice would spend longer on copying than on parsing.
+	blocks                    []*[blockSize]Sensor
 	ids, stations, quantities *Column
 	labels                    []*Column
 	stationSizes              []int
 	// firstOfQuantity maps a quantity, in lower case, to the first sensor that measures it.
-	firstOfQuantity map[string]int
+	firstOfQuantity map[string]int32
 }
 
 func newBuilder(placeKind string, labelNames []string) (*builder, error) {
@@ -53,7 +55,7 @@ func newBuilder(placeKind string, labelNames []string) (*builder, error) {
 		return nil, fmt.Errorf("there are %d labels; the most is %d", len(labelNames), maxLabels)
 	}
 	b := &builder{
-		placeKind: placeKind, firstOfQuantity: map[string]int{},
+		placeKind: placeKind, firstOfQuantity: map[string]int32{},
 		ids: newColumn(fieldID), stations: newColumn(fieldStation), quantities: newColumn(fieldQuantity),
 	}
 	for _, written := range labelNames {
@@ -71,7 +73,7 @@ func newBuilder(placeKind string, labelNames []string) (*builder, error) {
 
 // add takes one sensor. After an error the builder is of no further use.
 func (b *builder) add(place int, s Sensor, labels []string) error {
-	if len(b.sensors) == maxSensors {
+	if len(b.places) == maxSensors {
 		return fmt.Errorf("an inventory holds at most %d sensors", maxSensors)
 	}
 	if err := s.check(); err != nil {
@@ -79,7 +81,7 @@ func (b *builder) add(place int, s Sensor, labels []string) error {
 	}
 	id, first := b.ids.add(s.ID)
 	if !first {
-		return fmt.Errorf("duplicate id %q: %s has it too", s.ID, b.place(int(id)))
+		return fmt.Errorf("duplicate id %q: %s has it too", s.ID, b.place(id))
 	}
 	s.ID, s.Source, s.OutOfService = b.ids.values[id], strings.Clone(s.Source), strings.Clone(s.OutOfService)
 	if err := cmp.Or(b.joinStation(&s), b.joinQuantity(&s)); err != nil {
@@ -92,12 +94,17 @@ func (b *builder) add(place int, s Sensor, labels []string) error {
 			}
 		}
 	}
-	b.sensors = append(b.sensors, s)
+	if id%blockSize == 0 {
+		b.blocks = append(b.blocks, new([blockSize]Sensor))
+	}
+	*b.sensor(id) = s
 	b.places = append(b.places, int32(place))
 	return nil
 }
 
-func (b *builder) place(sensor int) string {
+func (b *builder) sensor(i int32) *Sensor { return &b.blocks[i/blockSize][i%blockSize] }
+
+func (b *builder) place(sensor int32) string {
 	return fmt.Sprintf("%s %d", b.placeKind, b.places[sensor])
 }
 
@@ -120,10 +127,10 @@ func (b *builder) joinQuantity(s *Sensor) error {
 	folded := strings.ToLower(s.Quantity)
 	i, seen := b.firstOfQuantity[folded]
 	if !seen {
-		b.firstOfQuantity[folded] = len(b.sensors)
+		b.firstOfQuantity[folded] = int32(len(b.places))
 		return nil
 	}
-	model := &b.sensors[i]
+	model := b.sensor(i)
 	if s.Quantity != model.Quantity {
 		return fmt.Errorf("quantity %q differs only in letter case from %q (%s); spell them alike",
 			s.Quantity, model.Quantity, b.place(i))
@@ -139,14 +146,17 @@ func (b *builder) joinQuantity(s *Sensor) error {
 func (b *builder) finish() *Inventory {
 	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels}
 	b.stations.index()
-	order := make([]int32, 0, len(b.sensors))
+	order := make([]int32, 0, len(b.places))
 	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {
 		first := len(order)
 		order = append(order, b.stations.Sensors(b.stations.codeOf[name])...)
 		slices.SortFunc(order[first:], b.compareWithinStation)
 		v.Stations = append(v.Stations, Station{Name: name, First: int32(first), End: int32(len(order))})
 	}
-	v.Sensors = permuted(b.sensors, order)
+	v.Sensors = make([]Sensor, len(order))
+	for i, from := range order {
+		v.Sensors[i] = *b.sensor(from)
+	}
 	for _, c := range append([]*Column{v.ids, v.stations, v.quantities}, v.labels...) {
 		c.reorder(order)
 	}
@@ -155,6 +165,6 @@ func (b *builder) finish() *Inventory {
 }
 
 func (b *builder) compareWithinStation(i, j int32) int {
-	x, y := &b.sensors[i], &b.sensors[j]
+	x, y := b.sensor(i), b.sensor(j)
 	return cmp.Or(cmp.Compare(x.Period, y.Period), strings.Compare(x.Quantity, y.Quantity), strings.Compare(x.ID, y.ID))
 }

@@ -53,7 +53,11 @@ func (c *Column) add(value string) (code int32, first bool) {
 
 // reorder makes the sensor at order[i] sensor i.
 func (c *Column) reorder(order []int32) {
-	c.codes = permuted(c.codes, order)
+	codes := make([]int32, len(order))
+	for i, from := range order {
+		codes[i] = c.codes[from]
+	}
+	c.codes = codes
 	c.index()
 }
 
@@ -71,12 +75,4 @@ func (c *Column) index() {
 		c.holders[c.starts[code+1]] = int32(sensor)
 		c.starts[code+1]++
 	}
-}
-
-func permuted[T any](items []T, order []int32) []T {
-	out := make([]T, len(order))
-	for i, from := range order {
-		out[i] = items[from]
-	}
-	return out
 }

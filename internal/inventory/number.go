@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -11,6 +12,8 @@ import (
 // notation is one way to write numbers: with a decimal point or with a decimal comma.
 type notation struct {
 	mark string
+	// alphabet is all that a number without thousands separators may contain.
+	alphabet string
 	// grouped matches a number with thousands separators.
 	grouped *regexp.Regexp
 	plain   *strings.Replacer
@@ -23,9 +26,10 @@ func newNotation(mark, otherMark string) notation {
 		replacements = append(replacements, string(r), "")
 	}
 	return notation{
-		mark:    mark,
-		grouped: regexp.MustCompile(`^[-+]?[1-9]\d{0,2}([` + separators + `]\d{3})+([` + mark + `]\d*)?$`),
-		plain:   strings.NewReplacer(replacements...),
+		mark:     mark,
+		alphabet: "0123456789+-eE" + mark,
+		grouped:  regexp.MustCompile(`^[-+]?[1-9]\d{0,2}([` + separators + `]\d{3})+([` + mark + `]\d*)?$`),
+		plain:    strings.NewReplacer(replacements...),
 	}
 }
 
@@ -37,17 +41,23 @@ const (
 var notations = [...]notation{decimalPoint: newNotation(".", ","), decimalComma: newNotation(",", ".")}
 
 func (n notation) parse(cell string) (float64, bool) {
-	if strings.Trim(strings.Replace(cell, n.mark, "", 1), "0123456789+-eE") != "" && !n.grouped.MatchString(cell) {
+	switch {
+	case strings.Trim(cell, n.alphabet) == "":
+		cell = strings.Replace(cell, n.mark, ".", 1)
+	case len(cell) >= len("1,000") && n.grouped.MatchString(cell):
+		cell = n.plain.Replace(cell)
+	default:
 		return 0, false
 	}
-	v, err := strconv.ParseFloat(n.plain.Replace(cell), 64)
+	v, err := strconv.ParseFloat(cell, 64)
 	return v, err == nil
 }
 
 // numberReader reads the numbers of one file. A number such as 1.234 has two readings. It is taken as a decimal,
 // and settle then refuses the file unless the other numbers bear that out.
 type numberReader struct {
-	line int
+	// line is being read; doubtedLine is the last that had a number with two readings.
+	line, doubtedLine int
 	// commaSeparated files use a decimal point unless they show otherwise.
 	commaSeparated bool
 	// proven says that some number could be read in that notation only.
@@ -57,8 +67,10 @@ type numberReader struct {
 }
 
 func (r *numberReader) read(column, cell string) (float64, error) {
-	if whole, err := strconv.ParseInt(cell, 10, 64); err == nil {
-		return float64(whole), nil
+	if isDigits(strings.TrimPrefix(cell, "-")) { // most cells, and the same in either notation
+		if whole, err := strconv.ParseFloat(cell, 64); err == nil {
+			return whole, nil
+		}
 	}
 	number := strings.Replace(cell, "−", "-", 1)
 	withPoint, pointFits := notations[decimalPoint].parse(number)
@@ -83,6 +95,7 @@ func (r *numberReader) read(column, cell string) (float64, error) {
 }
 
 func (r *numberReader) doubt(assumed int, column, cell string, decimal, thousands float64) {
+	r.doubtedLine = r.line
 	if r.doubts[assumed] == nil {
 		r.doubts[assumed] = atLine(r.line, fmt.Errorf("%s is %q, which could mean %v or %v; write %s0 or %v",
 			column, cell, decimal, thousands, cell, thousands))
@@ -99,4 +112,12 @@ func (r *numberReader) settle() error {
 		return err
 	}
 	return nil
+}
+
+// blame replaces a row's error with its likely cause, if that is a guess: a period of "1,000" is not too short.
+func (r *numberReader) blame(err error) error {
+	if r.doubtedLine != r.line {
+		return err
+	}
+	return cmp.Or(r.settle(), err)
 }

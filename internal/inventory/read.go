@@ -40,7 +40,7 @@ func Read(r io.Reader) (*Inventory, error) {
 		}
 		line, _ := rows.FieldPos(0)
 		if err := t.addRow(h.line+line, cells); err != nil {
-			return nil, atLine(h.line+line, err)
+			return nil, t.numbers.blame(atLine(h.line+line, err))
 		}
 	}
 	if err := t.numbers.settle(); err != nil {

@@ -163,6 +163,7 @@ func TestRefusalsNameCauseAndLine(t *testing.T) {
 		{edit("l1,", `"l1,`), "line 3: extraneous or missing \""},
 		{edit("12500", `"12,500"`), `line 3: max is "12,500", which could mean 12.5 or 12500`},
 		{"id;quantity;min;max\na;q;0;1.234\nb;q;0;2,5", `line 2: max is "1.234", which could mean 1.234 or 1234`},
+		{edit("1000", `"1,000"`), `line 2: period_ms is "1,000", which could mean 1 or 1000`},
 		{"id;quantity;min;max\na;q;0;1,234", `line 2: max is "1,234", which could mean`},
 		{"id,quantity,min,max,source\na,q,0,1,ftp://meter", "line 2: a source is modbus:"},
 		{crowded, `line 1002: station "default" has more than 1000 sensors`},
