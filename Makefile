@@ -1,3 +1,7 @@
+OUT ?= dist
+ARCH ?= $(shell go env GOARCH)
+VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
+
 # Two packages at a time, because many tests run real processes against real deadlines.
 .PHONY: test
 test:
@@ -5,7 +9,13 @@ test:
 
 .PHONY: build
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/bracket ./cmd/bracket
+	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o $(OUT)/bracket ./cmd/bracket
+
+# nfpm is run at a named version, which keeps its modules out of go.mod.
+NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
+.PHONY: deb
+deb: build
+	OUT=$(OUT) ARCH=$(ARCH) VERSION=$(VERSION) $(NFPM) package --config packaging/nfpm.yaml --packager deb --target $(OUT)
 
 # Needs the linters that .ci/run installs.
 .PHONY: lint
