@@ -90,6 +90,9 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			if r.settles(o) {
 				return o.reply, o.err
 			}
+			if r.best != nil && time.Until(r.deadline) < api.MinDeadlineMs*time.Millisecond && !slices.Contains(r.standing, running) {
+				return r.best, nil // too late for another server to do better
+			}
 		case <-changed:
 		case <-pause:
 			pause = nil
