@@ -1,0 +1,56 @@
+// Package cluster keeps one leader and one replicated log among 1 to 9 servers.
+//
+// A starting server cannot tell that its disk is old, and Raft loses committed entries if such a
+// server votes. So a Raft identity, here called a seat, lives in memory and ends with its process.
+// A server that finds a leader takes a new seat as a learner, and is promoted once it has caught up.
+// Servers that find none found a new Raft group, a generation, on the best of their disks.
+// docs/replication.md gives the argument and its limits.
+//
+// Member holds all the decisions, with no I/O, clock or goroutine. Server runs one on a real disk
+// and network.
+package cluster
+
+import "errors"
+
+const (
+	// MaxServers is the size of the largest cluster.
+	MaxServers = 9
+	// MaxServerNumber is the highest number that a server may have.
+	MaxServerNumber = 255
+	// EpochLimit is above every epoch.
+	EpochLimit = 1 << 21
+	// MaxProposal is the length of the longest proposal. The state must fit one peer message too.
+	MaxProposal = 200 << 20
+)
+
+// Events tells the user who leads. A member starts as if after Follow(0).
+type Events interface {
+	// Lead says that this server leads and has applied every earlier entry.
+	Lead(epoch uint64)
+	// Follow names the leader. It is 0 when none is known, and while catching up.
+	Follow(leader int)
+	// Confirmed says that a quorum upheld this leadership at some time after Confirm(token),
+	// and so after every call with a lower token.
+	Confirmed(epoch, token uint64)
+}
+
+// StateMachine is the state that the log builds. It must not change the bytes that it is given.
+type StateMachine interface {
+	Apply(data []byte)
+	Snapshot() []byte
+	// Restore replaces the whole state. An empty snapshot means the initial state.
+	Restore(snapshot []byte)
+}
+
+// Network may lose, delay, repeat and reorder messages. Bulk ones should not hold up the others.
+type Network interface {
+	Send(to int, msg []byte, bulk bool)
+}
+
+// The ways in which a proposal or a change of servers can end without success.
+var (
+	ErrNotLeader      = errors.New("this server is not the leader")
+	ErrBusy           = errors.New("too many changes are waiting to be stored")
+	ErrUnknownOutcome = errors.New("leadership was lost, so the change may or may not have been made")
+	ErrStopped        = errors.New("this server has stopped")
+)

@@ -1,0 +1,85 @@
+package cluster
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// partBytes is the most that one entry holds, so that no step takes long enough to delay a heartbeat.
+const partBytes = 256 << 10
+
+// entryKind is the first byte of an entry's data.
+type entryKind byte
+
+const (
+	entryOther    entryKind = iota // Raft's own
+	entryWhole                     // a proposal
+	entryPart                      // a piece of a long proposal; whole ones may come between pieces
+	entryLastPart                  // its last piece
+	entryMark                      // nothing for the state machine; its commit is what matters
+)
+
+func newEntry(kind entryKind, data []byte) *raftpb.Entry {
+	return &raftpb.Entry{Data: append([]byte{byte(kind)}, data...)}
+}
+
+func kindOf(entry *raftpb.Entry) entryKind {
+	if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
+		return entryOther
+	}
+	return entryKind(entry.GetData()[0])
+}
+
+// assembly puts proposals back together from entries.
+type assembly struct {
+	term   uint64
+	pieces [][]byte
+}
+
+// add returns the pieces of the proposal that entry completes, if any.
+func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
+	if entry.GetTerm() != a.term { // The leader that began the proposal will never finish it.
+		a.term, a.pieces = entry.GetTerm(), nil
+	}
+	switch kindOf(entry) {
+	case entryWhole:
+		pieces = [][]byte{entry.GetData()[1:]}
+	case entryPart:
+		a.pieces = append(a.pieces, entry.GetData()[1:])
+	case entryLastPart:
+		pieces = a.pieces
+		pieces, a.pieces = append(pieces, entry.GetData()[1:]), nil
+	case entryOther, entryMark:
+	}
+	return pieces
+}
+
+func applyPieces(state StateMachine, pieces [][]byte) {
+	if pieces != nil {
+		state.Apply(bytes.Join(pieces, nil))
+	}
+}
+
+func (m *Member) applyEntries(entries []*raftpb.Entry) {
+	s, l := m.seat, m.lead
+	for _, entry := range entries {
+		s.applied = entry.GetIndex()
+		s.growth += len(entry.GetData()) + entryOverhead
+		if pieces := s.parts.add(entry); pieces != nil {
+			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})
+		}
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			if m.applyChange(entry); m.seat != s {
+				return
+			}
+		}
+		switch {
+		case l == nil || entry.GetTerm() != l.term:
+		case l.started:
+			m.proposalCommitted(entry)
+		default:
+			m.afterApplying(func() { m.startLeading(l) })
+		}
+	}
+}

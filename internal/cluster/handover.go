@@ -1,0 +1,50 @@
+package cluster
+
+import "go.etcd.io/raft/v3"
+
+// HandOver passes leadership on, if this server has it, and ends its campaigning for good.
+func (m *Member) HandOver() { m.handOver(nil) }
+
+// handOver calls done once another server leads, or there is no point in waiting for one.
+func (m *Member) handOver(done func(error)) {
+	m.draining = true
+	if done != nil {
+		m.handedOver = append(m.handedOver, done)
+	}
+}
+
+func (m *Member) runHandOver() {
+	if len(m.handedOver) == 0 {
+		return
+	}
+	// Between leaders the others may need this server's vote, so it stays for one election.
+	electing := m.lead == nil && !m.Ready() && m.now.Sub(m.leaderAt) < patience
+	if electing || m.lead != nil && m.successor() != raft.None {
+		return
+	}
+	for _, done := range m.handedOver {
+		m.finish(done, nil)
+	}
+	m.handedOver = nil
+}
+
+// successor returns the reachable voter with the longest log, or raft.None.
+func (m *Member) successor() (best uint64) {
+	progress := m.seat.node.Status().Progress
+	for _, server := range m.seat.roster.voters() {
+		id := m.seat.roster[server].Voter
+		if id != m.seat.id && m.reachable(id) && (best == raft.None || progress[id].Match > progress[best].Match) {
+			best = id
+		}
+	}
+	return best
+}
+
+func (m *Member) transferLeadership() {
+	if to := m.successor(); to != raft.None && !m.transferring() {
+		m.seat.node.TransferLeader(to)
+	}
+}
+
+// transferring reports whether a successor has been chosen. Raft drops proposals meanwhile.
+func (m *Member) transferring() bool { return m.seat.node.BasicStatus().LeadTransferee != raft.None }

@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// longestStep caps how far one call moves a member's timers. A process that was paused or starved
+// has not been listening, so the silence that it slept through says nothing about its peers.
+const longestStep = 30 * time.Millisecond
+
+// Config is what a Member is made of.
+type Config struct {
+	Self    int
+	Servers map[int]string // the first servers and their addresses, Self among them
+	Seed    uint64         // must differ at every start, because seats are drawn from it
+	Disk    Disk
+	Network Network
+	Events  Events
+	State   StateMachine
+	// CompactBytes is the least growth of the log between snapshots. Zero means 8 MiB.
+	CompactBytes int
+}
+
+// Member is one server's part in the cluster. It is deterministic, and not safe for concurrent use.
+// Its callbacks may call Confirm and Propose.
+type Member struct {
+	config Config
+	random *rand.Rand
+	now    clock.Time // the time this member has been awake
+	caller clock.Time // the caller's clock at its last call
+	err    error
+
+	stored  Stored // the disk as it will be once all writes are durable
+	written uint64
+	// background runs job after all earlier jobs, and later has Tick call then.
+	background func(job, then func())
+	due        []func()
+
+	seat *seat       // nil until there is a group to join
+	lead *leadership // nil unless the seat leads
+	search
+
+	announced  int // the leader last named to Events
+	draining   bool
+	handedOver []func(error)
+}
+
+// NewMember starts a member from what its disk holds.
+func NewMember(now clock.Time, c Config) (*Member, error) {
+	if _, ok := c.Servers[c.Self]; !ok {
+		return nil, fmt.Errorf("server %d is not in its own list of servers", c.Self)
+	}
+	for server := range c.Servers {
+		if err := checkServer(server, len(c.Servers)); err != nil {
+			return nil, err
+		}
+	}
+	c.Servers = maps.Clone(c.Servers)
+	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
+	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
+	m.seekers = map[int]seeker{}
+	m.background = func(job, then func()) {
+		job()
+		m.later(then)
+	}
+	return m, nil
+}
+
+// Tick runs the timers and flushes all output. Call it after each batch of inputs, after the disk
+// has made progress, and at least every 5 ms.
+func (m *Member) Tick(now clock.Time) {
+	m.setClock(now)
+	for again := m.err == nil; again; again = len(m.due) > 0 {
+		due := m.due
+		m.due = nil
+		for _, f := range due {
+			f()
+		}
+		if m.seat != nil {
+			m.releaseAcks()
+			m.watchLeader()
+			m.runLeadership()
+			m.advance()
+		}
+		m.runSearch()
+		m.runHandOver()
+	}
+}
+
+// Receive takes a message from another server, and keeps it. Malformed messages are dropped.
+func (m *Member) Receive(now clock.Time, from int, msg []byte) {
+	m.setClock(now)
+	if len(msg) == 0 || from == m.config.Self || m.err != nil {
+		return
+	}
+	switch body := msg[1:]; messageKind(msg[0]) {
+	case kindRaft:
+		m.onRaft(from, body)
+	case kindSnapshot:
+		m.onSnapshot(msg)
+	case kindSeek:
+		handle(from, body, m.onSeek)
+	case kindWelcome:
+		handle(from, body, m.onWelcome)
+	case kindInvite:
+		handle(from, body, m.onInvite)
+	}
+}
+
+// Err returns why the member has stopped for good, or nil.
+func (m *Member) Err() error { return m.err }
+
+func (m *Member) setClock(now clock.Time) {
+	m.now = m.now.Add(min(now.Sub(m.caller), longestStep))
+	m.caller = now
+}
+
+// later has Tick call f, so that the user's callbacks never find Raft halfway through a step.
+func (m *Member) later(f func()) { m.due = append(m.due, f) }
+
+// afterApplying calls then once the state machine has been given everything committed so far.
+func (m *Member) afterApplying(then func()) { m.background(func() {}, then) }
+
+// within returns a time from d to 2d ahead.
+func (m *Member) within(d time.Duration) clock.Time {
+	return m.now.Add(d + time.Duration(m.random.Int64N(int64(d))))
+}
+
+func (m *Member) write(w Write) {
+	m.stored.apply(w)
+	m.written++
+	m.known = nil
+	m.config.Disk.Write(w)
+}
+
+func (m *Member) flushed() bool { return m.config.Disk.Durable() == m.written }
+
+// announce tells Events of a change of leader. This server's own Lead comes from startLeading.
+func (m *Member) announce() {
+	leader := 0
+	switch s := m.seat; {
+	case m.leading():
+		leader = m.config.Self
+	case s != nil && s.caughtUp && m.lead == nil:
+		leader = serverOf(s.leader)
+	}
+	if leader != m.announced {
+		m.announced = leader
+		m.config.Events.Follow(leader)
+	}
+}

@@ -1,0 +1,185 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// changes are a leader's changes to the roster, which go through the log one at a time.
+type changes struct {
+	applicants map[int]uint64 // seats that have asked to be learners, by server
+	requests   []request
+	changing   bool
+	requested  func(error) // waits for the change that is in the log
+}
+
+// request is an operator's change. plan is called at its turn, with the roster of that moment.
+type request struct {
+	plan func(roster) (roster, []*raftpb.ConfChangeSingle, error)
+	done func(error)
+}
+
+// AddServer lists a server, or changes its address. It gets a vote once it has caught up.
+func (m *Member) AddServer(server int, address string, done func(error)) {
+	m.request(done, func(r roster) (roster, []*raftpb.ConfChangeSingle, error) {
+		p := r[server]
+		p.Address = address
+		r = r.with(server, p)
+		return r, nil, checkServer(server, len(r))
+	})
+}
+
+// RemoveServer takes a server off the roster. Asked to remove itself, the leader passes leadership
+// on and returns ErrNotLeader.
+func (m *Member) RemoveServer(server int, done func(error)) {
+	m.request(done, func(r roster) (roster, []*raftpb.ConfChangeSingle, error) {
+		p, listed := r[server]
+		if !listed {
+			return nil, nil, fmt.Errorf("server %d is not in the cluster", server)
+		}
+		r = maps.Clone(r)
+		delete(r, server)
+		up := slices.DeleteFunc(r.voters(), func(other int) bool { return !m.reachable(r[other].Voter) })
+		if !isMajority(len(up), len(r.voters())) {
+			return nil, nil, errors.New("the servers that would be left have no working majority")
+		}
+		if server == m.config.Self {
+			m.transferLeadership()
+			return nil, nil, fmt.Errorf("server %d is passing leadership on so that it can be removed: %w", server, ErrNotLeader)
+		}
+		return r, removals(p.Voter, p.Learner), nil
+	})
+}
+
+func isMajority(some, all int) bool { return 2*some > all }
+
+func (m *Member) request(done func(error), plan func(roster) (roster, []*raftpb.ConfChangeSingle, error)) {
+	if m.leading() {
+		m.lead.requests = append(m.lead.requests, request{plan, done})
+	} else {
+		m.finish(done, ErrNotLeader)
+	}
+}
+
+func (m *Member) changeRoster() {
+	s, l := m.seat, m.lead
+	if l.changing || !s.unsettled() && len(l.applicants)+len(l.requests) == 0 || m.transferring() {
+		return
+	}
+	if s.joint() {
+		m.proposeChange(&raftpb.ConfChangeV2{})
+		return
+	}
+	if m.seatLearner() || len(l.requests) == 0 {
+		return
+	}
+	next := l.requests[0]
+	l.requests = l.requests[1:]
+	r, steps, err := next.plan(s.roster)
+	if err != nil {
+		m.finish(next.done, err)
+		return
+	}
+	l.requested = next.done
+	m.proposeRoster(r, steps)
+}
+
+func (s *seat) joint() bool { return len(s.conf.GetVotersOutgoing()) > 0 }
+
+func (s *seat) unsettled() bool { return s.joint() || len(s.conf.GetLearners()) > 0 }
+
+// seatLearner admits one applicant or promotes one learner, and reports whether it did.
+func (m *Member) seatLearner() bool {
+	s, progress := m.seat, m.seat.node.Status().Progress
+	for _, server := range s.roster.servers() {
+		p, applicant := s.roster[server], m.lead.applicants[server]
+		delete(m.lead.applicants, server)
+		var steps []*raftpb.ConfChangeSingle
+		switch {
+		case applicant != 0 && applicant != p.Voter && applicant != p.Learner:
+			steps = append(removals(p.Learner), changeOf(raftpb.ConfChangeAddLearnerNode, applicant))
+			p.Learner = applicant
+		case p.Learner != 0 && progress[p.Learner].Match >= s.log.changed:
+			steps = append(removals(p.Voter), changeOf(raftpb.ConfChangeAddNode, p.Learner))
+			p.Voter, p.Learner = p.Learner, 0
+		default:
+			continue
+		}
+		m.proposeRoster(s.roster.with(server, p), steps)
+		return true
+	}
+	return false
+}
+
+func changeOf(kind raftpb.ConfChangeType, id uint64) *raftpb.ConfChangeSingle {
+	return &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(id)}
+}
+
+func removals(ids ...uint64) (steps []*raftpb.ConfChangeSingle) {
+	for _, id := range ids {
+		if id != 0 {
+			steps = append(steps, changeOf(raftpb.ConfChangeRemoveNode, id))
+		}
+	}
+	return steps
+}
+
+func (m *Member) proposeRoster(r roster, steps []*raftpb.ConfChangeSingle) {
+	change := &raftpb.ConfChangeV2{Changes: steps, Context: must(json.Marshal(r))}
+	switch {
+	case len(steps) == 0: // Raft reads a change with no steps as the end of a joint configuration.
+		change.Changes = append(change.Changes, changeOf(raftpb.ConfChangeUpdateNode, m.seat.id))
+	case len(steps) > 1:
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	}
+	m.proposeChange(change)
+}
+
+func (m *Member) proposeChange(change *raftpb.ConfChangeV2) {
+	m.lead.changing = true
+	check(m.seat.node.ProposeConfChange(change))
+}
+
+func (m *Member) applyChange(entry *raftpb.Entry) {
+	s := m.seat
+	change, r := decodeChange(entry)
+	if r == nil {
+		r = s.roster
+	}
+	m.setRoster(r, s.node.ApplyConfChange(change))
+	s.log.changed = entry.GetIndex()
+	if l := m.lead; l != nil {
+		if l.requested != nil { // It is safe once a majority of the new roster has it, which the mark shows.
+			l.short = append(l.short, &proposal{kind: entryMark, done: l.requested})
+		}
+		l.changing, l.requested = false, nil
+		maps.DeleteFunc(l.followers, func(id uint64, _ *follower) bool {
+			return id != r[serverOf(id)].Voter && id != r[serverOf(id)].Learner
+		})
+	}
+	if _, listed := r[m.config.Self]; !listed {
+		m.leaveSeat()
+		m.unlisted = true
+	}
+}
+
+func (m *Member) setRoster(r roster, conf *raftpb.ConfState) {
+	s := m.seat
+	s.roster, s.conf = r, conf
+	if !s.promoted && !s.joint() && r[m.config.Self].Voter == s.id {
+		s.promoted = true
+		m.afterApplying(func() { s.caughtUp = true })
+	}
+}
+
+func (m *Member) abandonChanges(l *leadership) {
+	m.finish(l.requested, ErrUnknownOutcome)
+	for _, r := range l.requests {
+		m.finish(r.done, ErrNotLeader)
+	}
+}

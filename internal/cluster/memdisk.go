@@ -1,0 +1,42 @@
+package cluster
+
+// MemDisk is a Disk for simulations, whose owner decides when writes become durable.
+type MemDisk struct {
+	stored   Stored
+	unsynced []Write
+	durable  uint64
+}
+
+// NewMemDisk returns an empty disk.
+func NewMemDisk() *MemDisk { return &MemDisk{} }
+
+// Load implements Disk.
+func (d *MemDisk) Load() Stored {
+	d.Crash()
+	d.durable = 0
+	return d.stored.clone()
+}
+
+// Write implements Disk.
+func (d *MemDisk) Write(w Write) { d.unsynced = append(d.unsynced, w) }
+
+// Durable implements Disk.
+func (d *MemDisk) Durable() uint64 { return d.durable }
+
+// Dirty reports whether any write waits for Sync.
+func (d *MemDisk) Dirty() bool { return len(d.unsynced) > 0 }
+
+// Sync makes every write so far durable.
+func (d *MemDisk) Sync() {
+	for _, w := range d.unsynced {
+		d.stored.apply(w)
+		d.durable++
+	}
+	d.unsynced = nil
+}
+
+// Crash loses the writes that are not yet durable.
+func (d *MemDisk) Crash() { d.unsynced = nil }
+
+// Copy returns a disk with what is durable now.
+func (d *MemDisk) Copy() *MemDisk { return &MemDisk{stored: d.stored.clone()} }

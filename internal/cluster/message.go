@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"encoding/json"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// messageKind is a message's first byte. The peer link's greeting carries the format's version.
+type messageKind byte
+
+const (
+	kindRaft messageKind = iota + 1
+	kindSnapshot
+	kindSeek
+	kindWelcome
+	kindInvite
+)
+
+// seek is what a server without a leader keeps telling all the others.
+type seek struct {
+	Group    uint64   `json:"group"`
+	Seat     uint64   `json:"seat"`
+	Resigned uint64   `json:"resigned"` // the last term that this seat led
+	Round    int      `json:"round"`    // the last round of the group's invitation that it has answered
+	Free     bool     `json:"free"`     // it would accept an invitation
+	Voter    bool     `json:"voter"`    // its own log counts it as a voter
+	Hears    []int    `json:"hears"`
+	Promised uint64   `json:"promised"`
+	Log      logStamp `json:"log"`
+}
+
+// welcome is a leader's answer to a seek from outside its group.
+type welcome struct {
+	Group      uint64 `json:"group"`
+	Generation uint64 `json:"generation"`
+	Listed     bool   `json:"listed"` // the seeker is one of the cluster's servers
+}
+
+// invite asks a seeker to leave its group for one that is being founded.
+type invite struct {
+	Group      uint64 `json:"group"`
+	Generation uint64 `json:"generation"`
+	Round      int    `json:"round"`
+}
+
+func encode(kind messageKind, body any) []byte {
+	return append([]byte{byte(kind)}, must(json.Marshal(body))...)
+}
+
+func encodeRaft(msg proto.Message) []byte {
+	return must(proto.MarshalOptions{}.MarshalAppend([]byte{byte(kindRaft)}, msg))
+}
+
+func handle[T any](from int, body []byte, handler func(int, T)) {
+	var msg T
+	if json.Unmarshal(body, &msg) == nil {
+		handler(from, msg)
+	}
+}
+
+// must and check guard calls that only a bug in this package can make fail.
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

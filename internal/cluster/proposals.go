@@ -1,0 +1,143 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	partsInFlight = 16
+	maxShortQueue = 20_000
+	maxLongQueue  = 4
+)
+
+type proposal struct {
+	kind        entryKind
+	data        []byte // what is still to be put in the log
+	everyMember bool
+	done        func(error)
+	index       uint64 // of its last entry, once committed
+}
+
+// proposals are a leader's, by stage. Short ones overtake long ones, and are otherwise in order.
+type proposals struct {
+	short, long []*proposal
+	parts       int         // pieces in the log and not yet committed
+	logged      []*proposal // in the order of their last entries
+	spreading   []*proposal // applied, and waiting for every member's disk
+}
+
+// Propose adds data to the log, and keeps it. done, which may be nil, gets nil once it has been
+// applied here and, with everyMember, is also on the disk of every voting server.
+func (m *Member) Propose(data []byte, everyMember bool, done func(error)) {
+	p, l := &proposal{kind: entryWhole, data: data, everyMember: everyMember, done: done}, m.lead
+	switch {
+	case len(data) > MaxProposal:
+		m.finish(done, fmt.Errorf("a change of %d bytes exceeds the limit of %d", len(data), MaxProposal))
+	case !m.leading():
+		m.finish(done, ErrNotLeader)
+	case len(data) <= partBytes && len(l.short)+len(l.logged) < maxShortQueue:
+		l.short = append(l.short, p)
+	case len(data) > partBytes && len(l.long) < maxLongQueue:
+		l.long = append(l.long, p)
+	default:
+		m.finish(done, ErrBusy)
+	}
+}
+
+func (m *Member) finish(done func(error), err error) {
+	if done != nil {
+		m.later(func() { done(err) })
+	}
+}
+
+func (m *Member) submitProposals() {
+	l := m.lead
+	if len(l.short)+len(l.long) == 0 || m.transferring() {
+		return
+	}
+	var entries []*raftpb.Entry
+	for _, p := range l.short {
+		entries, p.data = append(entries, newEntry(p.kind, p.data)), nil
+	}
+	l.logged, l.short = append(l.logged, l.short...), nil
+	for len(l.long) > 0 && l.parts < partsInFlight {
+		p := l.long[0]
+		if len(p.data) <= partBytes {
+			entries, p.data = append(entries, newEntry(entryLastPart, p.data)), nil
+			l.logged, l.long = append(l.logged, p), l.long[1:]
+			continue
+		}
+		entries, p.data = append(entries, newEntry(entryPart, p.data[:partBytes])), p.data[partBytes:]
+		l.parts++
+	}
+	if len(entries) > 0 {
+		check(m.seat.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(m.seat.id), Entries: entries}))
+	}
+}
+
+// proposalCommitted takes the entries of this leadership's own term, in order.
+func (m *Member) proposalCommitted(entry *raftpb.Entry) {
+	l := m.lead
+	switch kindOf(entry) {
+	case entryOther:
+	case entryPart:
+		l.parts--
+	case entryWhole, entryLastPart, entryMark:
+		p := l.logged[0]
+		p.index, l.logged = entry.GetIndex(), l.logged[1:]
+		if p.done != nil {
+			m.afterApplying(func() { m.proposalApplied(l, p) })
+		}
+	}
+}
+
+func (m *Member) proposalApplied(l *leadership, p *proposal) {
+	switch {
+	case !p.everyMember:
+		p.done(nil)
+	case m.lead == l:
+		l.spreading = append(l.spreading, p)
+	default:
+		p.done(ErrUnknownOutcome)
+	}
+}
+
+func (m *Member) settleProposals() {
+	l := m.lead
+	if len(l.spreading) == 0 {
+		return
+	}
+	everywhere, stored := m.seat.applied, m.storedByServer()
+	for _, server := range m.seat.roster.voters() {
+		everywhere = min(everywhere, stored[server])
+	}
+	for len(l.spreading) > 0 && l.spreading[0].index <= everywhere {
+		m.finish(l.spreading[0].done, nil)
+		l.spreading = l.spreading[1:]
+	}
+}
+
+// storedByServer returns the last index that each server has acknowledged to this leader.
+func (m *Member) storedByServer() map[int]uint64 {
+	stored := map[int]uint64{}
+	for id, progress := range m.seat.node.Status().Progress {
+		stored[serverOf(id)] = max(stored[serverOf(id)], progress.Match)
+	}
+	return stored
+}
+
+func (m *Member) abandonProposals(l *leadership) {
+	for _, p := range slices.Concat(l.spreading, l.logged) {
+		m.finish(p.done, ErrUnknownOutcome)
+	}
+	for _, p := range slices.Concat(l.short, l.long) {
+		if p.kind == entryMark { // It stands for a change that is already in the log.
+			m.finish(p.done, ErrUnknownOutcome)
+		} else {
+			m.finish(p.done, ErrNotLeader)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// roster lists the cluster's servers by number. It is never changed in place.
+//
+// A dead seat keeps its vote until one step hands it to the same server's next seat. So a quorum of
+// seats is always a majority of servers, which is what lets a majority of servers fence a group off.
+type roster map[int]place
+
+type place struct {
+	Address string `json:"address,omitempty"` // set by AddServer; else Config.Servers has it
+	Voter   uint64 `json:"voter,omitempty"`   // zero until an added server first catches up
+	Learner uint64 `json:"learner,omitempty"`
+}
+
+// serverOf returns the server that holds a seat: its number is the seat's low byte.
+func serverOf(seat uint64) int { return int(seat & MaxServerNumber) }
+
+func checkServer(server, servers int) error {
+	if server < 1 || server > MaxServerNumber {
+		return fmt.Errorf("server number %d is not between 1 and %d", server, MaxServerNumber)
+	}
+	if servers > MaxServers {
+		return fmt.Errorf("a cluster has at most %d servers, not %d", MaxServers, servers)
+	}
+	return nil
+}
+
+func (r roster) servers() []int { return slices.Sorted(maps.Keys(r)) }
+
+func (r roster) voters() []int {
+	return slices.DeleteFunc(r.servers(), func(server int) bool { return r[server].Voter == 0 })
+}
+
+func (r roster) with(server int, p place) roster {
+	changed := maps.Clone(r)
+	changed[server] = p
+	return changed
+}
+
+// decodeChange reads a configuration entry. Its roster is nil if it only ends a joint configuration.
+func decodeChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, r roster) {
+	change = &raftpb.ConfChangeV2{}
+	check(proto.Unmarshal(entry.GetData(), change))
+	if len(change.GetContext()) > 0 {
+		check(json.Unmarshal(change.GetContext(), &r))
+	}
+	return change, r
+}
+
+// loggedRoster returns the roster at the end of the log, committed or not. It passes over this
+// server's own removal: if no other log has that entry, this one must still be able to lead.
+func (m *Member) loggedRoster() roster {
+	if m.stored.snapshot == nil {
+		first := roster{}
+		for server := range m.config.Servers {
+			first[server] = place{Voter: uint64(server)}
+		}
+		return first
+	}
+	for _, entry := range slices.Backward(m.stored.entries) {
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			_, r := decodeChange(entry)
+			if _, listed := r[m.config.Self]; listed {
+				return r
+			}
+		}
+	}
+	return m.stored.snapshot.Roster
+}

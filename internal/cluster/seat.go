@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// seat is one Raft identity in one group. It starts with an empty log, and once left is never
+// taken again. The disk keeps the log of the seat before until this one's first snapshot replaces it.
+type seat struct {
+	id, group, generation uint64
+	round                 int // the last round of the group's invitation that was heard
+
+	node *raft.RawNode
+	log  *raftLog
+	acks []heldAck
+
+	term, leader uint64
+	resigned     uint64
+	campaignAt   clock.Time
+	yielded      bool // it has put off its campaign for another's, in this term
+
+	roster   roster
+	conf     *raftpb.ConfState
+	applied  uint64
+	parts    assembly
+	promoted bool // it holds its server's vote
+	caughtUp bool // and the state machine has got that far
+
+	snapshots
+}
+
+// heldAck is an acknowledgement of entries, waiting for them to reach the disk.
+type heldAck struct {
+	msg   *raftpb.Message
+	write uint64
+}
+
+var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// drawSeat returns a seat that has never been used, barring a chance of one in 2^55.
+func (m *Member) drawSeat(server int) uint64 {
+	return m.random.Uint64()>>1&^MaxServerNumber | uint64(server)
+}
+
+func (m *Member) takeSeat(group, generation uint64) {
+	m.leaveSeat()
+	m.seat = &seat{
+		id: m.drawSeat(m.config.Self), group: group, generation: generation,
+		log: &raftLog{MemoryStorage: raft.NewMemoryStorage()},
+	}
+	m.seat.startRaft()
+	m.freeAt, m.seekAt, m.unlisted = m.now.Add(patience), m.now, false
+}
+
+func (m *Member) leaveSeat() {
+	m.stopLeading()
+	m.seat, m.founding = nil, nil
+	m.announce()
+}
+
+func (s *seat) startRaft() {
+	s.node = must(raft.NewRawNode(&raft.Config{
+		ID:                        s.id,
+		HeartbeatTick:             1,
+		ElectionTick:              quorumBeats,
+		Storage:                   s.log,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             partBytes,
+		MaxInflightMsgs:           2048,
+		MaxInflightBytes:          2 * partsInFlight * partBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    silent,
+	}))
+}
+
+// step gives Raft a message. Its only errors are about senders that have left the group.
+func (s *seat) step(msg *raftpb.Message) { _ = s.node.Step(msg) }
+
+func (m *Member) onRaft(from int, body []byte) {
+	s, msg := m.seat, &raftpb.Message{}
+	if s == nil || proto.Unmarshal(body, msg) != nil || msg.GetTo() != s.id || serverOf(msg.GetFrom()) != from {
+		return
+	}
+	switch kind := msg.GetType(); {
+	case kind == raftpb.MsgSnap:
+		s.offer = msg
+		m.acceptSnapshot()
+	case kind != raftpb.MsgTimeoutNow || !m.draining:
+		s.step(msg)
+	}
+	m.observeRaft()
+	if m.lead != nil {
+		m.lead.follower(msg.GetFrom()).heardAt = m.now
+	} else if m.seat == s && msg.GetFrom() == s.leader {
+		m.touchLeader()
+	}
+}
+
+// advance carries out all the work that Raft has ready.
+func (m *Member) advance() {
+	s := m.seat
+	for m.seat == s && s.node.HasReady() {
+		m.observeRaft()
+		ready := s.node.Ready()
+		for _, msg := range ready.Messages {
+			switch {
+			case m.seat != s: // It has applied its own removal.
+			case msg.GetTo() == raft.LocalAppendThread:
+				m.appendToLog(msg)
+			case msg.GetTo() == raft.LocalApplyThread:
+				m.applyEntries(msg.GetEntries())
+				s.step(msg.GetResponses()[0])
+			default:
+				m.deliver(msg)
+			}
+		}
+		m.reportConfirmed(ready.ReadStates)
+	}
+	if m.seat == s {
+		m.compact()
+	}
+}
+
+// appendToLog holds back only the acknowledgements of entries. Votes and all else go at once, since
+// a seat cannot crash and forget them. So a slow disk slows commits and nothing more.
+func (m *Member) appendToLog(msg *raftpb.Message) {
+	s, w := m.seat, Write{entries: msg.GetEntries()}
+	if msg.GetSnapshot() != nil {
+		w.snapshot = s.arrived
+		m.install(w.snapshot, msg.GetSnapshot().GetMetadata().GetConfState())
+	}
+	if w.snapshot != nil || len(w.entries) > 0 {
+		check(s.log.Append(w.entries))
+		m.write(w)
+	}
+	for _, response := range msg.GetResponses() {
+		if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+			s.hold(heldAck{response, m.written})
+		} else {
+			m.deliver(response)
+		}
+	}
+	m.releaseAcks()
+}
+
+func (s *seat) hold(ack heldAck) {
+	if n := len(s.acks); n > 0 {
+		last := s.acks[n-1]
+		if last.write == ack.write && last.msg.GetTo() == ack.msg.GetTo() &&
+			last.msg.GetTerm() == ack.msg.GetTerm() && last.msg.GetIndex() >= ack.msg.GetIndex() {
+			return
+		}
+	}
+	s.acks = append(s.acks, ack)
+}
+
+func (m *Member) releaseAcks() {
+	s, durable := m.seat, m.config.Disk.Durable()
+	for len(s.acks) > 0 && s.acks[0].write <= durable {
+		m.deliver(s.acks[0].msg)
+		s.acks = s.acks[1:]
+	}
+}
+
+func (m *Member) deliver(msg *raftpb.Message) {
+	to, kind := msg.GetTo(), msg.GetType()
+	bulk := kind == raftpb.MsgApp || kind == raftpb.MsgSnap
+	switch {
+	case to == m.seat.id:
+		m.seat.step(msg)
+		return
+	case bulk && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now)):
+		return
+	case kind == raftpb.MsgSnap:
+		m.sendSnapshot(to)
+	case kind == raftpb.MsgPreVoteResp && !msg.GetReject():
+		m.yield()
+	}
+	m.config.Network.Send(serverOf(to), encodeRaft(msg), bulk)
+}

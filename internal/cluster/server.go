@@ -1,0 +1,225 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/peer"
+)
+
+const (
+	tickInterval   = 5 * time.Millisecond
+	statusInterval = 50 * time.Millisecond
+)
+
+// Options is what a Server is made of.
+type Options struct {
+	Self    int
+	Servers map[int]string // peer addresses; once there is a log, it says which servers belong
+	Dir     string
+	Mesh    *peer.Mesh
+	Events  Events       // called on the member's goroutine, so it must not block
+	State   StateMachine // called on one other goroutine, and may be slow
+	Log     *slog.Logger
+}
+
+// Server runs a Member on a real disk and network. Its methods are safe for concurrent use.
+type Server struct {
+	options       Options
+	member        *Member
+	disk          *fileDisk
+	control, bulk *peer.Stream
+
+	calls    *mailbox[func()] // for the member's goroutine
+	jobs     *mailbox[func()] // for the state machine's
+	stopped  chan struct{}
+	status   atomic.Pointer[Status]
+	statusAt clock.Time
+}
+
+// Open reads the disk. It sets a corrupt one aside, and refuses one of a newer format.
+func Open(o Options) (*Server, error) {
+	o.Log = cmp.Or(o.Log, slog.Default())
+	disk, err := openFileDisk(o.Dir, o.Self, o.Log)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{options: o, disk: disk, calls: newMailbox[func()](), jobs: newMailbox[func()](), stopped: make(chan struct{})}
+	var seed [8]byte
+	must(rand.Read(seed[:]))
+	s.member, err = NewMember(clock.Now(), Config{
+		Self: o.Self, Servers: o.Servers, Seed: binary.BigEndian.Uint64(seed[:]),
+		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State,
+	})
+	if err != nil {
+		return nil, errors.Join(err, disk.close())
+	}
+	s.member.background = func(job, then func()) {
+		s.jobs.put(func() {
+			job()
+			s.calls.put(then)
+		})
+	}
+	s.publish()
+	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
+	s.control.OnHangUp(func(from int) { s.calls.put(func() { s.member.Lost(from) }) })
+	return s, nil
+}
+
+func (s *Server) receive(from int, msg []byte) {
+	select {
+	case <-s.stopped:
+	default:
+		s.calls.put(func() { s.member.Receive(clock.Now(), from, msg) })
+	}
+}
+
+// Run serves until ctx ends, and then returns nil. It returns an error if the disk fails.
+func (s *Server) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var helpers sync.WaitGroup
+	var diskErr error
+	helpers.Go(func() {
+		diskErr = s.disk.run(ctx, func() { s.calls.put(func() {}) })
+		cancel()
+	})
+	helpers.Go(func() { s.runJobs(ctx) })
+	s.runMember(ctx)
+	s.member.leaveSeat()
+	close(s.stopped)
+	cancel()
+	helpers.Wait()
+	return errors.Join(s.member.Err(), diskErr, s.disk.close())
+}
+
+func (s *Server) runMember(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for s.member.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-s.calls.ready:
+		}
+		for _, call := range s.calls.take() {
+			call()
+		}
+		now := clock.Now()
+		s.member.Tick(now)
+		if now >= s.statusAt {
+			s.publish()
+		}
+	}
+}
+
+func (s *Server) runJobs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.jobs.ready:
+		}
+		for _, job := range s.jobs.take() {
+			job()
+		}
+	}
+}
+
+// publish copies the member's status out for other goroutines, and its addresses to the mesh.
+func (s *Server) publish() {
+	status := s.member.Status()
+	addresses := map[int]string{}
+	for _, member := range status.Members {
+		if member.Address != "" {
+			addresses[member.Server] = member.Address
+		}
+	}
+	s.options.Mesh.SetPeers(addresses)
+	if old := s.status.Swap(&status); old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
+		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "generation", status.Generation)
+	}
+	s.statusAt = clock.Now().Add(statusInterval)
+}
+
+// Status returns this server's view, as of the last change of leader or a moment ago.
+func (s *Server) Status() Status { return *s.status.Load() }
+
+// Ready is Member.Ready.
+func (s *Server) Ready() bool { return s.status.Load().Ready }
+
+// Confirm is Member.Confirm.
+func (s *Server) Confirm(token uint64) { s.calls.put(func() { s.member.Confirm(token) }) }
+
+// Submit proposes data without waiting for the result.
+func (s *Server) Submit(data []byte) { s.calls.put(func() { s.member.Propose(data, false, nil) }) }
+
+// Propose is Member.Propose. If ctx ends first, the change may still be made.
+func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {
+	return s.await(ctx, func(done func(error)) { s.member.Propose(data, everyMember, done) })
+}
+
+// AddServer is Member.AddServer.
+func (s *Server) AddServer(ctx context.Context, server int, address string) error {
+	return s.await(ctx, func(done func(error)) { s.member.AddServer(server, address, done) })
+}
+
+// RemoveServer is Member.RemoveServer.
+func (s *Server) RemoveServer(ctx context.Context, server int) error {
+	return s.await(ctx, func(done func(error)) { s.member.RemoveServer(server, done) })
+}
+
+// HandOver is Member.HandOver. It returns once another server leads, or none can.
+func (s *Server) HandOver(ctx context.Context) error {
+	return s.await(ctx, s.member.handOver)
+}
+
+func (s *Server) await(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	s.calls.put(func() {
+		start(func(err error) {
+			s.publish()
+			result <- err
+		})
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.stopped:
+		return ErrStopped
+	}
+}
+
+// outputs is the Server as its member sees it.
+type outputs struct{ s *Server }
+
+func (o outputs) Send(to int, msg []byte, bulk bool) {
+	if bulk {
+		o.s.bulk.Send(to, msg)
+	} else {
+		o.s.control.Send(to, msg)
+	}
+}
+
+func (o outputs) Lead(epoch uint64) {
+	o.s.publish()
+	o.s.options.Events.Lead(epoch)
+}
+
+func (o outputs) Follow(leader int) {
+	o.s.publish()
+	o.s.options.Events.Follow(leader)
+}
+
+func (o outputs) Confirmed(epoch, token uint64) { o.s.options.Events.Confirmed(epoch, token) }

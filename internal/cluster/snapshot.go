@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverhead is roughly what an entry takes in memory beyond its data.
+const entryOverhead = 128
+
+// snapshot is the state up to some entry. Its bytes never pass through Raft, which would copy them
+// between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
+type snapshot struct {
+	logStamp
+	Group  uint64 `json:"group"`
+	Roster roster `json:"roster"`
+
+	encoded []byte // kindSnapshot, the fields above as a line of JSON, then state
+	state   []byte
+}
+
+func (s *snapshot) fill(state []byte) {
+	s.encoded = slices.Concat(encode(kindSnapshot, s), []byte{'\n'}, state)
+	s.state = s.encoded[len(s.encoded)-len(state):]
+}
+
+func decodeSnapshot(encoded []byte) (*snapshot, error) {
+	head, state, found := bytes.Cut(encoded, []byte{'\n'})
+	if !found || len(head) == 0 {
+		return nil, errors.New("snapshot has no header")
+	}
+	s := &snapshot{encoded: encoded, state: state}
+	return s, json.Unmarshal(head[1:], s)
+}
+
+// raftLog is the log as Raft reads it.
+type raftLog struct {
+	*raft.MemoryStorage
+	changed uint64 // the index of the last change of roster
+	wanted  bool   // a follower waits for a snapshot
+}
+
+// Snapshot withholds a snapshot from before the last change of roster. A learner's first snapshot
+// therefore covers its own admission, and so all that its server acknowledged from earlier seats.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	latest := must(l.MemoryStorage.Snapshot())
+	if l.wanted = latest.GetMetadata().GetIndex() < l.changed; l.wanted {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return latest, nil
+}
+
+// snapshots is a seat's progress in taking and receiving them.
+type snapshots struct {
+	growth int // bytes applied since the last one
+	taking bool
+	// A snapshot travels as two messages, and is accepted once both are here.
+	offer   *raftpb.Message
+	arrived *snapshot
+}
+
+// compact takes a snapshot when the log has outgrown the last one, or a follower needs one.
+func (m *Member) compact() {
+	s, last := m.seat, m.stored.snapshot
+	if s.applied == 0 || s.taking || len(s.parts.pieces) > 0 ||
+		!s.log.wanted && s.growth < max(m.config.CompactBytes, len(last.state)) {
+		return
+	}
+	s.taking, s.growth = true, 0
+	conf := s.conf
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Group: s.group, Roster: s.roster}
+	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
+		if m.seat == s {
+			m.advance() // Raft must not be left holding an offer of the snapshot before.
+		}
+		s.taking, s.log.wanted = false, false
+		before := m.stored.snapshot.Index
+		if m.seat != s || taken.Index <= before {
+			return
+		}
+		must(s.log.CreateSnapshot(taken.Index, conf, nil))
+		if before >= must(s.log.FirstIndex()) { // Entries since then stay, for followers a little behind.
+			check(s.log.Compact(before))
+		}
+		m.write(Write{snapshot: taken, entries: m.stored.entries[taken.Index-before:]})
+	})
+}
+
+func (m *Member) sendSnapshot(to uint64) {
+	const slowestBytesPerSecond = 10 << 20
+	encoded := m.stored.snapshot.encoded
+	allowed := time.Second + time.Duration(len(encoded))*time.Second/slowestBytesPerSecond
+	m.lead.follower(to).snapshotOverdue = m.now.Add(allowed)
+	m.config.Network.Send(serverOf(to), encoded, true)
+}
+
+// retrySnapshots has Raft try again where a snapshot may be lost. It ignores that if it was not.
+func (m *Member) retrySnapshots() {
+	for _, id := range slices.Sorted(maps.Keys(m.lead.followers)) {
+		if f := m.lead.followers[id]; f.snapshotOverdue != 0 && m.now >= f.snapshotOverdue {
+			f.snapshotOverdue = 0
+			m.seat.node.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+	}
+}
+
+func (m *Member) onSnapshot(encoded []byte) {
+	if arrived, err := decodeSnapshot(encoded); err == nil && m.seat != nil && arrived.Group == m.seat.group {
+		m.seat.arrived = arrived
+		m.acceptSnapshot()
+	}
+}
+
+func (m *Member) acceptSnapshot() {
+	s := m.seat
+	if s.offer == nil || s.arrived == nil || s.arrived.Index != s.offer.GetSnapshot().GetMetadata().GetIndex() {
+		return
+	}
+	m.advance() // Entries committed before it must be applied before it.
+	if m.seat == s {
+		s.step(s.offer)
+		m.advance()
+	}
+	s.offer, s.arrived = nil, nil
+}
+
+// install replaces the seat's log and the state machine's state.
+func (m *Member) install(from *snapshot, conf *raftpb.ConfState) {
+	m.background(func() { m.config.State.Restore(from.state) }, func() {})
+	m.resetLog(from, conf)
+}
+
+func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
+	s := m.seat
+	check(s.log.ApplySnapshot(&raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(from.Index), Term: new(from.Term), ConfState: conf},
+	}))
+	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
+	m.setRoster(from.Roster, conf)
+}

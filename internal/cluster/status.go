@@ -1,0 +1,73 @@
+package cluster
+
+import "cmp"
+
+// Status is one server's view of the cluster.
+type Status struct {
+	Self   int  `json:"self"`
+	Leader int  `json:"leader"`
+	Ready  bool `json:"ready"`
+	// Phase is "recovering", "catching up", "follower", "leader" or "removed".
+	Phase      string         `json:"phase"`
+	Epoch      uint64         `json:"epoch"`
+	Generation uint64         `json:"generation"`
+	Commit     uint64         `json:"commit"`
+	Applied    uint64         `json:"applied"`
+	Members    []MemberStatus `json:"members"`
+}
+
+// MemberStatus describes one server. Only the leader knows Reachable and Lag.
+type MemberStatus struct {
+	Server    int    `json:"server"`
+	Address   string `json:"address"`
+	Voter     bool   `json:"voter"`
+	Reachable bool   `json:"reachable"`
+	Lag       uint64 `json:"lag"` // committed entries that are not known to be on its disk
+}
+
+// Ready reports whether this server has caught up, holds its vote and knows the leader.
+func (m *Member) Ready() bool { return m.announced != 0 }
+
+// Status returns this server's view.
+func (m *Member) Status() Status {
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
+	var r roster
+	if s := m.seat; s != nil {
+		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
+		status.Commit, r = s.node.BasicStatus().GetCommit(), s.roster
+	}
+	if r == nil {
+		r = m.knownRoster()
+	}
+	var stored map[int]uint64
+	if m.lead != nil {
+		stored = m.storedByServer()
+	}
+	for _, server := range r.servers() {
+		p := r[server]
+		member := MemberStatus{
+			Server: server, Address: cmp.Or(p.Address, m.config.Servers[server]), Voter: p.Voter != 0 && p.Learner == 0,
+		}
+		if m.lead != nil {
+			member.Reachable = m.reachable(p.Voter) || m.reachable(p.Learner)
+			member.Lag = status.Commit - min(status.Commit, stored[server])
+		}
+		status.Members = append(status.Members, member)
+	}
+	return status
+}
+
+func (m *Member) phase() string {
+	switch {
+	case m.leading():
+		return "leader"
+	case m.Ready():
+		return "follower"
+	case m.unlisted:
+		return "removed"
+	case m.hasLeader():
+		return "catching up"
+	default:
+		return "recovering"
+	}
+}

@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Disk stores writes in order, in the background.
+type Disk interface {
+	// Load is called once by each member, before any Write.
+	Load() Stored
+	// Write must not block.
+	Write(w Write)
+	// Durable returns how many writes since Load would survive a loss of power.
+	Durable() uint64
+}
+
+// Stored is all that a disk holds. It has no vote or current term, since no seat outlives its process.
+type Stored struct {
+	promised uint64    // the highest generation whose invitation was accepted
+	snapshot *snapshot // nil on an empty disk
+	entries  []*raftpb.Entry
+}
+
+// Write is one atomic change to a disk.
+type Write struct {
+	promised uint64
+	snapshot *snapshot       // if set, replaces the whole log
+	entries  []*raftpb.Entry // replace any from their first index on
+}
+
+func (s *Stored) apply(w Write) {
+	s.promised = max(s.promised, w.promised)
+	if w.snapshot != nil {
+		s.promised = max(s.promised, w.snapshot.Generation)
+		s.snapshot, s.entries = w.snapshot, nil
+	}
+	if len(w.entries) > 0 {
+		kept := w.entries[0].GetIndex() - s.snapshot.Index - 1
+		if kept < uint64(len(s.entries)) {
+			s.entries = slices.Clip(s.entries[:kept]) // Others may still be reading the old tail.
+		}
+		s.entries = append(s.entries, w.entries...)
+	}
+}
+
+// clone returns a copy that can be written to separately.
+func (s *Stored) clone() Stored {
+	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries)}
+}
+
+// logStamp says how advanced a log is. It is zero for an empty disk.
+type logStamp struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+	Index      uint64 `json:"index"`
+}
+
+func (a logStamp) compare(b logStamp) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+func (s *Stored) stamp() logStamp {
+	if s.snapshot == nil {
+		return logStamp{}
+	}
+	stamp := s.snapshot.logStamp
+	if n := len(s.entries); n > 0 {
+		stamp.Term, stamp.Index = s.entries[n-1].GetTerm(), s.entries[n-1].GetIndex()
+	}
+	return stamp
+}

@@ -1,0 +1,78 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxMessage is the length of the longest message.
+const MaxMessage = 256 << 20
+
+const (
+	magic         = "BRKP"
+	formatVersion = 1
+	maxGreeting   = 1 << 10
+)
+
+// greeting opens a connection, after the magic and the version. The listener answers with one
+// frame: empty to accept, or else its reason for refusing. That answer is the same in every version.
+type greeting struct {
+	From   int    `json:"from"`
+	To     int    `json:"to"`
+	Stream string `json:"stream"`
+}
+
+func writeGreeting(w *bufio.Writer, g greeting) error {
+	body, err := json.Marshal(g)
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(append([]byte(magic), formatVersion)); err != nil {
+		return err
+	}
+	return errors.Join(writeFrame(w, body), w.Flush())
+}
+
+func readGreeting(r io.Reader) (g greeting, err error) {
+	var head [len(magic) + 1]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return g, err
+	}
+	if string(head[:len(magic)]) != magic {
+		return g, errors.New("this is a Bracket peer port, and the caller speaks another protocol")
+	}
+	if version := head[len(magic)]; version != formatVersion {
+		return g, fmt.Errorf("the caller speaks peer format %d and the listener only %d: upgrade the older server", version, formatVersion)
+	}
+	body, err := readFrame(r, maxGreeting)
+	if err != nil {
+		return g, err
+	}
+	err = json.Unmarshal(body, &g)
+	return g, err
+}
+
+func writeFrame(w io.Writer, msg []byte) error {
+	if err := binary.Write(w, binary.BigEndian, uint32(len(msg))); err != nil {
+		return err
+	}
+	_, err := w.Write(msg)
+	return err
+}
+
+func readFrame(r io.Reader, limit uint32) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > limit {
+		return nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, limit)
+	}
+	msg := make([]byte, size)
+	_, err := io.ReadFull(r, msg)
+	return msg, err
+}
