@@ -24,4 +24,5 @@ lint:
 	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
 	git ls-files -z '*.py' | xargs -0r ruff check
 	git ls-files -z '*.py' | xargs -0r ruff format --check
-	git ls-files -z 'clients/*.py' | xargs -0r mypy --strict
+	cd clients/python && mypy
+	npm run --silent --prefix internal/console lint

@@ -1,6 +1,6 @@
-// Package testtool finds the outside programs that some tests need.
+// Package testtool finds the ports and outside programs that some tests need.
 //
-// Where one is missing the test is skipped, so that the tests pass with Go alone. With CI=true it fails instead.
+// Where a program is missing the test is skipped, so that the tests pass with Go alone. With CI=true it fails instead.
 package testtool
 
 import (
