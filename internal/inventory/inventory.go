@@ -15,8 +15,6 @@ type Inventory struct {
 	ids, stations, quantities *Column
 	// labels is sorted by name.
 	labels []*Column
-	// silentOnMarks is set for a file that had no out_of_service column.
-	silentOnMarks bool
 }
 
 // Find returns the index of the sensor with this ID.
@@ -91,17 +89,14 @@ func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
 	return &next, nil
 }
 
-// WithMarksOf carries old's out-of-service marks over to an inventory read from a file that has no column for them.
-// Otherwise applying an ordinary sensor list would put every broken sensor back in service.
+// WithMarksOf carries old's out-of-service marks over to the sensors that have none.
+// Otherwise applying an ordinary sensor list, or an older export, would put every broken sensor back in service.
 func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
-	if !v.silentOnMarks {
-		return v
-	}
 	next := *v
 	next.Sensors = slices.Clone(v.Sensors)
 	for j := range old.Sensors {
 		if s := &old.Sensors[j]; s.OutOfService != "" {
-			if i, ok := v.Find(s.ID); ok {
+			if i, ok := v.Find(s.ID); ok && v.Sensors[i].OutOfService == "" {
 				next.Sensors[i].OutOfService = s.OutOfService
 			}
 		}

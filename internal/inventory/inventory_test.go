@@ -76,7 +76,7 @@ func TestMarksOutliveAFileThatDoesNotMentionThem(t *testing.T) {
 	if got := mustRead(t, clean).WithMarksOf(marked).Sensors[0].OutOfService; got != "flooded" {
 		t.Errorf("a file with no column for marks left %q", got)
 	}
-	if got := mustRead(t, exported(t, plain)).WithMarksOf(marked).Sensors[0].OutOfService; got != "" {
+	if got := mustRead(t, exported(t, plain)).WithMarksOf(marked).Sensors[0].OutOfService; got != "flooded" {
 		t.Errorf("an empty cell left %q", got)
 	}
 	if _, err := plain.WithOutOfService("nobody", "x"); err == nil {

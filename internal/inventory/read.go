@@ -46,9 +46,7 @@ func Read(r io.Reader) (*Inventory, error) {
 	if err := t.numbers.settle(); err != nil {
 		return nil, err
 	}
-	v := t.builder.finish()
-	v.silentOnMarks = !slices.Contains(h.names, fieldOutOfService)
-	return v, nil
+	return t.builder.finish(), nil
 }
 
 func atLine(line int, err error) error { return fmt.Errorf("line %d: %w", line, err) }

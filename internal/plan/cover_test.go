@@ -8,11 +8,13 @@ import (
 	"testing"
 )
 
+func drawCost(r *rand.Rand) float64 { return []float64{1, 1, 1, 3, 10}[r.IntN(5)] }
+
 // kinds draw one candidate's gain and cost.
 var kinds = map[string]func(*rand.Rand) (gain, cost float64){
-	"count": func(r *rand.Rand) (float64, float64) { return 1, []float64{1, 1, 1, 3, 10}[r.IntN(5)] },
+	"count": func(r *rand.Rand) (float64, float64) { return 1, drawCost(r) },
 	"sum": func(r *rand.Rand) (float64, float64) {
-		return math.Exp(r.NormFloat64()), []float64{1, 1, 1, 3, 10}[r.IntN(5)]
+		return math.Exp(r.NormFloat64()), drawCost(r)
 	},
 	"skewed": func(r *rand.Rand) (float64, float64) {
 		gain := math.Exp(2 * r.NormFloat64())

@@ -1,0 +1,100 @@
+// Package layers tests the direction of imports.
+package layers
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "halden.example/bracket/"
+
+// Each name stands for that package and all below it.
+var (
+	// harness knows the truth or the faults, or starts what does.
+	harness = []string{
+		"internal/sim", "internal/workload", "internal/check", "internal/bench", "internal/launch", "internal/hindsight",
+		"internal/testtool", "internal/device/devicetest",
+	}
+	// decisions must run unchanged in the deterministic simulation.
+	decisions = []string{
+		"internal/interval", "internal/evidence", "internal/query", "internal/plan", "internal/shape", "internal/policy",
+		"internal/engine", "internal/node", "internal/sensor", "internal/station",
+	}
+	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory", "internal/source"}
+	outside    = []string{"net", "os", "syscall", "log", "crypto/rand"}
+)
+
+func under(path string, roots ...string) bool {
+	return slices.ContainsFunc(roots, func(root string) bool { return path == root || strings.HasPrefix(path, root+"/") })
+}
+
+// imports lists what each package imports outside its tests. The paths of this module begin with "./".
+func imports(t *testing.T) map[string][]string {
+	t.Helper()
+	const root = "../../"
+	all := map[string][]string{}
+	for _, top := range []string{"api", "client", "internal"} {
+		err := filepath.WalkDir(root+top, func(dir string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() {
+				return err
+			}
+			if entry.Name() == "testdata" || entry.Name() == "node_modules" {
+				return fs.SkipDir
+			}
+			if files, _ := filepath.Glob(dir + "/*.go"); len(files) == 0 {
+				return nil
+			}
+			pkg, err := build.ImportDir(dir, 0)
+			name := strings.TrimPrefix(filepath.ToSlash(dir), root)
+			for _, path := range pkg.Imports {
+				all[name] = append(all[name], strings.Replace(path, module, "./", 1))
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(all["internal/check"]) == 0 || len(all["internal/query"]) == 0 {
+		t.Fatal("the module's packages were not found")
+	}
+	return all
+}
+
+func TestProductionNeverImportsTheHarness(t *testing.T) {
+	for name, paths := range imports(t) {
+		for _, path := range paths {
+			if own, ok := strings.CutPrefix(path, "./"); ok && !under(name, harness...) && under(own, harness...) {
+				t.Errorf("%s imports %s", name, own)
+			}
+		}
+	}
+}
+
+func TestDecisionsDoNoInputOrOutput(t *testing.T) {
+	for name, paths := range imports(t) {
+		if !under(name, decisions...) {
+			continue
+		}
+		for _, path := range paths {
+			if own, ok := strings.CutPrefix(path, "./"); ok && !under(own, decisions...) && !under(own, vocabulary...) || under(path, outside...) {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}
+
+// A mistake in arithmetic that both used would go unseen.
+func TestCheckerSharesNoArithmeticWithTheServer(t *testing.T) {
+	for name, paths := range imports(t) {
+		for _, path := range paths {
+			if under(name, "internal/check") && under(strings.TrimPrefix(path, "./"), decisions...) {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}
