@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,15 +24,16 @@ func init() {
 }
 
 type simulateCommand struct {
-	Workload    string    `help:"Folder whose values and field faults to play. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
-	Seed        uint64    `help:"Seed of the built-in grid, and of the delays." default:"1"`
-	Scale       float64   `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
-	Server      []string  `help:"Field addresses of all the servers." required:"" placeholder:"HOST:PORT"`
-	StartAt     int64     `help:"The workload's time zero; by default, now. Give every part the same." placeholder:"UNIX_MS"`
-	Part        fieldPart `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
-	Listen      string    `help:"Loopback address for GET /field and POST /cut." placeholder:"HOST:PORT"`
-	Credentials string    `help:"Folder of this process's credentials; needed unless the servers are on loopback." type:"existingdir" placeholder:"DIR"`
-	Record      string    `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
+	Workload     string    `help:"Folder whose values and field faults to play. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
+	Seed         uint64    `help:"Seed of the built-in grid, and of the delays." default:"1"`
+	Scale        float64   `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
+	Server       []string  `help:"Field addresses of all the servers." required:"" placeholder:"HOST:PORT"`
+	StartAt      int64     `help:"The workload's time zero; by default, now. Give every part the same." placeholder:"UNIX_MS" xor:"start"`
+	StartOnStdin bool      `help:"Once loaded, read the time zero from standard input, as one line of Unix milliseconds." xor:"start"`
+	Part         fieldPart `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
+	Listen       string    `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
+	Credentials  string    `help:"Folder of this process's credentials; needed unless the servers are on loopback." type:"existingdir" placeholder:"DIR"`
+	Record       string    `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
 }
 
 // fieldPart is one of several processes that share a simulated field.
@@ -59,28 +61,47 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	start := time.Now()
-	if c.StartAt != 0 {
-		start = time.UnixMilli(c.StartAt)
+	fmt.Println("ready")
+	start, err := c.timeZero(ctx)
+	if err != nil {
+		return err
 	}
 	process, err := live.New(config, fieldlink.Dial(ctx, c.Server, secure), start, c.Record)
 	if err != nil {
 		return err
 	}
 	if c.Listen != "" {
-		if err := creds.RequireLoopback(c.Listen); err != nil {
-			return fmt.Errorf("--listen takes only a loopback address, since its controls ask for no token: %s", c.Listen)
-		}
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
 		if err != nil {
 			return err
 		}
-		controls := &http.Server{Handler: process.Handler(), ReadHeaderTimeout: 5 * time.Second}
+		onLoopback := creds.RequireLoopback(c.Listen) == nil
+		controls := &http.Server{Handler: process.Handler(onLoopback), ReadHeaderTimeout: 5 * time.Second}
 		defer func() { _ = controls.Close() }()
 		go func() { _ = controls.Serve(listener) }()
 	}
-	fmt.Println("ready")
 	return process.Run(ctx)
+}
+
+func (c *simulateCommand) timeZero(ctx context.Context) (time.Time, error) {
+	if !c.StartOnStdin {
+		return time.UnixMilli(cmp.Or(c.StartAt, time.Now().UnixMilli())), nil
+	}
+	var ms int64
+	read := make(chan error, 1)
+	go func() {
+		_, err := fmt.Scanln(&ms)
+		read <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return time.Time{}, ctx.Err()
+	case err := <-read:
+		if err != nil {
+			return time.Time{}, fmt.Errorf("reading the time zero from standard input: %w", err)
+		}
+		return time.UnixMilli(ms), nil
+	}
 }
 
 func (c *simulateCommand) dialing(ctx context.Context) (func() *tls.Config, error) {

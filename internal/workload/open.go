@@ -42,12 +42,18 @@ func Open(dir string) (*Workload, error) {
 			return queries, err
 		},
 		Faults: func() ([]Fault, error) {
-			faults, err := parseLines(filepath.Join(dir, faultsFile), func(line []byte) (Fault, error) { return parseFault(line, v) })
+			faults, err := ReadFaults(filepath.Join(dir, faultsFile), v)
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil, nil
 			}
-			slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 			return faults, err
 		},
 	}, nil
+}
+
+// ReadFaults reads a file of faults, and puts them in time order.
+func ReadFaults(path string, v *inventory.Inventory) ([]Fault, error) {
+	faults, err := parseLines(path, func(line []byte) (Fault, error) { return parseFault(line, v) })
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return faults, err
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"halden.example/bracket/internal/query"
 )
 
 func must[T any](value T, err error) T {
@@ -104,6 +106,20 @@ func TestBrokenFilesNameTheCause(t *testing.T) {
 		// Writing loads every part.
 		if err := must(Open(dir)).Write(t.TempDir()); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s holding %q gave %v, want %q", c.file, c.content, err, c.want)
+		}
+	}
+}
+
+func TestGeneratedQueriesAreAllValid(t *testing.T) {
+	for _, name := range Names() {
+		for _, scale := range []float64{0.001, 0.1} {
+			w := must(Generate(name, 4, Options{Scale: scale, Duration: time.Second}))
+			catalog := query.NewCatalog(w.Inventory)
+			for _, q := range must(w.Queries()) {
+				if _, err := catalog.Check(&q.Request); err != nil {
+					t.Fatalf("%s at scale %g: %s: %v", name, scale, q.Query, err)
+				}
+			}
 		}
 	}
 }

@@ -12,12 +12,14 @@ import (
 
 const longestCut = time.Hour
 
-// Handler serves GET /field, the running totals, and POST /cut?station=NAME&for_ms=N.
+// Handler serves GET /field, the running totals, and with controls also POST /cut?station=NAME&for_ms=N.
 // A cut of a station that another part hosts succeeds and does nothing, so it can be sent to every part.
-func (p *Process) Handler() http.Handler {
+func (p *Process) Handler(controls bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /field", p.serveTotals)
-	mux.HandleFunc("POST /cut", p.serveCut)
+	if controls {
+		mux.HandleFunc("POST /cut", p.serveCut)
+	}
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
