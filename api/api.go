@@ -72,7 +72,7 @@ type Reply struct {
 	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the leading server's wall clock.
 	InstantMs int64 `json:"instant_ms,omitempty"`
 
-	// Blockers names the widest MaxBlockers of the sensors that could not be tightened in time.
+	// Blockers names up to MaxBlockers of the sensors that could not be tightened in time.
 	Blockers        []string         `json:"blockers,omitempty"`
 	BlockedStations []BlockedStation `json:"blocked_stations,omitempty"`
 	Reachable       *Reachable       `json:"reachable,omitempty"`

@@ -31,3 +31,6 @@ type Station struct {
 	Name       string
 	First, End int32
 }
+
+// StreamingCost is the field cost per second of sending every sample.
+func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }

@@ -1,0 +1,137 @@
+// Package engine is the leader's work: it takes queries and field frames, and returns replies and orders.
+// It does no I/O and reads no clock.
+//
+// An engine starts with every sensor at its physical limits, and lasts for one leadership and one inventory.
+package engine
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/plan"
+	"halden.example/bracket/internal/policy"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// stepEvery gathers the queries that arrive close together into one round.
+	stepEvery  = 500 * time.Microsecond
+	choreEvery = 100 * time.Millisecond
+	// maxPending bounds the queries in hand.
+	maxPending = 200_000
+)
+
+// Origin says where a reply must go: the server that took the query, and its ticket there.
+type Origin struct {
+	Server int
+	Ticket uint64
+}
+
+// Route is the way to a field process: a server, and a link on that server.
+type Route struct {
+	Server int
+	Link   uint64
+}
+
+// Outputs is where an engine's work goes.
+type Outputs interface {
+	Reply(to Origin, r *api.Reply)
+	Orders(to Route, down *wire.Down)
+	// Confirm asks for a call of Confirmed, once a quorum has shown that this server still leads.
+	Confirm()
+	// Version never falls, whoever leads.
+	Version() uint64
+	Alarm(sensor, text string)
+}
+
+// Config describes an Engine.
+type Config struct {
+	Grid   *Grid
+	Policy policy.Maker
+	Seed   uint64
+	// Term names this engine in reply IDs, and differs from that of every other.
+	Term uint64
+	Out  Outputs
+}
+
+// Engine is not safe for concurrent use.
+type Engine struct {
+	Config
+	store  *evidence.Store
+	policy policy.Policy
+	links  []link
+	needs  []vouchNeed
+	probes []probe
+	// revisions count, for each station, the events that can change a tally.
+	revisions []uint32
+	outbox    outbox
+
+	lanes    map[laneKey]*lane
+	layouts  map[string]*layout
+	queued   []*lane
+	rounds   []*round
+	accounts map[string]*account
+	pending  int
+	replies  uint64
+
+	// confirmed is the latest time before which this server is known to have led.
+	confirmed         clock.Time
+	unconfirmed       bool
+	nextStep, chores  clock.Time
+	wallClockOffsetMs int64
+	totals            Totals
+
+	candidates []plan.Candidate
+	contenders []plan.Contender
+}
+
+// New returns an engine that has heard from no station.
+func New(now clock.Time, config Config) *Engine {
+	store := evidence.NewStore(config.Grid.Catalog.Inventory())
+	e := &Engine{
+		Config: config, store: store, policy: config.Policy(store, config.Seed),
+		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
+		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
+		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
+		confirmed: -clock.Never, nextStep: now, chores: now,
+	}
+	for i := range e.links {
+		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, leaseUntil: -clock.Never}
+	}
+	return e
+}
+
+// SetWallClock relates now to Unix time. That only labels replies.
+func (e *Engine) SetWallClock(now clock.Time, unixMs int64) {
+	e.wallClockOffsetMs = unixMs - int64(now)/int64(time.Millisecond)
+}
+
+// Confirmed says that no other server had begun to lead by the given time.
+// Queries that arrived by then can have missed nothing that was acknowledged or answered before them.
+func (e *Engine) Confirmed(asOf clock.Time) { e.confirmed = max(e.confirmed, asOf) }
+
+// Busy reports whether there are queries in hand.
+func (e *Engine) Busy() bool { return e.pending > 0 }
+
+// Tick does what is due, and flushes all output.
+func (e *Engine) Tick(now clock.Time) {
+	if now >= e.nextStep {
+		e.nextStep = now.Add(stepEvery)
+		if e.unconfirmed {
+			e.unconfirmed = false
+			e.Out.Confirm()
+		}
+		e.advanceRounds(now)
+		e.openRounds(now)
+	}
+	if now >= e.chores {
+		e.chores = now.Add(choreEvery)
+		e.forgetIdle(now)
+		for _, sensor := range e.policy.Renewals(now) {
+			e.renew(now, sensor)
+		}
+	}
+	e.flush(now)
+}

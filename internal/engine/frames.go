@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/wire"
+)
+
+// link is the leader's conversation with one station.
+type link struct {
+	// session is zero until the station's first snapshot.
+	session, seq uint64
+	route        Route
+	roundTrip    time.Duration
+	// owedSince is when the station was first asked for a reply that has not come, and replyDue is when that
+	// reply is overdue. Both are Never if it owes none.
+	owedSince, replyDue, solicitedAt clock.Time
+	// The station vouches unasked once in leaseEvery, until leaseUntil.
+	leaseUntil           clock.Time
+	leaseEvery, patience time.Duration
+	// order is one more than the index of the station's order in the outbox, or zero.
+	order int32
+}
+
+// Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
+func (e *Engine) Frames(now, arrived clock.Time, from Route, up *wire.Up) {
+	for i := range up.Frames {
+		f := &up.Frames[i]
+		station, known := e.store.Inventory.Station(f.Station)
+		if order, ok := e.admit(station, known, up.Session, f); order != nil {
+			order.Station = f.Station
+			e.outbox.add(from, up.Session, *order)
+		} else if ok {
+			e.accept(now, arrived, station, from, up.Session, f)
+		}
+	}
+}
+
+// admit reports whether a frame is the station's next. If not, it may return an order that will put that right.
+func (e *Engine) admit(station int32, known bool, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
+	if !known {
+		if f.Snapshot && f.Digest == emptyDigest {
+			return &wire.Order{Ack: f.Seq}, false
+		} else if f.Snapshot {
+			return &wire.Order{Roster: &wire.Roster{Digest: emptyDigest}}, false
+		}
+		return &wire.Order{Resync: true, Rejected: f.Seq}, false
+	}
+	l := &e.links[station]
+	switch {
+	case session < l.session, session == l.session && f.Seq <= l.seq:
+		return nil, false
+	case !f.Snapshot && (session != l.session || f.Seq != l.seq+1):
+		return &wire.Order{Resync: true, Rejected: f.Seq}, false
+	case f.Snapshot && f.Incarnation < e.store.Stations[station].Incarnation:
+		return nil, false
+	case f.Snapshot && f.Digest != e.Grid.digests[station]:
+		return &wire.Order{Roster: e.Grid.roster(station)}, false
+	default:
+		return nil, e.store.Fits(station, f)
+	}
+}
+
+func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, session uint64, f *wire.Frame) {
+	l, first := &e.links[station], e.store.Inventory.Stations[station].First
+	vouchCost := e.store.Apply(arrived, station, f, func(sensor int32) {
+		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
+	})
+	e.revisions[station]++
+	e.totals.frame(f, vouchCost)
+
+	l.session, l.seq, l.route = session, f.Seq, from
+	l.roundTrip += (min(max(0, arrived.Sub(f.Echo)-f.Held), 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
+	l.owedSince, l.replyDue = clock.Never, clock.Never
+	if f.Snapshot {
+		clear(e.probes[first:e.store.Inventory.Stations[station].End])
+		e.inheritLease(now, station, f.VouchEvery)
+	}
+	order := e.orderFor(station)
+	order.Ack = f.Seq
+	for i := range f.Reports {
+		r := &f.Reports[i]
+		sensor := first + int32(r.Sensor)
+		e.probes[sensor].answeredBy(r)
+		if r.Pushed {
+			e.totals.Pushes++
+			e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
+			order.Commands = append(order.Commands, e.acknowledge(now, sensor, r))
+		}
+	}
+}
+
+// acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.
+func (e *Engine) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.Command {
+	ack, state := wire.Command{Sensor: r.Sensor}, &e.store.Sensors[sensor]
+	if state.OutOfService {
+		return ack
+	}
+	ack.Terms = e.policy.Terms(now, sensor, true)
+	if state.Bad || r.Seq != state.Seq {
+		return ack
+	}
+	if offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); ok {
+		if offer.Number = r.Promise.Number; offer != r.Promise {
+			offer.Number = 2*r.Seq + 1
+			ack.Offer = offer
+		}
+	}
+	return ack
+}

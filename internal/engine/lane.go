@@ -1,0 +1,122 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+)
+
+const (
+	// idleLife is how long a lane or a layout is kept without use. It bounds memory by the rate of queries.
+	idleLife = 3 * time.Second
+	// partSpacing sets the gap between a lane's rounds, so that a large question takes a bounded share of the time.
+	partSpacing = 2500 * time.Nanosecond
+	// hotRounds is how many rounds a lane must have had before its tallies are worth keeping.
+	hotRounds = 8
+)
+
+// layout is a set of sensors, split into parts that each lie in one bank.
+type layout struct {
+	members []int32
+	parts   []part
+	// slowest is the longest round trip that the inventory gives for a member.
+	slowest       time.Duration
+	streamingCost float64
+	used          clock.Time
+}
+
+// part is members[first:end].
+type part struct {
+	bank, station int32
+	first, end    int32
+	// step is the most that any of them moves in a sample. One that is fullMargin from a threshold
+	// cannot cross it in fullStride samples, which is as long as a declared rate is trusted.
+	step, fullMargin float64
+	fullStride       int
+}
+
+func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
+	l := e.layouts[set.Key]
+	if l == nil {
+		l = &layout{members: set.Members}
+		for i, sensor := range set.Members {
+			state := &e.store.Sensors[sensor]
+			if len(l.parts) == 0 || l.parts[len(l.parts)-1].bank != state.Bank {
+				bank := &e.store.Banks[state.Bank]
+				stride := max(1, min(strides, int(evidence.Overdue/bank.Period)))
+				l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
+			}
+			p := &l.parts[len(l.parts)-1]
+			p.end, p.step = int32(i+1), max(p.step, state.Step)
+			p.fullMargin = p.step * (float64(p.fullStride) + 1e-6)
+			row := &e.store.Inventory.Sensors[sensor]
+			l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
+		}
+		e.layouts[set.Key] = l
+	}
+	l.used = now
+	return l
+}
+
+type laneKey struct {
+	question string
+	class    int
+}
+
+// lane is the queries that ask one question with about one deadline. Those that wait together share a round.
+type lane struct {
+	arithmetic
+	// deadline is the longest that the lane's queries have had.
+	deadline time.Duration
+	layouts  []*layout
+	parts    int
+	// kept holds each group's latest tallies, once the lane is hot.
+	kept [][]partTally
+
+	waiters         []*waiter
+	rounds          int
+	nextRound, used clock.Time
+	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
+	nextRenewal clock.Time
+}
+
+func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duration) *lane {
+	key := laneKey{q.Key, int(4 * math.Log2(float64(deadline)))}
+	l := e.lanes[key]
+	if l == nil {
+		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now}
+		for _, set := range q.Sets {
+			layout := e.layoutOf(now, set)
+			l.layouts, l.parts = append(l.layouts, layout), l.parts+len(layout.parts)
+		}
+		e.lanes[key] = l
+	}
+	l.deadline, l.used = max(l.deadline, deadline), now
+	return l
+}
+
+// beginRound notes that a round opens now.
+func (l *lane) beginRound(now clock.Time) {
+	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
+	if l.rounds++; l.rounds == hotRounds {
+		for _, layout := range l.layouts {
+			l.kept = append(l.kept, make([]partTally, len(layout.parts)))
+		}
+	}
+}
+
+func (e *Engine) forgetIdle(now clock.Time) {
+	for key, l := range e.lanes {
+		if now.Sub(l.used) > idleLife && len(l.waiters) == 0 {
+			delete(e.lanes, key)
+		}
+	}
+	for key, l := range e.layouts {
+		if now.Sub(l.used) > idleLife {
+			delete(e.layouts, key)
+		}
+	}
+}

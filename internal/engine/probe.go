@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// A round trip is taken to fall between these multiples of its typical time.
+	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
+	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
+	probeBackoff = 1500 * time.Millisecond
+	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
+	smallDoubt = 10 * time.Millisecond
+)
+
+// probe is the latest probe of one sensor. It is free to every query whose instant it covers, and no query can cancel it.
+type probe struct {
+	sentAt   clock.Time
+	through  int64
+	sent     bool
+	inFlight bool
+}
+
+// covers reports whether the probe's reply speaks about an instant.
+func (p *probe) covers(view *evidence.View, instant clock.Time) bool {
+	return p.sent && (p.through >= view.Last || p.sentAt >= instant)
+}
+
+func (p *probe) answeredBy(r *wire.Report) {
+	p.inFlight = p.inFlight && r.Sample < p.through
+}
+
+// roundTrip is the typical time that a probe of the sensor takes.
+func (e *Engine) roundTrip(sensor *evidence.Sensor, station int32) time.Duration {
+	return 2*sensor.Lag + e.links[station].roundTrip
+}
+
+func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
+
+// probe asks a sensor for its samples from the instant on, and returns the cost.
+func (e *Engine) probe(now, instant clock.Time, sensor int32) float64 {
+	bank := e.store.Sensors[sensor].Bank
+	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
+	through := current.First
+	if current.Doubt < smallDoubt {
+		through = current.Last
+	}
+	e.probes[sensor] = probe{sentAt: now, through: through, sent: true, inFlight: true}
+	order := e.orderFor(station)
+	order.Commands = append(order.Commands, wire.Command{
+		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),
+		Probe:  true, From: e.store.View(bank, instant).First, Through: through,
+		Terms: e.policy.Terms(now, sensor, false),
+	})
+	cost := e.store.Inventory.Sensors[sensor].Cost
+	e.revisions[station]++
+	e.totals.Probes++
+	e.totals.SensorCost += cost
+	return cost
+}
+
+// renew probes a sensor for the sake of later queries, unless that was tried lately or cannot work.
+func (e *Engine) renew(now clock.Time, sensor int32) {
+	state, last := &e.store.Sensors[sensor], &e.probes[sensor]
+	bank := &e.store.Banks[state.Bank]
+	// A sensor that samples often shows by its signals when it is back, and need not be tried.
+	knownSilent := state.SilentSince != clock.Never && bank.Period <= probeBackoff
+	if knownSilent || state.OutOfService || now >= e.links[bank.Station].replyDue {
+		return
+	}
+	if !last.sent || now.Sub(last.sentAt) > probeBackoff+scaled(e.roundTrip(state, bank.Station), overdueTrip) {
+		e.probe(now, now, sensor)
+	}
+}

@@ -1,0 +1,174 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+)
+
+// replier makes a round's replies at one moment, and does only once the work that they share.
+type replier struct {
+	*Engine
+	now   clock.Time
+	round *round
+	// fresh and whole say that the loose parts, or all parts, have been read again at this moment.
+	fresh, whole bool
+	blame        *api.Reply
+}
+
+func (e *Engine) newReplier(now clock.Time, r *round) *replier {
+	return &replier{Engine: e, now: now, round: r, fresh: now == r.instant}
+}
+
+// reply sends w its answer or, if it is over, its refusal.
+func (p *replier) reply(w *waiter, over bool) {
+	r := p.round
+	// A refusal must be the tightest, and the sensors listed in a reply must add up to it.
+	if w.detailed() && !p.whole {
+		p.reread(p.readAll)
+		p.whole = true
+	} else if !p.fresh && !w.met(r) {
+		p.reread(p.readLoose)
+	}
+	reply := p.bounds(w)
+	switch {
+	case w.arrived > p.confirmed:
+		p.refuse(reply, api.NoQuorum)
+	case reply.Status == api.Answer:
+	case !over:
+		return
+	case w.overdrawn:
+		reply.Reason = api.Overloaded
+	default:
+		blame := p.blockers()
+		reply.Reason, reply.Reachable = blame.Reason, blame.Reachable
+		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
+	}
+	if w.ask.Request.Explain {
+		reply.Explain = p.explain()
+	}
+	if w.ask.Request.List {
+		reply.Certain, reply.Possible = p.list()
+	}
+	reply.InstantMs = p.wallClockOffsetMs + int64(r.instant)/int64(time.Millisecond)
+	p.send(p.now, w, reply)
+}
+
+func (p *replier) reread(read func(clock.Time, *round, *group)) {
+	for i := range p.round.groups {
+		read(p.now, p.round, &p.round.groups[i])
+	}
+	p.fresh = true
+}
+
+func (e *Engine) send(now clock.Time, w *waiter, reply *api.Reply) {
+	reply.Version, reply.ID, reply.Probed, reply.Cost = e.Out.Version(), e.replyID(now), w.probed, w.cost
+	w.done = true
+	e.pending--
+	e.Out.Reply(w.origin, reply)
+}
+
+// refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
+func (e *Engine) refuseUnsampled(now clock.Time, w *waiter) {
+	if w.arrived <= e.confirmed {
+		e.send(now, w, w.question.AtLimits(api.TooSlow))
+	} else if now >= w.replyBy {
+		e.send(now, w, w.question.AtLimits(api.NoQuorum))
+	}
+}
+
+// bounds is w's reply as far as the tallies give it.
+func (p *replier) bounds(w *waiter) *api.Reply {
+	q := w.question
+	reply := &api.Reply{Status: api.Answer, Unit: q.Unit}
+	var span interval.Interval
+	for i := range p.round.groups {
+		g := &p.round.groups[i]
+		bounds, met := w.bounds(p.round.lane.arithmetic, g)
+		if i == 0 {
+			span = bounds
+		}
+		span = span.Hull(bounds)
+		result := api.Group{Value: q.Sets[i].Value, Status: api.Answer, Low: bounds.Lo, High: bounds.Hi, Sensors: len(g.members)}
+		if !met {
+			reply.Status, result.Status = api.Refusal, api.Refusal
+		}
+		if q.Decision != nil {
+			result.Verdict = q.Decision.Decide(bounds)
+		}
+		if q.Grouped {
+			reply.Groups = append(reply.Groups, result)
+		} else {
+			reply.Verdict = result.Verdict
+		}
+		reply.Sensors, reply.Unreachable = reply.Sensors+result.Sensors, reply.Unreachable+int(g.total.unreachable)
+	}
+	reply.Low, reply.High = span.Lo, span.Hi
+	for _, sensor := range q.Skipped {
+		reply.Skipped = append(reply.Skipped, p.store.Inventory.Sensors[sensor].ID)
+	}
+	return reply
+}
+
+// refuse turns a whole reply into a refusal, however narrow it is.
+func (p *replier) refuse(reply *api.Reply, reason api.Reason) {
+	reply.Status, reply.Reason = api.Refusal, reason
+	if reply.Verdict != "" {
+		reply.Verdict = api.Unknown
+	}
+	for i := range reply.Groups {
+		if reply.Groups[i].Status = api.Refusal; reply.Groups[i].Verdict != "" {
+			reply.Groups[i].Verdict = api.Unknown
+		}
+	}
+}
+
+// blockers returns the part of a refusal that says what was in the way.
+func (p *replier) blockers() *api.Reply {
+	if p.blame != nil {
+		return p.blame
+	}
+	r, a := p.round, p.round.lane.arithmetic
+	p.blame = &api.Reply{Reason: api.TooSlow}
+	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
+		g := &r.groups[i]
+		p.eachUnsettled(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *outlook) bool {
+			// If nothing else blocked, then what was still on its way at the deadline did.
+			late := g.total.blockers == 0 && a.expected(term, o) != term
+			if (o.blocks() || late) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+				p.blameSensor(s, sensor, o)
+			}
+			return len(p.blame.Blockers) < api.MaxBlockers
+		})
+		if g.total.unreachable > 0 {
+			p.blame.Reason = api.Unreachable
+		}
+		if n := len(g.members) - int(g.total.blockers); n > 0 && !a.question.Grouped {
+			bounds := a.result(g.total.proven, g.total.magnitude, n)
+			p.blame.Reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
+		}
+	}
+	return p.blame
+}
+
+func (p *replier) blameSensor(s *setting, sensor int32, o *outlook) {
+	blame := p.blame
+	if o.blocks() && o.why != api.WhyTooSlow {
+		blame.Reason = api.Unreachable
+	}
+	row := &p.store.Inventory.Sensors[sensor]
+	blame.Blockers = append(blame.Blockers, row.ID)
+	at := slices.IndexFunc(blame.BlockedStations, func(b api.BlockedStation) bool { return b.Station == row.Station })
+	if at < 0 {
+		at = len(blame.BlockedStations)
+		blame.BlockedStations = append(blame.BlockedStations, api.BlockedStation{Station: row.Station})
+	}
+	station := &blame.BlockedStations[at]
+	station.Sensors = append(station.Sensors, row.ID)
+	if o.blocks() {
+		station.SilentMs = max(station.SilentMs, s.now.Sub(o.silentSince).Milliseconds())
+	}
+}

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
+)
+
+// maxListed bounds Report.Silent.
+const maxListed = 1000
+
+// Totals is the field traffic that this leader has seen. It cannot see what was lost on the way.
+type Totals struct {
+	Probes, Pushes, Vouches uint64
+	SensorCost, StationCost float64
+}
+
+func (t *Totals) frame(f *wire.Frame, vouchCost float64) {
+	if vouchCost > 0 {
+		t.Vouches++
+		t.StationCost += vouchCost
+	} else if len(f.Reports) == 0 {
+		t.StationCost++
+	}
+}
+
+// Report is the leader's view of the field.
+type Report struct {
+	Totals
+	StreamingCost            float64
+	Stations, StationsSynced int
+	// Unreachable counts the sensors that are 5 s overdue, and Silent lists the first of them.
+	Unreachable int
+	Silent      []SilentSensor
+	Pending     int
+}
+
+// SilentSensor is an unreachable sensor.
+type SilentSensor struct {
+	Sensor, Station string
+	SilentMs        int64
+}
+
+// Report takes time in proportion to the number of sensors.
+func (e *Engine) Report(now clock.Time) Report {
+	inv := e.store.Inventory
+	report := Report{Totals: e.totals, StreamingCost: e.Grid.streamingCost, Stations: len(inv.Stations), Pending: e.pending}
+	for n, station := range inv.Stations {
+		l := &e.links[n]
+		if l.session != 0 && now < l.replyDue {
+			report.StationsSynced++
+		}
+		for i := station.First; i < station.End; i++ {
+			silent := now.Sub(min(l.owedSince, e.store.Sensors[i].SilentSince))
+			if silent < evidence.Overdue {
+				continue
+			}
+			if report.Unreachable++; len(report.Silent) < maxListed {
+				report.Silent = append(report.Silent, SilentSensor{inv.Sensors[i].ID, station.Name, silent.Milliseconds()})
+			}
+		}
+	}
+	return report
+}

@@ -1,0 +1,169 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+const (
+	// A question of up to fewParts parts waits up to boundaryWait for an instant that is clear of every sample boundary.
+	fewParts     = 256
+	boundaryWait = 6 * time.Millisecond
+	// maxRounds bounds how often a query is given a new instant.
+	maxRounds = 16
+	// openSpacing sets the gap between looks at a round, by how many parts it awaits.
+	openSpacing = 10 * time.Microsecond
+)
+
+// round answers queries about one instant, which is later than all their arrivals.
+type round struct {
+	lane    *lane
+	instant clock.Time
+	groups  []group
+	waiters []*waiter
+	// replyBy is the earliest of the waiters'.
+	replyBy, nextLook clock.Time
+	// unsent is set while a reply is held back only for want of the quorum's confirmation.
+	unsent bool
+	probed []int32
+}
+
+func (e *Engine) openRounds(now clock.Time) {
+	queued := e.queued
+	e.queued = nil
+	for _, l := range queued {
+		var ready []*waiter
+		if now >= l.nextRound && !e.betterSoon(now, l) {
+			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+				if w.notBefore <= now {
+					ready = append(ready, w)
+				} else if w.notBefore >= w.replyBy {
+					e.refuseUnsampled(now, w)
+				}
+				return w.notBefore <= now || w.done
+			})
+		}
+		if len(l.waiters) > 0 {
+			e.queued = append(e.queued, l)
+		}
+		if len(ready) > 0 {
+			e.open(now, l, ready)
+		}
+	}
+}
+
+// betterSoon reports whether now is on a sample boundary, where even exact readings leave two values to choose from.
+func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
+	if l.parts > fewParts || now.Sub(l.waiters[0].notBefore) >= min(boundaryWait, l.deadline/20) {
+		return false
+	}
+	for _, layout := range l.layouts {
+		for i := range layout.parts {
+			if view := e.store.View(layout.parts[i].bank, now); view.First != view.Last && view.Doubt < boundaryWait {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
+	l.beginRound(now)
+	r := &round{lane: l, instant: now, waiters: waiters, groups: make([]group, len(l.layouts))}
+	for i, layout := range l.layouts {
+		layout.used = now
+		g := &r.groups[i]
+		*g = group{layout: layout, index: i, holdUntil: now}
+		e.readAll(now, r, g)
+		for _, w := range waiters {
+			if w.rounds == 0 {
+				e.noteDemand(now, r, g, w)
+			}
+		}
+	}
+	for _, w := range waiters {
+		w.rounds++
+	}
+	if e.advance(now, r, true) {
+		e.rounds = append(e.rounds, r)
+	}
+}
+
+func (e *Engine) advanceRounds(now clock.Time) {
+	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool {
+		if now < r.nextLook {
+			return false
+		}
+		changed := false
+		for i := range r.groups {
+			g := &r.groups[i]
+			changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
+		}
+		return !e.advance(now, r, changed)
+	})
+}
+
+// advance replies to the waiters whose outcome is known, probes for the rest, and reports whether any remain.
+func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
+	if changed || r.unsent || now >= r.replyBy {
+		e.settle(now, r, false)
+	}
+	if changed && len(r.waiters) > 0 {
+		for i := range r.groups {
+			e.tighten(now, r, &r.groups[i])
+		}
+	}
+	open, waiting := 0, false
+	for i := range r.groups {
+		open, waiting = open+len(r.groups[i].open), waiting || r.groups[i].total.waiting()
+	}
+	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
+		e.retry(now, r, stale)
+		e.settle(now, r, true)
+	}
+	r.nextLook = min(r.replyBy, now.Add(min(time.Duration(open)*openSpacing, r.lane.deadline/25)))
+	return len(r.waiters) > 0
+}
+
+// retry gives a new instant to the waiters that only this one has failed.
+func (e *Engine) retry(now clock.Time, r *round, stale bool) {
+	unlucky := stale
+	for i := range r.groups {
+		t := &r.groups[i].total
+		unlucky = unlucky || t.spent > 0 && t.spent == t.blockers
+	}
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		again := unlucky && !w.overdrawn && w.rounds < maxRounds && w.replyBy.Sub(now) > r.lane.deadline/2 || stale
+		if again = again && !w.met(r); again {
+			w.notBefore = now
+			e.enqueue(r.lane, w)
+		}
+		return again
+	})
+}
+
+// settle replies to every waiter that is met or out of time, and with final to all the others too.
+func (e *Engine) settle(now clock.Time, r *round, final bool) {
+	var replier *replier
+	r.replyBy, r.unsent = clock.Never, false
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		expired := now >= w.replyBy
+		if over := expired || final || w.overdrawn; over || w.met(r) {
+			if w.arrived > e.confirmed && !expired {
+				r.unsent = true
+			} else {
+				if replier == nil {
+					replier = e.newReplier(now, r)
+				}
+				replier.reply(w, over)
+			}
+		}
+		if !w.done {
+			r.replyBy = min(r.replyBy, w.replyBy)
+		}
+		return w.done
+	})
+}

@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// All widths here are of joined terms, so an average counts as its sum and a max as a min.
+
+// scale turns a width of the result into one of joined terms.
+func (a arithmetic) scale(g *group) float64 {
+	if a.question.Aggregate == query.Avg {
+		return float64(len(g.members))
+	}
+	return 1
+}
+
+// target is the width that the sensors which do not block must be brought to for w, or +Inf if it needs no probe.
+// With more than one batch of probes to come it may be hopeful, where the width needed depends on the result.
+func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
+	t := &g.total
+	joined := a.join(t.expected, t.blocked)
+	expected := a.result(joined, t.magnitude, len(g.members))
+	if w.meets(expected) || t.blockers == int32(len(g.members)) {
+		return math.Inf(1)
+	}
+	if w.question.Decision != nil {
+		return w.decisionTarget(a, g, expected, batches)
+	}
+	allowed := w.ask.Request.Accuracy.Allows(expected.Lo, expected.Hi)
+	if batches > 1 {
+		allowed = max(allowed, w.ask.Request.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
+	}
+	allowed *= a.scale(g)
+	rounding := 0.0
+	if !a.extreme && a.question.Aggregate != query.Count {
+		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
+	}
+	// If the blockers leave room for an answer, the others must make up for them. If not, a refusal is
+	// still worth having only with the others tight.
+	if room := allowed - (joined.Width() - t.expected.Width()); room >= 0 {
+		allowed = min(allowed, room)
+	}
+	return max(0, allowed-rounding)
+}
+
+func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interval, batches int) float64 {
+	t, d := &g.total, w.question.Decision
+	undecidedAt := func(v float64) bool {
+		return d.Decide(a.result(a.join(interval.Point(v), t.blocked), t.magnitude, len(g.members))) == api.Unknown
+	}
+	switch {
+	case t.blockers > 0 && undecidedAt(t.expected.Lo) && undecidedAt(t.expected.Hi):
+		return math.Inf(1) // whatever the others read, the blockers keep it open
+	case a.extreme:
+		// Every sensor that may be beyond the limit, or on it.
+		limit := a.mirror(interval.Point(d.Limit)).Lo
+		return max(0, (t.expected.Hi-limit)*(1-1e-9)-1e-12*math.Abs(limit))
+	case batches > 1:
+		width := min(math.Abs(expected.Mid()-d.Limit)*a.scale(g), t.expected.Width()/2)
+		if a.question.Aggregate == query.Count {
+			return math.Floor(width)
+		}
+		return width
+	default:
+		return 0
+	}
+}
+
+// decisionShare of the distance to its limit is the width that a decision asks promises for.
+// An interval is decided while half its width is under that distance, but the truth moves within it.
+const decisionShare = 1.2
+
+// noteDemand tells the policy what a query needs.
+func (e *Engine) noteDemand(now clock.Time, r *round, g *group, w *waiter) {
+	a := r.lane.arithmetic
+	joined := g.total.expected
+	if !a.extreme || g.total.blockers == int32(len(g.members)) {
+		joined = a.join(joined, g.total.blocked)
+	}
+	likely := joined.Mid()
+	if a.extreme {
+		likely = joined.Hi
+	}
+	likely = a.mirror(interval.Point(likely)).Lo / a.scale(g)
+	width := w.ask.Request.Accuracy.Allows(likely, likely)
+	if d := w.question.Decision; d != nil {
+		width = decisionShare * math.Abs(likely-d.Limit)
+		if a.extreme {
+			width /= 2
+		}
+	}
+	width *= a.scale(g)
+	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them
+	// only if it could pay for the worst case.
+	if w.account != nil && w.account.budget < g.streamingCost {
+		width = max(width, joined.Width())
+	}
+	deadline := time.Duration(w.ask.Request.DeadlineMs) * time.Millisecond
+	e.policy.Asked(now, w.question, w.question.Sets[g.index], width, deadline, a.mirror(joined))
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine"
+)
+
+const (
+	// electionTime is how long a server without a leader holds queries. After that it refuses at once,
+	// so that clients can try another.
+	electionTime = 400 * time.Millisecond
+	// returnTime is kept back for the leader's reply to reach this server.
+	returnTime = 2 * time.Millisecond
+	sweepEvery = 5 * time.Millisecond
+)
+
+// held is a query that this server took from a client. It is kept until the reply, to be asked again of a new leader.
+type held struct {
+	ask     Ask
+	replyBy clock.Time
+}
+
+// Ask takes a client's query. A ticket is never used twice.
+func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
+	h := &held{ask, now.Add(ask.Left)}
+	n.held[ticket] = h
+	n.dispatch(now, ticket, h)
+}
+
+func (n *Node) dispatch(now clock.Time, ticket uint64, h *held) {
+	ask := h.ask
+	ask.Left = h.replyBy.Sub(now)
+	switch {
+	case n.engine() != nil:
+		n.engine().Ask(now, engine.Origin{Server: n.self, Ticket: ticket}, &ask)
+	case n.leader != 0 && n.leader != n.self:
+		ask.Left -= returnTime
+		m := n.message(n.leader)
+		m.Asks = append(m.Asks, Forwarded{ticket ^ n.seed, ask})
+	case n.leader == 0 && now.Sub(n.leaderless) >= electionTime:
+		n.refuse(ticket, h)
+	}
+}
+
+func (n *Node) redispatch(now clock.Time) {
+	for _, ticket := range sortedKeys(n.held) {
+		n.dispatch(now, ticket, n.held[ticket])
+	}
+}
+
+func (n *Node) reply(ticket uint64, r *api.Reply) {
+	if _, ok := n.held[ticket]; ok {
+		delete(n.held, ticket)
+		n.out.Reply(ticket, r)
+	}
+}
+
+func (n *Node) refuse(ticket uint64, h *held) {
+	delete(n.held, ticket)
+	if n.grid == nil {
+		return
+	}
+	if q, err := n.grid.Catalog.Resolve(h.ask.Request.Query, h.ask.Request.SkipOutOfService); err == nil {
+		n.out.Reply(ticket, q.AtLimits(api.NoQuorum))
+	}
+}
+
+// sweep refuses the queries that no leader will answer. While there is a leader it only clears up after lost replies.
+func (n *Node) sweep(now clock.Time) {
+	n.nextSweep = now.Add(sweepEvery)
+	grace := time.Duration(0)
+	if n.leader != 0 {
+		grace = 20 * sweepEvery
+		n.nextSweep = now.Add(grace)
+	}
+	givenUp := n.leader == 0 && now.Sub(n.leaderless) >= electionTime
+	var lost []uint64
+	for ticket, h := range n.held {
+		if givenUp || now >= h.replyBy.Add(grace) {
+			lost = append(lost, ticket)
+		}
+	}
+	slices.Sort(lost)
+	for _, ticket := range lost {
+		n.refuse(ticket, n.held[ticket])
+	}
+}

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"encoding/binary"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine"
+	"halden.example/bracket/internal/wire"
+)
+
+// epochShift puts the epoch above the counts in sessions and versions, so that both rise across leaders.
+const epochShift = 32
+
+// leadership is what a node holds while it leads. It is the engine's outputs.
+type leadership struct {
+	*Node
+	epoch  uint64
+	began  clock.Time
+	now    clock.Time
+	engine *engine.Engine
+
+	// Sessions from firstSession up to but excluding nextSession were issued for this engine.
+	firstSession, nextSession uint64
+	barriers                  []barrier
+
+	unlogged []arrival
+	logging  [][]arrival
+	batches  uint64
+}
+
+// barrier is a request for confirmation. It serves every query that had arrived when it was made.
+type barrier struct {
+	token uint64
+	made  clock.Time
+}
+
+type arrival struct {
+	at   clock.Time
+	from engine.Route
+	up   *wire.Up
+}
+
+func (n *Node) startEngine(now clock.Time) {
+	l := n.lead
+	old := l.engine
+	l.nextSession = max(l.nextSession, l.epoch<<epochShift) + 1
+	l.now, l.firstSession, l.barriers = now, l.nextSession, nil
+	l.engine = engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Seed: n.seed, Term: l.firstSession - 1, Out: l})
+	l.engine.SetWallClock(n.wallClockAt, n.wallClockMs)
+	for _, link := range sortedKeys(n.links) {
+		l.greet(now, engine.Route{Server: n.self, Link: link})
+	}
+	if old != nil {
+		l.engine.TakeOver(now, old)
+	} else {
+		n.redispatch(now)
+	}
+}
+
+// Confirmed says that a quorum confirmed this leadership after the token was issued.
+func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
+	l := n.lead
+	for l != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
+		l.engine.Confirmed(l.barriers[0].made)
+		l.barriers = l.barriers[1:]
+	}
+}
+
+// Logged says that a majority has a batch of frames on disk, so they may be used and acknowledged.
+func (n *Node) Logged(now clock.Time, batch []byte) {
+	l := n.lead
+	if l == nil || len(batch) < 16 || binary.BigEndian.Uint64(batch) != l.epoch {
+		return
+	}
+	for number := binary.BigEndian.Uint64(batch[8:]); l.batches-uint64(len(l.logging)) < number; l.logging = l.logging[1:] {
+		for _, a := range l.logging[0] {
+			if a.up.Session >= l.firstSession {
+				l.engine.Frames(now, a.at, a.from, a.up)
+			}
+		}
+	}
+}
+
+func (l *leadership) greet(now clock.Time, to engine.Route) {
+	l.Orders(to, &wire.Down{Session: l.nextSession, Sent: now})
+	l.nextSession++
+}
+
+func (l *leadership) fromField(now clock.Time, from engine.Route, up *wire.Up) {
+	switch issued := l.firstSession <= up.Session && up.Session < l.nextSession; {
+	case up.Seek && issued:
+		l.Orders(from, &wire.Down{Session: up.Session, Sent: now})
+	case up.Seek:
+		l.greet(now, from)
+	case issued:
+		l.unlogged = append(l.unlogged, arrival{now, from, up})
+	}
+}
+
+func (l *leadership) tick(now clock.Time) {
+	l.now = now
+	if len(l.unlogged) > 0 && len(l.logging) < 4 {
+		l.batches++
+		batch := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.epoch), l.batches)
+		for _, a := range l.unlogged {
+			batch, _ = a.up.MarshalMsg(batch) // appending to a slice cannot fail
+		}
+		l.logging, l.unlogged = append(l.logging, l.unlogged), nil
+		l.out.Log(batch)
+	}
+	l.engine.Tick(now)
+}
+
+func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
+	if to.Server == l.self {
+		l.reply(to.Ticket, r)
+		return
+	}
+	m := l.message(to.Server)
+	m.Replies = append(m.Replies, Returned{to.Ticket, r})
+}
+
+func (l *leadership) Orders(to engine.Route, down *wire.Down) {
+	if to.Server == l.self {
+		l.out.ToField(to.Link, down)
+		return
+	}
+	m := l.message(to.Server)
+	m.Downs = append(m.Downs, RelayedDown{to.Link, down})
+}
+
+func (l *leadership) Confirm() {
+	l.tokens++
+	l.barriers = append(l.barriers, barrier{l.tokens, l.now})
+	l.out.Confirm(l.tokens)
+}
+
+// Version counts tenths of a second into the epoch, and stays at its top after thirteen years.
+func (l *leadership) Version() uint64 {
+	return l.epoch<<epochShift | min(uint64(l.now.Sub(l.began)/(100*time.Millisecond)), 1<<epochShift-1)
+}
+
+func (l *leadership) Alarm(sensor, text string) { l.out.Alarm(sensor, text) }
