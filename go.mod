@@ -9,6 +9,7 @@ require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/gopcua/opcua v0.8.0
 	github.com/hashicorp/golang-lru/v2 v2.0.7
+	github.com/prometheus/procfs v0.23.0
 	github.com/simonvetter/modbus v1.6.4
 	github.com/tinylib/msgp v1.6.5
 	go.etcd.io/bbolt v1.5.0

@@ -49,7 +49,7 @@ type circumstances struct {
 	faults string
 	// deadline is zero if latency does not matter.
 	deadline   time.Duration
-	roundTrips time.Duration
+	roundTrips int
 }
 
 func newFaults(run *Run) *faults {
@@ -149,5 +149,5 @@ func (fs *faults) outOfReach(c circumstances, sensor int32) bool {
 			usual = 0
 		}
 	}
-	return c.deadline > 0 && c.roundTrips*max(usual, worst)*5/4+50*time.Millisecond > c.deadline
+	return c.deadline > 0 && time.Duration(c.roundTrips)*max(usual, worst)*5/4+50*time.Millisecond > c.deadline
 }

@@ -1,0 +1,62 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// mostDeadlines keeps the summary short when nearly every query has a deadline of its own.
+const mostDeadlines = 10
+
+// String is the summary for a person.
+func (r *Report) String() string {
+	var text strings.Builder
+	line := func(topic, format string, args ...any) {
+		fmt.Fprintf(&text, "%-10s %s\n", topic, fmt.Sprintf(format, args...))
+	}
+	text.WriteString(r.Result.String())
+	line("answered", "%.3f%% of the last %.0f s; refusals in the whole run: %s", 100*r.AnswerShare, r.MeasuredS, listed("%s %d", r.RefusalsByReason))
+	line("time", "%s", r.Percentiles.text())
+	for _, d := range r.ByDeadline[:min(len(r.ByDeadline), mostDeadlines)] {
+		line("", "deadline %5d ms: %s", d.DeadlineMs, d.text())
+	}
+	line("send lag", "%s", r.SendLag.text())
+	if r.WarmUp > 0 {
+		line("cost", "%.0f/s = sensors %.0f (%s) + stations %.0f", r.FieldCost, r.SensorCost, listed("%s %.0f", r.ByQuantity), r.StationCost)
+		line("", "worst second %.0f; warm-up %.0f in all; %.0f double probes", r.WorstSecond, r.WarmUp, r.DoubleProbes)
+		line("", "each second %.0f probes, %.0f pushes, %.0f retries, %.0f vouches, %.0f bare exchanges, %.0f kB",
+			r.Probes, r.Pushes, r.Retries, r.Vouches, r.Bare, r.Bytes/1000)
+	}
+	for n, s := range r.Servers {
+		line(fmt.Sprintf("server %d", n+1), "%.2f cores, at most %.0f MB", s.CPUCores, s.RSSMB)
+	}
+	for _, f := range r.Faults {
+		line(string(f.Kind), "at %.1f s: %d refusals, the longest run %.0f ms", f.AtS, f.Refusals, f.LongestRunMs)
+	}
+	for _, flaw := range r.Flaws {
+		line("flaw", "%s", flaw)
+	}
+	if r.Valid {
+		line("result", "valid")
+	} else {
+		line("result", "NOT VALID")
+	}
+	return text.String()
+}
+
+func (p Percentiles) text() string {
+	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", p.P50Ms, p.P99Ms, p.P999Ms, p.MaxMs)
+}
+
+func listed[K ~string, V any](format string, values map[K]V) string {
+	if len(values) == 0 {
+		return "none"
+	}
+	var items []string
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		items = append(items, fmt.Sprintf(format, key, values[key]))
+	}
+	return strings.Join(items, ", ")
+}

@@ -1,0 +1,85 @@
+package launch
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// sensorsPerPart leaves a part, which runs on one core, room to stream every sample.
+const sensorsPerPart = 25_000
+
+// part is one process of the simulated field.
+type part struct {
+	*process
+	// input takes time zero.
+	input  io.Writer
+	loaded atomic.Bool
+}
+
+func partsFor(v *inventory.Inventory) int {
+	return max(1, min((len(v.Sensors)+sensorsPerPart-1)/sensorsPerPart, len(v.Stations), runtime.NumCPU(), maxParts))
+}
+
+func (s *System) startParts(count int) error {
+	for n := 1; n <= count; n++ {
+		args := append([]string{
+			"simulate", "--server", strings.Join(list(s.config.Servers, s.ports.field), ","),
+			"--part", fmt.Sprintf("%d/%d", n, count), "--listen", s.ports.part(n), "--start-on-stdin",
+		}, s.config.WorkloadFlags...)
+		if s.config.Record {
+			args = append(args, "--record", s.recordPath(n))
+		}
+		if err := s.startPart(n, exec.Command(s.config.Program, args...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *System) startPart(n int, cmd *exec.Cmd) (err error) {
+	p := &part{}
+	if p.input, err = cmd.StdinPipe(); err != nil {
+		return err
+	}
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), cmd); err != nil {
+		return err
+	}
+	s.parts = append(s.parts, p)
+	go func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			if lines.Text() == "ready" {
+				p.loaded.Store(true)
+			}
+		}
+	}()
+	return nil
+}
+
+func (s *System) partsLoaded(context.Context) bool {
+	for _, p := range s.parts {
+		if !p.loaded.Load() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *System) recordPath(n int) string { return s.path("field-%d.record", n) }
+
+// Records are the files of acknowledged reports, which are whole after Halt.
+func (s *System) Records() []string { return list(len(s.parts), s.recordPath) }
+
+// FieldParts are the addresses at which the field's processes serve their totals.
+func (s *System) FieldParts() []string { return list(len(s.parts), s.ports.part) }

@@ -1,0 +1,37 @@
+package launch
+
+import (
+	"fmt"
+	"net"
+	"slices"
+)
+
+const (
+	maxServers      = 9
+	maxParts        = 20
+	highestBasePort = 65535 - 99
+)
+
+// ports lays out the hundred ports from a base. Servers and field parts are numbered from 1.
+type ports int
+
+func (p ports) at(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(p)+offset) }
+
+func (p ports) http(n int) string  { return p.at(n - 1) }
+func (p ports) field(n int) string { return p.at(20 + n - 1) }
+func (p ports) peer(n int) string  { return p.at(40 + n - 1) }
+func (p ports) part(n int) string  { return p.at(60 + n - 1) }
+func (p ports) controls() string   { return p.at(99) }
+
+// checkFree fails before anything starts, rather than mistake another run's server for one of ours.
+func (p ports) checkFree(servers, parts int) error {
+	all := slices.Concat(list(servers, p.http), list(servers, p.field), list(servers, p.peer), list(parts, p.part), []string{p.controls()})
+	for _, address := range all {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("cannot use ports %d to %d; stop what holds them, or choose others with --port: %w", p, p+99, err)
+		}
+		listener.Close()
+	}
+	return nil
+}

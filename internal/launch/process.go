@@ -1,0 +1,78 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	terminateTimeout = 5 * time.Second
+	logTailBytes     = 3000
+)
+
+// process is one life of a child.
+type process struct {
+	cmd      *exec.Cmd
+	ended    chan struct{}
+	expected atomic.Bool
+}
+
+// spawn starts cmd with its output added to NAME.log. If it ends unasked, Exits tells.
+func (s *System) spawn(name string, cmd *exec.Cmd) (*process, error) {
+	log, err := os.OpenFile(s.path("%s.log", name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = log.Close() }()
+	if cmd.Stdout == nil {
+		cmd.Stdout = log
+	}
+	cmd.Stderr, cmd.SysProcAttr = log, childAttributes()
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
+	p := &process{cmd: cmd, ended: make(chan struct{})}
+	go func() {
+		_ = cmd.Wait()
+		close(p.ended)
+		if !p.expected.Load() {
+			s.reportExit(fmt.Errorf("%s ended (%v). Its log ends:\n%s", name, cmd.ProcessState, tail(log.Name())))
+		}
+	}()
+	return p, nil
+}
+
+func (s *System) reportExit(err error) {
+	select {
+	case s.exits <- err:
+	default:
+	}
+}
+
+func tail(path string) []byte {
+	text, _ := os.ReadFile(path)
+	return text[max(0, len(text)-logTailBytes):]
+}
+
+// signal is harmless if the process has ended.
+func (p *process) signal(signal syscall.Signal) { _ = p.cmd.Process.Signal(signal) }
+
+func (p *process) kill() {
+	p.expected.Store(true)
+	p.signal(syscall.SIGKILL)
+	<-p.ended
+}
+
+func (p *process) terminate() {
+	p.expected.Store(true)
+	p.signal(syscall.SIGTERM)
+	select {
+	case <-p.ended:
+	case <-time.After(terminateTimeout):
+		p.kill()
+	}
+}
