@@ -15,8 +15,8 @@ import (
 var commands []kong.Option
 
 // register adds a subcommand, so that each lives wholly in its own file.
-func register(name, help string, command any, tags ...string) {
-	commands = append(commands, kong.DynamicCommand(name, help, "", command, tags...))
+func register(name, help string, command any) {
+	commands = append(commands, kong.DynamicCommand(name, help, "", command))
 }
 
 // exitStatus ends the program with that status and no message.

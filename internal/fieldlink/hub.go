@@ -29,9 +29,12 @@ type Handler interface {
 // Guard closes the field port to all but known stations.
 type Guard struct {
 	TLS *tls.Config
-	// Allow says why the other side may not send these frames. It is also asked every second with none.
-	Allow func(tls.ConnectionState, []wire.Frame) error
+	// Rights is asked once for each link.
+	Rights func(tls.ConnectionState) Allow
 }
+
+// Allow says why a link may not carry these frames. It is also asked every second with none.
+type Allow func([]wire.Frame) error
 
 // Hub is a server's end of every field link.
 type Hub struct {
@@ -84,7 +87,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (h *Hub) admit(ctx context.Context, socket net.Conn) (s *stream, allow func([]wire.Frame) error, err error) {
+func (h *Hub) admit(ctx context.Context, socket net.Conn) (s *stream, allow Allow, err error) {
 	if err := giveUpWhenUnheard(socket); err != nil {
 		return nil, nil, err
 	}
@@ -96,12 +99,11 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (s *stream, allow func
 	if s, err = greet(ctx, secured); err != nil {
 		return nil, nil, err
 	}
-	state := secured.ConnectionState()
-	allow = func(frames []wire.Frame) error { return h.guard.Allow(state, frames) }
+	allow = h.guard.Rights(secured.ConnectionState())
 	return s, allow, allow(nil)
 }
 
-func (h *Hub) carry(ctx context.Context, link uint64, s *stream, allow func([]wire.Frame) error) error {
+func (h *Hub) carry(ctx context.Context, link uint64, s *stream, allow Allow) error {
 	h.streams.Store(link, s)
 	defer h.streams.Delete(link)
 	h.handler.LinkUp(link)

@@ -68,7 +68,7 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(redialAfter/2 + rand.N(redialAfter)): //nolint:gosec // Jitter needs no secrecy.
+		case <-time.After(redialAfter/2 + rand.N(redialAfter)):
 		}
 		if time.Now().After(quietUntil) && ctx.Err() == nil {
 			slog.Warn("no link to server, retrying", "address", addr, "cause", err)

@@ -18,7 +18,7 @@ func giveUpWhenUnheard(socket net.Conn) error {
 	}
 	var refused error
 	err = raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unheardLimitMs) //nolint:gosec // Descriptors are small.
+		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, unheardLimitMs)
 	})
 	return errors.Join(err, refused)
 }

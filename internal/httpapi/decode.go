@@ -1,0 +1,147 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+const (
+	maxBodyBytes      = 64 << 10
+	maxInventoryBytes = 200 << 20
+)
+
+func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
+	tooLarge := func() error { return mistake("body_too_large", "the request body is larger than %d bytes", limit) }
+	if r.ContentLength > limit {
+		return nil, tooLarge()
+	}
+	// A body gets 10 s, and 1 s more for each MiB that it may have.
+	patience := time.Duration(10+limit>>20) * time.Second
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(patience)) // It fails only on a closed connection.
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge()
+	}
+	if err != nil {
+		return nil, mistake("bad_body", "cannot read the request body: %v", err)
+	}
+	return body, control.SetReadDeadline(time.Time{})
+}
+
+// decodeJSON accepts exactly one object, with no field that into lacks.
+func decodeJSON(body []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return explainJSONError(err, into)
+	}
+	if len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return mistake("bad_json", "the body goes on after its JSON object, at byte %d", decoder.InputOffset())
+	}
+	return nil
+}
+
+func explainJSONError(err error, into any) error {
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return known
+	}
+	if errors.Is(err, io.EOF) {
+		return mistake("bad_json", "the body is empty, and must be a JSON object")
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return mistake("bad_json", "the body is not JSON: %v, at byte %d", syntax, syntax.Offset)
+	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if wrong.Field == "" {
+			return mistake("bad_json", "the body must be a JSON object, not a JSON %.40s", wrong.Value)
+		}
+		return mistake("wrong_type", "%s must be %s, not the JSON %.40s", wrong.Field, typeInWords(wrong.Type), wrong.Value)
+	}
+	if name, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
+		return mistake("unknown_field", "unknown field %.60s; the fields are %s", name, fieldNames(into))
+	}
+	return mistake("bad_json", "cannot read the JSON body: %.200s", err)
+}
+
+func typeInWords(t reflect.Type) string {
+	switch t.Kind() {
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Int, reflect.Uint64:
+		return "a whole number"
+	case reflect.Float64:
+		return "a number"
+	case reflect.Slice:
+		return "a list"
+	case reflect.Struct:
+		return "an object"
+	default:
+		return "a string"
+	}
+}
+
+func fieldNames(pointer any) string {
+	var names []string
+	for field := range reflect.TypeOf(pointer).Elem().Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		names = append(names, name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// parameters maps the name of each URL parameter to where its value goes.
+type parameters map[string]any
+
+// read refuses names that it does not know: a misspelled dry_run must not apply an inventory.
+func (p parameters) read(rawQuery string) error {
+	values, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return mistake("bad_parameter", "cannot read the URL's parameters: %.100s", err)
+	}
+	for name, texts := range values {
+		target, known := p[name]
+		if !known {
+			return mistake("unknown_parameter", "unknown parameter %.60q; this path takes %q", name, slices.Sorted(maps.Keys(p)))
+		}
+		if len(texts) > 1 {
+			return mistake("bad_parameter", "%s is given more than once", name)
+		}
+		if err := parseInto(target, texts[0]); err != nil {
+			return mistake("bad_parameter", "%s cannot be %.40q: %.150s", name, texts[0], err)
+		}
+	}
+	return nil
+}
+
+func parseInto(target any, text string) (err error) {
+	switch target := target.(type) {
+	case *string:
+		*target = text
+	case *bool:
+		*target, err = strconv.ParseBool(text)
+	case *int:
+		*target, err = strconv.Atoi(text)
+	case *time.Duration:
+		*target, err = time.ParseDuration(text)
+	default:
+		err = target.(encoding.TextUnmarshaler).UnmarshalText([]byte(text))
+	}
+	if number, ok := errors.AsType[*strconv.NumError](err); ok {
+		return number.Err
+	}
+	return err
+}

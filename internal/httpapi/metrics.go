@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"halden.example/bracket/api"
+)
+
+type metrics struct {
+	page      http.Handler
+	answers   prometheus.Counter
+	refusals  *prometheus.CounterVec
+	late      prometheus.Counter
+	alarms    prometheus.Counter
+	durations prometheus.Histogram
+}
+
+func newMetrics(h *Handler) *metrics {
+	all := prometheus.NewRegistry()
+	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{h})
+	with := promauto.With(all)
+	m := &metrics{
+		page: promhttp.HandlerFor(all, promhttp.HandlerOpts{}),
+		answers: with.NewCounter(prometheus.CounterOpts{
+			Name: "bracket_answers_total", Help: "Queries that this server answered.",
+		}),
+		refusals: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "bracket_refusals_total", Help: "Queries that this server refused.",
+		}, []string{"reason"}),
+		late: with.NewCounter(prometheus.CounterOpts{
+			Name: "bracket_late_replies_total", Help: "Replies that left this server after their deadline.",
+		}),
+		alarms: with.NewCounter(prometheus.CounterOpts{
+			Name: "bracket_sensor_alarms_total", Help: "Alarms about sensors, such as a broken max_rate. The log names each.",
+		}),
+		durations: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "bracket_reply_seconds", Help: "Time from a query's arrival until its reply left.",
+			Buckets: []float64{.001, .005, .01, .02, .05, .1, .15, .2, .5, 1, 2, 10},
+		}),
+	}
+	// A series that starts at zero lets rate() see its first refusal.
+	for _, reason := range []api.Reason{api.Unreachable, api.TooSlow, api.NoQuorum, api.Overloaded} {
+		m.refusals.WithLabelValues(string(reason))
+	}
+	return m
+}
+
+func (m *metrics) replied(reply *api.Reply, took time.Duration, late bool) {
+	m.durations.Observe(took.Seconds())
+	if reply.Status == api.Answer {
+		m.answers.Inc()
+	} else {
+		m.refusals.WithLabelValues(string(reply.Reason)).Inc()
+	}
+	if late {
+		m.late.Inc()
+	}
+}
+
+// CountAlarm counts an alarm about a sensor.
+func (h *Handler) CountAlarm() { h.metrics.alarms.Inc() }
+
+// stateCollector reads the server's state at each scrape.
+type stateCollector struct{ h *Handler }
+
+// Describe is empty, because only the leader has the field's series.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c stateCollector) Collect(out chan<- prometheus.Metric) {
+	emit := func(kind prometheus.ValueType) func(name, help string, value float64) {
+		return func(name, help string, value float64) {
+			out <- prometheus.MustNewConstMetric(prometheus.NewDesc("bracket_"+name, help, nil, nil), kind, value)
+		}
+	}
+	gauge, counter := emit(prometheus.GaugeValue), emit(prometheus.CounterValue)
+
+	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+	defer cancel()
+	field, _ := c.h.Engine.Field(ctx) // A stuck engine shows as strain, with no field series.
+	status := c.h.ownStatus(field)
+	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
+	gauge("leading", "1 if this server leads.", oneIf(field != nil))
+	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))
+	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
+	gauge("sensors", "Sensors in the inventory.", float64(status.Sensors))
+	gauge("sensors_out_of_service", "Sensors marked out of service.", float64(status.OutOfService))
+	gauge("admitted_weight", "Weight of the queries and watches in hand.", float64(c.h.admission.held.Load()))
+	gauge("engine_strain_seconds", "How long the engine keeps its inputs waiting.", c.h.Engine.Strain().Seconds())
+	if field == nil {
+		return
+	}
+	var missing, lag float64
+	for _, member := range status.Servers {
+		missing += oneIf(!member.Reachable)
+		lag = max(lag, float64(member.Lag))
+	}
+	gauge("servers_unreachable", "Servers that the leader does not hear.", missing)
+	gauge("server_lag_entries", "Log entries that the furthest server is behind.", lag)
+	gauge("stations", "Stations in the inventory.", float64(field.Stations))
+	gauge("stations_synced", "Stations whose snapshot the leader holds.", float64(field.StationsSynced))
+	gauge("sensors_unreachable", "Sensors that have stopped signalling.", float64(field.Unreachable))
+	gauge("pending_queries", "Queries that the leader is working on.", float64(field.PendingQueries))
+	gauge("streaming_cost_per_second", "What sending every sample would cost.", field.StreamingCostPerS)
+	counter("probes_total", "Probes sent by this leader.", float64(field.Probes))
+	counter("pushes_total", "Pushes received by this leader.", float64(field.Pushes))
+	counter("vouches_total", "Vouches received by this leader.", float64(field.Vouches))
+	counter("sensor_cost_total", "Cost of the contacts seen by this leader.", field.SensorCost)
+	counter("station_cost_total", "Cost of the other exchanges seen by this leader.", field.StationCost)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// writeTimeout frees what a response holds when its client has stopped reading.
+const writeTimeout = 30 * time.Second
+
+var (
+	errDraining    = fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
+	errNoInventory = unavailable("this server has not received the inventory yet")
+)
+
+// statusError is an api.Error with an HTTP status. A bare *api.Error means 400.
+type statusError struct {
+	status int
+	body   api.Error
+}
+
+func (e *statusError) Error() string { return e.body.Message }
+
+func fail(status int, code, format string, args ...any) error {
+	return &statusError{status, api.Error{Code: code, Message: fmt.Sprintf(format, args...)}}
+}
+
+func mistake(code, format string, args ...any) error {
+	return fail(http.StatusBadRequest, code, format, args...)
+}
+
+// unavailable promises that nothing was changed, so the client may try another server.
+func unavailable(why string) error {
+	return fail(http.StatusServiceUnavailable, "unavailable", "%s", why)
+}
+
+func describe(err error) *statusError {
+	if known, ok := errors.AsType[*statusError](err); ok {
+		return known
+	}
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return &statusError{http.StatusBadRequest, *known}
+	}
+	return &statusError{http.StatusInternalServerError, api.Error{Code: "internal", Message: err.Error()}}
+}
+
+// Outcome is a finished JSON response.
+type Outcome struct {
+	Status int
+	Body   []byte
+}
+
+func outcomeOf(result any, err error) *Outcome {
+	status := http.StatusOK
+	if err != nil {
+		failure := describe(err)
+		status, result = failure.status, failure.body
+	}
+	body, err := json.Marshal(result)
+	if err != nil {
+		return outcomeOf(nil, err)
+	}
+	return &Outcome{status, append(body, '\n')}
+}
+
+// into is the inverse of outcomeOf.
+func (o *Outcome) into(result any) error {
+	if o.Status == http.StatusOK {
+		return json.Unmarshal(o.Body, result)
+	}
+	failure := &statusError{status: o.Status}
+	if err := json.Unmarshal(o.Body, &failure.body); err != nil {
+		return err
+	}
+	return failure
+}
+
+func (o *Outcome) write(w http.ResponseWriter) {
+	if o.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeBody(w, o.Status, o.Body)
+}
+
+func writeError(w http.ResponseWriter, err error) { outcomeOf(nil, err).write(w) }
+
+func writeJSON(w http.ResponseWriter, result any) { outcomeOf(result, nil).write(w) }
+
+func writeBody(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	begin(w, status, "application/json")
+	_, _ = w.Write(body) // A failed write means that the client has gone.
+}
+
+func begin(w http.ResponseWriter, status int, contentType string) {
+	header := w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed connection.
+	w.WriteHeader(status)
+}

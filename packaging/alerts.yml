@@ -1,0 +1,63 @@
+# Prometheus alert rules. They expect every server in one scrape job named "bracket".
+groups:
+  - name: bracket
+    rules:
+      - alert: BracketServerDown
+        expr: up{job="bracket"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: BracketServerNotReady
+        expr: bracket_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with a leader."
+      - alert: BracketNoLeader
+        expr: absent(bracket_leading == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No server leads, so every query is refused.
+      - alert: BracketLeaderKeepsChanging
+        expr: max(changes(bracket_epoch[15m])) > 6
+        labels: {severity: warning}
+        annotations:
+          summary: The lead keeps moving. Check the servers' network and load.
+      - alert: BracketManyRefusals
+        expr: >-
+          sum(rate(bracket_refusals_total[5m]))
+          / (sum(rate(bracket_refusals_total[5m])) + sum(rate(bracket_answers_total[5m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of queries are refused. Run `bracket refusals --since 15m`.
+      - alert: BracketOverloaded
+        expr: rate(bracket_refusals_total{reason="overloaded"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing queries for lack of capacity."
+      - alert: BracketLateReplies
+        expr: increase(bracket_late_replies_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} missed deadlines. It may be short of CPU."
+      - alert: BracketStationsMissing
+        expr: max(bracket_stations - bracket_stations_synced) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stations are not in step with the leader."
+      - alert: BracketSensorsUnreachable
+        expr: max(bracket_sensors_unreachable) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sensors are silent. `bracket status` lists them."
+      - alert: BracketSensorAlarm
+        expr: increase(bracket_sensor_alarms_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A sensor broke what the inventory declares. The log of {{ $labels.instance }} names it."
