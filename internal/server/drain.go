@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// handOverTimeout passes in full only when no other server is left to lead.
+	handOverTimeout = time.Second
+	drainTimeout    = 20 * time.Second
+	// quietPeriod lets requests and relayed frames that are already on their way arrive.
+	quietPeriod = 150 * time.Millisecond
+)
+
+// drain leaves without costing a client an answer: it passes the lead on while it still takes queries,
+// then sends clients away, and then finishes what it has in hand.
+func (s *server) drain(ctx context.Context) {
+	slog.Info("draining")
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	s.handler.Drain()
+	s.web.SetKeepAlivesEnabled(false)
+
+	handOver, cancelHandOver := context.WithTimeout(ctx, handOverTimeout)
+	defer cancelHandOver()
+	if err := s.cluster.HandOver(handOver); err != nil {
+		slog.Info("no other server took the lead", "cause", err)
+	}
+	_ = s.httpListener.Close()
+
+	for lastBusy := time.Now(); time.Since(lastBusy) < quietPeriod; time.Sleep(quietPeriod / 15) {
+		busy, err := inspect(ctx, s.engine, func(clock.Time) bool { return s.engine.node.Busy() })
+		if err != nil {
+			slog.Warn("stopping with requests in hand", "cause", err)
+			return
+		}
+		if busy || s.handler.Busy() {
+			lastBusy = time.Now()
+		}
+	}
+}

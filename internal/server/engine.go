@@ -1,0 +1,245 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	tickEvery = time.Millisecond
+	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
+	askQueue = 4096
+	// inputQueue is short: a full one only stops reading from a socket.
+	inputQueue = 1024
+	// batchLimit is the most inputs of one kind between ticks, so that no kind starves another or delays output.
+	batchLimit = 256
+)
+
+// input is one call of the node, to be made on the engine's goroutine.
+type input func(now clock.Time)
+
+// engine is the one goroutine that runs the Node. Whatever can be done elsewhere is: decoding, encoding,
+// TLS, resolving query text and preparing an inventory.
+type engine struct {
+	node *node.Node
+	ctx  context.Context
+	self int
+
+	asks, inputs chan input
+	// events come from the cluster, which must never wait. They stay few, as each answers an election or a Confirm.
+	events struct {
+		sync.Mutex
+		list []input
+		wake chan struct{}
+	}
+	waiting struct {
+		sync.Mutex
+		replies    map[uint64]chan *api.Reply
+		lastTicket uint64
+	}
+
+	catalog atomic.Pointer[query.Catalog]
+	leader  atomic.Int64
+	// askWait is how long the latest query stood in the queue, and beat when the loop last came round.
+	askWait, beat atomic.Int64
+}
+
+func newEngine(ctx context.Context, self int) *engine {
+	e := &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue)}
+	e.events.wake = make(chan struct{}, 1)
+	e.waiting.replies = map[uint64]chan *api.Reply{}
+	return e
+}
+
+func (e *engine) run() {
+	ticks := time.NewTicker(tickEvery)
+	defer ticks.Stop()
+	var nextWallClock clock.Time
+	for {
+		if now := clock.Now(); now >= nextWallClock {
+			e.node.SetWallClock(now, time.Now().UnixMilli())
+			nextWallClock = now.Add(time.Second)
+		}
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-ticks.C:
+		case <-e.events.wake:
+		case next := <-e.inputs:
+			next(clock.Now())
+		case next := <-e.asks:
+			next(clock.Now())
+		}
+		e.takeEvents()
+		take(e.inputs)
+		if take(e.asks) == 0 {
+			e.askWait.Store(0)
+		}
+		now := clock.Now()
+		e.node.Tick(now)
+		e.beat.Store(int64(now))
+	}
+}
+
+// take reads the clock for each input, because the node relies on now being no earlier than the input's arrival.
+func take(queue chan input) int {
+	n := min(len(queue), batchLimit)
+	for range n {
+		(<-queue)(clock.Now())
+	}
+	return n
+}
+
+func (e *engine) takeEvents() {
+	e.events.Lock()
+	events := e.events.list
+	e.events.list = nil
+	e.events.Unlock()
+	for _, next := range events {
+		next(clock.Now())
+	}
+}
+
+// announce queues an event without waiting.
+func (e *engine) announce(event input) {
+	e.events.Lock()
+	e.events.list = append(e.events.list, event)
+	e.events.Unlock()
+	select {
+	case e.events.wake <- struct{}{}:
+	default:
+	}
+}
+
+// feed queues an input, and waits if there is no room.
+func (e *engine) feed(next input) {
+	select {
+	case e.inputs <- next:
+	case <-e.ctx.Done():
+	}
+}
+
+// inspect runs read on the engine's goroutine and returns its result.
+func inspect[T any](ctx context.Context, e *engine, read func(now clock.Time) T) (result T, err error) {
+	done := make(chan T, 1)
+	queue := e.inputs
+	for {
+		select {
+		case queue <- func(now clock.Time) { done <- read(now) }:
+			queue = nil
+		case result = <-done:
+			return result, nil
+		case <-ctx.Done():
+			return result, ctx.Err()
+		}
+	}
+}
+
+// adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
+func (e *engine) adopt(v *inventory.Inventory) {
+	catalog := query.NewCatalog(v)
+	grid := node.Prepare(catalog)
+	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { // It fails only when the server is stopping.
+		e.node.SetGrid(now, grid)
+		e.catalog.Store(catalog)
+		return true
+	})
+}
+
+// Lead, Follow and Confirmed implement cluster.Events.
+
+func (e *engine) Lead(epoch uint64) {
+	e.announce(func(now clock.Time) { e.node.Lead(now, epoch) })
+	e.leader.Store(int64(e.self))
+}
+
+func (e *engine) Follow(leader int) {
+	e.announce(func(now clock.Time) { e.node.Follow(now, leader) })
+	e.leader.Store(int64(leader))
+}
+
+func (e *engine) Confirmed(epoch, token uint64) {
+	e.announce(func(now clock.Time) { e.node.Confirmed(now, epoch, token) })
+}
+
+// LinkUp, FromField and LinkDown implement fieldlink.Handler.
+
+func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.LinkUp(now, link) }) }
+func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
+func (e *engine) FromField(link uint64, up *wire.Up) {
+	e.feed(func(now clock.Time) { e.node.FromField(now, link, up) })
+}
+
+// The rest implements httpapi.Engine.
+
+func (e *engine) Catalog() *query.Catalog { return e.catalog.Load() }
+func (e *engine) Leader() int             { return int(e.leader.Load()) }
+
+func (e *engine) Strain() time.Duration {
+	return max(time.Duration(e.askWait.Load()), clock.Now().Sub(clock.Time(e.beat.Load())))
+}
+
+func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Token) (<-chan *api.Reply, func(), bool) {
+	reply := make(chan *api.Reply, 1)
+	e.waiting.Lock()
+	e.waiting.lastTicket++
+	ticket := e.waiting.lastTicket
+	e.waiting.replies[ticket] = reply
+	e.waiting.Unlock()
+	forget := func() { e.claim(ticket) }
+
+	queued := clock.Now()
+	select {
+	case e.asks <- func(now clock.Time) {
+		waited := now.Sub(queued)
+		e.askWait.Store(int64(waited))
+		if waited < left {
+			e.node.Ask(now, ticket, node.Ask{
+				Request: *request, Left: left - waited, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget,
+			})
+		}
+	}:
+		return reply, forget, true
+	default:
+		forget()
+		return nil, nil, false
+	}
+}
+
+// claim removes a ticket, and returns where its reply goes, or nil if nobody waits any more.
+func (e *engine) claim(ticket uint64) chan *api.Reply {
+	e.waiting.Lock()
+	defer e.waiting.Unlock()
+	reply := e.waiting.replies[ticket]
+	delete(e.waiting.replies, ticket)
+	return reply
+}
+
+func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
+	report, err := inspect(ctx, e, e.node.Report)
+	if err != nil || !report.Leading {
+		return nil, err
+	}
+	field := &httpapi.Field{
+		Stations: report.Stations, StationsSynced: report.StationsSynced,
+		Unreachable: report.Unreachable, UnreachableSensors: []httpapi.SilentSensor{},
+		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
+		SensorCost: report.SensorCost, StationCost: report.StationCost,
+		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,
+	}
+	for _, silent := range report.Silent {
+		field.UnreachableSensors = append(field.UnreachableSensors, httpapi.SilentSensor(silent))
+	}
+	return field, nil
+}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/wire"
+)
+
+// The methods of node.Outputs run on the engine's goroutine, so none of them waits or encodes.
+
+func (s *server) Reply(ticket uint64, r *api.Reply) {
+	if waiter := s.engine.claim(ticket); waiter != nil {
+		waiter <- r
+	}
+}
+
+func (s *server) ToPeer(server int, m *node.Message) { s.relay.send(server, m) }
+func (s *server) ToField(link uint64, d *wire.Down)  { s.hub.Send(link, d) }
+func (s *server) Confirm(token uint64)               { s.cluster.Confirm(token) }
+
+// Alarm counts every alarm, but in a flood the log misses some.
+func (s *server) Alarm(sensor, text string) {
+	s.handler.CountAlarm()
+	select {
+	case s.alarms <- alarm{sensor, text}:
+	default:
+	}
+}
+
+type alarm struct{ sensor, text string }
+
+const alarmQueue = 1024
+
+func (s *server) logAlarms(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case a := <-s.alarms:
+			slog.Warn("sensor alarm", "sensor", a.sensor, "cause", a.text)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/wire"
+)
+
+// security closes a server's three ports. The zero value leaves them plain, which is allowed on loopback only.
+type security struct {
+	clients, fromPeers *tls.Config
+	toPeers            func() *tls.Config
+	watchPeer          func(context.Context, *tls.Conn)
+	field              *fieldlink.Guard
+	isSiteAdmin        func(secret string) bool
+}
+
+func secure(ctx context.Context, c *Config) (security, error) {
+	addresses := append(slices.Collect(maps.Values(c.Peers)), c.HTTP, c.Field, c.peerListen())
+	if c.Sandbox != nil {
+		if err := creds.RequireLoopback(append(addresses, c.Sandbox.Host)...); err != nil {
+			return security{}, fmt.Errorf("--sandbox works on loopback only: %w", err)
+		}
+	}
+	if c.Credentials == "" {
+		return security{}, creds.RequireLoopback(addresses...)
+	}
+	identity, err := creds.Open(ctx, c.Credentials)
+	if err != nil {
+		return security{}, err
+	}
+	if !identity.Party().Server {
+		return security{}, fmt.Errorf("%s holds the credentials of a field process, not of a server", c.Credentials)
+	}
+	return security{
+		clients:     identity.Listening(creds.Clients),
+		fromPeers:   identity.Listening(creds.Servers),
+		toPeers:     identity.Dialing,
+		watchPeer:   identity.CloseWhenRevoked,
+		field:       &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: rightsUnder(identity)},
+		isSiteAdmin: identity.IsAdminToken,
+	}, nil
+}
+
+func rightsUnder(identity *creds.Identity) func(tls.ConnectionState) fieldlink.Allow {
+	return func(state tls.ConnectionState) fieldlink.Allow {
+		party := creds.PartyOf(state)
+		return func(frames []wire.Frame) error {
+			if identity.Revoked(state) {
+				return errors.New("the certificate of " + party.Name + " has been revoked")
+			}
+			for i := range frames {
+				if !party.SpeaksFor(frames[i].Station) {
+					return fmt.Errorf("%s may not speak for station %.100q", party.Name, frames[i].Station)
+				}
+			}
+			return nil
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/wire"
+)
+
+func codeOf(err error) string {
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return known.Code
+	}
+	return ""
+}
+
+func TestOpenAddressNeedsCredentials(t *testing.T) {
+	const own, open = "127.0.0.1:0", "0.0.0.0:0"
+	for _, c := range []Config{
+		{HTTP: open, Field: own, Peers: map[int]string{1: own}},
+		{HTTP: own, Field: ":0", Peers: map[int]string{1: own}},
+		{HTTP: own, Field: own, Peers: map[int]string{1: own, 2: open}},
+		{HTTP: own, Field: own, Peers: map[int]string{1: own}, PeerListen: open},
+	} {
+		c.ID = 1
+		if _, err := secure(t.Context(), &c); err == nil || !strings.Contains(err.Error(), "credentials") {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestTokensOpenAndCloseTheDoor(t *testing.T) {
+	s := newSite(t, 3, true)
+	s.startField()
+	var issued httpapi.IssuedToken
+	s.do(s.follower(), "POST /v1/tokens", `{"name":"scada","priority":"high"}`, &issued)
+	reader := s.connect(issued.Secret)
+	for n := range s.configs {
+		for _, line := range []string{"POST /v1/query", "GET /v1/status", "GET /metrics", "GET /v1/inventory"} {
+			for _, token := range []string{"", "wrong"} {
+				if err := s.callServer(s.connect(token), n, line, "", nil); codeOf(err) != "unauthorized" {
+					t.Errorf("%s with token %q: %v", line, token, err)
+				}
+			}
+		}
+		must(t, s.callServer(reader, n, "GET /metrics", "", nil))
+		for _, line := range []string{"PUT /v1/inventory", "POST /v1/tokens", "GET /v1/backup", "DELETE /v1/servers/1", "GET /debug/pprof/"} {
+			if err := s.callServer(reader, n, line, "", nil); codeOf(err) != "forbidden" {
+				t.Errorf("%s as a reader: %v", line, err)
+			}
+		}
+	}
+
+	revoked := false
+	var last error
+	for reply, err := range reader.Watch(t.Context(), totalLoad, 100*time.Millisecond) {
+		last = err
+		if !revoked {
+			if err != nil || !answers(reply, 6) {
+				t.Fatalf("watch gave %+v, %v", reply, err)
+			}
+			s.do(1, "DELETE /v1/tokens/scada", "", nil)
+			revoked = true
+		}
+	}
+	if codeOf(last) != "unauthorized" {
+		t.Errorf("the watch ended with %v", last)
+	}
+}
+
+// greeting waits for the next new session, which a server starts for each new link.
+func greeting(t *testing.T, links *fieldlink.Links, after uint64) uint64 {
+	t.Helper()
+	for giveUp := time.After(30 * time.Second); ; {
+		select {
+		case in := <-links.Inbox():
+			if in.Down.Session > after {
+				return in.Down.Session
+			}
+		case <-giveUp:
+			t.Fatal("no new greeting came")
+		}
+	}
+}
+
+func TestStationSpeaksOnlyForItself(t *testing.T) {
+	s := newSite(t, 1, true)
+	must(t, s.authority.Issue(creds.Party{Name: "north-only", Stations: []string{"north"}}))
+	links := s.dialField("north-only")
+	session := greeting(t, links, 0)
+	links.Send(0, &wire.Up{Session: session, Frames: []wire.Frame{{Station: "south", Seq: 1, Snapshot: true}}})
+	greeting(t, links, session) // The link was closed, and has been dialled again.
+}
+
+func TestRevokedStationLosesItsLiveLink(t *testing.T) {
+	s := newSite(t, 1, true)
+	s.startField()
+	must(t, s.authority.Revoke("field"))
+	hasty := totalLoad
+	hasty.DeadlineMs = 500
+	eventually(t, "the field is shut out", func() bool { return s.ask(1, hasty).High >= 30 })
+}

@@ -1,0 +1,187 @@
+// Package server is `bracket server`: the sockets, timers and disk around a node and a cluster member.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/policy"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/refusals"
+	"halden.example/bracket/internal/registry"
+)
+
+// Config holds the flags of `bracket server`.
+type Config struct {
+	ID          int
+	HTTP, Field string
+	Peers       map[int]string
+	PeerListen  string
+	Data        string
+	Inventory   string
+	Policy      string
+	Credentials string
+	Sandbox     *url.URL
+}
+
+func (c *Config) peerListen() string { return cmp.Or(c.PeerListen, c.Peers[c.ID]) }
+
+// server holds the parts, and is the node's Outputs.
+type server struct {
+	engine   *engine
+	registry *registry.Registry
+	refusals *refusals.Log
+	cluster  *cluster.Server
+	mesh     *peer.Mesh
+	relay    *relay
+	hub      *fieldlink.Hub
+	handler  *httpapi.Handler
+	web      *http.Server
+	alarms   chan alarm
+
+	httpListener, fieldListener net.Listener
+}
+
+// Run serves until stop ends, and then drains. It returns early with the cause if the server cannot go on.
+func Run(stop context.Context, c Config) error {
+	if _, listed := c.Peers[c.ID]; !listed || c.ID < 1 {
+		return fmt.Errorf("--id %d must be one of the numbers in --peers, which start at 1", c.ID)
+	}
+	c.Policy = cmp.Or(c.Policy, policy.Names()[0])
+	// The parts outlive stop, because draining needs them.
+	ctx, fail := context.WithCancelCause(context.WithoutCancel(stop))
+	defer fail(nil)
+
+	guards, err := secure(ctx, &c)
+	if err != nil {
+		return err
+	}
+	s := &server{engine: newEngine(ctx, c.ID), refusals: refusals.Open(filepath.Join(c.Data, "refusals")), alarms: make(chan alarm, alarmQueue)}
+	if err := s.listen(ctx, &c, guards); err != nil {
+		return err
+	}
+	if err := s.assemble(ctx, &c, guards, fail); err != nil {
+		return err
+	}
+	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
+	parts := s.start(ctx, &c, fail)
+	select {
+	case <-stop.Done():
+		s.drain(ctx)
+	case <-ctx.Done():
+	}
+	err = context.Cause(ctx)
+	fail(nil)
+	_ = s.web.Close()
+	s.mesh.Close()
+	parts.Wait()
+	return err
+}
+
+// listen opens the three ports, which close when ctx ends.
+func (s *server) listen(ctx context.Context, c *Config, guards security) (err error) {
+	open := func(flag, address string) (net.Listener, error) {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
+		context.AfterFunc(ctx, func() { _ = listener.Close() })
+		return listener, nil
+	}
+	if s.httpListener, err = open("--http", c.HTTP); err != nil {
+		return err
+	}
+	if guards.clients != nil {
+		s.httpListener = tls.NewListener(s.httpListener, guards.clients)
+	}
+	if s.fieldListener, err = open("--field", c.Field); err != nil {
+		return err
+	}
+	s.mesh, err = peer.Listen(peer.Config{
+		Self: c.ID, Listen: c.peerListen(), Peers: c.Peers, ServerTLS: guards.fromPeers, ClientTLS: guards.toPeers, Watch: guards.watchPeer,
+	})
+	if err != nil {
+		return fmt.Errorf("--peers: %w", err)
+	}
+	context.AfterFunc(ctx, s.mesh.Close)
+	return nil
+}
+
+func (s *server) assemble(ctx context.Context, c *Config, guards security, fail func(error)) (err error) {
+	e := s.engine
+	if e.node, err = node.New(node.Config{Self: c.ID, Policy: c.Policy, Seed: rand.Uint64(), Out: s}); err != nil {
+		return err
+	}
+	if s.registry, err = registry.New(e.adopt, fail); err != nil {
+		return err
+	}
+	e.catalog.Store(query.NewCatalog(s.registry.State().Inventory))
+	e.node.SetGrid(clock.Now(), node.Prepare(e.Catalog()))
+	s.hub = fieldlink.NewHub(e, guards.field)
+	s.relay = newRelay(s.mesh, e)
+	s.cluster, err = cluster.Open(cluster.Options{
+		Self: c.ID, Servers: c.Peers, Dir: filepath.Join(c.Data, "raft"), Mesh: s.mesh, Events: e, State: loggedFrames{s.registry, e},
+	})
+	if err != nil {
+		return err
+	}
+
+	peers := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
+	web := httpapi.Config{
+		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals,
+		CallPeer: peers.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
+	}
+	if c.Sandbox != nil {
+		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}
+	}
+	s.handler = httpapi.New(web)
+	peers.open(s.mesh, s.handler.Perform)
+	s.web = &http.Server{
+		Handler:           s.handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		// Failed handshakes are the caller's to see, and would let anyone fill the log.
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	return nil
+}
+
+func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.WaitGroup {
+	parts := new(sync.WaitGroup)
+	vital := func(run func() error) {
+		parts.Go(func() {
+			if err := run(); err != nil && !errors.Is(err, net.ErrClosed) {
+				fail(err)
+			}
+		})
+	}
+	parts.Go(s.engine.run)
+	parts.Go(func() { s.logAlarms(ctx) })
+	parts.Go(func() { s.relay.run(ctx) })
+	parts.Go(func() { s.refusals.Run(ctx) })
+	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
+	vital(func() error { return s.cluster.Run(ctx) })
+	vital(func() error { return s.web.Serve(s.httpListener) })
+	if c.Inventory != "" {
+		vital(func() error { return s.seed(ctx, c.Inventory) })
+	}
+	return parts
+}
