@@ -18,11 +18,19 @@ deb: build
 	OUT=$(OUT) ARCH=$(ARCH) VERSION=$(VERSION) $(NFPM) package --config packaging/nfpm.yaml --packager deb --target $(OUT)
 
 # Needs the linters that .ci/run installs.
-.PHONY: lint
-lint:
+.PHONY: lint lint-go lint-shell lint-python lint-console
+lint: lint-go lint-shell lint-python lint-console
+
+lint-go:
 	golangci-lint run ./...
+
+lint-shell:
 	git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
-	git ls-files -z '*.py' | xargs -0r ruff check
-	git ls-files -z '*.py' | xargs -0r ruff format --check
+
+lint-python:
+	ruff check
+	ruff format --check
 	cd clients/python && mypy
+
+lint-console:
 	npm run --silent --prefix internal/console lint

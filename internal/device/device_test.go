@@ -19,7 +19,7 @@ import (
 // patience is long enough for any live device on a busy machine.
 const patience = 20 * time.Second
 
-func group(t *testing.T, o Options, sources ...string) []*Device {
+func group(t testing.TB, o Options, sources ...string) []*Device {
 	t.Helper()
 	specs := make([]wire.Spec, len(sources))
 	for i, s := range sources {

@@ -7,11 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopcua/opcua/ua"
+
 	"halden.example/bracket/internal/device"
 	"halden.example/bracket/internal/device/devicetest"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/wire"
 )
+
+const period = 100 * time.Millisecond
 
 // patience is long enough for any live device on a busy machine.
 const patience = 10 * time.Second
@@ -53,7 +57,7 @@ func (l *leader) enrol(sources ...string) {
 	l.digest++
 	roster := &wire.Roster{Digest: l.digest}
 	for _, s := range sources {
-		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: 100 * time.Millisecond, MaxRate: math.Inf(1), Source: s})
+		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
 	}
 	l.order(wire.Order{Roster: roster})
 }
@@ -122,4 +126,28 @@ func TestRosterChangeKeepsUnchangedSensors(t *testing.T) {
 			t.Errorf("the retired sensor still reports: %+v", r)
 		}
 	})
+}
+
+func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
+	t.Parallel()
+	server, l := devicetest.OPCUA(t, false), startStation(t)
+	server.Do("set oil Double 90.0 0")
+	l.enrol("opc.tcp://" + server.Address + "?security=none&node=ns=2;s=oil")
+	l.order(wire.Order{Commands: []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Centred, Width: 9}}}})
+	last := l.await(0, 90, nil)
+	for value := 91.0; value <= 100; value++ {
+		server.Do("set oil Double %.1f 0", value)
+		if last.Promise.At(last.Sample).Contains(value) {
+			time.Sleep(period)
+		} else if last = l.await(0, value, nil); !last.Pushed {
+			t.Errorf("%v left the promise, but was not pushed: %+v", value, last)
+		}
+	}
+	if last.Values[len(last.Values)-1] < 95 {
+		t.Errorf("the value crept to 100, but the last report is %+v", last)
+	}
+	server.Do("set oil Double 100.0 %d", uint32(ua.StatusUncertainLastUsableValue))
+	if r := l.await(0, math.NaN(), nil); r.Promise.Live() {
+		t.Errorf("a value of bad quality still has a promise: %+v", r)
+	}
 }
