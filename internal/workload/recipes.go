@@ -157,11 +157,11 @@ func soak() recipe {
 // selectors asks about so many different sets of sensors that no server could keep them all.
 func selectors() recipe {
 	r := utility()
-	r.name, r.novelShare = "selectors", 0.25
+	r.name, r.novelShare = "selectors", 0.35
 	for i := range r.families {
 		f := &r.families[i]
-		f.labels = append(f.labels, label{name: "block", values: 250}, label{name: "maker", values: 40, scattered: true},
-			label{name: "year", values: 30, scattered: true})
+		f.labels = append(f.labels, label{name: "block", values: 400}, label{name: "maker", values: 40, scattered: true},
+			label{name: "year", values: 40, scattered: true})
 	}
 	for _, t := range r.topics[:3] {
 		for _, by := range [][]string{{"block", "maker"}, {"block", "year"}, {"maker", "year"}} {

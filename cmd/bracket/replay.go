@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"halden.example/bracket/internal/sim/replay"
+	"halden.example/bracket/internal/workload"
+)
+
+func init() {
+	register("replay", "Play a workload against one server in virtual time, and print its field cost.", &replayCommand{})
+}
+
+type replayCommand struct {
+	Workload     string        `help:"Folder of the workload. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
+	Policy       string        `help:"Policy to run instead of the default." placeholder:"NAME"`
+	Seed         uint64        `help:"Seed of the built-in grid, and of the delays." default:"1"`
+	Scale        float64       `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
+	Until        time.Duration `help:"Leave out the queries from this time on, such as 60s."`
+	ExplainEvery int           `help:"Have one reply in N explained, so that stale readings can be found." placeholder:"N"`
+	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
+	CPUProfile   string        `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
+}
+
+func (c *replayCommand) Run(ctx context.Context) (err error) {
+	w, err := workload.Choose(c.Workload, c.Seed, workload.Options{Scale: c.Scale, Duration: c.Until})
+	if err != nil {
+		return err
+	}
+	if c.CPUProfile != "" {
+		profile, createErr := os.Create(c.CPUProfile)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = errors.Join(err, profile.Close()) }()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	result, err := replay.Run(ctx, w, replay.Options{
+		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
+	})
+	if err != nil {
+		return err
+	}
+	if err := result.Print(os.Stdout); err != nil {
+		return err
+	}
+	if c.Check && !result.Verdict.Valid {
+		return exitStatus(1)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+// Package desk stands in for clients and the HTTP handler in virtual time.
+// It turns queries into what a node is asked, and keeps the record that the checker judges.
+package desk
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/check"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/sim/record"
+	"halden.example/bracket/internal/workload"
+)
+
+// Desk numbers queries from 0, and that number is the node's ticket.
+type Desk struct {
+	Records []check.Record
+	Acks    []check.Ack
+
+	catalog *query.Catalog
+}
+
+// New returns a desk that has seen nothing.
+func New(catalog *query.Catalog) *Desk { return &Desk{catalog: catalog} }
+
+// Send records a query. It returns false for a mistake, which no node is asked.
+func (d *Desk) Send(now clock.Time, q *workload.Query) (ticket uint64, ask node.Ask, ok bool) {
+	ticket = uint64(len(d.Records))
+	d.Records = append(d.Records, check.Record{Sent: time.Duration(now), Request: q.Request})
+	if _, err := d.catalog.Check(&q.Request); err != nil {
+		d.Records[ticket].Received, d.Records[ticket].Failure = time.Duration(now), err.Error()
+		return ticket, ask, false
+	}
+	allowed := time.Duration(q.DeadlineMs) * time.Millisecond
+	left := Patience(&q.Request) - min(allowed/10, 4*time.Millisecond+allowed/200)
+	return ticket, node.Ask{Request: q.Request, Left: left, Client: q.Client}, true
+}
+
+// Patience is how long a handler waits for its node. The margins here and in Send are a real server's, for a small reply.
+func Patience(r *api.Request) time.Duration {
+	allowed := time.Duration(r.DeadlineMs) * time.Millisecond
+	return allowed - min(allowed/4, 10*time.Millisecond+allowed/100)
+}
+
+// Reply records the first reply to a query.
+func (d *Desk) Reply(now clock.Time, ticket uint64, reply *api.Reply) {
+	if r := &d.Records[ticket]; r.Reply == nil {
+		r.Received, r.Reply = time.Duration(now), reply
+	}
+}
+
+// AtLimits is the refusal that a handler falls back on when its patience runs out.
+func (d *Desk) AtLimits(ticket uint64, reason api.Reason) *api.Reply {
+	question, _ := d.catalog.Check(&d.Records[ticket].Request) // It passed when it was sent.
+	return question.AtLimits(reason)
+}
+
+// Acknowledged records that a station heard a report acknowledged.
+func (d *Desk) Acknowledged(r record.Report) {
+	d.Acks = append(d.Acks, check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq})
+}
