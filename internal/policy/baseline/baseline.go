@@ -3,6 +3,8 @@ package baseline
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -19,43 +21,39 @@ type Policy interface {
 	Renewals(now clock.Time) []int32
 }
 
+type recipe struct {
+	name     string
+	settings []setting
+	start    func(store *evidence.Store, v values) Policy
+}
+
+var recipes = []recipe{
+	{"adaptive", adaptiveSettings, func(store *evidence.Store, v values) Policy { return newAdaptive(store, v) }},
+	{"stream", nil, newStream},
+	{"poll", nil, func(*evidence.Store, values) Policy { return poll{} }},
+	{"deadband", deadbandSettings, newDeadband},
+	{"filters", slices.Concat(filterSettings, adaptiveSettings), newFilters},
+}
+
 // Names lists the baselines.
-func Names() []string { return []string{"adaptive", "stream"} }
-
-// Find returns the named baseline.
-func Find(name string) (func(*evidence.Store, uint64) Policy, error) {
-	switch name {
-	case "adaptive":
-		return func(store *evidence.Store, _ uint64) Policy { return newAdaptive(store) }, nil
-	case "stream":
-		return func(store *evidence.Store, _ uint64) Policy { return &stream{census{store: store}} }, nil
+func Names() []string {
+	names := make([]string, len(recipes))
+	for i, r := range recipes {
+		names[i] = r.name
 	}
-	return nil, fmt.Errorf("unknown policy %q", name)
+	return names
 }
 
-// census is for policies that ignore demand and want a promise from every sensor.
-type census struct {
-	store *evidence.Store
-	next  clock.Time
-}
-
-func (*census) Asked(clock.Time, *query.Question, *query.Set, float64, time.Duration, interval.Interval) {
-}
-
-func (c *census) Renewals(now clock.Time) (unpromised []int32) {
-	if now < c.next {
-		return nil
+// Find returns a baseline by its name, which may carry settings: deadband:0.01, or adaptive:alpha=0.5,theta=2.
+func Find(spec string) (func(*evidence.Store, uint64) Policy, error) {
+	name, text, _ := strings.Cut(spec, ":")
+	i := slices.Index(Names(), name)
+	if i < 0 {
+		return nil, fmt.Errorf("unknown policy %q", name)
 	}
-	c.next = now.Add(time.Second)
-	for i := range c.store.Sensors {
-		if !c.store.Sensors[i].Promise.Live() {
-			unpromised = append(unpromised, int32(i))
-		}
+	v, err := parseSettings(text, recipes[i].settings)
+	if err != nil {
+		return nil, fmt.Errorf("policy %s: %w", name, err)
 	}
-	return unpromised
+	return func(store *evidence.Store, _ uint64) Policy { return recipes[i].start(store, v) }, nil
 }
-
-// stream has every sensor push every sample.
-type stream struct{ census }
-
-func (*stream) Terms(clock.Time, int32, bool) wire.Terms { return wire.Terms{Rule: wire.Stream} }
