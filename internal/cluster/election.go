@@ -10,8 +10,9 @@ import (
 // drawn from a source that cannot be seeded, and spread over a whole second timeout.
 const (
 	heartbeatInterval = 15 * time.Millisecond
-	// quorumBeats is how often a leader checks that a quorum has answered since the last check.
-	quorumBeats   = 8
+	// quorumBeats is how often Raft itself checks that a leader has a quorum.
+	quorumBeats = 10
+	// leaderTimeout is the silence after which a follower gives up its leader, and a leader its quorum.
 	leaderTimeout = 130 * time.Millisecond
 	// Followers campaign in turn, once all have had time to give up on the leader.
 	firstTurn = 10 * time.Millisecond
@@ -38,7 +39,7 @@ func (m *Member) observeRaft() {
 	}
 	s.leader = status.Lead
 	if leads && m.lead == nil {
-		m.lead = &leadership{term: term, followers: map[uint64]*follower{}, changes: changes{applicants: map[int]uint64{}}}
+		m.lead = &leadership{term: term, since: m.now, followers: map[uint64]*follower{}, changes: changes{applicants: map[int]uint64{}}}
 	}
 	m.announce()
 }
@@ -51,6 +52,8 @@ func (m *Member) touchLeader() {
 func (m *Member) watchLeader() {
 	m.observeRaft()
 	switch s := m.seat; {
+	case m.lead != nil && m.now.Sub(m.lead.since) >= leaderTimeout && !m.hasQuorum(s.roster):
+		m.resign()
 	case m.lead != nil:
 		m.touchLeader()
 	case s.leader != raft.None:
@@ -61,6 +64,28 @@ func (m *Member) watchLeader() {
 		s.campaignAt = m.within(pollTimeout)
 		check(s.node.Campaign())
 	}
+}
+
+// hasQuorum reports whether the leader hears a majority of a roster's voters.
+func (m *Member) hasQuorum(r roster) bool {
+	voters, heard := 0, 0
+	for _, p := range r {
+		if p.Voter != 0 {
+			voters++
+			if m.reachable(p.Voter) {
+				heard++
+			}
+		}
+	}
+	return isMajority(heard, voters)
+}
+
+// resign runs Raft's clock on until its own check fails, which would take up to twice as long.
+func (m *Member) resign() {
+	for m.seat.node.BasicStatus().RaftState == raft.StateLeader {
+		m.seat.node.Tick()
+	}
+	m.observeRaft()
 }
 
 // Lost hints that a server has gone, so that no timeout need pass if it was the leader.

@@ -1,7 +1,8 @@
 package cluster
 
 import (
-	"bytes"
+	"runtime"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -57,8 +58,29 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 
 func applyPieces(state StateMachine, pieces [][]byte) {
 	if pieces != nil {
-		state.Apply(bytes.Join(pieces, nil))
+		state.Apply(join(pieces...))
 	}
+}
+
+// join copies a little at a time. The runtime cannot interrupt a copy, so a garbage collection
+// that starts during a long one stops the whole process, heartbeats included, until it ends.
+func join(pieces ...[]byte) []byte {
+	if len(pieces) == 1 {
+		return pieces[0]
+	}
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	joined := make([]byte, 0, size)
+	for _, piece := range pieces {
+		for part := range slices.Chunk(piece, partBytes) {
+			if joined = append(joined, part...); len(part) == partBytes {
+				runtime.Gosched()
+			}
+		}
+	}
+	return joined
 }
 
 func (m *Member) applyEntries(entries []*raftpb.Entry) {

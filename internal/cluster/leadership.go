@@ -14,6 +14,7 @@ import (
 // leadership is what a seat knows only while it leads, for one term. The term is the epoch.
 type leadership struct {
 	term      uint64
+	since     clock.Time
 	started   bool // Events has been told
 	beatAt    clock.Time
 	followers map[uint64]*follower

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -44,8 +43,7 @@ func (m *Member) RemoveServer(server int, done func(error)) {
 		}
 		r = maps.Clone(r)
 		delete(r, server)
-		up := slices.DeleteFunc(r.voters(), func(other int) bool { return !m.reachable(r[other].Voter) })
-		if !isMajority(len(up), len(r.voters())) {
+		if !m.hasQuorum(r) {
 			return nil, nil, errors.New("the servers that would be left have no working majority")
 		}
 		if server == m.config.Self {

@@ -90,7 +90,9 @@ func (m *Member) onRaft(from int, body []byte) {
 	if s == nil || proto.Unmarshal(body, msg) != nil || msg.GetTo() != s.id || serverOf(msg.GetFrom()) != from {
 		return
 	}
-	switch kind := msg.GetType(); {
+	switch kind, said := msg.GetType(), m.seekers[from]; {
+	case isLeaders(kind) && said.Seat == msg.GetFrom() && said.Resigned == msg.GetTerm():
+		return // Its resignation overtook this.
 	case kind == raftpb.MsgSnap:
 		s.offer = msg
 		m.acceptSnapshot()
@@ -173,17 +175,21 @@ func (m *Member) releaseAcks() {
 
 func (m *Member) deliver(msg *raftpb.Message) {
 	to, kind := msg.GetTo(), msg.GetType()
-	bulk := kind == raftpb.MsgApp || kind == raftpb.MsgSnap
 	switch {
 	case to == m.seat.id:
 		m.seat.step(msg)
 		return
-	case bulk && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now)):
+	case isLeaders(kind) && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now)):
 		return
 	case kind == raftpb.MsgSnap:
 		m.sendSnapshot(to)
 	case kind == raftpb.MsgPreVoteResp && !msg.GetReject():
 		m.yield()
 	}
-	m.config.Network.Send(serverOf(to), encodeRaft(msg), bulk)
+	m.config.Network.Send(serverOf(to), encodeRaft(msg), kind == raftpb.MsgApp || kind == raftpb.MsgSnap)
+}
+
+// isLeaders reports whether a message of this kind makes its receiver follow its sender.
+func isLeaders(kind raftpb.MessageType) bool {
+	return kind == raftpb.MsgApp || kind == raftpb.MsgSnap || kind == raftpb.MsgHeartbeat
 }

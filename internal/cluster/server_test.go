@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,7 +44,7 @@ func (p *process) Confirmed(_, token uint64) {
 func (p *process) Apply(data []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state = append(p.state, data...)
+	p.state = join(p.state, data)
 }
 
 func (p *process) Snapshot() []byte {
@@ -54,20 +56,26 @@ func (p *process) Snapshot() []byte {
 func (p *process) Restore(snapshot []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state = bytes.Clone(snapshot)
+	p.state = snapshot
 }
 
 type site struct {
 	t         testing.TB
 	dirs      map[int]string
 	processes map[int]*process
+	wantErr   string // part of the error that Run should end with
 }
 
-func newSite(t testing.TB, servers int) *site {
+func emptySite(t testing.TB, servers int) *site {
 	s := &site{t: t, dirs: map[int]string{}, processes: map[int]*process{}}
 	for server := 1; server <= servers; server++ {
 		s.dirs[server] = t.TempDir()
 	}
+	return s
+}
+
+func threeServers(t testing.TB) *site {
+	s := emptySite(t, 3)
 	for server := range s.dirs {
 		s.start(server)
 	}
@@ -96,7 +104,7 @@ func (s *site) start(server int) {
 		cancel()
 		p.mesh.Close()
 		delete(s.processes, server)
-		if err := <-result; err != nil {
+		if err := <-result; (err == nil) != (s.wantErr == "") || !strings.Contains(fmt.Sprint(err), s.wantErr) {
 			s.t.Errorf("server %d: %v", server, err)
 		}
 	})
@@ -148,7 +156,7 @@ func (s *site) expectEverywhere(data []byte) {
 }
 
 func TestRealClusterSurvivesEachFaultInTurn(t *testing.T) {
-	s := newSite(t, 3)
+	s := threeServers(t)
 	long := bytes.Repeat([]byte("0123456789"), 300_000)
 	s.store(long)
 

@@ -27,7 +27,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) fill(state []byte) {
-	s.encoded = slices.Concat(encode(kindSnapshot, s), []byte{'\n'}, state)
+	s.encoded = join(encode(kindSnapshot, s), []byte{'\n'}, state)
 	s.state = s.encoded[len(s.encoded)-len(state):]
 }
 

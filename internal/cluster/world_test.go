@@ -147,9 +147,9 @@ func (w *world) settled() bool {
 	})
 }
 
-func (w *world) settle(limit time.Duration) time.Duration {
+func (w *world) settle(limit time.Duration) {
 	w.t.Helper()
-	return w.expect("one leader that all follow", limit, w.settled)
+	w.expect("one leader that all follow", limit, w.settled)
 }
 
 // call starts an operation, and runs the world until it ends.

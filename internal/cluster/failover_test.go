@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// These tests bound simulated time, which does not depend on the machine that runs them.
+
+func settledWorld(t *testing.T, seed uint64, servers int) *world {
+	w := newWorld(t, seed, servers)
+	w.settle(time.Second)
+	w.run(200*ms + w.upTo(200*ms))
+	return w
+}
+
+func TestLeaderIsReplacedQuickly(t *testing.T) {
+	faults := []struct {
+		name   string
+		limit  time.Duration
+		inject func(*world, *host)
+	}{
+		{"killed", 50 * ms, func(w *world, h *host) {
+			h.kill()
+			for _, other := range w.hosts {
+				w.after(2*ms, func() { other.do(func() { other.member.Lost(h.server) }) })
+			}
+		}},
+		{"paused", 200 * ms, func(_ *world, h *host) { h.paused = true }},
+		{"isolated", 200 * ms, func(w *world, h *host) { w.isolate(h, true, true) }},
+		{"mute", 200 * ms, func(w *world, h *host) { w.isolate(h, false, true) }},
+		{"deaf", 200 * ms, func(w *world, h *host) { w.isolate(h, true, false) }},
+		{"draining", 30 * ms, func(_ *world, h *host) { h.member.HandOver() }},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			var times []time.Duration
+			for seed := range uint64(100) {
+				w := settledWorld(t, seed, 3+2*int(seed%2))
+				old := w.leader()
+				epoch := old.epoch
+				fault.inject(w, old)
+				times = append(times, w.expect("a new leader", fault.limit, func() bool {
+					return w.leader() != nil && w.leader().epoch > epoch
+				}))
+			}
+			slices.Sort(times)
+			t.Logf("median %v, worst %v", times[len(times)/2], times[len(times)-1])
+		})
+	}
+}
+
+func TestTwoOfFiveFailAtOnce(t *testing.T) {
+	for seed := range uint64(30) {
+		w := settledWorld(t, seed, 5)
+		leader, next := w.leader(), w.follower()
+		leader.kill()
+		next.kill()
+		w.settle(220 * ms)
+		leader.disk = NewMemDisk()
+		leader.start()
+		next.start()
+		w.settle(200 * ms)
+	}
+}
+
+func TestIsolatedServersKnowOfNoLeader(t *testing.T) {
+	w := settledWorld(t, 1, 5)
+	leader, follower := w.leader(), w.follower()
+	w.isolate(leader, true, true)
+	w.isolate(follower, true, true)
+	w.expect("a follower without a leader", 140*ms, func() bool { return follower.following == 0 })
+	w.expect("a leader that has stepped down", 20*ms, func() bool { return leader.following == 0 })
+}
+
+func TestLeaderOutlastsSmallTroubles(t *testing.T) {
+	troubles := map[string]func(*world){
+		"5% loss":                func(w *world) { w.loss = 0.05 },
+		"60 ms round trips":      func(w *world) { w.delay = 30 * ms },
+		"a follower pauses":      func(w *world) { h := w.follower(); h.paused = true; w.after(4*time.Second, h.resume) },
+		"a follower restarts":    func(w *world) { h := w.follower(); h.kill(); w.after(time.Second, h.start) },
+		"a follower is deaf":     func(w *world) { w.isolate(w.follower(), true, false) },
+		"one link is cut":        func(w *world) { w.cut[[2]int{w.leader().server, w.follower().server}] = true },
+		"the whole host freezes": func(w *world) { forEach(w, func(h *host) { h.paused = true; w.after(time.Second, h.resume) }) },
+		"every disk is slow":     func(w *world) { forEach(w, func(h *host) { h.fsync = 800 * ms }) },
+	}
+	for name, trouble := range troubles {
+		t.Run(name, func(t *testing.T) {
+			w := settledWorld(t, 2, 3)
+			leader := w.leader()
+			epoch := leader.epoch
+			trouble(w)
+			w.run(20 * time.Second)
+			if leader.epoch != epoch {
+				w.fail("the leader was deposed")
+			}
+			asked := len(leader.floors)
+			w.expect("a confirmation", 100*ms, func() bool { return leader.answered > asked })
+		})
+	}
+}
+
+func forEach(w *world, f func(*host)) {
+	for _, h := range w.hosts {
+		f(h)
+	}
+}

@@ -1,0 +1,120 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func numbered(index, term uint64, kind entryKind, text string) *raftpb.Entry {
+	entry := newEntry(kind, []byte(text))
+	entry.Index, entry.Term = new(index), new(term)
+	return entry
+}
+
+// writeSample stores what testdata/format-1.db holds, and returns the file's path.
+func writeSample(dir string) string {
+	d := must(openFileDisk(dir, 1, noLog))
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Group: 257, Roster: roster{1: {Voter: 513}}}
+	first.fill([]byte("snapshot,"))
+	for _, w := range []Write{
+		{snapshot: first, entries: []*raftpb.Entry{numbered(11, 70, entryWhole, "whole,")}},
+		{entries: []*raftpb.Entry{numbered(12, 70, entryWhole, "a"), numbered(13, 70, entryWhole, "b"), numbered(14, 70, entryWhole, "c")}},
+		{entries: []*raftpb.Entry{numbered(12, 71, entryPart, "two "), numbered(13, 71, entryLastPart, "parts")}},
+		{promised: 5},
+	} {
+		check(d.store([]Write{w}))
+	}
+	check(d.close())
+	return d.path
+}
+
+const sampleState = "snapshot,whole,two parts"
+
+func TestServerStartsFromStoredLog(t *testing.T) {
+	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "this version": writeSample(t.TempDir())} {
+		s := emptySite(t, 1)
+		check(os.WriteFile(filepath.Join(s.dirs[1], logFileName), must(os.ReadFile(path)), fileMode))
+		s.start(1)
+		p := s.settle()
+		if status := p.Status(); string(p.Snapshot()) != sampleState || status.Generation != 6 || status.Epoch <= 71 {
+			t.Errorf("%s: state %q, %+v", name, p.Snapshot(), status)
+		}
+	}
+}
+
+func TestUnusableDisksAreRefused(t *testing.T) {
+	refused := func(dir string, server int, want string) {
+		t.Helper()
+		if _, err := openFileDisk(dir, server, noLog); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	dir := t.TempDir()
+	writeSample(dir)
+	refused(dir, 2, "belongs to server 1")
+
+	d := must(openFileDisk(dir, 1, noLog))
+	refused(dir, 1, "another server is using it")
+
+	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":2}`)) }))
+	check(d.close())
+	refused(dir, 1, "disk format 2")
+}
+
+func TestDamageNeverYieldsWrongData(t *testing.T) {
+	path := writeSample(t.TempDir())
+	good, random, detected := must(os.ReadFile(path)), rand.New(rand.NewPCG(1, 1)), 0
+	for round := range 3000 {
+		bad := bytes.Clone(good)
+		if round%10 == 0 {
+			bad = bad[:random.IntN(len(bad))/4096*4096]
+		} else { // Pages are mostly empty, so aim at their starts.
+			bad[random.IntN(len(bad))/4096*4096+random.IntN(256)] ^= byte(1 + random.IntN(255))
+		}
+		check(os.WriteFile(path, bad, fileMode))
+		stored, err := readLogFile(path, 1)
+		if errors.Is(err, errCorrupt) {
+			detected++
+			continue
+		}
+		// Damage can also make a disk look older, which is allowed for.
+		state := string(replay(stored, &process{}))
+		if err != nil || !strings.HasPrefix(sampleState, state) && state != "snapshot,whole,abc" {
+			t.Fatalf("round %d: state %q, error %v", round, state, err)
+		}
+	}
+	if detected < 100 {
+		t.Errorf("only %d damaged files were noticed", detected)
+	}
+}
+
+func TestFullDiskStopsTheServer(t *testing.T) {
+	var old syscall.Rlimit
+	check(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &old))
+	s := emptySite(t, 1)
+	s.wantErr = syscall.EFBIG.Error()
+	s.start(1)
+	p := s.settle()
+	s.store([]byte("before"))
+
+	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: old.Max}))
+	err := p.Propose(t.Context(), make([]byte, 2<<20), false)
+	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old))
+	if !errors.Is(err, ErrStopped) || p.Ready() {
+		t.Errorf("got %v, and ready is %v", err, p.Ready())
+	}
+	p.stop()
+
+	s.wantErr = ""
+	s.start(1)
+	s.expectEverywhere([]byte("before"))
+}

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func (w *world) remove(server int) error {
+	return w.call(time.Second, func(done func(error)) { w.leader().member.RemoveServer(server, done) })
+}
+
+func TestGrowFromOneServerAndShrinkBack(t *testing.T) {
+	w := settledWorld(t, 8, 1)
+	for range 4 {
+		h := w.addHost()
+		h.start()
+		w.expect("a refusal of the unlisted server", time.Second, func() bool { return h.member.Status().Phase == "removed" })
+		check(w.call(time.Second, func(done func(error)) { w.leader().member.AddServer(h.server, "somewhere", done) }))
+		w.settle(time.Second)
+	}
+	if last := w.leader().member.Status().Members[4]; !last.Voter || !last.Reachable || last.Address != "somewhere" {
+		w.fail("the last server added is %+v", last)
+	}
+	for _, h := range w.hosts[:4] {
+		err := w.remove(h.server)
+		if errors.Is(err, ErrNotLeader) {
+			w.run(100 * ms)
+			err = w.remove(h.server)
+		}
+		check(err)
+		w.expect("a removed server that knows it", time.Second, func() bool { return h.member.Status().Phase == "removed" })
+	}
+	forEach(w, (*host).kill)
+	w.hosts[4].start()
+	w.settle(time.Second)
+}
+
+func TestHarmfulChangesAreRefused(t *testing.T) {
+	w := settledWorld(t, 9, 3)
+	dead := w.follower()
+	dead.kill()
+	w.run(time.Second)
+	for server, want := range map[int]string{dead.server%3 + 1: "no working majority", 7: "not in the cluster"} {
+		if err := w.remove(server); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("removing server %d: %v, want %q", server, err, want)
+		}
+	}
+	if w.call(time.Second, func(done func(error)) { w.leader().member.AddServer(256, "", done) }) == nil {
+		t.Error("server 256 was added")
+	}
+	if status := w.leader().member.Status().Members[dead.server-1]; status.Reachable || status.Lag == 0 {
+		t.Errorf("the dead server is %+v", status)
+	}
+	check(w.remove(dead.server))
+}
+
+func TestProposalToEveryMemberWaitsForTheLast(t *testing.T) {
+	w := settledWorld(t, 10, 3)
+	absent, done := w.follower(), false
+	absent.kill()
+	w.leader().propose(5*partBytes, true, func(err error) { done = err == nil })
+	if w.run(3 * time.Second); done {
+		w.fail("it was confirmed without a member")
+	}
+	absent.start()
+	w.expect("a confirmation", time.Second, func() bool { return done })
+}

@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestBlackoutKeepsEverything(t *testing.T) {
+	for servers := 1; servers <= MaxServers; servers++ {
+		w := settledWorld(t, 3, servers)
+		epoch := w.leader().epoch
+		forEach(w, (*host).kill)
+		forEach(w, (*host).start)
+		w.settle(300 * ms)
+		if w.leader().epoch <= epoch || len(w.kept) == 0 {
+			w.fail("epoch %d follows %d, with %d proposals", w.leader().epoch, epoch, len(w.kept))
+		}
+	}
+}
+
+// lagBehind cuts a follower off while the other two commit more. It returns it, and those two.
+func lagBehind(w *world) (leader, witness, laggard *host) {
+	leader, laggard = w.leader(), w.follower()
+	witness = w.hosts[laggard.server%len(w.hosts)]
+	w.isolate(laggard, true, true)
+	w.run(time.Second)
+	return leader, witness, laggard
+}
+
+// Plain Raft elects the laggard here with the wiped server's vote, and loses committed entries.
+func TestWipedAndLaggingServersWaitForTheThird(t *testing.T) {
+	w := settledWorld(t, 4, 3)
+	leader, witness, _ := lagBehind(w)
+	leader.kill()
+	witness.kill()
+	witness.disk = NewMemDisk()
+	witness.start()
+	clear(w.cut)
+	if w.until(30*time.Second, func() bool { return w.leader() != nil }) {
+		w.fail("a leader arose from one disk")
+	}
+	leader.start()
+	w.settle(time.Second)
+}
+
+func TestRewoundMajorityOutranksTheLeaderItForgot(t *testing.T) {
+	w := settledWorld(t, 5, 3)
+	w.forgetful = true
+	backups := map[*host]*MemDisk{}
+	forEach(w, func(h *host) { backups[h] = h.disk.Copy() })
+	w.quiet, w.keptByAll = true, nil
+	for range 5 {
+		h := w.leader()
+		h.kill()
+		w.settle(time.Second)
+		h.start()
+		w.settle(time.Second)
+	}
+	old := w.leader()
+	old.paused = true
+	forEach(w, func(h *host) {
+		if h != old {
+			h.kill()
+			h.disk = backups[h]
+			h.start()
+		}
+	})
+	waited := w.expect("a higher epoch", 6*time.Second, func() bool { return w.leader() != old })
+	if waited < waitForMissing {
+		w.fail("the majority waited only %v", waited)
+	}
+	w.run(100 * ms)
+	old.resume() // The world checks that it is never confirmed again.
+	w.settle(2 * time.Second)
+}
+
+func TestSecondFaultRightAfterARestart(t *testing.T) {
+	for gap := time.Duration(0); gap < 60*ms; gap += ms {
+		w := settledWorld(t, uint64(gap), 3)
+		leader, follower := w.leader(), w.follower()
+		follower.kill()
+		follower.start()
+		w.run(gap)
+		limit := 6 * time.Second
+		if follower.member.Ready() {
+			limit = 250 * ms
+		}
+		leader.kill()
+		w.settle(limit)
+	}
+}
+
+// One round of invitations would let this founding go ahead while the old group still commits.
+func TestFoundingNeedsItsGuestsAllAtOnce(t *testing.T) {
+	w := settledWorld(t, 6, 5)
+	forEach(w, (*host).kill)
+	founder, early, late := w.hosts[0], w.hosts[1], w.hosts[2]
+	for _, h := range []*host{early, late} {
+		h.disk = founder.disk.Copy()
+	}
+	late.fsync = 250 * ms
+	for _, h := range []*host{founder, early, late} {
+		h.start()
+	}
+	w.expect("an early answer", 6*time.Second, func() bool {
+		f := founder.member.founding
+		return f != nil && f.answers[early.server].Round == 1
+	})
+	generation := founder.member.seat.generation
+	early.kill()
+	w.run(time.Second)
+	if founder.disk.stored.stamp().Generation == generation {
+		w.fail("the generation was founded after a guest had left")
+	}
+}
+
+func TestLogStaysShort(t *testing.T) {
+	w := settledWorld(t, 7, 3)
+	w.quiet = true
+	for range 50 {
+		for range 100 {
+			w.leader().propose(4096, false, func(error) {})
+		}
+		w.run(50 * ms)
+	}
+	if slices.ContainsFunc(w.hosts, func(h *host) bool {
+		log := h.member.seat.log
+		return len(h.disk.stored.entries) > 200 || must(log.LastIndex())-must(log.FirstIndex()) > 400 || len(h.state) < 5000
+	}) {
+		w.fail("a log has kept too many of 5,000 entries")
+	}
+}

@@ -1,0 +1,156 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/creds"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type end struct {
+	*Mesh
+	stream *Stream
+	got    chan string
+}
+
+func listen(t *testing.T, c Config) *end {
+	c.Listen, c.Log = "127.0.0.1:0", slog.New(slog.DiscardHandler)
+	e := &end{Mesh: must(Listen(c)), got: make(chan string, 1<<16)}
+	e.stream = e.Stream("test", func(from int, msg []byte) { e.got <- fmt.Sprintf("%d:%s", from, msg) })
+	t.Cleanup(e.Close)
+	return e
+}
+
+func pair(t *testing.T) (a, b *end) {
+	b = listen(t, Config{Self: 2})
+	return listen(t, Config{Self: 1, Peers: map[int]string{2: b.Addr()}}), b
+}
+
+// reach sends to server 2 until a message arrives, and returns the first that does.
+func reach(from, to *end, limit time.Duration) string {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); {
+		from.stream.Send(2, []byte("hello"))
+		select {
+		case msg := <-to.got:
+			return msg
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	return ""
+}
+
+const patient, brief = 20 * time.Second, 300 * time.Millisecond
+
+func TestMessagesArriveInOrder(t *testing.T) {
+	a, b := pair(t)
+	long := strings.Repeat("x", 1<<20)
+	sent := []string{"first", "", long, "last"}
+	for _, msg := range sent {
+		a.stream.Send(2, []byte(msg))
+	}
+	for i, msg := range sent {
+		if <-b.got != "1:"+msg {
+			t.Fatalf("message %d differs", i)
+		}
+	}
+}
+
+func TestStuckStreamIsBoundedAndHoldsUpNoOther(t *testing.T) {
+	a, b := pair(t)
+	b.Stream("stuck", func(int, []byte) { <-t.Context().Done() })
+	stuck, msg := a.Stream("stuck", nil), make([]byte, 1<<20)
+	for range 1000 {
+		stuck.Send(2, msg)
+	}
+	if queued := stuck.senders[2].queued.Load(); queued > queueBytes+int64(len(msg)) {
+		t.Errorf("%d bytes are queued", queued)
+	}
+	if reach(a, b, patient) == "" {
+		t.Error("the other stream is held up")
+	}
+}
+
+func TestIsolationCutsBothDirections(t *testing.T) {
+	a, b := pair(t)
+	for _, isolated := range []*end{a, b} {
+		isolated.Isolate(true)
+		if got := reach(a, b, brief); got != "" {
+			t.Errorf("%q got through", got)
+		}
+		isolated.Isolate(false)
+	}
+	if reach(a, b, patient) == "" {
+		t.Error("the link stays cut")
+	}
+}
+
+func TestPeerIsFoundAtItsNewAddressAndItsEndNoticed(t *testing.T) {
+	a, b := pair(t)
+	reach(a, b, patient)
+	b.Close()
+	b = listen(t, Config{Self: 2})
+	gone := make(chan int, 8)
+	b.stream.OnHangUp(func(from int) { gone <- from })
+	a.SetPeers(map[int]string{2: b.Addr()})
+	if reach(a, b, patient) == "" {
+		t.Fatal("the peer was not found again")
+	}
+	a.Close()
+	if from := <-gone; from != 1 {
+		t.Errorf("server %d hung up", from)
+	}
+}
+
+func TestWrongCallersAreToldWhy(t *testing.T) {
+	_, b := pair(t)
+	greet := func(text string) string {
+		var frame bytes.Buffer
+		must(0, writeFrame(&frame, []byte(text)))
+		return magic + "\x01" + frame.String()
+	}
+	for opening, want := range map[string]string{
+		magic + "\x02":                         "peer format 2",
+		"GET /":                                "another protocol",
+		magic + "\x01\xff\xff\xff\xff":         "exceeds the limit",
+		greet(`{"to": 3, "stream": "test"}`):   "not server 3",
+		greet(`{"to": 2, "stream": "absent"}`): "not open",
+	} {
+		conn := must(net.Dial("tcp", b.Addr()))
+		must(conn.Write([]byte(opening)))
+		if got := string(must(readFrame(conn, maxGreeting))); !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+		conn.Close()
+	}
+}
+
+func TestTLSAdmitsOnlyServers(t *testing.T) {
+	site := must(creds.Create(filepath.Join(t.TempDir(), "site"),
+		creds.Party{Name: "server", Server: true, Hosts: []string{"127.0.0.1"}},
+		creds.Party{Name: "field", Stations: []string{"s1"}}))
+	server, field := must(creds.Open(t.Context(), site.Folder("server"))), must(creds.Open(t.Context(), site.Folder("field")))
+	b := listen(t, Config{Self: 2, ServerTLS: server.Listening(creds.Servers), Watch: server.CloseWhenRevoked})
+	caller := func(dialing func() *tls.Config) *end {
+		return listen(t, Config{Self: 1, Peers: map[int]string{2: b.Addr()}, ClientTLS: dialing})
+	}
+	if reach(caller(nil), b, brief)+reach(caller(field.Dialing), b, brief) != "" {
+		t.Error("a caller that is not a server was heard")
+	}
+	if reach(caller(server.Dialing), b, patient) != "1:hello" {
+		t.Error("a server was not heard")
+	}
+}
