@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/internal/device"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -77,14 +76,10 @@ func (c *checkCommand) sensors() ([]wire.Spec, error) {
 	var specs []wire.Spec
 	for _, s := range all.Sensors {
 		if len(c.Station) == 0 || slices.Contains(c.Station, s.Station) {
-			specs = append(specs, specOf(s))
+			specs = append(specs, s.Spec())
 		}
 	}
 	return specs, nil
-}
-
-func specOf(s inventory.Sensor) wire.Spec {
-	return wire.Spec{ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source}
 }
 
 func (c *checkCommand) read(ctx context.Context, specs []wire.Spec) []checked {
