@@ -1,0 +1,75 @@
+package packaging
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/device/devicetest"
+	"halden.example/bracket/internal/testtool"
+)
+
+// guideBlocks returns the commands of the site guide. The first block installs.
+func guideBlocks(t *testing.T) (blocks []string) {
+	t.Helper()
+	page, err := os.ReadFile("../docs/site-guide.md")
+	must(t, err)
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		blocks = append(blocks, match[1])
+	}
+	return blocks
+}
+
+// afterTheGuide changes the running site's credentials, as docs/security.md says to.
+const afterTheGuide = `
+ask() { bracket query 'sum(load)' --accuracy 1 --json; }
+answers() { until ask; do sleep 0.2; done; }
+answers | tail -n 1 | sed 's/^/first: /'
+if BRACKET_TOKEN= ask; then exit 1; fi
+
+bracket credentials revoke site yard
+until ask | grep '"reason":"unreachable"'; do sleep 0.2; done
+bracket credentials issue site --field yard=yard
+answers
+
+for party in server-1 server-2 server-3 yard admin; do bracket credentials replace site $party; done
+old=$BRACKET_TOKEN
+sleep 3 # for every process to reread its folder and drop its old links
+answers | tail -n 1 | sed 's/^/last: /'
+export BRACKET_TOKEN=$(cat site/admin/token)
+bracket token revoke control-room
+while BRACKET_TOKEN=$old ask; do sleep 0.2; done
+`
+
+func TestSiteGuide(t *testing.T) {
+	meter := devicetest.Modbus(t)
+	meter.Do("set 1 holding 0 float32 abcd 231.5")
+	meter.Do("set 1 holding 2 uint16 abcd 1000")
+
+	blocks, port, bin := guideBlocks(t), testtool.Ports(t), t.TempDir()
+	script := blocks[0] + `cd "$EMPTY"` + "\n" + strings.Join(blocks[1:], "")
+	for written, used := range map[string]string{
+		"meter.example:502": meter.Address,
+		":7400":             fmt.Sprint(":", port), ":7420": fmt.Sprint(":", port+20), ":7440": fmt.Sprint(":", port+40),
+	} {
+		wantOutput(t, script, written)
+		script = strings.ReplaceAll(script, written, used)
+	}
+	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
+	wantOutput(t, out, "231.5 kW", "100 kW")
+
+	replies := regexp.MustCompile(`(?m)^(?:first|last): .*"low":([\d.]+),"high":([\d.]+)`).FindAllStringSubmatch(out, -1)
+	if len(replies) != 2 {
+		t.Fatalf("want two answers in:\n%s", out)
+	}
+	for _, reply := range replies {
+		var low, high float64
+		_, err := fmt.Sscan(reply[1]+" "+reply[2], &low, &high)
+		must(t, err)
+		if low > 331.5 || high < 331.5 || high-low > 1 {
+			t.Errorf("the meter holds 331.5 kW in all, but: %s", reply[0])
+		}
+	}
+}
