@@ -50,11 +50,10 @@ export function drawBand() {
     }
   }
   let free = Infinity;
-  for (const { at, until, reason } of spells.toReversed()) {
+  for (const { at, reason } of spells.toReversed()) {
     const label = `✕ Refused: ${words(reason)}`;
     const width = plot.pen.measureText(label).width;
     const left = Math.min(x(at), plot.right - width);
-    plot.box(x(at), plot.top - 3, x(until), plot.top, plot.colours.alarm);
     if (left + width > free) continue;
     plot.text(label, left, plot.top - 13, "left", plot.colours.alarm);
     free = left - 8;

@@ -83,8 +83,8 @@ export function drawIntervals() {
   plot.valueAxis(
     scaled.reduce((least, s) => Math.min(least, s.low), Infinity),
     scaled.reduce((most, s) => Math.max(most, s.high), -Infinity));
-  plot.text("probed", plot.left - 8, plot.bottom + 12, "right", plot.colours.muted);
-  plot.text("blocking", plot.left - 8, plot.top - 12, "right", plot.colours.muted);
+  plot.text("probed", plot.left - 8, plot.bottom + 18, "right", plot.colours.muted);
+  plot.text("blocking", plot.left - 8, plot.top - 18, "right", plot.colours.muted);
 
   const columns = Math.min(shown.length, Math.floor((plot.right - plot.left) / 3));
   const pitch = (plot.right - plot.left) / columns;
@@ -104,9 +104,9 @@ export function drawIntervals() {
  * @param {number} right
  */
 function drawColumn(plot, sensors, left, right) {
-  const { band, bandFill, alarm } = plot.colours;
+  const { band, alarm } = plot.colours;
   const changes = new Int32Array(Math.ceil(plot.bottom) + 3);
-  for (const sensor of sensors) {
+  for (const sensor of sensors.filter((s) => !blocks(s))) {
     changes[Math.round(plot.y(sensor.high)) - 1]++;
     changes[Math.round(plot.y(sensor.low)) + 1]--;
   }
@@ -114,20 +114,20 @@ function drawColumn(plot, sensors, left, right) {
   changes.forEach((change, y) => {
     if (change === 0) return;
     if (depth > 0) {
-      plot.pen.globalAlpha = 0.25 + (0.75 * depth) / sensors.length;
-      plot.box(left, since, right, y, bandFill);
+      plot.pen.globalAlpha = 0.2 + (0.8 * depth) / sensors.length;
+      plot.box(left, since, right, y, plot.colours.sensor);
     }
     [depth, since] = [depth + change, y];
   });
   plot.pen.globalAlpha = 1;
 
   const probed = sensors.filter((s) => s.probed);
-  for (const s of probed) plot.box(left, plot.y(s.high) - 1.5, right, plot.y(s.low) + 1.5, band);
-  if (probed.length > 0) plot.text("▲", (left + right) / 2, plot.bottom + 12, "center", band);
+  for (const s of probed) plot.box(left, plot.y(s.high) - 2, right, plot.y(s.low) + 2, band);
+  if (probed.length > 0) plot.text("▲", (left + right) / 2, plot.bottom + 18, "center", band);
   const blocking = sensors.filter(blocks);
   if (blocking.length === 0) return;
   const top = blocking.reduce((y, s) => Math.min(y, plot.y(s.high)), plot.bottom);
   const bottom = blocking.reduce((y, s) => Math.max(y, plot.y(s.low)), plot.top);
-  for (let y = top; y <= bottom; y += 8) plot.box(left, y, right, Math.min(y + 5, bottom), alarm);
-  plot.text("✕", (left + right) / 2, plot.top - 12, "center", alarm);
+  for (let y = top; y <= bottom; y += 8) plot.box(left + 1, y, Math.max(left + 2, right - 1), Math.min(y + 5, bottom), alarm);
+  plot.text("✕", (left + right) / 2, plot.top - 18, "center", alarm);
 }

@@ -10,10 +10,10 @@ export class Plot {
     const colour = (/** @type {string} */ name) => style.getPropertyValue(`--${name}`);
     this.colours = {
       line: colour("line"), text: colour("text"), muted: colour("muted"), band: colour("band"),
-      bandFill: colour("band-fill"), alarm: colour("alarm"), alarmFill: colour("alarm-fill"),
+      bandFill: colour("band-fill"), sensor: colour("sensor"), alarm: colour("alarm"), alarmFill: colour("alarm-fill"),
     };
     this.left = 64;
-    this.top = 24;
+    this.top = 26;
     this.right = canvas.clientWidth - 4;
     this.bottom = canvas.clientHeight - 28;
     this.low = 0;
@@ -101,7 +101,7 @@ export class Plot {
   dashedLevel(value, label) {
     const y = Math.round(this.y(value));
     for (let x = this.left; x < this.right; x += 10) this.box(x, y - 1, Math.min(x + 6, this.right), y + 1, this.colours.muted);
-    this.text(label, this.left + 4, y - 10, "left", this.colours.text);
+    this.text(label, this.left + 4, y - 9, "left", this.colours.text);
   }
 
   /** The stripes that mean a refusal, whatever colours a viewer can tell apart. */

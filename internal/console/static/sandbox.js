@@ -26,12 +26,9 @@ export function enableSandbox(watched) {
   });
   onClick("#kill", async () => {
     const server = victim.value || `${cluster?.leader}`;
-    if (server !== `${cluster?.server}`) {
-      await fault("kill", { server });
-      return `Killed server ${server}. The others carry on.`;
-    }
-    await fault("kill", { server }).catch(() => undefined); // it may die before it can reply
-    return `Killed server ${server}, which serves this page. The others carry on, and this page will reconnect.`;
+    await fault("kill", { server });
+    const own = server === `${cluster?.server}` ? " It serves this page, which will reconnect." : "";
+    return `Killed server ${server}. The others carry on.${own}`;
   });
 }
 

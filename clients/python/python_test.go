@@ -1,0 +1,35 @@
+// Package python runs the Python client's tests with the rest.
+package python
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/uptest"
+)
+
+func python(t *testing.T, environment []string, args ...string) (string, error) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), testtool.Program(t, "python3"), args...)
+	command.Env = append(command.Environ(), append(environment, "PYTHONPATH=.", "PYTHONDONTWRITEBYTECODE=1")...)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func TestAgainstFakeServers(t *testing.T) {
+	if output, err := python(t, nil, "-m", "unittest"); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func TestLoadSheddingExample(t *testing.T) {
+	testtool.Program(t, "python3")
+	servers := []string{"BRACKET_SERVER=" + strings.Join(uptest.Start(t, "--scale", "0.05").URLs, ",")}
+	for limit, want := range map[string]string{"1000000": "feeder 1 is safe", "10": "shedding street lights"} {
+		if output, err := python(t, servers, "examples/shed_load.py", "1", limit); err != nil || !strings.Contains(output, want) {
+			t.Errorf("with a limit of %s, want %q, got %v\n%s", limit, want, err, output)
+		}
+	}
+}
