@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"halden.example/bracket/client"
@@ -47,13 +46,10 @@ func (f *trafficFlags) open() (*workload.Workload, []workload.Query, error) {
 	if f.Report != "" {
 		err = os.WriteFile(f.Report, nil, 0o600)
 	}
-	// Every reply is kept until the end. Collecting garbage less often keeps that from delaying the sender.
-	debug.SetGCPercent(300)
 	return w, queries, err
 }
 
 func (f *trafficFlags) conclude(recording *bench.Recording, j bench.Judgement) error {
-	debug.SetGCPercent(100)
 	fmt.Fprintf(os.Stderr, "Judging %d replies.\n", len(recording.Records))
 	report, err := bench.NewReport(recording, j)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime"
+	"runtime/debug"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -17,7 +19,11 @@ import (
 	"halden.example/bracket/internal/workload"
 )
 
-const progressEvery = 5 * time.Second
+const (
+	progressEvery = 5 * time.Second
+	// senderThreads is enough for 30,000 queries/s. On a busy machine more threads only wait for each other.
+	senderThreads = 8
+)
 
 // Load is a run to be made.
 type Load struct {
@@ -52,6 +58,9 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	if err := l.skipMissed(); err != nil {
 		return nil, err
 	}
+	// Every reply is kept until the end. Collecting garbage less often keeps that from delaying the sender.
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), senderThreads)))
 	last := l.Queries[len(l.Queries)-1].At
 	r := &Recording{
 		Records: make([]check.Record, len(l.Queries)),

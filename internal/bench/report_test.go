@@ -40,8 +40,8 @@ func TestCostsSpreadReadingsOverSecondsAndSurviveARestart(t *testing.T) {
 
 func TestLongestRunOfRefusals(t *testing.T) {
 	var records []check.Record
-	for _, sentMs := range []time.Duration{500, 990, 1050, 1140, 1400, 1410, 3100} {
-		records = append(records, check.Record{Sent: sentMs * ms, Received: (sentMs + 20) * ms, Reply: &api.Reply{Status: api.Refusal}})
+	for _, sent := range []time.Duration{500 * ms, 990 * ms, 1050 * ms, 1140 * ms, 1400 * ms, 1410 * ms, 3100 * ms} {
+		records = append(records, check.Record{Sent: sent, Received: sent + 20*ms, Reply: &api.Reply{Status: api.Refusal}})
 	}
 	got := faultEffects(records, []workload.Fault{
 		{Kind: workload.Pause, Server: 2, At: 3 * time.Second, For: time.Second},

@@ -53,7 +53,7 @@ func (s *System) startPart(n int, cmd *exec.Cmd) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), cmd); err != nil {
+	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), partThreads, cmd); err != nil {
 		return err
 	}
 	s.parts = append(s.parts, p)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -12,6 +13,9 @@ import (
 const (
 	terminateTimeout = 5 * time.Second
 	logTailBytes     = 3000
+	// The processes share one machine, so none may spread its garbage collection over every core.
+	serverThreads = 8
+	partThreads   = 3
 )
 
 // process is one life of a child.
@@ -22,7 +26,7 @@ type process struct {
 }
 
 // spawn starts cmd with its output added to NAME.log. If it ends unasked, Exits tells.
-func (s *System) spawn(name string, cmd *exec.Cmd) (*process, error) {
+func (s *System) spawn(name string, threads int, cmd *exec.Cmd) (*process, error) {
 	log, err := os.OpenFile(s.path("%s.log", name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -32,6 +36,8 @@ func (s *System) spawn(name string, cmd *exec.Cmd) (*process, error) {
 		cmd.Stdout = log
 	}
 	cmd.Stderr, cmd.SysProcAttr = log, childAttributes()
+	// A setting in our own environment comes later, and so wins.
+	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(threads, runtime.GOMAXPROCS(0)))}, os.Environ()...)
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}

@@ -56,7 +56,7 @@ func (v *server) start() (err error) {
 	if s.config.Policy != "" {
 		args = append(args, "--policy", s.config.Policy)
 	}
-	v.process, err = s.spawn(v.name(), exec.Command(s.config.Program, args...))
+	v.process, err = s.spawn(v.name(), serverThreads, exec.Command(s.config.Program, args...))
 	return err
 }
 
