@@ -3,9 +3,10 @@ ARCH ?= $(shell go env GOARCH)
 VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
 
 # Two packages at a time, because many tests run real processes against real deadlines.
+# No cached results, because the cache cannot see what those processes were built from.
 .PHONY: test
 test:
-	go test -p 2 ./...
+	go test -p 2 -count=1 ./...
 
 .PHONY: build
 build:
