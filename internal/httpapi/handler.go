@@ -23,7 +23,7 @@ import (
 type Engine interface {
 	// Catalog is of the inventory that the engine has now.
 	Catalog() *query.Catalog
-	// Ask queues a question, unless the queue is full. The reply may never come. Call forget when done waiting.
+	// Ask queues a question, unless the engine is too far behind. The reply may never come. Call forget when done waiting.
 	Ask(request *api.Request, left time.Duration, who *registry.Token) (reply <-chan *api.Reply, forget func(), queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration

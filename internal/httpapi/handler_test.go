@@ -26,7 +26,6 @@ type stuckEngine struct {
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
-func (e *stuckEngine) Strain() time.Duration   { return 0 }
 func (e *stuckEngine) Leader() int             { return e.leader }
 func (e *stuckEngine) Ask(*api.Request, time.Duration, *registry.Token) (<-chan *api.Reply, func(), bool) {
 	return nil, func() {}, true
@@ -180,18 +179,13 @@ func TestOverloadRefusesLowPriorityFirst(t *testing.T) {
 	before := 0
 	for _, priority := range []registry.Priority{registry.Low, registry.Normal, registry.High} {
 		held := before
-		for a.enter(1, priority, 0, time.Second) {
+		for a.enter(1, priority) {
 			held++
 		}
 		if held <= before || held > capacity {
 			t.Errorf("%s was admitted up to %d, after %d", priority, held, before)
 		}
 		before = held
-	}
-	var idle admission
-	const strain = 600 * time.Millisecond
-	if idle.enter(1, registry.Low, strain, time.Second) || !idle.enter(1, registry.Normal, strain, time.Second) {
-		t.Error("under strain, only low priority should be refused")
 	}
 }
 

@@ -40,7 +40,7 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 	}
 	times := schedule(arrived, request, question)
 	var reply *api.Reply
-	if h.admission.enter(times.weight, who.Priority, h.Engine.Strain(), time.Until(times.engine)) {
+	if h.admission.enter(times.weight, who.Priority) {
 		defer h.admission.leave(times.weight)
 		reply = h.await(ctx, times, request, who)
 		if reply == nil && ctx.Err() != nil {

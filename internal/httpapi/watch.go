@@ -41,7 +41,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if h.draining.Load() {
 		return errDraining
 	}
-	if !h.admission.enter(watchWeight, registry.Low, 0, 0) {
+	if !h.admission.enter(watchWeight, registry.Low) {
 		return unavailable("this server has no room for another watcher")
 	}
 	defer h.admission.leave(watchWeight)

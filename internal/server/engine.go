@@ -12,7 +12,6 @@ import (
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/registry"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -82,8 +81,7 @@ func (e *engine) run() {
 			next(clock.Now())
 		}
 		e.takeEvents()
-		take(e.inputs)
-		if take(e.asks) == 0 {
+		if take(e.inputs)+take(e.asks) == 0 {
 			e.askWait.Store(0)
 		}
 		now := clock.Now()
@@ -181,50 +179,10 @@ func (e *engine) FromField(link uint64, up *wire.Up) {
 	e.feed(func(now clock.Time) { e.node.FromField(now, link, up) })
 }
 
-// The rest implements httpapi.Engine.
+// Catalog, Leader and Field belong to httpapi.Engine.
 
 func (e *engine) Catalog() *query.Catalog { return e.catalog.Load() }
 func (e *engine) Leader() int             { return int(e.leader.Load()) }
-
-func (e *engine) Strain() time.Duration {
-	return max(time.Duration(e.askWait.Load()), clock.Now().Sub(clock.Time(e.beat.Load())))
-}
-
-func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Token) (<-chan *api.Reply, func(), bool) {
-	reply := make(chan *api.Reply, 1)
-	e.waiting.Lock()
-	e.waiting.lastTicket++
-	ticket := e.waiting.lastTicket
-	e.waiting.replies[ticket] = reply
-	e.waiting.Unlock()
-	forget := func() { e.claim(ticket) }
-
-	queued := clock.Now()
-	select {
-	case e.asks <- func(now clock.Time) {
-		waited := now.Sub(queued)
-		e.askWait.Store(int64(waited))
-		if waited < left {
-			e.node.Ask(now, ticket, node.Ask{
-				Request: *request, Left: left - waited, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget,
-			})
-		}
-	}:
-		return reply, forget, true
-	default:
-		forget()
-		return nil, nil, false
-	}
-}
-
-// claim removes a ticket, and returns where its reply goes, or nil if nobody waits any more.
-func (e *engine) claim(ticket uint64) chan *api.Reply {
-	e.waiting.Lock()
-	defer e.waiting.Unlock()
-	reply := e.waiting.replies[ticket]
-	delete(e.waiting.replies, ticket)
-	return reply
-}
 
 func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 	report, err := inspect(ctx, e, e.node.Report)

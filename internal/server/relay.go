@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/shamaton/msgpack/v3"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
@@ -61,16 +63,38 @@ func (r *relay) run(ctx context.Context) {
 }
 
 func (r *relay) receive(from int, data []byte) {
-	m := new(node.Message)
+	arrived, m := clock.Now(), new(node.Message)
 	if err := msgpack.UnmarshalAsArray(data, m); err != nil {
 		slog.Warn("dropped a malformed message", "server", from, "cause", err)
 		return
 	}
-	// Resolving here leaves the engine a cache hit. The engine meets any error again and deals with it.
+	r.screen(from, m)
+	r.engine.feed(func(now clock.Time) {
+		if len(m.Asks) > 0 {
+			waited := r.engine.waitedSince(arrived, now)
+			for i := range m.Asks {
+				m.Asks[i].Ask.Left -= waited
+			}
+			m.Asks = slices.DeleteFunc(m.Asks, func(f node.Forwarded) bool { return f.Ask.Left <= 0 })
+		}
+		r.engine.node.FromPeer(now, from, m)
+	})
+}
+
+// screen resolves forwarded queries, which leaves the engine a cache hit. It takes out and refuses those that the
+// engine is too far behind for, since only the leader can know that.
+func (r *relay) screen(from int, m *node.Message) {
 	catalog := r.engine.Catalog()
-	for i := range m.Asks {
-		request := &m.Asks[i].Ask.Request
-		_, _ = catalog.Resolve(request.Query, request.SkipOutOfService)
+	var refused []node.Returned
+	m.Asks = slices.DeleteFunc(m.Asks, func(f node.Forwarded) bool {
+		question, err := catalog.Resolve(f.Ask.Request.Query, f.Ask.Request.SkipOutOfService)
+		if err != nil || !r.engine.tooStrainedFor(&f.Ask) {
+			return false
+		}
+		refused = append(refused, node.Returned{Ticket: f.Ticket, Reply: question.AtLimits(api.Overloaded)})
+		return true
+	})
+	if len(refused) > 0 {
+		r.send(from, &node.Message{Replies: refused})
 	}
-	r.engine.feed(func(now clock.Time) { r.engine.node.FromPeer(now, from, m) })
 }

@@ -40,7 +40,7 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		return security{}, fmt.Errorf("%s holds the credentials of a field process, not of a server", c.Credentials)
 	}
 	return security{
-		clients:     identity.Listening(creds.Clients),
+		clients:     identity.Listening(creds.Clients, "h2", "http/1.1"),
 		fromPeers:   identity.Listening(creds.Servers),
 		toPeers:     identity.Dialing,
 		watchPeer:   identity.CloseWhenRevoked,

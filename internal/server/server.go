@@ -153,7 +153,13 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.handler = httpapi.New(web)
 	peers.open(s.mesh, s.handler.Perform)
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	s.web = &http.Server{
+		Protocols:         &protocols,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000},
 		Handler:           s.handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/registry"
+)
+
+// Ask implements httpapi.Engine.
+func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Token) (<-chan *api.Reply, func(), bool) {
+	ask := node.Ask{Request: *request, Left: left, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget}
+	if e.tooStrainedFor(&ask) {
+		return nil, nil, false
+	}
+	ticket, reply := e.issueTicket()
+	forget := func() { e.claim(ticket) }
+	queued := clock.Now()
+	select {
+	case e.asks <- func(now clock.Time) {
+		if ask.Left -= e.waitedSince(queued, now); ask.Left > 0 {
+			e.node.Ask(now, ticket, ask)
+		}
+	}:
+		return reply, forget, true
+	default:
+		forget()
+		return nil, nil, false
+	}
+}
+
+// Strain is how long the engine keeps its inputs waiting.
+func (e *engine) Strain() time.Duration {
+	return max(time.Duration(e.askWait.Load()), clock.Now().Sub(clock.Time(e.beat.Load())))
+}
+
+// tooStrainedFor lets low, normal and high priority spend 1, 2 and 3 quarters of their time in the queue.
+func (e *engine) tooStrainedFor(ask *node.Ask) bool {
+	return e.Strain() > ask.Left*time.Duration(2+ask.Priority)/4
+}
+
+// waitedSince also notes the wait, for Strain.
+func (e *engine) waitedSince(queued, now clock.Time) time.Duration {
+	e.askWait.Store(int64(now.Sub(queued)))
+	return now.Sub(queued)
+}
+
+func (e *engine) issueTicket() (uint64, chan *api.Reply) {
+	reply := make(chan *api.Reply, 1)
+	e.waiting.Lock()
+	defer e.waiting.Unlock()
+	e.waiting.lastTicket++
+	e.waiting.replies[e.waiting.lastTicket] = reply
+	return e.waiting.lastTicket, reply
+}
+
+// claim removes a ticket, and returns where its reply goes, or nil if nobody waits any more.
+func (e *engine) claim(ticket uint64) chan *api.Reply {
+	e.waiting.Lock()
+	defer e.waiting.Unlock()
+	reply := e.waiting.replies[ticket]
+	delete(e.waiting.replies, ticket)
+	return reply
+}
