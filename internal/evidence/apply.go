@@ -147,7 +147,8 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 		return false
 	}
 	from := max(sensor.Promise.Start, through-bank.rowMask)
-	if sensor.latestSeq != 0 {
+	// A promise whose report was lost replaces the older evidence, because it has now been acknowledged.
+	if sensor.latestSeq >= sensor.Seq {
 		from = max(from, sensor.LatestSample+1)
 	}
 	for k := from; k <= through; k++ {

@@ -24,6 +24,8 @@ type leadership struct {
 	// Sessions from firstSession up to but excluding nextSession were issued for this engine.
 	firstSession, nextSession uint64
 	barriers                  []barrier
+	// routes holds the way by which each session's process last spoke.
+	routes map[uint64]engine.Route
 
 	unlogged []arrival
 	logging  [][]arrival
@@ -46,7 +48,7 @@ func (n *Node) startEngine(now clock.Time) {
 	l := n.lead
 	old := l.engine
 	l.nextSession = max(l.nextSession, l.epoch<<epochShift) + 1
-	l.now, l.firstSession, l.barriers = now, l.nextSession, nil
+	l.now, l.firstSession, l.barriers, l.routes = now, l.nextSession, nil, map[uint64]engine.Route{}
 	l.engine = engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Seed: n.seed, Term: l.firstSession - 1, Out: l})
 	l.engine.SetWallClock(n.wallClockAt, n.wallClockMs)
 	for _, link := range sortedKeys(n.links) {
@@ -89,7 +91,11 @@ func (l *leadership) greet(now clock.Time, to engine.Route) {
 }
 
 func (l *leadership) fromField(now clock.Time, from engine.Route, up *wire.Up) {
-	switch issued := l.firstSession <= up.Session && up.Session < l.nextSession; {
+	issued := l.firstSession <= up.Session && up.Session < l.nextSession
+	if issued {
+		l.routes[up.Session] = from
+	}
+	switch {
 	case up.Seek && issued:
 		l.Orders(from, &wire.Down{Session: up.Session, Sent: now})
 	case up.Seek:
@@ -123,6 +129,9 @@ func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
 }
 
 func (l *leadership) Orders(to engine.Route, down *wire.Down) {
+	if latest, ok := l.routes[down.Session]; ok {
+		to = latest
+	}
 	if to.Server == l.self {
 		l.out.ToField(to.Link, down)
 		return

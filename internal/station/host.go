@@ -38,6 +38,8 @@ const (
 	// firstSeek outlasts an election, whose winner greets the host unasked.
 	firstSeek = 300 * time.Millisecond
 	lastSeek  = 800 * time.Millisecond
+	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
+	idleSeek = 3 * time.Second
 )
 
 // Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
@@ -57,6 +59,7 @@ type Host struct {
 	seekAt    clock.Time
 	seekGap   time.Duration
 	seeks     int
+	heardAt   clock.Time
 }
 
 // NewHost returns a host whose stations have no sensors until the leader sends their rosters.
@@ -122,12 +125,10 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 			}
 		})
 	case server != h.server && h.seeks > 0:
-		// The leader replies to each station along the path of its last frame, so each must send one.
 		h.server = server
-		h.forAll(now, down, func(s *station) { s.speakBy = -clock.Never })
 	}
 	if server == h.server && !h.ungreeted {
-		h.seekAt, h.seekGap, h.seeks = clock.Never, firstSeek, 0
+		h.seekAt, h.seekGap, h.seeks, h.heardAt = clock.Never, firstSeek, 0, now
 	}
 	for i := range down.Orders {
 		if index, ok := h.byName[down.Orders[i].Station]; ok && h.stations[index].incarnation != 0 {
@@ -177,8 +178,11 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	}
 	if now >= h.seekAt {
 		h.seek(now)
-	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted) {
+	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted || now.Sub(h.heardAt) >= idleSeek) {
 		h.seekLater(now)
+	}
+	if h.seekAt == clock.Never {
+		return min(next, h.heardAt.Add(idleSeek))
 	}
 	return min(next, h.seekAt)
 }
