@@ -1,0 +1,47 @@
+package chaos
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/check"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/sim/desk"
+	"halden.example/bracket/internal/workload"
+)
+
+// Send asks a server, counted from 1, without waiting. It returns the query's ticket.
+func (w *World) Send(server int, request api.Request) uint64 {
+	ticket, ask, ok := w.desk.Send(w.now, &workload.Query{Client: "client", Request: request})
+	s := w.servers[server-1]
+	l := s.life
+	if !ok || l == nil {
+		return ticket
+	}
+	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
+	w.after(desk.Patience(&request)-step, func() {
+		if s.life != l || !s.running() {
+			return
+		}
+		reason := api.Overloaded
+		if l.leader == 0 {
+			reason = api.NoQuorum
+		}
+		w.replied(ticket, w.desk.AtLimits(ticket, reason))
+	})
+	return ticket
+}
+
+// replied hands a reply to its client, who has stopped listening if the deadline has passed.
+func (w *World) replied(ticket uint64, reply *api.Reply) {
+	r := w.Record(ticket)
+	if r.Reply != nil || w.Now()-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond {
+		return
+	}
+	w.desk.Reply(w.now, ticket, reply)
+	w.tracef("%s within %v, sent at %.3f: %s %s [%g, %g] version %d",
+		r.Request.Query, r.Request.Accuracy, r.Sent.Seconds(), reply.Status, reply.Reason, reply.Low, reply.High, reply.Version)
+}
+
+// Record returns a query, and its reply if it has had one.
+func (w *World) Record(ticket uint64) check.Record { return w.desk.Records[ticket] }

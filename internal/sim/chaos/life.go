@@ -1,0 +1,148 @@
+package chaos
+
+import (
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/wire"
+)
+
+// life is one start of a server's process. It joins the node to the cluster member, as the real server's loop does.
+type life struct {
+	*server
+	node        *node.Node
+	member      *cluster.Member
+	connections map[uint64]*connection
+	// inbox waits for the node's loop, and mail for the member's. Nothing orders one against the other.
+	inbox, mail []func(now clock.Time)
+	// leader and epoch are as the node last heard them. The epoch is zero unless this server leads.
+	leader int
+	epoch  uint64
+}
+
+func newLife(s *server) (*life, error) {
+	w := s.world
+	l := &life{server: s, connections: map[uint64]*connection{}}
+	var err error
+	if l.node, err = node.New(node.Config{Self: s.number, Policy: w.Policy, Seed: w.random.Uint64(), Out: nodeOutputs{l}}); err != nil {
+		return nil, err
+	}
+	l.loadGrid()
+	servers := map[int]string{}
+	for n := 1; n <= w.Servers; n++ {
+		servers[n] = ""
+	}
+	shell := memberShell{l}
+	l.member, err = cluster.NewMember(s.now(), cluster.Config{
+		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: shell,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *life) loadGrid() {
+	l.take(func(now clock.Time) { l.node.SetGrid(now, node.Prepare(l.world.catalog)) })
+}
+
+func (l *life) take(input func(now clock.Time)) { l.inbox = append(l.inbox, input) }
+
+func (l *life) tick(now clock.Time) {
+	loops := [2]func(clock.Time){l.tickNode, l.tickMember}
+	first := l.world.random.IntN(2)
+	loops[first](now)
+	loops[1-first](now)
+}
+
+func (l *life) tickNode(now clock.Time) {
+	drain(&l.inbox, now)
+	l.node.Tick(now)
+}
+
+func (l *life) tickMember(now clock.Time) {
+	drain(&l.mail, now)
+	l.member.Tick(now)
+}
+
+func drain(queue *[]func(clock.Time), now clock.Time) {
+	inputs := *queue
+	*queue = nil
+	for _, input := range inputs {
+		input(now)
+	}
+}
+
+// nodeOutputs carries out what the node decides.
+type nodeOutputs struct{ *life }
+
+func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.world.replied(ticket, r) }
+
+func (l nodeOutputs) ToPeer(to int, m *node.Message) {
+	l.world.carry(route{l.number, to}, func() {
+		if peer := l.world.servers[to-1].life; peer != nil {
+			peer.take(func(now clock.Time) { peer.node.FromPeer(now, l.number, m) })
+		}
+	})
+}
+
+func (l nodeOutputs) ToField(link uint64, d *wire.Down) {
+	if c := l.connections[link]; c != nil {
+		c.sendDown(d)
+	}
+}
+
+func (l nodeOutputs) Confirm(token uint64) {
+	if skip := l.world.Seams.Confirm; skip != nil && skip() {
+		l.node.Confirmed(l.now(), l.epoch, token)
+		return
+	}
+	l.member.Confirm(token)
+}
+
+func (l nodeOutputs) Log(batch []byte) { l.member.Propose(batch, false, nil) }
+
+func (l nodeOutputs) Alarm(sensor, text string) { l.world.tracef("alarm for %s: %s", sensor, text) }
+
+// memberShell is the member's network, listener and state machine.
+type memberShell struct{ *life }
+
+func (l memberShell) Send(to int, msg []byte, _ bool) {
+	l.world.carry(route{l.number, to}, func() {
+		if peer := l.world.servers[to-1].life; peer != nil {
+			peer.mail = append(peer.mail, func(now clock.Time) { peer.member.Receive(now, l.number, msg) })
+		}
+	})
+}
+
+func (l memberShell) Lead(epoch uint64) {
+	w := l.world
+	w.tracef("server %d leads epoch %d", l.number, epoch)
+	if earlier, ok := w.leaders[epoch]; ok {
+		w.breachf("server %d leads epoch %d, which server %d has led", l.number, epoch, earlier)
+	}
+	w.leaders[epoch] = l.number
+	l.take(func(now clock.Time) {
+		l.leader, l.epoch = l.number, epoch
+		l.node.Lead(now, epoch)
+	})
+}
+
+func (l memberShell) Follow(leader int) {
+	l.world.tracef("server %d follows %d", l.number, leader)
+	l.take(func(now clock.Time) {
+		l.leader, l.epoch = leader, 0
+		l.node.Follow(now, leader)
+	})
+}
+
+func (l memberShell) Confirmed(epoch, token uint64) {
+	l.take(func(now clock.Time) { l.node.Confirmed(now, epoch, token) })
+}
+
+func (l memberShell) Apply(batch []byte) { l.take(func(now clock.Time) { l.node.Logged(now, batch) }) }
+
+// The inventory is fixed, so the log holds nothing that must outlast its compaction.
+func (memberShell) Snapshot() []byte { return nil }
+func (memberShell) Restore([]byte)   {}

@@ -1,0 +1,65 @@
+package chaos
+
+import "time"
+
+// Weather is how badly networks and disks behave, apart from any fault.
+type Weather struct {
+	// A message takes up to Delay, each on its own, so they overtake one another.
+	Delay time.Duration
+	// Loss is the share of messages that vanish, and Repeat the share that arrive twice.
+	Loss, Repeat float64
+	// Stray is the share of messages that take up to strayDelay longer.
+	Stray float64
+	// SensorLoss is the share of signals and reports that never reach their station.
+	SensorLoss float64
+	// Sync is the longest that a disk takes to make a write durable.
+	Sync time.Duration
+}
+
+// Calm is a good network and a good disk.
+var Calm = Weather{Delay: time.Millisecond, Sync: 2 * time.Millisecond}
+
+const strayDelay = 3 * time.Second
+
+// route is one direction between two machines. Servers count up from 1, and field processes down from -1.
+type route struct{ from, to int }
+
+// carry calls arrive once for each copy of a message that gets through.
+func (w *World) carry(r route, arrive func()) {
+	if w.severed[r] > 0 || w.chance(w.Weather.Loss) {
+		return
+	}
+	for again := true; again; again = w.chance(w.Weather.Repeat) {
+		delay := w.upTo(w.Weather.Delay)
+		if w.chance(w.Weather.Stray) {
+			delay += w.upTo(strayDelay)
+		}
+		w.after(delay, arrive)
+	}
+}
+
+func (w *World) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+// message is what crosses a network only as bytes, so that no two machines share memory.
+type message[T any] interface {
+	*T
+	MarshalMsg([]byte) ([]byte, error)
+	UnmarshalMsg([]byte) ([]byte, error)
+}
+
+// send carries a message through its real encoding.
+func send[T any, M message[T]](w *World, r route, m M, arrive func(M)) {
+	data, err := m.MarshalMsg(nil)
+	if err != nil {
+		w.breachf("a message cannot be encoded: %v", err)
+		return
+	}
+	w.carry(r, func() {
+		received := M(new(T))
+		if _, err := received.UnmarshalMsg(data); err != nil {
+			w.breachf("a message cannot be decoded: %v", err)
+			return
+		}
+		arrive(received)
+	})
+}

@@ -1,0 +1,44 @@
+package chaos
+
+import (
+	"fmt"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+)
+
+// question draws any kind of query. Its accuracy can always be met if every sensor can be reached.
+func (d dice) question(v *inventory.Inventory) api.Request {
+	sample := d.IntN(len(v.Sensors))
+	sensor := &v.Sensors[sample]
+	selector := sensor.Quantity + oneOf(d, "", "",
+		fmt.Sprintf(`{zone="%s"}`, v.Label(int32(sample), "zone")), fmt.Sprintf(`{zone=~"%s|1"}`, v.Label(int32(sample), "zone")))
+	comparison := func(limit float64) string { return fmt.Sprint(" ", oneOf(d, ">", ">=", "<", "<="), " ", limit) }
+	level := sensor.Limits.Lo + float64(d.IntN(int(sensor.Limits.Width())))
+	aggregate := oneOf(d, "count", "sum", "avg", "min", "max")
+	request := api.Request{Accuracy: api.Within(oneOf(d, 0.01, 1, 5, 20, 60))}
+	if aggregate == "count" {
+		selector += comparison(level)
+		request.Accuracy, level = api.Within(float64(d.IntN(3))), float64(d.IntN(4))
+	}
+	request.Query = aggregate + "(" + selector + ")" + oneOf(d, "", "", "", " by (zone)")
+	request.List = aggregate != "sum" && aggregate != "avg" && d.IntN(8) == 0
+	if d.IntN(5) == 0 {
+		// No sum of whole numbers, rounded outward, can straddle this limit.
+		request.Query, request.Accuracy = request.Query+comparison(level+0.0137), api.Accuracy{}
+	}
+	return request
+}
+
+// harden gives a question a deadline and options that may well force a refusal.
+func (d dice) harden(request api.Request) api.Request {
+	request.DeadlineMs = oneOf(d, 20, 50, 200, 200, 500, 1000, 3000)
+	request.Explain = d.IntN(2) == 0
+	if d.IntN(20) == 0 {
+		request.SampledAfter = "now"
+	}
+	if request.Accuracy.Given {
+		request.Accuracy = oneOf(d, request.Accuracy, request.Accuracy, request.Accuracy, api.Within(0), api.WithinPercent(10))
+	}
+	return request
+}

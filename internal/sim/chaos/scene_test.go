@@ -1,0 +1,124 @@
+package chaos
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/policy"
+	"halden.example/bracket/internal/workload"
+)
+
+// meter is a sensor of load from 0 to 100, which samples once a second on the second.
+type meter struct {
+	id, station string
+	// reads gives the reading at each second, and truth the true value if that differs.
+	reads, truth func(second int) float64
+}
+
+func steady(value float64) func(int) float64 { return func(int) float64 { return value } }
+
+// turns reads before until the given second, and after from then on.
+func turns(before float64, at int, after float64) func(int) float64 {
+	return func(second int) float64 {
+		if second < at {
+			return before
+		}
+		return after
+	}
+}
+
+// scene is three servers and a few meters, with the words that the scenarios are written in.
+// At the end of the test every reply is checked against the five promises.
+type scene struct {
+	*World
+	t *testing.T
+}
+
+func newScene(t *testing.T, meters ...meter) scene {
+	const seconds = 60
+	var sensors []inventory.Sensor
+	for _, m := range meters {
+		sensors = append(sensors, inventory.Sensor{
+			ID: m.id, Station: m.station, Quantity: "load", Limits: interval.Interval{Hi: 100},
+			Period: time.Second, MaxRate: math.Inf(1), Cost: 1, Latency: 20 * time.Millisecond,
+		})
+	}
+	v, err := inventory.New(sensors, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	site := Site{
+		Seed: 1, Servers: 3, Policy: policy.Names()[0], Inventory: v, Processes: len(v.Stations),
+		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
+	}
+	for _, m := range meters {
+		if m.truth == nil {
+			m.truth = m.reads
+		}
+		i, _ := v.Find(m.id)
+		for second := range seconds {
+			site.Readings[i].Values = append(site.Readings[i].Values, m.reads(second))
+			site.Truth[i].Values = append(site.Truth[i].Values, m.truth(second))
+		}
+	}
+	s := scene{NewWorld(site), t}
+	t.Cleanup(func() {
+		if _, err := s.Judge(); err != nil {
+			t.Error(err)
+		}
+	})
+	s.RunUntil(2 * time.Second)
+	return s
+}
+
+// ask waits for an explained reply, with a deadline of 500 ms.
+func (s scene) ask(query string, accuracy float64) *api.Reply {
+	s.t.Helper()
+	ticket := s.Send(1+s.random.IntN(s.Servers), api.Request{Query: query, Accuracy: api.Within(accuracy), DeadlineMs: 500, Explain: true})
+	for end := s.Now() + time.Second/2; s.Record(ticket).Reply == nil; s.RunUntil(s.Now() + step) {
+		if s.Now() > end {
+			s.t.Fatalf("at %v: no reply to %s", s.Now(), query)
+		}
+	}
+	return s.Record(ticket).Reply
+}
+
+// keepAsking asks ten times a second until the given second, and expects the status each time.
+func (s scene) keepAsking(query string, accuracy float64, until float64, want api.Status) (last *api.Reply) {
+	s.t.Helper()
+	for s.Now().Seconds() < until {
+		if last = s.ask(query, accuracy); last.Status != want {
+			s.t.Fatalf("at %v: %s gave %+v, want %s", s.Now(), query, last, want)
+		}
+		s.wait(0.1)
+	}
+	return last
+}
+
+func (s scene) wait(seconds float64) { s.RunUntil(s.Now() + time.Duration(seconds*float64(time.Second))) }
+
+// strike begins a fault now.
+func (s scene) strike(seconds float64, f workload.Fault) {
+	f.At, f.For = s.Now(), time.Duration(seconds*float64(time.Second))
+	s.Inject(f)
+}
+
+// expectSensor checks that a reply held a sensor to an interval with at least these ends, and at most this width.
+func (s scene) expectSensor(reply *api.Reply, id string, low, high, width float64) {
+	s.t.Helper()
+	for _, e := range reply.Explain {
+		if e.Sensor == id && e.Low <= low && e.High >= high && e.High-e.Low <= width {
+			return
+		}
+	}
+	s.t.Errorf("at %v: want %s to cover [%g, %g] within a width of %g, in %+v", s.Now(), id, low, high, width, reply.Explain)
+}
+
+func (s scene) expectAtLimits(reply *api.Reply, id string) {
+	s.t.Helper()
+	s.expectSensor(reply, id, 0, 100, 100)
+}
