@@ -19,7 +19,7 @@ func (w *World) Send(server int, request api.Request) uint64 {
 		return ticket
 	}
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
-	w.after(desk.Patience(&request)-step, func() {
+	w.after(desk.Patience(&request), func() {
 		if s.life != l || !s.running() {
 			return
 		}

@@ -99,7 +99,9 @@ func (s scene) keepAsking(query string, accuracy float64, until float64, want ap
 	return last
 }
 
-func (s scene) wait(seconds float64) { s.RunUntil(s.Now() + time.Duration(seconds*float64(time.Second))) }
+func (s scene) wait(seconds float64) {
+	s.RunUntil(s.Now() + time.Duration(seconds*float64(time.Second)))
+}
 
 // strike begins a fault now.
 func (s scene) strike(seconds float64, f workload.Fault) {
