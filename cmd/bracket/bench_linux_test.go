@@ -1,0 +1,94 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/bench"
+	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/workload"
+)
+
+func tinyWorkload(t *testing.T, length time.Duration, faults ...workload.Fault) (dir string) {
+	t.Helper()
+	w, err := workload.Builtin(1, workload.Options{Scale: tinyScale, QPS: 100, Duration: length})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Faults = func() ([]workload.Fault, error) { return faults, nil }
+	dir = t.TempDir()
+	if err := w.Write(dir); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+// reported runs a command that writes a report, and checks that its exit status agrees with it.
+func reported(t *testing.T, args ...string) (report bench.Report, fields map[string]any) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "report.json")
+	cmd := program(t, append(args, "--report", path)...)
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	failure := cmd.Run()
+	text, err := os.ReadFile(path)
+	if err != nil || json.Unmarshal(text, &report) != nil || json.Unmarshal(text, &fields) != nil {
+		t.Fatalf("no report: %v, %v", failure, err)
+	}
+	if report.Valid != (failure == nil) {
+		t.Errorf("valid is %v, but the command ended with %v", report.Valid, failure)
+	}
+	return report, fields
+}
+
+// requireTruth leaves out lateness and needless refusals, which depend on the speed of the machine.
+func requireTruth(t *testing.T, r bench.Report) {
+	t.Helper()
+	if r.Answers == 0 || r.Explained == 0 || r.Failed+r.Wrong+r.Stale+r.Backwards+r.Dropped > 0 {
+		t.Fatalf("promises were broken, or never put to the test:\n%v", r.Result)
+	}
+}
+
+func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
+	t.Parallel()
+	var faults []workload.Fault
+	for i, kind := range []workload.Kind{workload.Kill, workload.Pause, workload.Isolate, workload.Wipe, workload.Rewind, workload.Blackout} {
+		faults = append(faults, workload.Fault{Kind: kind, At: time.Duration(2+2*i) * time.Second, For: 700 * time.Millisecond})
+	}
+	report, fields := reported(t, "bench", "--workload", tinyWorkload(t, 15*time.Second, faults...), "--port", fmt.Sprint(testtool.Ports(t)))
+	requireTruth(t, report)
+	if len(report.Faults) != len(faults) || report.Acknowledged == 0 || report.SensorCost == 0 || report.RSSMB == 0 {
+		t.Errorf("a fault or a measurement is missing: %+v", report)
+	}
+	for _, name := range []string{
+		"valid", "queries", "answers", "refusals", "wrong", "late", "stale", "backwards", "dropped", "bad_refusals",
+		"p50_ms", "p99_ms", "p999_ms", "sensor_cost_per_s", "station_cost_per_s", "probes_per_s", "pushes_per_s",
+		"field_bytes_per_s", "worst_second_cost", "warmup_cost", "server_cpu_cores", "server_rss_mb",
+	} {
+		if fields[name] == nil {
+			t.Errorf("the report lacks %s", name)
+		}
+	}
+}
+
+func TestLoadIsJudgedAgainstTheWorkloadItIsGiven(t *testing.T) {
+	t.Parallel()
+	port, saved := testtool.Ports(t), filepath.Join(t.TempDir(), "saved")
+	zero := fmt.Sprint(time.Now().UnixMilli())
+	grid := []string{"--scale", fmt.Sprint(tinyScale), "--qps", "200", "--duration", "12s"}
+	startUp(t, port, "--servers", "1", "--start-at", zero)
+	live, _ := reported(t, append([]string{
+		"load", "--server", fmt.Sprintf("127.0.0.1:%d", port), "--field", fmt.Sprintf("127.0.0.1:%d", port+99),
+		"--start-at", zero, "--share", "2/2", "--save", saved,
+	}, grid...)...)
+	requireTruth(t, live)
+	if again, _ := reported(t, append([]string{"judge", saved}, grid...)...); again.String() != live.String() {
+		t.Error("the saved replies were judged differently")
+	}
+	if other, _ := reported(t, append([]string{"judge", saved, "--seed", "2"}, grid...)...); other.Wrong == 0 {
+		t.Error("the replies passed as true of another grid")
+	}
+}

@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/client"
+	"halden.example/bracket/internal/launch"
+	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/workload"
+)
+
+const tinyScale = 0.01
+
+// startUp returns once `bracket up` has said where to look.
+func startUp(t *testing.T, port int, args ...string) (cmd *exec.Cmd, data string) {
+	t.Helper()
+	cmd = program(t, append([]string{"up", "--port", fmt.Sprint(port), "--scale", fmt.Sprint(tinyScale)}, args...)...)
+	cmd.Stderr = t.Output()
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = cmd.Wait()
+		eventually(t, "every process has ended", func() bool { return allFree(port) })
+	})
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if rest, found := strings.CutPrefix(lines.Text(), "  logs"); found {
+			return cmd, strings.TrimSpace(rest)
+		}
+	}
+	t.Fatal("up ended before it was ready")
+	return nil, ""
+}
+
+func post(t *testing.T, url, host, origin string) int {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Host = host
+	if origin != "" {
+		request.Header.Set("Origin", origin)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
+	w, err := workload.Builtin(1, workload.Options{Scale: tinyScale})
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := testtool.Ports(t)
+	up, data := startUp(t, port)
+	address := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
+	c, err := client.New(client.Config{Servers: []string{address(0), address(1), address(2)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	sensor := w.Inventory.Sensors[0]
+	replies := func(status api.Status, reason api.Reason) func() bool {
+		return func() bool {
+			reply, err := c.Ask(t.Context(), api.Request{Query: "sum(" + sensor.Quantity + ")", Accuracy: api.Within(sensor.Limits.Width() / 2), DeadlineMs: 2000})
+			return err == nil && reply.Status == status && reply.Reason == reason
+		}
+	}
+	eventually(t, "a query is answered", replies(api.Answer, ""))
+	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.SensorCost == 0 {
+		t.Errorf("an answer cost nothing: %+v, %v", totals, err)
+	}
+
+	controls := "http://" + address(99)
+	for _, c := range []struct {
+		path, host, origin string
+		want               int
+	}{
+		{"/kill?server=1&for_ms=500", "", "https://elsewhere.example", http.StatusForbidden},
+		{"/kill?server=1&for_ms=500", "rebound.example", "http://rebound.example", http.StatusForbidden},
+		{"/kill?server=4&for_ms=500", "", "", http.StatusBadRequest},
+		{"/cut?station=none&for_ms=500", "", "", http.StatusBadRequest},
+		{"/kill?server=1&for_ms=500", "", "", http.StatusNoContent},
+		{"/cut?station=" + sensor.Station + "&for_ms=600000", "", "", http.StatusNoContent},
+	} {
+		if got := post(t, controls+c.path, c.host, c.origin); got != c.want {
+			t.Errorf("%+v: status %d", c, got)
+		}
+	}
+	eventually(t, "the cut station blocks an answer", replies(api.Refusal, api.Unreachable))
+	eventually(t, "the killed server is back", func() bool {
+		_, err := c.CallServer(t.Context(), 0, http.MethodGet, "/readyz", nil)
+		return err == nil
+	})
+
+	if err := up.Process.Signal(syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	if err := up.Wait(); err != nil {
+		t.Error(err)
+	}
+	if _, err := os.Stat(data); !os.IsNotExist(err) || !allFree(port) {
+		t.Errorf("up left its data or a process behind: %v", err)
+	}
+}
+
+func TestKilledUpLeavesNoProcessEvenIfOneIsPaused(t *testing.T) {
+	dir := tinyWorkload(t, time.Second, workload.Fault{Kind: workload.Pause, For: time.Hour, Server: 2})
+	port := testtool.Ports(t)
+	up, _ := startUp(t, port, "--workload", dir)
+	paused := func() bool {
+		children, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", up.Process.Pid))
+		for _, path := range children {
+			pids, _ := os.ReadFile(path)
+			for pid := range strings.FieldsSeq(string(pids)) {
+				if stat, _ := os.ReadFile("/proc/" + pid + "/stat"); strings.Contains(string(stat), ") T ") {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	eventually(t, "a server is paused", paused)
+	if err := up.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "every port is free", func() bool { return allFree(port) })
+}
+
+func TestUpNamesATakenPort(t *testing.T) {
+	port := testtool.Ports(t)
+	taken, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+41))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer taken.Close()
+	output, err := program(t, "up", "--scale", fmt.Sprint(tinyScale), "--port", fmt.Sprint(port)).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), taken.Addr().String()) || !strings.Contains(string(output), "--port") {
+		t.Errorf("got %v: %s", err, output)
+	}
+}
