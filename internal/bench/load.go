@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"runtime"
 	"runtime/debug"
 	"sort"
@@ -55,6 +56,7 @@ type tally struct{ answers, refusals, errors, late atomic.Int64 }
 
 // Run sends each query at its time, whether or not earlier ones have returned.
 func (l *Load) Run(ctx context.Context) (*Recording, error) {
+	l.connect(ctx)
 	if err := l.skipMissed(); err != nil {
 		return nil, err
 	}
@@ -84,6 +86,18 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	}
 	tasks.Wait()
 	return r, context.Cause(ctx)
+}
+
+// connect reaches each server ahead of the load, so that the first queries do not all dial at once.
+// A server that is down is left for the queries to find.
+func (l *Load) connect(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Until(l.Zero)/2)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range l.Client.Servers() {
+		calls.Go(func() { _, _ = l.Client.CallServer(ctx, i, http.MethodGet, "/healthz", nil) })
+	}
+	calls.Wait()
 }
 
 // skipMissed lets a run start during its warm-up, without a burst of the queries that were due earlier.

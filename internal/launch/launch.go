@@ -21,8 +21,9 @@ import (
 
 const (
 	startTimeout = 3 * time.Minute
-	// lead is the time between all being ready and time zero, in which the field connects.
-	lead = 500 * time.Millisecond
+	// lead is the time between all being ready and time zero, in which stations connect and get their rosters.
+	lead          = time.Second
+	leadPerSensor = 5 * time.Microsecond
 )
 
 // Config describes the system to start.
@@ -123,7 +124,7 @@ func (s *System) start(ctx context.Context) error {
 	if err := s.await(ctx, "the field", s.partsLoaded); err != nil {
 		return err
 	}
-	unixMs := time.Now().Add(lead).UnixMilli()
+	unixMs := time.Now().Add(lead + time.Duration(len(s.config.Inventory.Sensors))*leadPerSensor).UnixMilli()
 	if !s.config.Zero.IsZero() {
 		unixMs = s.config.Zero.UnixMilli()
 	}
