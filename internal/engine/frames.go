@@ -106,6 +106,7 @@ func (e *Engine) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.
 		if offer.Number = r.Promise.Number; offer != r.Promise {
 			offer.Number = 2*r.Seq + 1
 			ack.Offer = offer
+			state.Offered(offer)
 		}
 	}
 	return ack

@@ -140,14 +140,20 @@ func (s *setting) slow(soonest, changes clock.Time) outlook {
 }
 
 func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) outlook {
-	expect := state.Promise.At(s.view.Last).Hull(state.Promise.At(max(s.view.First, state.Promise.Start))).Meet(have)
+	promise := state.Expected()
+	expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have)
 	if expect.Lo > expect.Hi {
 		expect = have
 	}
 	o := outlook{prospect: vouching, expect: expect}
-	heardBy := s.view.Began.Add(max(scaled(state.Lag, signalTail)+slack, s.deadline/3))
+	signalTime := scaled(state.Lag, signalTail) + slack
+	heardBy := s.view.Began.Add(max(signalTime, s.deadline/3))
 	if s.store.Stations[s.bank.Station].Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
 		due, coming := s.vouchDue(s.now, s.bank, &s.view)
+		// A promise of no width is more likely to end in a push than to need a vouch.
+		if pushedBy := s.view.Began.Add(signalTime); !coming && expect.Lo == expect.Hi && s.now < pushedBy {
+			due, coming = pushedBy, true
+		}
 		if o.solicit = !coming; coming {
 			o.changes = due
 		} else {

@@ -136,7 +136,7 @@ func (e *Engine) retry(now clock.Time, r *round, stale bool) {
 		unlucky = unlucky || t.spent > 0 && t.spent == t.blockers
 	}
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
-		again := unlucky && !w.overdrawn && w.rounds < maxRounds && w.replyBy.Sub(now) > r.lane.deadline/2 || stale
+		again := unlucky && !w.overdrawn && w.rounds < maxRounds && w.replyBy.Sub(now) > r.lane.deadline/20 || stale
 		if again = again && !w.met(r); again {
 			w.notBefore = now
 			e.enqueue(r.lane, w)

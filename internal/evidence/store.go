@@ -22,7 +22,7 @@ const (
 	Memory = 5 * time.Second
 )
 
-// Store is the evidence about one inventory. Only Apply changes it.
+// Store is the evidence about one inventory. Only Apply adds to it.
 type Store struct {
 	Inventory *inventory.Inventory
 	Sensors   []Sensor
@@ -50,7 +50,20 @@ type Sensor struct {
 	// SilentSince is clock.Never unless the station has reported the sensor silent.
 	SilentSince clock.Time
 	Promise     wire.Promise
+	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
+	offer wire.Promise
 }
+
+// Expected is the promise that the sensor most likely holds.
+func (sensor *Sensor) Expected() *wire.Promise {
+	if sensor.offer.Number == sensor.Promise.Number+1 && sensor.LatestSample <= sensor.offer.Start+1 {
+		return &sensor.offer
+	}
+	return &sensor.Promise
+}
+
+// Offered notes an offer on its way to the sensor.
+func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
 
 // Bank is the sensors of one station that share a period, and so take each sample together.
 type Bank struct {

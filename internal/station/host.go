@@ -96,6 +96,7 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 	if s, m, sampling := h.member(now, station, r.Sensor); m != nil {
 		s.reports = append(s.reports, *r)
 		m.report(&s.reports[len(s.reports)-1], sampling)
+		s.followUp(m, sampling)
 		s.heardFrom(m, sampling)
 	}
 }

@@ -29,6 +29,8 @@ type member struct {
 	heard   int64
 	lag     time.Duration
 	signals int
+	// early is a signal that overtook the report of its promise.
+	early wire.Signal
 	// late is set while the sensor is not worth holding a vouch back for.
 	late bool
 
@@ -66,6 +68,9 @@ func (m *member) signal(s wire.Signal, sampling clock.Time) {
 	if s.Promise != 0 && s.Promise == m.offer.Number {
 		m.promise, m.offer, m.promiseChanged = m.offer, wire.Promise{}, true
 	}
+	if s.Promise > 2*m.seq+1 {
+		m.early = s
+	}
 	switch {
 	case !m.promise.Live():
 	case s.Promise == m.promise.Number:
@@ -87,6 +92,9 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 	}
 	m.seq, m.promise, m.offer, m.promiseChanged = r.Seq, r.Promise, wire.Promise{}, false
 	m.through, m.told = r.Sample, r.Sample
+	if m.promise.Live() && m.early.Promise == m.promise.Number {
+		m.through = max(m.through, m.early.Sample)
+	}
 	m.bad, m.rateBroken = math.IsNaN(r.Values[len(r.Values)-1]), r.RateBroken
 }
 

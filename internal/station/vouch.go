@@ -54,6 +54,9 @@ func (s *station) standingOrder(o *wire.Order, sampling clock.Time) {
 		s.beat = max(s.beat, s.latestBoundary(sampling)-1) // boundaries that went by before the order are not owed
 	}
 	s.every, s.patience, s.until = o.VouchEvery, o.Patience, sampling.Add(o.VouchFor)
+	if o.VouchFor == 0 {
+		s.until = -clock.Never
+	}
 	s.asked = s.asked || o.VouchNow
 }
 
@@ -75,6 +78,13 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 		return true, sampling
 	}
 	return false, min(s.nextWave, s.nextBeat())
+}
+
+// followUp owes a vouch for a promise that began before the beat, but was reported only after the beat's vouch.
+func (s *station) followUp(m *member, sampling clock.Time) {
+	if !s.waiting && m.promise.Live() && m.told < s.beat.Sample(m.period) {
+		s.nextWave = min(s.nextWave, sampling.Add(s.patience))
+	}
 }
 
 // allHeard reports whether every promise is known to hold at the beat, apart from the excused.
