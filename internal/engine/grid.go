@@ -3,7 +3,6 @@ package engine
 import (
 	"hash/fnv"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -27,7 +26,7 @@ func NewGrid(catalog *query.Catalog) *Grid {
 		digest := fnv.New64a()
 		for i := station.First; i < station.End; i++ {
 			sensor := &inv.Sensors[i]
-			spec := specOf(sensor)
+			spec := sensor.Spec()
 			encoded, _ = spec.MarshalMsg(encoded[:0]) // appending to a slice cannot fail
 			_, _ = digest.Write(encoded)
 			g.streamingCost += sensor.StreamingCost()
@@ -41,11 +40,7 @@ func (g *Grid) roster(station int32) *wire.Roster {
 	inv := g.Catalog.Inventory()
 	roster := &wire.Roster{Digest: g.digests[station]}
 	for i := inv.Stations[station].First; i < inv.Stations[station].End; i++ {
-		roster.Sensors = append(roster.Sensors, specOf(&inv.Sensors[i]))
+		roster.Sensors = append(roster.Sensors, inv.Sensors[i].Spec())
 	}
 	return roster
-}
-
-func specOf(s *inventory.Sensor) wire.Spec {
-	return wire.Spec{ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source}
 }

@@ -74,7 +74,7 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 			o.changes = min(o.changes, retry)
 		}
 		return o
-	case state.SilentSince != clock.Never && !(last.inFlight && s.now < s.probeDue(state, last)):
+	case state.SilentSince != clock.Never && (!last.inFlight || s.now >= s.probeDue(state, last)):
 		return s.silent(state.SilentSince)
 	case state.Bad:
 		return blocked(hopeless, api.WhyBadReading)

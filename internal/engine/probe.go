@@ -41,8 +41,8 @@ func (e *Engine) roundTrip(sensor *evidence.Sensor, station int32) time.Duration
 
 func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
 
-// probe asks a sensor for its samples from the instant on, and returns the cost.
-func (e *Engine) probe(now, instant clock.Time, sensor int32) float64 {
+// probe asks a sensor for its samples from the instant on.
+func (e *Engine) probe(now, instant clock.Time, sensor int32) {
 	bank := e.store.Sensors[sensor].Bank
 	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
 	through := current.First
@@ -56,11 +56,9 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32) float64 {
 		Probe:  true, From: e.store.View(bank, instant).First, Through: through,
 		Terms: e.policy.Terms(now, sensor, false),
 	})
-	cost := e.store.Inventory.Sensors[sensor].Cost
 	e.revisions[station]++
 	e.totals.Probes++
-	e.totals.SensorCost += cost
-	return cost
+	e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
 }
 
 // renew probes a sensor for the sake of later queries, unless that was tried lately or cannot work.

@@ -136,10 +136,12 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 	if o.blocks() {
 		t.blocked = a.join(t.blocked, term)
 		t.blockers++
-		if o.prospect == doubtful {
+		switch o.prospect {
+		case doubtful:
 			t.doubtful++
-		} else if o.prospect == spent {
+		case spent:
 			t.spent++
+		default:
 		}
 		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {
 			t.unreachable++
