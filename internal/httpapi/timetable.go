@@ -28,8 +28,10 @@ type timetable struct {
 func schedule(arrived time.Time, request *api.Request, question *query.Question) timetable {
 	allowed := time.Duration(request.DeadlineMs) * time.Millisecond
 	work := replyWork(request, question)
-	wayBack := min(allowed/4, 10*time.Millisecond+allowed/100) + min(allowed/2, work)
-	slack := min(allowed/10, 4*time.Millisecond+allowed/200) + min(allowed/10, work/4)
+	// Timers on a busy machine fire tens of milliseconds late. The two margins together stay under 50 ms,
+	// so that any sensor whose round trip fits the deadline with that much to spare can still be probed.
+	wayBack := min(max(allowed/8, 5*time.Millisecond), 30*time.Millisecond) + min(allowed/2, work)
+	slack := min(max(allowed/20, 2*time.Millisecond), 10*time.Millisecond) + min(allowed/10, work/4)
 	deadline := arrived.Add(allowed)
 	return timetable{
 		engine:   deadline.Add(-wayBack - slack),

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"halden.example/bracket/internal/testtool"
+)
+
+// TestAnOperatorsDay runs each command against a server that starts with no inventory.
+func TestAnOperatorsDay(t *testing.T) {
+	dir, port := t.TempDir(), testtool.Ports(t)
+	address := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
+	for name, rows := range map[string]string{
+		"first.csv":  "a,north,load,0,10\nb,north,load,0,10\n",
+		"second.csv": "a,south,load,0,20\nc,north,load,0,10\n",
+		"broken.csv": "a,north,load,0,10\na,north,load,0,10\n",
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte("id,station,quantity,min,max\n"+rows), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	server := program(t, "server", "--data", dir, "--http", address(0), "--field", address(20), "--peers", "1="+address(40))
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	operate := func(line string) (string, int) {
+		command := program(t, append(strings.Fields(line), "--server", address(0))...)
+		command.Dir = dir
+		out, _ := command.CombinedOutput()
+		return strings.Join(strings.Fields(string(out)), " "), command.ProcessState.ExitCode()
+	}
+	eventually(t, "the server leads", func() bool { _, status := operate("status"); return status == 0 })
+
+	for _, step := range []struct {
+		line   string
+		status int
+		says   string
+	}{
+		{"inventory apply first.csv", 0, "version 1: 2 added"},
+		{"inventory apply first.csv", 0, "version 1: 0 added, 0 edited"},
+		{"inventory apply broken.csv", 1, "broken.csv: line 3"},
+		{"sensor out a --reason flooded", 0, "version 2: a is out of service"},
+		{"token add scada --priority high --budget 50", 0, "bracket_"},
+		{"backup site.json", 0, "Saved"},
+		{"inventory apply second.csv --dry-run", 0, "added c edited a max moved a from north to south retired b"},
+		{"inventory apply second.csv --if-version 1", 1, "at version 2, not 1"},
+		{"inventory apply second.csv --if-version 2", 0, "version 3"},
+		{"inventory export", 0, "flooded"},
+		{"sensor in a", 0, "in service"},
+		{"token revoke scada", 0, "Revoked"},
+		{"token revoke scada", 1, "no token named"},
+		{"restore site.json", 0, "version 5: 1 added"},
+		{"token list", 0, "scada reader high 50/s"},
+		{"status", 0, "2 sensors, 1 out of service"},
+		{"refusals", 0, "No refusals"},
+		{"query sum(load) --accuracy 1 --deadline 500ms", 3, ""},
+		{"refusals --since 1h", 0, "CLIENT REFUSALS local"},
+		{"member remove 1", 1, "majority"},
+	} {
+		if out, status := operate(step.line); status != step.status || !strings.Contains(out, step.says) {
+			t.Errorf("bracket %s: exit status %d, and said: %s", step.line, status, out)
+		}
+	}
+	if err := server.Process.Signal(syscall.SIGTERM); err != nil {
+		t.Error(err)
+	}
+	if err := server.Wait(); err != nil {
+		t.Errorf("after SIGTERM: %v", err)
+	}
+}
