@@ -2,12 +2,17 @@ package httpapi
 
 import (
 	"sync/atomic"
+	"time"
 
 	"halden.example/bracket/internal/registry"
 )
 
-// capacity is the total weight of the queries that a server holds at once.
-const capacity = 1 << 15
+const (
+	// capacity is the total weight of the queries that a server holds at once. A small one weighs 1.
+	capacity = 1 << 15
+	// workPerWeight makes a large reply, which holds much memory, weigh more.
+	workPerWeight = 64 * time.Microsecond
+)
 
 // admission bounds the queries in hand. Low priorities meet the bound first.
 type admission struct{ held atomic.Int64 }

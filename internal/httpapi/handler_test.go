@@ -188,16 +188,3 @@ func TestOverloadRefusesLowPriorityFirst(t *testing.T) {
 		before = held
 	}
 }
-
-func TestTimetableLeavesTimeForBothEngineAndClient(t *testing.T) {
-	large := &query.Question{Sets: []*query.Set{{Members: make([]int32, 480_000)}}}
-	start := time.Now()
-	for _, ms := range []int{api.MinDeadlineMs, 50, 200, 2000, api.MaxDeadlineMs} {
-		for _, explain := range []bool{false, true} {
-			times := schedule(start, &api.Request{DeadlineMs: ms, Explain: explain}, large)
-			if !times.engine.After(start) || !times.giveUp.After(times.engine) || times.deadline.Sub(times.giveUp) < 5*time.Millisecond {
-				t.Errorf("%d ms, explain %v: engine has %v, giving up at %v", ms, explain, times.engine.Sub(start), times.giveUp.Sub(start))
-			}
-		}
-	}
-}

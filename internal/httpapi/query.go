@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/timetable"
 )
 
 func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
@@ -38,11 +39,12 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 	if err != nil {
 		return err
 	}
-	times := schedule(arrived, request, question)
+	times := timetable.For(request, question)
+	weight := 1 + int64(times.Work/workPerWeight)
 	var reply *api.Reply
-	if h.admission.enter(times.weight, who.Priority) {
-		defer h.admission.leave(times.weight)
-		reply = h.await(ctx, times, request, who)
+	if h.admission.enter(weight, who.Priority) {
+		defer h.admission.leave(weight)
+		reply = h.await(ctx, arrived, times, request, who)
 		if reply == nil && ctx.Err() != nil {
 			// The client has gone, as the loser of a hedged pair does. That is not a refusal.
 			return unavailable("the client closed the connection")
@@ -57,7 +59,7 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 	}
 	deliver(body)
 	done := time.Now()
-	h.metrics.replied(reply, done.Sub(arrived), done.After(times.deadline))
+	h.metrics.replied(reply, done.Sub(arrived), done.Sub(arrived) > times.Deadline)
 	if reply.Status == api.Refusal {
 		h.Refusals.Record(done, who.Name, reply)
 	}
@@ -65,13 +67,13 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 }
 
 // await returns nil if the engine gives no reply that can still be delivered.
-func (h *Handler) await(ctx context.Context, times timetable, request *api.Request, who *registry.Token) *api.Reply {
-	replies, forget, queued := h.Engine.Ask(request, time.Until(times.engine), who)
+func (h *Handler) await(ctx context.Context, arrived time.Time, times timetable.Timetable, request *api.Request, who *registry.Token) *api.Reply {
+	replies, forget, queued := h.Engine.Ask(request, times.Engine-time.Since(arrived), who)
 	if !queued {
 		return nil
 	}
 	defer forget()
-	timer := time.NewTimer(time.Until(times.giveUp))
+	timer := time.NewTimer(times.GiveUp - time.Since(arrived))
 	defer timer.Stop()
 	select {
 	case reply := <-replies:

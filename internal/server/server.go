@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/fieldlink"
@@ -27,6 +29,9 @@ import (
 	"halden.example/bracket/internal/refusals"
 	"halden.example/bracket/internal/registry"
 )
+
+// maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.
+const maxClientConnections = 16_000
 
 // Config holds the flags of `bracket server`.
 type Config struct {
@@ -108,6 +113,7 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 	if s.httpListener, err = open("--http", c.HTTP); err != nil {
 		return err
 	}
+	s.httpListener = netutil.LimitListener(s.httpListener, maxClientConnections)
 	if guards.clients != nil {
 		s.httpListener = tls.NewListener(s.httpListener, guards.clients)
 	}
