@@ -157,7 +157,7 @@ func soak() recipe {
 // selectors asks about so many different sets of sensors that no server could keep them all.
 func selectors() recipe {
 	r := utility()
-	r.name, r.novelShare = "selectors", 0.35
+	r.name, r.novelShare = "selectors", 0.42
 	for i := range r.families {
 		f := &r.families[i]
 		f.labels = append(f.labels, label{name: "block", values: 400}, label{name: "maker", values: 40, scattered: true},
