@@ -66,8 +66,11 @@ func (o *offences) add(t *trial, c charge, format string, args ...any) {
 }
 
 func (t *trial) describe() string {
-	text := fmt.Sprintf("%s within %v in %d ms, sent at %.4f s, ended at %.4f s",
-		t.Request.Query, t.Request.Accuracy, t.Request.DeadlineMs, t.Sent.Seconds(), t.Received.Seconds())
+	text := t.Request.Query
+	if t.Request.Accuracy.Given {
+		text += " within " + t.Request.Accuracy.String()
+	}
+	text += fmt.Sprintf(" in %d ms, sent at %.4f s, ended at %.4f s", t.Request.DeadlineMs, t.Sent.Seconds(), t.Received.Seconds())
 	r := t.Reply
 	if r == nil {
 		return text
