@@ -50,7 +50,8 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 			return unavailable("the client closed the connection")
 		}
 	}
-	if reply == nil {
+	// Encoding is about a third of a reply's work. For a long explanation that may no longer fit.
+	if reply == nil || (len(reply.Explain) > 0 && times.Deadline-time.Since(arrived) < times.Work/3) {
 		reply = question.AtLimits(h.whyNoReply())
 	}
 	body, err := reply.MarshalJSON()
@@ -66,7 +67,7 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 	return nil
 }
 
-// await returns nil if the engine gives no reply that can still be delivered.
+// await returns nil if the engine gives no reply in time.
 func (h *Handler) await(ctx context.Context, arrived time.Time, times timetable.Timetable, request *api.Request, who *registry.Token) *api.Reply {
 	replies, forget, queued := h.Engine.Ask(request, times.Engine-time.Since(arrived), who)
 	if !queued {
