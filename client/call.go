@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"time"
 
 	"halden.example/bracket/api"
 )
@@ -41,38 +40,13 @@ func (c *Client) CallServer(ctx context.Context, index int, method, path string,
 	return c.call(ctx, c.servers[index], method, path, body)
 }
 
-// call gives up on a server that stops passing health checks, so that a paused one cannot hang the caller.
 func (c *Client) call(ctx context.Context, s *server, method, path string, body []byte) ([]byte, error) {
-	ctx, release := s.whileUp(ctx)
-	defer release()
 	response, err := c.send(ctx, s, method, path, body)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	return io.ReadAll(response.Body)
-}
-
-// whileUp keeps the server under watch, and returns a context that ends if it is found to be down from now on.
-func (s *server) whileUp(ctx context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	earlier := s.fault.Load()
-	s.owed.Add(1)
-	s.attend()
-	go func() {
-		defer s.owed.Add(-1)
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(checkTimeout):
-				if s.fault.Load() != earlier && s.health() == down {
-					cancel(errSilent)
-				}
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
 }
 
 func (c *Client) healthiestFirst() []*server {
@@ -89,7 +63,7 @@ func (c *Client) send(ctx context.Context, s *server, method, path string, body 
 		return nil, err
 	}
 	request.Header = c.header
-	response, err := c.queries.RoundTrip(request)
+	response, err := c.transport.RoundTrip(request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// maxConnections is shared out among the servers. It stays under usual limits on open files and local ports.
-	maxConnections = 12_000
 	connectTimeout = 2 * time.Second
-	idleTimeout    = 50 * time.Second
+	// A connection that has been quiet for this long is pinged, and is closed if as long again passes.
+	// Otherwise one that a partition has left backing off would stay in use after the network heals.
+	pingAfter = time.Second
 )
 
 // Config says where a cluster is and how to get in.
@@ -38,13 +38,11 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, since it learns which servers are well.
 type Client struct {
-	servers []*server
-	turn    atomic.Uint32
-	header  http.Header
-	queries *http.Transport
-	// checks has connections of its own, so that a health check never queues behind queries.
-	checks  *http.Transport
-	changes broadcast
+	servers   []*server
+	turn      atomic.Uint32
+	header    http.Header
+	transport *http.Transport
+	changes   broadcast
 
 	stop     context.CancelFunc
 	monitors sync.WaitGroup
@@ -60,9 +58,8 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		header:  http.Header{"Content-Type": {"application/json"}},
-		queries: newTransport(trust, maxConnections/len(config.Servers)),
-		checks:  newTransport(trust, 2),
+		header:    http.Header{"Content-Type": {"application/json"}},
+		transport: newTransport(trust),
 	}
 	if config.Token != "" {
 		c.header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
@@ -79,7 +76,7 @@ func New(config Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	for _, s := range c.servers {
-		c.monitors.Go(func() { s.monitor(ctx, c.checks) })
+		c.monitors.Go(func() { s.monitor(ctx, c.transport) })
 	}
 	return c, nil
 }
@@ -88,8 +85,7 @@ func New(config Config) (*Client, error) {
 func (c *Client) Close() {
 	c.stop()
 	c.monitors.Wait()
-	c.queries.CloseIdleConnections()
-	c.checks.CloseIdleConnections()
+	c.transport.CloseIdleConnections()
 }
 
 // Servers returns each server's base URL, in the order given.
@@ -101,15 +97,20 @@ func (c *Client) Servers() []string {
 	return urls
 }
 
-func newTransport(trust *tls.Config, connections int) *http.Transport {
+// newTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
+func newTransport(trust *tls.Config) *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	return &http.Transport{
+		Protocols:           &protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter},
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     trust,
 		TLSHandshakeTimeout: connectTimeout,
-		MaxConnsPerHost:     connections,
-		MaxIdleConnsPerHost: connections,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
+		// Under HTTP/2 this means one dial at a time. Another connection is still opened when one is full.
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
 	}
 }
 

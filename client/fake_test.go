@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -46,20 +47,35 @@ func (f *fake) resume() {
 }
 
 func (f *fake) kill() {
-	_ = f.Listener.Close()
-	f.CloseClientConnections()
+	_ = f.Config.Close()
 }
 
-func (f *fake) current() *api.Reply {
-	f.running.RLock()
-	defer f.running.RUnlock()
-	return f.reply.Load()
+// pausable is a fake's listener. While the fake is paused, connections are made but nothing is sent on them.
+type pausable struct {
+	net.Listener
+	running *sync.RWMutex
+}
+
+func (l pausable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.running}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	running *sync.RWMutex
+}
+
+func (c pausableConn) Write(p []byte) (int, error) {
+	c.running.RLock()
+	defer c.running.RUnlock()
+	return c.Conn.Write(p)
 }
 
 func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/readyz":
-		if f.current().Reason == api.NoQuorum {
+		if f.reply.Load().Reason == api.NoQuorum {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	case "/v1/query":
@@ -68,10 +84,10 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		f.queries.Add(1)
 		f.deadlineMs.Store(int64(request.DeadlineMs))
 		time.Sleep(time.Duration(f.delay.Load()))
-		_ = json.NewEncoder(w).Encode(f.current())
+		_ = json.NewEncoder(w).Encode(f.reply.Load())
 	case "/v1/watch":
 		for r.Context().Err() == nil {
-			data, _ := json.Marshal(f.current())
+			data, _ := json.Marshal(f.reply.Load())
 			_, _ = fmt.Fprintf(w, "event: heartbeat\ndata: {}\n\nevent: reply\ndata: %s\n\n", data)
 			_ = http.NewResponseController(w).Flush()
 			time.Sleep(10 * time.Millisecond)
@@ -88,12 +104,22 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 		f, answer := new(fake), anAnswer
 		answer.Version = uint64(i)
 		f.reply.Store(&answer)
-		f.Server = httptest.NewServer(f)
-		tb.Cleanup(f.Close)
+		f.Server = unstarted(tb, f)
+		f.Listener = pausable{f.Listener, &f.running}
+		f.Start()
 		tb.Cleanup(f.resume)
 		fakes[i], addresses = f, append(addresses, f.Listener.Addr().String())
 	}
 	return connect(tb, Config{Servers: addresses}), fakes
+}
+
+func unstarted(tb testing.TB, handler http.Handler) *httptest.Server {
+	tb.Helper()
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	tb.Cleanup(server.Close)
+	return server
 }
 
 func connect(tb testing.TB, config Config) *Client {

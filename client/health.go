@@ -87,7 +87,7 @@ func (s *server) monitor(ctx context.Context, transport *http.Transport) {
 }
 
 func (s *server) check(ctx context.Context, transport *http.Transport) {
-	start, replies := time.Now(), s.replies.Load()
+	start := time.Now()
 	patience := checkGrace + 3*s.checkTime
 	result := make(chan error, 1)
 	var status int
@@ -97,16 +97,18 @@ func (s *server) check(ctx context.Context, transport *http.Transport) {
 		result <- err
 	}()
 	for {
+		due, before := time.Now().Add(patience), s.replies.Load()
 		select {
 		case <-time.After(patience):
-			if now := s.replies.Load(); now != replies {
-				replies = now
-			} else if s.health() < silent {
+			// A timer that fires late means that this process was stalled, and may not have read what came.
+			if s.replies.Load() == before && time.Since(due) < quietSpell && s.health() < silent {
 				s.fail(silent, errSilent)
 			}
 		case err := <-result:
 			if err != nil {
-				s.fail(down, err)
+				if s.replies.Load() == before {
+					s.fail(down, err)
+				}
 				return
 			}
 			// The cap keeps one long pause from teaching the client to put up with the next.

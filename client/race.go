@@ -18,9 +18,6 @@ const (
 	returnMargin = 5 * time.Millisecond
 	// retryPause is the least time between two rounds of the servers.
 	retryPause = 20 * time.Millisecond
-	// A request that lost its race may run on this long past the deadline. Cancelling it would
-	// close its connection, and at high rates the closed connections would use up the local ports.
-	lingering = time.Second
 )
 
 // standing is where one server stands in one race.
@@ -71,13 +68,16 @@ func (c *Client) nextTurn() (i int) {
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
+	// Requests that lose the race end with it.
+	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	left := time.Until(r.deadline)
 	expiry := time.NewTimer(left - min(returnMargin, left/10))
 	defer expiry.Stop()
 	var pause <-chan time.Time
 	for {
 		changed := r.client.changes.next()
-		if !r.advance() {
+		if !r.advance(attempts) {
 			if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 				return r.best, nil
 			}
@@ -110,7 +110,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 
 // advance sends the query to a server that is healthier than any that has it, if there is one.
 // It reports whether a ready server now has the query.
-func (r *race) advance() bool {
+func (r *race) advance(ctx context.Context) bool {
 	toBeat := down
 	if r.best != nil {
 		toBeat = unready // one refusal is enough
@@ -136,7 +136,7 @@ func (r *race) advance() bool {
 	request := r.request
 	request.DeadlineMs = max(api.MinDeadlineMs, int(time.Until(r.deadline).Round(time.Millisecond).Milliseconds()))
 	go func() {
-		reply, err := r.client.attempt(r.client.servers[choice], &request, r.deadline)
+		reply, err := r.client.attempt(ctx, r.client.servers[choice], &request)
 		r.outcomes <- outcome{choice, reply, err}
 	}()
 	return choiceHealth == ready
@@ -168,12 +168,10 @@ func (r *race) forgive() {
 }
 
 // attempt asks one server, and updates its health from what comes back.
-func (c *Client) attempt(s *server, request *api.Request, deadline time.Time) (*api.Reply, error) {
+func (c *Client) attempt(ctx context.Context, s *server, request *api.Request) (*api.Reply, error) {
 	s.owed.Add(1)
 	defer s.owed.Add(-1)
 	s.attend()
-	ctx, cancel := context.WithDeadline(context.Background(), deadline.Add(lingering))
-	defer cancel()
 	reply, err := c.post(ctx, s, request)
 	if err != nil && !isMistake(err) {
 		if ctx.Err() == nil {

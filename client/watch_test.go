@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -50,11 +49,11 @@ func TestWatcherIsToldOfALossAndMovesOn(t *testing.T) {
 }
 
 func TestMistakeEndsAWatch(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		_ = json.NewEncoder(w).Encode(api.Error{Code: "bad_query", Message: r.FormValue("query")})
 	}))
-	defer server.Close()
+	server.Start()
 	var errs []error
 	for _, err := range connect(t, Config{Servers: []string{server.URL}}).Watch(t.Context(), aQuestion, time.Second) {
 		errs = append(errs, err)
