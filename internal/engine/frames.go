@@ -14,6 +14,7 @@ type link struct {
 	session, seq uint64
 	route        Route
 	roundTrip    time.Duration
+	timedAt      clock.Time
 	// owedSince is when the station was first asked for a reply that has not come, and replyDue is when that
 	// reply is overdue. Both are Never if it owes none.
 	owedSince, replyDue, solicitedAt clock.Time
@@ -22,6 +23,12 @@ type link struct {
 	leaseEvery, patience time.Duration
 	// order is one more than the index of the station's order in the outbox, or zero.
 	order int32
+}
+
+// time learns a round trip. One slow trip may be a stray, but one quick trip proves that the link can be quick.
+func (l *link) time(now clock.Time, trip time.Duration) {
+	l.timedAt, l.roundTrip = now, min(l.roundTrip, 4*trip+slack)
+	l.roundTrip += (min(trip, 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
 }
 
 // Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
@@ -72,7 +79,7 @@ func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, sess
 	e.totals.frame(f, vouchCost)
 
 	l.session, l.seq, l.route = session, f.Seq, from
-	l.roundTrip += (min(max(0, arrived.Sub(f.Echo)-f.Held), 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
+	l.time(now, max(0, arrived.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
 	if f.Snapshot {
 		clear(e.probes[first:e.store.Inventory.Stations[station].End])

@@ -28,6 +28,9 @@ const (
 // signalTail is the multiple of its typical lag after which a signal is overdue.
 const signalTail = 2.2
 
+// retimeAfter is how long a link's round trip is believed without a new frame.
+const retimeAfter = 2 * time.Second
+
 // outlook is what to expect of one sensor in one round.
 type outlook struct {
 	prospect prospect
@@ -77,7 +80,12 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 	case state.SilentSince != clock.Never && (!last.inFlight || s.now >= s.probeDue(state, last)):
 		return s.silent(state.SilentSince)
 	case state.Bad:
-		return blocked(hopeless, api.WhyBadReading)
+		o := blocked(hopeless, api.WhyBadReading)
+		// The push that told of its recovery may have been lost.
+		if due := s.probeDue(state, last); last.inFlight && s.now < due {
+			o.prospect, o.changes = doubtful, due
+		}
+		return o
 	case basis == evidence.Read:
 		return blocked(spent, api.WhyTooSlow)
 	}
@@ -93,9 +101,19 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 		return s.awaitingVouch(state, have)
 	}
 	if scaled(s.roundTrip(state, s.bank.Station), luckyTrip) > s.deadline {
-		return blocked(hopeless, api.WhyTooSlow)
+		return s.outOfReach(state, l)
 	}
 	return outlook{prospect: idle, changes: l.replyDue}
+}
+
+// outOfReach is for a sensor whose round trip does not fit the deadline. If the station's link is to blame and has been
+// idle, it is timed again, or one bad spell would keep every probe, and so every new timing, away for good.
+func (s *setting) outOfReach(state *evidence.Sensor, l *link) outlook {
+	o := blocked(hopeless, api.WhyTooSlow)
+	if scaled(2*state.Lag, luckyTrip) <= s.deadline && l.roundTrip > slack && s.now.Sub(l.timedAt) > retimeAfter {
+		o.prospect, o.solicit, o.changes = doubtful, l.owedSince == clock.Never, l.replyDue
+	}
+	return o
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than a whole deadline,

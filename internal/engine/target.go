@@ -38,7 +38,9 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	}
 	allowed *= a.scale(g)
 	rounding := 0.0
-	if !a.extreme && a.question.Aggregate != query.Count {
+	if a.extreme {
+		rounding = 1e-15 * max(expected.Hi, -expected.Lo)
+	} else if a.question.Aggregate != query.Count {
 		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
 	}
 	// If the blockers leave room for an answer, the others must make up for them. If not, a refusal is

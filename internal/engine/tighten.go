@@ -37,7 +37,10 @@ func (e *Engine) tighten(now clock.Time, r *round, g *group) {
 		if g.index == len(r.groups)-1 {
 			l.nextRenewal = now.Add(renewEvery)
 		}
-		e.renewBlockers(now, r, g)
+		probes := e.totals.Probes
+		if e.renewBlockers(now, r, g); e.totals.Probes > probes {
+			e.readLoose(now, r, g) // Their replies may be in time for this round too.
+		}
 	}
 }
 
