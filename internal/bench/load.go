@@ -22,7 +22,7 @@ import (
 
 const (
 	progressEvery = 5 * time.Second
-	// senderThreads is enough for 30,000 queries/s. On a busy machine more threads only wait for each other.
+	// senderThreads is capped because, on a busy machine, a sender with a thread for every core falls behind sooner.
 	senderThreads = 8
 )
 
