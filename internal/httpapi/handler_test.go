@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,11 +23,11 @@ import (
 type stuckEngine struct {
 	Engine
 	catalog *query.Catalog
-	leader  int
+	leader  atomic.Int64
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
-func (e *stuckEngine) Leader() int             { return e.leader }
+func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
 func (e *stuckEngine) Ask(*api.Request, time.Duration, *registry.Token) (<-chan *api.Reply, func(), bool) {
 	return nil, func() {}, true
 }
@@ -46,7 +47,8 @@ func (soloCluster) Status() cluster.Status { return cluster.Status{} }
 
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()
-	engine := &stuckEngine{leader: 1}
+	engine := new(stuckEngine)
+	engine.leader.Store(1)
 	state, err := registry.New(func(v *inventory.Inventory) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
@@ -90,7 +92,7 @@ const goodQuery = `{"query":"sum(load)","accuracy":1,"deadline_ms":20}`
 func TestStuckEngineStillGivesATrueRefusal(t *testing.T) {
 	h, engine := newHandler(t, nil)
 	for leader, reason := range []api.Reason{api.NoQuorum, api.Overloaded} {
-		engine.leader = leader
+		engine.leader.Store(int64(leader))
 		var reply api.Reply
 		status := exchange(t, h, "POST /v1/query", goodQuery, &reply)
 		if status != http.StatusOK || reply.Status != api.Refusal || reply.Reason != reason || reply.Low > 0 || reply.High < 30 || reply.Sensors != 2 {

@@ -23,14 +23,15 @@ func (s *server) drain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	s.handler.Drain()
-	s.web.SetKeepAlivesEnabled(false)
 
 	handOver, cancelHandOver := context.WithTimeout(ctx, handOverTimeout)
 	defer cancelHandOver()
 	if err := s.cluster.HandOver(handOver); err != nil {
 		slog.Info("no other server took the lead", "cause", err)
 	}
-	_ = s.httpListener.Close()
+	// Shutdown tells HTTP/2 clients to go elsewhere. It is not waited for, because it gives every connection
+	// that has yet to send a request five seconds to do so.
+	go func() { _ = s.web.Shutdown(ctx) }()
 
 	for lastBusy := time.Now(); time.Since(lastBusy) < quietPeriod; time.Sleep(quietPeriod / 15) {
 		busy, err := inspect(ctx, s.engine, func(clock.Time) bool { return s.engine.node.Busy() })

@@ -44,6 +44,7 @@ func TestRulesAndMetricsPassPromtool(t *testing.T) {
 }
 
 func TestPrometheusScrapesWhatTheRulesNeed(t *testing.T) {
+	t.Parallel()
 	program := testtool.Program(t, "prometheus")
 	s := newSite(t, 1, true)
 	var issued httpapi.IssuedToken

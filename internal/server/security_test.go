@@ -99,6 +99,7 @@ func TestStationSpeaksOnlyForItself(t *testing.T) {
 }
 
 func TestRevokedStationLosesItsLiveLink(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 1, true)
 	s.startField()
 	must(t, s.authority.Revoke("field"))

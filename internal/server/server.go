@@ -180,7 +180,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts := new(sync.WaitGroup)
 	vital := func(run func() error) {
 		parts.Go(func() {
-			if err := run(); err != nil && !errors.Is(err, net.ErrClosed) {
+			if err := run(); err != nil && !errors.Is(err, http.ErrServerClosed) {
 				fail(err)
 			}
 		})

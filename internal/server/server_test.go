@@ -37,6 +37,7 @@ func TestEveryServerAnswers(t *testing.T) {
 }
 
 func TestRollingRestartCausesNoRefusal(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 3, false)
 	s.startField()
 	load, stopLoad := context.WithCancel(t.Context())
@@ -117,6 +118,7 @@ func TestConcurrentChangesAllSurvive(t *testing.T) {
 }
 
 func TestChangeWithAServerDownIsUnconfirmed(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, 3, false)
 	leader, down := s.status(1).Leader, s.follower()
 	s.stops[down]()
