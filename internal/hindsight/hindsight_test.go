@@ -3,6 +3,7 @@ package hindsight
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,9 +40,9 @@ func (c *tiny) workload(t *testing.T) *workload.Workload {
 		t.Fatal(err)
 	}
 	var queries []workload.Query
-	for second := range time.Duration(seconds) {
+	for second := range seconds {
 		request := api.Request{Query: c.text, Accuracy: api.Within(c.accuracy), DeadlineMs: 1000}
-		queries = append(queries, workload.Query{At: workload.WarmUp + second*time.Second, Request: request})
+		queries = append(queries, workload.Query{At: workload.WarmUp + time.Duration(second)*time.Second, Request: request})
 	}
 	return &workload.Workload{
 		Inventory: v,
@@ -63,7 +64,7 @@ func schedules(values []float64, t int) (all []schedule) {
 	}
 	extend := func(contacts float64, known ...interval.Interval) {
 		for _, rest := range schedules(values, t+len(known)) {
-			all = append(all, schedule{append(known[:len(known):len(known)], rest.known...), contacts + rest.contacts})
+			all = append(all, schedule{append(slices.Clip(known), rest.known...), contacts + rest.contacts})
 		}
 	}
 	if t > 0 {
