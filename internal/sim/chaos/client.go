@@ -6,20 +6,19 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/check"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/sim/desk"
 	"halden.example/bracket/internal/workload"
 )
 
 // Send asks a server, counted from 1, without waiting. It returns the query's ticket.
 func (w *World) Send(server int, request api.Request) uint64 {
-	ticket, ask, ok := w.desk.Send(w.now, &workload.Query{Client: "client", Request: request})
+	ticket, ok := w.desk.Send(w.now, &workload.Query{Client: "client", Request: request})
 	s := w.servers[server-1]
 	l := s.life
 	if !ok || l == nil {
-		return ticket
+		return ticket.Number
 	}
-	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
-	w.after(desk.Patience(&request), func() {
+	l.take(func(now clock.Time) { l.node.Ask(now, ticket.Number, ticket.Ask) })
+	w.agenda.Add(ticket.GiveUp, func() {
 		if s.life != l || !s.running() {
 			return
 		}
@@ -27,9 +26,9 @@ func (w *World) Send(server int, request api.Request) uint64 {
 		if l.leader == 0 {
 			reason = api.NoQuorum
 		}
-		w.replied(ticket, w.desk.AtLimits(ticket, reason))
+		w.replied(ticket.Number, w.desk.AtLimits(ticket.Number, reason))
 	})
-	return ticket
+	return ticket.Number
 }
 
 // replied hands a reply to its client, who has stopped listening if the deadline has passed.

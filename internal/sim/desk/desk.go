@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/sim/record"
+	"halden.example/bracket/internal/timetable"
 	"halden.example/bracket/internal/workload"
 )
 
@@ -25,23 +26,25 @@ type Desk struct {
 // New returns a desk that has seen nothing.
 func New(catalog *query.Catalog) *Desk { return &Desk{catalog: catalog} }
 
-// Send records a query. It returns false for a mistake, which no node is asked.
-func (d *Desk) Send(now clock.Time, q *workload.Query) (ticket uint64, ask node.Ask, ok bool) {
-	ticket = uint64(len(d.Records))
-	d.Records = append(d.Records, check.Record{Sent: time.Duration(now), Request: q.Request})
-	if _, err := d.catalog.Check(&q.Request); err != nil {
-		d.Records[ticket].Received, d.Records[ticket].Failure = time.Duration(now), err.Error()
-		return ticket, ask, false
-	}
-	allowed := time.Duration(q.DeadlineMs) * time.Millisecond
-	left := Patience(&q.Request) - min(allowed/10, 4*time.Millisecond+allowed/200)
-	return ticket, node.Ask{Request: q.Request, Left: left, Client: q.Client}, true
+// Ticket is a query on its way to a node.
+type Ticket struct {
+	Number uint64
+	Ask    node.Ask
+	// GiveUp is when the handler stops waiting for the node.
+	GiveUp clock.Time
 }
 
-// Patience is how long a handler waits for its node. The margins here and in Send are a real server's, for a small reply.
-func Patience(r *api.Request) time.Duration {
-	allowed := time.Duration(r.DeadlineMs) * time.Millisecond
-	return allowed - min(allowed/4, 10*time.Millisecond+allowed/100)
+// Send records a query. It returns false for a mistake, which no node is asked.
+func (d *Desk) Send(now clock.Time, q *workload.Query) (Ticket, bool) {
+	number := uint64(len(d.Records))
+	d.Records = append(d.Records, check.Record{Sent: time.Duration(now), Request: q.Request})
+	question, err := d.catalog.Check(&q.Request)
+	if err != nil {
+		d.Records[number].Received, d.Records[number].Failure = time.Duration(now), err.Error()
+		return Ticket{Number: number}, false
+	}
+	times := timetable.For(&q.Request, question)
+	return Ticket{number, node.Ask{Request: q.Request, Left: times.Engine, Client: q.Client}, now.Add(times.GiveUp)}, true
 }
 
 // Reply records the first reply to a query.
@@ -51,7 +54,7 @@ func (d *Desk) Reply(now clock.Time, ticket uint64, reply *api.Reply) {
 	}
 }
 
-// AtLimits is the refusal that a handler falls back on when its patience runs out.
+// AtLimits is the refusal that a handler falls back on when it gives up.
 func (d *Desk) AtLimits(ticket uint64, reason api.Reason) *api.Reply {
 	question, _ := d.catalog.Check(&d.Records[ticket].Request) // It passed when it was sent.
 	return question.AtLimits(reason)

@@ -123,9 +123,9 @@ func (r *run) play(ctx context.Context, queries []workload.Query) (*Result, erro
 			arrive()
 		}
 		for ; len(queries) > 0 && clock.Time(queries[0].At) <= r.now; queries = queries[1:] {
-			if ticket, ask, ok := r.desk.Send(r.now, &queries[0]); ok {
-				r.node.Ask(r.uptime(), ticket, ask)
-				giveUps.Add(r.now.Add(desk.Patience(&ask.Request)), ticket)
+			if ticket, ok := r.desk.Send(r.now, &queries[0]); ok {
+				r.node.Ask(r.uptime(), ticket.Number, ticket.Ask)
+				giveUps.Add(ticket.GiveUp, ticket.Number)
 			}
 		}
 		r.field.Advance(r.now)
