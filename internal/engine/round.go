@@ -121,11 +121,26 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
 		open, waiting = open+len(r.groups[i].open), waiting || r.groups[i].total.waiting()
 	}
 	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
+		if !stale && now > r.instant && e.blockersEased(now, r) {
+			return e.advance(now, r, true)
+		}
 		e.retry(now, r, stale)
 		e.settle(now, r, true)
 	}
 	r.nextLook = min(r.replyBy, now.Add(min(time.Duration(open)*openSpacing, r.lane.deadline/25)))
 	return len(r.waiters) > 0
+}
+
+// blockersEased looks again, before refusing, at the sensors that the round gave up on while it waited for others.
+func (e *Engine) blockersEased(now clock.Time, r *round) (eased bool) {
+	for i := range r.groups {
+		if g := &r.groups[i]; g.total.blockers > 0 {
+			before := g.total.blockers
+			e.readLoose(now, r, g)
+			eased = eased || g.total.blockers < before || g.total.waiting()
+		}
+	}
+	return eased
 }
 
 // retry gives a new instant to the waiters that only this one has failed.

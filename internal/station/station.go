@@ -166,8 +166,9 @@ func (s *station) snapshot(local, sampling clock.Time) *wire.Frame {
 			resent = append(resent, uint16(i))
 			m.reportFrame = s.sent + 1
 		}
-		m.told, m.probedThrough = m.promise.Start-1, math.MinInt64
+		m.told, m.probedThrough, m.oldestUseful = m.promise.Start-1, math.MinInt64, m.seq
 	}
+	s.reports = slices.DeleteFunc(s.reports, func(r wire.Report) bool { return r.Seq < s.members[r.Sensor].oldestUseful })
 	frame := s.frame(local, sampling)
 	frame.Snapshot, frame.Digest, frame.Incarnation, frame.Resent = true, s.digest, s.incarnation, resent
 	if sampling < s.until {
