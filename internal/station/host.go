@@ -93,10 +93,8 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 
 // Report takes a sensor's push, or its reply to a probe.
 func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
-	if s, m, sampling := h.member(now, station, r.Sensor); m != nil {
-		if r.Seq >= m.oldestUseful {
-			s.reports = append(s.reports, *r)
-		}
+	if s, m, sampling := h.member(now, station, r.Sensor); m != nil && r.Seq >= m.oldestUseful {
+		s.reports = append(s.reports, *r)
 		m.report(&s.reports[len(s.reports)-1], sampling)
 		s.followUp(m, sampling)
 		s.heardFrom(m, sampling)
