@@ -70,11 +70,16 @@ type Engine struct {
 
 	lanes    map[laneKey]*lane
 	layouts  map[string]*layout
+	censuses map[string]*census
 	queued   []*lane
 	rounds   []*round
 	accounts map[string]*account
 	pending  int
 	replies  uint64
+
+	small, large allowance
+	// unbilled is the work done since a lane was last charged.
+	unbilled time.Duration
 
 	// confirmed is the latest time before which this server is known to have led.
 	confirmed         clock.Time
@@ -95,6 +100,7 @@ func New(now clock.Time, config Config) *Engine {
 		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
+		censuses: map[string]*census{}, small: allowance{smallRest, now}, large: allowance{largeRest, now},
 		confirmed: -clock.Never, nextStep: now, chores: now,
 	}
 	for i := range e.links {
@@ -132,6 +138,7 @@ func (e *Engine) Tick(now clock.Time) {
 		for _, sensor := range e.policy.Renewals(now) {
 			e.renew(now, sensor)
 		}
+		e.unbilled = 0
 	}
 	e.flush(now)
 }

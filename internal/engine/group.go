@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"time"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
 )
@@ -10,6 +12,8 @@ import (
 type group struct {
 	*layout
 	index int
+	// settled is nil unless the question is a hot count.
+	settled []settledPart
 	// exact is the parts that no probe could tighten, and rested those listed in loose.
 	exact, rested tally
 	loose         []int32
@@ -46,12 +50,23 @@ func (e *Engine) read(now clock.Time, r *round, g *group, index int32, scratch *
 
 // file reads a part and puts it where it belongs.
 func (e *Engine) file(now clock.Time, r *round, g *group, index int32, scratch *partTally) {
+	e.unbilled += glanceWork
+	var settled *settledPart
+	if g.settled != nil {
+		if settled = &g.settled[index]; e.stands(settled, r, &g.parts[index]) {
+			g.exact.proven.Lo += float64(settled.count)
+			g.exact.proven.Hi = g.exact.proven.Lo
+			return
+		}
+	}
 	switch t := e.read(now, r, g, index, scratch); {
 	case t.waiting():
 		g.open = append(g.open, openPart{index, *t})
-	case t.blockers == 0 && t.proven.Lo == t.proven.Hi:
-		g.exact.proven = r.lane.join(g.exact.proven, t.proven)
-		g.exact.expected, g.exact.magnitude = g.exact.proven, g.exact.magnitude+t.magnitude
+	case t.exact():
+		g.exact.proven, g.exact.magnitude = r.lane.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
+		if settled != nil {
+			e.remember(settled, r, &g.parts[index], t)
+		}
 	default:
 		g.loose = append(g.loose, index)
 		r.lane.add(&g.rested, &t.tally)
@@ -87,6 +102,7 @@ func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 	var scratch partTally
 	open := g.open
 	g.open = g.open[:0]
+	e.unbilled += time.Duration(len(open)) * 2 * glanceWork
 	for i := range open {
 		if p := &open[i]; p.revision != e.revisions[g.parts[p.part].station] || now >= p.changes {
 			e.file(now, r, g, p.part, &scratch)
@@ -104,6 +120,7 @@ func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 }
 
 func (g *group) sum(a arithmetic) {
+	g.exact.expected = g.exact.proven
 	g.total = g.exact
 	a.add(&g.total, &g.rested)
 	for i := range g.open {
@@ -131,9 +148,11 @@ func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*s
 			p = &g.parts[g.open[i-len(g.loose)].part]
 		}
 		s = e.setting(now, r, p.bank)
+		e.unbilled += p.work()
 		for _, sensor := range g.members[p.first:p.end] {
 			have, basis, _ := s.view.At(sensor)
 			if term := r.lane.term(have); term.Lo != term.Hi {
+				e.unbilled += outlookWork
 				if o = s.outlook(sensor, have, basis); !visit(&s, sensor, term, &o) {
 					return
 				}

@@ -14,8 +14,6 @@ const (
 	idleLife = 3 * time.Second
 	// partSpacing sets the gap between a lane's rounds, so that a large question takes a bounded share of the time.
 	partSpacing = 2500 * time.Nanosecond
-	// hotRounds is how many rounds a lane must have had before its tallies are worth keeping.
-	hotRounds = 8
 )
 
 // layout is a set of sensors, split into parts that each lie in one bank.
@@ -37,6 +35,8 @@ type part struct {
 	step, fullMargin float64
 	fullStride       int
 }
+
+func (p *part) work() time.Duration { return partWork + time.Duration(p.end-p.first)*sensorWork }
 
 func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 	l := e.layouts[set.Key]
@@ -70,11 +70,14 @@ type laneKey struct {
 type lane struct {
 	arithmetic
 	// deadline is the longest that the lane's queries have had.
-	deadline time.Duration
-	layouts  []*layout
-	parts    int
-	// kept holds each group's latest tallies, once the lane is hot.
-	kept [][]partTally
+	deadline  time.Duration
+	layouts   []*layout
+	parts     int
+	allowance *allowance
+	// A count keeps its settled parts in census. Any other question keeps its latest tallies in kept, once it is hot.
+	census *census
+	kept   [][]partTally
+	heat   heat
 
 	waiters         []*waiter
 	rounds          int
@@ -87,10 +90,17 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 	key := laneKey{q.Key, int(4 * math.Log2(float64(deadline)))}
 	l := e.lanes[key]
 	if l == nil {
-		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now}
+		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now, heat: heat{since: now}, allowance: &e.small}
+		sensors := 0
 		for _, set := range q.Sets {
 			layout := e.layoutOf(now, set)
-			l.layouts, l.parts = append(l.layouts, layout), l.parts+len(layout.parts)
+			l.layouts, l.parts, sensors = append(l.layouts, layout), l.parts+len(layout.parts), sensors+len(set.Members)
+		}
+		if sensors > largeSensors {
+			l.allowance = &e.large
+		}
+		if q.Aggregate == query.Count {
+			l.census = e.censusOf(now, q.Key)
 		}
 		e.lanes[key] = l
 	}
@@ -101,10 +111,13 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 // beginRound notes that a round opens now.
 func (l *lane) beginRound(now clock.Time) {
 	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
-	if l.rounds++; l.rounds == hotRounds {
-		for _, layout := range l.layouts {
-			l.kept = append(l.kept, make([]partTally, len(layout.parts)))
+	l.rounds++
+	if c := l.census; c != nil {
+		if c.used = now; c.settled == nil && c.warm(now) {
+			c.settled = perPart[settledPart](l.layouts)
 		}
+	} else if l.kept == nil && l.heat.warm(now) {
+		l.kept = perPart[partTally](l.layouts)
 	}
 }
 
@@ -112,6 +125,11 @@ func (e *Engine) forgetIdle(now clock.Time) {
 	for key, l := range e.lanes {
 		if now.Sub(l.used) > idleLife && len(l.waiters) == 0 {
 			delete(e.lanes, key)
+		}
+	}
+	for key, c := range e.censuses {
+		if now.Sub(c.used) > idleLife {
+			delete(e.censuses, key)
 		}
 	}
 	for key, l := range e.layouts {

@@ -57,6 +57,7 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32) {
 		Terms: e.policy.Terms(now, sensor, false),
 	})
 	e.revisions[station]++
+	e.unbilled += probeWork
 	e.totals.Probes++
 	e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
 }

@@ -20,7 +20,7 @@ type replier struct {
 }
 
 func (e *Engine) newReplier(now clock.Time, r *round) *replier {
-	return &replier{Engine: e, now: now, round: r, fresh: now == r.instant}
+	return &replier{Engine: e, now: now, round: r, fresh: now == r.instant || r.rushed}
 }
 
 // reply sends w its answer or, if it is over, its refusal.
@@ -40,7 +40,7 @@ func (p *replier) reply(w *waiter, over bool) {
 	case reply.Status == api.Answer:
 	case !over:
 		return
-	case w.overdrawn:
+	case w.overdrawn || r.rushed:
 		reply.Reason = api.Overloaded
 	default:
 		blame := p.blockers()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
@@ -28,6 +29,8 @@ type round struct {
 	replyBy, nextLook clock.Time
 	// unsent is set while a reply is held back only for want of the quorum's confirmation.
 	unsent bool
+	// rushed is set while there is no time to read the evidence again before replying.
+	rushed bool
 	probed []int32
 }
 
@@ -36,7 +39,9 @@ func (e *Engine) openRounds(now clock.Time) {
 	e.queued = nil
 	for _, l := range queued {
 		var ready []*waiter
-		if now >= l.nextRound && !e.betterSoon(now, l) {
+		if !l.allowance.free(now) {
+			e.shed(now, l)
+		} else if now >= l.nextRound && !e.betterSoon(now, l) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 				if w.notBefore <= now {
 					ready = append(ready, w)
@@ -51,7 +56,17 @@ func (e *Engine) openRounds(now clock.Time) {
 		}
 		if len(ready) > 0 {
 			e.open(now, l, ready)
+			l.nextRound = max(l.nextRound, now.Add(l.restAfter(e.charge(now, l))))
 		}
+	}
+}
+
+// shed refuses the queries that have run out of time while their lane was held back.
+func (e *Engine) shed(now clock.Time, l *lane) {
+	for len(l.waiters) > 0 && now >= l.waiters[0].replyBy {
+		e.pending--
+		e.Out.Reply(l.waiters[0].origin, l.waiters[0].question.AtLimits(api.Overloaded))
+		l.waiters = l.waiters[1:]
 	}
 }
 
@@ -77,6 +92,9 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 		layout.used = now
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, holdUntil: now}
+		if l.census != nil && l.census.settled != nil {
+			g.settled = l.census.settled[i]
+		}
 		e.readAll(now, r, g)
 		for _, w := range waiters {
 			if w.rounds == 0 {
@@ -94,16 +112,28 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 
 func (e *Engine) advanceRounds(now clock.Time) {
 	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool {
-		if now < r.nextLook {
-			return false
+		a, due := r.lane.allowance, now >= r.replyBy
+		r.rushed = a.exhausted(now)
+		switch {
+		case now >= r.nextLook && (a.free(now) || due && !r.rushed):
+			e.look(now, r)
+		case due || r.unsent && e.confirmed >= r.waiters[0].arrived:
+			e.settle(now, r, false)
+			e.charge(now, r.lane)
 		}
-		changed := false
-		for i := range r.groups {
-			g := &r.groups[i]
-			changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
-		}
-		return !e.advance(now, r, changed)
+		return len(r.waiters) == 0
 	})
+}
+
+// look takes in what has arrived for a round, and acts on it.
+func (e *Engine) look(now clock.Time, r *round) {
+	changed := false
+	for i := range r.groups {
+		g := &r.groups[i]
+		changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
+	}
+	e.advance(now, r, changed)
+	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(r.lane.restAfter(e.charge(now, r.lane)))))
 }
 
 // advance replies to the waiters whose outcome is known, probes for the rest, and reports whether any remain.

@@ -91,6 +91,9 @@ func (a arithmetic) add(t, u *tally) {
 // waiting reports whether the tally may improve with nothing more being sent.
 func (t *tally) waiting() bool { return t.coming+t.doubtful+t.unsolicited > 0 }
 
+// exact reports whether nothing could tighten the tally.
+func (t *tally) exact() bool { return !t.waiting() && t.blockers == 0 && t.proven.Lo == t.proven.Hi }
+
 // partTally is the tally of one part. It stands until its station's revision moves or the time reaches changes,
 // for any instant from its own until ends.
 type partTally struct {
@@ -106,6 +109,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, l *layout, p *part, out *pa
 	if s.view.First != s.view.Last || !s.view.Known {
 		out.ends = r.instant
 	}
+	e.unbilled += p.work()
 	stride, counting := strides+1, a.question.Aggregate == query.Count
 	for _, sensor := range l.members[p.first:p.end] {
 		have, basis, _ := s.view.At(sensor)
@@ -120,6 +124,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, l *layout, p *part, out *pa
 			out.proven, out.expected = a.join(out.proven, term), a.join(out.expected, term)
 			continue
 		}
+		e.unbilled += outlookWork
 		o := s.outlook(sensor, have, basis)
 		out.include(a, now, term, &o)
 	}

@@ -28,7 +28,9 @@ type Store struct {
 	Sensors   []Sensor
 	Banks     []Bank
 	Stations  []Station
-	cells     []cell
+	// Upsets counts, for each station, the events that can take evidence away: snapshots, bad readings and broken rates.
+	Upsets []uint32
+	cells  []cell
 }
 
 // Sensor is the present state of one sensor.
@@ -96,6 +98,7 @@ type cell struct {
 // NewStore returns a store in which every sensor stands at its physical limits.
 func NewStore(inv *inventory.Inventory) *Store {
 	s := &Store{Inventory: inv, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations))}
+	s.Upsets = make([]uint32, len(inv.Stations))
 	cells := 0
 	for n, station := range inv.Stations {
 		firstBank := int32(len(s.Banks))
