@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// returnMargin is the most that is kept back from a deadline for a timer that fires late.
-	returnMargin = 5 * time.Millisecond
+	// The client gives up after this share of a deadline, because timers fire late. It never keeps back
+	// more than maxMargin. Servers keep back more, so that their reply comes first.
+	usableShare = 0.925
+	maxMargin   = 20 * time.Millisecond
 	// retryPause is the least time between two rounds of the servers.
 	retryPause = 20 * time.Millisecond
 )
@@ -40,7 +42,7 @@ type outcome struct {
 type race struct {
 	client   *Client
 	request  api.Request
-	deadline time.Time
+	expiry   time.Time // when to give up
 	first    int
 	standing []standing
 	outcomes chan outcome
@@ -48,8 +50,9 @@ type race struct {
 }
 
 func newRace(c *Client, request api.Request, deadline time.Time) *race {
+	margin := min(maxMargin, time.Duration((1-usableShare)*float64(time.Until(deadline))))
 	return &race{
-		client: c, request: request, deadline: deadline, first: c.nextTurn(),
+		client: c, request: request, expiry: deadline.Add(-margin), first: c.nextTurn(),
 		standing: make([]standing, len(c.servers)),
 		outcomes: make(chan outcome, len(c.servers)),
 	}
@@ -71,8 +74,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	// Requests that lose the race end with it.
 	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	left := time.Until(r.deadline)
-	expiry := time.NewTimer(left - min(returnMargin, left/10))
+	expiry := time.NewTimer(time.Until(r.expiry))
 	defer expiry.Stop()
 	var pause <-chan time.Time
 	for {
@@ -90,7 +92,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			if r.settles(o) {
 				return o.reply, o.err
 			}
-			if r.best != nil && time.Until(r.deadline) < api.MinDeadlineMs*time.Millisecond && !slices.Contains(r.standing, running) {
+			if r.best != nil && r.msLeft() < api.MinDeadlineMs && !slices.Contains(r.standing, running) {
 				return r.best, nil // too late for another server to do better
 			}
 		case <-changed:
@@ -98,14 +100,31 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			pause = nil
 			r.forgive()
 		case <-expiry.C:
-			return r.best, nil
+			return r.lastLook()
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return r.best, nil
+				return r.lastLook()
 			}
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// lastLook takes outcomes that came while this goroutine was not running.
+func (r *race) lastLook() (*api.Reply, error) {
+	for len(r.outcomes) > 0 {
+		if o := <-r.outcomes; r.settles(o) {
+			return o.reply, o.err
+		}
+	}
+	return r.best, nil
+}
+
+// msLeft is the deadline to give a server now: the one whose margin begins at the race's expiry.
+func (r *race) msLeft() int {
+	usable := time.Until(r.expiry)
+	left := min(usable+maxMargin, time.Duration(float64(usable)/usableShare))
+	return int(left.Round(time.Millisecond).Milliseconds())
 }
 
 // advance sends the query to a server that is healthier than any that has it, if there is one.
@@ -134,7 +153,7 @@ func (r *race) advance(ctx context.Context) bool {
 	}
 	r.standing[choice] = running
 	request := r.request
-	request.DeadlineMs = max(api.MinDeadlineMs, int(time.Until(r.deadline).Round(time.Millisecond).Milliseconds()))
+	request.DeadlineMs = max(api.MinDeadlineMs, r.msLeft())
 	go func() {
 		reply, err := r.client.attempt(ctx, r.client.servers[choice], &request)
 		r.outcomes <- outcome{choice, reply, err}

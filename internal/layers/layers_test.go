@@ -17,7 +17,7 @@ var (
 	// harness knows the truth or the faults, or starts what does.
 	harness = []string{
 		"internal/sim", "internal/workload", "internal/check", "internal/bench", "internal/launch", "internal/hindsight",
-		"internal/testtool", "internal/device/devicetest",
+		"internal/testtool", "internal/uptest", "internal/device/devicetest",
 	}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{

@@ -12,8 +12,10 @@ MIN_DEADLINE_MS = 20
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
 # So a server that has had the query for this long is sent a health check.
 QUIET_SPELL = 0.01
-# The most that is kept back from a deadline for a thread that wakes late.
-RETURN_MARGIN = 0.005
+# The client gives up after this share of a deadline, because threads wake late. It never keeps back
+# more than MAX_MARGIN. Servers keep back more, so that their reply comes first.
+USABLE_SHARE = 0.925
+MAX_MARGIN = 0.02
 
 
 class Race:
@@ -22,8 +24,7 @@ class Race:
     def __init__(self, servers: list[Server], request: dict[str, Any], deadline: float) -> None:
         self._servers = servers
         self._request = request
-        self._deadline = time.monotonic() + deadline
-        self._expiry = self._deadline - min(RETURN_MARGIN, deadline / 10)
+        self._expiry = time.monotonic() + max(deadline - MAX_MARGIN, deadline * USABLE_SHARE)
         self._outcomes: queue.SimpleQueue[tuple[Server, Answer | Refusal | RequestError | None]]
         self._outcomes = queue.SimpleQueue()
         self._running: set[Server] = set()
@@ -60,7 +61,8 @@ class Race:
         if choices:
             choice = min(choices, key=lambda server: server.health)
             self._running.add(choice)
-            left = self._deadline - time.monotonic()
+            usable = self._expiry - time.monotonic()
+            left = min(usable + MAX_MARGIN, usable / USABLE_SHARE)
             threading.Thread(target=self._attempt, args=(choice, left), daemon=True).start()
 
     def _attempt(self, server: Server, left: float) -> None:
