@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -33,7 +34,7 @@ func (e *Engine) tighten(now clock.Time, r *round, g *group) {
 	if sent {
 		e.readOpen(now, r, g)
 	}
-	if l := r.lane; g.total.blockers > 0 && now >= l.nextRenewal {
+	if l := r.lane; g.total.blockers > 0 && now >= l.nextRenewal && r.blockedFor(g) {
 		if g.index == len(r.groups)-1 {
 			l.nextRenewal = now.Add(renewEvery)
 		}
@@ -137,17 +138,17 @@ func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batc
 	return append(e.candidates[:safe], risky...), false
 }
 
+// blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
+func (r *round) blockedFor(g *group) bool {
+	a := r.lane.arithmetic
+	expected := a.result(a.join(g.total.expected, g.total.blocked), g.total.magnitude, len(g.members))
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.meets(expected) })
+}
+
 // renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
 // to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
 func (e *Engine) renewBlockers(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
-	unmet := false
-	for _, w := range r.waiters {
-		unmet = unmet || w.account == nil && !w.meets(a.result(a.join(g.total.expected, g.total.blocked), g.total.magnitude, len(g.members)))
-	}
-	if !unmet {
-		return
-	}
 	e.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *outlook) bool {
 		state := &e.store.Sensors[sensor]
 		matters := !a.extreme || term.Lo < g.total.expected.Lo

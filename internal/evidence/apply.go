@@ -65,6 +65,10 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 	}
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
+		if health.Lag == 0 {
+			// A station that has just started would never correct a lag that its last start reported.
+			health.Lag = s.Inventory.Sensors[first+int32(health.Sensor)].Latency / 2
+		}
 		s.Sensors[first+int32(health.Sensor)].learn(arrived, health)
 	}
 	if f.Vouch == nil {
@@ -98,9 +102,7 @@ func (s *Store) forgetSamples(station int32) {
 }
 
 func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
-	if health.Lag > 0 {
-		sensor.Lag = health.Lag
-	}
+	sensor.Lag = health.Lag
 	sensor.Bad, sensor.SilentSince = health.Bad, clock.Never
 	if health.SilentFor > 0 {
 		sensor.SilentSince = arrived.Add(-health.SilentFor)
