@@ -45,7 +45,9 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	}
 	switch kindOf(entry) {
 	case entryWhole:
-		pieces = [][]byte{entry.GetData()[1:]}
+		if data := entry.GetData()[1:]; len(data) > 0 {
+			pieces = [][]byte{data}
+		}
 	case entryPart:
 		a.pieces = append(a.pieces, entry.GetData()[1:])
 	case entryLastPart:

@@ -60,7 +60,8 @@ func TestProposalToEveryMemberWaitsForTheLast(t *testing.T) {
 	w := settledWorld(t, 10, 3)
 	absent, done := w.follower(), false
 	absent.kill()
-	w.leader().propose(5*partBytes, true, func(err error) { done = err == nil })
+	check(w.call(time.Second, func(done func(error)) { w.leader().propose(5*partBytes, false, done) }))
+	w.leader().member.Propose(nil, true, func(err error) { done = err == nil })
 	if w.run(3 * time.Second); done {
 		w.fail("it was confirmed without a member")
 	}

@@ -30,7 +30,8 @@ type proposals struct {
 }
 
 // Propose adds data to the log, and keeps it. done, which may be nil, gets nil once it has been
-// applied here and, with everyMember, is also on the disk of every voting server.
+// applied here and, with everyMember, is also on the disk of every voting server. Empty data
+// is not applied, and serves to wait for the proposals before it.
 func (m *Member) Propose(data []byte, everyMember bool, done func(error)) {
 	p, l := &proposal{kind: entryWhole, data: data, everyMember: everyMember, done: done}, m.lead
 	switch {

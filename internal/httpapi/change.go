@@ -37,9 +37,22 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 	changed := Changed{InventoryVersion: state.InventoryVersion}
 	if size > 0 {
 		slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", state.Revision)
-		changed.Unconfirmed = h.confirm(ctx, state.Revision, size)
+		patience := 2*time.Second + time.Duration(size>>20)*time.Second/2
+		if changed.Unconfirmed = h.confirm(ctx, state.Revision, patience); changed.Unconfirmed == nil {
+			return changed, h.awaitEveryDisk(ctx, patience)
+		}
 	}
 	return changed, nil
+}
+
+// awaitEveryDisk is needed because a server may apply a change before its own disk has it.
+func (h *Handler) awaitEveryDisk(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if h.Cluster.Propose(ctx, nil, true) != nil {
+		return errUnknownOutcome
+	}
+	return nil
 }
 
 // commit returns the state after the change, and the size of the change in bytes.
@@ -72,8 +85,7 @@ func (h *Handler) commit(ctx context.Context, prepare func(*registry.State) (*re
 
 // confirm waits until every server has applied a revision, so that it holds wherever the next request goes.
 // It returns the servers that did not in time.
-func (h *Handler) confirm(ctx context.Context, revision uint64, size int) (missing []int) {
-	patience := 2*time.Second + time.Duration(size>>20)*time.Second/2
+func (h *Handler) confirm(ctx context.Context, revision uint64, patience time.Duration) (missing []int) {
 	call := &Call{Operation: revisionOperation, Name: strconv.FormatUint(revision, 10)}
 	var mutex sync.Mutex
 	h.onEveryServer(func(member cluster.MemberStatus) {

@@ -40,6 +40,9 @@ type soloCluster struct {
 
 func (soloCluster) Ready() bool { return true }
 func (c soloCluster) Propose(_ context.Context, data []byte, _ bool) error {
+	if len(data) == 0 {
+		return nil
+	}
 	c.state.Apply(data)
 	return nil
 }
