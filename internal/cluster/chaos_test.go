@@ -72,7 +72,7 @@ func (c *chaos) restart(h *host) {
 
 func (c *chaos) injectFault() {
 	h := c.victim()
-	switch c.random.IntN(12) {
+	switch c.random.IntN(15) {
 	case 0, 1:
 		c.restart(h)
 	case 2:
@@ -101,6 +101,35 @@ func (c *chaos) injectFault() {
 		c.destroyData(h)
 	case 11:
 		c.changeServers(h)
+	case 12, 13, 14:
+		c.strandMinority()
+	}
+}
+
+// strandMinority keeps some servers away for long enough that the rest found a generation without
+// them, and may strike again in the middle of that.
+func (c *chaos) strandMinority() {
+	clear(c.cut)
+	order := c.random.Perm(len(c.hosts))
+	away := order[:(len(order)-1)/2]
+	for _, a := range order {
+		for _, b := range order {
+			c.cut[[2]int{a + 1, b + 1}] = slices.Contains(away, a) != slices.Contains(away, b)
+		}
+	}
+	h := c.hosts[order[len(order)-1]]
+	c.destroyData(h)
+	h.kill()
+	forEach(c.world, (*host).start)
+	round := 1 + c.random.IntN(3)
+	c.until(7*time.Second, func() bool {
+		return slices.ContainsFunc(c.hosts, func(h *host) bool {
+			return h.member != nil && h.member.founding != nil && h.member.founding.round >= round
+		})
+	})
+	if c.random.IntN(2) == 0 {
+		c.run(c.upTo(4 * c.delay))
+		c.injectFault()
 	}
 }
 
@@ -110,8 +139,8 @@ func (c *chaos) backUp() {
 	}
 }
 
-// destroyData wipes or rewinds a disk, unless that leaves a possible set of founders with no disk
-// that knows of the latest generation, or with no disk that was spared.
+// destroyData wipes or rewinds a disk. It spares a majority, and does not rewind one disk to before
+// a generation that another has missed: those two would look as if it had never been founded.
 func (c *chaos) destroyData(h *host) {
 	if !c.forgetful {
 		return
@@ -120,10 +149,11 @@ func (c *chaos) destroyData(h *host) {
 	if c.random.IntN(3) > 0 {
 		disk = c.backups[h.server].Copy()
 	}
-	if disk.stored.snapshot != nil && disk.stored.stamp().Generation < h.disk.stored.promised {
-		if slices.ContainsFunc(c.hosts, func(other *host) bool { return other.disk.stored.stamp().Generation < h.disk.stored.promised }) {
-			return
-		}
+	var latest uint64
+	forEach(c.world, func(h *host) { latest = max(latest, h.disk.stored.promised) })
+	missedLatest := func(d *MemDisk) bool { return d.stored.snapshot != nil && d.stored.stamp().Generation < latest }
+	if missedLatest(disk) && slices.ContainsFunc(c.hosts, func(other *host) bool { return missedLatest(other.disk) }) {
+		return
 	}
 	damaged := 1
 	for _, other := range c.hosts {

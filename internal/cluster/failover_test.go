@@ -51,6 +51,19 @@ func TestLeaderIsReplacedQuickly(t *testing.T) {
 	}
 }
 
+func TestHandOverPassesOverServersThatDrainToo(t *testing.T) {
+	w := settledWorld(t, 1, 5)
+	old, last := w.leader(), w.hosts[4]
+	forEach(w, func(h *host) {
+		if h != last {
+			h.member.HandOver()
+		}
+	})
+	check(w.call(time.Second, old.member.handOver))
+	w.expect("a leader that is not draining", 50*ms, func() bool { return w.leader() == last })
+	check(w.call(time.Second, last.member.handOver))
+}
+
 func TestTwoOfFiveFailAtOnce(t *testing.T) {
 	for seed := range uint64(30) {
 		w := settledWorld(t, seed, 5)

@@ -19,7 +19,7 @@ func (m *Member) runHandOver() {
 	}
 	// Between leaders the others may need this server's vote, so it stays for one election.
 	electing := m.lead == nil && !m.Ready() && m.now.Sub(m.leaderAt) < patience
-	if electing || m.lead != nil && m.successor() != raft.None {
+	if electing || m.lead != nil && (m.transferring() || m.successor() != raft.None) {
 		return
 	}
 	for _, done := range m.handedOver {
@@ -28,12 +28,14 @@ func (m *Member) runHandOver() {
 	m.handedOver = nil
 }
 
-// successor returns the reachable voter with the longest log, or raft.None.
+// successor returns the reachable voter with the longest log, or raft.None. It passes over those
+// already asked, which may be draining too.
 func (m *Member) successor() (best uint64) {
 	progress := m.seat.node.Status().Progress
 	for _, server := range m.seat.roster.voters() {
 		id := m.seat.roster[server].Voter
-		if id != m.seat.id && m.reachable(id) && (best == raft.None || progress[id].Match > progress[best].Match) {
+		if id != m.seat.id && m.reachable(id) && !m.lead.followers[id].asked &&
+			(best == raft.None || progress[id].Match > progress[best].Match) {
 			best = id
 		}
 	}
@@ -42,6 +44,7 @@ func (m *Member) successor() (best uint64) {
 
 func (m *Member) transferLeadership() {
 	if to := m.successor(); to != raft.None && !m.transferring() {
+		m.lead.followers[to].asked = true
 		m.seat.node.TransferLeader(to)
 	}
 }

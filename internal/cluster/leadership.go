@@ -17,6 +17,7 @@ type leadership struct {
 	since     clock.Time
 	started   bool // Events has been told
 	beatAt    clock.Time
+	callAt    clock.Time
 	followers map[uint64]*follower
 
 	token   uint64
@@ -28,6 +29,7 @@ type leadership struct {
 
 type follower struct {
 	heardAt         clock.Time
+	asked           bool   // to take over
 	sentAfter       uint64 // the index before the entries last sent
 	resendAt        clock.Time
 	snapshotOverdue clock.Time // zero unless a snapshot is on its way
@@ -61,6 +63,8 @@ func (m *Member) reachable(id uint64) bool {
 	f := m.lead.followers[id]
 	return id == m.seat.id || f != nil && f.heardAt != 0 && m.now.Sub(f.heardAt) < leaderTimeout
 }
+
+func (m *Member) hears(p place) bool { return m.reachable(p.Voter) || m.reachable(p.Learner) }
 
 // startLeading follows the commit of the term's first entry, so every later generation will find
 // the epoch on a disk.
@@ -96,6 +100,7 @@ func (m *Member) runLeadership() {
 		m.submitProposals()
 		m.settleProposals()
 		m.changeRoster()
+		m.callAbsent()
 	}
 	if m.draining {
 		m.transferLeadership()

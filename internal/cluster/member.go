@@ -64,7 +64,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.Servers = maps.Clone(c.Servers)
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
-	m.seekers = map[int]seeker{}
+	m.seekers, m.met = map[int]seeker{}, map[int]string{}
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)

@@ -169,6 +169,7 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 func (m *Member) setRoster(r roster, conf *raftpb.ConfState) {
 	s := m.seat
 	s.roster, s.conf = r, conf
+	clear(m.met)
 	if !s.promoted && !s.joint() && r[m.config.Self].Voter == s.id {
 		s.promoted = true
 		m.afterApplying(func() { s.caughtUp = true })

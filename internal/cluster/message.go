@@ -19,6 +19,7 @@ const (
 
 // seek is what a server without a leader keeps telling all the others.
 type seek struct {
+	Address  string   `json:"address"` // its own, if it was added later and so may be unknown
 	Group    uint64   `json:"group"`
 	Seat     uint64   `json:"seat"`
 	Resigned uint64   `json:"resigned"` // the last term that this seat led
@@ -30,8 +31,9 @@ type seek struct {
 	Log      logStamp `json:"log"`
 }
 
-// welcome is a leader's answer to a seek from outside its group.
+// welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
 type welcome struct {
+	Address    string `json:"address"` // as in seek
 	Group      uint64 `json:"group"`
 	Generation uint64 `json:"generation"`
 	Listed     bool   `json:"listed"` // the seeker is one of the cluster's servers

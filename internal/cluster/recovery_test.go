@@ -115,6 +115,31 @@ func TestFoundingNeedsItsGuestsAllAtOnce(t *testing.T) {
 	}
 }
 
+// A founder that dies before anyone follows it leaves a log with a high term and none of what the
+// next generation commits.
+func TestAbandonedGenerationDoesNotOutrankALaterOne(t *testing.T) {
+	w := settledWorld(t, 11, 3)
+	w.quiet = true
+	w.run(100 * ms)
+	forEach(w, (*host).kill)
+	founder := w.hosts[0]
+	founder.start()
+	w.hosts[1].start()
+	w.expect("a founding", 6*time.Second, func() bool { return founder.member.stored.stamp().Generation == 2 })
+	founder.disk.Sync()
+	founder.kill()
+	// Such a term would come of several abandoned foundings in a row.
+	founder.disk.stored.snapshot.Term += 10 * epochGapMissing
+
+	w.quiet = false
+	w.hosts[2].start()
+	w.settle(7 * time.Second)
+	w.run(time.Second)
+	forEach(w, (*host).kill)
+	forEach(w, (*host).start)
+	w.settle(time.Second)
+}
+
 func TestLogStaysShort(t *testing.T) {
 	w := settledWorld(t, 7, 3)
 	w.quiet = true

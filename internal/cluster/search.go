@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ type search struct {
 	seekAt   clock.Time
 	known    roster // loggedRoster, kept while the log stands still
 	seekers  map[int]seeker
+	met      map[int]string // addresses that servers gave for themselves, newer than any roster here
 	founding *founding
 	unlisted bool // the leader says that this server is not in the cluster
 }
@@ -45,6 +47,26 @@ func (m *Member) knownRoster() roster {
 	return m.known
 }
 
+// currentRoster returns the seat's roster, or the disk's until the seat has one.
+func (m *Member) currentRoster() roster {
+	if m.seat != nil && m.seat.roster != nil {
+		return m.seat.roster
+	}
+	return m.knownRoster()
+}
+
+// addresses lists every server that this one knows of.
+func (m *Member) addresses() map[int]string {
+	all := maps.Clone(m.config.Servers)
+	for server, p := range m.currentRoster() {
+		all[server] = cmp.Or(p.Address, all[server])
+	}
+	for server, address := range m.met {
+		all[server] = cmp.Or(address, all[server])
+	}
+	return all
+}
+
 func (m *Member) runSearch() {
 	if m.hasLeader() {
 		return
@@ -56,9 +78,7 @@ func (m *Member) runSearch() {
 	}
 	m.seekAt = m.now.Add(seekInterval)
 	msg := encode(kindSeek, m.ownSeek())
-	everyone := slices.AppendSeq(m.knownRoster().servers(), maps.Keys(m.config.Servers))
-	slices.Sort(everyone)
-	for _, server := range slices.Compact(everyone) {
+	for _, server := range slices.Sorted(maps.Keys(m.addresses())) {
 		if server != m.config.Self {
 			m.config.Network.Send(server, msg, false)
 		}
@@ -68,6 +88,7 @@ func (m *Member) runSearch() {
 
 func (m *Member) ownSeek() seek {
 	own := seek{
+		Address:  m.knownRoster()[m.config.Self].Address,
 		Free:     m.free() && m.flushed(),
 		Voter:    m.knownRoster()[m.config.Self].Voter != 0,
 		Hears:    slices.Sorted(maps.Keys(m.seekers)),
@@ -85,6 +106,9 @@ func (m *Member) ownSeek() seek {
 
 func (m *Member) onSeek(from int, msg seek) {
 	m.seekers[from] = seeker{msg, m.now}
+	if m.addresses()[from] == "" {
+		m.met[from] = msg.Address
+	}
 	s := m.seat
 	switch {
 	case m.leading():
@@ -92,16 +116,38 @@ func (m *Member) onSeek(from int, msg seek) {
 		if listed && msg.Group == s.group && serverOf(msg.Seat) == from {
 			m.lead.applicants[from] = msg.Seat
 		} else {
-			m.config.Network.Send(from, encode(kindWelcome, welcome{s.group, s.generation, listed}), false)
+			m.welcome(from)
 		}
 	case s != nil && msg.Seat == s.leader && msg.Resigned == s.term:
 		m.Lost(from)
 	}
 }
 
-func (m *Member) onWelcome(_ int, msg welcome) {
+func (m *Member) welcome(server int) {
+	s := m.seat
+	_, listed := s.roster[server]
+	m.config.Network.Send(server, encode(kindWelcome, welcome{s.roster[m.config.Self].Address, s.group, s.generation, listed}), false)
+}
+
+// callAbsent welcomes servers unasked, since one with an old roster may never have heard of this one.
+func (m *Member) callAbsent() {
+	if m.now < m.lead.callAt {
+		return
+	}
+	m.lead.callAt = m.now.Add(seekMemory)
+	for _, server := range m.seat.roster.servers() {
+		if !m.hears(m.seat.roster[server]) {
+			m.welcome(server)
+		}
+	}
+}
+
+func (m *Member) onWelcome(from int, msg welcome) {
+	if m.hasLeader() {
+		return
+	}
+	m.met[from] = msg.Address
 	switch s := m.seat; {
-	case m.hasLeader():
 	case !msg.Listed:
 		m.unlisted = true
 	case s == nil || s.group != msg.Group && (m.free() || msg.Generation > s.generation):

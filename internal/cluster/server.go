@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,12 +139,8 @@ func (s *Server) runJobs(ctx context.Context) {
 // publish copies the member's status out for other goroutines, and its addresses to the mesh.
 func (s *Server) publish() {
 	status := s.member.Status()
-	addresses := map[int]string{}
-	for _, member := range status.Members {
-		if member.Address != "" {
-			addresses[member.Server] = member.Address
-		}
-	}
+	addresses := s.member.addresses()
+	maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == "" })
 	s.options.Mesh.SetPeers(addresses)
 	if old := s.status.Swap(&status); old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
 		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "generation", status.Generation)

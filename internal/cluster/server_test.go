@@ -95,7 +95,9 @@ func (s *site) start(server int) {
 	s.processes[server] = p
 	for number, other := range s.processes {
 		other.mesh.SetPeers(map[int]string{server: p.mesh.Addr()})
-		p.mesh.SetPeers(map[int]string{number: other.mesh.Addr()})
+		if s.dirs[number] != "" {
+			p.mesh.SetPeers(map[int]string{number: other.mesh.Addr()})
+		}
 	}
 	ctx, cancel := context.WithCancel(s.t.Context())
 	result := make(chan error)
@@ -153,6 +155,26 @@ func (s *site) expectEverywhere(data []byte) {
 	for _, p := range s.processes {
 		s.await("the data on every server", func() bool { return p.Ready() && bytes.Contains(p.Snapshot(), data) })
 	}
+}
+
+func TestServerFindsALeaderAddedAfterItsListWasMade(t *testing.T) {
+	s := threeServers(t)
+	s.store([]byte("early"))
+	s.dirs[4] = t.TempDir()
+	s.start(4)
+	added := s.processes[4]
+	s.await("the server to be added", func() bool { return s.leaderAfter(0).AddServer(t.Context(), 4, added.mesh.Addr()) == nil })
+	s.settle()
+	for server := 1; server <= 3; server++ {
+		check(s.processes[server].HandOver(t.Context()))
+	}
+	s.await("the added server to lead", func() bool { return added.epoch.Load() != 0 })
+
+	s.processes[2].stop()
+	delete(s.dirs, 4)
+	s.dirs[2] = t.TempDir()
+	s.start(2)
+	s.expectEverywhere([]byte("early"))
 }
 
 func TestRealClusterSurvivesEachFaultInTurn(t *testing.T) {

@@ -1,7 +1,5 @@
 package cluster
 
-import "cmp"
-
 // Status is one server's view of the cluster.
 type Status struct {
 	Self   int  `json:"self"`
@@ -31,25 +29,20 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 // Status returns this server's view.
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
-	var r roster
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
-		status.Commit, r = s.node.BasicStatus().GetCommit(), s.roster
+		status.Commit = s.node.BasicStatus().GetCommit()
 	}
-	if r == nil {
-		r = m.knownRoster()
-	}
+	r, addresses := m.currentRoster(), m.addresses()
 	var stored map[int]uint64
 	if m.lead != nil {
 		stored = m.storedByServer()
 	}
 	for _, server := range r.servers() {
 		p := r[server]
-		member := MemberStatus{
-			Server: server, Address: cmp.Or(p.Address, m.config.Servers[server]), Voter: p.Voter != 0 && p.Learner == 0,
-		}
+		member := MemberStatus{Server: server, Address: addresses[server], Voter: p.Voter != 0 && p.Learner == 0}
 		if m.lead != nil {
-			member.Reachable = m.reachable(p.Voter) || m.reachable(p.Learner)
+			member.Reachable = m.hears(p)
 			member.Lag = status.Commit - min(status.Commit, stored[server])
 		}
 		status.Members = append(status.Members, member)
