@@ -31,7 +31,9 @@ func (p *probe) covers(view *evidence.View, instant clock.Time) bool {
 }
 
 func (p *probe) answeredBy(r *wire.Report) {
-	p.inFlight = p.inFlight && r.Sample < p.through
+	if p.inFlight && r.Sample >= p.through {
+		p.inFlight, p.through = false, r.Sample
+	}
 }
 
 // roundTrip is the typical time that a probe of the sensor takes.
@@ -46,7 +48,8 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32) {
 	bank := e.store.Sensors[sensor].Bank
 	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
 	through := current.First
-	if current.Doubt < smallDoubt {
+	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
+	if last := &e.probes[sensor]; current.Doubt < smallDoubt || last.sent && last.through >= through {
 		through = current.Last
 	}
 	e.probes[sensor] = probe{sentAt: now, through: through, sent: true, inFlight: true}
