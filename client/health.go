@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -56,6 +58,9 @@ func (s *server) setHealth(h health) {
 }
 
 func (s *server) fail(h health, err error) {
+	if errors.Is(err, io.ErrUnexpectedEOF) && strings.HasPrefix(s.url, "http:") {
+		err = fmt.Errorf("%w (a server with credentials needs HTTPS and the site's ca.pem)", err)
+	}
 	err = fmt.Errorf("%s: %w", s.url, err)
 	s.fault.Store(&err)
 	s.setHealth(h)

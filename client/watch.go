@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -118,7 +119,7 @@ func (w *watcher) follow(ctx context.Context, s *server) error {
 	defer silence.Stop()
 	response, err := w.client.send(ctx, s, http.MethodGet, w.path, nil)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(&resettingReader{response.Body, silence})
@@ -137,10 +138,7 @@ func (w *watcher) follow(ctx context.Context, s *server) error {
 			silence.Reset(streamPatience)
 		}
 	}
-	if err := lines.Err(); err != nil {
-		return err
-	}
-	return errors.New("the server ended the stream")
+	return cmp.Or(context.Cause(ctx), lines.Err(), errors.New("the server ended the stream"))
 }
 
 func (w *watcher) handle(event string, data []byte) error {
