@@ -56,6 +56,7 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 type upCommand struct {
 	gridFlags
 	systemFlags
+	Record bool `help:"Note every acknowledged report in field-N.record, in the --data folder."`
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
@@ -63,7 +64,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	system, err := c.start(ctx, c.gridFlags, w, false)
+	system, err := c.start(ctx, c.gridFlags, w, c.Record)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {

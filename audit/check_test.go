@@ -1,0 +1,242 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The sum of load is 30 until 1,100 ms, then 40 until 1,600 ms, then 35.
+const (
+	testSensors = `id,station,quantity,unit,min,max,period_ms,max_rate,latency_ms
+a,one,load,kW,0,100,1000,,10
+b,two,load,kW,0,100,1000,5,10
+c,two,flow,l,0,100,1000,,10
+`
+	testValues = "a,100,10,20\nb,600,20,15\nc,600,NaN\n"
+
+	sumOfLoad = `{"query":"sum(load)","accuracy":5,"deadline_ms":2000}`
+	explained = `{"query":"sum(load)","accuracy":5,"deadline_ms":200,"explain":true}`
+	explains  = `"explain":[{"sensor":"a","low":20,"high":20,"incarnation":7,"seq":2},{"sensor":"b","low":14,"high":16,"incarnation":7,"seq":1}]`
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func testGrid(t *testing.T) *grid {
+	g, err := readSensors(strings.NewReader(testSensors))
+	must(t, err)
+	must(t, g.readValues(strings.NewReader(testValues)))
+	return g
+}
+
+// exchangeOf makes an exchange whose reply has usual values in the fields that are not given.
+func exchangeOf(t *testing.T, sent, received float64, asked, fields string) *exchange {
+	body := map[string]any{"status": "answer", "unit": "kW", "sensors": 2, "version": 5}
+	e := &exchange{Server: 1, Sent: sent, Received: received, Since: sent, Status: http.StatusOK}
+	must(t, json.Unmarshal([]byte(asked), &e.Request))
+	must(t, json.Unmarshal([]byte("{"+fields+"}"), &body))
+	var err error
+	e.Body, err = json.Marshal(body)
+	must(t, err)
+	return e
+}
+
+// soundAudit holds one true explained answer at 2 s, and the acknowledgements of its readings.
+func soundAudit(t *testing.T) *audit {
+	a := newAudit(testGrid(t), 1)
+	type entry struct {
+		Sensor              uint32
+		Incarnation         uint64
+		Seq                 uint32
+		Sample, Sent, Acked int64
+	}
+	var record bytes.Buffer
+	must(t, binary.Write(&record, binary.LittleEndian, []entry{
+		{0, 7, 1, 0, 110e6, 120e6}, {1, 7, 1, 0, 610e6, 620e6}, {0, 7, 2, 1, 1110e6, 1120e6}, {0, 7, 3, 9, 9110e6, 9120e6},
+	}))
+	must(t, a.readAcks(&record, a.grid))
+	must(t, a.add(0, exchangeOf(t, 2000, 2010, explained, `"low":34,"high":36,`+explains)))
+	return a
+}
+
+func expectOffence(t *testing.T, a *audit, want offence) {
+	t.Helper()
+	a.run()
+	if got := slices.Collect(maps.Keys(a.offences)); !slices.Equal(got, filter([]offence{want}, func(o offence) bool { return o != "" })) {
+		t.Errorf("got %v, want only %q", a.offences, want)
+	}
+}
+
+// Each case passes as it is, and is convicted of exactly one offence once its reply is doctored.
+func TestDoctoredRepliesAreCaught(t *testing.T) {
+	const (
+		groups   = `"low":10,"high":20,"groups":[{"value":"one","status":"answer","sensors":1,"low":20,"high":20},{"value":"two","status":"answer","sensors":1,"low":20,"high":20}]`
+		byGroups = `{"query":"sum(load) by (station)","accuracy":5,"deadline_ms":2000}`
+		decision = `{"query":"sum(load) > 34","deadline_ms":200}`
+		refusal  = `"status":"refusal","reason":"unreachable","blockers":["b"],`
+		cutB     = `{"at_ms":2500,"for_ms":20000,"kind":"cut","stations":["two"]}`
+	)
+	for _, test := range []struct {
+		name                           string
+		want                           offence
+		sent, received                 float64
+		asked, honest, old, new, fault string
+	}{
+		{"misses the truth", wrong, 3000, 3010, sumOfLoad, `"low":34,"high":36`, "34", "35.001", ""},
+		{"true only before the window", wrong, 1102, 1110, sumOfLoad, `"low":40,"high":40`, "40", "30", ""},
+		{"sensors of different instants", wrong, 1000, 1700, sumOfLoad, `"low":30,"high":30`, "30", "25", ""},
+		{"groups of different instants", wrong, 1000, 1700, byGroups, strings.Replace(groups, `"low":20,"high":20}]`, `"low":15,"high":15}]`, 1), `"low":20,"high":20},`, `"low":10,"high":10},`, ""},
+		{"a false explanation", wrong, 3000, 3010, explained, `"low":34,"high":36,` + explains, `"low":14`, `"low":15.5`, ""},
+		{"a false verdict", wrong, 3000, 3010, decision, `"low":35,"high":36,"verdict":"yes"`, "yes", "no", ""},
+		{"an unproved verdict", wrong, 3000, 3010, decision, `"low":35,"high":36,"verdict":"yes"`, "35", "34", ""},
+		{"a false list", wrong, 3000, 3010, `{"query":"count(load > 17)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":1,"high":1,"certain":["a"]`, `"a"`, `"b"`, ""},
+		{"the wrong holder", wrong, 3000, 3010, `{"query":"min(load)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":15,"high":15,"certain":["b"]`, `"b"`, `"a"`, ""},
+		{"a sample from before sampled_after", wrong, 1000, 1700, `{"query":"avg(load{id=\"a\"})","accuracy":0,"deadline_ms":2000,"explain":true,"sampled_after":"now"}`,
+			`"sensors":1,"low":20,"high":20,"explain":[{"sensor":"a","low":20,"high":20}]`, "20", "10", ""},
+		{"a trusted bad reading", wrong, 3000, 3010, `{"query":"max(flow)","accuracy":100,"deadline_ms":200}`, `"unit":"l","sensors":1,"low":0,"high":100`, "100", "99", ""},
+		{"a false reachable part", wrong, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "20.5", ""},
+		{"a loose reachable part", loose, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "9", ""},
+		{"wider than asked", tooWide, 3000, 3010, sumOfLoad, `"low":31,"high":36`, "31", "30.9", ""},
+		{"wider than a percentage", tooWide, 3000, 3010, `{"query":"sum(load)","accuracy":"10%","deadline_ms":200}`, `"low":33,"high":36.25`, "25", "5", ""},
+		{"a falling version", backwards, 3000, 3010, sumOfLoad, `"low":34,"high":36,"version":5`, "5", "4", ""},
+		{"a sensor too few", dropped, 3000, 3010, sumOfLoad, `"low":34,"high":36,"sensors":2`, ":2", ":1", ""},
+		{"an unreachable sensor held narrow", dropped, 12000, 12010, sumOfLoad, refusal + `"low":20,"high":120`, "120", "100", cutB},
+		{"a silent sensor not widened", dropped, 3700, 3710, sumOfLoad, refusal + `"low":25,"high":45`, "45", "44", cutB},
+		{"a null bound", malformed, 3000, 3010, sumOfLoad, `"low":34,"high":36`, "34", "null", ""},
+		{"a refusal without a reason", malformed, 3000, 3010, sumOfLoad, `"low":34,"high":36,"status":"answer"`, "answer", "refusal", ""},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			for fields, want := range map[string]offence{test.honest: "", strings.ReplaceAll(test.honest, test.old, test.new): test.want} {
+				a := soundAudit(t)
+				must(t, eachJSON(strings.NewReader(test.fault), a.addFault))
+				must(t, a.add(0, exchangeOf(t, test.sent, test.received, test.asked, fields)))
+				expectOffence(t, a, want)
+			}
+		})
+	}
+}
+
+func TestReadingsAreOrdered(t *testing.T) {
+	newer := `"low":34,"high":36,` + strings.Replace(explains, `"seq":2`, `"seq":3`, 1)
+	for _, test := range []struct {
+		name     string
+		want     offence
+		recorder int
+		sent     float64
+	}{
+		{"while the newer reply is on its way", "", 0, 9112},
+		{"after the newer reply", backwards, 0, 9115.5},
+		{"within the clock error of another recorder", "", 1, 9115.5},
+		{"beyond the clock error of another recorder", backwards, 1, 9117},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			a := soundAudit(t)
+			must(t, a.add(0, exchangeOf(t, 9111, 9115, explained, newer)))
+			must(t, a.add(test.recorder, exchangeOf(t, test.sent, 9130, explained, `"low":34,"high":36,`+explains)))
+			expectOffence(t, a, test.want)
+		})
+	}
+}
+
+func TestAcknowledgedReadingsAreKept(t *testing.T) {
+	for sent, want := range map[float64]offence{9120.5: "", 9122: stale} {
+		a := soundAudit(t)
+		must(t, a.add(0, exchangeOf(t, sent, 9130, explained, `"low":34,"high":36,`+explains)))
+		expectOffence(t, a, want)
+	}
+	a := soundAudit(t)
+	clear(a.acks)
+	expectOffence(t, a, unproved)
+}
+
+func TestLateAndMissingReplies(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		want    offence
+		prepare func(*audit, *exchange)
+	}{
+		{"late", late, func(*audit, *exchange) {}},
+		{"stalled", lateStalled, func(a *audit, _ *exchange) { a.stalls = []*exchange{{Sent: 4980, Received: 5001}} }},
+		{"missing", noReply, func(_ *audit, e *exchange) { e.Status = 0 }},
+		{"paused", "", func(a *audit, _ *exchange) {
+			a.serverFaults = []*fault{{Kind: "pause", At: 3000, For: 200, Server: "leader"}}
+		}},
+		{"another is paused", late, func(a *audit, _ *exchange) {
+			a.serverFaults = []*fault{{Kind: "pause", At: 3000, For: 200, victim: 2}}
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			a, e := soundAudit(t), exchangeOf(t, 3000, 5001, sumOfLoad, `"low":34,"high":36`)
+			test.prepare(a, e)
+			must(t, a.add(0, e))
+			for sent := 3000.0; sent < 5300; sent += 100 {
+				other := exchangeOf(t, sent, sent+1, sumOfLoad, `"low":34,"high":36`)
+				other.Server = 3
+				must(t, a.add(0, other))
+			}
+			expectOffence(t, a, test.want)
+		})
+	}
+}
+
+func TestOutageIsCaught(t *testing.T) {
+	for resumed, want := range map[float64]offence{3400: "", 3600: outage} {
+		a := soundAudit(t)
+		must(t, a.addFault(&fault{Kind: "kill", At: 3000, For: 1000, Server: 2.0}))
+		must(t, a.add(0, exchangeOf(t, resumed, resumed+1, sumOfLoad, `"low":34,"high":36`)))
+		expectOffence(t, a, want)
+	}
+}
+
+func TestNeedlessRefusalsAreCaught(t *testing.T) {
+	for _, test := range []struct {
+		want        offence
+		fault, high string
+	}{
+		{badRefusals, "", "120"},
+		{"", `{"at_ms":0,"for_ms":60000,"kind":"slow","sensors":["b"],"latency_ms":3000}`, "120"},
+		{badRefusals, `{"at_ms":0,"for_ms":60000,"kind":"slow","sensors":["b"],"latency_ms":3000}`, "126"},
+	} {
+		a := soundAudit(t)
+		must(t, eachJSON(strings.NewReader(test.fault), a.addFault))
+		for i := range 100 {
+			sent := 40_000 + float64(i)
+			must(t, a.add(0, exchangeOf(t, sent, sent+5, sumOfLoad, `"status":"refusal","reason":"too_slow","low":20,"high":`+test.high)))
+		}
+		expectOffence(t, a, test.want)
+	}
+}
+
+func TestTimelineAgreesWithDirectEvaluation(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var members []*sensor
+	for range 37 {
+		s := &sensor{limits: span{0, 90}, period: 50 + 25*random.Int64N(4), phase: random.Int64N(200)}
+		for range 100 {
+			s.values = append(s.values, float64(random.IntN(100)))
+		}
+		members = append(members, s)
+	}
+	for _, aggregate := range []string{"count", "sum", "min", "max", "avg"} {
+		q := &question{aggregate: aggregate, test: comparison{">=", 50}, members: members}
+		line := newTimeline(q, (*sensor).truth)
+		for from := int64(0); from < 9000; from += random.Int64N(900) {
+			for i, got := range line.between(from, 1+random.IntN(400)) {
+				if want := q.evaluate(func(s *sensor) span { return s.truth(from + int64(i)) }); got != want {
+					t.Fatalf("%s at %d+%d is %v, want %v", aggregate, from, i, got, want)
+				}
+			}
+		}
+	}
+}

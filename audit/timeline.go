@@ -1,0 +1,64 @@
+package main
+
+// A timeline follows a question's aggregate through time. Samples change on whole milliseconds, so it is exact.
+type timeline struct {
+	question *question
+	value    func(s *sensor, t int64) span
+	tree     []span                    // the members' terms are the second half; the root is at 1
+	changes  map[int64]map[int64][]int // period, then offset within it, to the members that take a sample then
+	first    int64
+	values   []span // from first on, one for each millisecond
+}
+
+func newTimeline(q *question, value func(*sensor, int64) span) *timeline {
+	l := &timeline{question: q, value: value, tree: make([]span, 2*len(q.members)), changes: map[int64]map[int64][]int{}}
+	for i, s := range q.members {
+		if l.changes[s.period] == nil {
+			l.changes[s.period] = map[int64][]int{}
+		}
+		offset := s.phase % s.period
+		l.changes[s.period][offset] = append(l.changes[s.period][offset], i)
+	}
+	return l
+}
+
+// between gives the aggregate at each millisecond of a window. Windows must come in the order of their starts.
+func (l *timeline) between(from int64, length int) []span {
+	const cheaperToRestart = 500
+	if l.values == nil || from > l.next()+cheaperToRestart {
+		l.restart(from)
+	}
+	for l.next() < from+int64(length) {
+		l.step()
+	}
+	l.values, l.first = l.values[from-l.first:], from
+	return l.values[:length]
+}
+
+func (l *timeline) next() int64 { return l.first + int64(len(l.values)) }
+
+func (l *timeline) restart(t int64) {
+	q, n := l.question, len(l.question.members)
+	for i, s := range q.members {
+		l.tree[n+i] = q.term(l.value(s, t))
+	}
+	for i := n - 1; i > 0; i-- {
+		l.tree[i] = q.join(l.tree[2*i], l.tree[2*i+1])
+	}
+	l.first, l.values = t, []span{q.finish(l.tree[1])}
+}
+
+func (l *timeline) step() {
+	q, t := l.question, l.next()
+	for period, offsets := range l.changes {
+		for _, member := range offsets[t%period] {
+			node, v := len(q.members)+member, q.term(l.value(q.members[member], t))
+			for v != l.tree[node] {
+				if l.tree[node] = v; node > 1 {
+					node, v = node/2, q.join(v, l.tree[node^1])
+				}
+			}
+		}
+	}
+	l.values = append(l.values, q.finish(l.tree[1]))
+}
