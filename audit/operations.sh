@@ -57,7 +57,7 @@ for n in 1 2 3; do
 	kill "${servers[$n]}"
 	wait "${servers[$n]}"
 	start_server $n
-	echo "{\"at_ms\":$stopped,\"for_ms\":$(($(elapsed) - stopped)),\"kind\":\"kill\",\"server\":$n}" >>faults.jsonl
+	echo "{\"at_ms\":$stopped,\"for_ms\":$(($(elapsed) - stopped)),\"kind\":\"kill\",\"server\":$n}" >>played.jsonl
 	await_server $n
 done
 wait "${recorders[@]}"
@@ -65,6 +65,6 @@ kill "${fields[@]}" "${servers[@]}"
 wait
 
 # Nothing here plays the workload's faults of servers, so they must excuse nothing.
-find "$workload/" -name faults.jsonl -exec sed -nE '/"kind": ?"(slow|cut|restart|clock)"/p' {} + >>faults.jsonl
+find "$workload/" -name faults.jsonl -exec sed -nE '/"kind": ?"(slow|cut|restart|clock)"/p' {} + >>played.jsonl
 "$audit" check -workload "$workload" -recordings replies-1.gz,replies-2.gz -acks field-1.record,field-2.record \
-	-inventory inventory.csv -faults faults.jsonl
+	-inventory inventory.csv -faults played.jsonl
