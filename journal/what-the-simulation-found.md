@@ -30,5 +30,8 @@ would correct, where that same state kept the traffic away.
 | A minimum was one rounding error too wide, and the planner saw nothing to probe. | The planner aims just inside the accuracy. |
 
 **Wrong turns.** The first fix for the missed greeting was to repeat it. The next 3,000 seeds showed the dead follower, which that
-does not cover. The first fix for the late report made a station panic on about one seed in sixteen, and it was pushed before
+does not cover. The first fix for the late report made a station panic on about 7% of seeds, and it was pushed before
 the tests' output had been read.
+
+**Outcome.** After these fixes, seeds 1 to 20,000 all passed at commit c4c718d, with 2,862,163 answers and 2,683,293 refusals judged.
+The three earlier full runs had 9, 3 and 5 failing seeds.
