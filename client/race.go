@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// The client gives up after this share of a deadline, because timers fire late. It never keeps back
-	// more than maxMargin. Servers keep back more, so that their reply comes first.
-	usableShare = 0.925
-	maxMargin   = 20 * time.Millisecond
+	// returnMargin is the most that is kept back from a deadline for a timer that fires late.
+	// It is small, so that a server which is a little behind with its own refusal still comes first.
+	returnMargin = 5 * time.Millisecond
+	// hopelessMargin is kept back instead while no ready server has the query. Every query then ends on its timer,
+	// and among thousands some timers are much later than usual.
+	hopelessMargin = 50 * time.Millisecond
 	// retryPause is the least time between two rounds of the servers.
 	retryPause = 20 * time.Millisecond
 )
@@ -42,7 +44,7 @@ type outcome struct {
 type race struct {
 	client   *Client
 	request  api.Request
-	expiry   time.Time // when to give up
+	deadline time.Time
 	first    int
 	standing []standing
 	outcomes chan outcome
@@ -50,9 +52,8 @@ type race struct {
 }
 
 func newRace(c *Client, request api.Request, deadline time.Time) *race {
-	margin := min(maxMargin, time.Duration((1-usableShare)*float64(time.Until(deadline))))
 	return &race{
-		client: c, request: request, expiry: deadline.Add(-margin), first: c.nextTurn(),
+		client: c, request: request, deadline: deadline, first: c.nextTurn(),
 		standing: make([]standing, len(c.servers)),
 		outcomes: make(chan outcome, len(c.servers)),
 	}
@@ -74,12 +75,17 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	// Requests that lose the race end with it.
 	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
-	expiry := time.NewTimer(time.Until(r.expiry))
+	left := time.Until(r.deadline)
+	expiry := time.NewTimer(left - min(hopelessMargin, left/4))
 	defer expiry.Stop()
+	closing := false
 	var pause <-chan time.Time
 	for {
 		changed := r.client.changes.next()
 		if !r.advance(attempts) {
+			if closing {
+				return r.lastLook()
+			}
 			if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 				return r.best, nil
 			}
@@ -100,7 +106,11 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			pause = nil
 			r.forgive()
 		case <-expiry.C:
-			return r.lastLook()
+			if closing {
+				return r.lastLook()
+			}
+			closing = true
+			expiry.Reset(time.Until(r.deadline) - min(returnMargin, left/10))
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return r.lastLook()
@@ -120,11 +130,8 @@ func (r *race) lastLook() (*api.Reply, error) {
 	return r.best, nil
 }
 
-// msLeft is the deadline to give a server now: the one whose margin begins at the race's expiry.
 func (r *race) msLeft() int {
-	usable := time.Until(r.expiry)
-	left := min(usable+maxMargin, time.Duration(float64(usable)/usableShare))
-	return int(left.Round(time.Millisecond).Milliseconds())
+	return int(time.Until(r.deadline).Round(time.Millisecond).Milliseconds())
 }
 
 // advance sends the query to a server that is healthier than any that has it, if there is one.
