@@ -28,7 +28,7 @@ type process struct {
 	confirmed chan uint64
 
 	mu    sync.Mutex
-	state []byte
+	state [][]byte
 }
 
 func (p *process) Lead(epoch uint64) { p.epoch.Store(epoch) }
@@ -44,19 +44,19 @@ func (p *process) Confirmed(_, token uint64) {
 func (p *process) Apply(data []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state = join(p.state, data)
+	p.state = append(p.state, data)
 }
 
 func (p *process) Snapshot() []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.state
+	return join(p.state...)
 }
 
 func (p *process) Restore(snapshot []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state = snapshot
+	p.state = [][]byte{snapshot}
 }
 
 type site struct {
