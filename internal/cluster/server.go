@@ -157,9 +157,6 @@ func (s *Server) Ready() bool { return s.status.Load().Ready }
 // Confirm is Member.Confirm.
 func (s *Server) Confirm(token uint64) { s.calls.put(func() { s.member.Confirm(token) }) }
 
-// Submit proposes data without waiting for the result.
-func (s *Server) Submit(data []byte) { s.calls.put(func() { s.member.Propose(data, false, nil) }) }
-
 // Propose is Member.Propose. If ctx ends first, the change may still be made.
 func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {
 	return s.await(ctx, func(done func(error)) { s.member.Propose(data, everyMember, done) })

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
 	"time"
 
 	"halden.example/bracket/api"
@@ -26,22 +25,12 @@ type leadership struct {
 	barriers                  []barrier
 	// routes holds the way by which each session's process last spoke.
 	routes map[uint64]engine.Route
-
-	unlogged []arrival
-	logging  [][]arrival
-	batches  uint64
 }
 
 // barrier is a request for confirmation. It serves every query that had arrived when it was made.
 type barrier struct {
 	token uint64
 	made  clock.Time
-}
-
-type arrival struct {
-	at   clock.Time
-	from engine.Route
-	up   *wire.Up
 }
 
 func (n *Node) startEngine(now clock.Time) {
@@ -70,21 +59,6 @@ func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 	}
 }
 
-// Logged says that a majority has a batch of frames on disk, so they may be used and acknowledged.
-func (n *Node) Logged(now clock.Time, batch []byte) {
-	l := n.lead
-	if l == nil || len(batch) < 16 || binary.BigEndian.Uint64(batch) != l.epoch {
-		return
-	}
-	for number := binary.BigEndian.Uint64(batch[8:]); l.batches-uint64(len(l.logging)) < number; l.logging = l.logging[1:] {
-		for _, a := range l.logging[0] {
-			if a.up.Session >= l.firstSession {
-				l.engine.Frames(now, a.at, a.from, a.up)
-			}
-		}
-	}
-}
-
 func (l *leadership) greet(now clock.Time, to engine.Route) {
 	l.Orders(to, &wire.Down{Session: l.nextSession, Sent: now})
 	l.nextSession++
@@ -101,21 +75,12 @@ func (l *leadership) fromField(now clock.Time, from engine.Route, up *wire.Up) {
 	case up.Seek:
 		l.greet(now, from)
 	case issued:
-		l.unlogged = append(l.unlogged, arrival{now, from, up})
+		l.engine.Frames(now, from, up)
 	}
 }
 
 func (l *leadership) tick(now clock.Time) {
 	l.now = now
-	if len(l.unlogged) > 0 && len(l.logging) < 4 {
-		l.batches++
-		batch := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, l.epoch), l.batches)
-		for _, a := range l.unlogged {
-			batch, _ = a.up.MarshalMsg(batch) // appending to a slice cannot fail
-		}
-		l.logging, l.unlogged = append(l.logging, l.unlogged), nil
-		l.out.Log(batch)
-	}
 	l.engine.Tick(now)
 }
 

@@ -23,8 +23,6 @@ type Outputs interface {
 	ToField(link uint64, d *wire.Down)
 	// Confirm asks a quorum whether this server still leads. Tokens rise.
 	Confirm(token uint64)
-	// Log asks for a call of Logged once a majority has the batch on disk.
-	Log(batch []byte)
 	Alarm(sensor, text string)
 }
 

@@ -143,7 +143,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.hub = fieldlink.NewHub(e, guards.field)
 	s.relay = newRelay(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
-		Self: c.ID, Servers: c.Peers, Dir: filepath.Join(c.Data, "raft"), Mesh: s.mesh, Events: e, State: loggedFrames{s.registry, e},
+		Self: c.ID, Servers: c.Peers, Dir: filepath.Join(c.Data, "raft"), Mesh: s.mesh, Events: e, State: s.registry,
 	})
 	if err != nil {
 		return err

@@ -99,9 +99,11 @@ func (l nodeOutputs) Confirm(token uint64) {
 		return
 	}
 	l.member.Confirm(token)
+	// These stand in for administrators' changes, so that elections meet logs of different lengths.
+	if token%4 == 0 {
+		l.member.Propose([]byte("a change"), false, nil)
+	}
 }
-
-func (l nodeOutputs) Log(batch []byte) { l.member.Propose(batch, false, nil) }
 
 func (l nodeOutputs) Alarm(sensor, text string) { l.world.tracef("alarm for %s: %s", sensor, text) }
 
@@ -141,8 +143,7 @@ func (l memberShell) Confirmed(epoch, token uint64) {
 	l.take(func(now clock.Time) { l.node.Confirmed(now, epoch, token) })
 }
 
-func (l memberShell) Apply(batch []byte) { l.take(func(now clock.Time) { l.node.Logged(now, batch) }) }
-
 // The inventory is fixed, so the log holds nothing that must outlast its compaction.
+func (memberShell) Apply([]byte)     {}
 func (memberShell) Snapshot() []byte { return nil }
 func (memberShell) Restore([]byte)   {}

@@ -148,8 +148,6 @@ func (r *run) ToField(_ uint64, d *wire.Down) { r.later(func() { r.field.Receive
 
 func (r *run) Confirm(token uint64) { r.later(func() { r.node.Confirmed(r.uptime(), epoch, token) }) }
 
-func (r *run) Log(batch []byte) { r.later(func() { r.node.Logged(r.uptime(), batch) }) }
-
 func (r *run) Reply(ticket uint64, reply *api.Reply) { r.desk.Reply(r.now, ticket, reply) }
 
 // A lone server has no peers, and nobody watches its alarms.
