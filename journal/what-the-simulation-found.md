@@ -11,7 +11,7 @@ they would ship. The four planted bugs were caught by seeds 1, 1, 3 and 15.
 
 | how often | what happened | fix |
 | --- | --- | --- |
-| 44 of the first 300 seeds | A report's frame was lost. The snapshot that followed carried its promise and was acknowledged, but the leader kept the older promise's evidence for that sample. | A newer promise replaces evidence from its first sample. |
+| 44 of the first 300 seeds | A report's frame was lost. The snapshot that followed carried its promise and was acknowledged, but the leader kept the older promise's evidence for that sample. | A promise whose report was missed wipes that sensor's older evidence. |
 | 1 in 20,000 | A slow sensor's report 9 reached its station after report 14 had been acknowledged and the leader had changed. The new leader widened it by the declared rate. | A station forwards no report older than its last snapshot. |
 
 The first could have been made to vanish by leaving snapshots out of the record of acknowledgements. That was tried only to confirm the cause.
@@ -29,9 +29,10 @@ would correct, where that same state kept the traffic away.
 | A round gave a sensor up, waited for others, and refused without looking again. | Blockers are read once more before a refusal. |
 | A minimum was one rounding error too wide, and the planner saw nothing to probe. | The planner aims just inside the accuracy. |
 
-**Wrong turns.** The first fix for the missed greeting was to repeat it. The next 3,000 seeds showed the dead follower, which that
+**Wrong turns.** The first fix for the lost report let the newer promise overwrite evidence from its first sample. That failed on 2 of
+5,000 seeds once `shaped` made promises that start at the next sample. The first fix for the missed greeting was to repeat it. The next 3,000 seeds showed the dead follower, which that
 does not cover. The first fix for the late report made a station panic on about 7% of seeds, and it was pushed before
 the tests' output had been read.
 
-**Outcome.** After these fixes, seeds 1 to 20,000 all passed at commit c4c718d, with 2,862,163 answers and 2,683,293 refusals judged.
+**Outcome.** Before `shaped` was added, seeds 1 to 20,000 all passed at commit c4c718d, with 2,862,163 answers and 2,683,293 refusals judged.
 The three earlier full runs had 9, 3 and 5 failing seeds.

@@ -165,9 +165,12 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
 func (e *Engine) blockersEased(now clock.Time, r *round) (eased bool) {
 	for i := range r.groups {
 		if g := &r.groups[i]; g.total.blockers > 0 {
-			before := g.total.blockers
+			before := g.total
 			e.readLoose(now, r, g)
-			eased = eased || g.total.blockers < before || g.total.waiting()
+			if g.total.unreachable < before.unreachable {
+				r.lane.nextRenewal, eased = now, true // A sensor that is back may now be worth a probe.
+			}
+			eased = eased || g.total.blockers < before.blockers || g.total.waiting()
 		}
 	}
 	return eased

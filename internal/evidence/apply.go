@@ -60,7 +60,12 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 		s.report(first+int32(r.Sensor), r)
 	}
 	for i := range f.Promises {
-		sensor := &s.Sensors[first+int32(f.Promises[i].Sensor)]
+		index := first + int32(f.Promises[i].Sensor)
+		sensor := &s.Sensors[index]
+		// The report that made this promise was lost. Older evidence may not be used once the promise is acknowledged.
+		if sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq {
+			s.forgetSensor(index)
+		}
 		sensor.Seq, sensor.Promise = f.Promises[i].Seq, f.Promises[i].Promise
 	}
 	for _, health := range f.Health {
@@ -91,14 +96,18 @@ func (s *Store) forgetSamples(station int32) {
 		return
 	}
 	state.Vouched = -clock.Never
-	for _, bank := range s.Banks[state.FirstBank:state.EndBank] {
-		for k := range bank.rowMask + 1 {
-			clear(s.row(&bank, k))
-		}
-		for i := bank.First; i < bank.End; i++ {
-			s.Sensors[i].Latest, s.Sensors[i].latestSeq = s.Sensors[i].Limits, 0
-		}
+	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
+		s.forgetSensor(i)
 	}
+}
+
+func (s *Store) forgetSensor(index int32) {
+	sensor := &s.Sensors[index]
+	bank := &s.Banks[sensor.Bank]
+	for k := range bank.rowMask + 1 {
+		s.row(bank, k)[index-bank.First] = cell{}
+	}
+	sensor.Latest, sensor.latestSeq = sensor.Limits, 0
 }
 
 func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
@@ -152,8 +161,7 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 		return false
 	}
 	from := max(sensor.Promise.Start, through-bank.rowMask)
-	// A promise whose report was lost replaces the older evidence, because it has now been acknowledged.
-	if sensor.latestSeq >= sensor.Seq {
+	if sensor.latestSeq != 0 {
 		from = max(from, sensor.LatestSample+1)
 	}
 	for k := from; k <= through; k++ {
