@@ -35,4 +35,5 @@ does not cover. The first fix for the late report made a station panic on about 
 the tests' output had been read.
 
 **Outcome.** Before `shaped` was added, seeds 1 to 20,000 all passed at commit c4c718d, with 2,862,163 answers and 2,683,293 refusals judged.
-The three earlier full runs had 9, 3 and 5 failing seeds.
+Earlier full runs had 9, 3 and 5 failing seeds, apart from the one with the panic. They all passed again at cf340ee,
+once field frames had been taken off the Raft log.
