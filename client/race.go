@@ -175,6 +175,10 @@ func (r *race) settles(o outcome) bool {
 		return isMistake(o.err)
 	}
 	if o.reply.Reason == api.Overloaded {
+		// One that comes late was the leader's, which every server shares. A second try would only add to its load.
+		if r.msLeft() < r.request.DeadlineMs/2 && r.best == nil && !slices.Contains(r.standing, running) {
+			return true
+		}
 		r.standing[o.server] = overloaded
 	} else if o.reply.Reason != api.NoQuorum {
 		return true

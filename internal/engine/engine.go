@@ -17,8 +17,10 @@ import (
 
 const (
 	// stepEvery gathers the queries that arrive close together into one round.
-	stepEvery  = 500 * time.Microsecond
+	stepEvery  = 900 * time.Microsecond
 	choreEvery = 100 * time.Millisecond
+	// confirmEvery spaces the requests for confirmation, each of which wakes every server, unless a deadline is short.
+	confirmEvery = 4 * time.Millisecond
 	// maxPending bounds the queries in hand.
 	maxPending = 200_000
 )
@@ -64,6 +66,11 @@ type Engine struct {
 	links  []link
 	needs  []vouchNeed
 	probes []probe
+	// newestProbes covers, for each bank, whatever any of its sensors' probes does.
+	newestProbes []probe
+	// unsynced stations have sent no snapshot yet. The latest of the others did at syncedAt.
+	unsynced int
+	syncedAt clock.Time
 	// revisions count, for each station, the events that can change a tally.
 	revisions []uint32
 	outbox    outbox
@@ -78,15 +85,17 @@ type Engine struct {
 	replies  uint64
 
 	small, large allowance
+	load         load
 	// unbilled is the work done since a lane was last charged.
 	unbilled time.Duration
 
 	// confirmed is the latest time before which this server is known to have led.
-	confirmed         clock.Time
-	unconfirmed       bool
-	nextStep, chores  clock.Time
-	wallClockOffsetMs int64
-	totals            Totals
+	confirmed clock.Time
+	// A confirmation was last asked for at confirmedAt, and the next is due at confirmBy.
+	confirmedAt, confirmBy clock.Time
+	nextStep, chores       clock.Time
+	wallClockOffsetMs      int64
+	totals                 Totals
 
 	candidates []plan.Candidate
 	contenders []plan.Contender
@@ -101,7 +110,8 @@ func New(now clock.Time, config Config) *Engine {
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
 		censuses: map[string]*census{}, small: allowance{smallRest, now}, large: allowance{largeRest, now},
-		confirmed: -clock.Never, nextStep: now, chores: now,
+		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},
+		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
 	for i := range e.links {
 		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, leaseUntil: -clock.Never}
@@ -121,17 +131,19 @@ func (e *Engine) Confirmed(asOf clock.Time) { e.confirmed = max(e.confirmed, asO
 // Busy reports whether there are queries in hand.
 func (e *Engine) Busy() bool { return e.pending > 0 }
 
-// Tick does what is due, and flushes all output.
+// Tick does what is due, and then flushes all output.
 func (e *Engine) Tick(now clock.Time) {
-	if now >= e.nextStep {
-		e.nextStep = now.Add(stepEvery)
-		if e.unconfirmed {
-			e.unconfirmed = false
-			e.Out.Confirm()
-		}
-		e.advanceRounds(now)
-		e.openRounds(now)
+	if now < e.nextStep {
+		return
 	}
+	e.nextStep = now.Add(stepEvery)
+	if now >= e.confirmBy {
+		e.confirmedAt, e.confirmBy = now, clock.Never
+		e.Out.Confirm()
+	}
+	e.load.fade(now)
+	e.advanceRounds(now)
+	e.openRounds(now)
 	if now >= e.chores {
 		e.chores = now.Add(choreEvery)
 		e.forgetIdle(now)

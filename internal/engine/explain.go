@@ -10,7 +10,8 @@ import (
 // eachSensor visits every sensor of a group, with its evidence.
 func (p *replier) eachSensor(g *group, visit func(s *setting, sensor int32)) {
 	for i := range g.parts {
-		s := p.setting(p.now, p.round, g.parts[i].bank)
+		var s setting
+		s.set(p.Engine, p.now, p.round, g.parts[i].bank)
 		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
 			visit(&s, sensor)
 		}

@@ -35,7 +35,7 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
 	for i := range up.Frames {
 		f := &up.Frames[i]
-		station, known := e.store.Inventory.Station(f.Station)
+		station, known := e.Grid.stations[f.Station]
 		if order, ok := e.admit(station, known, up.Session, f); order != nil {
 			order.Station = f.Station
 			e.outbox.add(from, up.Session, *order)
@@ -78,6 +78,10 @@ func (e *Engine) accept(now clock.Time, station int32, from Route, session uint6
 	e.revisions[station]++
 	e.totals.frame(f, vouchCost)
 
+	if l.session == 0 {
+		e.unsynced, e.syncedAt = e.unsynced-1, now
+	}
+	e.load.add(frameWork + time.Duration(f.Entries())*entryWork)
 	l.session, l.seq, l.route = session, f.Seq, from
 	l.time(now, max(0, now.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
@@ -91,6 +95,7 @@ func (e *Engine) accept(now clock.Time, station int32, from Route, session uint6
 		r := &f.Reports[i]
 		sensor := first + int32(r.Sensor)
 		e.probes[sensor].answeredBy(r)
+		e.newestProbes[e.store.Sensors[sensor].Bank].join(&e.probes[sensor])
 		if r.Pushed {
 			e.totals.Pushes++
 			e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost

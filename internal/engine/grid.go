@@ -11,6 +11,7 @@ import (
 type Grid struct {
 	Catalog       *query.Catalog
 	digests       []uint64
+	stations      map[string]int32
 	streamingCost float64
 }
 
@@ -20,7 +21,7 @@ const emptyDigest = 1
 // NewGrid takes time in proportion to the inventory's size.
 func NewGrid(catalog *query.Catalog) *Grid {
 	inv := catalog.Inventory()
-	g := &Grid{Catalog: catalog, digests: make([]uint64, len(inv.Stations))}
+	g := &Grid{Catalog: catalog, digests: make([]uint64, len(inv.Stations)), stations: make(map[string]int32, len(inv.Stations))}
 	var encoded []byte
 	for n, station := range inv.Stations {
 		digest := fnv.New64a()
@@ -31,7 +32,7 @@ func NewGrid(catalog *query.Catalog) *Grid {
 			_, _ = digest.Write(encoded)
 			g.streamingCost += sensor.StreamingCost()
 		}
-		g.digests[n] = max(digest.Sum64(), emptyDigest+1)
+		g.digests[n], g.stations[station.Name] = max(digest.Sum64(), emptyDigest+1), int32(n)
 	}
 	return g
 }

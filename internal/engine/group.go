@@ -34,39 +34,27 @@ type openPart struct {
 
 // read returns a part's tally, from the lane's store of them if that still stands. It may use scratch.
 func (e *Engine) read(now clock.Time, r *round, g *group, index int32, scratch *partTally) *partTally {
-	p := &g.parts[index]
 	if r.lane.kept != nil {
 		kept := &r.lane.kept[g.index][index]
 		if kept.ends == 0 || r.instant >= kept.instant {
-			if r.instant < kept.ends && kept.ends != 0 && kept.revision == e.revisions[p.station] && now < kept.changes {
+			if r.instant < kept.ends && kept.ends != 0 && kept.revision == e.revisions[kept.station] && now < kept.changes {
+				e.unbilled += keptWork
 				return kept
 			}
 			scratch = kept
 		}
 	}
-	e.tallyPart(now, r, g.layout, p, scratch)
+	e.tallyPart(now, r, g, index, scratch)
 	return scratch
 }
 
 // file reads a part and puts it where it belongs.
 func (e *Engine) file(now clock.Time, r *round, g *group, index int32, scratch *partTally) {
-	e.unbilled += glanceWork
-	var settled *settledPart
-	if g.settled != nil {
-		if settled = &g.settled[index]; e.stands(settled, r, &g.parts[index]) {
-			g.exact.proven.Lo += float64(settled.count)
-			g.exact.proven.Hi = g.exact.proven.Lo
-			return
-		}
-	}
 	switch t := e.read(now, r, g, index, scratch); {
 	case t.waiting():
 		g.open = append(g.open, openPart{index, *t})
 	case t.exact():
 		g.exact.proven, g.exact.magnitude = r.lane.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
-		if settled != nil {
-			e.remember(settled, r, &g.parts[index], t)
-		}
 	default:
 		g.loose = append(g.loose, index)
 		r.lane.add(&g.rested, &t.tally)
@@ -77,8 +65,17 @@ func (e *Engine) file(now clock.Time, r *round, g *group, index int32, scratch *
 func (e *Engine) readAll(now clock.Time, r *round, g *group) {
 	g.exact, g.rested, g.loose, g.open = r.lane.empty(), r.lane.empty(), g.loose[:0], g.open[:0]
 	var scratch partTally
+	count, settled := 0, g.settled
 	for i := range g.parts {
-		e.file(now, r, g, int32(i), &scratch)
+		if i < len(settled) && settled[i].unsettled == 0 && e.stands(&settled[i], r) {
+			count += int(settled[i].count)
+		} else {
+			e.file(now, r, g, int32(i), &scratch)
+		}
+	}
+	if settled != nil {
+		e.unbilled += time.Duration(len(settled)) * glanceWork
+		g.exact.proven = r.lane.join(g.exact.proven, interval.Point(float64(count)))
 	}
 	g.sum(r.lane.arithmetic)
 }
@@ -102,9 +99,9 @@ func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 	var scratch partTally
 	open := g.open
 	g.open = g.open[:0]
-	e.unbilled += time.Duration(len(open)) * 2 * glanceWork
+	e.unbilled += time.Duration(len(open)) * keptWork
 	for i := range open {
-		if p := &open[i]; p.revision != e.revisions[g.parts[p.part].station] || now >= p.changes {
+		if p := &open[i]; p.revision != e.revisions[p.station] || now >= p.changes {
 			e.file(now, r, g, p.part, &scratch)
 			changed = true
 		} else if len(g.open) == i {
@@ -147,8 +144,8 @@ func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*s
 		} else {
 			p = &g.parts[g.open[i-len(g.loose)].part]
 		}
-		s = e.setting(now, r, p.bank)
-		e.unbilled += p.work()
+		s.set(e, now, r, p.bank)
+		e.unbilled += partWork + time.Duration(p.end-p.first)*sensorWork
 		for _, sensor := range g.members[p.first:p.end] {
 			have, basis, _ := s.view.At(sensor)
 			if term := r.lane.term(have); term.Lo != term.Hi {

@@ -36,7 +36,12 @@ type part struct {
 	fullStride       int
 }
 
-func (p *part) work() time.Duration { return partWork + time.Duration(p.end-p.first)*sensorWork }
+// memberMask has a bit for each member of a part.
+type memberMask = uint32
+
+const maxPart = 32
+
+func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
 
 func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 	l := e.layouts[set.Key]
@@ -44,7 +49,7 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 		l = &layout{members: set.Members}
 		for i, sensor := range set.Members {
 			state := &e.store.Sensors[sensor]
-			if len(l.parts) == 0 || l.parts[len(l.parts)-1].bank != state.Bank {
+			if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
 				bank := &e.store.Banks[state.Bank]
 				stride := max(1, min(strides, int(evidence.Overdue/bank.Period)))
 				l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
@@ -56,6 +61,7 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 			l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
 		}
 		e.layouts[set.Key] = l
+		e.load.add(time.Duration(len(l.members)) * outlookWork)
 	}
 	l.used = now
 	return l
@@ -70,16 +76,19 @@ type laneKey struct {
 type lane struct {
 	arithmetic
 	// deadline is the longest that the lane's queries have had.
-	deadline  time.Duration
-	layouts   []*layout
-	parts     int
-	allowance *allowance
+	deadline   time.Duration
+	deadlineMs uint16
+	layouts    []*layout
+	parts      int
+	allowance  *allowance
 	// A count keeps its settled parts in census. Any other question keeps its latest tallies in kept, once it is hot.
 	census *census
 	kept   [][]partTally
 	heat   heat
 
-	waiters         []*waiter
+	waiters []*waiter
+	// spare is the groups of finished rounds, whose memory later rounds use again.
+	spare           [][]group
 	rounds          int
 	nextRound, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
@@ -105,6 +114,7 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		e.lanes[key] = l
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
+	l.deadlineMs = uint16(l.deadline.Milliseconds())
 	return l
 }
 
@@ -112,12 +122,29 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 func (l *lane) beginRound(now clock.Time) {
 	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
 	l.rounds++
+	l.heat.warm(now)
 	if c := l.census; c != nil {
-		if c.used = now; c.settled == nil && c.warm(now) {
+		c.used = now
+		if c.warm(now); c.settled == nil && c.hot() {
 			c.settled = perPart[settledPart](l.layouts)
 		}
-	} else if l.kept == nil && l.heat.warm(now) {
+	} else if l.kept == nil && l.heat.hot() {
 		l.kept = perPart[partTally](l.layouts)
+	}
+}
+
+func (l *lane) takeGroups() (groups []group) {
+	if last := len(l.spare) - 1; last >= 0 {
+		groups, l.spare = l.spare[last], l.spare[:last]
+		return groups
+	}
+	return make([]group, len(l.layouts))
+}
+
+// giveBack keeps groups only for a lane that is likely to have another round soon.
+func (l *lane) giveBack(groups []group) {
+	if l.heat.hot() {
+		l.spare = append(l.spare, groups)
 	}
 }
 

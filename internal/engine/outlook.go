@@ -58,14 +58,30 @@ type setting struct {
 	deadline     time.Duration
 	bank         *evidence.Bank
 	view         evidence.View
+	replyDue     clock.Time
+	// calm says that nothing about the station, or about any sensor's health or speed, stands in the way of a probe.
+	// probed says that some sensor's latest probe covers the instant.
+	calm, probed bool
 }
 
-func (e *Engine) setting(now clock.Time, r *round, bank int32) setting {
-	return setting{e, now, r.instant, r.lane.deadline, &e.store.Banks[bank], e.store.View(bank, r.instant)}
+func (s *setting) set(e *Engine, now clock.Time, r *round, bank int32) {
+	s.Engine, s.now, s.instant, s.deadline, s.bank = e, now, r.instant, r.lane.deadline, &e.store.Banks[bank]
+	s.view = e.store.View(bank, r.instant)
+	l := &e.links[s.bank.Station]
+	s.replyDue, s.probed = l.replyDue, e.newestProbes[bank].covers(&s.view, r.instant)
+	s.calm = now < l.replyDue && !s.bank.Troubled && scaled(2*s.bank.SlowestLag+l.roundTrip, luckyTrip) <= s.deadline
+}
+
+// surelyIdle is a short cut to the commonest outlook. It spares reading the sensor's state, which is seldom in the cache.
+func (s *setting) surelyIdle(sensor int32, basis evidence.Basis) bool {
+	return s.calm && basis == evidence.Vouched && (!s.probed || !s.probes[sensor].covers(&s.view, s.instant))
 }
 
 // outlook judges a sensor whose evidence is have, resting on basis.
 func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.Basis) outlook {
+	if s.surelyIdle(sensor, basis) {
+		return outlook{prospect: idle, changes: s.replyDue}
+	}
 	state, l, last := &s.store.Sensors[sensor], &s.links[s.bank.Station], &s.probes[sensor]
 	switch {
 	case state.OutOfService:

@@ -8,11 +8,17 @@ import (
 
 // Work is counted at these nominal prices, not timed, so that the same inputs always give the same outputs.
 const (
-	glanceWork  = 4 * time.Nanosecond
-	partWork    = 80 * time.Nanosecond
-	sensorWork  = 20 * time.Nanosecond
-	outlookWork = 40 * time.Nanosecond
-	probeWork   = 200 * time.Nanosecond
+	glanceWork  = 2 * time.Nanosecond
+	keptWork    = 15 * time.Nanosecond
+	partWork    = 150 * time.Nanosecond
+	sensorWork  = 6 * time.Nanosecond
+	outlookWork = 60 * time.Nanosecond
+	probeWork   = 500 * time.Nanosecond
+	roundWork   = 2 * time.Microsecond
+	lookWork    = 500 * time.Nanosecond
+	queryWork   = 3 * time.Microsecond
+	frameWork   = time.Microsecond
+	entryWork   = 300 * time.Nanosecond
 )
 
 const (
@@ -26,6 +32,10 @@ const (
 	overdraft = 20 * time.Millisecond
 	// selfRest keeps one lane, or one round, from using more than a small part of an allowance.
 	selfRest = 16
+	// loadMemory is the time over which the engine's load is averaged.
+	loadMemory = 100 * time.Millisecond
+	// syncGap is the longest pause in the snapshots with which stations greet a new engine.
+	syncGap = 30 * time.Millisecond
 )
 
 // allowance is a share of the engine's time. Rounds that it holds back lose little: their queries gather,
@@ -43,8 +53,28 @@ func (a *allowance) exhausted(now clock.Time) bool { return a.freeAt.Sub(now) > 
 func (e *Engine) charge(now clock.Time, l *lane) time.Duration {
 	work, a := e.unbilled, l.allowance
 	e.unbilled, a.freeAt = 0, max(a.freeAt, now.Add(-burst)).Add(a.rest*work)
+	e.load.add(work)
 	return work
 }
 
-// restAfter is how long a lane or a round of it should pause after some work.
-func (l *lane) restAfter(work time.Duration) time.Duration { return min(selfRest*work, l.deadline/8) }
+// load is the share of recent time that has gone to work.
+type load struct {
+	work time.Duration
+	at   clock.Time
+}
+
+func (l *load) add(work time.Duration) { l.work += work }
+
+func (l *load) fade(now clock.Time) {
+	l.work, l.at = scaled(l.work, max(0, 1-float64(now.Sub(l.at))/float64(loadMemory))), now
+}
+
+// restAfter is how long a lane, or a round of it, should pause after some work. The busier the engine, the longer
+// the pause, so that more queries share each round well before any has to be refused.
+func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
+	busy := min(1, float64(e.load.work)/float64(loadMemory))
+	return min(scaled(work, selfRest*(1+256*busy*busy*busy)), l.deadline/10)
+}
+
+// syncing reports whether stations are still greeting this engine. A large question would be tallied in vain, and delay them.
+func (e *Engine) syncing(now clock.Time) bool { return e.unsynced > 0 && now.Sub(e.syncedAt) < syncGap }

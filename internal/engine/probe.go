@@ -30,6 +30,15 @@ func (p *probe) covers(view *evidence.View, instant clock.Time) bool {
 	return p.sent && (p.through >= view.Last || p.sentAt >= instant)
 }
 
+// join makes p cover whatever q does.
+func (p *probe) join(q *probe) {
+	if !p.sent {
+		*p = *q
+	} else if q.sent {
+		p.sentAt, p.through = max(p.sentAt, q.sentAt), max(p.through, q.through)
+	}
+}
+
 func (p *probe) answeredBy(r *wire.Report) {
 	if p.inFlight && r.Sample >= p.through {
 		p.inFlight, p.through = false, r.Sample
@@ -53,6 +62,7 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32) {
 		through = current.Last
 	}
 	e.probes[sensor] = probe{sentAt: now, through: through, sent: true, inFlight: true}
+	e.newestProbes[bank].join(&e.probes[sensor])
 	order := e.orderFor(station)
 	order.Commands = append(order.Commands, wire.Command{
 		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),

@@ -39,7 +39,7 @@ func (e *Engine) openRounds(now clock.Time) {
 	e.queued = nil
 	for _, l := range queued {
 		var ready []*waiter
-		if !l.allowance.free(now) {
+		if !l.allowance.free(now) || l.allowance == &e.large && e.syncing(now) {
 			e.shed(now, l)
 		} else if now >= l.nextRound && !e.betterSoon(now, l) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
@@ -56,7 +56,7 @@ func (e *Engine) openRounds(now clock.Time) {
 		}
 		if len(ready) > 0 {
 			e.open(now, l, ready)
-			l.nextRound = max(l.nextRound, now.Add(l.restAfter(e.charge(now, l))))
+			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l))))
 		}
 	}
 }
@@ -87,11 +87,12 @@ func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
 
 func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	l.beginRound(now)
-	r := &round{lane: l, instant: now, waiters: waiters, groups: make([]group, len(l.layouts))}
+	r := &round{lane: l, instant: now, waiters: waiters, groups: l.takeGroups()}
+	e.unbilled += roundWork
 	for i, layout := range l.layouts {
 		layout.used = now
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, holdUntil: now}
+		*g = group{layout: layout, index: i, holdUntil: now, loose: g.loose, open: g.open}
 		if l.census != nil && l.census.settled != nil {
 			g.settled = l.census.settled[i]
 		}
@@ -107,6 +108,8 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	}
 	if e.advance(now, r, true) {
 		e.rounds = append(e.rounds, r)
+	} else {
+		l.giveBack(r.groups)
 	}
 }
 
@@ -121,19 +124,23 @@ func (e *Engine) advanceRounds(now clock.Time) {
 			e.settle(now, r, false)
 			e.charge(now, r.lane)
 		}
+		if len(r.waiters) == 0 {
+			r.lane.giveBack(r.groups)
+		}
 		return len(r.waiters) == 0
 	})
 }
 
 // look takes in what has arrived for a round, and acts on it.
 func (e *Engine) look(now clock.Time, r *round) {
+	e.unbilled += lookWork
 	changed := false
 	for i := range r.groups {
 		g := &r.groups[i]
 		changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
 	}
 	e.advance(now, r, changed)
-	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(r.lane.restAfter(e.charge(now, r.lane)))))
+	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(e.restAfter(r.lane, e.charge(now, r.lane)))))
 }
 
 // advance replies to the waiters whose outcome is known, probes for the rest, and reports whether any remain.

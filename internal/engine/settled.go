@@ -18,13 +18,14 @@ type heat struct {
 	since  clock.Time
 }
 
-func (h *heat) warm(now clock.Time) (hot bool) {
+func (h *heat) warm(now clock.Time) {
 	if now.Sub(h.since) > hotWindow {
 		h.rounds, h.since = 0, now
 	}
 	h.rounds++
-	return h.rounds >= hotRounds
 }
+
+func (h *heat) hot() bool { return h.rounds >= hotRounds }
 
 // census is what the lanes of one count share, whatever their deadlines.
 type census struct {
@@ -34,14 +35,17 @@ type census struct {
 	used    clock.Time
 }
 
-// settledPart is a part whose every sensor is on a known side of the threshold, from one instant until another.
+// settledPart is those sensors of a part that are on a known side of the threshold, from one instant until another.
 // More evidence cannot change that, so unlike a tally it outlives the station's frames, unless one brings an upset.
 type settledPart struct {
 	from, until clock.Time
-	// deadline is the one for which the need of vouches was noted. A shorter one must note it again.
-	deadline time.Duration
-	upsets   uint32
-	count    int32
+	station     int32
+	upsets      uint32
+	// unsettled is the other sensors, and count how many of the settled ones pass.
+	unsettled memberMask
+	count     uint16
+	// deadlineMs is the deadline for which the need of vouches was noted. A shorter one must note it again.
+	deadlineMs uint16
 }
 
 func (e *Engine) censusOf(now clock.Time, question string) *census {
@@ -54,15 +58,19 @@ func (e *Engine) censusOf(now clock.Time, question string) *census {
 	return c
 }
 
-func (e *Engine) stands(s *settledPart, r *round, p *part) bool {
-	return s.from <= r.instant && r.instant < s.until && s.deadline <= r.lane.deadline && s.upsets == e.store.Upsets[p.station]
+func (e *Engine) stands(s *settledPart, r *round) bool {
+	return s.from <= r.instant && r.instant < s.until && s.deadlineMs <= r.lane.deadlineMs && s.upsets == e.store.Upsets[s.station]
 }
 
-// remember keeps a count's tally of a part if it is settled, and is not older than the one in its place.
-func (e *Engine) remember(s *settledPart, r *round, p *part, t *partTally) {
-	if t.exact() && t.ends > t.instant && t.instant >= s.from {
-		*s = settledPart{t.instant, t.ends, r.lane.deadline, e.store.Upsets[p.station], int32(t.proven.Lo)}
+// remember keeps what a tally has settled, unless it is older than what is in its place.
+func (e *Engine) remember(s *settledPart, r *round, t *partTally, unsettled memberMask) {
+	if !e.stands(s, r) {
+		if t.ends == t.instant || t.instant < s.from {
+			return
+		}
+		*s = settledPart{from: t.instant, until: t.ends, station: t.station, upsets: e.store.Upsets[t.station], deadlineMs: r.lane.deadlineMs}
 	}
+	s.unsettled, s.count = unsettled, uint16(t.proven.Lo)
 }
 
 func perPart[T any](layouts []*layout) [][]T {

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"math"
+	"math/bits"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -97,39 +99,62 @@ func (t *tally) exact() bool { return !t.waiting() && t.blockers == 0 && t.prove
 // partTally is the tally of one part. It stands until its station's revision moves or the time reaches changes,
 // for any instant from its own until ends.
 type partTally struct {
+	station                int32
 	revision               uint32
 	instant, ends, changes clock.Time
 	tally
 }
 
 // tallyPart reads the evidence about one part of a group.
-func (e *Engine) tallyPart(now clock.Time, r *round, l *layout, p *part, out *partTally) {
-	s, a := e.setting(now, r, p.bank), r.lane.arithmetic
-	*out = partTally{revision: e.revisions[p.station], instant: r.instant, ends: s.view.Ends, changes: clock.Never, tally: a.empty()}
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) {
+	p, a := &g.parts[index], r.lane.arithmetic
+	var s setting
+	s.set(e, now, r, p.bank)
+	*out = partTally{station: p.station, revision: e.revisions[p.station], instant: r.instant, ends: s.view.Ends, changes: clock.Never, tally: a.empty()}
 	if s.view.First != s.view.Last || !s.view.Known {
 		out.ends = r.instant
 	}
-	e.unbilled += p.work()
-	stride, counting := strides+1, a.question.Aggregate == query.Count
-	for _, sensor := range l.members[p.first:p.end] {
-		have, basis, _ := s.view.At(sensor)
-		if basis != evidence.Read && stride > 1 {
-			stride = min(stride, s.strideFor(a.question, p, sensor, have, basis))
+	// plain joins the terms that will stay as they are unless they are probed.
+	plain, unread, unsettled := a.none(), p.everyone(), memberMask(0)
+	if g.settled != nil && e.stands(&g.settled[index], r) {
+		plain, unread = interval.Point(float64(g.settled[index].count)), g.settled[index].unsettled
+	}
+	e.unbilled += partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
+	members, counting, limit := g.members[p.first:p.end], a.question.Aggregate == query.Count, a.question.Test.Limit
+	// Only a sensor that is nearer to a count's threshold than near can shorten the stride.
+	stride, near := strides+1, math.Inf(1)
+	for ; unread != 0; unread &= unread - 1 {
+		sensor := members[bits.TrailingZeros32(unread)]
+		have, basis, held := s.view.Held(sensor)
+		if !held {
+			have, basis, _ = s.view.At(sensor)
 		}
-		term := a.term(have)
+		if stride > 1 && (!counting || limit-have.Hi < near && have.Lo-limit < near) {
+			if stride = min(stride, s.strideFor(a.question, p, sensor, have, basis)); stride <= strides {
+				near = p.step * (float64(stride) + 1e-6)
+			}
+		}
+		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
 		}
-		if term.Lo == term.Hi {
-			out.proven, out.expected = a.join(out.proven, term), a.join(out.expected, term)
-			continue
+		if term.Lo != term.Hi {
+			if unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
+				e.unbilled += outlookWork
+				o := s.outlook(sensor, have, basis)
+				out.include(a, now, term, &o)
+				continue
+			}
+			out.changes = min(out.changes, s.replyDue)
 		}
-		e.unbilled += outlookWork
-		o := s.outlook(sensor, have, basis)
-		out.include(a, now, term, &o)
+		plain = a.join(plain, term)
 	}
+	out.proven, out.expected = a.join(out.proven, plain), a.join(out.expected, plain)
 	if stride <= strides {
 		e.needs[p.bank].note(now, s.view.Last, stride, s.deadline)
+	}
+	if g.settled != nil {
+		e.remember(&g.settled[index], r, out, unsettled)
 	}
 }
 
@@ -173,7 +198,9 @@ func (a arithmetic) expected(term interval.Interval, o *outlook) interval.Interv
 // strideFor is how many samples apart vouches may be for this sensor to serve q, or more than strides if it needs none.
 // Only a count can do without some, while the declared rate keeps the sensor on its side of the threshold.
 func (s *setting) strideFor(q *query.Question, p *part, sensor int32, have interval.Interval, basis evidence.Basis) int {
-	if basis == evidence.Missing {
+	if basis == evidence.Read {
+		return strides + 1
+	} else if basis == evidence.Missing {
 		state := &s.store.Sensors[sensor]
 		if !state.Promise.Live() || state.Promise.Lo == state.Promise.Hi {
 			return strides + 1

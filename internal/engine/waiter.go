@@ -56,7 +56,8 @@ func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 		w.notBefore = max(now, e.since(now, ask.Request.SampledAfter).Add(scaled(e.longestPeriod(l), 1.002)))
 	}
 	e.pending++
-	e.unconfirmed = true
+	e.load.add(queryWork)
+	e.confirmBy = min(e.confirmBy, e.confirmedAt.Add(min(confirmEvery, ask.Left/32)))
 	e.enqueue(l, w)
 }
 

@@ -54,10 +54,14 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 			brokeRate(sensor)
 		}
 	}
+	healthChanged := len(f.Health) > 0
 	for i := range f.Reports {
 		r := &f.Reports[i]
-		loseRate(first+int32(r.Sensor), r.RateBroken)
-		s.report(first+int32(r.Sensor), r)
+		index := first + int32(r.Sensor)
+		wasBad := s.Sensors[index].Bad
+		loseRate(index, r.RateBroken)
+		s.report(index, r)
+		healthChanged = healthChanged || s.Sensors[index].Bad != wasBad
 	}
 	for i := range f.Promises {
 		index := first + int32(f.Promises[i].Sensor)
@@ -75,6 +79,9 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 			health.Lag = s.Inventory.Sensors[first+int32(health.Sensor)].Latency / 2
 		}
 		s.Sensors[first+int32(health.Sensor)].learn(arrived, health)
+	}
+	for b := state.FirstBank; b < state.EndBank && healthChanged; b++ {
+		s.summarize(&s.Banks[b])
 	}
 	if f.Vouch == nil {
 		return 0
@@ -145,7 +152,7 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 				through, behind = min(through, behind[0].Through), behind[1:]
 			}
 			if s.extend(bank, i, through) && cheapest != 1 {
-				if cost := s.Inventory.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
+				if cost := s.Sensors[i].cost; cheapest == 0 || cost < cheapest {
 					cheapest = cost
 				}
 			}
@@ -166,7 +173,7 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 	}
 	for k := from; k <= through; k++ {
 		band := sensor.Promise.At(k).Meet(sensor.Limits)
-		byRate, _ := sensor.widened(k, bank.Period)
+		byRate, _ := sensor.widened(k, bank)
 		if both := band.Meet(byRate); both.Lo <= both.Hi {
 			band = both
 		}

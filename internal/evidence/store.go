@@ -47,6 +47,7 @@ type Sensor struct {
 	latestSeq    uint32
 
 	Bad, OutOfService bool
+	cost              float64
 	// Lag is the typical one-way delay between the sensor and its station.
 	Lag time.Duration
 	// SilentSince is clock.Never unless the station has reported the sensor silent.
@@ -72,9 +73,14 @@ type Bank struct {
 	Station    int32
 	First, End int32
 	Period     time.Duration
-	// The bank's cells start at firstCell, one row for each of the last rowMask+1 samples.
-	firstCell int
-	rowMask   int64
+	// Troubled says that some sensor is silent, bad or out of service. SlowestLag is the longest Lag of any.
+	Troubled   bool
+	SlowestLag time.Duration
+	// trusted is how many samples a declared rate may stand in for.
+	trusted int64
+	// The bank has a row of cells for each of the last rowMask+1 samples. They start at firstCell, rowGap apart.
+	firstCell, rowGap int
+	rowMask           int64
 }
 
 // Station is what relates one station's samples to the leader's time.
@@ -99,19 +105,34 @@ type cell struct {
 func NewStore(inv *inventory.Inventory) *Store {
 	s := &Store{Inventory: inv, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations))}
 	s.Upsets = make([]uint32, len(inv.Stations))
-	cells := 0
 	for n, station := range inv.Stations {
 		firstBank := int32(len(s.Banks))
 		for first := station.First; first < station.End; {
 			bank := s.newBank(int32(n), first, station.End)
-			bank.firstCell = cells
-			cells += int(bank.rowMask+1) * int(bank.End-bank.First)
 			s.Banks, first = append(s.Banks, bank), bank.End
 		}
 		s.Stations[n] = Station{Vouched: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks))}
 	}
-	s.cells = make([]cell, cells)
+	s.layOutCells()
 	return s
+}
+
+// layOutCells puts the same row of neighbouring banks side by side, so that a question reads memory in order.
+func (s *Store) layOutCells() {
+	widths, next := map[int64]int{}, map[int64]int{}
+	for i := range s.Banks {
+		widths[s.Banks[i].rowMask] += int(s.Banks[i].End - s.Banks[i].First)
+	}
+	cells := 0
+	for i := range s.Banks {
+		bank := &s.Banks[i]
+		first, begun := next[bank.rowMask]
+		if bank.rowGap = widths[bank.rowMask]; !begun {
+			first, cells = cells, cells+int(bank.rowMask+1)*bank.rowGap
+		}
+		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
+	}
+	s.cells = make([]cell, cells)
 }
 
 func (s *Store) newBank(station, first, stationEnd int32) Bank {
@@ -119,28 +140,38 @@ func (s *Store) newBank(station, first, stationEnd int32) Bank {
 	for ; bank.End < stationEnd && s.Inventory.Sensors[bank.End].Period == bank.Period; bank.End++ {
 		row := &s.Inventory.Sensors[bank.End]
 		s.Sensors[bank.End] = Sensor{
-			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits,
+			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, cost: row.Cost,
 			Step:         wire.MaxStep(row.MaxRate, row.Period, row.Limits.Lo, row.Limits.Hi),
 			OutOfService: row.OutOfService != "", Lag: row.Latency / 2, SilentSince: clock.Never,
 		}
 	}
 	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
+	bank.trusted = int64(Overdue / bank.Period)
+	s.summarize(&bank)
 	return bank
+}
+
+func (s *Store) summarize(bank *Bank) {
+	bank.Troubled, bank.SlowestLag = false, 0
+	for i := bank.First; i < bank.End; i++ {
+		sensor := &s.Sensors[i]
+		bank.Troubled = bank.Troubled || sensor.Bad || sensor.OutOfService || sensor.SilentSince != clock.Never
+		bank.SlowestLag = max(bank.SlowestLag, sensor.Lag)
+	}
 }
 
 // row returns the cells in which the bank keeps sample k.
 func (s *Store) row(bank *Bank, k int64) []cell {
-	size := int(bank.End - bank.First)
-	first := bank.firstCell + int(k&bank.rowMask)*size
-	return s.cells[first : first+size]
+	first := bank.firstCell + int(k&bank.rowMask)*bank.rowGap
+	return s.cells[first : first+int(bank.End-bank.First)]
 }
 
 func (c *cell) holds(k int64) bool { return c.sample == uint32(k) && c.mark != 0 }
 
 // widened is what the declared rate proves about sample k, given the latest evidence.
-func (sensor *Sensor) widened(k int64, period time.Duration) (interval.Interval, uint32) {
+func (sensor *Sensor) widened(k int64, bank *Bank) (interval.Interval, uint32) {
 	steps := max(k-sensor.LatestSample, sensor.LatestSample-k)
-	if sensor.latestSeq == 0 || math.IsInf(sensor.Step, 1) || steps > int64(Overdue/period) {
+	if sensor.latestSeq == 0 || math.IsInf(sensor.Step, 1) || steps > bank.trusted {
 		return sensor.Limits, 0
 	}
 	reach := sensor.Step * float64(steps)

@@ -19,7 +19,8 @@ type View struct {
 
 	store *Store
 	bank  *Bank
-	row   []cell
+	// row is the cells of sample Last, or nil unless that is the only sample that may be current.
+	row []cell
 }
 
 // View returns a bank as it was at an instant.
@@ -32,14 +33,14 @@ func (s *Store) View(bank int32, instant clock.Time) View {
 	earliest, latest := sampling.Theirs(instant)
 	last := latest.Sample(b.Period)
 	began := clock.StartOf(last, b.Period)
-	first := last
+	first, row := last, s.row(b, last)
 	if earliest < began {
-		first = earliest.Sample(b.Period)
+		first, row = earliest.Sample(b.Period), nil
 	}
 	return View{
 		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
 		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.Period))),
-		store: s, bank: b, row: s.row(b, last),
+		store: s, bank: b, row: row,
 	}
 }
 
@@ -58,12 +59,23 @@ const (
 // At returns an interval that holds the sensor's value at the view's instant,
 // and the Seq of the newest report that it rests on, which is zero for none.
 func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
-	if v.First == v.Last && v.Known {
-		if c := &v.row[sensor-v.bank.First]; c.holds(v.Last) {
-			return c.Interval, Basis(c.mark & 1), c.mark >> 1
-		}
+	if v.row == nil {
+		return v.hull(sensor)
 	}
-	return v.hull(sensor)
+	if c := &v.row[sensor-v.bank.First]; c.holds(v.Last) {
+		return c.Interval, Basis(c.mark & 1), c.mark >> 1
+	}
+	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.bank)
+	return widened, Missing, seq
+}
+
+// Held is the commonest case of At, small enough to be inlined. If it reports false, only At can tell.
+func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
+	if v.row == nil {
+		return interval.Interval{}, Missing, false
+	}
+	c := &v.row[sensor-v.bank.First]
+	return c.Interval, Basis(c.mark & 1), c.holds(v.Last)
 }
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
@@ -77,7 +89,7 @@ func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest
 		basis, seq := Basis(c.mark&1), c.mark>>1
 		if !c.holds(k) {
 			basis = Missing
-			if c.Interval, seq = state.widened(k, v.bank.Period); seq == 0 {
+			if c.Interval, seq = state.widened(k, v.bank); seq == 0 {
 				return state.Limits, Missing, 0
 			}
 		}

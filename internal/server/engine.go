@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	tickEvery = time.Millisecond
+	// A follower has only its timeouts to look after.
+	tickEvery, followerTickEvery = time.Millisecond, 5 * time.Millisecond
 	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
 	askQueue = 4096
 	// inputQueue is short: a full one only stops reading from a socket.
@@ -65,7 +66,11 @@ func (e *engine) run() {
 	ticks := time.NewTicker(tickEvery)
 	defer ticks.Stop()
 	var nextWallClock clock.Time
-	for {
+	for every := tickEvery; ; {
+		if wanted := e.tickEvery(); wanted != every {
+			every = wanted
+			ticks.Reset(every)
+		}
 		if now := clock.Now(); now >= nextWallClock {
 			e.node.SetWallClock(now, time.Now().UnixMilli())
 			nextWallClock = now.Add(time.Second)
@@ -88,6 +93,13 @@ func (e *engine) run() {
 		e.node.Tick(now)
 		e.beat.Store(int64(now))
 	}
+}
+
+func (e *engine) tickEvery() time.Duration {
+	if e.Leader() == e.self {
+		return tickEvery
+	}
+	return followerTickEvery
 }
 
 // take reads the clock for each input, because the node relies on now being no earlier than the input's arrival.
