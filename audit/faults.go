@@ -62,7 +62,9 @@ func (a *audit) findLeaders() {
 		}
 		failures := map[int]int{}
 		for _, e := range a.exchanges {
-			if e.Sent < f.At || e.Sent > f.end() || e.reply != nil && e.reply.fromEvidence() && e.Received <= e.due() {
+			// Followers refuse too while they lack a leader, so only an isolated server is known by its refusals.
+			served := e.reply != nil && e.Received <= e.due() && (f.Kind != "isolate" || e.reply.fromEvidence())
+			if served || e.Sent < f.At || e.Sent > f.end() {
 				continue
 			}
 			if !slices.ContainsFunc(a.serverFaults, func(other *fault) bool {
