@@ -113,7 +113,7 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 			return s.awaitingProbe(state, last, retry)
 		}
 	}
-	if basis == evidence.Missing && state.Promise.Live() && (s.view.Last > state.LatestSample || state.Latest == state.Limits) {
+	if basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start && (s.view.Last > state.LatestSample || state.Latest == state.Limits) {
 		return s.awaitingVouch(state, have)
 	}
 	if scaled(s.roundTrip(state, s.bank.Station), luckyTrip) > s.deadline {
@@ -180,14 +180,9 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		expect = have
 	}
 	o := outlook{prospect: vouching, expect: expect}
-	signalTime := scaled(state.Lag, signalTail) + slack
-	heardBy := s.view.Began.Add(max(signalTime, s.deadline/3))
+	heardBy := s.view.Began.Add(max(scaled(state.Lag, signalTail)+slack, s.deadline/3))
 	if s.store.Stations[s.bank.Station].Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
 		due, coming := s.vouchDue(s.now, s.bank, &s.view)
-		// A promise of no width is more likely to end in a push than to need a vouch.
-		if pushedBy := s.view.Began.Add(signalTime); !coming && expect.Lo == expect.Hi && s.now < pushedBy {
-			due, coming = pushedBy, true
-		}
 		if o.solicit = !coming; coming {
 			o.changes = due
 		} else {

@@ -70,9 +70,13 @@ type tally struct {
 	proven, expected interval.Interval
 	blocked          interval.Interval
 	magnitude        float64
+	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
+	atLimits float64
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
+	// faltering counts the blockers that have only just gone quiet.
+	faltering int32
 }
 
 func (a arithmetic) empty() tally {
@@ -82,12 +86,14 @@ func (a arithmetic) empty() tally {
 func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
+	t.atLimits += u.atLimits
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
 	t.blockers += u.blockers
 	t.unreachable += u.unreachable
 	t.spent += u.spent
+	t.faltering += u.faltering
 }
 
 // waiting reports whether the tally may improve with nothing more being sent.
@@ -142,7 +148,9 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 			if unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
 				e.unbilled += outlookWork
 				o := s.outlook(sensor, have, basis)
-				out.include(a, now, term, &o)
+				if out.include(a, now, term, &o); o.blocks() && !a.extreme {
+					out.atLimits += a.term(e.store.Sensors[sensor].Limits).Width()
+				}
 				continue
 			}
 			out.changes = min(out.changes, s.replyDue)
@@ -173,6 +181,9 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 			t.spent++
 		default:
 		}
+		if o.why == api.WhySilent && now.Sub(o.silentSince) < spreadTime {
+			t.faltering++
+		}
 		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {
 			t.unreachable++
 		}
@@ -202,7 +213,7 @@ func (s *setting) strideFor(q *query.Question, p *part, sensor int32, have inter
 		return strides + 1
 	} else if basis == evidence.Missing {
 		state := &s.store.Sensors[sensor]
-		if !state.Promise.Live() || state.Promise.Lo == state.Promise.Hi {
+		if !state.Promise.Live() {
 			return strides + 1
 		}
 		have = state.Latest

@@ -43,12 +43,30 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	} else if a.question.Aggregate != query.Count {
 		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
 	}
-	// If the blockers leave room for an answer, the others must make up for them. If not, a refusal is
-	// still worth having only with the others tight.
-	if room := allowed - (joined.Width() - t.expected.Width()); room >= 0 {
-		allowed = min(allowed, room)
+	return max(0, g.total.room(a, allowed)-rounding)
+}
+
+const (
+	// smallFavour is the share of an accuracy that the other sensors always make up for blockers.
+	smallFavour = 0.15
+	// largeFavour is the most that they make up within spreadTime of several going quiet, as more are likely to follow.
+	largeFavour, spreadTime = 0.6, 700 * time.Millisecond
+)
+
+// room is how much of the allowed width is left for the sensors that do not block.
+//
+// They make up for the blockers if that gives an answer however little the blockers tell. They do not if
+// it works only at this instant, because a slow sensor happened to be heard: that can cost a probe of
+// nearly all of them in every sample. Without an answer, they must still be tight for the refusal.
+func (t *tally) room(a arithmetic, allowed float64) float64 {
+	taken := a.join(t.expected, t.blocked).Width() - t.expected.Width()
+	if t.faltering > 1 && taken > largeFavour*allowed && !a.extreme && a.question.Aggregate != query.Count {
+		return allowed
 	}
-	return max(0, allowed-rounding)
+	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed || t.spent == t.blockers) {
+		return allowed - taken
+	}
+	return allowed
 }
 
 func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interval, batches int) float64 {
@@ -97,12 +115,14 @@ func (e *Engine) noteDemand(now clock.Time, r *round, g *group, w *waiter) {
 			width /= 2
 		}
 	}
-	width *= a.scale(g)
+	if width *= a.scale(g); g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
+		width = g.total.room(a, width)
+	}
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them
 	// only if it could pay for the worst case.
 	if w.account != nil && w.account.budget < g.streamingCost {
 		width = max(width, joined.Width())
 	}
 	deadline := time.Duration(w.ask.Request.DeadlineMs) * time.Millisecond
-	e.policy.Asked(now, w.question, w.question.Sets[g.index], width, deadline, a.mirror(joined))
+	e.policy.Asked(now, w.question, w.question.Sets[g.index], width, deadline)
 }

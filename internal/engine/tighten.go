@@ -9,11 +9,14 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/plan"
+	"halden.example/bracket/internal/query"
 )
 
 const (
 	// maxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
 	maxBatches = 3
+	// safetyPremium is how many times dearer a plan may be, for using only sensors that are sure to reply in time.
+	safetyPremium = 2
 	// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
 	renewEvery = time.Second
 )
@@ -71,17 +74,17 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			return false
 		}
 		chosen, partial := e.choose(now, r, g, target, batches)
-		cost := 0.0
-		for _, c := range chosen {
-			cost += c.Cost
-		}
+		cost, dearest := costOf(chosen), 0.0
 		if !payer.account.spend(cost) {
 			payer.overdrawn, r.unsent = true, true
 			continue
 		}
 		for _, c := range chosen {
 			e.probe(now, r.instant, c.Sensor)
-			r.probed = append(r.probed, c.Sensor)
+			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost)
+		}
+		if q := r.lane.question; q.Aggregate == query.Count && payer.account == nil {
+			e.policy.Probed(now, q, q.Sets[g.index], dearest)
 		}
 		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost
 		e.readLoose(now, r, g)
@@ -127,15 +130,35 @@ func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batc
 		}
 		return e.candidates, batches > 1
 	}
-	need := g.total.expected.Width() - target
 	if target == 0 {
 		return e.candidates, false
-	} else if safeGain >= need {
-		chosen, _ = plan.Cover(e.candidates[:safe], need)
-		return chosen, false
 	}
-	risky, _ := plan.Cover(e.candidates[safe:], need-safeGain)
-	return append(e.candidates[:safe], risky...), false
+	return cover(e.candidates, safe, safeGain, g.total.expected.Width()-target), false
+}
+
+// cover picks from candidates, of which the first safe are sure to reply in time, and the rest only likely to.
+func cover(candidates []plan.Candidate, safe int, safeGain, need float64) []plan.Candidate {
+	if safeGain < need {
+		risky, _ := plan.Cover(candidates[safe:], need-safeGain)
+		return append(candidates[:safe], risky...)
+	}
+	sure, price := plan.Cover(candidates[:safe], need)
+	if !slices.ContainsFunc(candidates[safe:], func(c plan.Candidate) bool { return safetyPremium*c.Cost < price*min(c.Gain, need) }) {
+		return sure
+	}
+	// Making up for one wide, slow sensor can take hundreds of probes, and again in every sample until it is probed.
+	sure = slices.Clone(sure)
+	if cheapest, _ := plan.Cover(candidates, need); safetyPremium*costOf(cheapest) < costOf(sure) {
+		return cheapest
+	}
+	return sure
+}
+
+func costOf(chosen []plan.Candidate) (cost float64) {
+	for _, c := range chosen {
+		cost += c.Cost
+	}
+	return cost
 }
 
 // blockedFor reports whether the blockers will keep a waiter that has no budget from being met.

@@ -137,7 +137,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
 	}
 	if r.Seq > sensor.Seq {
-		sensor.Seq, sensor.Promise, sensor.Bad = r.Seq, r.Promise, bad
+		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Bad = r.Seq, r.Promise, r.Profile, bad
 	}
 }
 

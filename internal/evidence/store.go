@@ -53,6 +53,8 @@ type Sensor struct {
 	// SilentSince is clock.Never unless the station has reported the sensor silent.
 	SilentSince clock.Time
 	Promise     wire.Promise
+	// Profile came with the latest report.
+	Profile wire.Profile
 	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
 	offer wire.Promise
 }

@@ -1,9 +1,13 @@
 package sensor
 
-import "math"
+import (
+	"math"
 
-// historyLen bounds how far back a probe can reach.
-const historyLen = 32
+	"halden.example/bracket/internal/shape"
+)
+
+// historyLen bounds how far back a probe can reach. It is a power of two.
+const historyLen = shape.History
 
 // history is the last samples. A sample that was bad, or was never taken, is NaN.
 type history struct {
@@ -33,6 +37,16 @@ func (h *history) at(k int64) float64 {
 		return math.NaN()
 	}
 	return h.values[k&(historyLen-1)]
+}
+
+// good fills buffer with the latest run of good samples, oldest first.
+func (h *history) good(buffer *[historyLen]float64) []float64 {
+	first := historyLen
+	for k := h.latest; !math.IsNaN(h.at(k)); k-- {
+		first--
+		buffer[first] = h.at(k)
+	}
+	return buffer[first:]
 }
 
 // since copies the samples from k on, as far as they are kept.

@@ -25,7 +25,6 @@ type Sensor struct {
 	// awaited is a probe for a sample that has not been taken yet.
 	awaited *wire.Command
 	terms   wire.Terms
-	profile wire.Profile
 	history history
 }
 
@@ -107,8 +106,12 @@ func (s *Sensor) report(from int64, pushed bool) *wire.Report {
 	k := s.history.latest
 	s.seq++
 	s.promise = wire.Promise{}
+	var profile wire.Profile
 	if !s.bad {
-		if promise, ok := shape.Choose(&s.terms, &s.profile, s.limits, k, s.history.at(k)); ok {
+		if s.terms.Rule == wire.Priced {
+			profile = shape.Learn(s.history.good(new([historyLen]float64)), s.limits)
+		}
+		if promise, ok := shape.Choose(&s.terms, &profile, s.limits, k, s.history.at(k)); ok {
 			s.promise = promise
 			s.promise.Number = 2 * s.seq
 		}
@@ -116,6 +119,6 @@ func (s *Sensor) report(from int64, pushed bool) *wire.Report {
 	return &wire.Report{
 		Sensor: s.index, Seq: s.seq, Pushed: pushed,
 		Sample: k, Values: s.history.since(min(from, k-recentSamples+1)),
-		Promise: s.promise, Profile: s.profile, RateBroken: s.rateBroken,
+		Promise: s.promise, Profile: profile, RateBroken: s.rateBroken,
 	}
 }

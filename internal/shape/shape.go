@@ -3,13 +3,143 @@
 package shape
 
 import (
+	"math"
+	"sort"
+
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
-// Choose returns a promise that holds value at sample k, with no Number yet. It returns false for no promise.
-func Choose(terms *wire.Terms, _ *wire.Profile, _ interval.Interval, k int64, value float64) (wire.Promise, bool) {
+const (
+	// calmRate is a rate of exits that is too low to matter much.
+	calmRate = 0.01
+	// A band starts narrow only if it is left less often than rampBelow, and narrowing it raises that about as it would
+	// for a random walk. It then takes rampShare of its expected life to grow halfway, to rampWidth times the steady width.
+	rampBelow, rampSteep = 0.15, 3
+	rampShare, rampWidth = 0.055, 1.1
+	// floorShare of its lead over the cut is what a sensor gives up, in case the min rises.
+	// It keeps all of a lead that is under floorMargin of a calm half-width.
+	floorShare, floorMargin = 0.4, 0.1
+)
+
+// Choose returns a promise for a sensor that read value at sample k, with no Number yet. It returns false for no promise.
+func Choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int64, value float64) (wire.Promise, bool) {
 	half := terms.Width / 2
 	promise := wire.Promise{Start: k, Lo: value - half, Hi: value + half, Shrink: terms.Shrink, PushUntil: wire.Forever}
-	return promise, terms.Rule != wire.NoPromise
+	if terms.Rule != wire.Priced {
+		return promise, terms.Rule != wire.NoPromise
+	}
+	if !Known(p) {
+		return promise, false
+	}
+	promise.PushUntil = k + terms.PushFor
+	band := limits
+	if half > 0 {
+		band = interval.Interval{Lo: promise.Lo, Hi: promise.Hi}
+	}
+	if len(terms.Marks) == 0 && len(terms.Extremes) == 0 {
+		return byWidth(promise, terms, p, value), true
+	}
+	if len(terms.Marks) > 0 || terms.Price > 0 {
+		band = band.Meet(priced(terms, p, limits, value))
+	}
+	for i := range terms.Extremes {
+		if e := &terms.Extremes[i]; e.Max {
+			band = band.Meet(aboveCut(e, p, -value).Negate())
+		} else {
+			band = band.Meet(aboveCut(e, p, value))
+		}
+	}
+	promise.Lo, promise.Hi = band.Lo, band.Hi
+	return promise, band.Contains(value)
+}
+
+// byWidth completes a promise when only its width matters, so that it is free to move, or to leave out a stray value.
+func byWidth(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value float64) wire.Promise {
+	half := terms.Width / 2
+	if terms.Price > 0 {
+		option := Cheapest(p, terms.Price)
+		if h := option.Haunt; h != nil {
+			if promise.Lo, promise.Hi = h.Lo, h.Hi; value < h.Lo || value > h.Hi {
+				promise.Start++
+			}
+			return promise
+		}
+		half = option.Width / 2
+		// A wandering value takes time to get far, so its band can start narrow and end a little wider.
+		if half > 0 && option.Exits < rampBelow && ExitRate(p, 0.6*half) < rampSteep*option.Exits {
+			half, promise.Ramp = rampWidth*half, min(rampShare/option.Exits, 8)
+		}
+	} else if half == 0 {
+		half = halfFor(p, calmRate/4)
+	}
+	promise.Lo, promise.Hi, promise.Slope = value-half, value+half, p.Trend
+	return promise
+}
+
+// priced chooses each end of the band by itself: the exits through it, against the width and the marks that it takes in.
+func priced(terms *wire.Terms, p *wire.Profile, limits interval.Interval, value float64) interval.Interval {
+	above := sort.Search(len(terms.Marks), func(i int) bool { return terms.Marks[i].At >= value })
+	return interval.Interval{Lo: edge(terms, p, value, limits.Lo, above-1, -1), Hi: edge(terms, p, value, limits.Hi, above, 1)}
+}
+
+// edge walks from the value towards a limit, past the profile's rungs and the marks from the given one on.
+func edge(terms *wire.Terms, p *wire.Profile, value, limit float64, mark, direction int) float64 {
+	sign := float64(direction)
+	best, least := value, math.Inf(1)
+	holding, rung := 0.0, p.Least
+	for at, last := value, false; ; {
+		distance := math.Abs(at - value)
+		exits := 0.0
+		if at != limit {
+			exits = ExitRate(p, distance) / 2
+			if drift := sign * p.Trend; drift > 0 {
+				exits += drift / (distance + drift)
+			}
+		}
+		held := holding + terms.Price*distance
+		if exits+held < least {
+			best, least = at, exits+held
+		}
+		if held >= least || at == limit {
+			return best
+		}
+		if last {
+			holding, mark = holding+float64(terms.Marks[mark].Rate), mark+direction
+		}
+		for rung <= distance*1.01 {
+			rung *= max(p.Ratio, 1.1)
+		}
+		if at, last = value+sign*rung, false; sign*at >= sign*limit || at == value {
+			at = limit
+		}
+		if mark >= 0 && mark < len(terms.Marks) {
+			short := terms.Marks[mark].At
+			if direction < 0 {
+				short = math.Nextafter(short, math.Inf(1))
+			}
+			if sign*short <= sign*at {
+				at, last = short, true
+			}
+		}
+	}
+}
+
+// aboveCut is the band that serves a min.
+func aboveCut(e *wire.Extreme, p *wire.Profile, value float64) interval.Interval {
+	calm := halfFor(p, calmRate) + math.Abs(p.Trend)/math.Sqrt(calmRate)
+	if value < e.Bar {
+		// A witness keeps its ceiling within reach of the others' floors if it can, since raising those takes probes.
+		floor := min(max(e.Floor, value-0.8*e.Accuracy), value-e.Accuracy/2)
+		return interval.Interval{Lo: floor, Hi: max(value, floor+e.Accuracy*(1-1e-9))}
+	}
+	floor := value - 1.5*calm
+	if cut := e.Cut; !math.IsInf(cut, -1) {
+		if value > e.Usual+floorMargin*calm {
+			cut = e.Usual
+		}
+		floor = min(value, cut+floorShare*max(0, value-cut-floorMargin*calm))
+	}
+	// The loose ceiling bounds the min if the witness is lost, and reports the end of a dip.
+	return interval.Interval{Lo: floor, Hi: value + 3*calm + (value - floor)}
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// lagMemory is how many signals the lag is averaged over.
 	lagMemory = 8
-	// A lag this many times longer or shorter than usual is a changed link, not jitter.
-	lagJump    = 2.5
+	// Two lags in a row that are this many times off the usual, or one that is as far off again, mean a changed link.
+	oddLag     = 2.0
 	lagFloor   = 5 * time.Millisecond
 	minSilence = 500 * time.Millisecond
 	// probeRetry is how long a repeat of a probe counts as a duplicate.
@@ -29,6 +29,8 @@ type member struct {
 	heard   int64
 	lag     time.Duration
 	signals int
+	// odd is +1 or -1 if the last lag was oddly long or short.
+	odd int8
 	// early is a signal that overtook the report of its promise.
 	early wire.Signal
 	// late is set while the sensor is not worth holding a vouch back for.
@@ -57,9 +59,17 @@ func newMember(period time.Duration, sampling clock.Time) member {
 // learnLag notes that sample k was heard of at the given time.
 func (m *member) learnLag(k int64, sampling clock.Time) {
 	lag := max(0, sampling.Sub(clock.StartOf(k, m.period)))
-	if ratio := float64(lag+lagFloor) / float64(m.lag+lagFloor); ratio > lagJump || ratio < 1/lagJump {
-		m.signals = 0
+	ratio := float64(lag+lagFloor) / float64(m.lag+lagFloor)
+	odd := int8(0)
+	if ratio > oddLag {
+		odd = 1
+	} else if ratio < 1/oddLag {
+		odd = -1
 	}
+	if odd != 0 && odd == m.odd || ratio > oddLag*oddLag || ratio < 1/(oddLag*oddLag) {
+		m.signals, odd = 0, 0
+	}
+	m.odd = odd
 	m.signals = min(m.signals+1, lagMemory)
 	m.lag += (lag - m.lag) / time.Duration(m.signals)
 }
@@ -129,7 +139,7 @@ func (m *member) silentFor(sampling clock.Time) time.Duration {
 
 // recovered reports whether the server thinks the sensor much worse off than it is, and so would never ask.
 func (m *member) recovered(sampling clock.Time) bool {
-	return m.toldSilent && m.silentFor(sampling) == 0 || float64(m.toldLag) > lagJump*float64(m.lag+4*lagFloor)
+	return m.toldSilent && m.silentFor(sampling) == 0 || float64(m.toldLag) > oddLag*float64(m.lag+4*lagFloor)
 }
 
 // health returns the sensor's health, and whether it differs enough from what the server was last told.

@@ -209,6 +209,72 @@ func (z *Down) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Extreme) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendBool(o, z.Max)
+	o = msgp.AppendFloat64(o, z.Accuracy)
+	o = msgp.AppendFloat64(o, z.Cut)
+	o = msgp.AppendFloat64(o, z.Usual)
+	o = msgp.AppendFloat64(o, z.Bar)
+	o = msgp.AppendFloat64(o, z.Floor)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Extreme) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Max, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Max")
+		return
+	}
+	z.Accuracy, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Accuracy")
+		return
+	}
+	z.Cut, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
+	z.Usual, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Usual")
+		return
+	}
+	z.Bar, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bar")
+		return
+	}
+	z.Floor, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Floor")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Extreme) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
@@ -539,6 +605,54 @@ func (z *Frame) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Haunt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendFloat64(o, z.Lo)
+	o = msgp.AppendFloat64(o, z.Hi)
+	o = msgp.AppendUint8(o, z.Exits)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lo")
+		return
+	}
+	z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hi")
+		return
+	}
+	z.Exits, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exits")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Haunt) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -595,6 +709,48 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Health) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Mark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendFloat64(o, z.At)
+	o = msgp.AppendFloat32(o, z.Rate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.At, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	z.Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rate")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Mark) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float32Size
 	return
 }
 
@@ -782,11 +938,26 @@ func (z *Order) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Profile) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint16(o, z.Samples)
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendFloat64(o, z.Trend)
+	o = msgp.AppendFloat64(o, z.Least)
+	o = msgp.AppendFloat64(o, z.Ratio)
+	o = msgp.AppendUint8(o, z.Still)
+	o = msgp.AppendArrayHeader(o, uint32(Rungs))
+	for za0001 := range z.Exits {
+		o = msgp.AppendUint8(o, z.Exits[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.Haunts {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendFloat64(o, z.Haunts[za0002].Lo)
+		o = msgp.AppendFloat64(o, z.Haunts[za0002].Hi)
+		o = msgp.AppendUint8(o, z.Haunts[za0002].Exits)
+	}
 	return
 }
 
@@ -798,36 +969,106 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
-	z.Samples, bts, err = msgp.ReadUint16Bytes(bts)
+	z.Trend, bts, err = msgp.ReadFloat64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Samples")
+		err = msgp.WrapError(err, "Trend")
 		return
+	}
+	z.Least, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Least")
+		return
+	}
+	z.Ratio, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ratio")
+		return
+	}
+	z.Still, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Still")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exits")
+		return
+	}
+	if zb0002 != uint32(Rungs) {
+		err = msgp.ArrayError{Wanted: uint32(Rungs), Got: zb0002}
+		return
+	}
+	for za0001 := range z.Exits {
+		z.Exits[za0001], bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exits", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Haunts")
+		return
+	}
+	if zb0003 != uint32(3) {
+		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
+		return
+	}
+	for za0002 := range z.Haunts {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Haunts", za0002)
+			return
+		}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+			return
+		}
+		z.Haunts[za0002].Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Haunts", za0002, "Lo")
+			return
+		}
+		z.Haunts[za0002].Hi, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Haunts", za0002, "Hi")
+			return
+		}
+		z.Haunts[za0002].Exits, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Haunts", za0002, "Exits")
+			return
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Profile) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size
+func (z *Profile) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (3 * (13 + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Promise) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.Number)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendFloat64(o, z.Lo)
 	o = msgp.AppendFloat64(o, z.Hi)
 	o = msgp.AppendFloat64(o, z.Slope)
 	o = msgp.AppendFloat64(o, z.Shrink)
+	o = msgp.AppendFloat64(o, z.Ramp)
 	o = msgp.AppendInt64(o, z.PushUntil)
 	return
 }
@@ -840,8 +1081,8 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -874,6 +1115,11 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Shrink")
 		return
 	}
+	z.Ramp, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ramp")
+		return
+	}
 	z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "PushUntil")
@@ -885,7 +1131,7 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Promise) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size
 	return
 }
 
@@ -907,9 +1153,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Promise")
 		return
 	}
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint16(o, z.Profile.Samples)
+	o, err = z.Profile.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Profile")
+		return
+	}
 	o = msgp.AppendBool(o, z.RateBroken)
 	return
 }
@@ -973,19 +1221,9 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Promise")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Profile.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Profile")
-		return
-	}
-	if zb0003 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0003}
-		return
-	}
-	z.Profile.Samples, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Profile", "Samples")
 		return
 	}
 	z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
@@ -999,7 +1237,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + z.Promise.Msgsize() + 1 + msgp.Uint16Size + msgp.BoolSize
+	s = 1 + msgp.Uint16Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1225,13 +1463,30 @@ func (z *Standing) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Terms) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Terms) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint8(o, uint8(z.Rule))
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendFloat64(o, z.Shrink)
+	o = msgp.AppendFloat64(o, z.Price)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+	for za0001 := range z.Marks {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendFloat64(o, z.Marks[za0001].At)
+		o = msgp.AppendFloat32(o, z.Marks[za0001].Rate)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extremes)))
+	for za0002 := range z.Extremes {
+		o, err = z.Extremes[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Extremes", za0002)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.PushFor)
 	return
 }
 
@@ -1243,8 +1498,8 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	{
@@ -1266,13 +1521,86 @@ func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Shrink")
 		return
 	}
+	z.Price, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Price")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Marks")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Marks) >= int(zb0003) {
+		z.Marks = (z.Marks)[:zb0003]
+	} else {
+		z.Marks = make([]Mark, zb0003)
+	}
+	for za0001 := range z.Marks {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		z.Marks[za0001].At, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "At")
+			return
+		}
+		z.Marks[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marks", za0001, "Rate")
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Extremes")
+		return
+	}
+	if zb0005 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Extremes) >= int(zb0005) {
+		z.Extremes = (z.Extremes)[:zb0005]
+	} else {
+		z.Extremes = make([]Extreme, zb0005)
+	}
+	for za0002 := range z.Extremes {
+		bts, err = z.Extremes[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Extremes", za0002)
+			return
+		}
+	}
+	z.PushFor, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PushFor")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Terms) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Float64Size + msgp.Float64Size
+func (z *Terms) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (9 + msgp.Float64Size + msgp.Float32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Extremes {
+		s += z.Extremes[za0002].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -2,7 +2,7 @@ package wire
 
 import "halden.example/bracket/internal/interval"
 
-//msgp:tuple Promise Profile Terms
+//msgp:tuple Promise
 
 // Promise is a sensor's word that its samples stay inside a band, from sample Start until the first that does not.
 // It is a schedule, fixed in one contact. The zero Promise is no promise.
@@ -15,6 +15,8 @@ type Promise struct {
 	Slope  float64
 	// Shrink divides the band's width by 1 + Shrink*age.
 	Shrink float64
+	// Ramp is the age by which a band that starts at a fifth of its width has grown halfway to it.
+	Ramp float64
 	// PushUntil is the last sample at which leaving the band causes a push. Later, the promise just lapses.
 	PushUntil int64
 }
@@ -31,34 +33,16 @@ func (p *Promise) At(k int64) interval.Interval {
 	age := float64(k - p.Start)
 	shift := float64(p.Slope * age)
 	band := interval.Interval{Lo: p.Lo + shift, Hi: p.Hi + shift}
+	missing := 0.0
 	if p.Shrink != 0 {
 		lost := float64(p.Shrink * age)
-		inset := float64((p.Hi - p.Lo) / 2 * (lost / (1 + lost)))
+		missing = lost / (1 + lost)
+	} else if p.Ramp != 0 {
+		missing = 0.8 * p.Ramp / (age + p.Ramp)
+	}
+	if missing != 0 {
+		inset := float64((p.Hi - p.Lo) / 2 * missing)
 		band.Lo, band.Hi = band.Lo+inset, band.Hi-inset
 	}
 	return band
-}
-
-// Profile is what a sensor has learned about its own signal.
-type Profile struct {
-	Samples uint16
-}
-
-// Rule is the way in which a sensor chooses its next promise.
-type Rule uint8
-
-// The rules.
-const (
-	// NoPromise leaves the sensor at its physical limits.
-	NoPromise Rule = iota
-	// Stream pushes every sample.
-	Stream
-	// Centred promises Terms.Width around the value, and always pushes on leaving it.
-	Centred
-)
-
-// Terms tell a sensor how to choose its next promise.
-type Terms struct {
-	Rule          Rule
-	Width, Shrink float64
 }

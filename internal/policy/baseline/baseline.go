@@ -9,14 +9,13 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
 // Policy has the methods of policy.Policy.
 type Policy interface {
-	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration, known interval.Interval)
+	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
 	Renewals(now clock.Time) []int32
 }

@@ -2,6 +2,7 @@ package baseline
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -56,7 +56,7 @@ func TestFixedTerms(t *testing.T) {
 	for spec, want := range map[string]wire.Terms{
 		"poll": {Rule: wire.NoPromise}, "stream": {Rule: wire.Stream}, "deadband:0.25": {Rule: wire.Centred, Width: 25},
 	} {
-		if got := start(t, spec).Terms(0, 1, true); got != want {
+		if got := start(t, spec).Terms(0, 1, true); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v", spec, got)
 		}
 	}
@@ -81,8 +81,8 @@ func TestFiltersMoveWidthToTheSensorThatPushes(t *testing.T) {
 	var widths [3]float64
 	for s := range 20 {
 		now := second(s)
-		p.Asked(now, sum, left, 8, time.Second, interval.Interval{})
-		p.Asked(now, sum, right, 20, time.Second, interval.Interval{})
+		p.Asked(now, sum, left, 8, time.Second)
+		p.Asked(now, sum, right, 20, time.Second)
 		if told := p.Renewals(now); s > 0 && !slices.Contains(told, 0) {
 			t.Fatalf("second %d: only %v were told to grow", s, told)
 		}

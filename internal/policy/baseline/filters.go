@@ -8,7 +8,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -60,7 +59,7 @@ func newFilters(store *evidence.Store, v values) Policy {
 	}
 }
 
-func (f *filters) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, _ time.Duration, _ interval.Interval) {
+func (f *filters) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, _ time.Duration) {
 	if q.Aggregate != query.Sum && q.Aggregate != query.Avg {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -42,7 +41,7 @@ func (d *deadband) Terms(_ clock.Time, sensor int32, _ bool) wire.Terms {
 
 type ignoresDemand struct{}
 
-func (ignoresDemand) Asked(clock.Time, *query.Question, *query.Set, float64, time.Duration, interval.Interval) {
+func (ignoresDemand) Asked(clock.Time, *query.Question, *query.Set, float64, time.Duration) {
 }
 
 // census is for policies that want a promise from every sensor, whatever is asked.

@@ -1,0 +1,30 @@
+package shaped
+
+import "slices"
+
+// carriers lists the sensors that should hold a promise although nobody asks about them. A vouch costs as much
+// as the cheapest sensor that it speaks for, so in a bank that is vouched for, the cheapest is worth one contact.
+func (p *Policy) carriers() (sensors []int32) {
+	rows := p.store.Inventory.Sensors
+	for b, demands := range p.byBank {
+		if !slices.ContainsFunc(demands, func(d *demand) bool { return d.standing }) {
+			continue
+		}
+		bank := &p.store.Banks[b]
+		cheapest, promised := bank.First, int32(-1)
+		for i := bank.First; i < bank.End; i++ {
+			if rows[i].Cost < rows[cheapest].Cost {
+				cheapest = i
+			}
+			if p.store.Sensors[i].Promise.Live() && (promised < 0 || rows[i].Cost < rows[promised].Cost) {
+				if promised = i; rows[i].Cost == 1 {
+					break
+				}
+			}
+		}
+		if promised >= 0 && rows[cheapest].Cost < rows[promised].Cost {
+			sensors = append(sensors, cheapest)
+		}
+	}
+	return sensors
+}

@@ -1,0 +1,170 @@
+// Package shaped is the default policy. It turns the questions being asked into prices,
+// and lets each sensor take the promise that is cheapest for it at those prices.
+package shaped
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// maxPerBank bounds the demands that one bank's sensors serve. The rarest give way.
+	maxPerBank = 48
+	// maxExtremes bounds the size of the terms.
+	maxExtremes = 4
+)
+
+// Policy keeps no state that a new leader cannot learn again in a few samples.
+type Policy struct {
+	store   *evidence.Store
+	demands map[key]*demand
+	// byBank lists the demands that have members in each bank.
+	byBank [][]*demand
+	// all is the demands in a fixed order, and unwitnessed the mins and maxes among them that lack a witness.
+	all, unwitnessed []*demand
+	// stale is the sensors whose promises are worth a contact to narrow.
+	stale     []int32
+	nextSweep clock.Time
+}
+
+type key struct {
+	set  string
+	kind query.Aggregate
+}
+
+// New returns a policy that has seen no demand.
+func New(store *evidence.Store) *Policy {
+	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]*demand, len(store.Banks))}
+}
+
+// Asked notes a query.
+func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration) {
+	d := p.demandFor(now, q, set)
+	d.asked(now, width, deadline)
+	switch d.kind {
+	case query.Count:
+		d.thresholds.asked(now, q.Test)
+	case query.Min, query.Max:
+		if !d.cut.listed && !d.cut.witnessed {
+			d.cut.listed, p.unwitnessed = true, append(p.unwitnessed, d)
+		}
+	default:
+	}
+}
+
+// Probed notes what a count's slack was worth.
+func (p *Policy) Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64) {
+	p.demandFor(now, q, set).thresholds.probed(q.Test, dearest)
+}
+
+func (p *Policy) demandFor(now clock.Time, q *query.Question, set *query.Set) *demand {
+	k := key{set.Key, q.Aggregate}
+	if k.kind == query.Avg {
+		k.kind = query.Sum
+	}
+	d := p.demands[k]
+	if d == nil {
+		d = newDemand(now, k, set.Members, p.store)
+		p.demands[k], p.all = d, append(p.all, d)
+	}
+	if !d.attached && now >= d.attachAt {
+		p.attach(now, d)
+	}
+	return d
+}
+
+func (p *Policy) attach(now clock.Time, d *demand) {
+	d.attached, d.attachAt = true, now.Add(window*d.period)
+	for _, bank := range d.banks {
+		list := p.byBank[bank]
+		if slices.Contains(list, d) {
+			continue
+		}
+		if len(list) < maxPerBank {
+			p.byBank[bank] = append(list, d)
+			continue
+		}
+		stalest := 0
+		for i, other := range list {
+			if other.last < list[stalest].last {
+				stalest = i
+			}
+		}
+		list[stalest].attached, list[stalest] = false, d
+	}
+}
+
+// serving calls visit with each demand that the sensor serves.
+func (p *Policy) serving(sensor int32, visit func(*demand)) {
+	for _, d := range p.byBank[p.store.Sensors[sensor].Bank] {
+		if d.includes(sensor) {
+			visit(d)
+		}
+	}
+}
+
+// Terms sums up all that is asked of one sensor.
+func (p *Policy) Terms(now clock.Time, sensor int32, _ bool) wire.Terms {
+	state, cost := &p.store.Sensors[sensor], p.store.Inventory.Sensors[sensor].Cost
+	period := p.store.Banks[state.Bank].Period
+	terms := wire.Terms{Rule: wire.Priced}
+	var occasional *demand
+	standing := false
+	p.serving(sensor, func(d *demand) {
+		d.review(now)
+		terms.PushFor = max(terms.PushFor, int64(d.lease(now, state)/period))
+		if d.kind == query.Count {
+			d.thresholds.addTo(&terms, now, state, cost, period)
+		} else if d.standing {
+			standing = true
+			p.addTo(&terms, now, d, sensor)
+		} else if occasional == nil || d.last > occasional.last {
+			occasional = d
+		}
+	})
+	// A promise that causes no pushes is free to keep, so it may as well suit the question most likely to return.
+	if occasional != nil && !standing && terms.PushFor == 0 {
+		p.addTo(&terms, now, occasional, sensor)
+	}
+	return terms
+}
+
+func (p *Policy) addTo(terms *wire.Terms, now clock.Time, d *demand, sensor int32) {
+	if d.kind == query.Sum {
+		p.addPrice(terms, now, d, sensor)
+	} else if len(terms.Extremes) < maxExtremes {
+		terms.Extremes = append(terms.Extremes, p.extreme(now, d, sensor))
+	}
+}
+
+// Renewals appoints a witness for each min or max that has none, and forgets old demand.
+func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
+	sensors, p.stale = p.stale, nil
+	p.unwitnessed = slices.DeleteFunc(p.unwitnessed, func(d *demand) bool {
+		if sensor, ok := p.bestWitness(now, d); ok {
+			sensors = append(sensors, sensor)
+		}
+		d.cut.listed = false
+		return true
+	})
+	if now >= p.nextSweep {
+		p.nextSweep = now.Add(time.Second)
+		sensors = append(sensors, p.carriers()...)
+		p.all = slices.DeleteFunc(p.all, func(d *demand) bool {
+			if d.review(now); !d.forgotten(now, len(p.all)) {
+				return false
+			}
+			delete(p.demands, d.key)
+			for _, bank := range d.banks {
+				p.byBank[bank] = slices.DeleteFunc(p.byBank[bank], func(other *demand) bool { return other == d })
+			}
+			return true
+		})
+	}
+	return sensors
+}

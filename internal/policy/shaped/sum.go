@@ -1,0 +1,178 @@
+package shaped
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// maxPanel bounds the sensors whose profiles a price is solved from.
+	maxPanel = 512
+	// fill is the share of the accuracy that promises aim to take up. The rest absorbs chance, which would cost probes.
+	fill = 0.94
+	// firstFill is the share that is handed out before any profile is known. Too narrow soon puts itself right.
+	firstFill = 0.85
+	// The price leans against the widths that sensors already hold: by this power of their excess, up to maxLean times.
+	correction, maxLean = 8, 2.0
+	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples.
+	renewLean, renewHorizon = 1.1, 50
+)
+
+// price is what a unit of width costs a sum, in field cost per second.
+type price struct {
+	// steady is the price at which the members would choose widths that just fill the accuracy, or zero if unknown.
+	steady, asked float64
+	width, ranges float64
+	due           clock.Time
+}
+
+// panelist is one member's part in solving for a price. Its prices are per sample and in its own contacts.
+type panelist struct {
+	profile      *wire.Profile
+	scale, other float64
+	limit        float64
+}
+
+func (p *Policy) addPrice(terms *wire.Terms, now clock.Time, d *demand, sensor int32) {
+	if now >= d.price.due || d.price.width != d.width {
+		p.reprice(now, d)
+	}
+	if d.price.steady > 0 {
+		terms.Price += d.price.asked * p.perSample(sensor)
+		return
+	}
+	share := max(math.SmallestNonzeroFloat32, firstFill*d.width*p.store.Sensors[sensor].Limits.Width()/d.price.ranges)
+	if terms.Width == 0 || share < terms.Width {
+		terms.Width = share
+	}
+}
+
+// perSample turns field cost per second into the sensor's contacts per sample.
+func (p *Policy) perSample(sensor int32) float64 {
+	return 1 / p.store.Inventory.Sensors[sensor].StreamingCost()
+}
+
+func (p *Policy) reprice(now clock.Time, d *demand) {
+	d.price.due, d.price.width = now.Add(d.refreshGap(d.period/3)), d.width
+	panel, held, heldUnknown, known := p.panel(d)
+	if len(panel) == 0 || 8*known < len(d.members) && d.price.steady == 0 {
+		return
+	}
+	budget := max(fill*d.width-heldUnknown, fill*d.width*float64(known)/float64(len(d.members))/2)
+	target := budget * float64(len(panel)) / float64(known)
+	if d.price.steady == 0 {
+		d.price.steady = 0.1 * float64(known) / max(budget, math.SmallestNonzeroFloat32)
+	}
+	open := d.price.solve(panel, target, max(d.share, 0.1), 1e-6*float64(len(d.members))/d.price.ranges)
+	lean := 1.0
+	if d.standing && budget > 0 {
+		lean = min(max(math.Pow(held*open/budget, correction), 1/maxLean), maxLean)
+	}
+	d.price.asked = d.price.steady * lean
+	if lean > renewLean && d.share >= pushShare {
+		p.narrowStale(d)
+	}
+}
+
+// solve finds the price at which the panel's widths add up to the target, and returns the share of them that counts.
+func (c *price) solve(panel []panelist, target, askedShare, least float64) (open float64) {
+	low, high, step := 0.0, math.Inf(1), 1.1
+	for range 24 {
+		var width float64
+		if width, open = widthAt(panel, c.steady, askedShare); width > target {
+			low = c.steady
+		} else {
+			high = c.steady
+		}
+		if math.Abs(width-target) <= 0.005*target || high < 1.02*low || high <= least || low >= math.MaxFloat32 {
+			break
+		}
+		switch step *= step; {
+		case low == 0:
+			c.steady = max(high/step, least)
+		case math.IsInf(high, 1):
+			c.steady = min(low*step, math.MaxFloat32)
+		default:
+			c.steady = math.Sqrt(low * high)
+		}
+	}
+	return open
+}
+
+// narrowStale lists for renewal the sensors whose promises are so much wider than today's price warrants that one
+// contact will soon pay for itself. A plan would pass over them again in every sample, for cheaper ones.
+func (p *Policy) narrowStale(d *demand) {
+	horizon := min(float64(max(d.last.Sub(d.since)/d.period, window)), renewHorizon)
+	for _, sensor := range d.members {
+		state := &p.store.Sensors[sensor]
+		promise := state.Expected()
+		if !promise.Live() || !shape.Known(&state.Profile) {
+			continue
+		}
+		price := d.price.steady * p.perSample(sensor)
+		option := shape.Cheapest(&state.Profile, price)
+		half, exits := option.Width/2, option.Exits
+		heldHalf := min(promise.Hi-promise.Lo, state.Limits.Width()) / 2
+		if heldHalf <= half {
+			continue
+		}
+		heldExits := min(exits, shape.ExitRate(&state.Profile, heldHalf))
+		saving := 2*(heldHalf-half)*price + heldExits - exits
+		if saving > max(heldExits, 1/horizon) {
+			p.stale = append(p.stale, sensor)
+		}
+	}
+}
+
+// panel returns a sample of the members whose profiles are known, how many those are,
+// and the widths that they and the others hold.
+func (p *Policy) panel(d *demand) (panel []panelist, held, heldUnknown float64, known int) {
+	stride := len(d.members)/maxPanel + 1
+	panel = make([]panelist, 0, len(d.members)/stride+1)
+	for _, sensor := range d.members {
+		state := &p.store.Sensors[sensor]
+		width := d.width * state.Limits.Width() / d.price.ranges
+		if promise := state.Expected(); promise.Live() {
+			width = min(promise.At(max(promise.Start, state.LatestSample)+1).Width(), state.Limits.Width())
+		}
+		if state.SilentSince != clock.Never || state.Bad || state.OutOfService {
+			continue // the engine has taken its share out of the width already
+		}
+		if !shape.Known(&state.Profile) {
+			heldUnknown += width
+			continue
+		}
+		held, known = held+width, known+1
+		if known%stride != 0 {
+			continue
+		}
+		member := panelist{profile: &state.Profile, scale: p.perSample(sensor), limit: state.Limits.Width()}
+		p.serving(sensor, func(other *demand) {
+			if other != d && other.kind == query.Sum && other.standing {
+				member.other += other.price.steady * member.scale
+			}
+		})
+		panel = append(panel, member)
+	}
+	return panel, held, heldUnknown, known
+}
+
+// widthAt is the width that the panel would show a question at a price. A sensor that has just left its promise
+// shows none, because its reading is exact, so open is the share of the promised width that counts.
+func widthAt(panel []panelist, price, askedShare float64) (width, open float64) {
+	promised := 0.0
+	for i := range panel {
+		m := &panel[i]
+		option := shape.Cheapest(m.profile, price*m.scale+m.other)
+		full, exits := min(option.Width, m.limit), option.Exits
+		promised, width = promised+full, width+full*(1-exits)/(1+exits*max(0, 1/askedShare-1))
+	}
+	if promised == 0 {
+		return 0, 1
+	}
+	return width, width / promised
+}
