@@ -124,6 +124,10 @@ func (e *Engine) SetWallClock(now clock.Time, unixMs int64) {
 	e.wallClockOffsetMs = unixMs - int64(now)/int64(time.Millisecond)
 }
 
+func (e *Engine) unixMs(t clock.Time) int64 {
+	return e.wallClockOffsetMs + int64(t)/int64(time.Millisecond)
+}
+
 // Confirmed says that no other server had begun to lead by the given time.
 // Queries that arrived by then can have missed nothing that was acknowledged or answered before them.
 func (e *Engine) Confirmed(asOf clock.Time) { e.confirmed = max(e.confirmed, asOf) }

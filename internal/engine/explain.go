@@ -54,7 +54,7 @@ func (p *replier) list() (certain, possible []string) {
 	a := p.round.lane.arithmetic
 	for i := range p.round.groups {
 		g := &p.round.groups[i]
-		whole, first := a.join(g.total.proven, g.total.blocked), len(possible)
+		whole, first := g.total.known(a), len(possible)
 		p.eachSensor(g, func(s *setting, sensor int32) {
 			have, _, _ := s.view.At(sensor)
 			term, id := a.term(have), p.store.Inventory.Sensors[sensor].ID

@@ -127,7 +127,7 @@ func (g *group) sum(a arithmetic) {
 
 // proven is the interval that the evidence proves.
 func (g *group) proven(a arithmetic) interval.Interval {
-	return a.result(a.join(g.total.proven, g.total.blocked), g.total.magnitude, len(g.members))
+	return a.result(g.total.known(a), g.total.magnitude, len(g.members))
 }
 
 // exactly reports whether only rounding keeps the proven interval from being a point.

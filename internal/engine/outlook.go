@@ -133,13 +133,13 @@ func (s *setting) outOfReach(state *evidence.Sensor, l *link) outlook {
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than a whole deadline,
-// it is too slow for that deadline even if it is alive.
+// it is too slow for that deadline even if it is alive. Nor is it waited for once it is unreachable.
 func (s *setting) silent(since clock.Time) outlook {
 	o := outlook{prospect: hopeless, why: api.WhySilent, silentSince: since, changes: clock.Never}
 	if lost := since.Add(evidence.Overdue); s.now < lost {
 		o.changes = lost
 	}
-	if givenUp := since.Add(s.deadline); s.now < givenUp {
+	if givenUp := since.Add(min(s.deadline, evidence.Overdue)); s.now < givenUp {
 		o.prospect, o.changes = doubtful, min(o.changes, givenUp)
 	}
 	return o

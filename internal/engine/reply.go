@@ -2,7 +2,6 @@ package engine
 
 import (
 	"slices"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -53,7 +52,7 @@ func (p *replier) reply(w *waiter, over bool) {
 	if w.ask.Request.List {
 		reply.Certain, reply.Possible = p.list()
 	}
-	reply.InstantMs = p.wallClockOffsetMs + int64(r.instant)/int64(time.Millisecond)
+	reply.InstantMs = p.unixMs(r.instant)
 	p.send(p.now, w, reply)
 }
 
@@ -72,12 +71,25 @@ func (e *Engine) send(now clock.Time, w *waiter, reply *api.Reply) {
 }
 
 // refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
+// Older ones must not be mistaken for those, so every sensor stands at its limits.
 func (e *Engine) refuseUnsampled(now clock.Time, w *waiter) {
-	if w.arrived <= e.confirmed {
-		e.send(now, w, w.question.AtLimits(api.TooSlow))
-	} else if now >= w.replyBy {
-		e.send(now, w, w.question.AtLimits(api.NoQuorum))
+	if w.arrived > e.confirmed {
+		if now >= w.replyBy {
+			e.send(now, w, w.question.AtLimits(api.NoQuorum))
+		}
+		return
 	}
+	reply := w.question.AtLimits(api.TooSlow)
+	for i := 0; i < len(w.question.Sets) && w.ask.Request.Explain; i++ {
+		for _, sensor := range w.question.Sets[i].Members {
+			row := &e.store.Inventory.Sensors[sensor]
+			reply.Explain = append(reply.Explain, api.Explanation{
+				Sensor: row.ID, Station: row.Station, Low: row.Limits.Lo, High: row.Limits.Hi, Why: api.WhyTooSlow,
+			})
+		}
+	}
+	reply.InstantMs = e.unixMs(now)
+	e.send(now, w, reply)
 }
 
 // bounds is w's reply as far as the tallies give it.
@@ -136,17 +148,16 @@ func (p *replier) blockers() *api.Reply {
 	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
 		g := &r.groups[i]
 		p.eachUnsettled(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *outlook) bool {
-			// If nothing else blocked, then what was still on its way at the deadline did.
-			late := g.total.blockers == 0 && a.expected(term, o) != term
-			if (o.blocks() || late) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+			// What is still on its way at the deadline has blocked too.
+			if (o.blocks() || a.expected(term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
 				p.blameSensor(s, sensor, o)
 			}
 			return len(p.blame.Blockers) < api.MaxBlockers
 		})
-		if g.total.unreachable > 0 {
+		if g.total.unreachable > 0 && len(p.blame.Blockers) > 0 {
 			p.blame.Reason = api.Unreachable
 		}
-		if n := len(g.members) - int(g.total.blockers); n > 0 && !a.question.Grouped {
+		if n := len(g.members) - int(g.total.blockers+g.total.awaitedSensors); n > 0 && !a.question.Grouped {
 			bounds := a.result(g.total.proven, g.total.magnitude, n)
 			p.blame.Reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
 		}

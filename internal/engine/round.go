@@ -155,7 +155,10 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
 	}
 	open, waiting := 0, false
 	for i := range r.groups {
-		open, waiting = open+len(r.groups[i].open), waiting || r.groups[i].total.waiting()
+		t := &r.groups[i].total
+		// Sensors known to be too slow are not waited for to the very end, where the refusal could miss the deadline.
+		onlySlow := t.coming+t.unsolicited == 0 && t.doubtful == t.slow && r.replyBy.Sub(now) < min(r.lane.deadline/8, 2*slack)
+		open, waiting = open+len(r.groups[i].open), waiting || t.waiting() && !onlySlow
 	}
 	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
 		if !stale && now > r.instant && e.blockersEased(now, r) {
@@ -177,7 +180,7 @@ func (e *Engine) blockersEased(now clock.Time, r *round) (eased bool) {
 			if g.total.unreachable < before.unreachable {
 				r.lane.nextRenewal, eased = now, true // A sensor that is back may now be worth a probe.
 			}
-			eased = eased || g.total.blockers < before.blockers || g.total.waiting()
+			eased = eased || g.total.blockers < before.blockers || g.total.waiting() && !before.waiting()
 		}
 	}
 	return eased

@@ -66,21 +66,22 @@ func (a arithmetic) result(joined interval.Interval, magnitude float64, n int) i
 
 // tally is the joined terms of some sensors at one instant.
 type tally struct {
-	// proven and expected are over the sensors that do not block: what is known, and what will be without more probes.
-	proven, expected interval.Interval
-	blocked          interval.Interval
-	magnitude        float64
+	// What is known is split three ways: the sensors that block, those whose evidence is on its way, and the rest.
+	blocked, awaited, proven interval.Interval
+	// expected is what will be known of all that do not block, without more probes.
+	expected  interval.Interval
+	magnitude float64
 	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
 	atLimits float64
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
-	// faltering counts the blockers that have only just gone quiet.
-	faltering int32
+	// faltering counts the blockers that have only just gone quiet, and slow the doubtful that are known to be slow.
+	faltering, slow, awaitedSensors int32
 }
 
 func (a arithmetic) empty() tally {
-	return tally{proven: a.none(), expected: a.none(), blocked: a.none()}
+	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none()}
 }
 
 func (a arithmetic) add(t, u *tally) {
@@ -94,6 +95,15 @@ func (a arithmetic) add(t, u *tally) {
 	t.unreachable += u.unreachable
 	t.spent += u.spent
 	t.faltering += u.faltering
+	t.slow += u.slow
+	if u.awaitedSensors > 0 {
+		t.awaited, t.awaitedSensors = a.join(t.awaited, u.awaited), t.awaitedSensors+u.awaitedSensors
+	}
+}
+
+// known joins all that the evidence proves.
+func (t *tally) known(a arithmetic) interval.Interval {
+	return a.join(a.join(t.proven, t.awaited), t.blocked)
 }
 
 // waiting reports whether the tally may improve with nothing more being sent.
@@ -176,7 +186,9 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		t.blockers++
 		switch o.prospect {
 		case doubtful:
-			t.doubtful++
+			if t.doubtful++; o.why == api.WhyTooSlow {
+				t.slow++
+			}
 		case spent:
 			t.spent++
 		default:
@@ -192,7 +204,13 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 	if o.prospect != idle {
 		t.coming++
 	}
-	t.proven, t.expected = a.join(t.proven, term), a.join(t.expected, a.expected(term, o))
+	expected := a.expected(term, o)
+	if t.expected = a.join(t.expected, expected); expected == term {
+		t.proven = a.join(t.proven, term)
+	} else {
+		t.awaited = a.join(t.awaited, term)
+		t.awaitedSensors++
+	}
 }
 
 func (a arithmetic) expected(term interval.Interval, o *outlook) interval.Interval {

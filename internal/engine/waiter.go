@@ -15,7 +15,9 @@ import (
 type Ask struct {
 	Request api.Request
 	// Left is the time until the reply must leave.
-	Left     time.Duration
+	Left time.Duration
+	// Waited is at least how long ago the query reached a server.
+	Waited   time.Duration
 	Client   string
 	Priority int
 	// Budget is the field cost per second that the client may cause, or zero for no limit.
@@ -53,7 +55,7 @@ func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 	}
 	l := e.laneOf(now, q, time.Duration(ask.Request.DeadlineMs)*time.Millisecond)
 	if ask.Request.SampledAfter != "" {
-		w.notBefore = max(now, e.since(now, ask.Request.SampledAfter).Add(scaled(e.longestPeriod(l), 1.002)))
+		w.notBefore = max(now, e.since(now.Add(-scaled(ask.Waited, 0.998)), ask.Request.SampledAfter).Add(scaled(e.Grid.Catalog.LongestPeriod(q), 1.002)))
 	}
 	e.pending++
 	e.load.add(queryWork)
@@ -66,7 +68,7 @@ func (e *Engine) TakeOver(now clock.Time, old *Engine) {
 	e.accounts = old.accounts
 	again := func(waiters []*waiter) {
 		for _, w := range waiters {
-			w.ask.Left = w.replyBy.Sub(now)
+			w.ask.Left, w.ask.Waited = w.replyBy.Sub(now), w.ask.Waited+now.Sub(w.arrived)
 			e.Ask(now, w.origin, &w.ask)
 		}
 	}
@@ -85,15 +87,6 @@ func (e *Engine) enqueue(l *lane, w *waiter) {
 	l.waiters = append(l.waiters, w)
 }
 
-func (e *Engine) longestPeriod(l *lane) (longest time.Duration) {
-	for _, layout := range l.layouts {
-		for i := range layout.parts {
-			longest = max(longest, e.store.Banks[layout.parts[i].bank].Period)
-		}
-	}
-	return longest
-}
-
 // replyID is unique, and lets this engine recover when the reply was made.
 func (e *Engine) replyID(now clock.Time) string {
 	e.replies++
@@ -102,14 +95,14 @@ func (e *Engine) replyID(now clock.Time) string {
 	return string(strconv.AppendUint(append(id, '-'), e.replies, 36))
 }
 
-// since is when the reply with that ID was made. For another leader's reply, or "now", it errs late.
-func (e *Engine) since(now clock.Time, id string) clock.Time {
+// since is when the reply with that ID was made. For another leader's reply, or "now", it errs late, to the query's arrival.
+func (e *Engine) since(arrived clock.Time, id string) clock.Time {
 	if fields := strings.Split(id, "-"); len(fields) == 3 && fields[0] == strconv.FormatUint(e.Term, 36) {
 		if made, err := strconv.ParseUint(fields[1], 36, 64); err == nil {
-			return min(now, clock.Time(made))
+			return min(arrived, clock.Time(made))
 		}
 	}
-	return now
+	return arrived
 }
 
 // bounds is the group's interval as this query would be told it, and whether that meets the query.

@@ -34,6 +34,7 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 func (n *Node) dispatch(now clock.Time, ticket uint64, h *held) {
 	ask := h.ask
 	ask.Left = h.replyBy.Sub(now)
+	ask.Waited = h.ask.Left - ask.Left
 	switch {
 	case n.engine() != nil:
 		n.engine().Ask(now, engine.Origin{Server: n.self, Ticket: ticket}, &ask)

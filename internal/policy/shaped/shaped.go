@@ -118,12 +118,13 @@ func (p *Policy) Terms(now clock.Time, sensor int32, _ bool) wire.Terms {
 	p.serving(sensor, func(d *demand) {
 		d.review(now)
 		terms.PushFor = max(terms.PushFor, int64(d.lease(now, state)/period))
-		if d.kind == query.Count {
+		switch {
+		case d.kind == query.Count:
 			d.thresholds.addTo(&terms, now, state, cost, period)
-		} else if d.standing {
+		case d.standing:
 			standing = true
 			p.addTo(&terms, now, d, sensor)
-		} else if occasional == nil || d.last > occasional.last {
+		case occasional == nil || d.last > occasional.last:
 			occasional = d
 		}
 	})
