@@ -24,6 +24,29 @@ type held struct {
 	replyBy clock.Time
 }
 
+// early is a query from a server that learned of this one's election before this one could begin to lead.
+// If another leads instead, that server asks again there.
+type early struct {
+	from    engine.Origin
+	arrived clock.Time
+	ask     Ask
+}
+
+func (n *Node) keepEarly(now clock.Time, from int, asks []Forwarded) {
+	for _, f := range asks {
+		n.early = append(n.early, early{engine.Origin{Server: from, Ticket: f.Ticket}, now, f.Ask})
+	}
+}
+
+func (n *Node) askEarly(now clock.Time) {
+	for _, e := range n.early {
+		if e.ask.Left -= now.Sub(e.arrived); e.ask.Left > 0 {
+			n.engine().Ask(now, e.from, &e.ask)
+		}
+	}
+	n.early = nil
+}
+
 // Ask takes a client's query. A ticket is never used twice.
 func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 	h := &held{ask, now.Add(ask.Left)}
@@ -78,6 +101,7 @@ func (n *Node) sweep(now clock.Time) {
 		grace = 20 * sweepEvery
 		n.nextSweep = now.Add(grace)
 	}
+	n.early = slices.DeleteFunc(n.early, func(e early) bool { return now.Sub(e.arrived) > electionTime })
 	givenUp := n.leader == 0 && now.Sub(n.leaderless) >= electionTime
 	var lost []uint64
 	for ticket, h := range n.held {

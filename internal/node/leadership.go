@@ -47,6 +47,7 @@ func (n *Node) startEngine(now clock.Time) {
 		l.engine.TakeOver(now, old)
 	} else {
 		n.redispatch(now)
+		n.askEarly(now)
 	}
 }
 

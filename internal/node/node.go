@@ -57,6 +57,7 @@ type Node struct {
 	tokens     uint64
 
 	held      map[uint64]*held
+	early     []early
 	nextSweep clock.Time
 	links     map[uint64]struct{}
 	outbox    []*Message
@@ -129,7 +130,8 @@ func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 		n.out.ToField(d.Link, d.Down)
 	}
 	if n.engine() == nil {
-		return // their servers ask again when they learn who leads
+		n.keepEarly(now, from, m.Asks)
+		return
 	}
 	for i := range m.Asks {
 		n.engine().Ask(now, engine.Origin{Server: from, Ticket: m.Asks[i].Ticket}, &m.Asks[i].Ask)

@@ -28,11 +28,6 @@ func (c *Catalog) Check(r *api.Request) (*Question, error) {
 		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
 		return nil, mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
-	case r.SampledAfter == "now":
-		if period := c.LongestPeriod(q); int64(r.DeadlineMs) <= period.Milliseconds() {
-			return nil, mistake(CodeBadDeadline,
-				"sampled_after needs a deadline longer than these sensors' period of %v, plus their round trip, not %d ms", period, r.DeadlineMs)
-		}
 	}
 	return q, nil
 }
