@@ -103,7 +103,7 @@ type Engine struct {
 
 // New returns an engine that has heard from no station.
 func New(now clock.Time, config Config) *Engine {
-	store := evidence.NewStore(config.Grid.Catalog.Inventory())
+	store := config.Grid.emptyStore()
 	e := &Engine{
 		Config: config, store: store, policy: config.Policy(store, config.Seed),
 		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),

@@ -2,17 +2,28 @@ package engine
 
 import (
 	"hash/fnv"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
-// Grid is an inventory, with what is slow to derive from it. It is immutable.
+// Grid is an inventory, with what is slow to derive from it. It is safe for concurrent use.
 type Grid struct {
 	Catalog       *query.Catalog
 	digests       []uint64
 	stations      map[string]int32
 	streamingCost float64
+	// fingerprint is equal for inventories that differ only in which sensors are out of service.
+	fingerprint uint64
+
+	stocking sync.Mutex
+	stock    atomic.Pointer[evidence.Store]
 }
 
 // emptyDigest is that of a station which the inventory does not name.
@@ -34,7 +45,65 @@ func NewGrid(catalog *query.Catalog) *Grid {
 		}
 		g.digests[n], g.stations[station.Name] = max(digest.Sum64(), emptyDigest+1), int32(n)
 	}
+	g.fingerprint = g.hash(inv)
 	return g
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+func (g *Grid) hash(inv *inventory.Inventory) uint64 {
+	type row struct {
+		digest            uint64
+		station, quantity string
+		cost              float64
+		latency           time.Duration
+	}
+	var h maphash.Hash
+	h.SetSeed(fingerprintSeed)
+	for n, station := range inv.Stations {
+		for _, s := range inv.Sensors[station.First:station.End] {
+			maphash.WriteComparable(&h, row{g.digests[n], s.Station, s.Quantity, s.Cost, s.Latency})
+		}
+	}
+	for _, name := range inv.LabelNames() {
+		maphash.WriteComparable(&h, name)
+		for i := range inv.Sensors {
+			maphash.WriteComparable(&h, inv.Label(int32(i), name))
+		}
+	}
+	return h.Sum64()
+}
+
+// Stock makes an empty store ready for the next engine, which would otherwise begin by keeping every query waiting.
+func (g *Grid) Stock() {
+	g.stocking.Lock()
+	defer g.stocking.Unlock()
+	if g.stock.Load() == nil {
+		g.stock.Store(evidence.NewStore(g.Catalog.Inventory()))
+	}
+}
+
+func (g *Grid) emptyStore() *evidence.Store {
+	if store := g.stock.Swap(nil); store != nil {
+		return store
+	}
+	return evidence.NewStore(g.Catalog.Inventory())
+}
+
+// Remark moves to a grid that differs only in which sensors are out of service, and otherwise reports false.
+// Stations notice nothing, and the rounds under way go on.
+func (e *Engine) Remark(grid *Grid) bool {
+	if grid.fingerprint != e.Grid.fingerprint {
+		return false
+	}
+	e.Grid = grid
+	grid.stock.Store(nil)
+	e.store.Remark(grid.Catalog.Inventory(), func(station int32) { e.revisions[station]++ })
+	// A question that skips such sensors may now name other members.
+	clear(e.lanes)
+	clear(e.layouts)
+	clear(e.censuses)
+	return true
 }
 
 func (g *Grid) roster(station int32) *wire.Roster {

@@ -28,7 +28,8 @@ type Store struct {
 	Sensors   []Sensor
 	Banks     []Bank
 	Stations  []Station
-	// Upsets counts, for each station, the events that can take evidence away: snapshots, bad readings and broken rates.
+	// Upsets counts, for each station, the events that can take evidence away: snapshots, bad readings,
+	// broken rates and marks of service.
 	Upsets []uint32
 	cells  []cell
 }
@@ -135,6 +136,7 @@ func (s *Store) layOutCells() {
 		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
 	}
 	s.cells = make([]cell, cells)
+	clear(s.cells) // Fresh memory is slow to touch, and a store may be made long before it is needed.
 }
 
 func (s *Store) newBank(station, first, stationEnd int32) Bank {
@@ -159,6 +161,22 @@ func (s *Store) summarize(bank *Bank) {
 		sensor := &s.Sensors[i]
 		bank.Troubled = bank.Troubled || sensor.Bad || sensor.OutOfService || sensor.SilentSince != clock.Never
 		bank.SlowestLag = max(bank.SlowestLag, sensor.Lag)
+	}
+}
+
+// Remark takes an inventory that differs only in which sensors are out of service, and calls changed for their stations.
+func (s *Store) Remark(inv *inventory.Inventory, changed func(station int32)) {
+	s.Inventory = inv
+	for i := range s.Sensors {
+		sensor := &s.Sensors[i]
+		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
+			bank := &s.Banks[sensor.Bank]
+			sensor.OutOfService = out
+			s.forgetSensor(int32(i))
+			s.summarize(bank)
+			s.Upsets[bank.Station]++
+			changed(bank.Station)
+		}
 	}
 }
 

@@ -78,10 +78,11 @@ func New(config Config) (*Node, error) {
 	}, nil
 }
 
-// SetGrid changes the inventory. A leader starts a new engine for it, so no evidence outlives the rows that it was about.
+// SetGrid changes the inventory. A leader starts a new engine for it, so no evidence outlives the rows that it was about,
+// unless sensors have only gone out of service or come back.
 func (n *Node) SetGrid(now clock.Time, grid *Grid) {
 	n.grid = grid
-	if n.lead != nil {
+	if n.lead != nil && (n.engine() == nil || !n.engine().Remark(grid)) {
 		n.startEngine(now)
 	}
 }

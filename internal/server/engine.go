@@ -50,6 +50,7 @@ type engine struct {
 	}
 
 	catalog atomic.Pointer[query.Catalog]
+	grid    atomic.Pointer[node.Grid]
 	leader  atomic.Int64
 	// askWait is how long the latest query stood in the queue, and beat when the loop last came round.
 	askWait, beat atomic.Int64
@@ -160,6 +161,8 @@ func inspect[T any](ctx context.Context, e *engine, read func(now clock.Time) T)
 func (e *engine) adopt(v *inventory.Inventory) {
 	catalog := query.NewCatalog(v)
 	grid := node.Prepare(catalog)
+	grid.Stock()
+	e.grid.Store(grid)
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { // It fails only when the server is stopping.
 		e.node.SetGrid(now, grid)
 		e.catalog.Store(catalog)
@@ -176,7 +179,9 @@ func (e *engine) Lead(epoch uint64) {
 
 func (e *engine) Follow(leader int) {
 	e.announce(func(now clock.Time) { e.node.Follow(now, leader) })
-	e.leader.Store(int64(leader))
+	if grid := e.grid.Load(); e.leader.Swap(int64(leader)) == int64(e.self) && grid != nil {
+		go grid.Stock()
+	}
 }
 
 func (e *engine) Confirmed(epoch, token uint64) {
