@@ -92,11 +92,13 @@ type Engine struct {
 	// confirmed is the latest time before which this server is known to have led.
 	confirmed clock.Time
 	// A confirmation was last asked for at confirmedAt, and the next is due at confirmBy.
-	confirmedAt, confirmBy clock.Time
-	nextStep, chores       clock.Time
-	wallClockOffsetMs      int64
-	totals                 Totals
+	confirmedAt, confirmBy      clock.Time
+	steppedAt, nextStep, chores clock.Time
+	wallClockOffsetMs           int64
+	totals                      Totals
 
+	unread     []int32
+	filings    [helpers]filing
 	candidates []plan.Candidate
 	contenders []plan.Contender
 }
@@ -109,7 +111,7 @@ func New(now clock.Time, config Config) *Engine {
 		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
-		censuses: map[string]*census{}, small: allowance{smallRest, now}, large: allowance{largeRest, now},
+		censuses: map[string]*census{}, small: newAllowance(now, smallRest), large: newAllowance(now, largeRest),
 		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
@@ -137,10 +139,11 @@ func (e *Engine) Busy() bool { return e.pending > 0 }
 
 // Tick does what is due, and then flushes all output.
 func (e *Engine) Tick(now clock.Time) {
+	e.checkPrices(now)
 	if now < e.nextStep {
 		return
 	}
-	e.nextStep = now.Add(stepEvery)
+	e.nextStep, e.steppedAt = now.Add(stepEvery), now
 	if now >= e.confirmBy {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()

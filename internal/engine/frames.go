@@ -33,6 +33,7 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 
 // Frames takes a field message. Its session must have been issued for this engine.
 func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
+	e.checkPrices(now)
 	for i := range up.Frames {
 		f := &up.Frames[i]
 		station, known := e.Grid.stations[f.Station]

@@ -8,17 +8,15 @@ import (
 )
 
 // group is a round's running tally of one set. Evidence about a fixed instant only tightens, so a part
-// that awaits nothing is folded in once and not read again, unless the round has to probe.
+// that awaits nothing is not read again, unless the round has to probe.
 type group struct {
 	*layout
 	index int
 	// settled is nil unless the question is a hot count.
 	settled []settledPart
-	// exact is the parts that no probe could tighten, and rested those listed in loose.
-	exact, rested tally
-	loose         []int32
-	open          []openPart
-	total         tally
+	filing
+	// rested is the sum of loose.
+	rested, total tally
 
 	// planned is the expected width for which the last plan could do no more, or zero.
 	planned float64
@@ -27,98 +25,63 @@ type group struct {
 	holdUntil clock.Time
 }
 
-type openPart struct {
-	part int32
-	partTally
-}
-
-// read returns a part's tally, from the lane's store of them if that still stands. It may use scratch.
-func (e *Engine) read(now clock.Time, r *round, g *group, index int32, scratch *partTally) *partTally {
-	if r.lane.kept != nil {
-		kept := &r.lane.kept[g.index][index]
-		if kept.ends == 0 || r.instant >= kept.instant {
-			if r.instant < kept.ends && kept.ends != 0 && kept.revision == e.revisions[kept.station] && now < kept.changes {
-				e.unbilled += keptWork
-				return kept
-			}
-			scratch = kept
-		}
-	}
-	e.tallyPart(now, r, g, index, scratch)
-	return scratch
-}
-
-// file reads a part and puts it where it belongs.
-func (e *Engine) file(now clock.Time, r *round, g *group, index int32, scratch *partTally) {
-	switch t := e.read(now, r, g, index, scratch); {
-	case t.waiting():
-		g.open = append(g.open, openPart{index, *t})
-	case t.exact():
-		g.exact.proven, g.exact.magnitude = r.lane.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
-	default:
-		g.loose = append(g.loose, index)
-		r.lane.add(&g.rested, &t.tally)
-	}
-}
-
 // readAll tallies the group afresh.
 func (e *Engine) readAll(now clock.Time, r *round, g *group) {
-	g.exact, g.rested, g.loose, g.open = r.lane.empty(), r.lane.empty(), g.loose[:0], g.open[:0]
-	var scratch partTally
-	count, settled := 0, g.settled
+	g.reset(r.lane.arithmetic)
+	count, settled, unread := 0, g.settled, e.unread[:0]
 	for i := range g.parts {
 		if i < len(settled) && settled[i].unsettled == 0 && e.stands(&settled[i], r) {
 			count += int(settled[i].count)
 		} else {
-			e.file(now, r, g, int32(i), &scratch)
+			unread = append(unread, int32(i))
 		}
 	}
 	if settled != nil {
 		e.unbilled += time.Duration(len(settled)) * glanceWork
-		g.exact.proven = r.lane.join(g.exact.proven, interval.Point(float64(count)))
+		g.exact.proven = interval.Point(float64(count))
 	}
-	g.sum(r.lane.arithmetic)
+	e.unread, g.rested = unread, r.lane.empty()
+	e.fileUnread(now, r, g, 0)
 }
 
-// readLoose tallies afresh all that a probe, from any round, could have tightened.
+// readLoose brings up to date all that a probe, from any round, could have tightened.
 func (e *Engine) readLoose(now clock.Time, r *round, g *group) {
-	parts := g.loose
-	for i := range g.open {
-		parts = append(parts, g.open[i].part)
-	}
-	g.rested, g.loose, g.open = r.lane.empty(), parts[:0], g.open[:0]
-	var scratch partTally
-	for _, index := range parts {
-		e.file(now, r, g, index, &scratch)
-	}
-	g.sum(r.lane.arithmetic)
+	e.unread, g.rested = e.unread[:0], r.lane.empty()
+	g.loose, g.open = e.withoutChanged(now, g.loose), e.withoutChanged(now, g.open)
+	e.fileUnread(now, r, g, 0)
 }
 
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
-	var scratch partTally
-	open := g.open
-	g.open = g.open[:0]
-	e.unbilled += time.Duration(len(open)) * keptWork
-	for i := range open {
-		if p := &open[i]; p.revision != e.revisions[p.station] || now >= p.changes {
-			e.file(now, r, g, p.part, &scratch)
-			changed = true
-		} else if len(g.open) == i {
-			g.open = open[:i+1]
-		} else {
-			g.open = append(g.open, *p)
-		}
+	e.unread = e.unread[:0]
+	if g.open = e.withoutChanged(now, g.open); len(e.unread) == 0 {
+		return false
 	}
-	if changed {
-		g.sum(r.lane.arithmetic)
-	}
-	return changed
+	e.fileUnread(now, r, g, len(g.loose))
+	return true
 }
 
-func (g *group) sum(a arithmetic) {
-	g.exact.expected = g.exact.proven
+// withoutChanged moves the parts whose tallies no longer stand to e.unread.
+func (e *Engine) withoutChanged(now clock.Time, parts []filedPart) []filedPart {
+	e.unbilled += time.Duration(len(parts)) * keptWork
+	for i := 0; i < len(parts); {
+		if p := &parts[i]; p.revision == e.revisions[p.station] && now < p.changes {
+			i++
+		} else {
+			e.unread = append(e.unread, p.part)
+			*p, parts = parts[len(parts)-1], parts[:len(parts)-1]
+		}
+	}
+	return parts
+}
+
+// sum adds up the group. The first rested of its loose parts are in g.rested already.
+func (g *group) sum(a arithmetic, rested int) {
+	for i := rested; i < len(g.loose); i++ {
+		a.add(&g.rested, &g.loose[i].tally)
+	}
 	g.total = g.exact
+	g.total.expected = g.exact.proven
 	a.add(&g.total, &g.rested)
 	for i := range g.open {
 		a.add(&g.total, &g.open[i].tally)
@@ -140,7 +103,7 @@ func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*s
 	for i := range len(g.loose) + len(g.open) {
 		var p *part
 		if i < len(g.loose) {
-			p = &g.parts[g.loose[i]]
+			p = &g.parts[g.loose[i].part]
 		} else {
 			p = &g.parts[g.open[i-len(g.loose)].part]
 		}

@@ -6,7 +6,7 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// Work is counted at these nominal prices, not timed, so that the same inputs always give the same outputs.
+// Work is counted at these nominal prices, not timed, so that the same inputs at the same times give the same outputs.
 const (
 	glanceWork  = 2 * time.Nanosecond
 	keptWork    = 15 * time.Nanosecond
@@ -31,7 +31,8 @@ const (
 	// overdraft is what an allowance may owe for the last look at rounds that are out of time.
 	overdraft = 20 * time.Millisecond
 	// selfRest keeps one lane, or one round, from using more than a small part of an allowance.
-	selfRest = 16
+	selfRest  = 16
+	maxMarkup = 4
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine.
@@ -41,8 +42,30 @@ const (
 // allowance is a share of the engine's time. Rounds that it holds back lose little: their queries gather,
 // and the frames that they await are applied meanwhile, so there is less to do when their turn comes.
 type allowance struct {
-	rest   time.Duration
+	rest   float64
 	freeAt clock.Time
+	// markup is how many times its nominal price work has lately taken. stepWork is what the last step was charged.
+	markup   float64
+	stepWork time.Duration
+}
+
+func newAllowance(now clock.Time, rest float64) allowance {
+	return allowance{rest: rest, freeAt: now, markup: 1}
+}
+
+// checkPrices must be the first to see the time after a step. If the step was a long one, that tells how long it really
+// took, which depends on the machine and on how much of the evidence its caches hold.
+func (e *Engine) checkPrices(now clock.Time) {
+	if charged := e.small.stepWork + e.large.stepWork; charged > stepEvery {
+		ratio := min(maxMarkup, float64(now.Sub(e.steppedAt))/float64(charged))
+		for _, a := range [...]*allowance{&e.small, &e.large} {
+			overrun := scaled(a.stepWork, max(0, ratio-1))
+			a.freeAt = a.freeAt.Add(scaled(overrun, a.rest))
+			e.load.add(overrun)
+			a.markup = max(1, min(maxMarkup, a.markup*(1+(ratio-1)*float64(a.stepWork)/float64(charged)/16)))
+		}
+	}
+	e.small.stepWork, e.large.stepWork = 0, 0
 }
 
 func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt }
@@ -51,8 +74,10 @@ func (a *allowance) exhausted(now clock.Time) bool { return a.freeAt.Sub(now) > 
 
 // charge bills the lane's allowance for the work done since the last charge, and returns that work.
 func (e *Engine) charge(now clock.Time, l *lane) time.Duration {
-	work, a := e.unbilled, l.allowance
-	e.unbilled, a.freeAt = 0, max(a.freeAt, now.Add(-burst)).Add(a.rest*work)
+	a := l.allowance
+	work := scaled(e.unbilled, a.markup)
+	a.stepWork += work
+	e.unbilled, a.freeAt = 0, max(a.freeAt, now.Add(-burst)).Add(scaled(work, a.rest))
 	e.load.add(work)
 	return work
 }

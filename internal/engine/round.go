@@ -92,7 +92,7 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	for i, layout := range l.layouts {
 		layout.used = now
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, holdUntil: now, loose: g.loose, open: g.open}
+		*g = group{layout: layout, index: i, holdUntil: now, filing: g.filing}
 		if l.census != nil && l.census.settled != nil {
 			g.settled = l.census.settled[i]
 		}

@@ -122,7 +122,7 @@ type partTally struct {
 }
 
 // tallyPart reads the evidence about one part of a group.
-func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) {
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (work time.Duration) {
 	p, a := &g.parts[index], r.lane.arithmetic
 	var s setting
 	s.set(e, now, r, p.bank)
@@ -135,7 +135,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 	if g.settled != nil && e.stands(&g.settled[index], r) {
 		plain, unread = interval.Point(float64(g.settled[index].count)), g.settled[index].unsettled
 	}
-	e.unbilled += partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
+	work = partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
 	members, counting, limit := g.members[p.first:p.end], a.question.Aggregate == query.Count, a.question.Test.Limit
 	// Only a sensor that is nearer to a count's threshold than near can shorten the stride.
 	stride, near := strides+1, math.Inf(1)
@@ -156,7 +156,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 		}
 		if term.Lo != term.Hi {
 			if unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
-				e.unbilled += outlookWork
+				work += outlookWork
 				o := s.outlook(sensor, have, basis)
 				if out.include(a, now, term, &o); o.blocks() && !a.extreme {
 					out.atLimits += a.term(e.store.Sensors[sensor].Limits).Width()
@@ -174,6 +174,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 	if g.settled != nil {
 		e.remember(&g.settled[index], r, out, unsettled)
 	}
+	return work
 }
 
 func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval, o *outlook) {
@@ -229,7 +230,8 @@ func (a arithmetic) expected(term interval.Interval, o *outlook) interval.Interv
 func (s *setting) strideFor(q *query.Question, p *part, sensor int32, have interval.Interval, basis evidence.Basis) int {
 	if basis == evidence.Read {
 		return strides + 1
-	} else if basis == evidence.Missing {
+	}
+	if basis == evidence.Missing {
 		state := &s.store.Sensors[sensor]
 		if !state.Promise.Live() {
 			return strides + 1

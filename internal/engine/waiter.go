@@ -41,6 +41,7 @@ type waiter struct {
 
 // Ask takes a query. One that the inventory no longer matches is dropped, and left to its server's deadline timer.
 func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
+	e.checkPrices(now)
 	q, err := e.Grid.Catalog.Resolve(ask.Request.Query, ask.Request.SkipOutOfService)
 	if err != nil {
 		return

@@ -76,14 +76,19 @@ func (e *engine) run() {
 			e.node.SetWallClock(now, time.Now().UnixMilli())
 			nextWallClock = now.Add(time.Second)
 		}
+		// A leader acts once a tick, so being woken for each input would only cost it time.
+		events, inputs, asks := e.events.wake, e.inputs, e.asks
+		if every == tickEvery && len(inputs) == 0 {
+			events, inputs, asks = nil, nil, nil
+		}
 		select {
 		case <-e.ctx.Done():
 			return
 		case <-ticks.C:
-		case <-e.events.wake:
-		case next := <-e.inputs:
+		case <-events:
+		case next := <-inputs:
 			next(clock.Now())
-		case next := <-e.asks:
+		case next := <-asks:
 			next(clock.Now())
 		}
 		e.takeEvents()

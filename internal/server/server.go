@@ -33,6 +33,10 @@ import (
 // maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.
 const maxClientConnections = 16_000
 
+// maxStreams is low because HTTP/2 looks through a connection's streams for each frame that it writes.
+// A client with more queries in flight opens another connection.
+const maxStreams = 400
+
 // Config holds the flags of `bracket server`.
 type Config struct {
 	ID          int
@@ -165,7 +169,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	protocols.SetUnencryptedHTTP2(true)
 	s.web = &http.Server{
 		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 1000},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		Handler:           s.handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
