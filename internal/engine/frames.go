@@ -37,7 +37,7 @@ func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
 	for i := range up.Frames {
 		f := &up.Frames[i]
 		station, known := e.Grid.stations[f.Station]
-		if order, ok := e.admit(station, known, up.Session, f); order != nil {
+		if order, ok := e.admit(now, station, known, up.Session, f); order != nil {
 			order.Station = f.Station
 			e.outbox.add(from, up.Session, *order)
 		} else if ok {
@@ -47,7 +47,7 @@ func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
 }
 
 // admit reports whether a frame is the station's next. If not, it may return an order that will put that right.
-func (e *Engine) admit(station int32, known bool, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
+func (e *Engine) admit(now clock.Time, station int32, known bool, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
 	if !known {
 		if f.Snapshot && f.Digest == emptyDigest {
 			return &wire.Order{Ack: f.Seq}, false
@@ -62,12 +62,13 @@ func (e *Engine) admit(station int32, known bool, session uint64, f *wire.Frame)
 		return nil, false
 	case !f.Snapshot && (session != l.session || f.Seq != l.seq+1):
 		return &wire.Order{Resync: true, Rejected: f.Seq}, false
-	case f.Snapshot && f.Incarnation < e.store.Stations[station].Incarnation:
+	case f.Snapshot && (f.Incarnation < e.store.Stations[station].Incarnation || f.Incarnation > session):
+		// An incarnation is a past session. One from the future would shut out every later start of the station.
 		return nil, false
 	case f.Snapshot && f.Digest != e.Grid.digests[station]:
 		return &wire.Order{Roster: e.Grid.roster(station)}, false
 	default:
-		return nil, e.store.Fits(station, f)
+		return nil, e.store.Fits(now, station, f)
 	}
 }
 

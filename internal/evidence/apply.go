@@ -8,31 +8,6 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// Fits reports whether a frame speaks only of the station's own sensors, and makes sense.
-func (s *Store) Fits(station int32, f *wire.Frame) bool {
-	size := s.Inventory.Stations[station].End - s.Inventory.Stations[station].First
-	ok := f.Held >= 0
-	own := func(sensor uint16) { ok = ok && int32(sensor) < size }
-	for i := range f.Reports {
-		own(f.Reports[i].Sensor)
-		ok = ok && f.Reports[i].Seq > 0 && len(f.Reports[i].Values) > 0
-	}
-	for i := range f.Promises {
-		own(f.Promises[i].Sensor)
-	}
-	for i := range f.Health {
-		own(f.Health[i].Sensor)
-	}
-	for _, sensor := range f.Resent {
-		own(sensor)
-	}
-	for i := 0; f.Vouch != nil && i < len(f.Vouch.Behind); i++ {
-		own(f.Vouch.Behind[i].Sensor)
-		ok = ok && (i == 0 || f.Vouch.Behind[i-1].Sensor < f.Vouch.Behind[i].Sensor)
-	}
-	return ok
-}
-
 // Apply takes the next frame of a station, which must fit. It calls brokeRate for each sensor that has newly
 // lost its declared rate, and returns the cost of the cheapest sensor that the vouch extended, or zero for none.
 func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRate func(sensor int32)) (vouchCost float64) {
@@ -70,7 +45,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 		if sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq {
 			s.forgetSensor(index)
 		}
-		sensor.Seq, sensor.Promise = f.Promises[i].Seq, f.Promises[i].Promise
+		sensor.Seq, sensor.Promise = f.Promises[i].Seq, usable(f.Promises[i].Promise)
 	}
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
@@ -118,7 +93,7 @@ func (s *Store) forgetSensor(index int32) {
 }
 
 func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
-	sensor.Lag = health.Lag
+	sensor.Lag = min(health.Lag, longestLag)
 	sensor.Bad, sensor.SilentSince = health.Bad, clock.Never
 	if health.SilentFor > 0 {
 		sensor.SilentSince = arrived.Add(-health.SilentFor)
@@ -137,7 +112,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
 	}
 	if r.Seq > sensor.Seq {
-		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Bad = r.Seq, r.Promise, r.Profile, bad
+		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Bad = r.Seq, usable(r.Promise), r.Profile, bad
 	}
 }
 

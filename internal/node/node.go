@@ -125,10 +125,14 @@ func (n *Node) engine() *engine.Engine {
 // FromPeer takes another server's message.
 func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 	for _, r := range m.Replies {
-		n.reply(r.Ticket^n.seed, r.Reply)
+		if r.Reply != nil {
+			n.reply(r.Ticket^n.seed, r.Reply)
+		}
 	}
 	for _, d := range m.Downs {
-		n.out.ToField(d.Link, d.Down)
+		if d.Down != nil {
+			n.out.ToField(d.Link, d.Down)
+		}
 	}
 	if n.engine() == nil {
 		n.keepEarly(now, from, m.Asks)
@@ -138,7 +142,9 @@ func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 		n.engine().Ask(now, engine.Origin{Server: from, Ticket: m.Asks[i].Ticket}, &m.Asks[i].Ask)
 	}
 	for _, u := range m.Ups {
-		n.lead.fromField(now, engine.Route{Server: from, Link: u.Link}, u.Up)
+		if u.Up != nil {
+			n.lead.fromField(now, engine.Route{Server: from, Link: u.Link}, u.Up)
+		}
 	}
 }
 

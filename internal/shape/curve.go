@@ -20,9 +20,16 @@ func encode(rate float64) uint8 {
 	return uint8(min(max(0, math.Round(-codesPerHalving*math.Log2(rate))), math.MaxUint8))
 }
 
-// Known reports whether the profile says anything, and makes sense.
+// leastHalf is the narrowest first rung. Rungs that began near the least float64 could not grow.
+const leastHalf = math.SmallestNonzeroFloat32 / 2
+
+// Known reports whether the profile says anything, and makes sense. No other function takes one that does not.
 func Known(p *wire.Profile) bool {
-	return p.Least > 0 && p.Ratio > 1 && p.Least*p.Ratio < math.MaxFloat64
+	known := p.Least >= leastHalf && p.Ratio > 1 && p.Least*p.Ratio < math.MaxFloat64 && math.Abs(p.Trend) < math.MaxFloat32
+	for i := range p.Haunts {
+		known = known && p.Haunts[i].Hi-p.Haunts[i].Lo >= 0
+	}
+	return known
 }
 
 // ExitRate is how often, per sample, the sensor would leave a band that reaches half to each side.

@@ -24,6 +24,14 @@ const (
 
 // Choose returns a promise for a sensor that read value at sample k, with no Number yet. It returns false for no promise.
 func Choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int64, value float64) (wire.Promise, bool) {
+	if !limits.Contains(value) {
+		return wire.Promise{}, false
+	}
+	promise, ok := choose(terms, p, limits, k, value)
+	return promise, ok && promise.Sound()
+}
+
+func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int64, value float64) (wire.Promise, bool) {
 	half := terms.Width / 2
 	promise := wire.Promise{Start: k, Lo: value - half, Hi: value + half, Shrink: terms.Shrink, PushUntil: wire.Forever}
 	if terms.Rule != wire.Priced {

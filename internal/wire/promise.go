@@ -1,6 +1,10 @@
 package wire
 
-import "halden.example/bracket/internal/interval"
+import (
+	"math"
+
+	"halden.example/bracket/internal/interval"
+)
 
 //msgp:tuple Promise
 
@@ -26,6 +30,13 @@ const Forever = 1 << 62
 
 // Live reports whether p is a promise at all.
 func (p *Promise) Live() bool { return p.Number != 0 }
+
+// Sound reports whether At gives a finite band at every sample from Start on.
+func (p *Promise) Sound() bool {
+	const huge = math.MaxFloat32
+	return -huge <= p.Lo && p.Lo <= p.Hi && p.Hi <= huge && math.Abs(p.Slope) <= huge &&
+		0 <= p.Shrink && p.Shrink <= huge && 0 <= p.Ramp && p.Ramp <= huge && -Forever/2 < p.Start && p.Start < Forever/2
+}
 
 // At returns the band at sample k. Sensor and server must agree to the last bit,
 // so each product is converted, which forbids fused multiply-add.

@@ -1,0 +1,233 @@
+package node
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	epoch   = 1
+	session = epoch<<epochShift + 1
+	// start is the middle of sample 10, on the leader's clock and the stations'.
+	start = clock.Time(10500 * time.Millisecond)
+)
+
+// leader has two stations with a sensor each, of load from 0 to 100. The honest one reads 30 when it is probed.
+type leader struct {
+	*Node
+	now     clock.Time
+	tickets uint64
+	replies map[uint64]*api.Reply
+	digests map[string]uint64
+	// next is what arrives in the next millisecond.
+	next      []func()
+	honestSeq uint64
+}
+
+func (l *leader) Reply(ticket uint64, r *api.Reply) { l.replies[ticket] = r }
+func (l *leader) ToPeer(int, *Message)              {}
+func (l *leader) Alarm(_, _ string)                 {}
+
+func (l *leader) Confirm(token uint64) {
+	l.next = append(l.next, func() { l.Confirmed(l.now, epoch, token) })
+}
+
+func (l *leader) ToField(_ uint64, down *wire.Down) {
+	for _, order := range down.Orders {
+		if order.Roster != nil {
+			l.digests[order.Station] = order.Roster.Digest
+		} else if order.Station == "honest" && len(order.Commands) > 0 {
+			l.next = append(l.next, func() {
+				l.fromHonest(wire.Report{Seq: uint32(l.honestSeq), Sample: l.now.Sample(time.Second), Values: []float64{30}})
+			})
+		}
+	}
+}
+
+func (l *leader) frame(station string, seq uint64) wire.Frame {
+	return wire.Frame{Station: station, Seq: seq, Snapshot: seq == 1, Digest: l.digests[station], Incarnation: session, Echo: l.now, Sampling: l.now}
+}
+
+func (l *leader) hear(frames ...wire.Frame) {
+	l.FromField(l.now, 1, &wire.Up{Session: session, Frames: frames})
+}
+
+func (l *leader) fromHonest(reports ...wire.Report) {
+	l.honestSeq++
+	f := l.frame("honest", l.honestSeq)
+	f.Reports = reports
+	l.hear(f)
+}
+
+func newLeader(t testing.TB) *leader {
+	var sensors []inventory.Sensor
+	for _, name := range []string{"honest", "rogue"} {
+		sensors = append(sensors, inventory.Sensor{
+			ID: name, Station: name, Quantity: "load", Limits: interval.Interval{Hi: 100}, Period: time.Second, MaxRate: 5, Cost: 1,
+		})
+	}
+	inv, err := inventory.New(sensors, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &leader{now: start, replies: map[uint64]*api.Reply{}, digests: map[string]uint64{}}
+	if l.Node, err = New(Config{Self: 1, Out: l}); err != nil {
+		t.Fatal(err)
+	}
+	l.SetGrid(l.now, Prepare(query.NewCatalog(inv)))
+	l.Lead(l.now, epoch)
+	l.LinkUp(l.now, 1)
+	l.hear(l.frame("honest", 1), l.frame("rogue", 1))
+	l.pass(time.Millisecond)
+	l.hear(l.frame("rogue", 1))
+	l.fromHonest()
+	return l
+}
+
+func (l *leader) pass(d time.Duration) {
+	for end := l.now.Add(d); l.now < end; {
+		l.now = l.now.Add(time.Millisecond)
+		arrivals := l.next
+		l.next = nil
+		for _, arrive := range arrivals {
+			arrive()
+		}
+		l.Tick(l.now)
+	}
+}
+
+// interrogate checks that whatever the rogue has said, every reply is on time and allows for the honest reading.
+func (l *leader) interrogate(t *testing.T) {
+	t.Helper()
+	// The aggregate lies in these ranges, wherever the rogue's sensor stands.
+	for _, c := range []struct {
+		query  string
+		lo, hi float64
+	}{{"sum(load)", 30, 130}, {"min(load)", 0, 30}, {"max(load)", 30, 100}, {"count(load > 20)", 1, 2}} {
+		l.tickets++
+		l.Ask(l.now, l.tickets, Ask{Request: api.Request{Query: c.query, Accuracy: api.Within(0.5), DeadlineMs: 50, Explain: true}, Left: 40 * time.Millisecond})
+		l.pass(41 * time.Millisecond)
+		reply := l.replies[l.tickets]
+		if _, err := json.Marshal(reply); err != nil || reply == nil {
+			t.Fatalf("%s got %+v: %v", c.query, reply, err)
+		}
+		if !(reply.Low <= reply.High && reply.Low <= c.hi && reply.High >= c.lo) {
+			t.Fatalf("%s got %+v", c.query, reply)
+		}
+		for _, x := range reply.Explain {
+			if !(0 <= x.Low && x.Low <= x.High && x.High <= 100) {
+				t.Fatalf("%s rests on %+v", c.query, x)
+			}
+		}
+	}
+}
+
+// rogueFrame is a valid frame that uses every part of the format.
+func (l *leader) rogueFrame() wire.Frame {
+	f, promise := l.frame("rogue", 2), wire.Promise{Number: 2, Start: 9, Lo: 0, Hi: 9}
+	f.Snapshot, f.VouchEvery, f.Resent = true, time.Second, []uint16{0}
+	f.Reports = []wire.Report{{Seq: 1, Pushed: true, Sample: 9, Values: []float64{1, 0}, Promise: promise, Profile: wire.Profile{Least: 1, Ratio: 2}}}
+	f.Promises, f.Health = []wire.Standing{{Seq: 1, Promise: promise}}, []wire.Health{{Lag: time.Millisecond}}
+	f.Vouch = &wire.Vouch{Through: l.now, Behind: []wire.Behind{{Through: 9}}}
+	return f
+}
+
+// withstand gives the leader a rogue's frames among questions, so that they meet both demand and evidence.
+func (l *leader) withstand(t *testing.T, frames ...wire.Frame) {
+	t.Helper()
+	l.interrogate(t)
+	for _, f := range frames {
+		if f.Station != "honest" { // The field link lets a station speak only for itself.
+			l.hear(f)
+		}
+	}
+	l.interrogate(t)
+	l.pass(time.Second)
+	l.interrogate(t)
+}
+
+func FuzzFieldMessage(f *testing.F) {
+	valid, err := (&wire.Up{Session: session, Frames: []wire.Frame{newLeader(f).rogueFrame()}}).MarshalMsg(nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(valid)
+	f.Add(valid[:len(valid)/2])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var up wire.Up
+		if _, err := up.UnmarshalMsg(data); err == nil {
+			newLeader(t).withstand(t, up.Frames...)
+		}
+	})
+}
+
+// numbers lists every number in v, however deep, apart from a profile's rungs.
+func numbers(v reflect.Value) (all []reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		return numbers(v.Elem())
+	case reflect.Struct:
+		for i := range v.NumField() {
+			all = append(all, numbers(v.Field(i))...)
+		}
+	case reflect.Slice, reflect.Array:
+		return numbers(v.Index(v.Len() - 1))
+	case reflect.String, reflect.Bool:
+	default:
+		all = append(all, v)
+	}
+	return all
+}
+
+func TestExtremeNumbersInAFrameHarmNoOtherSensor(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	floats := []float64{math.NaN(), math.Inf(1), math.Inf(-1), math.MaxFloat64, -math.MaxFloat64, 5e-324, -1, 0}
+	ints := []int64{math.MaxInt64, math.MinInt64, math.MinInt64 + 10, 1<<62 - 1, -1 << 62, 1 << 32, 1 << 31, -1, 0}
+	for range 1500 {
+		l := newLeader(t)
+		f := l.rogueFrame()
+		all := numbers(reflect.ValueOf(&f))
+		for range 1 + random.IntN(3) {
+			switch v, n := all[random.IntN(len(all))], ints[random.IntN(len(ints))]; {
+			case v.CanFloat():
+				v.SetFloat(floats[random.IntN(len(floats))])
+			case v.CanInt():
+				v.SetInt(n)
+			default:
+				v.SetUint(uint64(n))
+			}
+		}
+		l.withstand(t, f)
+	}
+}
+
+func TestIncarnationFromTheFutureDoesNotShutAStationOut(t *testing.T) {
+	l := newLeader(t)
+	forged, honest := l.rogueFrame(), l.rogueFrame()
+	forged.Incarnation, honest.Seq = math.MaxUint64, 3
+	l.hear(forged, honest)
+	if pushes := l.Report(l.now).Pushes; pushes != 1 || l.Report(l.now).StationsSynced != 2 {
+		t.Errorf("%d pushes were taken", pushes)
+	}
+	honest.Seq++
+	if l.hear(honest); l.Report(l.now).Pushes != 2 {
+		t.Error("the station's next snapshot was ignored")
+	}
+}
+
+func TestPeerMessageWithMissingPartsIsIgnored(t *testing.T) {
+	l := newLeader(t)
+	l.FromPeer(l.now, 2, &Message{Asks: make([]Forwarded, 1), Replies: make([]Returned, 1), Ups: make([]RelayedUp, 1), Downs: make([]RelayedDown, 1)})
+	l.interrogate(t)
+}

@@ -1,0 +1,149 @@
+package shape
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+var percent = interval.Interval{Hi: 100}
+
+func history(value func(k int) float64) []float64 {
+	samples := make([]float64, History)
+	for k := range samples {
+		samples[k] = value(k)
+	}
+	return samples
+}
+
+func walk(step float64) []float64 {
+	random, v := rand.New(rand.NewPCG(1, 1)), 50.0
+	return history(func(int) float64 {
+		v += step * random.NormFloat64()
+		return v
+	})
+}
+
+// promiseAfter is the promise that follows the samples.
+func promiseAfter(t *testing.T, samples []float64, terms wire.Terms) wire.Promise {
+	t.Helper()
+	profile := Learn(samples, percent)
+	terms.Rule = wire.Priced
+	promise, ok := Choose(&terms, &profile, percent, 0, samples[len(samples)-1])
+	if !ok {
+		t.Fatalf("no promise under %+v", terms)
+	}
+	return promise
+}
+
+func TestDearerWidthOrACalmerSignalGetsANarrowerBand(t *testing.T) {
+	width := func(step, price float64) float64 {
+		promise := promiseAfter(t, walk(step), wire.Terms{Price: price})
+		return promise.Hi - promise.Lo
+	}
+	if usual, dear, calm := width(0.3, 0.005), width(0.3, 0.1), width(0.03, 0.005); dear >= usual || calm >= usual {
+		t.Errorf("the width is %g, but %g at a higher price and %g for a calmer signal", usual, dear, calm)
+	}
+}
+
+func TestBandEndsExactlyAtThresholdsThatAreOftenAsked(t *testing.T) {
+	samples := walk(0.3)
+	below, above := samples[History-1]-2, samples[History-1]+3
+	promise := promiseAfter(t, samples, wire.Terms{Marks: []wire.Mark{{At: below, Rate: 1}, {At: above, Rate: 1}}})
+	if promise.Lo != math.Nextafter(below, above) || promise.Hi != above {
+		t.Errorf("got [%v, %v], want all that is over %v and not over %v", promise.Lo, promise.Hi, below, above)
+	}
+}
+
+func TestHoveringSensorStraddlesAThresholdThatIsSeldomAsked(t *testing.T) {
+	samples := walk(0.3)
+	at := samples[History-1] + 0.01
+	if promise := promiseAfter(t, samples, wire.Terms{Marks: []wire.Mark{{At: at, Rate: 0.001}}}); promise.Hi <= at {
+		t.Errorf("the band ends at %v, short of %v", promise.Hi, at)
+	}
+}
+
+func TestDitheringSignalGetsABandAroundBothLevelsAndNoMore(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	promise := promiseAfter(t, history(func(int) float64 { return float64(50 + random.IntN(2)) }), wire.Terms{Price: 0.05})
+	if promise.Lo != 50 || promise.Hi != 51 {
+		t.Errorf("got [%v, %v], want [50, 51]", promise.Lo, promise.Hi)
+	}
+}
+
+func TestBandFollowsASteadyTrend(t *testing.T) {
+	samples := history(func(k int) float64 { return 10 + 0.5*float64(k) })
+	promise := promiseAfter(t, samples, wire.Terms{Price: 0.05})
+	if band := promise.At(40); !band.Contains(samples[History-1]+20) || band.Width() > 5 {
+		t.Errorf("40 samples on, the band is %v", band)
+	}
+}
+
+func TestWitnessOfAMinPromisesNoMoreThanTheAccuracy(t *testing.T) {
+	samples := walk(0.3)
+	promise := promiseAfter(t, samples, wire.Terms{Extremes: []wire.Extreme{{Accuracy: 2, Bar: 100, Floor: 0}}})
+	if band := promise.At(0); band.Width() > 2 || band.Width() < 1.9 || !band.Contains(samples[History-1]) {
+		t.Errorf("got %v around %v", band, samples[History-1])
+	}
+}
+
+var oddNumbers = []float64{0, 0, 5e-324, 1e-300, 1e-9, 0.01, 1, 1.0000001, 3, 50, 1e15, 1e308, -1, -1e308, math.Inf(1), math.Inf(-1), math.NaN()}
+
+func oddTerms(random *rand.Rand, odd func() float64, near float64) *wire.Terms {
+	terms := &wire.Terms{Rule: wire.Rule(min(3, random.IntN(12))), Width: odd(), Price: odd(), PushFor: random.Int64N(100)}
+	for range random.IntN(3) {
+		terms.Marks = append(terms.Marks, wire.Mark{At: near + odd(), Rate: float32(odd())})
+	}
+	slices.SortFunc(terms.Marks, func(a, b wire.Mark) int { return cmp.Compare(a.At, b.At) })
+	for range random.IntN(3) {
+		terms.Extremes = append(terms.Extremes, wire.Extreme{Max: random.IntN(2) == 0, Accuracy: odd(), Cut: odd(), Usual: odd(), Bar: odd(), Floor: odd()})
+	}
+	return terms
+}
+
+func TestAnyHistoryAndTermsGiveAFiniteBandOrNone(t *testing.T) {
+	random, promised := rand.New(rand.NewPCG(2, 2)), 0
+	odd := func() float64 { return oddNumbers[random.IntN(len(oddNumbers))] }
+	for range 5000 {
+		scale := []float64{0, 1e-320, 1e-30, 1, 1e15}[random.IntN(5)]
+		limits, jumps, v := interval.Interval{Lo: -scale, Hi: scale}, random.Float64(), 0.0
+		samples := history(func(int) float64 {
+			if random.Float64() < jumps {
+				v = scale * (2*random.Float64() - 1) / float64(int64(1)<<random.IntN(60))
+			}
+			return v
+		})[random.IntN(History):]
+		profile := Learn(samples, limits)
+		if !Known(&profile) {
+			t.Fatalf("nothing was learned from %v: %+v", samples, profile)
+		}
+		terms := oddTerms(random, odd, v)
+		if promise, ok := Choose(terms, &profile, limits, 7, v); ok {
+			promised++
+			if band := promise.At(promise.Start); !(band.Width() >= 0) || math.IsInf(band.Width(), 0) || promise.Start == 7 && !band.Contains(v) {
+				t.Fatalf("%v under %+v promised %+v", v, terms, promise)
+			}
+		}
+	}
+	if promised < 1000 {
+		t.Errorf("only %d promises were made", promised)
+	}
+}
+
+// The leader runs Choose on whatever profile a station sent.
+func TestNoProfileCanHangChooseOrYieldAnEndlessBand(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	odd := func() float64 { return oddNumbers[random.IntN(len(oddNumbers))] }
+	for range 50_000 {
+		profile := wire.Profile{Trend: odd(), Least: odd(), Ratio: odd(), Haunts: [3]wire.Haunt{{Lo: odd(), Hi: odd(), Exits: 200}}}
+		terms := oddTerms(random, odd, 0)
+		if promise, ok := Choose(terms, &profile, percent, 0, odd()); ok && !(promise.At(9).Width() < math.MaxFloat64) {
+			t.Fatalf("%+v under %+v promised %+v", profile, terms, promise)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/internal/interval"
+)
+
+func TestBandFollowsItsSchedule(t *testing.T) {
+	for name, c := range map[string]struct {
+		promise Promise
+		age     int64
+		lo, hi  float64
+	}{
+		"still":                     {Promise{}, 1000, 10, 20},
+		"sloping":                   {Promise{Slope: -0.5}, 4, 8, 18},
+		"shrunk to half":            {Promise{Shrink: 0.25}, 4, 12.5, 17.5},
+		"a ramp starts at a fifth":  {Promise{Ramp: 4}, 0, 14, 16},
+		"a ramp is halfway at Ramp": {Promise{Ramp: 4}, 4, 12, 18},
+	} {
+		c.promise.Start, c.promise.Lo, c.promise.Hi = -7, 10, 20
+		if got := c.promise.At(c.age - 7); got != (interval.Interval{Lo: c.lo, Hi: c.hi}) {
+			t.Errorf("%s: got %v, want [%g, %g]", name, got, c.lo, c.hi)
+		}
+	}
+}
+
+func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
+	random, sound := rand.New(rand.NewPCG(1, 1)), 0
+	numbers := []float64{0, 0, 0, 1, -1, 1e-320, 1e15, math.MaxFloat32, -math.MaxFloat32, math.MaxFloat64, math.Inf(1), math.NaN()}
+	starts := []int64{0, -5, 1 << 60, -1 << 60, math.MinInt64}
+	number := func() float64 { return numbers[random.IntN(len(numbers))] }
+	for range 50_000 {
+		p := Promise{Start: starts[random.IntN(len(starts))], Lo: number(), Hi: number(), Slope: number(), Shrink: number(), Ramp: number()}
+		if !p.Sound() {
+			continue
+		}
+		sound++
+		for _, age := range []int64{0, 1, 1 << 61} {
+			if band := p.At(p.Start + age); !(math.Abs(band.Lo)+math.Abs(band.Hi) < math.MaxFloat64) {
+				t.Fatalf("%+v is %v at age %d", p, band, age)
+			}
+		}
+	}
+	if sound < 1000 {
+		t.Errorf("only %d promises were sound", sound)
+	}
+}
+
+func TestBatchesKeepEveryItemInOrderAndStopOnceFull(t *testing.T) {
+	items := []int{1, batchEntries - 2, 1, 3 * batchEntries, 5, 6}
+	got := slices.Collect(Batches(items, func(entries *int) int { return *entries }))
+	if want := [][]int{items[:3], items[3:4], items[4:]}; !slices.EqualFunc(got, want, slices.Equal) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
