@@ -121,6 +121,10 @@ func (e *Engine) noteDemand(now clock.Time, r *round, g *group, w *waiter) {
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them
 	// only if it could pay for the worst case.
 	if w.account != nil && w.account.budget < g.streamingCost {
+		// Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
+		if !a.extreme && a.question.Aggregate != query.Count {
+			return
+		}
 		width = max(width, joined.Width())
 	}
 	deadline := time.Duration(w.ask.Request.DeadlineMs) * time.Millisecond

@@ -45,7 +45,8 @@ func New(store *evidence.Store) *Policy {
 // Asked notes a query.
 func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration) {
 	d := p.demandFor(now, q, set)
-	d.asked(now, width, deadline)
+	// No width beyond the members' ranges means anything, and an infinite one would leave a price at NaN for good.
+	d.asked(now, min(width, d.price.ranges), deadline)
 	switch d.kind {
 	case query.Count:
 		d.thresholds.asked(now, q.Test)

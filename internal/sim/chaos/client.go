@@ -11,7 +11,19 @@ import (
 
 // Send asks a server, counted from 1, without waiting. It returns the query's ticket.
 func (w *World) Send(server int, request api.Request) uint64 {
-	ticket, ok := w.desk.Send(w.now, &workload.Query{Client: "client", Request: request})
+	return w.SendAs(Client{Name: "client"}, server, request)
+}
+
+// Client is who asks. Its Budget is field cost per second, or zero for no limit.
+type Client struct {
+	Name   string
+	Budget float64
+}
+
+// SendAs is Send for a named client.
+func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
+	ticket, ok := w.desk.Send(w.now, &workload.Query{Client: client.Name, Request: request})
+	ticket.Ask.Budget = client.Budget
 	s := w.servers[server-1]
 	l := s.life
 	if !ok || l == nil {

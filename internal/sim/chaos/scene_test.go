@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ type meter struct {
 	id, station string
 	// reads gives the reading at each second, and truth the true value if that differs.
 	reads, truth func(second int) float64
+	outOfService string
 }
 
 func steady(value float64) func(int) float64 { return func(int) float64 { return value } }
@@ -31,6 +33,8 @@ func turns(before float64, at int, after float64) func(int) float64 {
 	}
 }
 
+const sceneSeconds = 200
+
 // scene is three servers and a few meters, with the words that the scenarios are written in.
 // At the end of the test every reply is checked against the five promises.
 type scene struct {
@@ -39,12 +43,11 @@ type scene struct {
 }
 
 func newScene(t *testing.T, meters ...meter) scene {
-	const seconds = 60
 	var sensors []inventory.Sensor
 	for _, m := range meters {
 		sensors = append(sensors, inventory.Sensor{
 			ID: m.id, Station: m.station, Quantity: "load", Limits: interval.Interval{Hi: 100},
-			Period: time.Second, MaxRate: math.Inf(1), Cost: 1, Latency: 20 * time.Millisecond,
+			Period: time.Second, MaxRate: math.Inf(1), Cost: 1, Latency: 20 * time.Millisecond, OutOfService: m.outOfService,
 		})
 	}
 	v, err := inventory.New(sensors, nil)
@@ -60,7 +63,7 @@ func newScene(t *testing.T, meters ...meter) scene {
 			m.truth = m.reads
 		}
 		i, _ := v.Find(m.id)
-		for second := range seconds {
+		for second := range sceneSeconds {
 			site.Readings[i].Values = append(site.Readings[i].Values, m.reads(second))
 			site.Truth[i].Values = append(site.Truth[i].Values, m.truth(second))
 		}
@@ -78,10 +81,21 @@ func newScene(t *testing.T, meters ...meter) scene {
 // ask waits for an explained reply, with a deadline of 500 ms.
 func (s scene) ask(query string, accuracy float64) *api.Reply {
 	s.t.Helper()
-	ticket := s.Send(1+s.random.IntN(s.Servers), api.Request{Query: query, Accuracy: api.Within(accuracy), DeadlineMs: 500, Explain: true})
-	for end := s.Now() + time.Second/2; s.Record(ticket).Reply == nil; s.RunUntil(s.Now() + step) {
+	return s.request(api.Request{Query: query, Accuracy: api.Within(accuracy)})
+}
+
+func (s scene) request(r api.Request) *api.Reply {
+	s.t.Helper()
+	return s.requestAs(Client{Name: "client"}, r)
+}
+
+func (s scene) requestAs(client Client, r api.Request) *api.Reply {
+	s.t.Helper()
+	r.DeadlineMs, r.Explain = cmp.Or(r.DeadlineMs, 500), true
+	ticket := s.SendAs(client, 1+s.random.IntN(s.Servers), r)
+	for end := s.Now() + time.Duration(r.DeadlineMs)*time.Millisecond; s.Record(ticket).Reply == nil; s.RunUntil(s.Now() + step) {
 		if s.Now() > end {
-			s.t.Fatalf("at %v: no reply to %s", s.Now(), query)
+			s.t.Fatalf("at %v: no reply to %s", s.Now(), r.Query)
 		}
 	}
 	return s.Record(ticket).Reply
@@ -101,6 +115,15 @@ func (s scene) keepAsking(query string, accuracy float64, until float64, want ap
 
 func (s scene) wait(seconds float64) {
 	s.RunUntil(s.Now() + time.Duration(seconds*float64(time.Second)))
+}
+
+// spent is the field cost so far.
+func (s scene) spent() (cost float64) {
+	for _, p := range s.processes {
+		totals := p.field.Totals()
+		cost += totals.SensorCost + totals.StationCost
+	}
+	return cost
 }
 
 // strike begins a fault now.

@@ -42,3 +42,13 @@ func TestStreamingCostsOneContactForEachSample(t *testing.T) {
 		t.Error(text)
 	}
 }
+
+func TestShapedPromisesCostLessThanAdaptiveWidths(t *testing.T) {
+	cost := func(policy string) float64 {
+		result, _ := replayed(t, policy)
+		return result.Seconds[40].Since(result.Seconds[30]).SensorCost
+	}
+	if shaped, adaptive := cost("shaped"), cost("adaptive"); shaped > 0.8*adaptive {
+		t.Errorf("shaped cost %g and adaptive %g", shaped, adaptive)
+	}
+}
