@@ -27,12 +27,19 @@ type fileDisk struct {
 	server  int
 	db      *bbolt.DB
 	stored  Stored
-	queue   *mailbox[Write]
+	queue   *mailbox[queuedWrite]
+	written uint64
 	durable atomic.Uint64
 }
 
+// queuedWrite has its number among all the disk's writes.
+type queuedWrite struct {
+	Write
+	number uint64
+}
+
 func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
-	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: newMailbox[Write]()}
+	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: newMailbox[queuedWrite]()}
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
 		d.stored, err = readLogFile(d.path, server)
@@ -57,8 +64,18 @@ func isSystemError(err error) bool {
 }
 
 func (d *fileDisk) Load() Stored    { return d.stored.clone() }
-func (d *fileDisk) Write(w Write)   { d.queue.put(w) }
 func (d *fileDisk) Durable() uint64 { return d.durable.Load() }
+
+// Write drops the waiting writes that a snapshot replaces, so a disk that hangs holds up no more than one log.
+func (d *fileDisk) Write(w Write) {
+	if w.snapshot != nil {
+		for _, replaced := range d.queue.take() {
+			w.promised = max(w.promised, replaced.promises())
+		}
+	}
+	d.written++
+	d.queue.put(queuedWrite{w, d.written})
+}
 
 // run stores writes until ctx ends or one fails. It calls synced after each batch.
 func (d *fileDisk) run(ctx context.Context, synced func()) error {
@@ -68,14 +85,18 @@ func (d *fileDisk) run(ctx context.Context, synced func()) error {
 			return nil
 		case <-d.queue.ready:
 		}
-		writes := d.queue.take()
+		var writes []Write
+		var last uint64
+		for _, queued := range d.queue.take() {
+			writes, last = append(writes, queued.Write), queued.number
+		}
 		if len(writes) == 0 {
 			continue
 		}
 		if err := d.store(writes); err != nil {
 			return fmt.Errorf("stopping, because %s cannot be written: %w", d.path, err)
 		}
-		d.durable.Add(uint64(len(writes)))
+		d.durable.Store(last)
 		synced()
 	}
 }

@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -117,4 +119,24 @@ func TestFullDiskStopsTheServer(t *testing.T) {
 	s.wantErr = ""
 	s.start(1)
 	s.expectEverywhere([]byte("before"))
+}
+
+func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
+	d := must(openFileDisk(t.TempDir(), 1, noLog))
+	d.Write(Write{promised: 9})
+	for index := uint64(1); index < 200; index += 2 {
+		taken := &snapshot{logStamp: logStamp{2, 70, index}, Roster: roster{1: {Voter: 513}}}
+		taken.fill(fmt.Append(nil, index, ","))
+		d.Write(Write{snapshot: taken})
+		d.Write(Write{entries: []*raftpb.Entry{numbered(index+1, 70, entryWhole, "next")}})
+	}
+	if waiting := len(d.queue.items); waiting != 2 {
+		t.Errorf("%d writes are waiting", waiting)
+	}
+	ctx, synced := context.WithCancel(t.Context())
+	check(errors.Join(d.run(ctx, synced), d.close()))
+	stored := must(readLogFile(d.path, 1))
+	if d.Durable() != 201 || stored.promised != 9 || string(stored.snapshot.state) != "199," || stored.stamp().Index != 200 {
+		t.Errorf("%d writes are durable, and the disk holds %+v", d.Durable(), stored)
+	}
 }

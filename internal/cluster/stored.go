@@ -31,10 +31,17 @@ type Write struct {
 	entries  []*raftpb.Entry // replace any from their first index on
 }
 
+// promises is the generation that the write promises, outright or by holding one of its snapshots.
+func (w *Write) promises() uint64 {
+	if w.snapshot == nil {
+		return w.promised
+	}
+	return max(w.promised, w.snapshot.Generation)
+}
+
 func (s *Stored) apply(w Write) {
-	s.promised = max(s.promised, w.promised)
+	s.promised = max(s.promised, w.promises())
 	if w.snapshot != nil {
-		s.promised = max(s.promised, w.snapshot.Generation)
 		s.snapshot, s.entries = w.snapshot, nil
 	}
 	if len(w.entries) > 0 {
