@@ -115,6 +115,10 @@ func edge(terms *wire.Terms, p *wire.Profile, value, limit float64, mark, direct
 		if last {
 			holding, mark = holding+float64(terms.Marks[mark].Rate), mark+direction
 		}
+		// Rounding can leave the distance well short of the rung that it was meant to reach.
+		if !last && at != value {
+			distance = max(distance, rung)
+		}
 		for rung <= distance*1.01 {
 			rung *= max(p.Ratio, 1.1)
 		}

@@ -92,6 +92,16 @@ func TestWitnessOfAMinPromisesNoMoreThanTheAccuracy(t *testing.T) {
 	}
 }
 
+func TestSignalThatMovesOnlyInItsLastBitsGetsABand(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		samples := history(func(int) float64 { return 50 + float64(random.Uint64N(2+seed))*0x1p-47 })
+		if promise := promiseAfter(t, samples, wire.Terms{Marks: []wire.Mark{{At: 60, Rate: 1}}}); promise.Hi > 60 {
+			t.Errorf("seed %d: the band ends at %v", seed, promise.Hi)
+		}
+	}
+}
+
 var oddNumbers = []float64{0, 0, 5e-324, 1e-300, 1e-9, 0.01, 1, 1.0000001, 3, 50, 1e15, 1e308, -1, -1e308, math.Inf(1), math.Inf(-1), math.NaN()}
 
 func oddTerms(random *rand.Rand, odd func() float64, near float64) *wire.Terms {
