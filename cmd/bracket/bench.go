@@ -32,7 +32,7 @@ type explainFlag struct {
 
 // open also tries the report's file, so that a wrong path does not cost a whole run.
 func (f *trafficFlags) open() (*workload.Workload, []workload.Query, error) {
-	w, err := workload.Choose(f.Workload, f.Seed, workload.Options{Scale: f.Scale, QPS: f.QPS, Duration: f.Duration})
+	w, err := f.choose(f.QPS, f.Duration)
 	if err != nil {
 		return nil, nil, err
 	}

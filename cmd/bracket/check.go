@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/internal/device"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (c *checkCommand) sensors() ([]wire.Spec, error) {
 	if c.Wait <= 0 {
 		return nil, errors.New("--wait must be more than 0")
 	}
-	all, err := readInventoryFile(c.File)
+	all, err := inventory.ReadFile(c.File)
 	if err != nil {
 		return nil, err
 	}

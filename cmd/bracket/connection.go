@@ -1,6 +1,11 @@
 package main
 
-import "halden.example/bracket/client"
+import (
+	"context"
+	"encoding/json"
+
+	"halden.example/bracket/client"
+)
 
 // connectionFlags is embedded by every command that talks to a running cluster.
 type connectionFlags struct {
@@ -11,4 +16,29 @@ type connectionFlags struct {
 
 func (f *connectionFlags) connect() (*client.Client, error) {
 	return client.New(client.Config{Servers: f.Server, Token: f.Token, CAFile: f.CA})
+}
+
+// call makes one request of whichever server can take it.
+func (f *connectionFlags) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	cluster, err := f.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	return cluster.Call(ctx, method, path, body)
+}
+
+// callJSON sends a request that is nil, bytes or a value for JSON, and decodes the result.
+func (f *connectionFlags) callJSON(ctx context.Context, method, path string, request, result any) (err error) {
+	body, raw := request.([]byte)
+	if !raw && request != nil {
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	response, err := f.call(ctx, method, path, body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(response, result)
 }

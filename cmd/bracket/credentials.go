@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/inventory"
 )
 
 func init() {
@@ -60,7 +61,7 @@ func (f *partyFlags) knownStations() (names []string, err error) {
 	if f.Inventory == "" {
 		return nil, nil
 	}
-	sensors, err := readInventoryFile(f.Inventory)
+	sensors, err := inventory.ReadFile(f.Inventory)
 	if err != nil {
 		return nil, err
 	}

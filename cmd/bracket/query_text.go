@@ -2,13 +2,8 @@ package main
 
 import (
 	"fmt"
-	"math"
-	"math/big"
-	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"halden.example/bracket/api"
 )
@@ -40,11 +35,11 @@ func describeReply(r *api.Reply) string {
 		fmt.Fprintf(&text, "  the %d reachable sensors give %s\n", part.Sensors, intervalText(part.Low, part.High, r.Unit))
 	}
 	text.WriteString(replyLists(r))
-	text.WriteString(replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", r.BlockedStations, func(b api.BlockedStation) []string {
-		return []string{b.Station, (time.Duration(b.SilentMs) * time.Millisecond).String(), strings.Join(b.Sensors, " ")}
+	text.WriteString(replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", r.BlockedStations, func(b api.BlockedStation) []any {
+		return []any{b.Station, time.Duration(b.SilentMs) * time.Millisecond, strings.Join(b.Sensors, " ")}
 	}))
-	text.WriteString(replyTable("SENSOR\tSTATION\tINTERVAL\tSEQ\tWHY", r.Explain, func(e api.Explanation) []string {
-		return []string{e.Sensor, e.Station, intervalText(e.Low, e.High, ""), fmt.Sprint(e.Seq), string(e.Why)}
+	text.WriteString(replyTable("SENSOR\tSTATION\tINTERVAL\tSEQ\tWHY", r.Explain, func(e api.Explanation) []any {
+		return []any{e.Sensor, e.Station, intervalText(e.Low, e.High, ""), e.Seq, e.Why}
 	}))
 	return text.String()
 }
@@ -73,14 +68,14 @@ func replyHeadline(r *api.Reply) string {
 // replyLists is the parts of a reply that a watcher also shows.
 func replyLists(r *api.Reply) string {
 	return sensorNames("certain", r.Certain) + sensorNames("possible", r.Possible) + sensorNames("skipped", r.Skipped) +
-		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", r.Groups, func(g api.Group) []string {
+		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", r.Groups, func(g api.Group) []any {
 			result := string(g.Verdict)
 			if g.Status != api.Answer {
 				result = "REFUSED"
 			} else if result == "" {
 				result = "answer"
 			}
-			return []string{g.Value, result, intervalText(g.Low, g.High, r.Unit), strconv.Itoa(g.Sensors)}
+			return []any{g.Value, result, intervalText(g.Low, g.High, r.Unit), g.Sensors}
 		})
 }
 
@@ -91,59 +86,6 @@ func sensorNames(label string, ids []string) string {
 	return fmt.Sprintf("  %s (%d): %s\n", label, len(ids), terminalSafe(strings.Join(ids, " ")))
 }
 
-func replyTable[Row any](header string, rows []Row, cells func(Row) []string) string {
-	if len(rows) == 0 {
-		return ""
-	}
-	var text strings.Builder
-	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintf(columns, "\n  %s\n", header) // a Builder cannot fail
-	for _, row := range rows {
-		line := cells(row)
-		for i := range line {
-			line[i] = terminalSafe(line[i])
-		}
-		_, _ = fmt.Fprintf(columns, "  %s\n", strings.Join(line, "\t"))
-	}
-	_ = columns.Flush()
-	return text.String()
-}
-
-// terminalSafe keeps an inventory's text from acting as terminal commands.
-func terminalSafe(text string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
-			return unicode.ReplacementChar
-		}
-		return r
-	}, text)
-}
-
-// intervalText shortens the bounds by rounding outward, so that what is printed still holds the truth.
-func intervalText(low, high float64, unit string) string {
-	if math.IsInf(low, 0) || math.IsInf(high, 0) {
-		return "nothing is known"
-	}
-	text := strconv.FormatFloat(low, 'f', -1, 64)
-	if low != high {
-		// Four digits of the width, but none of the noise that a sum's outward rounding leaves.
-		width := max(high-low, 1e-6*math.Abs(high))
-		decimals := max(0, 3-int(math.Floor(math.Log10(width))))
-		text = decimalText(low, decimals, -1) + " to " + decimalText(high, decimals, +1)
-	}
-	return strings.TrimSpace(text + " " + terminalSafe(unit))
-}
-
-// decimalText rounds down if direction is -1, and up if it is +1.
-func decimalText(value float64, decimals int, direction int64) string {
-	text := strconv.FormatFloat(value, 'f', decimals, 64)
-	if nearest, _ := strconv.ParseFloat(text, 64); float64(direction)*(nearest-value) < 0 {
-		exact, _ := new(big.Rat).SetString(text)
-		step, _ := new(big.Rat).SetString(fmt.Sprintf("%de-%d", direction, decimals))
-		text = exact.Add(exact, step).FloatString(decimals)
-	}
-	if decimals > 0 {
-		text = strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
-	}
-	return text
+func replyTable[Row any](header string, rows []Row, cells func(Row) []any) string {
+	return table("  ", header, rowsOf(rows, len(rows), cells))
 }

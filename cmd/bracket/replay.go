@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/sim/replay"
-	"halden.example/bracket/internal/workload"
 )
 
 func init() {
@@ -16,10 +15,8 @@ func init() {
 }
 
 type replayCommand struct {
-	Workload     string        `help:"Folder of the workload. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
+	gridFlags
 	Policy       string        `help:"Policy to run instead of the default." placeholder:"NAME"`
-	Seed         uint64        `help:"Seed of the built-in grid, and of the delays." default:"1"`
-	Scale        float64       `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
 	Until        time.Duration `help:"Leave out the queries from this time on, such as 60s."`
 	ExplainEvery int           `help:"Have one reply in N explained, so that stale readings can be found." placeholder:"N"`
 	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
@@ -27,7 +24,7 @@ type replayCommand struct {
 }
 
 func (c *replayCommand) Run(ctx context.Context) (err error) {
-	w, err := workload.Choose(c.Workload, c.Seed, workload.Options{Scale: c.Scale, Duration: c.Until})
+	w, err := c.choose(0, c.Until)
 	if err != nil {
 		return err
 	}

@@ -3,21 +3,16 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"runtime/debug"
-	"strconv"
-	"strings"
 	"time"
 
 	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/sim"
 	"halden.example/bracket/internal/sim/live"
-	"halden.example/bracket/internal/workload"
 )
 
 func init() {
@@ -25,36 +20,17 @@ func init() {
 }
 
 type simulateCommand struct {
-	Workload     string    `help:"Folder whose values and field faults to play. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
-	Seed         uint64    `help:"Seed of the built-in grid, and of the delays." default:"1"`
-	Scale        float64   `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
-	Server       []string  `help:"Field addresses of all the servers." required:"" placeholder:"HOST:PORT"`
+	gridFlags
+	uplinkFlags
 	StartAt      int64     `help:"The workload's time zero; by default, now. Give every part the same." placeholder:"UNIX_MS" xor:"start"`
 	StartOnStdin bool      `help:"Once loaded, read the time zero from standard input, as one line of Unix milliseconds." xor:"start"`
 	Part         fieldPart `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
 	Listen       string    `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
-	Credentials  string    `help:"Folder of this process's credentials; needed unless the servers are on loopback." type:"existingdir" placeholder:"DIR"`
 	Record       string    `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
 }
 
-// fieldPart is one of several processes that share a simulated field.
-type fieldPart struct{ index, of int }
-
-func (p *fieldPart) UnmarshalText(text []byte) error {
-	index, of, _ := strings.Cut(string(text), "/")
-	var errIndex, errOf error
-	p.index, errIndex = strconv.Atoi(index)
-	p.of, errOf = strconv.Atoi(of)
-	if errIndex != nil || errOf != nil || p.index < 1 || p.index > p.of {
-		return fmt.Errorf("%q is not i/N with i from 1 to N, such as 2/4", text)
-	}
-	return nil
-}
-
-func (p *fieldPart) hosts(station int) bool { return station%p.of == p.index-1 }
-
 func (c *simulateCommand) Run(ctx context.Context) error {
-	secure, err := c.dialing(ctx)
+	identity, err := c.identity(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,7 +44,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	process, err := live.New(config, fieldlink.Dial(ctx, c.Server, secure), start, c.Record)
+	process, err := live.New(config, c.dial(ctx, identity), start, c.Record)
 	if err != nil {
 		return err
 	}
@@ -106,19 +82,8 @@ func (c *simulateCommand) timeZero(ctx context.Context) (time.Time, error) {
 	}
 }
 
-func (c *simulateCommand) dialing(ctx context.Context) (func() *tls.Config, error) {
-	if c.Credentials == "" {
-		return nil, creds.RequireLoopback(c.Server...)
-	}
-	identity, err := creds.Open(ctx, c.Credentials)
-	if err != nil {
-		return nil, err
-	}
-	return identity.Dialing, nil
-}
-
 func (c *simulateCommand) load() (sim.Config, error) {
-	w, err := workload.Choose(c.Workload, c.Seed, workload.Options{Scale: c.Scale})
+	w, err := c.choose(0, 0)
 	if err != nil {
 		return sim.Config{}, err
 	}

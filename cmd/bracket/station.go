@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +10,6 @@ import (
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/device"
 	"halden.example/bracket/internal/driver"
-	"halden.example/bracket/internal/fieldlink"
 )
 
 func init() { register("station", "Run one field process that reads real devices.", &stationCommand{}) }
@@ -22,14 +20,13 @@ type deviceFlags struct {
 }
 
 type stationCommand struct {
-	Server      []string `required:"" placeholder:"HOST:PORT" help:"Every server's field address."`
-	Credentials string   `type:"existingdir" placeholder:"DIR" help:"This process's folder from 'bracket credentials'. Needed unless every server is on loopback."`
-	Station     []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
+	uplinkFlags
+	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
 	deviceFlags
 }
 
 func (c *stationCommand) Run(ctx context.Context) error {
-	dialing, err := c.openCredentials(ctx)
+	identity, err := c.openCredentials(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,19 +38,16 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	driver.Run(ctx, driver.Config{
 		Stations: stations,
 		Servers:  len(c.Server),
-		Links:    fieldlink.Dial(ctx, c.Server, dialing),
+		Links:    c.dial(ctx, identity),
 		Devices:  device.Options{OPCUADir: c.OPCUADir},
 	})
 	return nil
 }
 
-// openCredentials returns the TLS settings, if there are any, and settles which stations are hosted.
-func (c *stationCommand) openCredentials(ctx context.Context) (func() *tls.Config, error) {
-	if c.Credentials == "" {
-		return nil, creds.RequireLoopback(c.Server...)
-	}
-	identity, err := creds.Open(ctx, c.Credentials)
-	if err != nil {
+// openCredentials also settles which stations are hosted.
+func (c *stationCommand) openCredentials(ctx context.Context) (*creds.Identity, error) {
+	identity, err := c.identity(ctx)
+	if identity == nil {
 		return nil, err
 	}
 	party := identity.Party()
@@ -65,5 +59,5 @@ func (c *stationCommand) openCredentials(ctx context.Context) (func() *tls.Confi
 			return nil, fmt.Errorf("the credentials of %s do not name station %q", party.Name, name)
 		}
 	}
-	return identity.Dialing, nil
+	return identity, nil
 }

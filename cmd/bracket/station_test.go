@@ -31,7 +31,7 @@ func TestStationHostsOnlyWhatItsCredentialsName(t *testing.T) {
 	if status := run([]string{"credentials", "init", site, "--field", "north=north-*,spare", "--inventory", writeYardInventory(t)}); status != 0 {
 		t.Fatalf("init ended with status %d", status)
 	}
-	station := stationCommand{Credentials: filepath.Join(site, "north")}
+	station := stationCommand{uplinkFlags: uplinkFlags{Credentials: filepath.Join(site, "north")}}
 	if _, err := station.openCredentials(t.Context()); err != nil || !slices.Equal(station.Station, []string{"north-1", "north-2", "spare"}) {
 		t.Errorf("it hosts %v, %v", station.Station, err)
 	}
@@ -42,7 +42,7 @@ func TestStationHostsOnlyWhatItsCredentialsName(t *testing.T) {
 }
 
 func TestStationRefusesPlainLinksOffLoopback(t *testing.T) {
-	station := stationCommand{Server: []string{"127.0.0.1:7420", "two.example:7420"}}
+	station := stationCommand{uplinkFlags: uplinkFlags{Server: []string{"127.0.0.1:7420", "two.example:7420"}}}
 	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "needs --credentials") {
 		t.Errorf("got %v", err)
 	}

@@ -16,13 +16,6 @@ func init() {
 	register("up", "Run servers and a simulated grid on this machine, until Ctrl-C.", &upCommand{})
 }
 
-// gridFlags choose a workload.
-type gridFlags struct {
-	Workload string  `help:"Folder of a workload. Without it, the built-in grid." type:"existingdir" placeholder:"DIR"`
-	Seed     uint64  `help:"Seed of the built-in grid, and of the field's delays." default:"1"`
-	Scale    float64 `help:"Size of the built-in grid; 1 is 100,000 sensors." default:"1"`
-}
-
 // systemFlags describe the processes that up and bench start.
 type systemFlags struct {
 	Servers int    `help:"Number of servers." default:"3"`
@@ -60,7 +53,7 @@ type upCommand struct {
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
-	w, err := workload.Choose(c.Workload, c.Seed, workload.Options{Scale: c.Scale})
+	w, err := c.choose(0, 0)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -47,6 +48,20 @@ func Read(r io.Reader) (*Inventory, error) {
 		return nil, err
 	}
 	return t.builder.finish(), nil
+}
+
+// ReadFile is Read, with the file's name in any error.
+func ReadFile(path string) (*Inventory, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	v, err := Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return v, nil
 }
 
 func atLine(line int, err error) error { return fmt.Errorf("line %d: %w", line, err) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 // Sensor is one row of the inventory. Its labels are kept by the Inventory.
@@ -34,3 +35,8 @@ type Station struct {
 
 // StreamingCost is the field cost per second of sending every sample.
 func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
+
+// Spec returns the part of the sensor that the field needs to know.
+func (s *Sensor) Spec() wire.Spec {
+	return wire.Spec{ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source}
+}

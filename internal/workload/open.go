@@ -3,9 +3,7 @@ package workload
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -22,14 +20,9 @@ const (
 
 // Open reads the inventory of the workload in dir. The other files are read when they are asked for.
 func Open(dir string) (*Workload, error) {
-	file, err := os.Open(filepath.Join(dir, SensorsFile))
+	v, err := inventory.ReadFile(filepath.Join(dir, SensorsFile))
 	if err != nil {
 		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	v, err := inventory.Read(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	return &Workload{
 		Inventory: v,

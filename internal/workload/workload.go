@@ -24,14 +24,6 @@ type Workload struct {
 	Faults func() ([]Fault, error)
 }
 
-// Choose opens the workload in dir, or without one makes the built-in grid.
-func Choose(dir string, seed uint64, o Options) (*Workload, error) {
-	if dir == "" {
-		return Builtin(seed, o)
-	}
-	return Open(dir)
-}
-
 // keptSensors turns a choice of stations into a flag for each sensor.
 func keptSensors(v *inventory.Inventory, keep func(station int) bool) []bool {
 	kept := make([]bool, len(v.Sensors))
