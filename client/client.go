@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"halden.example/bracket/internal/socket"
 )
 
 const (
@@ -141,7 +143,7 @@ func baseURL(address string, haveCA bool) (string, error) {
 	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return "", fmt.Errorf("server address %q is neither HOST:PORT nor an HTTP URL", address)
 	}
-	if !hasScheme && !haveCA && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()) {
+	if !hasScheme && !haveCA && socket.IsLoopback(u.Hostname()) {
 		u.Scheme = "http"
 	}
 	return strings.TrimSuffix(u.String(), "/"), nil

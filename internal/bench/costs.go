@@ -32,8 +32,6 @@ type Costs struct {
 	ResolutionS float64   `json:"cost_resolution_s"`
 }
 
-func fieldCost(t *sim.Totals) float64 { return t.SensorCost + t.StationCost }
-
 func costs(m Meter, from, until time.Duration) Costs {
 	rate := func(total func(*sim.Totals) float64) float64 {
 		return math.Round(m.between(from, until, total)/(until-from).Seconds()*10) / 10
@@ -42,7 +40,7 @@ func costs(m Meter, from, until time.Duration) Costs {
 		return math.Round(m.first(total) + m.between(-m.Every, end, total))
 	}
 	c := Costs{
-		FieldCost:    rate(fieldCost),
+		FieldCost:    rate((*sim.Totals).FieldCost),
 		SensorCost:   rate(func(t *sim.Totals) float64 { return t.SensorCost }),
 		StationCost:  rate(func(t *sim.Totals) float64 { return t.StationCost }),
 		Probes:       rate(func(t *sim.Totals) float64 { return float64(t.Probes) }),
@@ -51,7 +49,7 @@ func costs(m Meter, from, until time.Duration) Costs {
 		Vouches:      rate(func(t *sim.Totals) float64 { return float64(t.Vouches) }),
 		Bare:         rate(func(t *sim.Totals) float64 { return float64(t.BareFrames + t.BareOrders) }),
 		Bytes:        rate(func(t *sim.Totals) float64 { return float64(t.Bytes) }),
-		WarmUp:       upTo(min(until, workload.WarmUp), fieldCost),
+		WarmUp:       upTo(min(until, workload.WarmUp), (*sim.Totals).FieldCost),
 		DoubleProbes: upTo(until+m.Every, func(t *sim.Totals) float64 { return float64(t.DoubleProbes) }),
 		ByQuantity:   map[string]float64{},
 		ResolutionS:  m.Every.Seconds(),
@@ -67,7 +65,7 @@ func costs(m Meter, from, until time.Duration) Costs {
 		}
 	}
 	for at := time.Duration(0); at < until; at += time.Second {
-		cost := math.Round(m.between(at, at+time.Second, fieldCost))
+		cost := math.Round(m.between(at, at+time.Second, (*sim.Totals).FieldCost))
 		c.BySecond = append(c.BySecond, cost)
 		if at >= from {
 			c.WorstSecond = max(c.WorstSecond, cost)

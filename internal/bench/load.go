@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/check"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/launch"
 	"halden.example/bracket/internal/workload"
 )
@@ -159,11 +160,5 @@ func (l *Load) watch(ctx context.Context, length time.Duration, count *tally) (u
 
 // sleepUntil reports false if ctx has ended.
 func (l *Load) sleepUntil(ctx context.Context, at time.Duration) bool {
-	if wait := at - time.Since(l.Zero); wait > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, at-time.Since(l.Zero))
 }

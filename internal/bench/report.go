@@ -102,7 +102,7 @@ func (j Judgement) run(r *Recording) (run check.Run, err error) {
 			if a.Sensor < 0 || int(a.Sensor) >= len(run.Truth) {
 				return run, fmt.Errorf("%s is not a record of this workload's field", path)
 			}
-			run.Acks = append(run.Acks, check.Ack{At: a.Acked, Sensor: a.Sensor, Incarnation: a.Incarnation, Seq: a.Seq})
+			run.Acks = append(run.Acks, a.Ack())
 		}
 	}
 	return run, nil

@@ -27,8 +27,3 @@ func (t Time) Sample(period time.Duration) int64 {
 
 // StartOf returns when sample k begins on a sampling clock.
 func StartOf(k int64, period time.Duration) Time { return Time(k * int64(period)) }
-
-var origin = time.Now()
-
-// Now reads this process's monotonic clock. Only the code that owns sockets and timers calls it.
-func Now() Time { return Time(time.Since(origin)) }

@@ -11,6 +11,9 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/socket"
 )
 
 // reloadEvery is how long a replaced file can go unnoticed.
@@ -54,21 +57,12 @@ func (i *Identity) reload() error {
 
 func (i *Identity) follow(ctx context.Context) {
 	failing := false
-	for sleep(ctx, reloadEvery) {
+	for clock.Sleep(ctx, reloadEvery) {
 		err := i.reload()
 		if err != nil && !failing {
 			slog.Warn("keeping the previous credentials", "error", err)
 		}
 		failing = err != nil
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 
@@ -128,7 +122,7 @@ func (i *Identity) Revoked(state tls.ConnectionState) bool {
 
 // CloseWhenRevoked waits until the other end's certificate is revoked and closes conn, or until ctx ends.
 func (i *Identity) CloseWhenRevoked(ctx context.Context, conn *tls.Conn) {
-	for sleep(ctx, reloadEvery) {
+	for clock.Sleep(ctx, reloadEvery) {
 		if i.Revoked(conn.ConnectionState()) {
 			_ = conn.NetConn().Close() // The connection's owner sees the failure on its next read.
 			return
@@ -153,7 +147,7 @@ func RequireLoopback(addresses ...string) error {
 		if err != nil {
 			return err
 		}
-		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if !socket.IsLoopback(host) {
 			return fmt.Errorf("%s is not a loopback address, so it needs --credentials (see `bracket credentials init`)", address)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/device"
@@ -41,9 +40,7 @@ func (p *poller) run(ctx context.Context, samples chan<- sample) {
 			return
 		}
 		p.logChange(readings)
-		select {
-		case <-time.After(clock.StartOf(number+1, p.device.Period).Sub(clock.Now())):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, clock.StartOf(number+1, p.device.Period).Sub(clock.Now())) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -65,12 +66,10 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 	quietUntil := time.Now().Add(3 * time.Second)
 	for {
 		err := l.connect(ctx, server, addr)
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, redialAfter/2+rand.N(redialAfter)) {
 			return
-		case <-time.After(redialAfter/2 + rand.N(redialAfter)):
 		}
-		if time.Now().After(quietUntil) && ctx.Err() == nil {
+		if time.Now().After(quietUntil) {
 			slog.Warn("no link to server, retrying", "address", addr, "cause", err)
 			quietUntil = time.Now().Add(complainEvery)
 		}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
+
+	"halden.example/bracket/internal/socket"
 )
 
 const (
@@ -31,6 +33,7 @@ const (
 
 	greetTimeout = 5 * time.Second
 	writeTimeout = 10 * time.Second
+	unheardLimit = 4 * time.Second
 	recheckEvery = time.Second
 )
 
@@ -41,6 +44,14 @@ var errMalformed = errors.New("malformed field message")
 type stream struct {
 	conn  net.Conn
 	queue chan msgp.Marshaler
+}
+
+func giveUpWhenUnheard(conn net.Conn) error {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	return socket.GiveUpWhenUnheard(raw, unheardLimit)
 }
 
 // greet exchanges preambles. On a TLS connection it also completes the handshake.

@@ -31,10 +31,7 @@ type cell struct {
 }
 
 func (c *counts) add(test query.Comparison, second int, width float64) {
-	at := moment{test.Limit, second}
-	if test.Operator == query.AtLeast || test.Operator == query.Below {
-		at.cut = math.Nextafter(at.cut, math.Inf(-1))
-	}
+	at := moment{test.Cut(), second}
 	if c.limits[at] == nil {
 		c.limits[at] = &limit{}
 	}

@@ -95,21 +95,11 @@ func newDemand(sensors []sensor, set *query.Set) *demand {
 }
 
 func (d *demand) truth(q *query.Question, t int) float64 {
-	sum, all := 0.0, interval.Point(d.members[0].values[t])
-	for _, s := range d.members {
-		v := interval.Point(s.values[t])
-		sum, all = sum+q.Term(v).Lo, all.Hull(v)
+	values := make([]float64, len(d.members))
+	for i, s := range d.members {
+		values[i] = s.values[t]
 	}
-	switch q.Aggregate {
-	case query.Min:
-		return all.Lo
-	case query.Max:
-		return all.Hi
-	case query.Avg:
-		return sum / float64(len(d.members))
-	default:
-		return sum
-	}
+	return q.Of(values)
 }
 
 func (d *demand) add(q *query.Question, t int, truth, width float64) {

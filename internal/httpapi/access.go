@@ -1,12 +1,12 @@
 package httpapi
 
 import (
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/socket"
 )
 
 var (
@@ -21,7 +21,8 @@ func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Toke
 		return nil, fail(http.StatusForbidden, "cross_origin", "pages from other origins may not call this server")
 	}
 	if h.IsSiteAdmin == nil {
-		if !namesLoopback(r.Host) {
+		// This defeats DNS rebinding, in which a foreign page's own name comes to point at this machine.
+		if !socket.IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
 			return nil, fail(http.StatusForbidden, "bad_host",
 				"a server without credentials answers only as localhost or a loopback address, not as %.100q", r.Host)
 		}
@@ -62,10 +63,4 @@ func fromAnotherOrigin(r *http.Request) bool {
 	}
 	page, err := url.Parse(origin)
 	return err != nil || page.Host != r.Host
-}
-
-// namesLoopback defeats DNS rebinding, in which a foreign page's own name comes to point at this machine.
-func namesLoopback(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	return strings.EqualFold(name, "localhost") || net.ParseIP(name).IsLoopback()
 }

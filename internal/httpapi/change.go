@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/registry"
 )
@@ -105,7 +106,7 @@ func (h *Handler) awaitRevision(ctx context.Context, call *Call) (any, error) {
 		return nil, err
 	}
 	for h.Registry.State().Revision < revision {
-		if !pause(ctx, retryAfter/4) {
+		if !clock.Sleep(ctx, retryAfter/4) {
 			return nil, ctx.Err()
 		}
 	}

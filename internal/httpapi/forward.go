@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/registry"
 )
@@ -69,7 +70,7 @@ func (h *Handler) atLeader(ctx context.Context, call *Call) *Outcome {
 		if leader := h.Engine.Leader(); leader != 0 {
 			outcome = h.whileLeading(ctx, leader, call)
 		}
-		if outcome.Status != http.StatusServiceUnavailable || time.Now().After(giveUp) || !pause(ctx, retryAfter) {
+		if outcome.Status != http.StatusServiceUnavailable || time.Now().After(giveUp) || !clock.Sleep(ctx, retryAfter) {
 			return outcome
 		}
 	}
@@ -80,9 +81,9 @@ func (h *Handler) whileLeading(ctx context.Context, leader int, call *Call) *Out
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout+readTimeout)
 	defer cancel()
 	go func() {
-		for h.Engine.Leader() == leader && pause(ctx, retryAfter) {
+		for h.Engine.Leader() == leader && clock.Sleep(ctx, retryAfter) {
 		}
-		pause(ctx, leaderWait)
+		clock.Sleep(ctx, leaderWait)
 		cancel()
 	}()
 	outcome, err := h.at(ctx, leader, call)

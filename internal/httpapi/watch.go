@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/registry"
 )
 
@@ -82,7 +83,7 @@ func (h *Handler) beat(ctx context.Context, r *http.Request, stream *eventStream
 			return err
 		}
 		stream.send("heartbeat", []byte("{}"))
-		if !pause(ctx, heartbeatEvery) {
+		if !clock.Sleep(ctx, heartbeatEvery) {
 			return nil
 		}
 	}
@@ -102,15 +103,5 @@ func (s *eventStream) send(event string, data []byte) {
 	fmt.Fprintf(s.w, "event: %s\ndata: %s\n\n", event, data)
 	if err := control.Flush(); err != nil {
 		s.end(err)
-	}
-}
-
-// pause reports whether d passed before ctx ended.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

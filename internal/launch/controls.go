@@ -13,6 +13,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/sim"
+	"halden.example/bracket/internal/socket"
 	"halden.example/bracket/internal/workload"
 )
 
@@ -39,7 +40,7 @@ func (s *System) serveControls() error {
 // localOnly turns away a page whose own host name has been made to resolve to this machine.
 func localOnly(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if host := (&url.URL{Host: r.Host}).Hostname(); host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		if host := (&url.URL{Host: r.Host}).Hostname(); !socket.IsLoopback(host) {
 			refuse(w, http.StatusForbidden, "bad_host", "use 127.0.0.1 or localhost, not %.60q", host)
 			return
 		}

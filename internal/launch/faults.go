@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/workload"
 )
 
@@ -119,7 +120,7 @@ func (s *System) leader() int {
 				return v.number
 			}
 		}
-		s.sleep(10 * time.Millisecond)
+		clock.Sleep(s.ctx, 10*time.Millisecond)
 	}
 	return 1 + max(0, slices.IndexFunc(s.servers, func(v *server) bool { return !v.struck() }))
 }
@@ -130,13 +131,5 @@ func (v *server) leads(ctx context.Context) bool {
 	return err == nil && json.Unmarshal(body, &status) == nil && status.Leader == v.number
 }
 
-// sleep reports false if the system was stopped meanwhile.
-func (s *System) sleep(d time.Duration) bool {
-	select {
-	case <-s.ctx.Done():
-	case <-time.After(d):
-	}
-	return s.ctx.Err() == nil
-}
-
-func (s *System) sleepUntil(at time.Duration) bool { return s.sleep(at - time.Since(s.zero)) }
+// sleepUntil reports false if the system was stopped meanwhile.
+func (s *System) sleepUntil(at time.Duration) bool { return clock.Sleep(s.ctx, at-time.Since(s.zero)) }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"halden.example/bracket/internal/clock"
 )
 
 const callTimeout = 500 * time.Millisecond
@@ -89,7 +91,7 @@ func (v *server) hold(count *int, change int) {
 func (v *server) keepIsolation() {
 	var told *process
 	var toldIsolated, sure bool
-	for v.system.sleep(5 * time.Millisecond) {
+	for clock.Sleep(v.system.ctx, 5*time.Millisecond) {
 		v.mutex.Lock()
 		current, isolated := v.process, v.isolated > 0
 		v.mutex.Unlock()

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"halden.example/bracket/internal/socket"
 )
 
 const (
@@ -17,6 +20,7 @@ const (
 	redialDelay   = 20 * time.Millisecond
 	// dialTimeout is shorter than the second that the kernel waits to repeat a lost SYN.
 	dialTimeout       = 500 * time.Millisecond
+	unheardLimit      = 1500 * time.Millisecond
 	complaintInterval = 30 * time.Second
 )
 
@@ -120,7 +124,9 @@ func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
 	if address == "" {
 		return nil, errors.New("its address is unknown")
 	}
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: limitRetransmission}
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
+		return socket.GiveUpWhenUnheard(raw, unheardLimit)
+	}}
 	if m.config.ClientTLS == nil {
 		return dialer.DialContext(ctx, "tcp", address)
 	}

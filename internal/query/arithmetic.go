@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	"halden.example/bracket/api"
@@ -35,6 +36,23 @@ func (c Comparison) Decide(v interval.Interval) api.Verdict {
 		return api.Yes
 	}
 	return api.No
+}
+
+// Cut is the highest value on the low side of the comparison.
+func (c Comparison) Cut() float64 {
+	if c.Operator == AtLeast || c.Operator == Below {
+		return math.Nextafter(c.Limit, math.Inf(-1))
+	}
+	return c.Limit
+}
+
+// Of is the question's aggregate of exact values, of which there must be at least one.
+func (q *Question) Of(values []float64) float64 {
+	sum := 0.0
+	for _, v := range values {
+		sum += q.Term(interval.Point(v)).Lo
+	}
+	return [...]float64{Count: sum, Sum: sum, Avg: sum / float64(len(values)), Min: slices.Min(values), Max: slices.Max(values)}[q.Aggregate]
 }
 
 func (c Comparison) String() string {

@@ -51,3 +51,6 @@ func (t *Totals) combine(u Totals, sign int) {
 func (t *Totals) counts() []*uint64 {
 	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes}
 }
+
+// FieldCost is the figure that policies are compared by.
+func (t *Totals) FieldCost() float64 { return t.SensorCost + t.StationCost }

@@ -52,20 +52,12 @@ type threshold struct {
 	dearest float64
 }
 
-// partOf is the highest value on the low side of a comparison.
-func partOf(test query.Comparison) float64 {
-	if test.Operator == query.AtLeast || test.Operator == query.Below {
-		return math.Nextafter(test.Limit, math.Inf(-1))
-	}
-	return test.Limit
-}
-
 func (t *thresholds) find(at float64) (int, bool) {
 	return slices.BinarySearchFunc(t.seen, at, func(s threshold, at float64) int { return cmp.Compare(s.at, at) })
 }
 
 func (t *thresholds) asked(now clock.Time, test query.Comparison) {
-	at := partOf(test)
+	at := test.Cut()
 	if !t.limits.Contains(at) {
 		return
 	}
@@ -101,7 +93,7 @@ func (t *thresholds) forgetOlderHalf() {
 }
 
 func (t *thresholds) probed(test query.Comparison, dearest float64) {
-	if i, found := t.find(partOf(test)); found {
+	if i, found := t.find(test.Cut()); found {
 		t.seen[i].dearest = max(t.seen[i].dearest, dearest)
 	}
 }

@@ -121,7 +121,7 @@ func (s scene) wait(seconds float64) {
 func (s scene) spent() (cost float64) {
 	for _, p := range s.processes {
 		totals := p.field.Totals()
-		cost += totals.SensorCost + totals.StationCost
+		cost += totals.FieldCost()
 	}
 	return cost
 }

@@ -62,5 +62,5 @@ func (d *Desk) AtLimits(ticket uint64, reason api.Reason) *api.Reply {
 
 // Acknowledged records that a station heard a report acknowledged.
 func (d *Desk) Acknowledged(r record.Report) {
-	d.Acks = append(d.Acks, check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq})
+	d.Acks = append(d.Acks, r.Ack())
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"os"
 	"time"
+
+	"halden.example/bracket/internal/check"
 )
 
 // Report is a sensor's report, or a promise in a snapshot, whose frame was acknowledged.
@@ -19,6 +21,11 @@ type Report struct {
 	Sample      int64
 	// Sent is when the station sent the frame, and Acked when it heard the acknowledgement, from the workload's start.
 	Sent, Acked time.Duration
+}
+
+// Ack is the report as the checker takes it.
+func (r Report) Ack() check.Ack {
+	return check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq}
 }
 
 // Writer appends reports to a file, each as its fields in order, little-endian.

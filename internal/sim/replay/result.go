@@ -98,11 +98,11 @@ func (r *Result) printCosts(table io.Writer) {
 		spent, worst := r.Seconds[to].Since(r.Seconds[from]), 0.0
 		for s := from; s < to; s++ {
 			second := r.Seconds[s+1].Since(r.Seconds[s])
-			worst = max(worst, second.SensorCost+second.StationCost)
+			worst = max(worst, second.FieldCost())
 		}
 		seconds := float64(max(1, to-from))
 		cells := []float64{
-			spent.SensorCost + spent.StationCost, worst * seconds, spent.SensorCost, spent.StationCost, float64(spent.Probes),
+			spent.FieldCost(), worst * seconds, spent.SensorCost, spent.StationCost, float64(spent.Probes),
 			float64(spent.Pushes), float64(spent.Retries), float64(spent.Vouches), float64(spent.BareFrames), float64(spent.BareOrders),
 		}
 		for _, quantity := range quantities {

@@ -10,7 +10,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/workload"
 )
@@ -67,16 +66,15 @@ func rewrite(w *workload.Workload, random *rand.Rand) ([]workload.Query, error) 
 
 // aggregate is the true result at one time, leaving out bad readings.
 func aggregate(w *workload.Workload, truth []workload.Series, q *query.Question, at time.Duration) float64 {
-	sum, lowest, highest, count := 0.0, math.Inf(1), math.Inf(-1), 0.0
+	var values []float64
 	for _, id := range q.Sets[0].Members {
 		sensor := &w.Inventory.Sensors[id]
 		if value := truth[id].At(clock.Time(at - truth[id].Phase).Sample(sensor.Period)); sensor.Limits.Contains(value) {
-			term := q.Term(interval.Point(value)).Lo
-			sum, lowest, highest, count = sum+term, min(lowest, term), max(highest, term), count+1
+			values = append(values, value)
 		}
 	}
-	if count == 0 {
+	if len(values) == 0 {
 		return q.Limits[0].Mid()
 	}
-	return [...]float64{query.Count: sum, query.Sum: sum, query.Avg: sum / count, query.Min: lowest, query.Max: highest}[q.Aggregate]
+	return q.Of(values)
 }

@@ -1,0 +1,19 @@
+package socket
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// GiveUpWhenUnheard has the kernel drop a connection whose data goes unacknowledged for that long. Otherwise TCP
+// backs off through a partition, and the link stays mute for up to as long again after it heals.
+func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
+	var refused error
+	err := raw.Control(func(fd uintptr) {
+		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
+	return errors.Join(err, refused)
+}
