@@ -34,4 +34,4 @@ lint-python:
 	cd clients/python && mypy
 
 lint-console:
-	npm run --silent --prefix internal/console lint
+	npm run --silent --prefix internal/server/console lint

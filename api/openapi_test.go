@@ -13,7 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
-	"halden.example/bracket/internal/uptest"
+	"halden.example/bracket/internal/lab/uptest"
 )
 
 // described makes requests, and checks them and their responses against the server's own description.

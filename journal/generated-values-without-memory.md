@@ -14,7 +14,7 @@ like a random walk for about a thousand samples and then stays bounded. The line
 samples, and that bound is what the grid declares as `max_rate`. A test checks it a year into the series.
 
 With this, a timing wheel and the production sensor and station code, one simulated second of 100,000 signals took 50 ms of CPU
-and 40 allocations (`go test -bench . ./internal/sim`).
+and 40 allocations (`go test -bench . ./internal/lab/sim`).
 
 **A wrong guess.** The `selectors` workload was first sized by counting the possible label pairs. Counting the written file gave
 34,759 distinct selectors, then 46,138, and only the third setting gave 50,970.

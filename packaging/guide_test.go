@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/device/devicetest"
-	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 // guideBlocks returns the commands of the site guide. The first block installs.

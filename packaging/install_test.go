@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func must(t *testing.T, err error) {

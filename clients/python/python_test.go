@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/testtool"
-	"halden.example/bracket/internal/uptest"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/uptest"
 )
 
 func python(t *testing.T, environment []string, args ...string) (string, error) {

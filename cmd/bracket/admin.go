@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 // exitUnconfirmed means that a change is in force, but that some server does not have it yet.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/bench"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func init() {

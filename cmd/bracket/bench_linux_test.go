@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"halden.example/bracket/internal/bench"
-	"halden.example/bracket/internal/testtool"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func tinyWorkload(t *testing.T, length time.Duration, faults ...workload.Fault) (dir string) {

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halden.example/bracket/internal/device"
+	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )

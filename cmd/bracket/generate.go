@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"halden.example/bracket/internal/workload"
-	"halden.example/bracket/internal/workload/decisions"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/lab/workload/decisions"
 )
 
 func init() { register("generate", "Write a workload folder.", &generateCommand{}) }

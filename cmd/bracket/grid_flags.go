@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 // gridFlags choose a workload.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
-	"halden.example/bracket/internal/hindsight"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/hindsight"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func init() {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"halden.example/bracket/internal/httpapi"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 func init() { register("inventory", "Apply or export the list of sensors.", &inventoryCommand{}) }

@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"halden.example/bracket/internal/bench"
-	"halden.example/bracket/internal/launch"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 func init() { register("member", "Add, replace or remove a server.", &memberCommand{}) }

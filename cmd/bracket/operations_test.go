@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 // TestAnOperatorsDay runs each command against a server that starts with no inventory.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"halden.example/bracket/internal/uptest"
+	"halden.example/bracket/internal/lab/uptest"
 )
 
 func TestQueryAndWatch(t *testing.T) {

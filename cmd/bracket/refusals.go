@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"time"
 
-	"halden.example/bracket/internal/httpapi"
-	"halden.example/bracket/internal/refusals"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/refusals"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"halden.example/bracket/internal/sim/replay"
+	"halden.example/bracket/internal/lab/sim/replay"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 func init() { register("sensor", "Take a sensor out of service, or put it back.", &sensorCommand{}) }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/sim"
-	"halden.example/bracket/internal/sim/live"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/sim/live"
 )
 
 func init() {

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/device"
-	"halden.example/bracket/internal/driver"
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/driver"
 )
 
 func init() { register("station", "Run one field process that reads real devices.", &stationCommand{}) }

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 func init() {

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"net/url"
 
-	"halden.example/bracket/internal/httpapi"
-	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
 )
 
 func init() { register("token", "Add, revoke or list clients' tokens.", &tokenCommand{}) }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"halden.example/bracket/internal/launch"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func init() {

@@ -15,9 +15,9 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
-	"halden.example/bracket/internal/launch"
-	"halden.example/bracket/internal/testtool"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 const tinyScale = 0.01

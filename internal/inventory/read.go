@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"halden.example/bracket/internal/source"
+	"halden.example/bracket/internal/inventory/source"
 )
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.

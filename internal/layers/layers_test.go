@@ -1,30 +1,29 @@
-// Package layers tests the direction of imports.
+// Package layers tests the direction of imports, and that the docs name folders which exist.
 package layers
 
 import (
 	"go/build"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-const module = "halden.example/bracket/"
+const module, root = "halden.example/bracket/", "../../"
 
 // Each name stands for that package and all below it.
 var (
 	// harness knows the truth or the faults, or starts what does.
-	harness = []string{
-		"internal/sim", "internal/workload", "internal/check", "internal/bench", "internal/launch", "internal/hindsight",
-		"internal/testtool", "internal/uptest", "internal/device/devicetest",
-	}
+	harness = []string{"internal/lab", "internal/field/device/devicetest"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
 		"internal/interval", "internal/evidence", "internal/query", "internal/plan", "internal/shape", "internal/policy",
-		"internal/engine", "internal/node", "internal/sensor", "internal/station",
+		"internal/engine", "internal/node", "internal/field/sensor", "internal/field/station",
 	}
-	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory", "internal/source"}
+	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory"}
 	outside    = []string{"net", "os", "syscall", "log", "crypto/rand"}
 )
 
@@ -35,7 +34,6 @@ func under(path string, roots ...string) bool {
 // imports lists what each package imports outside its tests. The paths of this module begin with "./".
 func imports(t *testing.T) map[string][]string {
 	t.Helper()
-	const root = "../../"
 	all := map[string][]string{}
 	for _, top := range []string{"api", "client", "internal"} {
 		err := filepath.WalkDir(root+top, func(dir string, entry fs.DirEntry, err error) error {
@@ -59,7 +57,7 @@ func imports(t *testing.T) map[string][]string {
 			t.Fatal(err)
 		}
 	}
-	if len(all["internal/check"]) == 0 || len(all["internal/query"]) == 0 {
+	if len(all["internal/lab/check"]) == 0 || len(all["internal/query"]) == 0 {
 		t.Fatal("the module's packages were not found")
 	}
 	return all
@@ -92,8 +90,24 @@ func TestDecisionsDoNoInputOrOutput(t *testing.T) {
 func TestCheckerSharesNoArithmeticWithTheServer(t *testing.T) {
 	for name, paths := range imports(t) {
 		for _, path := range paths {
-			if under(name, "internal/check") && under(strings.TrimPrefix(path, "./"), decisions...) {
+			if under(name, "internal/lab/check") && under(strings.TrimPrefix(path, "./"), decisions...) {
 				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}
+
+func TestDocsNameOnlyPathsThatExist(t *testing.T) {
+	pages, _ := filepath.Glob(root + "docs/*.md")
+	top, _ := filepath.Glob(root + "*.md")
+	for _, page := range append(pages, top...) {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range regexp.MustCompile(`\binternal(/[\w-]+)+(\.go)?`).FindAllString(string(text), -1) {
+			if _, err := os.Stat(root + path); err != nil {
+				t.Errorf("%s names %s, which does not exist", filepath.Base(page), path)
 			}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/server/registry"
 )
 
 // Ask implements httpapi.Engine.

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"halden.example/bracket/internal/httpapi"
 	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 // maxCalls bounds the calls from other servers that are being performed at once.

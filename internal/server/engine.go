@@ -8,10 +8,10 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/httpapi"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/wire"
 )
 

@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/creds"
-	"halden.example/bracket/internal/httpapi"
-	"halden.example/bracket/internal/testtool"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 const alertRules = "../../packaging/alerts.yml"

@@ -9,7 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/wire"
 )
 

@@ -21,13 +21,13 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/httpapi"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/policy"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/refusals"
-	"halden.example/bracket/internal/registry"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/registry"
 )
 
 // maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.

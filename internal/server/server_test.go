@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/httpapi"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 func TestEveryServerAnswers(t *testing.T) {

@@ -16,12 +16,12 @@ import (
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/fieldlink"
-	"halden.example/bracket/internal/httpapi"
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/sim"
-	"halden.example/bracket/internal/sim/live"
-	"halden.example/bracket/internal/testtool"
-	"halden.example/bracket/internal/workload"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/sim/live"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 // The sensors read 1, 2 and 3, always.

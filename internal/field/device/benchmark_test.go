@@ -1,0 +1,34 @@
+package device
+
+import (
+	"fmt"
+	"testing"
+
+	"halden.example/bracket/internal/field/device/devicetest"
+)
+
+// BenchmarkRead reads 100 sensors of one device over loopback. Most of the time is the Python server's.
+func BenchmarkRead(b *testing.B) {
+	modbus, opcua := devicetest.Modbus(b), devicetest.OPCUA(b, true)
+	var adjacent, scattered, nodes []string
+	for i := range 100 {
+		opcua.Do("set n%d Double 1.0 0", i)
+		adjacent = append(adjacent, fmt.Sprintf("modbus://%s/holding/%d?type=float32", modbus.Address, 2*i))
+		scattered = append(scattered, fmt.Sprintf("modbus://%s/holding/%d?type=float32", modbus.Address, 3*i))
+		nodes = append(nodes, fmt.Sprintf("opc.tcp://%s?fingerprint=%s&node=ns=2;s=n%d", opcua.Address, opcua.Fingerprint, i))
+	}
+	run := func(name string, sources []string) {
+		b.Run(name, func(b *testing.B) {
+			d := group(b, Options{Wait: patience, OPCUADir: b.TempDir()}, sources...)[0]
+			d.Read(b.Context())
+			for b.Loop() {
+				if err := d.Read(b.Context())[99].Err; err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	run("modbus-adjacent", adjacent)
+	run("modbus-scattered", scattered)
+	run("opcua-encrypted", nodes)
+}

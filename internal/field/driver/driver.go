@@ -1,0 +1,162 @@
+// Package driver runs stations whose sensors are real devices.
+//
+// It samples each device over the local network and keeps the sensor's promise on its behalf,
+// so the costly uplink carries only what it would for a sensor that could do so itself.
+package driver
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/sensor"
+	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/wire"
+)
+
+// Links is the servers' side, as fieldlink.Dial gives it.
+type Links interface {
+	station.Uplink
+	Inbox() <-chan fieldlink.Incoming
+}
+
+// Config describes one field process.
+type Config struct {
+	Stations []string
+	Servers  int
+	Links    Links
+	Devices  device.Options
+}
+
+// channel is one sensor of a station's roster.
+type channel struct {
+	*sensor.Sensor
+	id      string
+	station int
+	index   uint16
+	retired bool
+	// next is the earliest sample that the sensor has not been given.
+	next int64
+}
+
+type reply struct {
+	station int
+	report  *wire.Report
+}
+
+// driver belongs to the goroutine of Run. Pollers reach it only through samples.
+type driver struct {
+	Config
+	ctx      context.Context
+	host     *station.Host
+	channels [][]*channel
+	pollers  [][]*poller
+	running  sync.WaitGroup
+	samples  chan sample
+	// replies wait until the host has returned from the call that gave their commands.
+	replies []reply
+}
+
+// Run hosts the stations until ctx ends. They have no sensors until the leader sends their rosters.
+func Run(ctx context.Context, config Config) {
+	n := len(config.Stations)
+	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
+	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64()})
+	defer d.running.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case s := <-d.samples:
+			d.take(s)
+			for range len(d.samples) {
+				d.take(<-d.samples)
+			}
+		case in := <-config.Links.Inbox():
+			d.host.Receive(clock.Now(), in.Server, in.Down)
+			for _, r := range d.replies {
+				d.host.Report(clock.Now(), r.station, r.report)
+			}
+			d.replies = nil
+		}
+		timer.Reset(d.host.Tick(clock.Now()).Sub(clock.Now()))
+	}
+}
+
+func (d *driver) take(s sample) {
+	now := clock.Now()
+	for i, c := range s.channels {
+		// Around a change of roster, an old poller and a new one can both read the same sample.
+		if c.retired || s.number < c.next {
+			continue
+		}
+		c.next = s.number + 1
+		if signal, report := c.Sample(s.number, s.readings[i].Value); report != nil {
+			d.host.Report(now, c.station, report)
+		} else {
+			d.host.Signal(now, c.station, c.index, signal)
+		}
+	}
+}
+
+// Enrol implements station.Driver.
+func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
+	d.replies = slices.DeleteFunc(d.replies, func(r reply) bool { return r.station == station })
+	old := d.channels[station]
+	for _, c := range old {
+		c.retired = true
+	}
+	channels := make([]*channel, len(roster))
+	for i, spec := range roster {
+		if kept[i] >= 0 {
+			channels[i] = old[kept[i]]
+		} else {
+			channels[i] = &channel{Sensor: sensor.New(uint16(i), spec), id: spec.ID, station: station}
+		}
+		channels[i].index, channels[i].retired = uint16(i), false
+		channels[i].Renumber(uint16(i))
+	}
+	d.channels[station] = channels
+	d.replacePollers(station, roster)
+}
+
+// replacePollers leaves a device's connection alone if its sensors are unchanged.
+func (d *driver) replacePollers(station int, roster []wire.Spec) {
+	old := d.pollers[station]
+	d.pollers[station] = nil
+	for _, dev := range device.Group(roster, d.Devices) {
+		p := &poller{device: dev}
+		for _, i := range dev.Sensors {
+			p.channels = append(p.channels, d.channels[station][i])
+		}
+		if i := slices.IndexFunc(old, func(o *poller) bool { return slices.Equal(o.channels, p.channels) }); i >= 0 {
+			p, old = old[i], slices.Concat(old[:i], old[i+1:])
+		} else {
+			ctx, stop := context.WithCancel(d.ctx)
+			p.stop = stop
+			d.running.Go(func() { p.run(ctx, d.samples) })
+		}
+		d.pollers[station] = append(d.pollers[station], p)
+	}
+	for _, p := range old {
+		p.stop()
+	}
+}
+
+// Command implements station.Driver.
+func (d *driver) Command(station int, c *wire.Command) {
+	if report := d.channels[station][c.Sensor].Obey(c); report != nil {
+		d.replies = append(d.replies, reply{station, report})
+	}
+}
+
+// Clocks implements station.Driver. This process takes the samples, so its clock is both.
+func (*driver) Clocks(_ int, now clock.Time) (local, sampling clock.Time) { return now, now }

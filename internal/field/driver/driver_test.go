@@ -1,0 +1,153 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/wire"
+)
+
+const period = 100 * time.Millisecond
+
+// patience is long enough for any live device on a busy machine.
+const patience = 10 * time.Second
+
+// leader plays the cluster to one station.
+type leader struct {
+	t      *testing.T
+	inbox  chan fieldlink.Incoming
+	frames chan wire.Frame
+	digest uint64
+}
+
+func (l *leader) Inbox() <-chan fieldlink.Incoming { return l.inbox }
+
+func (l *leader) Send(_ int, up *wire.Up) {
+	for _, frame := range up.Frames {
+		l.frames <- frame
+	}
+}
+
+func startStation(t *testing.T) *leader {
+	l := &leader{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
+	ctx, stop := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		Run(ctx, Config{Stations: []string{"yard"}, Servers: 1, Links: l, Devices: device.Options{Wait: 4 * time.Second}})
+	}()
+	t.Cleanup(func() { stop(); <-stopped })
+	return l
+}
+
+func (l *leader) order(o wire.Order) {
+	o.Station = "yard"
+	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Session: 1, Orders: []wire.Order{o}}}
+}
+
+func (l *leader) enrol(sources ...string) {
+	l.digest++
+	roster := &wire.Roster{Digest: l.digest}
+	for _, s := range sources {
+		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
+	}
+	l.order(wire.Order{Roster: roster})
+}
+
+func (l *leader) stream(sensors ...uint16) {
+	for _, sensor := range sensors {
+		l.order(wire.Order{Commands: []wire.Command{{Sensor: sensor, Probe: true, Terms: wire.Terms{Rule: wire.Stream}}}})
+	}
+}
+
+// await returns the first report of that value from that sensor, and shows every report to each.
+func (l *leader) await(sensor uint16, value float64, each func(wire.Report)) wire.Report {
+	l.t.Helper()
+	timeout := time.After(patience)
+	for {
+		select {
+		case frame := <-l.frames:
+			for _, r := range frame.Reports {
+				if each != nil {
+					each(r)
+				}
+				if r.Sensor == sensor && fmt.Sprint(r.Values[len(r.Values)-1]) == fmt.Sprint(value) {
+					return r
+				}
+			}
+		case <-timeout:
+			l.t.Fatalf("sensor %d never reported %v", sensor, value)
+		}
+	}
+}
+
+func TestDeadUnitDoesNotDelayItsNeighbourBehindOneGateway(t *testing.T) {
+	t.Parallel()
+	server, l := devicetest.Modbus(t), startStation(t)
+	at := "modbus://" + server.Address + "/holding/0?type=uint16&unit="
+	l.enrol(at+"9", at+"1")
+	l.stream(0, 1)
+	live := 0
+	l.await(0, math.NaN(), func(r wire.Report) { live += int(r.Sensor) })
+	if live < 3 {
+		t.Errorf("the live unit gave %d samples while one read of the dead unit waited", live)
+	}
+}
+
+func TestRosterChangeKeepsUnchangedSensors(t *testing.T) {
+	t.Parallel()
+	server, l := devicetest.Modbus(t), startStation(t)
+	server.Do("set 1 holding 0 uint16 abcd 10")
+	server.Do("set 1 holding 1 uint16 abcd 11")
+	server.Do("set 2 holding 0 uint16 abcd 20")
+	at := "modbus://" + server.Address + "/holding/"
+	retired, sameDevice, otherDevice := at+"0?type=uint16", at+"1?type=uint16", at+"0?type=uint16&unit=2"
+	l.enrol(retired, sameDevice, otherDevice)
+	l.stream(0, 1, 2)
+	l.await(0, 10, nil)
+	before := l.await(2, 20, nil)
+
+	l.enrol(otherDevice, sameDevice)
+	after := l.await(0, 20, nil)
+	if after.Seq <= before.Seq {
+		t.Errorf("a kept sensor's reports went from number %d to %d", before.Seq, after.Seq)
+	}
+	server.Do("set 1 holding 1 uint16 abcd 2000")
+	l.await(1, math.NaN(), func(r wire.Report) {
+		if r.Sensor > 1 || r.Values[len(r.Values)-1] == 10 {
+			t.Errorf("the retired sensor still reports: %+v", r)
+		}
+	})
+}
+
+func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
+	t.Parallel()
+	server, l := devicetest.OPCUA(t, false), startStation(t)
+	server.Do("set oil Double 90.0 0")
+	l.enrol("opc.tcp://" + server.Address + "?security=none&node=ns=2;s=oil")
+	l.order(wire.Order{Commands: []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Centred, Width: 9}}}})
+	last := l.await(0, 90, nil)
+	for value := 91.0; value <= 100; value++ {
+		server.Do("set oil Double %.1f 0", value)
+		if last.Promise.At(last.Sample).Contains(value) {
+			time.Sleep(period)
+		} else if last = l.await(0, value, nil); !last.Pushed {
+			t.Errorf("%v left the promise, but was not pushed: %+v", value, last)
+		}
+	}
+	if last.Values[len(last.Values)-1] < 95 {
+		t.Errorf("the value crept to 100, but the last report is %+v", last)
+	}
+	server.Do("set oil Double 100.0 %d", uint32(ua.StatusUncertainLastUsableValue))
+	if r := l.await(0, math.NaN(), nil); r.Promise.Live() {
+		t.Errorf("a value of bad quality still has a promise: %+v", r)
+	}
+}

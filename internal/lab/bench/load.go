@@ -1,0 +1,164 @@
+// Package bench sends a workload's queries to a running system, measures what they cost, and reports on the run.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/client"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+const (
+	progressEvery = 5 * time.Second
+	// senderThreads is capped because, on a busy machine, a sender with a thread for every core falls behind sooner.
+	senderThreads = 8
+)
+
+// Load is a run to be made.
+type Load struct {
+	Client  *client.Client
+	Queries []workload.Query
+	// Zero is the workload's time zero.
+	Zero time.Time
+	// FieldParts are the HOST:PORT addresses at which the simulated field serves its totals.
+	FieldParts []string
+	// Usage is nil if the servers run on other machines.
+	Usage    func() []launch.Usage
+	Progress io.Writer
+}
+
+// Recording is all that was seen during a run.
+type Recording struct {
+	Records []check.Record
+	// Lags says how long after its time each query was sent.
+	Lags []time.Duration
+	// Length is the time over which queries were sent, in whole seconds.
+	Length time.Duration
+	Field  Meter
+	// Usage has a reading of each server for each second, from time zero.
+	Usage [][]launch.Usage
+}
+
+// tally is the running count behind the progress line.
+type tally struct{ answers, refusals, errors, late atomic.Int64 }
+
+// Run sends each query at its time, whether or not earlier ones have returned.
+func (l *Load) Run(ctx context.Context) (*Recording, error) {
+	l.connect(ctx)
+	if err := l.skipMissed(); err != nil {
+		return nil, err
+	}
+	// Every reply is kept until the end. Collecting garbage less often keeps that from delaying the sender.
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), senderThreads)))
+	last := l.Queries[len(l.Queries)-1].At
+	r := &Recording{
+		Records: make([]check.Record, len(l.Queries)),
+		Lags:    make([]time.Duration, len(l.Queries)),
+		Length:  last.Truncate(time.Second) + time.Second,
+	}
+	var count tally
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.Field = l.meter(ctx, r.Length) })
+	tasks.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
+	for i := range l.Queries {
+		q := &l.Queries[i]
+		if !l.sleepUntil(ctx, q.At) {
+			break
+		}
+		tasks.Go(func() {
+			r.Records[i] = l.ask(ctx, q.Request)
+			r.Lags[i] = r.Records[i].Sent - q.At
+			count.add(&r.Records[i])
+		})
+	}
+	tasks.Wait()
+	return r, context.Cause(ctx)
+}
+
+// connect reaches each server ahead of the load, so that the first queries do not all dial at once.
+// A server that is down is left for the queries to find.
+func (l *Load) connect(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Until(l.Zero)/2)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range l.Client.Servers() {
+		calls.Go(func() { _, _ = l.Client.CallServer(ctx, i, http.MethodGet, "/healthz", nil) })
+	}
+	calls.Wait()
+}
+
+// skipMissed lets a run start during its warm-up, without a burst of the queries that were due earlier.
+func (l *Load) skipMissed() error {
+	now := time.Since(l.Zero)
+	missed := sort.Search(len(l.Queries), func(i int) bool { return l.Queries[i].At >= now })
+	if missed == 0 {
+		return nil
+	}
+	if now > workload.WarmUp || missed == len(l.Queries) {
+		return fmt.Errorf("time zero was %v ago, which is too long to start; choose a later --start-at", now.Round(time.Millisecond))
+	}
+	fmt.Fprintf(l.Progress, "%6.1f s  starting late: the first %d queries of the warm-up are left out\n", now.Seconds(), missed)
+	l.Queries = l.Queries[missed:]
+	return nil
+}
+
+func (l *Load) ask(ctx context.Context, request api.Request) check.Record {
+	r := check.Record{Request: request, Sent: time.Since(l.Zero)}
+	reply, err := l.Client.Ask(ctx, request)
+	r.Received = time.Since(l.Zero)
+	if err != nil {
+		r.Failure = err.Error()
+		return r
+	}
+	// Nothing judges these, and millions of them would fill the memory.
+	reply.Blockers, reply.BlockedStations, reply.Reachable, reply.ID, reply.Unit = nil, nil, nil, "", ""
+	r.Reply = reply
+	return r
+}
+
+func (t *tally) add(r *check.Record) {
+	switch {
+	case r.Reply == nil:
+		t.errors.Add(1)
+	case r.Reply.Status == api.Answer:
+		t.answers.Add(1)
+	default:
+		t.refusals.Add(1)
+	}
+	if r.Received-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond {
+		t.late.Add(1)
+	}
+}
+
+// watch prints the progress, and returns the servers' usage at each second.
+func (l *Load) watch(ctx context.Context, length time.Duration, count *tally) (usage [][]launch.Usage) {
+	for now := time.Duration(0); now <= length && l.sleepUntil(ctx, now); now += time.Second {
+		if l.Usage != nil {
+			usage = append(usage, l.Usage())
+		}
+		if now > 0 && now%progressEvery == 0 {
+			fmt.Fprintf(l.Progress, "%6.1f s  of %.0f: %d answers, %d refusals, %d late, %d errors\n",
+				now.Seconds(), length.Seconds(), count.answers.Load(), count.refusals.Load(), count.late.Load(), count.errors.Load())
+		}
+	}
+	return usage
+}
+
+// sleepUntil reports false if ctx has ended.
+func (l *Load) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return clock.Sleep(ctx, at-time.Since(l.Zero))
+}

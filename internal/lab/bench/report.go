@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// toleratedLagMs is how late the sender may be with one query in a hundred, and still have applied the load.
+const toleratedLagMs = 100
+
+// Report is a run's judgement and figures. Rates and reply times leave out the warm-up.
+type Report struct {
+	*check.Result
+	// Flaws are faults of the run itself. Any makes it invalid.
+	Flaws        []string `json:"flaws"`
+	Sensors      int      `json:"sensors"`
+	MeasuredS    float64  `json:"measured_s"`
+	Acknowledged int      `json:"acknowledged_reports"`
+	// AnswerShare is the share of queries after the warm-up that were answered.
+	AnswerShare      float64            `json:"answer_share"`
+	RefusalsByReason map[api.Reason]int `json:"refusals_by_reason"`
+	Percentiles
+	ByDeadline []DeadlineTimes `json:"by_deadline"`
+	SendLag    Percentiles     `json:"send_lag"`
+	Costs
+	ServerLoad
+	Faults []FaultEffect `json:"server_faults"`
+}
+
+// Judgement is what, besides a recording, a report is made from.
+type Judgement struct {
+	Workload *workload.Workload
+	// Struck are the faults that were injected into servers, or into the field from outside.
+	// They replace the workload's faults of servers.
+	Struck []workload.Fault
+	// Records are the files that the field's processes wrote.
+	Records    []string
+	Elsewhere  []check.Record
+	ClockError time.Duration
+}
+
+// NewReport judges a recording and works out its figures.
+func NewReport(r *Recording, j Judgement) (*Report, error) {
+	run, err := j.run(r)
+	if err != nil {
+		return nil, err
+	}
+	// A run with nothing after its warm-up is measured whole.
+	var from time.Duration
+	if r.Length > workload.WarmUp {
+		from = workload.WarmUp
+	}
+	report := &Report{
+		Result:       check.Judge(run),
+		Flaws:        []string{},
+		Sensors:      len(run.Inventory.Sensors),
+		MeasuredS:    (r.Length - from).Seconds(),
+		Acknowledged: len(run.Acks),
+		SendLag:      percentiles(slices.Clone(r.Lags)),
+		Costs:        costs(r.Field, from, r.Length),
+		ServerLoad:   serverLoad(r.Usage, from),
+		Faults:       faultEffects(r.Records, run.Faults),
+	}
+	report.addReplies(r.Records, from)
+	if report.SendLag.P99Ms > toleratedLagMs {
+		report.addFlaw("the sender could not keep up: 1%% of queries left more than %.0f ms after their time", report.SendLag.P99Ms)
+	}
+	if parts := r.Field.unread(r.Length); parts > 0 {
+		report.addFlaw("%d of the field's %d parts did not give their totals, so the costs are too low", parts, len(r.Field.Parts))
+	}
+	return report, nil
+}
+
+func (r *Report) addFlaw(format string, args ...any) {
+	r.Valid, r.Flaws = false, append(r.Flaws, fmt.Sprintf(format, args...))
+}
+
+func (j Judgement) run(r *Recording) (run check.Run, err error) {
+	run = check.Run{
+		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere,
+		WarmUp: workload.WarmUp, ClockError: j.ClockError,
+	}
+	if run.Truth, err = j.Workload.Truth(nil); err != nil {
+		return run, err
+	}
+	if run.Faults, err = j.Workload.Faults(); err != nil {
+		return run, err
+	}
+	run.Faults = append(slices.DeleteFunc(slices.Clone(run.Faults), func(f workload.Fault) bool { return !f.Kind.InField() }), j.Struck...)
+	for _, path := range j.Records {
+		reports, err := record.Read(path)
+		if err != nil {
+			return run, err
+		}
+		for _, a := range reports {
+			if a.Sensor < 0 || int(a.Sensor) >= len(run.Truth) {
+				return run, fmt.Errorf("%s is not a record of this workload's field", path)
+			}
+			run.Acks = append(run.Acks, a.Ack())
+		}
+	}
+	return run, nil
+}

@@ -1,0 +1,51 @@
+// Package check judges recorded replies against the truth, and says whether a run is valid.
+// It has its own parser and arithmetic, so that a mistake in the server cannot hide behind the same mistake here.
+package check
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// Run is all that happened. Times are counted from the workload's time zero.
+type Run struct {
+	Inventory *inventory.Inventory
+	Truth     []workload.Series
+	Faults    []workload.Fault
+	Records   []Record
+	// Elsewhere are queries that other machines sent. They are not judged, but they make queries familiar.
+	Elsewhere []Record
+	Acks      []Ack
+	// WarmUp is the start of the run in which the promises hold but refusals are not judged.
+	WarmUp time.Duration
+	// ClockError is the most that the clock of Records can differ from the field's. It is zero on one machine.
+	// It widens the windows in which truth and faults are looked for, and never excuses a late or backward reply.
+	ClockError time.Duration
+}
+
+// Record is one query as its client saw it.
+type Record struct {
+	Sent, Received time.Duration
+	Request        api.Request
+	// Reply is nil if the query ended in an error, which Failure then describes.
+	Reply   *api.Reply
+	Failure string
+}
+
+// Ack is a station hearing that a sensor's report was acknowledged.
+type Ack struct {
+	At          time.Duration
+	Sensor      int32
+	Incarnation uint64
+	Seq         uint32
+}
+
+func (r *Record) deadline() time.Duration {
+	return time.Duration(r.Request.DeadlineMs) * time.Millisecond
+}
+
+// bounded reports whether a server replied.
+func (r *Record) bounded() bool { return r.Reply != nil && r.Reply.Reason != api.NoServer }

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/lab/workload"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// sweep moves the true values of one question's sensors forward through time.
+type sweep struct {
+	tracks []*track
+	due    cohortHeap
+	old    []float64
+}
+
+// track is one group's part of a sweep. Its slices run parallel to sensors.
+type track struct {
+	group
+	aggregate string
+	limits    []span
+	values    []float64
+	gauge     gauge
+}
+
+// cohort is a run of a track's sensors that sample at the same instants.
+type cohort struct {
+	track         *track
+	number, first int
+	series        []*workload.Series
+	phase, period time.Duration
+	sampled       bool
+	next          time.Duration
+}
+
+// newSweep prepares q's sensors. For a count, limits are all that will be asked about.
+func (j *judge) newSweep(q *question, groups []group, limits []float64) *sweep {
+	s := &sweep{}
+	for _, g := range groups {
+		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
+		cohorts := j.cohorts(t)
+		if q.aggregate == "count" {
+			t.gauge = newCounter(q.test.operator, limits)
+		} else {
+			t.gauge = newFolder(q.aggregate, len(cohorts), len(g.sensors))
+		}
+		s.tracks, s.due = append(s.tracks, t), append(s.due, cohorts...)
+	}
+	return s
+}
+
+func (j *judge) cohorts(t *track) []*cohort {
+	const largest = 1000
+	var cohorts []*cohort
+	var c *cohort
+	for i, sensor := range t.sensors {
+		spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
+		t.limits[i] = span{spec.Limits.Lo, spec.Limits.Hi}
+		if c == nil || c.phase != truth.Phase || c.period != spec.Period || len(c.series) == largest {
+			c = &cohort{track: t, number: len(cohorts), first: i, phase: truth.Phase, period: spec.Period, next: -never}
+			cohorts = append(cohorts, c)
+		}
+		c.series = append(c.series, truth)
+	}
+	return cohorts
+}
+
+// nextChange is when the next sample is taken.
+func (s *sweep) nextChange() time.Duration { return s.due[0].next }
+
+// advance brings every sensor to the sample that is current at now.
+func (s *sweep) advance(now time.Duration) {
+	for s.nextChange() <= now {
+		c := s.due[0]
+		k := sampleAt(now, c.phase, c.period)
+		values := c.track.values[c.first : c.first+len(c.series)]
+		var old []float64
+		if c.sampled {
+			s.old = append(s.old[:0], values...)
+			old = s.old
+		}
+		for i, series := range c.series {
+			values[i] = c.track.limits[c.first+i].clamp(series.At(k))
+		}
+		c.track.gauge.update(c.number, old, values)
+		c.sampled, c.next = true, c.phase+time.Duration(k+1)*c.period
+		heap.Fix(&s.due, 0)
+	}
+}
+
+// sampleAt numbers the sample that is current now. The first one also covers all time before it.
+func sampleAt(now, phase, period time.Duration) int64 {
+	return int64(max(0, (now-phase)/period))
+}
+
+type cohortHeap []*cohort
+
+func (h cohortHeap) Len() int           { return len(h) }
+func (h cohortHeap) Less(a, b int) bool { return h[a].next < h[b].next }
+func (h cohortHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+func (h *cohortHeap) Push(c any)        { *h = append(*h, c.(*cohort)) }
+func (h *cohortHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

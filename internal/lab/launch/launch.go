@@ -1,0 +1,239 @@
+// Package launch runs a whole system on one machine: servers and a simulated field as separate processes
+// on loopback, and the faults that strike the servers.
+package launch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"halden.example/bracket/client"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+const (
+	startTimeout = 3 * time.Minute
+	// lead is the time between all being ready and time zero, in which stations connect and get their rosters.
+	lead          = time.Second
+	leadPerSensor = 5 * time.Microsecond
+)
+
+// Config describes the system to start.
+type Config struct {
+	// Program is the bracket binary.
+	Program   string
+	Inventory *inventory.Inventory
+	// WorkloadFlags tell `bracket simulate` which workload Inventory and Faults came from.
+	WorkloadFlags []string
+	Faults        []workload.Fault
+	Servers       int
+	Port          int
+	// Data is kept. If it is empty, a temporary folder is used and then removed.
+	Data   string
+	Policy string
+	// Zero is the workload's time zero. If it is unset, that is when all is ready.
+	Zero time.Time
+	// Record makes the stations note what was acknowledged to them.
+	Record bool
+	// Log gets a line for each fault.
+	Log io.Writer
+}
+
+// System is the running processes.
+type System struct {
+	config    Config
+	temporary bool
+	ports     ports
+	servers   []*server
+	parts     []*part
+	client    *client.Client
+	controls  *http.Server
+	zero      time.Time
+	exits     chan error
+
+	// ctx ends with Stop.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex  sync.Mutex
+	struck []workload.Fault
+}
+
+// Start returns once every server is ready and the field is loaded. The caller must call Stop.
+func Start(ctx context.Context, config Config) (*System, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	s := &System{config: config, ports: ports(config.Port), exits: make(chan error, 1)}
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := s.start(ctx); err != nil {
+		return nil, errors.Join(err, s.Stop())
+	}
+	return s, nil
+}
+
+func (c *Config) validate() error {
+	if c.Servers < 1 || c.Servers > maxServers {
+		return fmt.Errorf("--servers must be from 1 to %d, not %d", maxServers, c.Servers)
+	}
+	if c.Port < 1 || c.Port > highestBasePort {
+		return fmt.Errorf("--port must be from 1 to %d, not %d", highestBasePort, c.Port)
+	}
+	for _, f := range c.Faults {
+		if f.Server > c.Servers {
+			return fmt.Errorf("the %s fault at %v strikes server %d, but --servers is %d", f.Kind, f.At, f.Server, c.Servers)
+		}
+	}
+	return nil
+}
+
+func (s *System) start(ctx context.Context) error {
+	parts := partsFor(s.config.Inventory)
+	if err := s.ports.checkFree(s.config.Servers, parts); err != nil {
+		return err
+	}
+	replaced, err := s.prepareData()
+	if err != nil {
+		return err
+	}
+	if s.client, err = client.New(client.Config{Servers: s.URLs()}); err != nil {
+		return err
+	}
+	if err := errors.Join(s.startServers(), s.startParts(parts)); err != nil {
+		return err
+	}
+	if err := s.await(ctx, "the servers", s.serversReady); err != nil {
+		return err
+	}
+	if replaced != nil {
+		if _, err := s.client.Call(ctx, http.MethodPut, "/v1/inventory", replaced); err != nil {
+			return fmt.Errorf("replace the inventory of an earlier run in %s: %w", s.config.Data, err)
+		}
+	}
+	if err := s.await(ctx, "the field", s.partsLoaded); err != nil {
+		return err
+	}
+	unixMs := time.Now().Add(lead + time.Duration(len(s.config.Inventory.Sensors))*leadPerSensor).UnixMilli()
+	if !s.config.Zero.IsZero() {
+		unixMs = s.config.Zero.UnixMilli()
+	}
+	s.zero = Zero(unixMs)
+	for _, p := range s.parts {
+		if _, err := fmt.Fprintln(p.input, unixMs); err != nil {
+			return err
+		}
+	}
+	s.scheduleFaults()
+	if err := s.await(ctx, "the field", func(ctx context.Context) bool { return s.totals(ctx) != nil }); err != nil {
+		return err
+	}
+	return s.serveControls()
+}
+
+// Zero ties a time zero to this process's monotonic clock, so that a later step of the wall clock does not move it.
+func Zero(unixMs int64) time.Time {
+	now := time.Now()
+	return now.Add(time.UnixMilli(unixMs).Sub(now))
+}
+
+// prepareData writes the only file that servers read. It returns the file if an earlier run left a different one.
+func (s *System) prepareData() (replaced []byte, err error) {
+	if s.config.Data == "" {
+		s.config.Data, err = os.MkdirTemp("", "bracket-")
+		s.temporary = err == nil
+	} else {
+		err = os.MkdirAll(s.config.Data, 0o700)
+	}
+	var file bytes.Buffer
+	if err := errors.Join(err, s.config.Inventory.Write(&file)); err != nil {
+		return nil, err
+	}
+	if old, err := os.ReadFile(s.inventoryPath()); err == nil && !bytes.Equal(old, file.Bytes()) {
+		replaced = file.Bytes()
+	}
+	return replaced, os.WriteFile(s.inventoryPath(), file.Bytes(), 0o600)
+}
+
+func (s *System) inventoryPath() string { return s.path("served-%s", workload.SensorsFile) }
+
+func (s *System) path(format string, args ...any) string {
+	return filepath.Join(s.config.Data, fmt.Sprintf(format, args...))
+}
+
+func (s *System) await(ctx context.Context, what string, ready func(context.Context) bool) error {
+	for !ready(ctx) {
+		select {
+		case err := <-s.exits:
+			return err
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for %s to be ready: %w", what, ctx.Err())
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// Exits reports processes that ended though no fault struck them, each with the end of its log.
+func (s *System) Exits() <-chan error { return s.exits }
+
+// Zero is the workload's time zero.
+func (s *System) Zero() time.Time { return s.zero }
+
+// Data is the folder of the servers' disks and of all logs.
+func (s *System) Data() string { return s.config.Data }
+
+// URLs are the servers' HTTP addresses.
+func (s *System) URLs() []string {
+	return list(s.config.Servers, func(n int) string { return "http://" + s.ports.http(n) })
+}
+
+// ControlsURL serves the field's totals and the console's fault controls.
+func (s *System) ControlsURL() string { return "http://" + s.ports.controls() }
+
+// Halt ends every process, and leaves their files to be read until Stop.
+func (s *System) Halt() {
+	s.cancel()
+	if s.controls != nil {
+		_ = s.controls.Shutdown(context.Background())
+	}
+	s.tasks.Wait()
+	// With every server going, there is nobody to drain to. Their disks are made to survive this.
+	for _, server := range s.servers {
+		server.hold(&server.down, 1)
+	}
+	for _, p := range s.parts {
+		p.terminate()
+	}
+}
+
+// Stop ends every process and removes a temporary data folder.
+func (s *System) Stop() error {
+	s.Halt()
+	if s.client != nil {
+		s.client.Close()
+	}
+	if s.temporary {
+		return os.RemoveAll(s.config.Data)
+	}
+	return nil
+}
+
+// list names things that are numbered from 1.
+func list(count int, name func(n int) string) []string {
+	names := make([]string, count)
+	for i := range names {
+		names[i] = name(i + 1)
+	}
+	return names
+}

@@ -1,0 +1,123 @@
+package chaos
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/wire"
+)
+
+const redialAfter = 100 * time.Millisecond
+
+// process is a field process, with one connection to each server.
+type process struct {
+	world   *World
+	machine int
+	field   *sim.Field
+	// connections holds nil for a server that it has no connection to.
+	connections []*connection
+}
+
+// connection joins a process to one start of a server.
+type connection struct {
+	link    uint64
+	process *process
+	life    *life
+}
+
+func newProcess(w *World, index int) *process {
+	p := &process{world: w, machine: -1 - index, connections: make([]*connection, w.Servers)}
+	p.field = sim.NewField(w.now, sim.Config{
+		Inventory: w.Inventory, Truth: w.Readings, Servers: w.Servers, Uplink: p, Seed: w.random.Uint64(),
+		Hosts:        func(station int) bool { return station%w.Processes == index },
+		Acknowledged: w.desk.Acknowledged,
+		Intercept: func(host sim.Host) sim.Host {
+			if w.Seams.Host != nil {
+				host = w.Seams.Host(host)
+			}
+			return lossyHost{host, w}
+		},
+	})
+	p.dial()
+	return p
+}
+
+// dial connects to each server that it lacks a connection to, now and for ever after.
+func (p *process) dial() {
+	w := p.world
+	for i, s := range w.servers {
+		if c := p.connections[i]; s.life == nil || c != nil && c.life == s.life || w.severed[route{p.machine, s.number}] > 0 {
+			continue
+		}
+		w.links++
+		c := &connection{link: w.links, process: p, life: s.life}
+		p.connections[i], c.life.connections[c.link] = c, c
+		c.life.take(func(now clock.Time) { c.life.node.LinkUp(now, c.link) })
+	}
+	w.after(redialAfter/2+w.upTo(redialAfter), p.dial)
+}
+
+// hangUp drops the connection to a server, which learns of it only after a while.
+func (p *process) hangUp(server int, noticedAfter time.Duration) {
+	c := p.connections[server]
+	if c == nil {
+		return
+	}
+	p.connections[server] = nil
+	p.world.after(noticedAfter, func() {
+		c.life.take(func(now clock.Time) {
+			delete(c.life.connections, c.link)
+			c.life.node.LinkDown(now, c.link)
+		})
+	})
+}
+
+func (p *process) Send(server int, up *wire.Up) {
+	w, c := p.world, p.connections[server]
+	if c == nil {
+		return
+	}
+	send(w, route{p.machine, server + 1}, up, func(up *wire.Up) {
+		if w.Seams.Up == nil {
+			c.deliver(up)
+			return
+		}
+		w.after(w.Seams.Up(up, c.sendDown), func() { c.deliver(up) })
+	})
+}
+
+func (c *connection) deliver(up *wire.Up) {
+	c.life.take(func(now clock.Time) {
+		if c.life.connections[c.link] != nil {
+			c.life.node.FromField(now, c.link, up)
+		}
+	})
+}
+
+func (c *connection) sendDown(down *wire.Down) {
+	p, server := c.process, c.life.number
+	send(p.world, route{server, p.machine}, down, func(down *wire.Down) {
+		if p.connections[server-1] == c {
+			p.field.Receive(p.world.now, server-1, down)
+		}
+	})
+}
+
+// lossyHost loses some of what sensors send to their stations.
+type lossyHost struct {
+	sim.Host
+	world *World
+}
+
+func (h lossyHost) Signal(now clock.Time, station int, sensor uint16, s wire.Signal) {
+	if !h.world.chance(h.world.Weather.SensorLoss) {
+		h.Host.Signal(now, station, sensor, s)
+	}
+}
+
+func (h lossyHost) Report(now clock.Time, station int, r *wire.Report) {
+	if !h.world.chance(h.world.Weather.SensorLoss) {
+		h.Host.Report(now, station, r)
+	}
+}

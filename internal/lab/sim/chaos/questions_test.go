@@ -1,0 +1,111 @@
+package chaos
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+func (s scene) expectVerdict(decision string, want api.Verdict) *api.Reply {
+	s.t.Helper()
+	reply := s.request(api.Request{Query: decision})
+	if reply.Verdict != want || (reply.Status == api.Refusal) != (want == api.Unknown) {
+		s.t.Errorf("%s gave %+v, want %s", decision, reply, want)
+	}
+	return reply
+}
+
+// withDeadMeter has meters that read 80 and 30 in the east, and in the west one that has long been cut off.
+func withDeadMeter(t *testing.T) scene {
+	s := newScene(t,
+		meter{id: "high", station: "east", reads: steady(80)}, meter{id: "low", station: "east", reads: steady(30)},
+		meter{id: "dead", station: "west", reads: steady(50)})
+	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"west"}})
+	s.keepAsking("sum(load)", 1, 9.3, api.Refusal)
+	return s
+}
+
+func TestDeadSensorBlocksAVerdictOnlyIfItCouldChangeIt(t *testing.T) {
+	s := withDeadMeter(t)
+	s.expectVerdict("sum(load) > 100", api.Yes)
+	s.expectVerdict("sum(load) > 220", api.No)
+	s.expectVerdict("max(load) >= 75", api.Yes)
+	s.expectVerdict("min(load) > 35", api.No)
+	s.expectVerdict("count(load > 20) >= 2", api.Yes)
+	if reply := s.expectVerdict("sum(load) > 150", api.Unknown); !slices.Equal(reply.Blockers, []string{"dead"}) {
+		t.Errorf("the blockers are %v", reply.Blockers)
+	}
+}
+
+func TestVerdictExactlyOnTheLimitIsNotLeftToRounding(t *testing.T) {
+	for value := 1.0; value <= 40; value++ {
+		var meters []meter
+		for i := range 3 + int(value)%5 {
+			meters = append(meters, meter{id: fmt.Sprint("m", i), station: "s", reads: steady(value)})
+		}
+		s := newScene(t, meters...)
+		s.wait(0.3)
+		s.expectVerdict(fmt.Sprint("avg(load) >= ", value), api.Yes)
+		s.expectVerdict(fmt.Sprint("avg(load) > ", value), api.No)
+		s.expectVerdict(fmt.Sprint("sum(load) <= ", value*float64(len(meters))), api.Yes)
+	}
+}
+
+func TestRelativeAccuracyOfZeroTakesExactReadings(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "s", reads: turns(50, 8, 0)}, meter{id: "b", station: "s", reads: turns(50, 8, 0)})
+	for s.wait(0.3); s.Now() < 12*time.Second; s.wait(1) {
+		reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.WithinPercent(2)})
+		if reply.Status != api.Answer || reply.High-reply.Low > 0.02*reply.Low {
+			t.Errorf("at %v: got %+v", s.Now(), reply)
+		}
+	}
+}
+
+func TestGroupIsAnsweredAlthoughAnotherIsRefused(t *testing.T) {
+	reply := withDeadMeter(t).ask("sum(load) by (station)", 1)
+	if reply.Status != api.Refusal || len(reply.Groups) != 2 {
+		t.Fatalf("got %+v", reply)
+	}
+	east, west := reply.Groups[0], reply.Groups[1]
+	if east.Status != api.Answer || east.Low < 109 || east.High > 111 || west.Status != api.Refusal || west.Low != 0 || west.High != 100 {
+		t.Errorf("got %+v and %+v", east, west)
+	}
+}
+
+func TestListTellsTheCertainFromThePossible(t *testing.T) {
+	s := withDeadMeter(t)
+	for query, want := range map[string]string{
+		"count(load > 60)":          "[high] [dead]",
+		"min(load)":                 "[] [low dead]",
+		`max(load{station="east"})`: "[high] []",
+	} {
+		reply := s.request(api.Request{Query: query, Accuracy: api.Within(0), List: true})
+		if got := fmt.Sprint(reply.Certain, reply.Possible); got != want {
+			t.Errorf("%s lists %s, want %s", query, got, want)
+		}
+	}
+}
+
+func TestSampledAfterWaitsForASampleTakenSinceThatReply(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "s", reads: turns(90, 6, 10)})
+	s.RunUntil(5200 * time.Millisecond)
+	before := s.ask("max(load)", 1)
+	after := s.request(api.Request{Query: "max(load)", Accuracy: api.Within(1), SampledAfter: before.ID, DeadlineMs: 3000})
+	if before.Low < 89 || after.Status != api.Answer || after.High > 11 {
+		t.Errorf("got %+v and then %+v", before, after)
+	}
+}
+
+func TestSensorOutOfServiceCountsAtItsLimitsUnlessItIsSkipped(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "s", reads: steady(40)}, meter{id: "out", station: "s", reads: steady(5), outOfService: "repair"})
+	s.wait(0.3)
+	s.expectAtLimits(s.keepAsking("sum(load)", 1, 4, api.Refusal), "out")
+	reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1), SkipOutOfService: true})
+	if reply.Status != api.Answer || reply.Sensors != 1 || !slices.Equal(reply.Skipped, []string{"out"}) {
+		t.Errorf("got %+v", reply)
+	}
+}

@@ -1,0 +1,76 @@
+package chaos
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/check"
+)
+
+const (
+	// recovery is how long a healed site has before it must answer, as after a blackout.
+	recovery = 10 * time.Second
+	// A healed site is asked for examFor, with a deadline that leaves time to probe any sensor.
+	examFor      = time.Second
+	examDeadline = 2 * time.Second
+)
+
+// Trial runs the site that a seed decides through random faults, and checks every reply against the
+// five promises. Then it heals everything and demands answers, because refusing all would keep the promises too.
+func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	healed := d.between(4*time.Second, 16*time.Second)
+	exam := healed + recovery
+	end := exam + examFor + examDeadline
+	site, err := d.site(healed, end)
+	if err != nil {
+		return nil, err
+	}
+	site.Seed, site.Seams, site.Trace = seed, seams, trace
+	w := NewWorld(site)
+	w.Weather = d.weather()
+	w.tracef("%d servers, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Policy, len(w.Truth), w.Weather, healed)
+	for _, f := range d.faults(&site, healed) {
+		w.Inject(f)
+	}
+	// A few questions recur, so that sensors are given promises.
+	var questions []api.Request
+	for range 1 + d.IntN(5) {
+		questions = append(questions, d.question(site.Inventory))
+	}
+	ask := func(until, gap time.Duration, shape func(api.Request) api.Request) (tickets []uint64) {
+		for ; w.Now() < until; w.RunUntil(min(until, w.Now()+time.Duration(d.ExpFloat64()*float64(gap)))) {
+			question := oneOf(d, questions...)
+			if d.IntN(10) == 0 {
+				question = d.question(site.Inventory)
+			}
+			tickets = append(tickets, w.Send(1+d.IntN(w.Servers), shape(question)))
+		}
+		return tickets
+	}
+	ask(healed, d.between(10*time.Millisecond, 200*time.Millisecond), d.harden)
+	w.Weather = Calm
+	ask(exam, time.Second/2, d.harden)
+	demands := ask(exam+examFor, 50*time.Millisecond, func(r api.Request) api.Request {
+		r.DeadlineMs, r.Explain = int(examDeadline.Milliseconds()), true
+		return r
+	})
+	w.RunUntil(end)
+	result, err := w.Judge()
+	if err != nil {
+		return result, err
+	}
+	return result, w.demandAnswers(demands)
+}
+
+func (w *World) demandAnswers(tickets []uint64) error {
+	for _, ticket := range tickets {
+		if r := w.Record(ticket); r.Reply == nil || r.Reply.Status != api.Answer {
+			return fmt.Errorf("the healed site did not answer %s within %v, sent at %v: %+v", r.Request.Query, r.Request.Accuracy, r.Sent, r.Reply)
+		}
+	}
+	return nil
+}

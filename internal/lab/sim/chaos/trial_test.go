@@ -1,0 +1,68 @@
+package chaos
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/bracket/internal/lab/check"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 300, "how many seeds to run; with 1, the run is traced")
+)
+
+// survive turns a panic into an error, so that its seed is reported.
+func survive(seed uint64, seams Seams, trace io.Writer) (result *check.Result, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			result, err = &check.Result{}, fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	return Trial(seed, seams, trace)
+}
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	var trace io.Writer
+	if *seeds == 1 {
+		trace = t.Output()
+	}
+	var trials errgroup.Group
+	trials.SetLimit(runtime.GOMAXPROCS(0))
+	var mu sync.Mutex
+	var answers, refusals int
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		trials.Go(func() error {
+			result, err := survive(seed, Seams{}, trace)
+			if err != nil {
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim/chaos -run RandomFaults -seed %d -seeds 1", seed, err, seed)
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			answers, refusals = answers+result.Answers, refusals+result.Refusals
+			return nil
+		})
+	}
+	_ = trials.Wait()
+	t.Logf("%d seeds: %d answers and %d refusals were judged", *seeds, answers, refusals)
+}
+
+func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second strings.Builder
+		_, _ = Trial(seed, Seams{}, &first)
+		_, _ = Trial(seed, Seams{}, &second)
+		if first.Len() == 0 || first.String() != second.String() {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}

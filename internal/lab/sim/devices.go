@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/sensor"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
+)
+
+// delaySigma is the spread of the log-normal factor on every delay between a sensor and its station.
+const delaySigma = 0.25
+
+// device is a simulated sensor. Its series is nil, and it never speaks,
+// if the servers' inventory puts a sensor on a station where the workload has none.
+type device struct {
+	sensor *sensor.Sensor
+	series *workload.Series
+	// period is what the roster asks for, and truePeriod that of the series.
+	period, truePeriod time.Duration
+	taken              int64
+	latency            time.Duration
+	id                 int32
+	cut                bool
+}
+
+type eventKind uint8
+
+const (
+	// sampleDue is for a sensor and those after it in the roster that have the same period.
+	sampleDue eventKind = iota
+	signalArrives
+	reportArrives
+	commandArrives
+	faultsChange
+)
+
+type event struct {
+	kind      eventKind
+	sensor    uint16
+	station   int32
+	enrolment uint32
+	promise   uint32
+	sample    int64
+	report    *wire.Report
+	command   *wire.Command
+}
+
+// driver is the field as its stations see it.
+type driver struct{ *Field }
+
+func (f driver) Clocks(station int, now clock.Time) (local, sampling clock.Time) {
+	s := &f.sites[station]
+	return s.local.Read(now), now.Add(-s.phase)
+}
+
+func (f driver) Command(station int, c *wire.Command) {
+	f.meter.command(station, c)
+	carried := *c
+	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried})
+}
+
+func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
+	s := &f.sites[station]
+	old := s.devices
+	s.devices = make([]device, len(roster))
+	s.enrolment++
+	if len(roster) == 0 {
+		return // The meter keeps the old roster, to price the probes that are still sent to it.
+	}
+	accounts := make([]sensorAccount, len(roster))
+	f.meter.stations[station].sensors = accounts
+	for i, spec := range roster {
+		d := &s.devices[i]
+		if kept[i] >= 0 {
+			*d = old[kept[i]]
+			d.sensor.Renumber(uint16(i))
+		} else {
+			*d = f.newDevice(s, uint16(i), spec)
+		}
+		accounts[i] = sensorAccount{cost: bareCost, period: spec.Period}
+		if d.series != nil {
+			declared := &f.config.Inventory.Sensors[d.id]
+			accounts[i].cost, accounts[i].quantity = declared.Cost, declared.Quantity
+		}
+		// A sensor has a value from the start. Its signal would be long overdue, so it sends none.
+		k := f.now.Add(-s.phase).Sample(spec.Period)
+		f.take(station, uint16(i), k)
+		if i == 0 || spec.Period != roster[i-1].Period {
+			f.scheduleSample(station, uint16(i), k+1)
+		}
+	}
+}
+
+func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
+	d := device{sensor: sensor.New(index, spec), period: spec.Period, taken: math.MinInt64}
+	if id, ok := f.config.Inventory.Find(spec.ID); ok && s.First <= id && id < s.End {
+		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.Sensors[id].Period
+		f.afflict(&d)
+	}
+	return d
+}
+
+func (f *Field) scheduleSample(station int, first uint16, k int64) {
+	s := &f.sites[station]
+	f.wheel.Add(clock.StartOf(k, s.devices[first].period).Add(s.phase),
+		event{kind: sampleDue, station: int32(station), sensor: first, enrolment: s.enrolment, sample: k})
+}
+
+// take hands a sensor sample k, and sends its push. If it makes none, take returns its signal.
+func (f *Field) take(station int, index uint16, k int64) (signal wire.Signal, signals bool) {
+	d := &f.sites[station].devices[index]
+	if d.series == nil || k <= d.taken {
+		return wire.Signal{}, false
+	}
+	d.taken = k
+	inSeries := k
+	if d.period != d.truePeriod {
+		inSeries = clock.StartOf(k, d.period).Sample(d.truePeriod)
+	}
+	signal, push := d.sensor.Sample(k, d.series.At(inSeries))
+	if push != nil {
+		f.meter.report(station, index, true)
+		f.carry(station, event{kind: reportArrives, sensor: index, report: push})
+	}
+	return signal, push == nil
+}
+
+// carry sends a message between a sensor and its station, either way.
+func (f *Field) carry(station int, e event) {
+	s := &f.sites[station]
+	d := &s.devices[e.sensor]
+	if d.cut || d.series == nil {
+		return
+	}
+	e.station, e.enrolment = int32(station), s.enrolment
+	f.wheel.Add(f.now+clock.Time(float64(d.latency)/2*math.Exp(delaySigma*f.random.NormFloat64())), e)
+}
+
+func (f *Field) handle(now clock.Time, e *event) {
+	f.now = now
+	if e.kind == faultsChange {
+		f.applyFaults()
+		return
+	}
+	station := int(e.station)
+	s := &f.sites[station]
+	if e.enrolment != s.enrolment || e.kind != sampleDue && len(f.faults.cut) > 0 && s.devices[e.sensor].cut {
+		return
+	}
+	switch e.kind {
+	case sampleDue:
+		f.sampleRun(station, e.sensor, e.sample)
+	case signalArrives:
+		f.host.Signal(now, station, e.sensor, wire.Signal{Sample: e.sample, Promise: e.promise})
+	case reportArrives:
+		f.host.Report(now, station, e.report)
+	default:
+		f.obey(station, e.command)
+	}
+}
+
+func (f *Field) sampleRun(station int, first uint16, k int64) {
+	devices := f.sites[station].devices
+	for i := first; int(i) < len(devices) && devices[i].period == devices[first].period; i++ {
+		if signal, ok := f.take(station, i, k); ok {
+			f.meter.totals.Signals++
+			f.carry(station, event{kind: signalArrives, sensor: i, sample: signal.Sample, promise: signal.Promise})
+		}
+	}
+	f.scheduleSample(station, first, k+1)
+}
+
+func (f *Field) obey(station int, c *wire.Command) {
+	if c.Probe {
+		f.meter.probeArrived(station, c)
+	}
+	if reply := f.sites[station].devices[c.Sensor].sensor.Obey(c); reply != nil {
+		f.meter.report(station, c.Sensor, false)
+		f.carry(station, event{kind: reportArrives, sensor: c.Sensor, report: reply})
+	}
+}

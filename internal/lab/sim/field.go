@@ -1,0 +1,110 @@
+// Package sim is a simulated field. It runs the production sensor and station logic on a workload's
+// true values, with delays and faults, and meters what their traffic costs. It has no clock and does no I/O.
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
+)
+
+// Host is the station logic that a field drives, as station.Host provides it.
+type Host interface {
+	Signal(now clock.Time, station int, sensor uint16, s wire.Signal)
+	Report(now clock.Time, station int, r *wire.Report)
+	Receive(now clock.Time, server int, d *wire.Down)
+	Tick(now clock.Time) (next clock.Time)
+	Restart(now clock.Time, station int)
+}
+
+// Config describes one field process.
+type Config struct {
+	Inventory *inventory.Inventory
+	Truth     []workload.Series
+	// Faults that strike servers, or stations hosted elsewhere, are ignored.
+	Faults []workload.Fault
+	// Hosts picks this process's stations from the inventory. Nil picks all.
+	Hosts   func(station int) bool
+	Servers int
+	Uplink  station.Uplink
+	Seed    uint64
+	// Acknowledged, if set, hears of each report when its station learns that it was acknowledged.
+	Acknowledged func(record.Report)
+	// Intercept, if set, puts something between the stations and the rest of the field.
+	Intercept func(Host) Host
+}
+
+// Field is some stations and their sensors. Its times are measured from the workload's start, and never fall.
+type Field struct {
+	config Config
+	now    clock.Time
+	host   Host
+	sites  []site
+	byName map[string]int
+	wheel  *Wheel[event]
+	random *rand.Rand
+	meter  *meter
+	faults faults
+	// session is that of the last greeting that got through.
+	session uint64
+}
+
+// site is a station's surroundings: its devices, its clocks and the state of its link.
+type site struct {
+	inventory.Station
+	phase   time.Duration
+	local   DriftingClock
+	devices []device
+	// enrolment rises with each roster, which voids the messages in flight.
+	enrolment uint32
+	// A station that is down is also cut.
+	cut, down bool
+	ledger    ledger
+}
+
+// NewField starts a field whose stations know nothing yet.
+func NewField(now clock.Time, c Config) *Field {
+	f := &Field{
+		config: c, now: now, byName: map[string]int{}, wheel: NewWheel[event](now),
+		random: rand.New(rand.NewPCG(c.Seed, 0)),
+	}
+	var names []string
+	for i, s := range c.Inventory.Stations {
+		if c.Hosts == nil || c.Hosts(i) {
+			f.byName[s.Name] = len(names)
+			names = append(names, s.Name)
+			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase, local: NewDriftingClock(now, f.random)})
+		}
+	}
+	f.meter = newMeter(len(names))
+	f.host = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed})
+	if c.Intercept != nil {
+		f.host = c.Intercept(f.host)
+	}
+	for _, fault := range c.Faults {
+		f.Inject(fault)
+	}
+	return f
+}
+
+// Advance plays everything that happens up to now. Call it after each batch of Receive, and no later than next.
+func (f *Field) Advance(now clock.Time) (next clock.Time) {
+	f.catchUp(now)
+	next = f.host.Tick(now)
+	f.meter.settle()
+	return min(next, f.wheel.Next())
+}
+
+func (f *Field) catchUp(now clock.Time) {
+	f.wheel.Run(now, f.handle)
+	f.now = now
+}
+
+// Totals returns what the field has cost so far.
+func (f *Field) Totals() Totals { return f.meter.read() }

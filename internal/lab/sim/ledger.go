@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/wire"
+)
+
+// ledger follows one station's reports from the frame that carries them to its acknowledgement.
+type ledger struct {
+	session, incarnation uint64
+	waiting              []ledgerEntry
+}
+
+type ledgerEntry struct {
+	frame  uint64
+	report record.Report
+}
+
+func (l *ledger) sent(now time.Duration, session uint64, f *wire.Frame, devices []device) {
+	if f.Snapshot {
+		// The server starts again from here, so later acknowledgements say nothing of earlier frames.
+		l.session, l.incarnation, l.waiting = session, f.Incarnation, l.waiting[:0]
+	}
+	add := func(sensor uint16, seq uint32, sample int64) {
+		if d := &devices[sensor]; d.series != nil && seq > 0 {
+			l.waiting = append(l.waiting, ledgerEntry{f.Seq, record.Report{
+				Sensor: d.id, Incarnation: l.incarnation, Seq: seq, Sample: sample, Sent: now,
+			}})
+		}
+	}
+	for i := range f.Reports {
+		add(f.Reports[i].Sensor, f.Reports[i].Seq, f.Reports[i].Sample)
+	}
+	for _, p := range f.Promises {
+		if f.Snapshot && p.Promise.Number != 0 {
+			add(p.Sensor, p.Seq, p.Promise.Start)
+		}
+	}
+}
+
+func (l *ledger) acknowledged(now time.Duration, session, ack uint64, note func(record.Report)) {
+	if session != l.session {
+		return
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, func(e ledgerEntry) bool {
+		if e.frame > ack {
+			return false
+		}
+		e.report.Acked = now
+		note(e.report)
+		return true
+	})
+}

@@ -1,0 +1,99 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
+)
+
+const period = 50 * time.Millisecond
+
+// leader makes the one sensor of station s stream, and acknowledges every frame.
+type leader struct{ hub *fieldlink.Hub }
+
+func (l *leader) LinkUp(link uint64) { l.hub.Send(link, &wire.Down{Session: 1}) }
+func (l *leader) LinkDown(uint64)    {}
+
+func (l *leader) FromField(link uint64, up *wire.Up) {
+	for _, frame := range up.Frames {
+		order := wire.Order{Station: "s", Ack: frame.Seq}
+		if frame.Snapshot && frame.Digest == 0 {
+			order.Roster = &wire.Roster{Digest: 1, Sensors: []wire.Spec{{ID: "a", Max: 9, Period: period, MaxRate: math.Inf(1)}}}
+		} else if frame.Snapshot {
+			order.Commands = []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Stream}}}
+		}
+		l.hub.Send(link, &wire.Down{Session: 1, Orders: []wire.Order{order}})
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	listener, l := must(net.Listen("tcp", "127.0.0.1:0")), &leader{}
+	l.hub = fieldlink.NewHub(l, nil)
+	go l.hub.Serve(ctx, listener)
+
+	v := must(inventory.New([]inventory.Sensor{{
+		ID: "a", Station: "s", Quantity: "q", Limits: interval.Interval{Hi: 9}, Period: period, MaxRate: math.Inf(1), Cost: 3,
+	}}, nil))
+	path := filepath.Join(t.TempDir(), "record")
+	p := must(New(sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1},
+		fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil), time.Now(), path))
+	ended := make(chan error)
+	go func() { ended <- p.Run(ctx) }()
+	for giveUp := time.Now().Add(time.Minute); len(must(record.Read(path))) < 5; time.Sleep(period) {
+		if time.Now().After(giveUp) {
+			t.Fatal("no reports were recorded")
+		}
+	}
+
+	call := func(controls bool, method, target string) *httptest.ResponseRecorder {
+		response := httptest.NewRecorder()
+		p.Handler(controls).ServeHTTP(response, httptest.NewRequest(method, target, nil))
+		return response
+	}
+	var totals sim.Totals
+	if err := json.Unmarshal(call(false, http.MethodGet, "/field").Body.Bytes(), &totals); err != nil || totals.SensorCost < 15 || totals.Bytes == 0 {
+		t.Errorf("totals %+v, error %v", totals, err)
+	}
+	for target, want := range map[string]int{
+		"/cut?station=s&for_ms=10": http.StatusNoContent,
+		"/cut?station=t&for_ms=10": http.StatusNotFound,
+		"/cut?station=s&for_ms=-1": http.StatusBadRequest,
+	} {
+		if got := call(true, http.MethodPost, target).Code; got != want {
+			t.Errorf("POST %s gave %d, want %d", target, got, want)
+		}
+		if got := call(false, http.MethodPost, target).Code; got != http.StatusNotFound {
+			t.Errorf("without controls, POST %s gave %d", target, got)
+		}
+	}
+	stop()
+	if err := <-ended; err != nil {
+		t.Fatal(err)
+	}
+	if first := must(record.Read(path))[0]; first.Incarnation != 1 || first.Seq != 1 || first.Acked < first.Sent {
+		t.Errorf("the first report is %+v", first)
+	}
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/socket"
+)
+
+var (
+	siteAdmin = &registry.Token{Name: registry.SiteAdmin, Role: registry.Admin, Priority: registry.Normal}
+	// local is whoever calls a loopback server that asks for no token.
+	local = &registry.Token{Name: "local", Role: registry.Admin, Priority: registry.Normal}
+)
+
+// authorize returns who is calling, if they may.
+func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Token, error) {
+	if fromAnotherOrigin(r) {
+		return nil, fail(http.StatusForbidden, "cross_origin", "pages from other origins may not call this server")
+	}
+	if h.IsSiteAdmin == nil {
+		// This defeats DNS rebinding, in which a foreign page's own name comes to point at this machine.
+		if !socket.IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
+			return nil, fail(http.StatusForbidden, "bad_host",
+				"a server without credentials answers only as localhost or a loopback address, not as %.100q", r.Host)
+		}
+		return local, nil
+	}
+	who, err := h.authenticate(r)
+	if err == nil && need == registry.Admin && who.Role != registry.Admin {
+		return nil, fail(http.StatusForbidden, "forbidden", "this needs an administrator's token, and %s is a reader's", who.Name)
+	}
+	return who, err
+}
+
+func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, fail(http.StatusUnauthorized, "unauthorized", `this server needs the header "Authorization: Bearer TOKEN"`)
+	}
+	if who, ok := h.Registry.State().Authenticate(secret); ok {
+		return who, nil
+	}
+	if h.IsSiteAdmin(secret) {
+		return siteAdmin, nil
+	}
+	if !h.Cluster.Ready() {
+		return nil, unavailable("this server does not know the token, but it has not caught up with the others")
+	}
+	return nil, fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
+}
+
+// fromAnotherOrigin covers GET too, unlike http.CrossOriginProtection, because a watch spends field cost.
+func fromAnotherOrigin(r *http.Request) bool {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
+		return site != "same-origin" && site != "none"
+	}
+	origin := r.Header.Get("Origin")
+	if origin == "" {
+		return false
+	}
+	page, err := url.Parse(origin)
+	return err != nil || page.Host != r.Host
+}

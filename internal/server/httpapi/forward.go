@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/registry"
+)
+
+const (
+	// leaderWait is how long a change waits out an election.
+	leaderWait = 3 * time.Second
+	// changeTimeout bounds a change at the leader, and readTimeout a question to another server.
+	changeTimeout = 2 * time.Minute
+	readTimeout   = time.Second
+	retryAfter    = 20 * time.Millisecond
+)
+
+var errNoLeader = unavailable("no server leads at the moment, so nothing was changed")
+
+// Call is a request that one server makes of another. The first has already checked the caller's token.
+type Call struct {
+	Operation string
+	// Name is the last part of the path, Parameters the URL's query, and Caller the token's name.
+	Name, Parameters, Caller string
+	Body                     []byte
+}
+
+// operation returns what goes into the response as JSON.
+type operation func(ctx context.Context, call *Call) (any, error)
+
+// Perform carries out a call on this server.
+func (h *Handler) Perform(ctx context.Context, call *Call) *Outcome {
+	perform, known := h.operations[call.Operation]
+	if !known {
+		return outcomeOf(nil, fail(http.StatusNotImplemented, "old_server", "server %d does not know %q: upgrade it", h.Self, call.Operation))
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return outcomeOf(perform(ctx, call))
+}
+
+// routeToLeader adds an administrator's route that any server accepts and the leader carries out.
+func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operation) {
+	h.operations[pattern] = func(ctx context.Context, call *Call) (any, error) {
+		if h.Engine.Leader() != h.Self {
+			return nil, errNoLeader
+		}
+		return perform(ctx, call)
+	}
+	h.route(pattern, registry.Admin, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+		body, err := readBody(w, r, bodyLimit)
+		if err != nil {
+			return err
+		}
+		h.atLeader(r.Context(), &Call{pattern, r.PathValue("name"), r.URL.RawQuery, who.Name, body}).write(w)
+		return nil
+	})
+}
+
+// atLeader tries again only after outcomes that promise that nothing was changed.
+func (h *Handler) atLeader(ctx context.Context, call *Call) *Outcome {
+	giveUp := time.Now().Add(leaderWait)
+	for {
+		outcome := outcomeOf(nil, errNoLeader)
+		if leader := h.Engine.Leader(); leader != 0 {
+			outcome = h.whileLeading(ctx, leader, call)
+		}
+		if outcome.Status != http.StatusServiceUnavailable || time.Now().After(giveUp) || !clock.Sleep(ctx, retryAfter) {
+			return outcome
+		}
+	}
+}
+
+// whileLeading stops waiting for a server soon after it has stopped leading.
+func (h *Handler) whileLeading(ctx context.Context, leader int, call *Call) *Outcome {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout+readTimeout)
+	defer cancel()
+	go func() {
+		for h.Engine.Leader() == leader && clock.Sleep(ctx, retryAfter) {
+		}
+		clock.Sleep(ctx, leaderWait)
+		cancel()
+	}()
+	outcome, err := h.at(ctx, leader, call)
+	if err != nil {
+		return outcomeOf(nil, errUnknownOutcome)
+	}
+	return outcome
+}
+
+func (h *Handler) at(ctx context.Context, server int, call *Call) (*Outcome, error) {
+	if server == h.Self {
+		return h.Perform(ctx, call), nil
+	}
+	return h.CallPeer(ctx, server, call)
+}
+
+// read makes a call that changes nothing, and decodes its result.
+func (h *Handler) read(ctx context.Context, server int, call *Call, timeout time.Duration, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outcome, err := h.at(ctx, server, call)
+	if err != nil {
+		return err
+	}
+	return outcome.into(result)
+}
+
+// onEveryServer calls visit for all members at once, and waits.
+func (h *Handler) onEveryServer(visit func(member cluster.MemberStatus)) {
+	var visits sync.WaitGroup
+	for _, member := range h.Cluster.Status().Members {
+		visits.Go(func() { visit(member) })
+	}
+	visits.Wait()
+}
+
+// TooBusy is the outcome of a call that a server had no room to start.
+func TooBusy() *Outcome { return outcomeOf(nil, unavailable("the server has too many calls in hand")) }

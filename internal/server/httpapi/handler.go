@@ -1,0 +1,194 @@
+// Package httpapi is a server's HTTP interface: queries, watches, status and administration.
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/console"
+	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/registry"
+)
+
+// Engine is the goroutine that answers queries. Only Field may wait for it.
+type Engine interface {
+	// Catalog is of the inventory that the engine has now.
+	Catalog() *query.Catalog
+	// Ask queues a question, unless the engine is too far behind. The reply may never come. Call forget when done waiting.
+	Ask(request *api.Request, left time.Duration, who *registry.Token) (reply <-chan *api.Reply, forget func(), queued bool)
+	// Strain is how long the engine has kept its inputs waiting.
+	Strain() time.Duration
+	// Leader is the server that the engine sends questions to, or 0.
+	Leader() int
+	// Field is nil unless this server leads.
+	Field(ctx context.Context) (*Field, error)
+}
+
+// Cluster is the part of cluster.Server that the interface needs.
+type Cluster interface {
+	Ready() bool
+	Status() cluster.Status
+	Propose(ctx context.Context, data []byte, everyMember bool) error
+	AddServer(ctx context.Context, n int, address string) error
+	RemoveServer(ctx context.Context, n int) error
+}
+
+// Config is what a Handler works with.
+type Config struct {
+	Self     int
+	Policy   string
+	Engine   Engine
+	Cluster  Cluster
+	Registry *registry.Registry
+	Refusals *refusals.Log
+	// CallPeer has another server's Handler Perform a call.
+	CallPeer func(ctx context.Context, server int, call *Call) (*Outcome, error)
+	// IsSiteAdmin knows the token that came with the site's credentials.
+	// If it is nil, the server is on loopback and asks for no token.
+	IsSiteAdmin func(secret string) bool
+	// ExpectInventory keeps the server unready until the cluster has its first inventory.
+	ExpectInventory bool
+	Sandbox         *Sandbox
+}
+
+// Handler serves the whole interface.
+type Handler struct {
+	Config
+	mux        *http.ServeMux
+	metrics    *metrics
+	admission  admission
+	operations map[string]operation
+
+	draining atomic.Bool
+	active   atomic.Int64
+
+	// changing is held from reading the registry until the change made from it is applied.
+	changing chan struct{}
+	// replacing is held while a whole inventory is on its way in.
+	replacing sync.Mutex
+	catalog   atomic.Pointer[Catalog]
+}
+
+// New returns a handler.
+func New(c Config) *Handler {
+	h := &Handler{Config: c, mux: http.NewServeMux(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h.metrics = newMetrics(h)
+
+	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	h.mux.HandleFunc("GET /readyz", h.readyz)
+	h.mux.HandleFunc("GET /openapi.json", func(w http.ResponseWriter, _ *http.Request) { writeBody(w, http.StatusOK, api.OpenAPI) })
+	h.mux.HandleFunc("/", h.consoleOrMistake(console.Handler()))
+
+	h.route("POST /v1/query", registry.Reader, h.query)
+	h.route("GET /v1/watch", registry.Reader, h.watch)
+	h.route("GET /v1/status", registry.Reader, h.status)
+	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
+	h.route("GET /v1/refusals", registry.Reader, h.allRefusals)
+	h.route("GET /v1/inventory", registry.Reader, h.exportInventory)
+	h.route("GET /metrics", registry.Reader, plain(h.metrics.page))
+	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
+	h.route("GET /v1/backup", registry.Admin, h.backUp)
+	h.route("GET /debug/pprof/", registry.Admin, plain(http.HandlerFunc(pprof.Index)))
+	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
+	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
+
+	h.routeToLeader(applyInventoryRoute, maxInventoryBytes, h.applyInventory)
+	h.routeToLeader("PUT /v1/backup", maxInventoryBytes, h.restore)
+	h.routeToLeader("PUT /v1/out-of-service/{name}", maxBodyBytes, h.takeOut)
+	h.routeToLeader("DELETE /v1/out-of-service/{name}", 0, h.putBack)
+	h.routeToLeader("POST /v1/tokens", maxBodyBytes, h.addToken)
+	h.routeToLeader("DELETE /v1/tokens/{name}", 0, h.revokeToken)
+	h.routeToLeader("PUT /v1/servers/{name}", maxBodyBytes, h.addServer)
+	h.routeToLeader("DELETE /v1/servers/{name}", 0, h.removeServer)
+
+	h.operations[statusOperation] = h.leaderStatus
+	h.operations[refusalsOperation] = h.ownRefusals
+	h.operations[revisionOperation] = h.awaitRevision
+	if c.Sandbox != nil {
+		h.routeSandbox()
+	}
+	return h
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+
+// Drain makes the server unready and sends its watchers elsewhere. Queries are still answered.
+func (h *Handler) Drain() { h.draining.Store(true) }
+
+// Busy reports whether any request is in hand.
+func (h *Handler) Busy() bool { return h.active.Load() > 0 }
+
+// endpoint returns an error only if it has written nothing.
+type endpoint func(w http.ResponseWriter, r *http.Request, who *registry.Token) error
+
+func plain(handler http.Handler) endpoint {
+	return func(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+		handler.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+func (h *Handler) route(pattern string, role registry.Role, serve endpoint) {
+	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		h.active.Add(1)
+		defer h.active.Add(-1)
+		who, err := h.authorize(r, role)
+		if err == nil {
+			err = serve(w, r, who)
+		}
+		if err != nil {
+			writeError(w, err)
+		}
+	})
+}
+
+// unready says why the server should get no traffic, or returns nil.
+func (h *Handler) unready() error {
+	switch {
+	case h.draining.Load():
+		return errDraining
+	case h.Engine.Leader() == 0 || !h.Cluster.Ready():
+		return unavailable("this server knows no leader, or has not caught up with it")
+	case h.ExpectInventory && h.Registry.State().InventoryVersion == 0:
+		return errNoInventory
+	}
+	return nil
+}
+
+func (h *Handler) readyz(w http.ResponseWriter, _ *http.Request) {
+	if err := h.unready(); err != nil {
+		writeError(w, err)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+// consoleOrMistake gets what matches no route, and gives the API's errors the same JSON form as all others.
+func (h *Handler) consoleOrMistake(pages http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var allowed []string
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+			if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
+				allowed = append(allowed, method)
+			}
+		}
+		switch {
+		case len(allowed) > 0:
+			w.Header().Set("Allow", strings.Join(allowed, ", "))
+			writeError(w, fail(http.StatusMethodNotAllowed, "bad_method", "this path takes %s, not %.20s", strings.Join(allowed, " or "), r.Method))
+		case strings.HasPrefix(r.URL.Path, "/v1/") || (r.Method != http.MethodGet && r.Method != http.MethodHead):
+			writeError(w, fail(http.StatusNotFound, "not_found", "there is nothing at %.100q", r.URL.Path))
+		default:
+			pages.ServeHTTP(w, r)
+		}
+	}
+}

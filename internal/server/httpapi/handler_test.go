@@ -1,0 +1,195 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/registry"
+)
+
+// stuckEngine takes every question and never replies.
+type stuckEngine struct {
+	Engine
+	catalog *query.Catalog
+	leader  atomic.Int64
+}
+
+func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
+func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
+func (e *stuckEngine) Ask(*api.Request, time.Duration, *registry.Token) (<-chan *api.Reply, func(), bool) {
+	return nil, func() {}, true
+}
+
+// soloCluster applies each proposal at once.
+type soloCluster struct {
+	Cluster
+	state *registry.Registry
+}
+
+func (soloCluster) Ready() bool { return true }
+func (c soloCluster) Propose(_ context.Context, data []byte, _ bool) error {
+	if len(data) == 0 {
+		return nil
+	}
+	c.state.Apply(data)
+	return nil
+}
+func (soloCluster) Status() cluster.Status { return cluster.Status{} }
+
+func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
+	t.Helper()
+	engine := new(stuckEngine)
+	engine.leader.Store(1)
+	state, err := registry.New(func(v *inventory.Inventory) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Sandbox: sandbox})
+	if err := h.SeedInventory(t.Context(), []byte("id,quantity,min,max\na,load,0,10\nb,load,0,20\n")); err != nil {
+		t.Fatal(err)
+	}
+	return h, engine
+}
+
+// exchange sends "METHOD /path" over a real socket, with headers given as name, value, name, value.
+func exchange(t *testing.T, h *Handler, line, body string, result any, headers ...string) int {
+	t.Helper()
+	web := httptest.NewServer(h)
+	defer web.Close()
+	method, path, _ := strings.Cut(line, " ")
+	request, err := http.NewRequestWithContext(t.Context(), method, web.URL+path, strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], strings.ReplaceAll(headers[i+1], "SELF", web.URL))
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := web.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if result != nil {
+		if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+			t.Fatalf("%s: %v", line, err)
+		}
+	}
+	return response.StatusCode
+}
+
+const goodQuery = `{"query":"sum(load)","accuracy":1,"deadline_ms":20}`
+
+func TestStuckEngineStillGivesATrueRefusal(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	for leader, reason := range []api.Reason{api.NoQuorum, api.Overloaded} {
+		engine.leader.Store(int64(leader))
+		var reply api.Reply
+		status := exchange(t, h, "POST /v1/query", goodQuery, &reply)
+		if status != http.StatusOK || reply.Status != api.Refusal || reply.Reason != reason || reply.Low > 0 || reply.High < 30 || reply.Sensors != 2 {
+			t.Errorf("with leader %d: status %d, %+v", leader, status, reply)
+		}
+	}
+}
+
+func TestMistakesNameTheirCause(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	const ask = "POST /v1/query"
+	for _, c := range []struct {
+		line, body    string
+		status        int
+		code, mention string
+	}{
+		{ask, ``, 400, "bad_json", "empty"},
+		{ask, `sum(load)`, 400, "bad_json", "not JSON"},
+		{ask, `{"query":`, 400, "bad_json", "EOF"},
+		{ask, `[1]`, 400, "bad_json", "object"},
+		{ask, goodQuery + `{}`, 400, "bad_json", "goes on"},
+		{ask, `{"deadline":200}`, 400, "unknown_field", "deadline_ms"},
+		{ask, `{"deadline_ms":"200"}`, 400, "wrong_type", "deadline_ms must be a whole number"},
+		{ask, `{"accuracy":1e999}`, 400, "bad_accuracy", "finite"},
+		{ask, `{"query":"sum(lod)","accuracy":1,"deadline_ms":200}`, 400, "unknown_quantity", "lod"},
+		{ask, `{"query":"sum(load)","accuracy":1,"deadline_ms":5}`, 400, "bad_deadline", "20"},
+		{ask, strings.Repeat(" ", maxBodyBytes+1), 400, "body_too_large", "65536"},
+		{"GET /v1/query", ``, 405, "bad_method", "POST"},
+		{"GET /v1/nothing", ``, 404, "not_found", "/v1/nothing"},
+		{"POST /sandbox/kill?server=1", ``, 404, "not_found", "/sandbox/kill"},
+		{"GET /v1/watch?query=sum(load)&accuracy=1&every_ms=1", ``, 400, "bad_parameter", "every_ms"},
+		{"GET /v1/refusals?since=yesterday", ``, 400, "bad_parameter", "since"},
+		{"PUT /v1/inventory?dryrun=true", "id,quantity,min,max\nc,load,0,1\n", 400, "unknown_parameter", "dry_run"},
+		{"PUT /v1/inventory", "id,quantity,min,max\nc,load,2,1\n", 400, "bad_inventory", "line 2"},
+		{"PUT /v1/inventory", "id,quantity,min,max\n", 400, "bad_inventory", "retire all 2"},
+		{"PUT /v1/inventory?if_version=7", "id,quantity,min,max\nc,load,0,1\n", 409, "conflict", "version 1"},
+		{"PUT /v1/out-of-service/z", `{"reason":"flood"}`, 404, "not_found", `"z"`},
+		{"PUT /v1/out-of-service/a", `{"reason":" "}`, 400, "bad_reason", "reason"},
+		{"POST /v1/tokens", `{"name":"admin"}`, 400, "bad_token", "already"},
+		{"POST /v1/tokens", `{"name":"x","budget":-1}`, 400, "bad_token", "budget"},
+		{"PUT /v1/backup", `{"bracket_backup":2,"more":1}`, 400, "bad_backup", "upgrade"},
+		{"PUT /v1/servers/4", `{"address":"nowhere"}`, 400, "bad_address", "HOST:PORT"},
+	} {
+		var got api.Error
+		if status := exchange(t, h, c.line, c.body, &got); status != c.status || got.Code != c.code || !strings.Contains(got.Message, c.mention) {
+			t.Errorf("%s %.60s: status %d, %+v", c.line, c.body, status, got)
+		}
+	}
+	if revision := h.Registry.State().Revision; revision != 1 {
+		t.Errorf("a mistake changed the registry, to revision %d", revision)
+	}
+}
+
+func TestOnlyOurOwnPagesReachTheSandbox(t *testing.T) {
+	orders := make(chan string, 10)
+	launcher := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		orders <- r.URL.String()
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	defer launcher.Close()
+	h, _ := newHandler(t, &Sandbox{Controls: &url.URL{Scheme: "http", Host: launcher.Listener.Addr().String()}})
+
+	const cut = "POST /sandbox/cut?station=north&for_ms=5"
+	for _, foreign := range [][]string{
+		{"Origin", "http://other.example"},
+		{"Origin", "null"},
+		{"Sec-Fetch-Site", "same-site"},
+		{"Host", "rebound.example", "Sec-Fetch-Site", "same-origin"},
+	} {
+		for _, line := range []string{cut, "POST /v1/query", "GET /v1/watch"} {
+			if status := exchange(t, h, line, "", nil, foreign...); status != http.StatusForbidden {
+				t.Errorf("%s with %q: status %d", line, foreign, status)
+			}
+		}
+	}
+	if status := exchange(t, h, cut, "", nil, "Origin", "SELF"); status != http.StatusNoContent || len(orders) != 1 {
+		t.Fatalf("status %d, and %d orders", status, len(orders))
+	}
+	if order := <-orders; order != "/cut?station=north&for_ms=5" {
+		t.Errorf("the launcher got %s", order)
+	}
+}
+
+func TestOverloadRefusesLowPriorityFirst(t *testing.T) {
+	var a admission
+	before := 0
+	for _, priority := range []registry.Priority{registry.Low, registry.Normal, registry.High} {
+		held := before
+		for a.enter(1, priority) {
+			held++
+		}
+		if held <= before || held > capacity {
+			t.Errorf("%s was admitted up to %d, after %d", priority, held, before)
+		}
+		before = held
+	}
+}

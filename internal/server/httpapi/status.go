@@ -1,0 +1,113 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/registry"
+)
+
+const statusOperation = "status"
+
+// Status is the result of GET /v1/status.
+type Status struct {
+	// Server is the one that was asked. Ready, Phase and Sandbox are its own, and the rest is the leader's view.
+	Server  int    `json:"server"`
+	Ready   bool   `json:"ready"`
+	Phase   string `json:"phase"`
+	Sandbox bool   `json:"sandbox"`
+
+	// Leader is 0, Field is absent, and other servers show as unreachable, while no leader answers.
+	Leader           int      `json:"leader"`
+	Epoch            uint64   `json:"epoch"`
+	Policy           string   `json:"policy"`
+	InventoryVersion uint64   `json:"inventory_version"`
+	Sensors          int      `json:"sensors"`
+	OutOfService     int      `json:"out_of_service"`
+	Servers          []Member `json:"servers"`
+	Field            *Field   `json:"field,omitempty"`
+}
+
+// Member is one server of the cluster.
+type Member struct {
+	Server  int    `json:"server"`
+	Address string `json:"address"`
+	// Role is leader, follower or learner.
+	Role      string `json:"role"`
+	Reachable bool   `json:"reachable"`
+	// Lag is in log entries.
+	Lag uint64 `json:"lag"`
+}
+
+// Field is the leader's view of stations and sensors. Its totals start again with a new leader.
+type Field struct {
+	Stations           int            `json:"stations"`
+	StationsSynced     int            `json:"stations_synced"`
+	Unreachable        int            `json:"unreachable"`
+	UnreachableSensors []SilentSensor `json:"unreachable_sensors"`
+	Probes             uint64         `json:"probes"`
+	Pushes             uint64         `json:"pushes"`
+	Vouches            uint64         `json:"vouches"`
+	SensorCost         float64        `json:"sensor_cost"`
+	StationCost        float64        `json:"station_cost"`
+	StreamingCostPerS  float64        `json:"streaming_cost_per_s"`
+	PendingQueries     int            `json:"pending_queries"`
+}
+
+// SilentSensor is one unreachable sensor.
+type SilentSensor struct {
+	Sensor   string `json:"sensor"`
+	Station  string `json:"station"`
+	SilentMs int64  `json:"silent_ms"`
+}
+
+func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+	status := new(Status)
+	if leader := h.Engine.Leader(); leader == 0 || h.read(r.Context(), leader, &Call{Operation: statusOperation}, readTimeout, status) != nil {
+		status = h.ownStatus(nil)
+	}
+	status.Server, status.Ready, status.Phase, status.Sandbox = h.Self, h.unready() == nil, h.Cluster.Status().Phase, h.Sandbox != nil
+	writeJSON(w, status)
+	return nil
+}
+
+func (h *Handler) leaderStatus(ctx context.Context, _ *Call) (any, error) {
+	field, err := h.Engine.Field(ctx)
+	if err != nil || field == nil {
+		return nil, errNoLeader
+	}
+	return h.ownStatus(field), nil
+}
+
+// ownStatus takes a field only on the leader.
+func (h *Handler) ownStatus(field *Field) *Status {
+	view, state := h.Cluster.Status(), h.Registry.State()
+	status := &Status{
+		Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
+		Sensors: len(state.Inventory.Sensors), OutOfService: countOutOfService(state.Inventory),
+		Servers: []Member{}, Field: field,
+	}
+	if field != nil {
+		status.Leader = h.Self
+	}
+	for _, m := range view.Members {
+		role := "follower"
+		if m.Server == status.Leader {
+			role = "leader"
+		} else if !m.Voter {
+			role = "learner"
+		}
+		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag})
+	}
+	return status
+}
+
+func countOutOfService(v *inventory.Inventory) (n int) {
+	for i := range v.Sensors {
+		if v.Sensors[i].OutOfService != "" {
+			n++
+		}
+	}
+	return n
+}

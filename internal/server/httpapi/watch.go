@@ -1,0 +1,107 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/registry"
+)
+
+const (
+	heartbeatEvery = 250 * time.Millisecond
+	// watchWriteTimeout drops a watcher that has stopped reading, before it can be fed old intervals.
+	watchWriteTimeout = 2 * time.Second
+	minEveryMs        = 100
+	maxEveryMs        = 60_000
+	// watchWeight is what an open stream takes of the capacity, which bounds their number.
+	watchWeight = 4
+)
+
+// watch asks one question over and over. Each round is an ordinary query, with all its promises.
+func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+	request, everyMs := api.Request{DeadlineMs: 1000}, 1000
+	err := parameters{
+		"query": &request.Query, "accuracy": &request.Accuracy, "deadline_ms": &request.DeadlineMs, "every_ms": &everyMs,
+		"explain": &request.Explain, "list": &request.List, "skip_out_of_service": &request.SkipOutOfService,
+	}.read(r.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	if everyMs < minEveryMs || everyMs > maxEveryMs {
+		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", minEveryMs, maxEveryMs, everyMs)
+	}
+	if _, err := h.check(&request); err != nil {
+		return err
+	}
+	if h.draining.Load() {
+		return errDraining
+	}
+	if !h.admission.enter(watchWeight, registry.Low) {
+		return unavailable("this server has no room for another watcher")
+	}
+	defer h.admission.leave(watchWeight)
+
+	begin(w, http.StatusOK, "text/event-stream")
+	ctx, end := context.WithCancelCause(r.Context())
+	stream := &eventStream{w: w, end: end}
+	var beating sync.WaitGroup
+	beating.Go(func() { end(h.beat(ctx, r, stream)) })
+	end(h.repeat(ctx, &request, who, time.Duration(everyMs)*time.Millisecond, stream))
+	beating.Wait()
+	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body))
+	return nil
+}
+
+func (h *Handler) repeat(ctx context.Context, request *api.Request, who *registry.Token, every time.Duration, stream *eventStream) error {
+	rounds := time.NewTicker(every)
+	defer rounds.Stop()
+	for {
+		if err := h.ask(ctx, time.Now(), request, who, func(reply []byte) { stream.send("reply", reply) }); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-rounds.C:
+		}
+	}
+}
+
+// beat sends heartbeats for as long as the server means to stay and the token is good.
+func (h *Handler) beat(ctx context.Context, r *http.Request, stream *eventStream) error {
+	for {
+		if h.draining.Load() {
+			return errDraining
+		}
+		if _, err := h.authorize(r, registry.Reader); err != nil {
+			return err
+		}
+		stream.send("heartbeat", []byte("{}"))
+		if !clock.Sleep(ctx, heartbeatEvery) {
+			return nil
+		}
+	}
+}
+
+type eventStream struct {
+	mutex sync.Mutex
+	w     http.ResponseWriter
+	end   context.CancelCauseFunc
+}
+
+func (s *eventStream) send(event string, data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	control := http.NewResponseController(s.w)
+	_ = control.SetWriteDeadline(time.Now().Add(watchWriteTimeout)) // Flush reports a closed connection.
+	fmt.Fprintf(s.w, "event: %s\ndata: %s\n\n", event, data)
+	if err := control.Flush(); err != nil {
+		s.end(err)
+	}
+}
