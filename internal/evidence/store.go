@@ -7,6 +7,7 @@ package evidence
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -136,7 +137,11 @@ func (s *Store) layOutCells() {
 		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
 	}
 	s.cells = make([]cell, cells)
-	clear(s.cells) // Fresh memory is slow to touch, and a store may be made long before it is needed.
+	// Fresh memory is slow to touch, and a store may be made long before it is needed.
+	// One clear of it all could not be interrupted, and would hold up the whole process at the next collection.
+	for page := range slices.Chunk(s.cells, 128) {
+		clear(page)
+	}
 }
 
 func (s *Store) newBank(station, first, stationEnd int32) Bank {

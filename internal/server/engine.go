@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	// A follower has only its timeouts to look after.
-	tickEvery, followerTickEvery = time.Millisecond, 5 * time.Millisecond
+	// An engine at work takes its inputs once a tick, which costs far less than being woken for each.
+	// A follower that has had none for idleAfter has only its timeouts to look after.
+	tickEvery, idleTickEvery, idleAfter = time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond
 	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
 	askQueue = 4096
-	// inputQueue is short: a full one only stops reading from a socket.
-	inputQueue = 1024
-	// batchLimit is the most inputs of one kind between ticks, so that no kind starves another or delays output.
-	batchLimit = 256
+	// A full inputQueue only stops reading from a socket.
+	inputQueue = 4096
+	// takeFor is the longest that inputs keep a tick waiting. They come first, since rounds can only wait for them.
+	takeFor = 20 * time.Millisecond
 )
 
 // input is one call of the node, to be made on the engine's goroutine.
@@ -64,57 +65,64 @@ func newEngine(ctx context.Context, self int) *engine {
 }
 
 func (e *engine) run() {
-	ticks := time.NewTicker(tickEvery)
+	every := tickEvery
+	ticks := time.NewTicker(every)
 	defer ticks.Stop()
-	var nextWallClock clock.Time
-	for every := tickEvery; ; {
-		if wanted := e.tickEvery(); wanted != every {
-			every = wanted
-			ticks.Reset(every)
-		}
-		if now := clock.Now(); now >= nextWallClock {
-			e.node.SetWallClock(now, time.Now().UnixMilli())
-			nextWallClock = now.Add(time.Second)
-		}
-		// A leader acts once a tick, so being woken for each input would only cost it time.
+	var nextWallClock, tookAt clock.Time
+	for {
 		events, inputs, asks := e.events.wake, e.inputs, e.asks
-		if every == tickEvery && len(inputs) == 0 {
+		if every == tickEvery {
 			events, inputs, asks = nil, nil, nil
 		}
+		var first input
 		select {
 		case <-e.ctx.Done():
 			return
 		case <-ticks.C:
 		case <-events:
-		case next := <-inputs:
-			next(clock.Now())
-		case next := <-asks:
-			next(clock.Now())
+		case first = <-inputs:
+		case first = <-asks:
 		}
 		e.takeEvents()
-		if take(e.inputs)+take(e.asks) == 0 {
-			e.askWait.Store(0)
-		}
+		took := e.take(first)
 		now := clock.Now()
+		if now >= nextWallClock {
+			e.node.SetWallClock(now, time.Now().UnixMilli())
+			nextWallClock = now.Add(time.Second)
+		}
 		e.node.Tick(now)
 		e.beat.Store(int64(now))
+
+		wanted := tickEvery
+		if took {
+			tookAt = now
+		} else if e.askWait.Store(0); e.Leader() != e.self && now.Sub(tookAt) > idleAfter {
+			wanted = idleTickEvery
+		}
+		if wanted != every {
+			every = wanted
+			ticks.Reset(every)
+		}
 	}
 }
 
-func (e *engine) tickEvery() time.Duration {
-	if e.Leader() == e.self {
-		return tickEvery
+// take empties both queues, in turns. It reads the clock for each input, because the node relies on
+// now being no earlier than the input's arrival.
+func (e *engine) take(first input) (took bool) {
+	now := clock.Now()
+	if took = first != nil; took {
+		first(now)
 	}
-	return followerTickEvery
-}
-
-// take reads the clock for each input, because the node relies on now being no earlier than the input's arrival.
-func take(queue chan input) int {
-	n := min(len(queue), batchLimit)
-	for range n {
-		(<-queue)(clock.Now())
+	for until := now.Add(takeFor); now < until && len(e.inputs)+len(e.asks) > 0; took = true {
+		for _, queue := range [...]chan input{e.inputs, e.asks} {
+			if len(queue) > 0 {
+				next := <-queue
+				now = clock.Now()
+				next(now)
+			}
+		}
 	}
-	return n
+	return took
 }
 
 func (e *engine) takeEvents() {
