@@ -148,7 +148,9 @@ func (e *Engine) Tick(now clock.Time) {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
-	e.load.fade(now)
+	if e.load.fade(now); e.load.share() > 0.25 {
+		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
+	}
 	e.advanceRounds(now)
 	e.openRounds(now)
 	if now >= e.chores {

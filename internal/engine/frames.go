@@ -31,8 +31,8 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 	l.roundTrip += (min(trip, 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
 }
 
-// Frames takes a field message. Its session must have been issued for this engine.
-func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
+// Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
+func (e *Engine) Frames(now, arrived clock.Time, from Route, up *wire.Up) {
 	e.checkPrices(now)
 	for i := range up.Frames {
 		f := &up.Frames[i]
@@ -41,7 +41,7 @@ func (e *Engine) Frames(now clock.Time, from Route, up *wire.Up) {
 			order.Station = f.Station
 			e.outbox.add(from, up.Session, *order)
 		} else if ok {
-			e.accept(now, station, from, up.Session, f)
+			e.accept(now, arrived, station, from, up.Session, f)
 		}
 	}
 }
@@ -72,9 +72,9 @@ func (e *Engine) admit(now clock.Time, station int32, known bool, session uint64
 	}
 }
 
-func (e *Engine) accept(now clock.Time, station int32, from Route, session uint64, f *wire.Frame) {
+func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, session uint64, f *wire.Frame) {
 	l, first := &e.links[station], e.store.Inventory.Stations[station].First
-	vouchCost := e.store.Apply(now, station, f, func(sensor int32) {
+	vouchCost := e.store.Apply(arrived, station, f, func(sensor int32) {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	})
 	e.revisions[station]++
@@ -85,7 +85,7 @@ func (e *Engine) accept(now clock.Time, station int32, from Route, session uint6
 	}
 	e.load.add(frameWork + time.Duration(f.Entries())*entryWork)
 	l.session, l.seq, l.route = session, f.Seq, from
-	l.time(now, max(0, now.Sub(f.Echo)-f.Held))
+	l.time(now, max(0, arrived.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
 	if f.Snapshot {
 		clear(e.probes[first:e.store.Inventory.Stations[station].End])

@@ -90,14 +90,16 @@ type load struct {
 
 func (l *load) add(work time.Duration) { l.work += work }
 
+func (l *load) share() float64 { return min(1, float64(l.work)/float64(loadMemory)) }
+
 func (l *load) fade(now clock.Time) {
-	l.work, l.at = scaled(l.work, max(0, 1-float64(now.Sub(l.at))/float64(loadMemory))), now
+	l.work, l.at = scaled(l.work, 1/(1+float64(now.Sub(l.at))/float64(loadMemory))), now
 }
 
 // restAfter is how long a lane, or a round of it, should pause after some work. The busier the engine, the longer
 // the pause, so that more queries share each round well before any has to be refused.
 func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
-	busy := min(1, float64(e.load.work)/float64(loadMemory))
+	busy := e.load.share()
 	return min(scaled(work, selfRest*(1+256*busy*busy*busy)), l.deadline/10)
 }
 

@@ -22,6 +22,21 @@ type Ask struct {
 	Priority int
 	// Budget is the field cost per second that the client may cause, or zero for no limit.
 	Budget float64
+
+	question *query.Question
+	catalog  *query.Catalog
+}
+
+// Resolve remembers its result, so that calling it ahead of time spares the engine's goroutine.
+func (a *Ask) Resolve(catalog *query.Catalog) (*query.Question, error) {
+	if a.catalog != catalog {
+		q, err := catalog.Resolve(a.Request.Query, a.Request.SkipOutOfService)
+		if err != nil {
+			return nil, err
+		}
+		a.question, a.catalog = q, catalog
+	}
+	return a.question, nil
 }
 
 // waiter is a query in hand.
@@ -42,7 +57,7 @@ type waiter struct {
 // Ask takes a query. One that the inventory no longer matches is dropped, and left to its server's deadline timer.
 func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 	e.checkPrices(now)
-	q, err := e.Grid.Catalog.Resolve(ask.Request.Query, ask.Request.SkipOutOfService)
+	q, err := ask.Resolve(e.Grid.Catalog)
 	if err != nil {
 		return
 	}

@@ -60,7 +60,7 @@ func (l *leader) frame(station string, seq uint64) wire.Frame {
 }
 
 func (l *leader) hear(frames ...wire.Frame) {
-	l.FromField(l.now, 1, &wire.Up{Session: session, Frames: frames})
+	l.FromField(l.now, l.now, 1, &wire.Up{Session: session, Frames: frames})
 }
 
 func (l *leader) fromHonest(reports ...wire.Report) {

@@ -88,7 +88,7 @@ func (n *Node) refuse(ticket uint64, h *held) {
 	if n.grid == nil {
 		return
 	}
-	if q, err := n.grid.Catalog.Resolve(h.ask.Request.Query, h.ask.Request.SkipOutOfService); err == nil {
+	if q, err := h.ask.Resolve(n.grid.Catalog); err == nil {
 		n.out.Reply(ticket, q.AtLimits(api.NoQuorum))
 	}
 }

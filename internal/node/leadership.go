@@ -65,7 +65,7 @@ func (l *leadership) greet(now clock.Time, to engine.Route) {
 	l.nextSession++
 }
 
-func (l *leadership) fromField(now clock.Time, from engine.Route, up *wire.Up) {
+func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *wire.Up) {
 	issued := l.firstSession <= up.Session && up.Session < l.nextSession
 	if issued {
 		l.routes[up.Session] = from
@@ -76,7 +76,7 @@ func (l *leadership) fromField(now clock.Time, from engine.Route, up *wire.Up) {
 	case up.Seek:
 		l.greet(now, from)
 	case issued:
-		l.engine.Frames(now, from, up)
+		l.engine.Frames(now, arrived, from, up)
 	}
 }
 

@@ -143,7 +143,7 @@ func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 	}
 	for _, u := range m.Ups {
 		if u.Up != nil {
-			n.lead.fromField(now, engine.Route{Server: from, Link: u.Link}, u.Up)
+			n.lead.fromField(now, now, engine.Route{Server: from, Link: u.Link}, u.Up)
 		}
 	}
 }
@@ -159,10 +159,10 @@ func (n *Node) LinkUp(now clock.Time, link uint64) {
 // LinkDown says that a connection has closed. It may come after the process has connected again.
 func (n *Node) LinkDown(_ clock.Time, link uint64) { delete(n.links, link) }
 
-// FromField takes a field process's message.
-func (n *Node) FromField(now clock.Time, link uint64, up *wire.Up) {
+// FromField takes a field process's message. Time that it has spent in a queue since it arrived adds no doubt about clocks.
+func (n *Node) FromField(now, arrived clock.Time, link uint64, up *wire.Up) {
 	if n.engine() != nil {
-		n.lead.fromField(now, engine.Route{Server: n.self, Link: link}, up)
+		n.lead.fromField(now, arrived, engine.Route{Server: n.self, Link: link}, up)
 	} else if n.leader != 0 && n.leader != n.self {
 		m := n.message(n.leader)
 		m.Ups = append(m.Ups, RelayedUp{link, up})

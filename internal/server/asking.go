@@ -15,6 +15,7 @@ func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Tok
 	if e.tooStrainedFor(&ask) {
 		return nil, nil, false
 	}
+	_, _ = ask.Resolve(e.Catalog()) // If the inventory has just changed, the engine finds that out again.
 	ticket, reply := e.issueTicket()
 	forget := func() { e.claim(ticket) }
 	queued := clock.Now()

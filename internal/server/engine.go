@@ -206,7 +206,8 @@ func (e *engine) Confirmed(epoch, token uint64) {
 func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.LinkUp(now, link) }) }
 func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
 func (e *engine) FromField(link uint64, up *wire.Up) {
-	e.feed(func(now clock.Time) { e.node.FromField(now, link, up) })
+	arrived := clock.Now()
+	e.feed(func(now clock.Time) { e.node.FromField(now, arrived, link, up) })
 }
 
 // Catalog, Leader and Field belong to httpapi.Engine.

@@ -81,19 +81,20 @@ func (r *relay) receive(from int, data []byte) {
 	})
 }
 
-// screen resolves forwarded queries, which leaves the engine a cache hit. It takes out and refuses those that the
+// screen resolves forwarded queries, so that the engine need not. It takes out and refuses those that the
 // engine is too far behind for, since only the leader can know that.
 func (r *relay) screen(from int, m *node.Message) {
 	catalog := r.engine.Catalog()
 	var refused []node.Returned
-	m.Asks = slices.DeleteFunc(m.Asks, func(f node.Forwarded) bool {
-		question, err := catalog.Resolve(f.Ask.Request.Query, f.Ask.Request.SkipOutOfService)
-		if err != nil || !r.engine.tooStrainedFor(&f.Ask) {
-			return false
+	admitted := m.Asks[:0]
+	for _, f := range m.Asks {
+		if question, err := f.Ask.Resolve(catalog); err == nil && r.engine.tooStrainedFor(&f.Ask) {
+			refused = append(refused, node.Returned{Ticket: f.Ticket, Reply: question.AtLimits(api.Overloaded)})
+		} else {
+			admitted = append(admitted, f)
 		}
-		refused = append(refused, node.Returned{Ticket: f.Ticket, Reply: question.AtLimits(api.Overloaded)})
-		return true
-	})
+	}
+	m.Asks = admitted
 	if len(refused) > 0 {
 		r.send(from, &node.Message{Replies: refused})
 	}

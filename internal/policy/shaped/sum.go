@@ -2,6 +2,7 @@ package shaped
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
@@ -12,6 +13,8 @@ import (
 const (
 	// maxPanel bounds the sensors whose profiles a price is solved from.
 	maxPanel = 512
+	// repriceGap, for each sensor of the site, keeps all the sums' prices together to a small share of the time.
+	repriceGap = 4 * time.Microsecond
 	// fill is the share of the accuracy that promises aim to take up. The rest absorbs chance, which would cost probes.
 	fill = 0.94
 	// firstFill is the share that is handed out before any profile is known. Too narrow soon puts itself right.
@@ -57,7 +60,7 @@ func (p *Policy) perSample(sensor int32) float64 {
 }
 
 func (p *Policy) reprice(now clock.Time, d *demand) {
-	d.price.due, d.price.width = now.Add(d.refreshGap(d.period/3)), d.width
+	d.price.due, d.price.width = now.Add(d.refreshGap(max(d.period/3, time.Duration(len(p.store.Sensors))*repriceGap))), d.width
 	panel, held, heldUnknown, known := p.panel(d)
 	if len(panel) == 0 || 8*known < len(d.members) && d.price.steady == 0 {
 		return

@@ -90,7 +90,7 @@ func (p *process) Send(server int, up *wire.Up) {
 func (c *connection) deliver(up *wire.Up) {
 	c.life.take(func(now clock.Time) {
 		if c.life.connections[c.link] != nil {
-			c.life.node.FromField(now, c.link, up)
+			c.life.node.FromField(now, now, c.link, up)
 		}
 	})
 }
