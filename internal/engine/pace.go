@@ -31,8 +31,10 @@ const (
 	// overdraft is what an allowance may owe for the last look at rounds that are out of time.
 	overdraft = 20 * time.Millisecond
 	// selfRest keeps one lane, or one round, from using more than a small part of an allowance.
-	selfRest  = 16
-	maxMarkup = 4
+	selfRest = 16
+	// busiestRest is the least that they pause when the engine has no time to spare.
+	busiestRest = 20 * time.Millisecond
+	maxMarkup   = 4
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine.
@@ -100,7 +102,8 @@ func (l *load) fade(now clock.Time) {
 // the pause, so that more queries share each round well before any has to be refused.
 func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 	busy := e.load.share()
-	return min(scaled(work, selfRest*(1+256*busy*busy*busy)), l.deadline/10)
+	strain := busy * busy * busy
+	return min(scaled(work, selfRest*(1+256*strain))+scaled(busiestRest, strain), l.deadline/10)
 }
 
 // syncing reports whether stations are still greeting this engine. A large question would be tallied in vain, and delay them.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,9 @@ func newEngine(ctx context.Context, self int) *engine {
 }
 
 func (e *engine) run() {
+	// A thread of its own tends to stay on one core, whose cache then holds the evidence.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	every := tickEvery
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()

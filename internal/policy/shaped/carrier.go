@@ -7,7 +7,7 @@ import "slices"
 func (p *Policy) carriers() (sensors []int32) {
 	rows := p.store.Inventory.Sensors
 	for b, demands := range p.byBank {
-		if !slices.ContainsFunc(demands, func(d *demand) bool { return d.standing }) {
+		if !slices.ContainsFunc(demands, func(c claim) bool { return c.standing }) {
 			continue
 		}
 		bank := &p.store.Banks[b]

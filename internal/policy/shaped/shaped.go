@@ -24,12 +24,19 @@ type Policy struct {
 	store   *evidence.Store
 	demands map[key]*demand
 	// byBank lists the demands that have members in each bank.
-	byBank [][]*demand
+	byBank [][]claim
 	// all is the demands in a fixed order, and unwitnessed the mins and maxes among them that lack a witness.
 	all, unwitnessed []*demand
 	// stale is the sensors whose promises are worth a contact to narrow.
 	stale     []int32
 	nextSweep clock.Time
+}
+
+// claim is a demand's part in one bank. It has a bit for each member's index modulo 64, so that most of the
+// bank's sensors need not look at the demand at all.
+type claim struct {
+	*demand
+	maybe uint64
 }
 
 type key struct {
@@ -39,7 +46,7 @@ type key struct {
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]*demand, len(store.Banks))}
+	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]claim, len(store.Banks))}
 }
 
 // Asked notes a query.
@@ -81,13 +88,17 @@ func (p *Policy) demandFor(now clock.Time, q *query.Question, set *query.Set) *d
 
 func (p *Policy) attach(now clock.Time, d *demand) {
 	d.attached, d.attachAt = true, now.Add(window*d.period)
+	members := d.members
 	for _, bank := range d.banks {
-		list := p.byBank[bank]
-		if slices.Contains(list, d) {
+		list, c := p.byBank[bank], claim{demand: d}
+		for end := p.store.Banks[bank].End; len(members) > 0 && members[0] < end; members = members[1:] {
+			c.maybe |= 1 << (members[0] % 64)
+		}
+		if slices.Contains(list, c) {
 			continue
 		}
 		if len(list) < maxPerBank {
-			p.byBank[bank] = append(list, d)
+			p.byBank[bank] = append(list, c)
 			continue
 		}
 		stalest := 0
@@ -96,15 +107,17 @@ func (p *Policy) attach(now clock.Time, d *demand) {
 				stalest = i
 			}
 		}
-		list[stalest].attached, list[stalest] = false, d
+		list[stalest].attached, list[stalest] = false, c
 	}
 }
 
 // serving calls visit with each demand that the sensor serves.
 func (p *Policy) serving(sensor int32, visit func(*demand)) {
-	for _, d := range p.byBank[p.store.Sensors[sensor].Bank] {
-		if d.includes(sensor) {
-			visit(d)
+	bank := p.store.Sensors[sensor].Bank
+	narrow := p.store.Banks[bank].End-p.store.Banks[bank].First <= 64
+	for _, c := range p.byBank[bank] {
+		if c.maybe>>(sensor%64)&1 == 1 && (narrow || c.includes(sensor)) {
+			visit(c.demand)
 		}
 	}
 }
@@ -163,7 +176,7 @@ func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 			}
 			delete(p.demands, d.key)
 			for _, bank := range d.banks {
-				p.byBank[bank] = slices.DeleteFunc(p.byBank[bank], func(other *demand) bool { return other == d })
+				p.byBank[bank] = slices.DeleteFunc(p.byBank[bank], func(c claim) bool { return c.demand == d })
 			}
 			return true
 		})
