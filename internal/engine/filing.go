@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 )
 
 const (
@@ -71,6 +72,22 @@ func (e *Engine) fileInParallel(now clock.Time, r *round, g *group) {
 
 // file tallies a part, unless the lane has kept a tally that still stands, and puts it where it belongs.
 func (e *Engine) file(now clock.Time, r *round, g *group, index int32, into *filing) {
+	var settled *settledPart
+	if g.sketch != nil {
+		if settled = new(settledPart); g.settled != nil {
+			settled = &g.settled[index]
+		}
+		if !e.stands(settled, r) {
+			work, ok := e.settleBySketch(now, r, g, index, settled)
+			if into.work += work; !ok {
+				settled = nil
+			}
+		}
+		if settled != nil && settled.unsettled == 0 {
+			into.exact.proven = interval.Point(into.exact.proven.Lo + float64(settled.count))
+			return
+		}
+	}
 	var scratch partTally
 	t, stands := &scratch, false
 	if r.lane.kept != nil {
@@ -79,7 +96,7 @@ func (e *Engine) file(now clock.Time, r *round, g *group, index int32, into *fil
 		}
 	}
 	if into.work += keptWork; !stands {
-		into.work += e.tallyPart(now, r, g, index, t)
+		into.work += e.tallyPart(now, r, g, index, settled, t)
 	}
 	switch {
 	case t.waiting():

@@ -12,7 +12,8 @@ import (
 type group struct {
 	*layout
 	index int
-	// settled is nil unless the question is a hot count.
+	// sketch is nil unless the question is a count, and settled unless it is a hot one.
+	sketch  *sketch
 	settled []settledPart
 	filing
 	// rested is the sum of loose.

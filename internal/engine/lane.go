@@ -24,6 +24,9 @@ type layout struct {
 	slowest       time.Duration
 	streamingCost float64
 	used          clock.Time
+	// sketch is nil until the set is often counted.
+	sketch  *sketch
+	counted heat
 }
 
 // part is members[first:end].
@@ -125,6 +128,11 @@ func (l *lane) beginRound(now clock.Time) {
 	l.heat.warm(now)
 	if c := l.census; c != nil {
 		c.used = now
+		for _, set := range l.layouts {
+			if set.counted.warm(now); set.sketch == nil && set.counted.hot() {
+				set.sketch = &sketch{make([]sketchedPart, len(set.parts)), make([]sketchedSensor, len(set.members))}
+			}
+		}
 		if c.warm(now); c.settled == nil && c.hot() {
 			c.settled = perPart[settledPart](l.layouts)
 		}

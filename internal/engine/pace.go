@@ -34,7 +34,7 @@ const (
 	selfRest = 16
 	// busiestRest is the least that they pause when the engine has no time to spare.
 	busiestRest = 20 * time.Millisecond
-	maxMarkup   = 4
+	maxMarkup   = 8
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine.

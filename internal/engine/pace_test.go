@@ -12,7 +12,7 @@ import (
 )
 
 func TestAFloodOfLargeQuestionsIsShedAndEveryQueryGetsAReply(t *testing.T) {
-	const flood = 3000
+	const flood = 10_000
 	s := newSite(t, 1000)
 	for i := range flood {
 		s.ask(fmt.Sprintf("count(temperature > %g)", 50+float64(i)/100), 1000)
@@ -45,13 +45,21 @@ func TestABadReadingUnsettlesAHotCount(t *testing.T) {
 	}
 }
 
-// BenchmarkCountAtNewThreshold is all that the engine does for one such query over 48,000 sensors, when no probe is needed.
+// BenchmarkCountAtNewThreshold is all that the engine does for one such query over 48,000 sensors, when no probe is needed:
+// as the first count after every sensor's evidence has changed, and as a later one.
 func BenchmarkCountAtNewThreshold(b *testing.B) {
-	s, threshold := newSite(b, 4000), 80.0
-	for b.Loop() {
-		threshold += 0.001
-		if r := s.answer(fmt.Sprintf("count(temperature > %g)", threshold), 100); r.Status != api.Answer || r.Probed > 0 {
-			b.Fatalf("%+v", r)
-		}
+	for _, name := range []string{"first", "later"} {
+		b.Run(name, func(b *testing.B) {
+			s, threshold := newSite(b, 4000), 80.0
+			for b.Loop() {
+				for i := 0; name == "first" && i < len(s.store.Upsets); i++ {
+					s.store.Upsets[i]++
+				}
+				threshold += 0.0001
+				if r := s.answer(fmt.Sprintf("count(temperature > %g)", threshold), 100); r.Status != api.Answer || r.Probed > 0 {
+					b.Fatalf("%+v", r)
+				}
+			}
+		})
 	}
 }

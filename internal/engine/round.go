@@ -93,8 +93,10 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 		layout.used = now
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, holdUntil: now, filing: g.filing}
-		if l.census != nil && l.census.settled != nil {
-			g.settled = l.census.settled[i]
+		if l.census != nil {
+			if g.sketch = layout.sketch; l.census.settled != nil {
+				g.settled = l.census.settled[i]
+			}
 		}
 		e.readAll(now, r, g)
 		for _, w := range waiters {

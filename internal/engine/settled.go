@@ -35,12 +35,17 @@ type census struct {
 	used    clock.Time
 }
 
-// settledPart is those sensors of a part that are on a known side of the threshold, from one instant until another.
-// More evidence cannot change that, so unlike a tally it outlives the station's frames, unless one brings an upset.
-type settledPart struct {
+// validity is the instants for which some evidence about one sample holds. More evidence only tightens it,
+// so unlike a tally it outlives the station's frames, unless one brings an upset.
+type validity struct {
 	from, until clock.Time
 	station     int32
 	upsets      uint32
+}
+
+// settledPart is those sensors of a part that are on a known side of the threshold.
+type settledPart struct {
+	validity
 	// unsettled is the other sensors, and count how many of the settled ones pass.
 	unsettled memberMask
 	count     uint16
@@ -58,19 +63,12 @@ func (e *Engine) censusOf(now clock.Time, question string) *census {
 	return c
 }
 
-func (e *Engine) stands(s *settledPart, r *round) bool {
-	return s.from <= r.instant && r.instant < s.until && s.deadlineMs <= r.lane.deadlineMs && s.upsets == e.store.Upsets[s.station]
+func (e *Engine) holds(v *validity, r *round) bool {
+	return v.from <= r.instant && r.instant < v.until && v.upsets == e.store.Upsets[v.station]
 }
 
-// remember keeps what a tally has settled, unless it is older than what is in its place.
-func (e *Engine) remember(s *settledPart, r *round, t *partTally, unsettled memberMask) {
-	if !e.stands(s, r) {
-		if t.ends == t.instant || t.instant < s.from {
-			return
-		}
-		*s = settledPart{from: t.instant, until: t.ends, station: t.station, upsets: e.store.Upsets[t.station], deadlineMs: r.lane.deadlineMs}
-	}
-	s.unsettled, s.count = unsettled, uint16(t.proven.Lo)
+func (e *Engine) stands(s *settledPart, r *round) bool {
+	return s.deadlineMs <= r.lane.deadlineMs && e.holds(&s.validity, r)
 }
 
 func perPart[T any](layouts []*layout) [][]T {

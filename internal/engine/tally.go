@@ -121,8 +121,8 @@ type partTally struct {
 	tally
 }
 
-// tallyPart reads the evidence about one part of a group.
-func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (work time.Duration) {
+// tallyPart reads the evidence about one part of a group. If some of it is settled, it reads the rest and settles more.
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, settled *settledPart, out *partTally) (work time.Duration) {
 	p, a := &g.parts[index], r.lane.arithmetic
 	var s setting
 	s.set(e, now, r, p.bank)
@@ -132,8 +132,8 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 	}
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, unread, unsettled := a.none(), p.everyone(), memberMask(0)
-	if g.settled != nil && e.stands(&g.settled[index], r) {
-		plain, unread = interval.Point(float64(g.settled[index].count)), g.settled[index].unsettled
+	if settled != nil {
+		plain, unread = interval.Point(float64(settled.count)), settled.unsettled
 	}
 	work = partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
 	members, counting, limit := g.members[p.first:p.end], a.question.Aggregate == query.Count, a.question.Test.Limit
@@ -145,7 +145,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 		if !held {
 			have, basis, _ = s.view.At(sensor)
 		}
-		if stride > 1 && (!counting || limit-have.Hi < near && have.Lo-limit < near) {
+		if stride > 1 && settled == nil && (!counting || limit-have.Hi < near && have.Lo-limit < near) {
 			if stride = min(stride, s.strideFor(a.question, p, sensor, have, basis)); stride <= strides {
 				near = p.step * (float64(stride) + 1e-6)
 			}
@@ -171,8 +171,8 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, out 
 	if stride <= strides {
 		e.needs[p.bank].note(now, s.view.Last, stride, s.deadline)
 	}
-	if g.settled != nil {
-		e.remember(&g.settled[index], r, out, unsettled)
+	if settled != nil {
+		settled.unsettled, settled.count = unsettled, uint16(out.proven.Lo)
 	}
 	return work
 }
@@ -228,20 +228,34 @@ func (a arithmetic) expected(term interval.Interval, o *outlook) interval.Interv
 // strideFor is how many samples apart vouches may be for this sensor to serve q, or more than strides if it needs none.
 // Only a count can do without some, while the declared rate keeps the sensor on its side of the threshold.
 func (s *setting) strideFor(q *query.Question, p *part, sensor int32, have interval.Interval, basis evidence.Basis) int {
-	if basis == evidence.Read {
+	switch vouched, needy := s.vouchedFor(sensor, have, basis); {
+	case !needy:
 		return strides + 1
-	}
-	if basis == evidence.Missing {
-		state := &s.store.Sensors[sensor]
-		if !state.Promise.Live() {
-			return strides + 1
-		}
-		have = state.Latest
-	}
-	if q.Aggregate != query.Count {
+	case q.Aggregate != query.Count:
 		return 1
+	default:
+		return p.strideAt(marginOf(q, vouched))
 	}
-	margin := max(q.Test.Limit-have.Hi, have.Lo-q.Test.Limit)
+}
+
+// vouchedFor returns the interval that vouches keep a sensor in, or false if it does not depend on them.
+func (e *Engine) vouchedFor(sensor int32, have interval.Interval, basis evidence.Basis) (interval.Interval, bool) {
+	if basis != evidence.Missing {
+		return have, basis == evidence.Vouched
+	}
+	state := &e.store.Sensors[sensor]
+	return state.Latest, state.Promise.Live()
+}
+
+// marginOf is how far v is from a count's threshold.
+func marginOf(q *query.Question, v interval.Interval) float64 {
+	if below := q.Test.Limit - v.Hi; below > 0 {
+		return below
+	}
+	return v.Lo - q.Test.Limit
+}
+
+func (p *part) strideAt(margin float64) int {
 	if margin >= p.fullMargin {
 		return p.fullStride
 	}

@@ -2,12 +2,17 @@ package shaped
 
 import "slices"
 
+const carrierTurns = 10
+
 // carriers lists the sensors that should hold a promise although nobody asks about them. A vouch costs as much
 // as the cheapest sensor that it speaks for, so in a bank that is vouched for, the cheapest is worth one contact.
 func (p *Policy) carriers() (sensors []int32) {
 	rows := p.store.Inventory.Sensors
-	for b, demands := range p.byBank {
-		if !slices.ContainsFunc(demands, func(c claim) bool { return c.standing }) {
+	// Each call looks at a part of the site, so that none takes long.
+	for range (len(p.byBank) + carrierTurns - 1) / carrierTurns {
+		b := p.nextBank
+		p.nextBank = (b + 1) % len(p.byBank)
+		if !slices.ContainsFunc(p.byBank[b], func(c claim) bool { return c.standing }) {
 			continue
 		}
 		bank := &p.store.Banks[b]

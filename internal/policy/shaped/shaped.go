@@ -30,6 +30,7 @@ type Policy struct {
 	// stale is the sensors whose promises are worth a contact to narrow.
 	stale     []int32
 	nextSweep clock.Time
+	nextBank  int
 }
 
 // claim is a demand's part in one bank. It has a bit for each member's index modulo 64, so that most of the
@@ -167,9 +168,9 @@ func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 		d.cut.listed = false
 		return true
 	})
+	sensors = append(sensors, p.carriers()...)
 	if now >= p.nextSweep {
 		p.nextSweep = now.Add(time.Second)
-		sensors = append(sensors, p.carriers()...)
 		p.all = slices.DeleteFunc(p.all, func(d *demand) bool {
 			if d.review(now); !d.forgotten(now, len(p.all)) {
 				return false
