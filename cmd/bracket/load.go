@@ -5,32 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"time"
 
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/launch"
-	"halden.example/bracket/internal/lab/workload"
 )
 
 func init() {
 	register("load", "Send a workload's queries to a running cluster, and check every reply.", &loadCommand{})
-	register("judge", "Check again the replies that 'load --save' kept.", &judgeCommand{})
-}
-
-// evidenceFlags tell what happened on other machines. They are read once the run has ended.
-type evidenceFlags struct {
-	Faults     string        `help:"Faults that were injected from outside, in the form of faults.jsonl. They replace the workload's faults of servers." type:"path" placeholder:"FILE"`
-	Records    []string      `help:"Files from 'simulate --record', for the check of stale readings." type:"path" placeholder:"FILE"`
-	ClockError time.Duration `help:"The most that the sender's clock differs from any field machine's." default:"0s"`
-}
-
-func (f *evidenceFlags) judgement(w *workload.Workload, queries []workload.Query, sender, senders int) (j bench.Judgement, err error) {
-	j = bench.Judgement{Workload: w, Records: f.Records, ClockError: f.ClockError.Abs()}
-	_, j.Elsewhere = bench.Share(queries, sender, senders)
-	if f.Faults != "" {
-		j.Struck, err = workload.ReadFaults(f.Faults, w.Inventory)
-	}
-	return j, err
 }
 
 type loadCommand struct {
@@ -75,26 +56,4 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.conclude(recording, j)
-}
-
-type judgeCommand struct {
-	Saved string `arg:"" help:"File from 'load --save'. Name the same workload as then." type:"existingfile"`
-	trafficFlags
-	evidenceFlags
-}
-
-func (c *judgeCommand) Run(context.Context) error {
-	saved, err := bench.ReadSaved(c.Saved)
-	if err != nil {
-		return err
-	}
-	w, queries, err := c.open()
-	if err != nil {
-		return err
-	}
-	j, err := c.judgement(w, queries, saved.Sender, saved.Senders)
-	if err != nil {
-		return err
-	}
-	return c.conclude(&saved.Recording, j)
 }

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -111,24 +110,6 @@ func (h *Handler) awaitRevision(ctx context.Context, call *Call) (any, error) {
 		}
 	}
 	return struct{}{}, nil
-}
-
-func clusterError(err error) error {
-	switch {
-	case errors.Is(err, cluster.ErrNotLeader):
-		return errNoLeader
-	case errors.Is(err, cluster.ErrBusy):
-		return unavailable("the leader has too many changes in hand, so this one was not made")
-	case errors.Is(err, cluster.ErrUnknownOutcome), errors.Is(err, cluster.ErrStopped),
-		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		return errUnknownOutcome
-	default:
-		return conflict("%v", err)
-	}
-}
-
-func conflict(format string, args ...any) error {
-	return fail(http.StatusConflict, "conflict", format, args...)
 }
 
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,

@@ -2,53 +2,13 @@ package httpapi
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"time"
-
-	"halden.example/bracket/api"
 )
 
 // writeTimeout frees what a response holds when its client has stopped reading.
 const writeTimeout = 30 * time.Second
-
-var (
-	errDraining    = fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
-	errNoInventory = unavailable("this server has not received the inventory yet")
-)
-
-// statusError is an api.Error with an HTTP status. A bare *api.Error means 400.
-type statusError struct {
-	status int
-	body   api.Error
-}
-
-func (e *statusError) Error() string { return e.body.Message }
-
-func fail(status int, code, format string, args ...any) error {
-	return &statusError{status, api.Error{Code: code, Message: fmt.Sprintf(format, args...)}}
-}
-
-func mistake(code, format string, args ...any) error {
-	return fail(http.StatusBadRequest, code, format, args...)
-}
-
-// unavailable promises that nothing was changed, so the client may try another server.
-func unavailable(why string) error {
-	return fail(http.StatusServiceUnavailable, "unavailable", "%s", why)
-}
-
-func describe(err error) *statusError {
-	if known, ok := errors.AsType[*statusError](err); ok {
-		return known
-	}
-	if known, ok := errors.AsType[*api.Error](err); ok {
-		return &statusError{http.StatusBadRequest, *known}
-	}
-	return &statusError{http.StatusInternalServerError, api.Error{Code: "internal", Message: err.Error()}}
-}
 
 // Outcome is a finished JSON response.
 type Outcome struct {

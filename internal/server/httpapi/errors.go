@@ -1,0 +1,65 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
+)
+
+var (
+	errDraining    = fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
+	errNoInventory = unavailable("this server has not received the inventory yet")
+)
+
+// statusError is an api.Error with an HTTP status. A bare *api.Error means 400.
+type statusError struct {
+	status int
+	body   api.Error
+}
+
+func (e *statusError) Error() string { return e.body.Message }
+
+func fail(status int, code, format string, args ...any) error {
+	return &statusError{status, api.Error{Code: code, Message: fmt.Sprintf(format, args...)}}
+}
+
+func mistake(code, format string, args ...any) error {
+	return fail(http.StatusBadRequest, code, format, args...)
+}
+
+func conflict(format string, args ...any) error {
+	return fail(http.StatusConflict, "conflict", format, args...)
+}
+
+// unavailable promises that nothing was changed, so the client may try another server.
+func unavailable(why string) error {
+	return fail(http.StatusServiceUnavailable, "unavailable", "%s", why)
+}
+
+func clusterError(err error) error {
+	switch {
+	case errors.Is(err, cluster.ErrNotLeader):
+		return errNoLeader
+	case errors.Is(err, cluster.ErrBusy):
+		return unavailable("the leader has too many changes in hand, so this one was not made")
+	case errors.Is(err, cluster.ErrUnknownOutcome), errors.Is(err, cluster.ErrStopped),
+		errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return errUnknownOutcome
+	default:
+		return conflict("%v", err)
+	}
+}
+
+func describe(err error) *statusError {
+	if known, ok := errors.AsType[*statusError](err); ok {
+		return known
+	}
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return &statusError{http.StatusBadRequest, *known}
+	}
+	return &statusError{http.StatusInternalServerError, api.Error{Code: "internal", Message: err.Error()}}
+}
