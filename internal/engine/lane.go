@@ -91,9 +91,9 @@ type lane struct {
 
 	waiters []*waiter
 	// spare is the groups of finished rounds, whose memory later rounds use again.
-	spare           [][]group
-	rounds          int
-	nextRound, used clock.Time
+	spare                   [][]group
+	rounds                  int
+	nextRound, openBy, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
 	nextRenewal clock.Time
 }

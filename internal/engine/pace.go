@@ -25,7 +25,7 @@ const (
 	// A question over more than largeSensors sensors is large.
 	largeSensors = 4096
 	// Large questions together get one part in largeRest of the time. Small ones may have all that frames leave.
-	largeRest, smallRest = 2, 1
+	largeRest, smallRest = 1.5, 1
 	// burst is the most time that an allowance saves up, and so about the longest that rounds keep frames waiting.
 	burst = 6 * time.Millisecond
 	// overdraft is what an allowance may owe for the last look at rounds that are out of time.
@@ -35,6 +35,8 @@ const (
 	// busiestRest is the least that they pause when the engine has no time to spare.
 	busiestRest = 20 * time.Millisecond
 	maxMarkup   = 8
+	// longStep is so long that the next input, or the next tick, is sure to be waiting at its end.
+	longStep = 2 * time.Millisecond
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine.
@@ -58,7 +60,7 @@ func newAllowance(now clock.Time, rest float64) allowance {
 // checkPrices must be the first to see the time after a step. If the step was a long one, that tells how long it really
 // took, which depends on the machine and on how much of the evidence its caches hold.
 func (e *Engine) checkPrices(now clock.Time) {
-	if charged := e.small.stepWork + e.large.stepWork; charged > stepEvery {
+	if charged := e.small.stepWork + e.large.stepWork; charged > longStep {
 		ratio := min(maxMarkup, float64(now.Sub(e.steppedAt))/float64(charged))
 		for _, a := range [...]*allowance{&e.small, &e.large} {
 			overrun := scaled(a.stepWork, max(0, ratio-1))

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	// A question of up to fewParts parts waits up to boundaryWait for an instant that is clear of every sample boundary.
 	fewParts     = 256
 	boundaryWait = 6 * time.Millisecond
+	// longestYield bounds how long a lane lets those with shorter deadlines go first.
+	longestYield = 250 * time.Millisecond
 	// maxRounds bounds how often a query is given a new instant.
 	maxRounds = 16
 	// openSpacing sets the gap between looks at a round, by how many parts it awaits.
@@ -37,6 +40,13 @@ type round struct {
 func (e *Engine) openRounds(now clock.Time) {
 	queued := e.queued
 	e.queued = nil
+	if !e.large.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
+		// Some may have to wait, so those that can best afford it go last.
+		for _, l := range queued {
+			l.openBy = l.waiters[0].notBefore.Add(min(l.deadline/4, longestYield))
+		}
+		slices.SortStableFunc(queued, func(a, b *lane) int { return cmp.Compare(a.openBy, b.openBy) })
+	}
 	for _, l := range queued {
 		var ready []*waiter
 		if !l.allowance.free(now) || l.allowance == &e.large && e.syncing(now) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,10 @@ import (
 )
 
 const (
-	// An engine at work takes its inputs once a tick, which costs far less than being woken for each.
-	// A follower that has had none for idleAfter has only its timeouts to look after.
-	tickEvery, idleTickEvery, idleAfter = time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond
+	// A leader takes its inputs once a tick, which costs far less than being woken for each. So does a follower that had
+	// busyInputs in the last rateWindow. Any other is woken, and ticks only to look after its timeouts.
+	tickEvery, idleTickEvery = 2 * time.Millisecond, 10 * time.Millisecond
+	busyInputs, rateWindow   = 60, 20 * time.Millisecond
 	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
 	askQueue = 4096
 	// A full inputQueue only stops reading from a socket.
@@ -66,13 +66,11 @@ func newEngine(ctx context.Context, self int) *engine {
 }
 
 func (e *engine) run() {
-	// A thread of its own tends to stay on one core, whose cache then holds the evidence.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	every := tickEvery
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
-	var nextWallClock, tookAt clock.Time
+	var nextWallClock, windowEnd clock.Time
+	recent, busy := 0, false
 	for {
 		events, inputs, asks := e.events.wake, e.inputs, e.asks
 		if every == tickEvery {
@@ -97,11 +95,15 @@ func (e *engine) run() {
 		e.node.Tick(now)
 		e.beat.Store(int64(now))
 
-		wanted := tickEvery
-		if took {
-			tookAt = now
-		} else if e.askWait.Store(0); e.Leader() != e.self && now.Sub(tookAt) > idleAfter {
-			wanted = idleTickEvery
+		if took == 0 {
+			e.askWait.Store(0)
+		}
+		if recent += took; now >= windowEnd {
+			busy, recent, windowEnd = recent >= busyInputs, 0, now.Add(rateWindow)
+		}
+		wanted := idleTickEvery
+		if busy || e.Leader() == e.self {
+			wanted = tickEvery
 		}
 		if wanted != every {
 			every = wanted
@@ -112,17 +114,19 @@ func (e *engine) run() {
 
 // take empties both queues, in turns. It reads the clock for each input, because the node relies on
 // now being no earlier than the input's arrival.
-func (e *engine) take(first input) (took bool) {
+func (e *engine) take(first input) (took int) {
 	now := clock.Now()
-	if took = first != nil; took {
+	if first != nil {
 		first(now)
+		took++
 	}
-	for until := now.Add(takeFor); now < until && len(e.inputs)+len(e.asks) > 0; took = true {
+	for until := now.Add(takeFor); now < until && len(e.inputs)+len(e.asks) > 0; {
 		for _, queue := range [...]chan input{e.inputs, e.asks} {
 			if len(queue) > 0 {
 				next := <-queue
 				now = clock.Now()
 				next(now)
+				took++
 			}
 		}
 	}
