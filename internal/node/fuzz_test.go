@@ -43,7 +43,10 @@ func (l *leader) Confirm(token uint64) {
 	l.next = append(l.next, func() { l.Confirmed(l.now, epoch, token) })
 }
 
-func (l *leader) ToField(_ uint64, down *wire.Down) {
+func (l *leader) ToField(link uint64, down *wire.Down) {
+	if link != 1 {
+		return
+	}
 	for _, order := range down.Orders {
 		if order.Roster != nil {
 			l.digests[order.Station] = order.Roster.Digest
@@ -60,7 +63,7 @@ func (l *leader) frame(station string, seq uint64) wire.Frame {
 }
 
 func (l *leader) hear(frames ...wire.Frame) {
-	l.FromField(l.now, l.now, 1, &wire.Up{Session: session, Frames: frames})
+	l.FromField(l.now, l.now, 1, &wire.Up{Session: session, Key: l.lead.keyOf(session), Frames: frames})
 }
 
 func (l *leader) fromHonest(reports ...wire.Report) {
@@ -230,4 +233,14 @@ func TestPeerMessageWithMissingPartsIsIgnored(t *testing.T) {
 	l := newLeader(t)
 	l.FromPeer(l.now, 2, &Message{Asks: make([]Forwarded, 1), Replies: make([]Returned, 1), Ups: make([]RelayedUp, 1), Downs: make([]RelayedDown, 1)})
 	l.interrogate(t)
+}
+
+func TestProcessCannotDrawAwayTheOrdersOfAnothersSession(t *testing.T) {
+	l := newLeader(t)
+	l.LinkUp(l.now, 2)
+	l.FromField(l.now, l.now, 2, &wire.Up{Session: session, Key: l.lead.keyOf(session + 1), Seek: true})
+	l.Ask(l.now, 1, Ask{Request: api.Request{Query: `max(load{id="honest"})`, Accuracy: api.Within(0), DeadlineMs: 50}, Left: 40 * time.Millisecond})
+	if l.pass(41 * time.Millisecond); l.replies[1].Status != api.Answer {
+		t.Errorf("got %+v", l.replies[1])
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine"
-	"halden.example/bracket/internal/wire"
 )
 
 // epochShift puts the epoch above the counts in sessions and versions, so that both rise across leaders.
@@ -60,26 +59,6 @@ func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 	}
 }
 
-func (l *leadership) greet(now clock.Time, to engine.Route) {
-	l.Orders(to, &wire.Down{Session: l.nextSession, Sent: now})
-	l.nextSession++
-}
-
-func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *wire.Up) {
-	issued := l.firstSession <= up.Session && up.Session < l.nextSession
-	if issued {
-		l.routes[up.Session] = from
-	}
-	switch {
-	case up.Seek && issued:
-		l.Orders(from, &wire.Down{Session: up.Session, Sent: now})
-	case up.Seek:
-		l.greet(now, from)
-	case issued:
-		l.engine.Frames(now, arrived, from, up)
-	}
-}
-
 func (l *leadership) tick(now clock.Time) {
 	l.now = now
 	l.engine.Tick(now)
@@ -92,18 +71,6 @@ func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
 	}
 	m := l.message(to.Server)
 	m.Replies = append(m.Replies, Returned{to.Ticket, r})
-}
-
-func (l *leadership) Orders(to engine.Route, down *wire.Down) {
-	if latest, ok := l.routes[down.Session]; ok {
-		to = latest
-	}
-	if to.Server == l.self {
-		l.out.ToField(to.Link, down)
-		return
-	}
-	m := l.message(to.Server)
-	m.Downs = append(m.Downs, RelayedDown{to.Link, down})
 }
 
 func (l *leadership) Confirm() {

@@ -32,6 +32,7 @@ type Config struct {
 	// Policy is empty for the default.
 	Policy string
 	// Seed must differ at every start, so that a reply meant for an earlier start is not taken for a new one.
+	// It must be secret from the field, since the keys of sessions come from it.
 	Seed uint64
 	Out  Outputs
 }

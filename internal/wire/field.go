@@ -16,6 +16,8 @@ import (
 type Up struct {
 	// Session is the last that the process was greeted with. Frames of any other session are ignored.
 	Session uint64
+	// Key came with that greeting.
+	Key uint64
 	// Seek asks for a reply through this server, because acknowledgements have stopped.
 	// The reply is a new greeting if the leader did not issue Session.
 	Seek   bool
@@ -27,6 +29,8 @@ type Down struct {
 	// Session rises with every greeting, across all leaders. A process that sees a higher one
 	// moves to the link that brought it, and each of its stations sends a snapshot.
 	Session uint64
+	// Key is set in a greeting. It keeps other processes, which can guess the session, from drawing its orders away.
+	Key uint64
 	// Sent is the leader's clock, to be echoed.
 	Sent   clock.Time
 	Orders []Order

@@ -52,8 +52,8 @@ type Host struct {
 	due    []clock.Time
 	random *rand.Rand
 
-	session uint64
-	server  int
+	session, key uint64
+	server       int
 	// ungreeted is set while a station that has just started waits for a session of its own.
 	ungreeted bool
 	seekAt    clock.Time
@@ -118,7 +118,7 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	case down.Session < h.session:
 		return
 	case down.Session > h.session:
-		h.session, h.server, h.ungreeted = down.Session, server, false
+		h.session, h.key, h.server, h.ungreeted = down.Session, down.Key, server, false
 		h.forAll(now, down, func(s *station) {
 			s.snapshotDue = true
 			if s.incarnation == 0 {
@@ -175,7 +175,7 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 		next = min(next, h.due[i])
 	}
 	for batch := range wire.Batches(frames, (*wire.Frame).Entries) {
-		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Frames: batch})
+		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: batch})
 	}
 	if now >= h.seekAt {
 		h.seek(now)
@@ -208,7 +208,7 @@ func (h *Host) look(now clock.Time, index int, frames []wire.Frame) []wire.Frame
 func (h *Host) seek(now clock.Time) {
 	up := &wire.Up{Seek: true}
 	if !h.ungreeted {
-		up.Session = h.session
+		up.Session, up.Key = h.session, h.key
 	}
 	h.Uplink.Send((h.server+h.seeks)%h.Servers, up)
 	h.seeks++
