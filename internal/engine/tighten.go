@@ -9,7 +9,6 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/plan"
-	"halden.example/bracket/internal/query"
 )
 
 const (
@@ -81,9 +80,9 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		}
 		for _, c := range chosen {
 			e.probe(now, r.instant, c.Sensor)
-			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost)
+			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost/c.Gain)
 		}
-		if q := r.lane.question; q.Aggregate == query.Count && payer.account == nil {
+		if q := r.lane.question; !r.lane.extreme && payer.account == nil {
 			e.policy.Probed(now, q, q.Sets[g.index], dearest)
 		}
 		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost

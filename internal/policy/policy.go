@@ -18,7 +18,7 @@ import (
 type Policy interface {
 	// Asked notes demand: that q was asked over set, to within width. An average counts as its sum.
 	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
-	// Probed notes that a count over set had to be tightened, and what the dearest of its probes cost.
+	// Probed notes that a count or a sum over set had to be tightened, and the most that a unit of width cost.
 	Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64)
 	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms

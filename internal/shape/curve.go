@@ -6,20 +6,6 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// codesPerHalving is the precision of a coded rate: 6%, from 1 down to one in two million.
-const codesPerHalving = 12
-
-var rates = func() (table [256]float64) {
-	for code := range table {
-		table[code] = math.Exp2(-float64(code) / codesPerHalving)
-	}
-	return table
-}()
-
-func encode(rate float64) uint8 {
-	return uint8(min(max(0, math.Round(-codesPerHalving*math.Log2(rate))), math.MaxUint8))
-}
-
 // leastHalf is the narrowest first rung. Rungs that began near the least float64 could not grow.
 const leastHalf = math.SmallestNonzeroFloat32 / 2
 
@@ -27,30 +13,35 @@ const leastHalf = math.SmallestNonzeroFloat32 / 2
 func Known(p *wire.Profile) bool {
 	known := p.Least >= leastHalf && p.Ratio > 1 && p.Least*p.Ratio < math.MaxFloat64 && math.Abs(p.Trend) < math.MaxFloat32
 	for i := range p.Haunts {
-		known = known && p.Haunts[i].Hi-p.Haunts[i].Lo >= 0
+		known = known && p.Haunts[i].Hi-p.Haunts[i].Lo >= 0 && isRate(p.Haunts[i].Exits)
 	}
-	return known
+	for _, exits := range p.Exits {
+		known = known && isRate(exits)
+	}
+	return known && isRate(p.Still)
 }
+
+func isRate(r float32) bool { return r >= 0 && r <= 1 }
 
 // ExitRate is how often, per sample, the sensor would leave a band that reaches half to each side.
 func ExitRate(p *wire.Profile, half float64) float64 {
 	if half < p.Least {
-		still := rates[p.Still]
-		return still + (rates[p.Exits[0]]-still)*half/p.Least
+		still := float64(p.Still)
+		return still + (float64(p.Exits[0])-still)*half/p.Least
 	}
 	rung := math.Log(half/p.Least) / math.Log(p.Ratio)
 	if !(rung < wire.Rungs-1) {
-		return rates[p.Exits[wire.Rungs-1]] * math.Pow(p.Ratio, wire.Rungs-1-rung)
+		return float64(p.Exits[wire.Rungs-1]) * math.Pow(p.Ratio, wire.Rungs-1-rung)
 	}
 	i := int(rung)
-	return rates[p.Exits[i]] + (rates[p.Exits[i+1]]-rates[p.Exits[i]])*(rung-float64(i))
+	return float64(p.Exits[i]) + (float64(p.Exits[i+1])-float64(p.Exits[i]))*(rung-float64(i))
 }
 
 // halfFor is the least half-width that the sensor would leave no more often than rate.
 func halfFor(p *wire.Profile, rate float64) float64 {
 	half := p.Least
-	for _, code := range p.Exits {
-		if rates[code] <= rate {
+	for _, exits := range p.Exits {
+		if float64(exits) <= rate {
 			break
 		}
 		half *= p.Ratio
@@ -67,21 +58,32 @@ type Option struct {
 
 // Cheapest returns the band for which exits and a price on width cost the least together.
 func Cheapest(p *wire.Profile, price float64) Option {
-	best := Option{Exits: rates[p.Still]}
-	least, width := best.Exits, 2*p.Least
-	for _, code := range p.Exits {
-		if width*price >= least {
-			break
+	best := Option{Exits: float64(p.Still)}
+	least, width, rung := best.Exits, 2*p.Least, -1
+	consider := func(width, exits float64) bool {
+		// A sample that ends a promise is read exactly, and takes no width.
+		cost := exits + width*price*(1-exits)
+		if cost >= least {
+			return false
 		}
-		if cost := rates[code] + width*price; cost < least {
-			best, least = Option{Width: width, Exits: rates[code]}, cost
+		best, least = Option{Width: width, Exits: exits}, cost
+		return true
+	}
+	for i := 0; i < len(p.Exits) && width*price < 2*least; i++ {
+		if consider(width, float64(p.Exits[i])) {
+			rung = i
 		}
 		width *= p.Ratio
 	}
+	if between := math.Sqrt(p.Ratio); rung > 0 && rung < len(p.Exits)-1 {
+		width = best.Width
+		consider(width/between, math.Sqrt(float64(p.Exits[rung-1]*p.Exits[rung])))
+		consider(width*between, math.Sqrt(float64(p.Exits[rung]*p.Exits[rung+1])))
+	}
 	for i := range p.Haunts {
 		h := &p.Haunts[i]
-		if cost := rates[h.Exits] + (h.Hi-h.Lo)*price; cost < least && h.Exits != 0 {
-			best, least = Option{h.Hi - h.Lo, rates[h.Exits], h}, cost
+		if cost := float64(h.Exits) + (h.Hi-h.Lo)*price; cost < least && h.Exits != 0 {
+			best, least = Option{h.Hi - h.Lo, float64(h.Exits), h}, cost
 		}
 	}
 	return best

@@ -28,7 +28,7 @@ func learnHaunts(p *wire.Profile, samples []float64) {
 		sorted := buffer[:copy(buffer[:], recent)]
 		slices.Sort(sorted)
 		for outside := 0; outside <= len(sorted)/4; outside = max(1, 2*outside) {
-			if haunt, ok := narrowest(sorted, recent, outside, restless); ok && rates[haunt.Exits] < ExitRate(p, (haunt.Hi-haunt.Lo)/2) {
+			if haunt, ok := narrowest(sorted, recent, outside, restless); ok && float64(haunt.Exits) < ExitRate(p, (haunt.Hi-haunt.Lo)/2) {
 				found = append(found, haunt)
 			}
 		}
@@ -73,7 +73,7 @@ func narrowest(sorted, recent []float64, outside int, restless float64) (wire.Ha
 		}
 	}
 	// One stray sample is expected to be followed by a return. Two are taken for a move.
-	return wire.Haunt{Lo: lo, Hi: hi, Exits: encode(exits / float64(n))}, !away(recent[n-1]) || !away(recent[n-2])
+	return wire.Haunt{Lo: lo, Hi: hi, Exits: float32(min(1, exits/float64(n)))}, !away(recent[n-1]) || !away(recent[n-2])
 }
 
 // best keeps at most limit haunts, none both wider and more often left than another.
@@ -82,17 +82,17 @@ func best(found []wire.Haunt, limit int) []wire.Haunt {
 		if wa, wb := a.Hi-a.Lo, b.Hi-b.Lo; wa != wb {
 			return cmp.Compare(wa, wb)
 		}
-		return cmp.Compare(b.Exits, a.Exits)
+		return cmp.Compare(a.Exits, b.Exits)
 	})
 	kept := found[:0]
 	for _, haunt := range found {
-		if len(kept) == 0 || haunt.Exits > kept[len(kept)-1].Exits {
+		if len(kept) == 0 || haunt.Exits < kept[len(kept)-1].Exits {
 			kept = append(kept, haunt)
 		}
 	}
 	for len(kept) > limit {
 		least := 1
-		gain := func(i int) float64 { return rates[kept[i-1].Exits] - rates[kept[i].Exits] }
+		gain := func(i int) float64 { return float64(kept[i-1].Exits) - float64(kept[i].Exits) }
 		for i := 2; i < len(kept); i++ {
 			if gain(i) < gain(least) {
 				least = i

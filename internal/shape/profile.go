@@ -12,9 +12,13 @@ const History = 64
 
 const (
 	// priorStep of its range is how far a sensor is supposed to move in a sample, until it has been seen to.
-	priorStep = 1.0 / 640
-	// priorExits is how many replayed exits weigh as much as the estimate from steps.
-	priorExits = 3
+	// That guess weighs as much as priorSamples.
+	priorStep, priorSamples = 1.0 / 800, 0.5
+	// A step of more than jumpSteps typical ones is a jump.
+	jumpSteps = 10
+	// The estimate from single steps gives way to that from long strides if they differ oddStrides times, and to
+	// replayed exits if they differ by oddReplay standard deviations. It then weighs as much as priorExits of those.
+	oddStrides, oddReplay, priorExits = 4, 2, 3
 	// recency is the weight of a sample against the one after it.
 	recency = 0.99
 	// trendScore is how many standard errors from zero a trend must be.
@@ -58,17 +62,22 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	p.Ratio = math.Pow(max(2*spread.Width(), 150*typical)/p.Least, 1.0/(wire.Rungs-1))
 
 	ceiling := (moved + 0.5) / (total + 0.5)
-	p.Still = encode(ceiling)
+	p.Still = float32(ceiling)
 	half := p.Least
+	jump := jumpSteps * typical
 	for i := range p.Exits {
-		rate := (walkRate(steps[:n], weights[:n], half) + 0.5*stepRate(prior/half)) / (total + 0.5)
+		rate := (walkRate(steps[:n], weights[:n], half, jump) + priorSamples*stepRate(prior/half)) / (total + priorSamples)
 		if n >= 2*longLag && rate < 0.7/longLag {
-			long := walkRate(strides[longLag-1:n], weights[longLag-1:n], half) / longLag / (total * float64(n-longLag+1) / float64(n))
-			rate = (rate + long) / 2
+			long := walkRate(strides[longLag-1:n], weights[longLag-1:n], half, 2*jump) / longLag / (total * float64(n-longLag+1) / float64(n))
+			if long > oddStrides*rate || rate > oddStrides*long {
+				rate = (rate + long) / 2
+			}
 		}
-		rate = (replayedExits(level[:n+1], weights[:n], half) + priorExits) / (total + priorExits/rate)
+		if replayed, expected := replayedExits(level[:n+1], weights[:n], half), rate*total; math.Abs(replayed-expected) > oddReplay*math.Sqrt(expected) {
+			rate = (replayed + priorExits) / (total + priorExits/rate)
+		}
 		ceiling = min(ceiling, rate)
-		p.Exits[i] = encode(ceiling)
+		p.Exits[i] = float32(ceiling)
 		half *= p.Ratio
 	}
 	learnHaunts(&p, samples)
@@ -84,10 +93,14 @@ func stepRate(x float64) float64 {
 	return x * x
 }
 
-func walkRate(steps, weights []float64, half float64) (sum float64) {
+func walkRate(steps, weights []float64, half, jump float64) (sum float64) {
 	perHalf := 1 / half
 	for i, step := range steps {
-		sum += weights[i] * stepRate(step*perHalf)
+		if step > jump { // one jump says little about the size of the next
+			sum += weights[i] * step / (step + half)
+		} else {
+			sum += weights[i] * stepRate(step*perHalf)
+		}
 	}
 	return sum
 }

@@ -18,8 +18,9 @@ const (
 	rampBelow, rampSteep = 0.15, 3
 	rampShare, rampWidth = 0.055, 1.1
 	// floorShare of its lead over the cut is what a sensor gives up, in case the min rises.
-	// It keeps all of a lead that is under floorMargin of a calm half-width.
-	floorShare, floorMargin = 0.4, 0.1
+	floorShare = 0.5
+	// A witness pushes for witnessLease times as long as the others.
+	witnessLease = 8
 )
 
 // Choose returns a promise for a sensor that read value at sample k, with no Number yet. It returns false for no promise.
@@ -52,10 +53,16 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 		band = band.Meet(priced(terms, p, limits, value))
 	}
 	for i := range terms.Extremes {
-		if e := &terms.Extremes[i]; e.Max {
-			band = band.Meet(aboveCut(e, p, -value).Negate())
+		e := &terms.Extremes[i]
+		witness := value < e.Bar
+		if e.Max {
+			band, witness = band.Meet(aboveCut(e, p, -value).Negate()), -value < e.Bar
 		} else {
 			band = band.Meet(aboveCut(e, p, value))
+		}
+		// If a witness lapsed, a short deadline would leave no time to find out how few others need a probe.
+		if witness {
+			promise.PushUntil = k + witnessLease*terms.PushFor
 		}
 	}
 	promise.Lo, promise.Hi = band.Lo, band.Hi
@@ -147,10 +154,10 @@ func aboveCut(e *wire.Extreme, p *wire.Profile, value float64) interval.Interval
 	}
 	floor := value - 1.5*calm
 	if cut := e.Cut; !math.IsInf(cut, -1) {
-		if value > e.Usual+floorMargin*calm {
+		if value > e.Usual+e.Accuracy/4 {
 			cut = e.Usual
 		}
-		floor = min(value, cut+floorShare*max(0, value-cut-floorMargin*calm))
+		floor = min(value, cut+floorShare*(value-cut))
 	}
 	// The loose ceiling bounds the min if the witness is lost, and reports the end of a dip.
 	return interval.Interval{Lo: floor, Hi: value + 3*calm + (value - floor)}

@@ -617,7 +617,7 @@ func (z Haunt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendFloat64(o, z.Lo)
 	o = msgp.AppendFloat64(o, z.Hi)
-	o = msgp.AppendUint8(o, z.Exits)
+	o = msgp.AppendFloat32(o, z.Exits)
 	return
 }
 
@@ -643,7 +643,7 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Hi")
 		return
 	}
-	z.Exits, bts, err = msgp.ReadUint8Bytes(bts)
+	z.Exits, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Exits")
 		return
@@ -654,7 +654,7 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Haunt) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size
 	return
 }
 
@@ -951,10 +951,10 @@ func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Trend)
 	o = msgp.AppendFloat64(o, z.Least)
 	o = msgp.AppendFloat64(o, z.Ratio)
-	o = msgp.AppendUint8(o, z.Still)
+	o = msgp.AppendFloat32(o, z.Still)
 	o = msgp.AppendArrayHeader(o, uint32(Rungs))
 	for za0001 := range z.Exits {
-		o = msgp.AppendUint8(o, z.Exits[za0001])
+		o = msgp.AppendFloat32(o, z.Exits[za0001])
 	}
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0002 := range z.Haunts {
@@ -962,7 +962,7 @@ func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x93)
 		o = msgp.AppendFloat64(o, z.Haunts[za0002].Lo)
 		o = msgp.AppendFloat64(o, z.Haunts[za0002].Hi)
-		o = msgp.AppendUint8(o, z.Haunts[za0002].Exits)
+		o = msgp.AppendFloat32(o, z.Haunts[za0002].Exits)
 	}
 	return
 }
@@ -994,7 +994,7 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ratio")
 		return
 	}
-	z.Still, bts, err = msgp.ReadUint8Bytes(bts)
+	z.Still, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Still")
 		return
@@ -1010,7 +1010,7 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for za0001 := range z.Exits {
-		z.Exits[za0001], bts, err = msgp.ReadUint8Bytes(bts)
+		z.Exits[za0001], bts, err = msgp.ReadFloat32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Exits", za0001)
 			return
@@ -1047,7 +1047,7 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Haunts", za0002, "Hi")
 			return
 		}
-		z.Haunts[za0002].Exits, bts, err = msgp.ReadUint8Bytes(bts)
+		z.Haunts[za0002].Exits, bts, err = msgp.ReadFloat32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Haunts", za0002, "Exits")
 			return
@@ -1059,7 +1059,7 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Profile) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Uint8Size)) + msgp.ArrayHeaderSize + (3 * (13 + msgp.Float64Size + msgp.Float64Size + msgp.Uint8Size))
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Float32Size)) + msgp.ArrayHeaderSize + (3 * (13 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size))
 	return
 }
 

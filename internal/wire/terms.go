@@ -10,17 +10,17 @@ const Rungs = 24
 type Profile struct {
 	// Trend is the steady change per sample, if there clearly is one. The rest describes what is left without it.
 	Trend float64
-	// Exits[i] is the coded rate of exits from a band of half-width Least * Ratio^i, and Still from one of no width.
+	// Exits[i] is the rate of exits from a band of half-width Least * Ratio^i, and Still from one of no width.
 	Least, Ratio float64
-	Still        uint8
-	Exits        [Rungs]uint8
+	Still        float32
+	Exits        [Rungs]float32
 	Haunts       [3]Haunt
 }
 
-// Haunt is a range that a signal keeps returning to, and the coded rate at which it is left. That is zero if there is no haunt.
+// Haunt is a range that a signal keeps returning to, and the rate at which it is left. That is zero if there is no haunt.
 type Haunt struct {
 	Lo, Hi float64
-	Exits  uint8
+	Exits  float32
 }
 
 // Rule is the way in which a sensor chooses its next promise.

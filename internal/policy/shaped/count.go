@@ -25,9 +25,10 @@ const (
 	slackMemory = 8
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
+
 	// Before any has been seen, priorNovelty new thresholds a second are expected, anywhere in the range.
 	// Those that follow a first are expected within about priorSpread of the range from it.
-	priorNovelty, priorSpread = 0.01, 0.05
+	priorNovelty, priorSpread = 0.005, 0.1
 )
 
 // thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.

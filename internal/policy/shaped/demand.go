@@ -68,6 +68,7 @@ func newDemand(now clock.Time, k key, members []int32, store *evidence.Store) *d
 		limits, d.price.ranges = limits.Hull(state.Limits), d.price.ranges+state.Limits.Width()
 	}
 	d.thresholds = thresholds{born: now, limits: limits, period: d.period}
+	d.price.fill = firstFill
 	d.price.due, d.cut.due, d.cut.usual = now, now, math.Inf(-1)
 	return d
 }
@@ -89,6 +90,7 @@ func (d *demand) asked(now clock.Time, width float64, deadline time.Duration) {
 	e := &d.episodes[(sample%window+window)%window]
 	if e.sample != sample || e.deadline == 0 {
 		*e = episode{sample, width, deadline}
+		d.price.endSample()
 	} else if width >= e.width && deadline >= e.deadline {
 		return
 	}
@@ -117,13 +119,18 @@ func (d *demand) review(now clock.Time) {
 	}
 }
 
+// starting reports whether it is too soon to tell if the demand will stand.
+func (d *demand) starting(now clock.Time) bool {
+	return d.last.Sub(d.since) < often*d.period && now.Sub(d.last) < d.period
+}
+
 // lease is for how long a sensor should push when it leaves its promise, rather than let it lapse.
 //
 // A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is worth
 // having while most samples are asked about, and is needed where a lapse and a probe would not fit the deadline.
 // Demand is expected to last about as long again as it already has.
 func (d *demand) lease(now clock.Time, sensor *evidence.Sensor) time.Duration {
-	starting := d.last.Sub(d.since) < often*d.period && now.Sub(d.last) < d.period
+	starting := d.starting(now)
 	slow := lapseTrips*sensor.Lag > d.deadline
 	age := min(d.last.Sub(d.since), maxLease)
 	// A declared rate keeps a lapsed sensor's interval narrow, and a count has slack for a few of those.

@@ -66,9 +66,13 @@ func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width 
 	}
 }
 
-// Probed notes what a count's slack was worth.
+// Probed notes what width was worth to a count or a sum.
 func (p *Policy) Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64) {
-	p.demandFor(now, q, set).thresholds.probed(q.Test, dearest)
+	if d := p.demandFor(now, q, set); d.kind == query.Count {
+		d.thresholds.probed(q.Test, dearest)
+	} else {
+		d.price.dearest = max(d.price.dearest, dearest/d.period.Seconds())
+	}
 }
 
 func (p *Policy) demandFor(now clock.Time, q *query.Question, set *query.Set) *demand {
@@ -136,7 +140,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, _ bool) wire.Terms {
 		switch {
 		case d.kind == query.Count:
 			d.thresholds.addTo(&terms, now, state, cost, period)
-		case d.standing:
+		case d.standing || d.starting(now):
 			standing = true
 			p.addTo(&terms, now, d, sensor)
 		case occasional == nil || d.last > occasional.last:

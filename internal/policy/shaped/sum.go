@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
@@ -15,12 +16,16 @@ const (
 	maxPanel = 512
 	// repriceGap, for each sensor of the site, keeps all the sums' prices together to a small share of the time.
 	repriceGap = 4 * time.Microsecond
-	// fill is the share of the accuracy that promises aim to take up. The rest absorbs chance, which would cost probes.
-	fill = 0.94
-	// firstFill is the share that is handed out before any profile is known. Too narrow soon puts itself right.
-	firstFill = 0.85
+	// Promises start by aiming at firstFill of the accuracy. That moves by fillStep in a sample without probes,
+	// and by up to fillClamp times as much the other way in one with dear probes.
+	firstFill, fillStep, fillClamp = 0.92, 0.002, 4
+	// probeWaste is the share of a probe's cost that is not made good by the fresh promise it leaves.
+	probeWaste = 0.5
+	// blindFill is the share that is handed out before any profile is known. It is too much on purpose:
+	// plans then probe the widest again, and those get promises that fit.
+	blindFill = 2
 	// The price leans against the widths that sensors already hold: by this power of their excess, up to maxLean times.
-	correction, maxLean = 8, 2.0
+	correction, maxLean = 6, 2.0
 	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples.
 	renewLean, renewHorizon = 1.1, 50
 )
@@ -31,6 +36,16 @@ type price struct {
 	steady, asked float64
 	width, ranges float64
 	due           clock.Time
+	// fill is the share of the accuracy that promises aim to take up, and dearest the price of this sample's probes.
+	fill, dearest float64
+}
+
+// endSample moves the fill towards where width costs the same from promises as it does, on average, from probes.
+func (c *price) endSample() {
+	if c.asked > 0 {
+		c.fill = min(max(c.fill*(1-fillStep*min(probeWaste*c.dearest/c.asked-1, fillClamp)), 0.7), 1.1)
+	}
+	c.dearest = 0
 }
 
 // panelist is one member's part in solving for a price. Its prices are per sample and in its own contacts.
@@ -48,7 +63,7 @@ func (p *Policy) addPrice(terms *wire.Terms, now clock.Time, d *demand, sensor i
 		terms.Price += d.price.asked * p.perSample(sensor)
 		return
 	}
-	share := max(math.SmallestNonzeroFloat32, firstFill*d.width*p.store.Sensors[sensor].Limits.Width()/d.price.ranges)
+	share := max(math.SmallestNonzeroFloat32, blindFill*d.width*p.store.Sensors[sensor].Limits.Width()/d.price.ranges)
 	if terms.Width == 0 || share < terms.Width {
 		terms.Width = share
 	}
@@ -65,7 +80,7 @@ func (p *Policy) reprice(now clock.Time, d *demand) {
 	if len(panel) == 0 || 8*known < len(d.members) && d.price.steady == 0 {
 		return
 	}
-	budget := max(fill*d.width-heldUnknown, fill*d.width*float64(known)/float64(len(d.members))/2)
+	budget := max(d.price.fill*d.width-heldUnknown, d.price.fill*d.width*float64(known)/float64(len(d.members))/2)
 	target := budget * float64(len(panel)) / float64(known)
 	if d.price.steady == 0 {
 		d.price.steady = 0.1 * float64(known) / max(budget, math.SmallestNonzeroFloat32)
@@ -112,23 +127,25 @@ func (p *Policy) narrowStale(d *demand) {
 	horizon := min(float64(max(d.last.Sub(d.since)/d.period, window)), renewHorizon)
 	for _, sensor := range d.members {
 		state := &p.store.Sensors[sensor]
-		promise := state.Expected()
-		if !promise.Live() || !shape.Known(&state.Profile) {
+		if !state.Expected().Live() || !shape.Known(&state.Profile) {
 			continue
 		}
-		price := d.price.steady * p.perSample(sensor)
+		price, held := d.price.asked*p.perSample(sensor), heldWidth(state)
 		option := shape.Cheapest(&state.Profile, price)
-		half, exits := option.Width/2, option.Exits
-		heldHalf := min(promise.Hi-promise.Lo, state.Limits.Width()) / 2
-		if heldHalf <= half {
+		if held <= option.Width {
 			continue
 		}
-		heldExits := min(exits, shape.ExitRate(&state.Profile, heldHalf))
-		saving := 2*(heldHalf-half)*price + heldExits - exits
-		if saving > max(heldExits, 1/horizon) {
+		heldExits := min(option.Exits, shape.ExitRate(&state.Profile, held/2))
+		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > max(heldExits, 1/horizon) {
 			p.stale = append(p.stale, sensor)
 		}
 	}
+}
+
+// heldWidth is how wide the sensor's promise will be at its next sample.
+func heldWidth(state *evidence.Sensor) float64 {
+	promise := state.Expected()
+	return min(promise.At(max(promise.Start, state.LatestSample)+1).Width(), state.Limits.Width())
 }
 
 // panel returns a sample of the members whose profiles are known, how many those are,
@@ -139,8 +156,8 @@ func (p *Policy) panel(d *demand) (panel []panelist, held, heldUnknown float64, 
 	for _, sensor := range d.members {
 		state := &p.store.Sensors[sensor]
 		width := d.width * state.Limits.Width() / d.price.ranges
-		if promise := state.Expected(); promise.Live() {
-			width = min(promise.At(max(promise.Start, state.LatestSample)+1).Width(), state.Limits.Width())
+		if state.Expected().Live() {
+			width = heldWidth(state)
 		}
 		if state.SilentSince != clock.Never || state.Bad || state.OutOfService {
 			continue // the engine has taken its share out of the width already
