@@ -12,6 +12,8 @@ import (
 const (
 	// idleLife is how long a lane or a layout is kept without use. It bounds memory by the rate of queries.
 	idleLife = 3 * time.Second
+	// While the layouts have more members than these allow, they are kept only from one chore to the next.
+	laidOutBase, laidOutPerSensor = 4 << 20, 16
 	// partSpacing sets the gap between a lane's rounds, so that a large question takes a bounded share of the time.
 	partSpacing = 2500 * time.Nanosecond
 )
@@ -157,18 +159,25 @@ func (l *lane) giveBack(groups []group) {
 }
 
 func (e *Engine) forgetIdle(now clock.Time) {
+	life, members := idleLife, 0
+	for _, l := range e.layouts {
+		members += len(l.members)
+	}
+	if members > laidOutBase+laidOutPerSensor*len(e.store.Sensors) {
+		life = choreEvery
+	}
 	for key, l := range e.lanes {
-		if now.Sub(l.used) > idleLife && len(l.waiters) == 0 {
+		if now.Sub(l.used) > life && len(l.waiters) == 0 {
 			delete(e.lanes, key)
 		}
 	}
 	for key, c := range e.censuses {
-		if now.Sub(c.used) > idleLife {
+		if now.Sub(c.used) > life {
 			delete(e.censuses, key)
 		}
 	}
 	for key, l := range e.layouts {
-		if now.Sub(l.used) > idleLife {
+		if now.Sub(l.used) > life {
 			delete(e.layouts, key)
 		}
 	}

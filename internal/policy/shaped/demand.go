@@ -15,8 +15,8 @@ const (
 	window = 20
 	// Promises are fitted to the tightest width that was asked for in often of those samples. Probes serve tighter ones.
 	often = 3
-	// crowd is how many demands may be kept for long.
-	crowd = 4096
+	// crowd is the weight of the demands that may be kept for long. Beyond it, none is kept idle for even crowdedLife.
+	crowd, crowdedLife = 4096, 20 * time.Second
 	// pushShare is the share of samples in which a set must be asked about for pushes to be worth their waste.
 	pushShare = 0.6
 	// A sensor is slow if lapseTrips of its lags do not fit a deadline: a signal, a probe and its reply, and their tails.
@@ -143,10 +143,13 @@ func (d *demand) lease(now clock.Time, sensor *evidence.Sensor) time.Duration {
 	return 0
 }
 
-func (d *demand) forgotten(now clock.Time, demands int) bool {
+// weight is 1 for a small set, and more for one that holds much memory: 65 for the whole of a large site.
+func (d *demand) weight(site int) int { return 1 + len(d.members)/max(1024, site/64) }
+
+func (d *demand) forgotten(now clock.Time, totalWeight int) bool {
 	life := window * d.period
-	if demands > crowd {
-		life /= time.Duration(1 + demands/crowd)
+	if totalWeight > crowd {
+		life = min(life, crowdedLife) / time.Duration(1+totalWeight/crowd)
 	} else if d.kind == query.Count {
 		life = max(life, thresholdMemory)
 	}

@@ -175,8 +175,12 @@ func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 	sensors = append(sensors, p.carriers()...)
 	if now >= p.nextSweep {
 		p.nextSweep = now.Add(time.Second)
+		weight := 0
+		for _, d := range p.all {
+			weight += d.weight(len(p.store.Sensors))
+		}
 		p.all = slices.DeleteFunc(p.all, func(d *demand) bool {
-			if d.review(now); !d.forgotten(now, len(p.all)) {
+			if d.review(now); !d.forgotten(now, weight) {
 				return false
 			}
 			delete(p.demands, d.key)

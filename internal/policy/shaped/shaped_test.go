@@ -1,0 +1,38 @@
+package shaped
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+)
+
+func TestEverNewLargeSetsAreSoonForgottenAndARecurringOneIsNot(t *testing.T) {
+	sensors, everyone := make([]inventory.Sensor, 20_000), make([]int32, 20_000)
+	for i := range sensors {
+		everyone[i], sensors[i] = int32(i), inventory.Sensor{
+			ID: fmt.Sprint(i), Station: fmt.Sprint(i / 1000), Quantity: "load",
+			Limits: interval.Interval{Hi: 100}, Period: time.Hour, MaxRate: math.Inf(1), Cost: 1,
+		}
+	}
+	inv, err := inventory.New(sensors, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, count := New(evidence.NewStore(inv)), &query.Question{Aggregate: query.Count}
+	for i := range 1500 {
+		now := clock.Time(0).Add(time.Duration(i) * 50 * time.Millisecond)
+		p.Asked(now, count, &query.Set{Key: fmt.Sprint(i), Members: everyone}, 1, time.Second)
+		p.Asked(now, count, &query.Set{Key: "recurring", Members: everyone}, 1, time.Second)
+		p.Renewals(now)
+	}
+	if recurring := p.demands[key{"recurring", query.Count}]; len(p.demands) > 300 || recurring.thresholds.born != 0 {
+		t.Errorf("%d demands are kept, and the recurring one dates from %v", len(p.demands), recurring.thresholds.born)
+	}
+}
