@@ -142,7 +142,9 @@ func (r *run) play(ctx context.Context, queries []workload.Query) (*Result, erro
 
 func (r *run) later(do func()) { r.next = append(r.next, do) }
 
-func (r *run) Send(_ int, up *wire.Up) { r.later(func() { r.node.FromField(r.uptime(), r.uptime(), link, up) }) }
+func (r *run) Send(_ int, up *wire.Up) {
+	r.later(func() { r.node.FromField(r.uptime(), r.uptime(), link, up) })
+}
 
 func (r *run) ToField(_ uint64, d *wire.Down) { r.later(func() { r.field.Receive(r.now, 0, d) }) }
 

@@ -1,0 +1,34 @@
+# Reading the code for faults and design
+
+The decision logic was covered only end to end, by the simulation. It was then read afresh,
+with a test for each suspicion.
+
+## Faults found
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| A signal that moves by a few units in the last place hung `shape.Choose`, and so a station or the leader | One core still spun after the other 19,999 seeds had ended. The stack gave seed 8888 | The walk always leaves its rung |
+| A NaN reading in a repeated report hung the leader | A test that puts extreme numbers in every field of a frame timed out | `Choose` takes only a value within the limits |
+| Times near the ends of int64, NaN promises, denormal profiles and an incarnation from the future went unchecked | By reading | `evidence.Fits`, `Promise.Sound` and `shape.Known` |
+| A client with a budget of 15 a second asked a sum at accuracy 0. It was billed 176, and field cost rose from 1,014 to 7,230 | A scenario of 120 sensors and 60 s | Its sums make no demand for promises. Asking for "the width it has now" had ratcheted, as each probe narrowed that |
+| An accuracy that overflowed left a sum's price at NaN | 1,838 against 1,580 for the next client's minute | The width is capped at the members' ranges |
+| Any field process could draw away another's orders by naming its session | By reading, and then a test | A key in the greeting |
+| 333 new 48,000-sensor selectors a second, with hourly samples, took 1.2 GB in 15 s | Heap readings in virtual time | Demands and layouts are bounded by size: 250 MB |
+| A hung disk queued writes without bound | Known | A snapshot drops the writes before it |
+
+An unsound promise counts as none, and its frame is kept. Dropping the frame would have shut out a whole station for one
+sensor's arithmetic.
+
+## A wrong guess
+
+An exact sum is rounded outward and then reported by its midpoint, which looked able to flip a verdict that lies exactly
+on its limit. A search of 30,000 whole-number cases found none, so the code stayed, and a scenario now covers it.
+
+## Left as it was
+
+- **A new cluster after every disk is lost.** Field processes ignore its lower epochs until they are restarted. A cluster
+  identity in the greeting would let them switch, but a process cannot tell that the old cluster is gone. If it were not,
+  each would answer without the reports that the other had acknowledged. A restart is the operator's word that it is gone.
+- **Three parsers and three kinds of arithmetic**, in the server, the checker and the audit. They check each other.
+- **Two framings**, for peers and for the field. One reads large messages without copying, and the other reserves nothing
+  for a length that it has not received.
