@@ -62,11 +62,12 @@ type setting struct {
 	// calm says that nothing about the station, or about any sensor's health or speed, stands in the way of a probe.
 	// probed says that some sensor's latest probe covers the instant.
 	calm, probed bool
+	large        bool
 }
 
 func (s *setting) set(e *Engine, now clock.Time, r *round, bank int32) {
 	s.Engine, s.now, s.instant, s.deadline, s.bank = e, now, r.instant, r.lane.deadline, &e.store.Banks[bank]
-	s.view = e.store.View(bank, r.instant)
+	s.view, s.large = e.store.View(bank, r.instant), r.lane.allowance == &e.large
 	l := &e.links[s.bank.Station]
 	s.replyDue, s.probed = l.replyDue, e.newestProbes[bank].covers(&s.view, r.instant)
 	s.calm = now < l.replyDue && !s.bank.Troubled && scaled(2*s.bank.SlowestLag+l.roundTrip, luckyTrip) <= s.deadline
@@ -167,7 +168,9 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, last *probe, retry clock
 // slow is for evidence that is on its way, but on a link too slow to count on.
 func (s *setting) slow(soonest, changes clock.Time) outlook {
 	o := outlook{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
-	if inReach := soonest.Add(-s.deadline); s.now < inReach {
+	if s.large {
+		o.prospect = hopeless // among so many sensors some slow one is always missing, and waiting is dear
+	} else if inReach := soonest.Add(-s.deadline); s.now < inReach {
 		o.prospect, o.changes = hopeless, min(changes, inReach)
 	}
 	return o

@@ -43,7 +43,11 @@ func (p *replier) reply(w *waiter, over bool) {
 		reply.Reason = api.Overloaded
 	default:
 		blame := p.blockers()
-		reply.Reason, reply.Reachable = blame.Reason, blame.Reachable
+		reply.Reason = blame.Reason
+		// If time ran out before even the others were tight, there is no reachable part to speak of.
+		if part := blame.Reachable; part != nil && (w.question.Decision != nil || w.meets(interval.Interval{Lo: part.Low, Hi: part.High})) {
+			reply.Reachable = part
+		}
 		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
 	}
 	if w.ask.Request.Explain {

@@ -18,8 +18,8 @@ const (
 	longestYield = 250 * time.Millisecond
 	// maxRounds bounds how often a query is given a new instant.
 	maxRounds = 16
-	// openSpacing sets the gap between looks at a round, by how many parts it awaits.
-	openSpacing = 10 * time.Microsecond
+	// openSpacing sets the gap between looks at a round, and awaitSpacing that between rounds, by how many parts it awaits.
+	openSpacing, awaitSpacing = 20 * time.Microsecond, 100 * time.Microsecond
 )
 
 // round answers queries about one instant, which is later than all their arrivals.
@@ -109,6 +109,8 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 			}
 		}
 		e.readAll(now, r, g)
+		// Each round watches all the parts that it awaits, so the more of those, the fewer rounds.
+		l.nextRound = max(l.nextRound, now.Add(min(time.Duration(len(g.open))*awaitSpacing, l.deadline/12)))
 		for _, w := range waiters {
 			if w.rounds == 0 {
 				e.noteDemand(now, r, g, w)
@@ -168,9 +170,13 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
 	open, waiting := 0, false
 	for i := range r.groups {
 		t := &r.groups[i].total
-		// Sensors known to be too slow are not waited for to the very end, where the refusal could miss the deadline.
-		onlySlow := t.coming+t.unsolicited == 0 && t.doubtful == t.slow && r.replyBy.Sub(now) < min(r.lane.deadline/8, 2*slack)
-		open, waiting = open+len(r.groups[i].open), waiting || t.waiting() && !onlySlow
+		// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
+		early := r.lane.deadline / 20
+		if t.doubtful == t.slow {
+			early = r.lane.deadline / 8
+		}
+		givenUp := t.coming+t.unsolicited == 0 && r.replyBy.Sub(now) < min(early, 4*slack)
+		open, waiting = open+len(r.groups[i].open), waiting || t.waiting() && !givenUp
 	}
 	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
 		if !stale && now > r.instant && e.blockersEased(now, r) {

@@ -35,9 +35,11 @@ type Config struct {
 }
 
 const (
-	// firstSeek outlasts an election, whose winner greets the host unasked.
-	firstSeek = 300 * time.Millisecond
-	lastSeek  = 800 * time.Millisecond
+	// firstSeek asks the present server. By the next seek an election would be over, whose winner greets the host unasked.
+	firstSeek = 160 * time.Millisecond
+	// The other servers are tried nextSeek apart, and then all of them again at the slower lastSeek.
+	nextSeek = 80 * time.Millisecond
+	lastSeek = 800 * time.Millisecond
 	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
 	idleSeek = 3 * time.Second
 )
@@ -211,7 +213,9 @@ func (h *Host) seek(now clock.Time) {
 		up.Session, up.Key = h.session, h.key
 	}
 	h.Uplink.Send((h.server+h.seeks)%h.Servers, up)
-	h.seeks++
+	if h.seeks++; !h.ungreeted {
+		h.seekGap = nextSeek
+	}
 	if h.seeks > h.Servers {
 		h.seekGap = lastSeek
 	}

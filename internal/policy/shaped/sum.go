@@ -56,7 +56,7 @@ type panelist struct {
 }
 
 func (p *Policy) addPrice(terms *wire.Terms, now clock.Time, d *demand, sensor int32) {
-	if now >= d.price.due || d.price.width != d.width {
+	if now >= d.price.due || math.Abs(d.price.width-d.width) > d.width/8 {
 		p.reprice(now, d)
 	}
 	if d.price.steady > 0 {
