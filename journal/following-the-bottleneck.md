@@ -1,0 +1,43 @@
+# Following the bottleneck
+
+The goal was ten times the queries and ten times the sensors. Each step below is a profile, a fix and another run, on
+virtual machines with 8 AMD EPYC cores. With 30,000 queries/s the servers, the field and the senders had machines of
+their own, with TLS on. The figures are from single runs, and machines differed by up to a factor of two.
+docs/performance.md has the present ones.
+
+## 100,000 sensors at 30,000 queries/s
+
+| what we saw | cause | what we did |
+| --- | --- | --- |
+| Every query answered for 25 s, then 27% for good. | A refusal at 175 ms sent the client to the other two servers with 20 ms left. That tripled the load, and the short deadline made stations vouch several times a sample. | No second try after a late `overloaded`. A short deadline counts only once it recurs. |
+| The engine's goroutine was full, half of it in tallies. | A hot question opened a round every 0.5 ms, and each read every sensor's 200 bytes of state. | A healthy bank is tallied from its cells alone. Rounds are spaced by the engine's load, so they gather more queries before any is refused. |
+| Late replies from 0.08 s after a cold start. | Our own fix. HTTP/2's scheduler walks all of a connection's streams for each frame (4.6 s in an 8 s profile), so we had capped streams at 400. Clients then had to dial in the burst. | A scheduler that holds only the streams with something to write, and 8,192 streams. |
+
+We expected fewer instructions to matter most, and were wrong. The first rewrite of the tally took a replay of day only
+from 10.2 s to 7.9 s in the engine, and the hottest line was then the first load of a cell. The time goes to waiting for memory.
+Laying the same sample of neighbouring banks side by side took a count over 48,000 sensors from 1.2 ms to 0.9.
+
+## 1,000,000 sensors at 30,000 queries/s
+
+| answered | cause | what we did |
+| --- | --- | --- |
+| 0% | Work cost several times its nominal price, so large counts never rested, and each look at one made five passes. | Learn the markup from how long steps take. Read only the parts that changed. Tally large groups on four goroutines. |
+| 0% | The loop took 256 inputs between steps. With long steps that is fewer than arrive, so the backlog never ended. | Empty the queues, for up to 20 ms. |
+| under 10% | Frames were timed when they left the queue. The clocks' doubt reached 80 ms, so nearly every round straddled some sample boundary. | Time a frame as it is read, and send acknowledgements before a long step. |
+| | Frames took 9 µs each, much of it in repricing 1,000 sums three times a second. | Reprice less often as the site grows. |
+| 80 to 85% | Every threshold read all 480,000 sensors in every sample. | One packed sketch for all the counts over a set. |
+| 87 to 98% | The goroutine is full, and no one thing fills it: a quarter is frames, a quarter small tallies, a fifth waiting for large ones, and the rest replies and plans. | Nothing. |
+
+The run with 80 to 85% and all later ones had transparent huge pages on. We did not measure that apart from the other changes.
+Pinning the engine to a thread, to keep its cache, showed no gain and was taken out.
+
+What would lift the last limit is to tally a step's small rounds in parallel too, and to apply vouches on the goroutines
+that read them. The profile puts those at about 15% and 10% of the engine's time.
+
+## Other workloads
+
+- **50,000 selectors**: 48% answered. The engine was not to blame. For each contact the policy searched the member lists
+  of up to 48 demands on the bank, and again for each member when it repriced. A bit mask for each bank made the run valid.
+- **An idle server** spends its CPU on being woken. Confirming the leadership every 4 ms instead of every 0.5, and a slower
+  tick, took a follower from 0.55 cores to 0.41. Then we made followers gather their inputs on a 1 ms tick as the leader
+  does, and pinned the thread, and it rose to 0.6: at 1,000 queries/s ticks outnumber inputs. Only a busy follower gathers now.
