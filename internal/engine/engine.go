@@ -97,6 +97,8 @@ type Engine struct {
 	wallClockOffsetMs           int64
 	totals                      Totals
 
+	heldProbes []heldProbe
+
 	unread     []int32
 	filings    [helpers]filing
 	candidates []plan.Candidate
@@ -143,6 +145,7 @@ func (e *Engine) Tick(now clock.Time) {
 	if now < e.nextStep {
 		return
 	}
+	elapsed := now.Sub(e.steppedAt)
 	e.nextStep, e.steppedAt = now.Add(stepEvery), now
 	if now >= e.confirmBy {
 		e.confirmedAt, e.confirmBy = now, clock.Never
@@ -151,6 +154,9 @@ func (e *Engine) Tick(now clock.Time) {
 	if e.load.fade(now); e.load.share() > 0.25 {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
 	}
+	e.releaseProbes(now, elapsed)
+	e.load.add(e.unbilled)
+	e.unbilled = 0
 	e.advanceRounds(now)
 	e.openRounds(now)
 	if now >= e.chores {

@@ -13,6 +13,9 @@ const (
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
 	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
 	probeBackoff = 1500 * time.Millisecond
+	// Of one plan, probesAtOnce leave at once and the rest probeGap apart. Sending a whole site's in one step
+	// would hold up every other query, and so would their replies.
+	probesAtOnce, probeGap = 4096, 5 * time.Microsecond
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 )
@@ -53,7 +56,7 @@ func (e *Engine) roundTrip(sensor *evidence.Sensor, station int32) time.Duration
 func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
 
 // probe asks a sensor for its samples from the instant on.
-func (e *Engine) probe(now, instant clock.Time, sensor int32) {
+func (e *Engine) probe(now, instant clock.Time, sensor int32, mayWait bool) {
 	bank := e.store.Sensors[sensor].Bank
 	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
 	through := current.First
@@ -63,13 +66,46 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32) {
 	}
 	e.probes[sensor] = probe{sentAt: now, through: through, sent: true, inFlight: true}
 	e.newestProbes[bank].join(&e.probes[sensor])
+	e.revisions[station]++
+	if p := (heldProbe{sensor, now, e.store.View(bank, instant).First}); mayWait {
+		e.heldProbes = append(e.heldProbes, p)
+	} else {
+		e.sendProbe(now, p)
+	}
+}
+
+// heldProbe was decided on at some time, and counts as sent from then on.
+type heldProbe struct {
+	sensor int32
+	at     clock.Time
+	from   int64
+}
+
+// releaseProbes sends the held probes that are due after so much time, apart from any that a snapshot has cancelled.
+func (e *Engine) releaseProbes(now clock.Time, elapsed time.Duration) {
+	due := min(len(e.heldProbes), int(elapsed/probeGap), probesAtOnce)
+	for _, p := range e.heldProbes[:due] {
+		if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
+			last.sentAt = now
+			e.revisions[e.store.Banks[e.store.Sensors[p.sensor].Bank].Station]++
+			e.newestProbes[e.store.Sensors[p.sensor].Bank].join(last)
+			e.sendProbe(now, p)
+		}
+	}
+	if e.heldProbes = e.heldProbes[due:]; len(e.heldProbes) == 0 {
+		e.heldProbes = nil
+	}
+}
+
+func (e *Engine) sendProbe(now clock.Time, p heldProbe) {
+	sensor := p.sensor
+	station := e.store.Banks[e.store.Sensors[sensor].Bank].Station
 	order := e.orderFor(station)
 	order.Commands = append(order.Commands, wire.Command{
 		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),
-		Probe:  true, From: e.store.View(bank, instant).First, Through: through,
+		Probe:  true, From: p.from, Through: e.probes[sensor].through,
 		Terms: e.policy.Terms(now, sensor, false),
 	})
-	e.revisions[station]++
 	e.unbilled += probeWork
 	e.totals.Probes++
 	e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
@@ -85,6 +121,6 @@ func (e *Engine) renew(now clock.Time, sensor int32) {
 		return
 	}
 	if !last.sent || now.Sub(last.sentAt) > probeBackoff+scaled(e.roundTrip(state, bank.Station), overdueTrip) {
-		e.probe(now, now, sensor)
+		e.probe(now, now, sensor, false)
 	}
 }

@@ -78,8 +78,8 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			payer.overdrawn, r.unsent = true, true
 			continue
 		}
-		for _, c := range chosen {
-			e.probe(now, r.instant, c.Sensor)
+		for i, c := range chosen {
+			e.probe(now, r.instant, c.Sensor, i >= probesAtOnce)
 			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost/c.Gain)
 		}
 		if q := r.lane.question; !r.lane.extreme && payer.account == nil {
