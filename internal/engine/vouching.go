@@ -48,7 +48,7 @@ func (n *vouchNeed) noteDeadline(now clock.Time, deadline time.Duration) {
 		*usual = shortest{deadline, now, now}
 	case deadline > usual.deadline+usual.deadline/8:
 	case deadline > usual.deadline-usual.deadline/8:
-		usual.deadline, usual.last = min(usual.deadline, deadline), now
+		usual.deadline, usual.last = deadline, now // Keeping the lesser would let one stray stay for good.
 	case stray.deadline == 0 || now.Sub(stray.last) > deadlineMemory/2:
 		*stray = shortest{deadline, now, now}
 	case now.Sub(stray.first) > strayMemory && deadline <= stray.deadline+stray.deadline/8:
