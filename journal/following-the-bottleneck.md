@@ -36,6 +36,10 @@ that read them. The profile puts those at about 15% and 10% of the engine's time
 
 ## Other workloads
 
+- **A cold start** made a few replies late in 3 of 11 starts at 3,000 queries/s. Collecting garbage less often did not cure
+  it. One step sent 48,000 probes and took up to 190 ms. With the probes of a large plan paced, none was late in 10 starts.
+- **Wrong replies that were not.** One sender of two found 14 replies wrong. Its clock was 66 ms from the field's, and we had
+  told the checker 50. With the offsets measured and removed, no reply was wrong, with 10 ms allowed.
 - **50,000 selectors**: 48% answered. The engine was not to blame. For each contact the policy searched the member lists
   of up to 48 demands on the bank, and again for each member when it repriced. A bit mask for each bank made the run valid.
 - **An idle server** spends its CPU on being woken. Confirming the leadership every 4 ms instead of every 0.5, and a slower
