@@ -11,7 +11,13 @@ docs/performance.md has the present ones.
 | --- | --- | --- |
 | Every query answered for 25 s, then 27% for good. | A refusal at 175 ms sent the client to the other two servers with 20 ms left. That tripled the load, and the short deadline made stations vouch several times a sample. | No second try after a late `overloaded`. A short deadline counts only once it recurs. |
 | The engine's goroutine was full, half of it in tallies. | A hot question opened a round every 0.5 ms, and each read every sensor's 200 bytes of state. | A healthy bank is tallied from its cells alone. Rounds are spaced by the engine's load, so they gather more queries before any is refused. |
-| Late replies from 0.08 s after a cold start. | Our own fix. HTTP/2's scheduler walks all of a connection's streams for each frame (4.6 s in an 8 s profile), so we had capped streams at 400. Clients then had to dial in the burst. | A scheduler that holds only the streams with something to write, and 8,192 streams. |
+| In overload, half a core went to HTTP/2's scheduler, which walks all of a connection's streams for each frame. | 1,000 streams on a connection. | 250 streams, so that a busy client uses several connections. |
+
+One wrong guess lasted several runs. With 400 streams a cold start made 11 to 163 replies late at each sender, and we blamed
+the clients' dialling. So we tried a scheduler that holds only the streams with something to write, and 8,192 streams. That
+made 300 to 17,600 late. On one machine at 15,000 queries/s, cold starts gave 472 and 1,022 late with 8,192 streams,
+17 to 61 with 250, and 0 to 66 with 250 and the standard scheduler, which we kept. Late replies in the first second are
+what still keeps a run at 30,000 queries/s from being valid.
 
 We expected fewer instructions to matter most, and were wrong. The first rewrite of the tally took a replay of day only
 from 10.2 s to 7.9 s in the engine, and the hottest line was then the first load of a cell. The time goes to waiting for memory.
@@ -27,6 +33,9 @@ Laying the same sample of neighbouring banks side by side took a count over 48,0
 | | Frames took 9 µs each, much of it in repricing 1,000 sums three times a second. | Reprice less often as the site grows. |
 | 80 to 85% | Every threshold read all 480,000 sensors in every sample. | One packed sketch for all the counts over a set. |
 | 87 to 98% | The goroutine is full, and no one thing fills it: a quarter is frames, a quarter small tallies, a fifth waiting for large ones, and the rest replies and plans. | Nothing. |
+
+The last row is the first 20 s after the warm-up of one run. A later run, when many more machines had been started beside
+ours, answered under half.
 
 The run with 80 to 85% and all later ones had transparent huge pages on. We did not measure that apart from the other changes.
 Pinning the engine to a thread, to keep its cache, showed no gain and was taken out.

@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/http2"
 	"golang.org/x/net/netutil"
 
 	"halden.example/bracket/internal/clock"
@@ -34,8 +33,9 @@ import (
 // maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.
 const maxClientConnections = 16_000
 
-// maxStreams is high, because a client that has to open another connection in a burst makes its queries late.
-const maxStreams = 8192
+// maxStreams is low because HTTP/2 looks through a connection's streams for each frame that it writes.
+// A client with more queries in flight opens another connection.
+const maxStreams = 250
 
 // Config holds the flags of `bracket server`.
 type Config struct {
@@ -177,8 +177,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		// Failed handshakes are the caller's to see, and would let anyone fill the log.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	// The standard scheduler looks through all of a connection's streams for each frame, and most of ours are waiting.
-	return http2.ConfigureServer(s.web, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}) //nolint:staticcheck // It has no replacement.
+	return nil
 }
 
 func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.WaitGroup {
