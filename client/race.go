@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -17,11 +18,14 @@ const (
 	// returnMargin is the most that is kept back from a deadline for a timer that fires late.
 	// It is small, so that a server which is a little behind with its own refusal still comes first.
 	returnMargin = 5 * time.Millisecond
-	// hopelessMargin is kept back instead while no ready server has the query. Every query then ends on its timer,
-	// and among thousands some timers are much later than usual.
+	// hopelessMargin is kept back instead while no ready server has the query, and half of it once a server has failed
+	// the query. Many queries then end on their timers, and among thousands some timers are much later than usual.
 	hopelessMargin = 50 * time.Millisecond
 	// retryPause is the least time between two rounds of the servers.
 	retryPause = 20 * time.Millisecond
+	// After an outage of longOutage, thousands of queries may be waiting. Each then waits up to a further
+	// quarter of its time, and at most maxStagger, so that they do not swamp the first server back, or this process.
+	longOutage, maxStagger = 500 * time.Millisecond, time.Second
 )
 
 // standing is where one server stands in one race.
@@ -49,6 +53,8 @@ type race struct {
 	standing []standing
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
+	// troubled is set once a server has failed the query, or none was ready for it.
+	troubled, staggered bool
 }
 
 func newRace(c *Client, request api.Request, deadline time.Time) *race {
@@ -76,21 +82,24 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	left := time.Until(r.deadline)
-	expiry := time.NewTimer(left - min(hopelessMargin, left/4))
+	margin := min(hopelessMargin, left/4)
+	expiry := time.NewTimer(left - margin)
 	defer expiry.Stop()
 	closing := false
 	var pause <-chan time.Time
 	for {
 		changed := r.client.changes.next()
-		if !r.advance(attempts) {
+		if stagger := r.stagger(left); stagger > 0 {
+			changed, pause = nil, time.After(stagger)
+		} else if !r.advance(attempts) {
 			if closing {
 				return r.lastLook()
 			}
 			if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 				return r.best, nil
 			}
-			if pause == nil {
-				pause = time.After(retryPause)
+			if r.troubled = true; pause == nil {
+				pause = time.After(max(retryPause, min(time.Until(r.deadline)/8, 10*retryPause)))
 			}
 		}
 		select {
@@ -110,7 +119,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 				return r.lastLook()
 			}
 			closing = true
-			expiry.Reset(time.Until(r.deadline) - min(returnMargin, left/10))
+			if margin /= 2; !r.troubled {
+				margin = min(returnMargin, left/10)
+			}
+			expiry.Reset(time.Until(r.deadline) - margin)
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return r.lastLook()
@@ -118,6 +130,17 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// stagger is how long to hold the query back, once, now that a server is ready again after a long outage.
+func (r *race) stagger(allowed time.Duration) time.Duration {
+	left := time.Until(r.deadline)
+	if !r.troubled || r.staggered || allowed-left < longOutage || slices.Contains(r.standing, running) ||
+		!slices.ContainsFunc(r.client.servers, func(s *server) bool { return s.health() == ready }) {
+		return 0
+	}
+	r.staggered = true
+	return rand.N(max(1, min(left/4, maxStagger)))
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.
@@ -170,7 +193,7 @@ func (r *race) advance(ctx context.Context) bool {
 
 // settles records an outcome, and reports whether no other server could do better.
 func (r *race) settles(o outcome) bool {
-	r.standing[o.server] = failed
+	r.standing[o.server], r.troubled = failed, true
 	if o.err != nil {
 		return isMistake(o.err)
 	}

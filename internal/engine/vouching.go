@@ -42,9 +42,11 @@ type shortest struct {
 	first, last clock.Time
 }
 
+// noteDeadline remembers a deadline for longer the longer it has recurred. The first queries that a new leader
+// gets are second tries, with what was left of their deadlines, and would otherwise set the pace for long.
 func (n *vouchNeed) noteDeadline(now clock.Time, deadline time.Duration) {
 	switch usual, stray := &n.usual, &n.stray; {
-	case usual.deadline == 0 || now.Sub(usual.last) > deadlineMemory:
+	case usual.deadline == 0 || now.Sub(usual.last) > min(deadlineMemory, briefMemory+3*usual.last.Sub(usual.first)):
 		*usual = shortest{deadline, now, now}
 	case deadline > usual.deadline+usual.deadline/8:
 	case deadline > usual.deadline-usual.deadline/8:
@@ -52,7 +54,7 @@ func (n *vouchNeed) noteDeadline(now clock.Time, deadline time.Duration) {
 	case stray.deadline == 0 || now.Sub(stray.last) > deadlineMemory/2:
 		*stray = shortest{deadline, now, now}
 	case now.Sub(stray.first) > strayMemory && deadline <= stray.deadline+stray.deadline/8:
-		*usual, *stray = shortest{deadline, now, now}, shortest{}
+		*usual, *stray = shortest{deadline, stray.first, now}, shortest{}
 	default:
 		stray.deadline, stray.last = min(stray.deadline, deadline), now
 	}
