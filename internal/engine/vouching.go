@@ -15,9 +15,6 @@ const (
 	needMemory = 8
 	// A vouch that is asked for costs twice one that comes unasked, so a standing order pays if about half are used.
 	breakEven = 0.4
-	// A short deadline keeps a station impatient for deadlineMemory, once it has recurred over strayMemory.
-	// Until then it may be a stray, such as a client's second try, and counts only for briefMemory.
-	deadlineMemory, strayMemory, briefMemory = 30 * time.Second, 3 * time.Second, time.Second
 	// solicitGap is how often a station that does not reply is asked again.
 	solicitGap = 500 * time.Millisecond
 	// slack is the allowance for scheduling delays, before anything is called overdue.
@@ -33,44 +30,12 @@ type vouchNeed struct {
 	tightest int8
 	at       clock.Time
 
-	usual, stray shortest
-}
-
-// shortest is the shortest deadline of a run that was seen from first to last.
-type shortest struct {
-	deadline    time.Duration
-	first, last clock.Time
-}
-
-// noteDeadline remembers a deadline for longer the longer it has recurred. The first queries that a new leader
-// gets are second tries, with what was left of their deadlines, and would otherwise set the pace for long.
-func (n *vouchNeed) noteDeadline(now clock.Time, deadline time.Duration) {
-	switch usual, stray := &n.usual, &n.stray; {
-	case usual.deadline == 0 || now.Sub(usual.last) > min(deadlineMemory, briefMemory+3*usual.last.Sub(usual.first)):
-		*usual = shortest{deadline, now, now}
-	case deadline > usual.deadline+usual.deadline/8:
-	case deadline > usual.deadline-usual.deadline/8:
-		usual.deadline, usual.last = deadline, now // Keeping the lesser would let one stray stay for good.
-	case stray.deadline == 0 || now.Sub(stray.last) > deadlineMemory/2:
-		*stray = shortest{deadline, now, now}
-	case now.Sub(stray.first) > strayMemory && deadline <= stray.deadline+stray.deadline/8:
-		*usual, *stray = shortest{deadline, stray.first, now}, shortest{}
-	default:
-		stray.deadline, stray.last = min(stray.deadline, deadline), now
-	}
-}
-
-// deadline is the shortest that vouches should be in time for, or zero if no question has needed any.
-func (n *vouchNeed) deadline(now clock.Time) time.Duration {
-	if n.stray.deadline > 0 && now.Sub(n.stray.last) < briefMemory {
-		return min(n.stray.deadline, n.usual.deadline)
-	}
-	return n.usual.deadline
+	deadlines deadlines
 }
 
 // note records that in a sample a question with this deadline wanted a vouch at least once in stride samples.
 func (n *vouchNeed) note(now clock.Time, sample int64, stride int, deadline time.Duration) {
-	n.noteDeadline(now, deadline)
+	n.deadlines.note(now, deadline)
 	if n.tightest == 0 || sample != n.sample && now > n.at {
 		if sample < n.sample && sample > n.sample-needMemory && n.tightest != 0 {
 			return // a round about an earlier instant
@@ -133,7 +98,7 @@ func (e *Engine) renewLease(now clock.Time, station int32, order *wire.Order) {
 		if bankEvery := time.Duration(n.stride(now, period)) * period; bankEvery > 0 && (every == 0 || bankEvery < every) {
 			every = bankEvery
 		}
-		if needed := n.deadline(now); needed > 0 && (deadline == 0 || needed < deadline) {
+		if needed := n.deadlines.shortest(now); needed > 0 && (deadline == 0 || needed < deadline) {
 			deadline = needed
 		}
 	}
