@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"go.etcd.io/bbolt"
+
+	"halden.example/bracket/internal/mailbox"
 )
 
 const (
@@ -27,7 +29,7 @@ type fileDisk struct {
 	server  int
 	db      *bbolt.DB
 	stored  Stored
-	queue   *mailbox[queuedWrite]
+	queue   *mailbox.Box[queuedWrite]
 	written uint64
 	durable atomic.Uint64
 }
@@ -39,7 +41,7 @@ type queuedWrite struct {
 }
 
 func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
-	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: newMailbox[queuedWrite]()}
+	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: mailbox.New[queuedWrite]()}
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
 		d.stored, err = readLogFile(d.path, server)
@@ -69,12 +71,12 @@ func (d *fileDisk) Durable() uint64 { return d.durable.Load() }
 // Write drops the waiting writes that a snapshot replaces, so a disk that hangs holds up no more than one log.
 func (d *fileDisk) Write(w Write) {
 	if w.snapshot != nil {
-		for _, replaced := range d.queue.take() {
+		for _, replaced := range d.queue.Take() {
 			w.promised = max(w.promised, replaced.promises())
 		}
 	}
 	d.written++
-	d.queue.put(queuedWrite{w, d.written})
+	d.queue.Put(queuedWrite{w, d.written})
 }
 
 // run stores writes until ctx ends or one fails. It calls synced after each batch.
@@ -83,11 +85,11 @@ func (d *fileDisk) run(ctx context.Context, synced func()) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-d.queue.ready:
+		case <-d.queue.Ready():
 		}
 		var writes []Write
 		var last uint64
-		for _, queued := range d.queue.take() {
+		for _, queued := range d.queue.Take() {
 			writes, last = append(writes, queued.Write), queued.number
 		}
 		if len(writes) == 0 {

@@ -130,8 +130,12 @@ func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
 		d.Write(Write{snapshot: taken})
 		d.Write(Write{entries: []*raftpb.Entry{numbered(index+1, 70, entryWhole, "next")}})
 	}
-	if waiting := len(d.queue.items); waiting != 2 {
-		t.Errorf("%d writes are waiting", waiting)
+	waiting := d.queue.Take()
+	if len(waiting) != 2 {
+		t.Errorf("%d writes are waiting", len(waiting))
+	}
+	for _, w := range waiting {
+		d.queue.Put(w)
 	}
 	ctx, synced := context.WithCancel(t.Context())
 	check(errors.Join(d.run(ctx, synced), d.close()))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/peer"
 )
 
@@ -39,8 +40,8 @@ type Server struct {
 	disk          *fileDisk
 	control, bulk *peer.Stream
 
-	calls    *mailbox[func()] // for the member's goroutine
-	jobs     *mailbox[func()] // for the state machine's
+	calls    *mailbox.Box[func()] // for the member's goroutine
+	jobs     *mailbox.Box[func()] // for the state machine's
 	stopped  chan struct{}
 	status   atomic.Pointer[Status]
 	statusAt clock.Time
@@ -53,7 +54,7 @@ func Open(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{options: o, disk: disk, calls: newMailbox[func()](), jobs: newMailbox[func()](), stopped: make(chan struct{})}
+	s := &Server{options: o, disk: disk, calls: mailbox.New[func()](), jobs: mailbox.New[func()](), stopped: make(chan struct{})}
 	var seed [8]byte
 	must(rand.Read(seed[:]))
 	s.member, err = NewMember(clock.Now(), Config{
@@ -64,14 +65,14 @@ func Open(o Options) (*Server, error) {
 		return nil, errors.Join(err, disk.close())
 	}
 	s.member.background = func(job, then func()) {
-		s.jobs.put(func() {
+		s.jobs.Put(func() {
 			job()
-			s.calls.put(then)
+			s.calls.Put(then)
 		})
 	}
 	s.publish()
 	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
-	s.control.OnHangUp(func(from int) { s.calls.put(func() { s.member.Lost(from) }) })
+	s.control.OnHangUp(func(from int) { s.calls.Put(func() { s.member.Lost(from) }) })
 	return s, nil
 }
 
@@ -79,7 +80,7 @@ func (s *Server) receive(from int, msg []byte) {
 	select {
 	case <-s.stopped:
 	default:
-		s.calls.put(func() { s.member.Receive(clock.Now(), from, msg) })
+		s.calls.Put(func() { s.member.Receive(clock.Now(), from, msg) })
 	}
 }
 
@@ -90,7 +91,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var helpers sync.WaitGroup
 	var diskErr error
 	helpers.Go(func() {
-		diskErr = s.disk.run(ctx, func() { s.calls.put(func() {}) })
+		diskErr = s.disk.run(ctx, func() { s.calls.Put(func() {}) })
 		cancel()
 	})
 	helpers.Go(func() { s.runJobs(ctx) })
@@ -110,9 +111,9 @@ func (s *Server) runMember(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-		case <-s.calls.ready:
+		case <-s.calls.Ready():
 		}
-		for _, call := range s.calls.take() {
+		for _, call := range s.calls.Take() {
 			call()
 		}
 		now := clock.Now()
@@ -128,9 +129,9 @@ func (s *Server) runJobs(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.jobs.ready:
+		case <-s.jobs.Ready():
 		}
-		for _, job := range s.jobs.take() {
+		for _, job := range s.jobs.Take() {
 			job()
 		}
 	}
@@ -155,7 +156,7 @@ func (s *Server) Status() Status { return *s.status.Load() }
 func (s *Server) Ready() bool { return s.status.Load().Ready }
 
 // Confirm is Member.Confirm.
-func (s *Server) Confirm(token uint64) { s.calls.put(func() { s.member.Confirm(token) }) }
+func (s *Server) Confirm(token uint64) { s.calls.Put(func() { s.member.Confirm(token) }) }
 
 // Propose is Member.Propose. If ctx ends first, the change may still be made.
 func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {
@@ -179,7 +180,7 @@ func (s *Server) HandOver(ctx context.Context) error {
 
 func (s *Server) await(ctx context.Context, start func(done func(error))) error {
 	result := make(chan error, 1)
-	s.calls.put(func() {
+	s.calls.Put(func() {
 		start(func(err error) {
 			s.publish()
 			result <- err

@@ -8,11 +8,9 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/server/httpapi"
-	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -40,11 +38,7 @@ type engine struct {
 
 	asks, inputs chan input
 	// events come from the cluster, which must never wait. They stay few, as each answers an election or a Confirm.
-	events struct {
-		sync.Mutex
-		list []input
-		wake chan struct{}
-	}
+	events  *mailbox.Box[input]
 	waiting struct {
 		sync.Mutex
 		replies    map[uint64]chan *api.Reply
@@ -59,8 +53,7 @@ type engine struct {
 }
 
 func newEngine(ctx context.Context, self int) *engine {
-	e := &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue)}
-	e.events.wake = make(chan struct{}, 1)
+	e := &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input]()}
 	e.waiting.replies = map[uint64]chan *api.Reply{}
 	return e
 }
@@ -72,7 +65,7 @@ func (e *engine) run() {
 	var nextWallClock, windowEnd clock.Time
 	recent, busy := 0, false
 	for {
-		events, inputs, asks := e.events.wake, e.inputs, e.asks
+		events, inputs, asks := e.events.Ready(), e.inputs, e.asks
 		if every == tickEvery {
 			events, inputs, asks = nil, nil, nil
 		}
@@ -85,7 +78,9 @@ func (e *engine) run() {
 		case first = <-inputs:
 		case first = <-asks:
 		}
-		e.takeEvents()
+		for _, event := range e.events.Take() {
+			event(clock.Now())
+		}
 		took := e.take(first)
 		now := clock.Now()
 		if now >= nextWallClock {
@@ -133,27 +128,6 @@ func (e *engine) take(first input) (took int) {
 	return took
 }
 
-func (e *engine) takeEvents() {
-	e.events.Lock()
-	events := e.events.list
-	e.events.list = nil
-	e.events.Unlock()
-	for _, next := range events {
-		next(clock.Now())
-	}
-}
-
-// announce queues an event without waiting.
-func (e *engine) announce(event input) {
-	e.events.Lock()
-	e.events.list = append(e.events.list, event)
-	e.events.Unlock()
-	select {
-	case e.events.wake <- struct{}{}:
-	default:
-	}
-}
-
 // feed queues an input, and waits if there is no room.
 func (e *engine) feed(next input) {
 	select {
@@ -176,67 +150,4 @@ func inspect[T any](ctx context.Context, e *engine, read func(now clock.Time) T)
 			return result, ctx.Err()
 		}
 	}
-}
-
-// adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
-func (e *engine) adopt(v *inventory.Inventory) {
-	catalog := query.NewCatalog(v)
-	grid := node.Prepare(catalog)
-	grid.Stock()
-	e.grid.Store(grid)
-	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { // It fails only when the server is stopping.
-		e.node.SetGrid(now, grid)
-		e.catalog.Store(catalog)
-		return true
-	})
-}
-
-// Lead, Follow and Confirmed implement cluster.Events.
-
-func (e *engine) Lead(epoch uint64) {
-	e.announce(func(now clock.Time) { e.node.Lead(now, epoch) })
-	e.leader.Store(int64(e.self))
-}
-
-func (e *engine) Follow(leader int) {
-	e.announce(func(now clock.Time) { e.node.Follow(now, leader) })
-	if grid := e.grid.Load(); e.leader.Swap(int64(leader)) == int64(e.self) && grid != nil {
-		go grid.Stock()
-	}
-}
-
-func (e *engine) Confirmed(epoch, token uint64) {
-	e.announce(func(now clock.Time) { e.node.Confirmed(now, epoch, token) })
-}
-
-// LinkUp, FromField and LinkDown implement fieldlink.Handler.
-
-func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.LinkUp(now, link) }) }
-func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
-func (e *engine) FromField(link uint64, up *wire.Up) {
-	arrived := clock.Now()
-	e.feed(func(now clock.Time) { e.node.FromField(now, arrived, link, up) })
-}
-
-// Catalog, Leader and Field belong to httpapi.Engine.
-
-func (e *engine) Catalog() *query.Catalog { return e.catalog.Load() }
-func (e *engine) Leader() int             { return int(e.leader.Load()) }
-
-func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
-	report, err := inspect(ctx, e, e.node.Report)
-	if err != nil || !report.Leading {
-		return nil, err
-	}
-	field := &httpapi.Field{
-		Stations: report.Stations, StationsSynced: report.StationsSynced,
-		Unreachable: report.Unreachable, UnreachableSensors: []httpapi.SilentSensor{},
-		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
-		SensorCost: report.SensorCost, StationCost: report.StationCost,
-		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,
-	}
-	for _, silent := range report.Silent {
-		field.UnreachableSensors = append(field.UnreachableSensors, httpapi.SilentSensor(silent))
-	}
-	return field, nil
 }

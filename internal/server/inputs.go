@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/wire"
+)
+
+// adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
+func (e *engine) adopt(v *inventory.Inventory) {
+	catalog := query.NewCatalog(v)
+	grid := node.Prepare(catalog)
+	grid.Stock()
+	e.grid.Store(grid)
+	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { // It fails only when the server is stopping.
+		e.node.SetGrid(now, grid)
+		e.catalog.Store(catalog)
+		return true
+	})
+}
+
+// Lead, Follow and Confirmed implement cluster.Events.
+
+func (e *engine) Lead(epoch uint64) {
+	e.events.Put(func(now clock.Time) { e.node.Lead(now, epoch) })
+	e.leader.Store(int64(e.self))
+}
+
+func (e *engine) Follow(leader int) {
+	e.events.Put(func(now clock.Time) { e.node.Follow(now, leader) })
+	if grid := e.grid.Load(); e.leader.Swap(int64(leader)) == int64(e.self) && grid != nil {
+		go grid.Stock()
+	}
+}
+
+func (e *engine) Confirmed(epoch, token uint64) {
+	e.events.Put(func(now clock.Time) { e.node.Confirmed(now, epoch, token) })
+}
+
+// LinkUp, FromField and LinkDown implement fieldlink.Handler.
+
+func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.LinkUp(now, link) }) }
+func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
+func (e *engine) FromField(link uint64, up *wire.Up) {
+	arrived := clock.Now()
+	e.feed(func(now clock.Time) { e.node.FromField(now, arrived, link, up) })
+}
+
+// Catalog, Leader and Field belong to httpapi.Engine.
+
+func (e *engine) Catalog() *query.Catalog { return e.catalog.Load() }
+func (e *engine) Leader() int             { return int(e.leader.Load()) }
+
+func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
+	report, err := inspect(ctx, e, e.node.Report)
+	if err != nil || !report.Leading {
+		return nil, err
+	}
+	field := &httpapi.Field{
+		Stations: report.Stations, StationsSynced: report.StationsSynced,
+		Unreachable: report.Unreachable, UnreachableSensors: []httpapi.SilentSensor{},
+		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
+		SensorCost: report.SensorCost, StationCost: report.StationCost,
+		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,
+	}
+	for _, silent := range report.Silent {
+		field.UnreachableSensors = append(field.UnreachableSensors, httpapi.SilentSensor(silent))
+	}
+	return field, nil
+}
