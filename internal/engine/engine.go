@@ -52,7 +52,6 @@ type Outputs interface {
 type Config struct {
 	Grid   *Grid
 	Policy policy.Maker
-	Seed   uint64
 	// Term names this engine in reply IDs, and differs from that of every other.
 	Term uint64
 	Out  Outputs
@@ -109,7 +108,7 @@ type Engine struct {
 func New(now clock.Time, config Config) *Engine {
 	store := config.Grid.emptyStore()
 	e := &Engine{
-		Config: config, store: store, policy: config.Policy(store, config.Seed),
+		Config: config, store: store, policy: config.Policy(store),
 		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},

@@ -1,21 +1,14 @@
 package engine
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
 
 const (
-	// A question of up to fewParts parts waits up to boundaryWait for an instant that is clear of every sample boundary.
-	fewParts     = 256
-	boundaryWait = 6 * time.Millisecond
-	// longestYield bounds how long a lane lets those with shorter deadlines go first.
-	longestYield = 250 * time.Millisecond
 	// maxRounds bounds how often a query is given a new instant.
 	maxRounds = 16
 	// openSpacing sets the gap between looks at a round, and awaitSpacing that between rounds, by how many parts it awaits.
@@ -35,96 +28,6 @@ type round struct {
 	// rushed is set while there is no time to read the evidence again before replying.
 	rushed bool
 	probed []int32
-}
-
-func (e *Engine) openRounds(now clock.Time) {
-	queued := e.queued
-	e.queued = nil
-	if !e.large.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
-		// Some may have to wait, so those that can best afford it go last.
-		for _, l := range queued {
-			l.openBy = l.waiters[0].notBefore.Add(min(l.deadline/4, longestYield))
-		}
-		slices.SortStableFunc(queued, func(a, b *lane) int { return cmp.Compare(a.openBy, b.openBy) })
-	}
-	for _, l := range queued {
-		var ready []*waiter
-		if !l.allowance.free(now) || l.allowance == &e.large && e.syncing(now) {
-			e.shed(now, l)
-		} else if now >= l.nextRound && !e.betterSoon(now, l) {
-			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
-				if w.notBefore <= now {
-					ready = append(ready, w)
-				} else if w.notBefore >= w.replyBy {
-					e.refuseUnsampled(now, w)
-				}
-				return w.notBefore <= now || w.done
-			})
-		}
-		if len(l.waiters) > 0 {
-			e.queued = append(e.queued, l)
-		}
-		if len(ready) > 0 {
-			e.open(now, l, ready)
-			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l))))
-		}
-	}
-}
-
-// shed refuses the queries that have run out of time while their lane was held back.
-func (e *Engine) shed(now clock.Time, l *lane) {
-	for len(l.waiters) > 0 && now >= l.waiters[0].replyBy {
-		e.pending--
-		e.Out.Reply(l.waiters[0].origin, l.waiters[0].question.AtLimits(api.Overloaded))
-		l.waiters = l.waiters[1:]
-	}
-}
-
-// betterSoon reports whether now is on a sample boundary, where even exact readings leave two values to choose from.
-func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
-	if l.parts > fewParts || now.Sub(l.waiters[0].notBefore) >= min(boundaryWait, l.deadline/20) {
-		return false
-	}
-	for _, layout := range l.layouts {
-		for i := range layout.parts {
-			if view := e.store.View(layout.parts[i].bank, now); view.First != view.Last && view.Doubt < boundaryWait {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
-	l.beginRound(now)
-	r := &round{lane: l, instant: now, waiters: waiters, groups: l.takeGroups()}
-	e.unbilled += roundWork
-	for i, layout := range l.layouts {
-		layout.used = now
-		g := &r.groups[i]
-		*g = group{layout: layout, index: i, holdUntil: now, filing: g.filing}
-		if l.census != nil {
-			if g.sketch = layout.sketch; l.census.settled != nil {
-				g.settled = l.census.settled[i]
-			}
-		}
-		e.readAll(now, r, g)
-		// Each round watches all the parts that it awaits, so the more of those, the fewer rounds.
-		l.nextRound = max(l.nextRound, now.Add(min(time.Duration(len(g.open))*awaitSpacing, l.deadline/12)))
-		for _, w := range waiters {
-			if w.rounds == 0 {
-				e.noteDemand(now, r, g, w)
-			}
-		}
-	}
-	for _, w := range waiters {
-		w.rounds++
-	}
-	if e.advance(now, r, true) {
-		e.rounds = append(e.rounds, r)
-	} else {
-		l.giveBack(r.groups)
-	}
 }
 
 func (e *Engine) advanceRounds(now clock.Time) {

@@ -12,58 +12,6 @@ import (
 	"halden.example/bracket/internal/query"
 )
 
-// arithmetic is how a question's terms combine. A max is worked as the min of the negated values.
-type arithmetic struct {
-	question *query.Question
-	extreme  bool
-}
-
-func arithmeticOf(q *query.Question) arithmetic {
-	return arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max}
-}
-
-func (a arithmetic) term(v interval.Interval) interval.Interval { return a.mirror(a.question.Term(v)) }
-
-func (a arithmetic) mirror(v interval.Interval) interval.Interval {
-	if a.question.Aggregate == query.Max {
-		return v.Negate()
-	}
-	return v
-}
-
-func (a arithmetic) none() interval.Interval {
-	if a.extreme {
-		return interval.Point(math.Inf(1))
-	}
-	return interval.Interval{}
-}
-
-func (a arithmetic) join(x, y interval.Interval) interval.Interval {
-	if !a.extreme {
-		return interval.Interval{Lo: x.Lo + y.Lo, Hi: x.Hi + y.Hi}
-	}
-	if y.Lo < x.Lo {
-		x.Lo = y.Lo
-	}
-	if y.Hi < x.Hi {
-		x.Hi = y.Hi
-	}
-	return x
-}
-
-// probed stands in for a reading that is on its way. For a min it is the value that would help the others least.
-func (a arithmetic) probed(term interval.Interval) interval.Interval {
-	if a.extreme {
-		return interval.Point(term.Hi)
-	}
-	return interval.Point(term.Mid())
-}
-
-// result turns the joined terms of n sensors into what a client is told.
-func (a arithmetic) result(joined interval.Interval, magnitude float64, n int) interval.Interval {
-	return query.Total(a.question.Aggregate, a.mirror(joined), magnitude, n)
-}
-
 // tally is the joined terms of some sensors at one instant.
 type tally struct {
 	// What is known is split three ways: the sensors that block, those whose evidence is on its way, and the rest.
@@ -212,52 +160,4 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		t.awaited = a.join(t.awaited, term)
 		t.awaitedSensors++
 	}
-}
-
-func (a arithmetic) expected(term interval.Interval, o *outlook) interval.Interval {
-	switch o.prospect {
-	case vouching:
-		return a.term(o.expect)
-	case probing:
-		return a.probed(term)
-	default:
-		return term
-	}
-}
-
-// strideFor is how many samples apart vouches may be for this sensor to serve q, or more than strides if it needs none.
-// Only a count can do without some, while the declared rate keeps the sensor on its side of the threshold.
-func (s *setting) strideFor(q *query.Question, p *part, sensor int32, have interval.Interval, basis evidence.Basis) int {
-	switch vouched, needy := s.vouchedFor(sensor, have, basis); {
-	case !needy:
-		return strides + 1
-	case q.Aggregate != query.Count:
-		return 1
-	default:
-		return p.strideAt(marginOf(q, vouched))
-	}
-}
-
-// vouchedFor returns the interval that vouches keep a sensor in, or false if it does not depend on them.
-func (e *Engine) vouchedFor(sensor int32, have interval.Interval, basis evidence.Basis) (interval.Interval, bool) {
-	if basis != evidence.Missing {
-		return have, basis == evidence.Vouched
-	}
-	state := &e.store.Sensors[sensor]
-	return state.Latest, state.Promise.Live()
-}
-
-// marginOf is how far v is from a count's threshold.
-func marginOf(q *query.Question, v interval.Interval) float64 {
-	if below := q.Test.Limit - v.Hi; below > 0 {
-		return below
-	}
-	return v.Lo - q.Test.Limit
-}
-
-func (p *part) strideAt(margin float64) int {
-	if margin >= p.fullMargin {
-		return p.fullStride
-	}
-	return max(1, min(p.fullStride, int(max(0, margin/p.step-1e-6))))
 }

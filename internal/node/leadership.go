@@ -37,7 +37,7 @@ func (n *Node) startEngine(now clock.Time) {
 	old := l.engine
 	l.nextSession = max(l.nextSession, l.epoch<<epochShift) + 1
 	l.now, l.firstSession, l.barriers, l.routes = now, l.nextSession, nil, map[uint64]engine.Route{}
-	l.engine = engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Seed: n.seed, Term: l.firstSession - 1, Out: l})
+	l.engine = engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Term: l.firstSession - 1, Out: l})
 	l.engine.SetWallClock(n.wallClockAt, n.wallClockMs)
 	for _, link := range sortedKeys(n.links) {
 		l.greet(now, engine.Route{Server: n.self, Link: link})

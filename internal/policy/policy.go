@@ -27,7 +27,7 @@ type Policy interface {
 }
 
 // Maker starts a policy afresh, as each new leader must.
-type Maker func(store *evidence.Store, seed uint64) Policy
+type Maker func(store *evidence.Store) Policy
 
 // Names lists the policies. The first is the default.
 func Names() []string { return append([]string{"shaped"}, baseline.Names()...) }
@@ -35,13 +35,13 @@ func Names() []string { return append([]string{"shaped"}, baseline.Names()...) }
 // Find returns the named policy, or the default for an empty name.
 func Find(name string) (Maker, error) {
 	if name == "" || name == Names()[0] {
-		return func(store *evidence.Store, _ uint64) Policy { return shaped.New(store) }, nil
+		return func(store *evidence.Store) Policy { return shaped.New(store) }, nil
 	}
 	makeBaseline, err := baseline.Find(name)
 	if err != nil {
 		return nil, fmt.Errorf("%w: the policies are %s", err, strings.Join(Names(), ", "))
 	}
-	return func(store *evidence.Store, seed uint64) Policy { return priceless{makeBaseline(store, seed)} }, nil
+	return func(store *evidence.Store) Policy { return priceless{makeBaseline(store)} }, nil
 }
 
 // priceless is a policy that takes no notice of what probes cost.

@@ -13,7 +13,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// Policy has the methods of policy.Policy.
+// Policy is policy.Policy without Probed, since no baseline looks at what probes cost.
 type Policy interface {
 	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
@@ -44,7 +44,7 @@ func Names() []string {
 }
 
 // Find returns a baseline by its name, which may carry settings: deadband:0.01, or adaptive:alpha=0.5,theta=2.
-func Find(spec string) (func(*evidence.Store, uint64) Policy, error) {
+func Find(spec string) (func(*evidence.Store) Policy, error) {
 	name, text, _ := strings.Cut(spec, ":")
 	i := slices.Index(Names(), name)
 	if i < 0 {
@@ -54,5 +54,5 @@ func Find(spec string) (func(*evidence.Store, uint64) Policy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("policy %s: %w", name, err)
 	}
-	return func(store *evidence.Store, _ uint64) Policy { return recipes[i].start(store, v) }, nil
+	return func(store *evidence.Store) Policy { return recipes[i].start(store, v) }, nil
 }

@@ -30,7 +30,7 @@ func start(t *testing.T, spec string) Policy {
 	for i := range store.Sensors {
 		store.Sensors[i].Promise.Number = 2
 	}
-	return maker(store, 1)
+	return maker(store)
 }
 
 func second(n int) clock.Time { return clock.Time(0).Add(time.Duration(n) * time.Second) }
