@@ -7,7 +7,7 @@ prefix by weighted quickselect, with a partition that has no branch. If the cand
 by more than 0.2% of the cost, further passes weigh the cheapest single finisher against going on with smaller
 candidates, which bounds the cost at twice the least. Up to 12 candidates are searched exactly.
 
-From `go test -v -bench Cover ./internal/plan`. The first two columns are against exhaustive search, 600 draws:
+From `go test -v -bench Cover ./internal/engine/plan`. The first two columns are against exhaustive search, 600 draws:
 
 | candidates | 13: mean, worst | 16: mean, worst | 48,000: worst against the fractional bound | 48,000: time |
 | --- | --- | --- | --- | --- |

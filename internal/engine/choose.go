@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/plan"
 	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/plan"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/plan"
-	"halden.example/bracket/internal/policy"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/plan"
+	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/wire"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/query"
 )
 

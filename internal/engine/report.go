@@ -2,7 +2,7 @@ package engine
 
 import (
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/wire"
 )
 

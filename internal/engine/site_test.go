@@ -8,9 +8,9 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/policy"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )

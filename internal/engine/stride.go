@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 )

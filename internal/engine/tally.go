@@ -7,7 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 )

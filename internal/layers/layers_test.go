@@ -20,7 +20,7 @@ var (
 	harness = []string{"internal/lab", "internal/field/device/devicetest"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
-		"internal/interval", "internal/evidence", "internal/query", "internal/plan", "internal/shape", "internal/policy",
+		"internal/interval", "internal/query", "internal/shape",
 		"internal/engine", "internal/node", "internal/field/sensor", "internal/field/station",
 	}
 	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory"}

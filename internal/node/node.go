@@ -10,7 +10,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine"
-	"halden.example/bracket/internal/policy"
+	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )

@@ -20,10 +20,10 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
-	"halden.example/bracket/internal/policy"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/refusals"

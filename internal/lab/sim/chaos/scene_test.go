@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/policy"
 )
 
 // meter is a sensor of load from 0 to 100, which samples once a second on the second.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )

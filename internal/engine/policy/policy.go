@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/policy/baseline"
-	"halden.example/bracket/internal/policy/shaped"
+	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/policy/baseline"
+	"halden.example/bracket/internal/engine/policy/shaped"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
