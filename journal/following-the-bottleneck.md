@@ -54,3 +54,16 @@ that read them. The profile puts those at about 15% and 10% of the engine's time
 - **An idle server** spends its CPU on being woken. Confirming the leadership every 4 ms instead of every 0.5, and a slower
   tick, took a follower from 0.55 cores to 0.41. Then we made followers gather their inputs on a 1 ms tick as the leader
   does, and pinned the thread, and it rose to 0.6: at 1,000 queries/s ticks outnumber inputs. Only a busy follower gathers now.
+
+## What is still missed
+
+- **A million sensors was never valid**, at any rate tried. At 3,000 queries/s the two runs answered 98.6% and 92.5% after the
+  warm-up, with the leader killed in each, and refusals went on for 1.5 s and 3.7 s after the kill. A new leader needs about a
+  second to take 40,000 snapshots, and they leave up to 100 ms of doubt about the clocks until each station speaks again. The
+  cold start took 8 s in the first run and 33 s in the second, which had paced probes. Two more runs with and without pacing,
+  on a shared machine, were both poor, so the cause is not known. Loading the inventory also cost up to a dozen elections.
+- **A cold start can still be late**: 6 and 1 replies in two of six later runs at 3,000 queries/s, so pacing made it rarer and no more.
+- **The leader on day** takes 1.1 to 1.4 cores. The engine is a fifth to two fifths of that; the rest is HTTP/2, system calls and wake-ups.
+- **adhoc** fails or nearly fails one class, the counts with 200 ms in the first 10 s of new thresholds, when 30,000 probes a
+  second and their terms fill the large questions' share.
+- **A hand-over** refused 25 to 485 queries at 3,000 a second. Those in hand start again on the new leader with what is left of their time.
