@@ -83,8 +83,10 @@ type Engine struct {
 	pending  int
 	replies  uint64
 
-	small, large allowance
-	load         load
+	small, large, glances allowance
+	// stepLag is how much longer than usual steps have lately been apart.
+	stepLag time.Duration
+	load    load
 	// unbilled is the work done since a lane was last charged.
 	unbilled time.Duration
 
@@ -113,6 +115,7 @@ func New(now clock.Time, config Config) *Engine {
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
 		censuses: map[string]*census{}, small: newAllowance(now, smallRest), large: newAllowance(now, largeRest),
+		glances:      newAllowance(now, glanceRest),
 		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
@@ -146,6 +149,7 @@ func (e *Engine) Tick(now clock.Time) {
 	}
 	elapsed := now.Sub(e.steppedAt)
 	e.nextStep, e.steppedAt = now.Add(stepEvery), now
+	e.noteStep(elapsed)
 	if now >= e.confirmBy {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()

@@ -18,6 +18,8 @@ type group struct {
 	filing
 	// rested is the sum of loose.
 	rested, total tally
+	// glanced says that total comes from a glance, and that nothing is filed.
+	glanced bool
 
 	// planned is the expected width for which the last plan could do no more, or zero.
 	planned float64
@@ -81,7 +83,7 @@ func (g *group) sum(a arithmetic, rested int) {
 	for i := rested; i < len(g.loose); i++ {
 		a.add(&g.rested, &g.loose[i].tally)
 	}
-	g.total = g.exact
+	g.total, g.glanced = g.exact, false
 	g.total.expected = g.exact.proven
 	a.add(&g.total, &g.rested)
 	for i := range g.open {
@@ -95,7 +97,7 @@ func (g *group) proven(a arithmetic) interval.Interval {
 }
 
 // exactly reports whether only rounding keeps the proven interval from being a point.
-func (g *group) exactly() bool { return len(g.loose) == 0 && len(g.open) == 0 }
+func (g *group) exactly() bool { return !g.glanced && len(g.loose) == 0 && len(g.open) == 0 }
 
 // eachUnsettled visits the sensors whose terms are not exact, while visit returns true.
 func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*setting, int32, interval.Interval, *outlook) bool) {

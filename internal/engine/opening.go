@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 )
 
@@ -48,15 +47,6 @@ func (e *Engine) openRounds(now clock.Time) {
 			e.open(now, l, ready)
 			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l))))
 		}
-	}
-}
-
-// shed refuses the queries that have run out of time while their lane was held back.
-func (e *Engine) shed(now clock.Time, l *lane) {
-	for len(l.waiters) > 0 && now >= l.waiters[0].replyBy {
-		e.pending--
-		e.Out.Reply(l.waiters[0].origin, l.waiters[0].question.AtLimits(api.Overloaded))
-		l.waiters = l.waiters[1:]
 	}
 }
 

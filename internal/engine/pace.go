@@ -36,7 +36,8 @@ const (
 	busiestRest = 20 * time.Millisecond
 	maxMarkup   = 8
 	// longStep is so long that the next input, or the next tick, is sure to be waiting at its end.
-	longStep = 2 * time.Millisecond
+	longStep   = 2 * time.Millisecond
+	maxStepLag = 25 * time.Millisecond
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine.
@@ -110,3 +111,13 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 
 // syncing reports whether stations are still greeting this engine. A large question would be tallied in vain, and delay them.
 func (e *Engine) syncing(now clock.Time) bool { return e.unsynced > 0 && now.Sub(e.syncedAt) < syncGap }
+
+func (e *Engine) noteStep(elapsed time.Duration) {
+	e.stepLag = max(min(elapsed-2*longStep, maxStepLag), scaled(e.stepLag, max(0, 1-float64(elapsed)/float64(3*loadMemory))))
+}
+
+// lastChance reports whether a reply must be made in this step. While steps are long,
+// one made in the next would leave too late, and give way to its server's refusal from the limits.
+func (e *Engine) lastChance(now, replyBy clock.Time, l *lane) bool {
+	return now.Add(min(2*e.stepLag, l.deadline/5)) >= replyBy
+}

@@ -32,11 +32,12 @@ type round struct {
 
 func (e *Engine) advanceRounds(now clock.Time) {
 	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool {
-		a, due := r.lane.allowance, now >= r.replyBy
+		a, due := r.lane.allowance, e.lastChance(now, r.replyBy, r.lane)
 		r.rushed = a.exhausted(now)
 		switch {
-		case now >= r.nextLook && (a.free(now) || due && !r.rushed):
+		case now >= r.nextLook && a.free(now) || due && !r.rushed:
 			e.look(now, r)
+		case due && e.confirmed >= r.instant && e.glance(now, r):
 		case due || r.unsent && e.confirmed >= r.waiters[0].arrived:
 			e.settle(now, r, false)
 			e.charge(now, r.lane)
@@ -62,7 +63,7 @@ func (e *Engine) look(now clock.Time, r *round) {
 
 // advance replies to the waiters whose outcome is known, probes for the rest, and reports whether any remain.
 func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
-	if changed || r.unsent || now >= r.replyBy {
+	if changed || r.unsent || e.lastChance(now, r.replyBy, r.lane) {
 		e.settle(now, r, false)
 	}
 	if changed && len(r.waiters) > 0 {
@@ -129,9 +130,9 @@ func (e *Engine) settle(now clock.Time, r *round, final bool) {
 	var replier *replier
 	r.replyBy, r.unsent = clock.Never, false
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
-		expired := now >= w.replyBy
+		expired := e.lastChance(now, w.replyBy, r.lane)
 		if over := expired || final || w.overdrawn; over || w.met(r) {
-			if w.arrived > e.confirmed && !expired {
+			if w.arrived > e.confirmed && now < w.replyBy {
 				r.unsent = true
 			} else {
 				if replier == nil {
