@@ -40,11 +40,12 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, since it learns which servers are well.
 type Client struct {
-	servers   []*server
-	turn      atomic.Uint32
-	header    http.Header
-	transport *http.Transport
-	changes   broadcast
+	servers     []*server
+	turn        atomic.Uint32
+	recoveredAt atomic.Int64 // since processStart
+	header      http.Header
+	transport   *http.Transport
+	changes     broadcast
 
 	stop     context.CancelFunc
 	monitors sync.WaitGroup

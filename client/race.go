@@ -21,6 +21,9 @@ const (
 	// hopelessMargin is kept back instead while no ready server has the query, and half of it once a server has failed
 	// the query. Many queries then end on their timers, and among thousands some timers are much later than usual.
 	hopelessMargin = 50 * time.Millisecond
+	// recoveryMargin is kept back from when all servers are down until recoveryTime after one is back.
+	// Connecting anew for thousands of queries holds up this process's timers.
+	recoveryMargin, recoveryTime = 200 * time.Millisecond, 2 * time.Second
 	// retryPause is the least time between two rounds of the servers.
 	retryPause = 20 * time.Millisecond
 	// After an outage of longOutage, thousands of queries may be waiting. Each then waits up to a further
@@ -65,6 +68,17 @@ func newRace(c *Client, request api.Request, deadline time.Time) *race {
 	}
 }
 
+// recovering reports whether every server is down, or lately was.
+func (c *Client) recovering() bool {
+	now := int64(time.Since(processStart))
+	if !slices.ContainsFunc(c.servers, func(s *server) bool { return s.health() != down }) {
+		c.recoveredAt.Store(now + int64(recoveryTime))
+	}
+	return now < c.recoveredAt.Load()
+}
+
+var processStart = time.Now()
+
 // nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
 func (c *Client) nextTurn() (i int) {
 	for range c.servers {
@@ -82,7 +96,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	left := time.Until(r.deadline)
-	margin := min(hopelessMargin, left/4)
+	margin, recovering := min(hopelessMargin, left/4), r.client.recovering()
+	if recovering {
+		margin = min(recoveryMargin, left*2/5)
+	}
 	expiry := time.NewTimer(left - margin)
 	defer expiry.Stop()
 	closing := false
@@ -115,7 +132,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			pause = nil
 			r.forgive()
 		case <-expiry.C:
-			if closing {
+			if closing || recovering || r.client.recovering() {
 				return r.lastLook()
 			}
 			closing = true
@@ -135,7 +152,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 // stagger is how long to hold the query back, once, now that a server is ready again after a long outage.
 func (r *race) stagger(allowed time.Duration) time.Duration {
 	left := time.Until(r.deadline)
-	if !r.troubled || r.staggered || allowed-left < longOutage || slices.Contains(r.standing, running) ||
+	if !r.troubled || r.staggered || allowed-left < longOutage && !r.client.recovering() || slices.Contains(r.standing, running) ||
 		!slices.ContainsFunc(r.client.servers, func(s *server) bool { return s.health() == ready }) {
 		return 0
 	}
@@ -161,8 +178,9 @@ func (r *race) msLeft() int {
 // It reports whether a ready server now has the query.
 func (r *race) advance(ctx context.Context) bool {
 	toBeat := down
-	if r.best != nil {
-		toBeat = unready // one refusal is enough
+	// One refusal is enough. After an outage, thousands of queries would all fetch theirs at once.
+	if r.best != nil || r.troubled && r.client.recovering() {
+		toBeat = unready
 	}
 	choice, choiceHealth := -1, down
 	for offset := range r.standing {

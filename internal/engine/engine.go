@@ -83,7 +83,7 @@ type Engine struct {
 	pending  int
 	replies  uint64
 
-	small, large, glances allowance
+	small, large, rare, glances allowance
 	// stepLag is how much longer than usual steps have lately been apart.
 	stepLag time.Duration
 	load    load
@@ -115,7 +115,7 @@ func New(now clock.Time, config Config) *Engine {
 		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
 		censuses: map[string]*census{}, small: newAllowance(now, smallRest), large: newAllowance(now, largeRest),
-		glances:      newAllowance(now, glanceRest),
+		rare: newAllowance(now, rareRest), glances: newAllowance(now, glanceRest),
 		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}

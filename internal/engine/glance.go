@@ -38,7 +38,6 @@ func (e *Engine) glance(now clock.Time, r *round) bool {
 		g.total.expected = g.total.proven
 		work += time.Duration(len(g.parts))*partWork/2 + time.Duration(len(g.members))*sensorWork
 	}
-	work = scaled(work, r.lane.allowance.markup)
 	e.glances.freeAt = max(e.glances.freeAt, now.Add(-overdraft)).Add(scaled(work, e.glances.rest))
 	e.load.add(work)
 	r.rushed = true

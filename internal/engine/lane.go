@@ -30,6 +30,7 @@ type lane struct {
 	deadlineMs uint16
 	layouts    []*layout
 	parts      int
+	large      bool
 	allowance  *allowance
 	// A count keeps its settled parts in census. Any other question keeps its latest tallies in kept, once it is hot.
 	census *census
@@ -55,13 +56,17 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 			layout := e.layoutOf(now, set)
 			l.layouts, l.parts, sensors = append(l.layouts, layout), l.parts+len(layout.parts), sensors+len(set.Members)
 		}
-		if sensors > largeSensors {
-			l.allowance = &e.large
-		}
+		l.large = sensors > largeSensors
 		if q.Aggregate == query.Count {
 			l.census = e.censusOf(now, q.Key)
 		}
 		e.lanes[key] = l
+	}
+	if l.large {
+		// A burst of new questions can take thousands of probes each, and must not hold up those that recur.
+		if l.allowance = &e.rare; l.heat.recurs || l.census != nil && l.census.recurs {
+			l.allowance = &e.large
+		}
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
 	l.deadlineMs = uint16(l.deadline.Milliseconds())

@@ -19,7 +19,7 @@ const (
 func (e *Engine) openRounds(now clock.Time) {
 	queued := e.queued
 	e.queued = nil
-	if !e.large.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
+	if !e.large.free(now.Add(-burst/2)) || !e.rare.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
 		// Some may have to wait, so those that can best afford it go last.
 		for _, l := range queued {
 			l.openBy = l.waiters[0].notBefore.Add(min(l.deadline/4, longestYield))
@@ -28,7 +28,7 @@ func (e *Engine) openRounds(now clock.Time) {
 	}
 	for _, l := range queued {
 		var ready []*waiter
-		if !l.allowance.free(now) || l.allowance == &e.large && e.syncing(now) {
+		if !l.allowance.free(now) || l.large && e.syncing(now) {
 			e.shed(now, l)
 		} else if now >= l.nextRound && !e.betterSoon(now, l) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {

@@ -67,7 +67,7 @@ type setting struct {
 
 func (s *setting) set(e *Engine, now clock.Time, r *round, bank int32) {
 	s.Engine, s.now, s.instant, s.deadline, s.bank = e, now, r.instant, r.lane.deadline, &e.store.Banks[bank]
-	s.view, s.large = e.store.View(bank, r.instant), r.lane.allowance == &e.large
+	s.view, s.large = e.store.View(bank, r.instant), r.lane.large
 	l := &e.links[s.bank.Station]
 	s.replyDue, s.probed = l.replyDue, e.newestProbes[bank].covers(&s.view, r.instant)
 	s.calm = now < l.replyDue && !s.bank.Troubled && scaled(2*s.bank.SlowestLag+l.roundTrip, luckyTrip) <= s.deadline

@@ -24,8 +24,9 @@ const (
 const (
 	// A question over more than largeSensors sensors is large.
 	largeSensors = 4096
-	// Large questions together get one part in largeRest of the time. Small ones may have all that frames leave.
-	largeRest, smallRest = 1.5, 1
+	// Large questions that recur get one part in largeRest of the time, and the other large ones one in rareRest.
+	// Small ones may have all that frames leave.
+	largeRest, rareRest, smallRest = 1.5, 2, 1
 	// burst is the most time that an allowance saves up, and so about the longest that rounds keep frames waiting.
 	burst = 6 * time.Millisecond
 	// overdraft is what an allowance may owe for the last look at rounds that are out of time.
@@ -61,16 +62,16 @@ func newAllowance(now clock.Time, rest float64) allowance {
 // checkPrices must be the first to see the time after a step. If the step was a long one, that tells how long it really
 // took, which depends on the machine and on how much of the evidence its caches hold.
 func (e *Engine) checkPrices(now clock.Time) {
-	if charged := e.small.stepWork + e.large.stepWork; charged > longStep {
+	if charged := e.small.stepWork + e.large.stepWork + e.rare.stepWork; charged > longStep {
 		ratio := min(maxMarkup, float64(now.Sub(e.steppedAt))/float64(charged))
-		for _, a := range [...]*allowance{&e.small, &e.large} {
+		for _, a := range [...]*allowance{&e.small, &e.large, &e.rare} {
 			overrun := scaled(a.stepWork, max(0, ratio-1))
 			a.freeAt = a.freeAt.Add(scaled(overrun, a.rest))
 			e.load.add(overrun)
 			a.markup = max(1, min(maxMarkup, a.markup*(1+(ratio-1)*float64(a.stepWork)/float64(charged)/16)))
 		}
 	}
-	e.small.stepWork, e.large.stepWork = 0, 0
+	e.small.stepWork, e.large.stepWork, e.rare.stepWork = 0, 0, 0
 }
 
 func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt }

@@ -13,9 +13,9 @@ const (
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
 	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
 	probeBackoff = 1500 * time.Millisecond
-	// Of one plan, probesAtOnce leave at once and the rest probeGap apart. Sending a whole site's in one step
-	// would hold up every other query, and so would their replies.
-	probesAtOnce, probeGap = 4096, 5 * time.Microsecond
+	// Of one plan, probesAtOnce leave at once. The rest of all plans queue, and leave at most mostAtOnce in a step and
+	// probeGap apart, or fast enough to cover the site in two seconds. A burst would delay the vouches of every other query.
+	probesAtOnce, mostAtOnce, probeGap = 320, 4096, 20 * time.Microsecond
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 )
@@ -83,7 +83,8 @@ type heldProbe struct {
 
 // releaseProbes sends the held probes that are due after so much time, apart from any that a snapshot has cancelled.
 func (e *Engine) releaseProbes(now clock.Time, elapsed time.Duration) {
-	due := min(len(e.heldProbes), int(elapsed/probeGap), probesAtOnce)
+	gap := min(probeGap, 2*time.Second/time.Duration(len(e.probes)+1))
+	due := min(len(e.heldProbes), int(elapsed/gap), mostAtOnce)
 	for _, p := range e.heldProbes[:due] {
 		if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
 			last.sentAt = now

@@ -16,6 +16,8 @@ const (
 type heat struct {
 	rounds int
 	since  clock.Time
+	// recurs stays set once it has been hot.
+	recurs bool
 }
 
 func (h *heat) warm(now clock.Time) {
@@ -23,6 +25,7 @@ func (h *heat) warm(now clock.Time) {
 		h.rounds, h.since = 0, now
 	}
 	h.rounds++
+	h.recurs = h.recurs || h.hot()
 }
 
 func (h *heat) hot() bool { return h.rounds >= hotRounds }
