@@ -26,6 +26,8 @@ const (
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
 
+	// The thresholds that a set's demand begins with are mostly standing ones, and count only firstSightings as news.
+	firstSightings = 0.2
 	// Before any has been seen, priorNovelty new thresholds a second are expected, anywhere in the range.
 	// Those that follow a first are expected within about priorSpread of the range from it.
 	priorNovelty, priorSpread = 0.005, 0.1
@@ -132,8 +134,12 @@ func (t *thresholds) price(now clock.Time, s *threshold, level float64) float64 
 
 func (t *thresholds) noteNovel(now clock.Time, at float64) {
 	fade := t.noveltyFade(now)
-	at -= t.limits.Lo
-	t.novel, t.novelSum, t.novelSquares, t.novelAt = t.novel*fade+1, t.novelSum*fade+at, t.novelSquares*fade+at*at, now
+	at, weight := at-t.limits.Lo, 1.0
+	if now.Sub(t.born) < often*t.period {
+		weight = firstSightings
+	}
+	t.novel, t.novelAt = t.novel*fade+weight, now
+	t.novelSum, t.novelSquares = t.novelSum*fade+weight*at, t.novelSquares*fade+weight*at*at
 }
 
 // noveltyMemory grows with the demand's age, so that the thresholds seen at its start soon stop counting as news.
