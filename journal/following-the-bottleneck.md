@@ -64,6 +64,5 @@ that read them. The profile puts those at about 15% and 10% of the engine's time
   on a shared machine, were both poor, so the cause is not known. Loading the inventory also cost up to a dozen elections.
 - **A cold start can still be late**: 6 and 1 replies in two of six later runs at 3,000 queries/s, so pacing made it rarer and no more.
 - **The leader on day** takes 1.1 to 1.4 cores. The engine is a fifth to two fifths of that; the rest is HTTP/2, system calls and wake-ups.
-- **adhoc** fails or nearly fails one class, the counts with 200 ms in the first 10 s of new thresholds, when 30,000 probes a
-  second and their terms fill the large questions' share.
+- **adhoc** failed one class until [later work](staying-valid-in-real-time.md).
 - **A hand-over** refused 25 to 485 queries at 3,000 a second. Those in hand start again on the new leader with what is left of their time.

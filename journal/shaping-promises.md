@@ -68,6 +68,7 @@ to a second, wider band, because the signal would then carry a reading for free.
 
 The lease is a trade-off with `storm`. Short leases gave 822 in its last 30 s, but on `day` a slow sensor's lapse, probe and
 reply do not fit 200 ms. Leases of 300 samples for all but the wired gave 1,221. Long ones for slow sensors only gave 957.
+The later changes to sums raised that to about 1,100, by bands that are probed although they are about to be left.
 
 ## Vouches
 
