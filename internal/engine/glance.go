@@ -57,7 +57,7 @@ func (e *Engine) shed(now clock.Time, l *lane) {
 			r.waiters, r.instant = append(r.waiters, w), max(r.instant, w.notBefore)
 		}
 		for i, layout := range l.layouts {
-			r.groups = append(r.groups, group{layout: layout, index: i})
+			r.groups = append(r.groups, group{layout: layout, index: i, store: e.store, instant: r.instant})
 		}
 		if len(r.waiters) > 0 && e.glance(now, r) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w.done })

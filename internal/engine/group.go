@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/interval"
 )
 
@@ -20,6 +21,12 @@ type group struct {
 	rested, total tally
 	// glanced says that total comes from a glance, and that nothing is filed.
 	glanced bool
+
+	// The evidence at the round's instant is read again for an exact sum, which is then kept.
+	store        *evidence.Store
+	instant      clock.Time
+	nearestValue float64
+	nearestKnown bool
 
 	// planned is the expected width for which the last plan could do no more, or zero.
 	planned float64

@@ -28,7 +28,9 @@ func (e *Engine) openRounds(now clock.Time) {
 	}
 	for _, l := range queued {
 		var ready []*waiter
-		if !l.allowance.free(now) || l.large && e.syncing(now) {
+		// While many probes are queued, a new large question would only add to them, and find its own too late.
+		backlog := l.allowance == &e.rare && len(e.heldProbes) > longQueue
+		if backlog || !l.allowance.free(now) || l.large && e.syncing(now) {
 			e.shed(now, l)
 		} else if now >= l.nextRound && !e.betterSoon(now, l) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
@@ -72,7 +74,7 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	for i, layout := range l.layouts {
 		layout.used = now
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, holdUntil: now, filing: g.filing}
+		*g = group{layout: layout, index: i, store: e.store, instant: now, holdUntil: now, filing: g.filing}
 		if l.census != nil {
 			if g.sketch = layout.sketch; l.census.settled != nil {
 				g.settled = l.census.settled[i]

@@ -16,6 +16,7 @@ const (
 	// Of one plan, probesAtOnce leave at once. The rest of all plans queue, and leave at most mostAtOnce in a step and
 	// probeGap apart, or fast enough to cover the site in two seconds. A burst would delay the vouches of every other query.
 	probesAtOnce, mostAtOnce, probeGap = 320, 4096, 20 * time.Microsecond
+	longQueue                          = 2048
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 )

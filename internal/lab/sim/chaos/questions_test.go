@@ -55,6 +55,17 @@ func TestVerdictExactlyOnTheLimitIsNotLeftToRounding(t *testing.T) {
 	}
 }
 
+func TestSumOfExactReadingsIsTheNearestNumberToTheExactSum(t *testing.T) {
+	// Added one by one, these give 0.6000000000000001.
+	s := newScene(t, meter{id: "a", station: "s", reads: steady(0.1)}, meter{id: "b", station: "s", reads: steady(0.2)},
+		meter{id: "c", station: "s", reads: steady(0.3)})
+	s.wait(0.3)
+	if reply := s.ask("sum(load)", 0); reply.Status != api.Answer || reply.Low != 0.6 || reply.High != 0.6 {
+		t.Errorf("got %+v", reply)
+	}
+	s.expectVerdict("sum(load) > 0.6", api.No)
+}
+
 func TestRelativeAccuracyOfZeroTakesExactReadings(t *testing.T) {
 	s := newScene(t, meter{id: "a", station: "s", reads: turns(50, 8, 0)}, meter{id: "b", station: "s", reads: turns(50, 8, 0)})
 	for s.wait(0.3); s.Now() < 12*time.Second; s.wait(1) {
