@@ -10,7 +10,7 @@ import (
 
 func init() {
 	register("backup", "Save the inventory and the tokens to a file.", &backupCommand{})
-	register("restore", "Replace the inventory and the tokens with a backup's.", &restoreCommand{})
+	register("restore", "Replace the inventory with a backup's. A new cluster also takes its tokens.", &restoreCommand{})
 }
 
 type backupCommand struct {

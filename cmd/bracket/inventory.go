@@ -55,6 +55,9 @@ func printApplied(a *httpapi.Applied) {
 	} else {
 		fmt.Printf("Inventory version %d: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
 	}
+	if a.TokensKept {
+		fmt.Println("The cluster keeps its own tokens. Only one that has never had any takes the backup's.")
+	}
 	printTable("CHANGE\tSENSOR\tDETAIL", slices.Concat(
 		rowsOf(a.Changes.Added, shownRows, func(id string) []any { return []any{"added", id} }),
 		rowsOf(a.Changes.Edited, shownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),

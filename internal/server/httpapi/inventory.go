@@ -18,6 +18,8 @@ type Applied struct {
 	DryRun  bool              `json:"dry_run"`
 	Sensors int               `json:"sensors"`
 	Changes inventory.Changes `json:"changes"`
+	// TokensKept says that a backup's tokens were not used.
+	TokensKept bool `json:"tokens_kept,omitempty"`
 }
 
 // OutOfService is the body of PUT /v1/out-of-service/{id}.
@@ -77,7 +79,9 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, csv []byte, 
 		}
 		var change registry.Change
 		if from != nil {
-			change.SetTokens, change.Tokens = true, from.Tokens
+			// A cluster that has had tokens keeps its own, or the backup would bring back those revoked since.
+			result.TokensKept = len(state.Tokens) > 0 || state.Revision > state.InventoryVersion
+			change.SetTokens, change.Tokens = !result.TokensKept && len(from.Tokens) > 0, from.Tokens
 		} else {
 			next = next.WithMarksOf(state.Inventory)
 		}
