@@ -87,4 +87,6 @@ only: the frames are the same.
 `tail` first peaked at 6.9 times `day`'s mean. The fast sensors were making up for whichever slow ones were missing at each
 instant. Making up only when the blockers' physical limits leave room gave 5.3. Also giving up on large favours while any
 blocker might still be heard gave 3.9, but only 95.4% of one class was good. Limiting that to the first 700 ms of several
-sensors going quiet gave 4.3 to 4.6, and valid runs.
+sensors going quiet gave 4.3 to 4.6, and valid runs on the seeds that we tuned on. On seed 11 it cost one class its 99%, in the
+independent audit and in one of our own runs: a feeder whose cut sensors took 97% of the accuracy was due an answer. A cost
+counts only in a valid run, so we took that rule out. Commit `2abddd1` has it.

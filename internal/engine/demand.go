@@ -33,7 +33,7 @@ func (e *Engine) noteDemand(now clock.Time, r *round, g *group, w *waiter) {
 		}
 	}
 	if width *= a.scale(g); g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
-		width = g.total.room(a, width, r.lane.deadline)
+		width = g.total.room(a, width)
 	}
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them
 	// only if it could pay for the worst case.

@@ -24,8 +24,8 @@ type tally struct {
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
-	// faltering counts the blockers that have only just gone quiet, and slow the doubtful that are known to be slow.
-	faltering, slow, awaitedSensors int32
+	// slow counts the doubtful that are known to be slow.
+	slow, awaitedSensors int32
 }
 
 func (a arithmetic) empty() tally {
@@ -42,7 +42,6 @@ func (a arithmetic) add(t, u *tally) {
 	t.blockers += u.blockers
 	t.unreachable += u.unreachable
 	t.spent += u.spent
-	t.faltering += u.faltering
 	t.slow += u.slow
 	if u.awaitedSensors > 0 {
 		t.awaited, t.awaitedSensors = a.join(t.awaited, u.awaited), t.awaitedSensors+u.awaitedSensors
@@ -141,9 +140,6 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		case spent:
 			t.spent++
 		default:
-		}
-		if o.why == api.WhySilent && now.Sub(o.silentSince) < spreadTime {
-			t.faltering++
 		}
 		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {
 			t.unreachable++

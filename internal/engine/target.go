@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
@@ -42,27 +41,19 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	} else if a.question.Aggregate != query.Count {
 		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
 	}
-	return max(0, g.total.room(a, allowed, time.Duration(w.ask.Request.DeadlineMs)*time.Millisecond)-rounding)
+	return max(0, g.total.room(a, allowed)-rounding)
 }
 
-const (
-	// smallFavour is the share of an accuracy that the other sensors always make up for blockers.
-	smallFavour = 0.15
-	// largeFavour is the most that they make up within spreadTime of several going quiet, as more are likely to follow.
-	// With a deadline over spreadDeadline they have already waited to see.
-	largeFavour, spreadTime, spreadDeadline = 0.7, 700 * time.Millisecond, time.Second
-)
+// smallFavour is the share of an accuracy that the other sensors always make up for blockers.
+const smallFavour = 0.15
 
 // room is how much of the allowed width is left for the sensors that do not block.
 //
 // They make up for the blockers if that gives an answer however little the blockers tell. They do not if
 // it works only at this instant, because a slow sensor happened to be heard: that can cost a probe of
 // nearly all of them in every sample. Without an answer, they must still be tight for the refusal.
-func (t *tally) room(a arithmetic, allowed float64, deadline time.Duration) float64 {
+func (t *tally) room(a arithmetic, allowed float64) float64 {
 	taken := a.join(t.expected, t.blocked).Width() - t.expected.Width()
-	if t.faltering > 1 && deadline <= spreadDeadline && taken > largeFavour*allowed && !a.extreme && a.question.Aggregate != query.Count {
-		return allowed
-	}
 	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed || t.spent == t.blockers) {
 		return allowed - taken
 	}
