@@ -61,10 +61,13 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, csv []byte, 
 		return nil, err
 	}
 	// Two whole files sent together cannot both be meant: the later would silently undo the earlier.
-	if !h.replacing.TryLock() {
-		return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
+	// A starting server's --inventory applies only to a cluster that has none, and must not turn an operator away.
+	if ifVersion != 0 {
+		if !h.replacing.TryLock() {
+			return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
+		}
+		defer h.replacing.Unlock()
 	}
-	defer h.replacing.Unlock()
 	next, err := inventory.Read(bytes.NewReader(csv))
 	if err != nil {
 		return nil, mistake("bad_inventory", "%v", err)
