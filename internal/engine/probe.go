@@ -17,6 +17,8 @@ const (
 	// probeGap apart, or fast enough to cover the site in two seconds. A burst would delay the vouches of every other query.
 	probesAtOnce, mostAtOnce, probeGap = 320, 4096, 20 * time.Microsecond
 	longQueue                          = 2048
+	// With at most fewPending queries in hand there is hardly anyone to delay, and the queue is not spaced.
+	fewPending = 4
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 )
@@ -85,6 +87,9 @@ type heldProbe struct {
 // releaseProbes sends the held probes that are due after so much time, apart from any that a snapshot has cancelled.
 func (e *Engine) releaseProbes(now clock.Time, elapsed time.Duration) {
 	gap := min(probeGap, 2*time.Second/time.Duration(len(e.probes)+1))
+	if e.pending <= fewPending {
+		gap = 1
+	}
 	due := min(len(e.heldProbes), int(elapsed/gap), mostAtOnce)
 	for _, p := range e.heldProbes[:due] {
 		if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
