@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -37,9 +38,11 @@ const (
 type audit struct {
 	grid                      *grid
 	exchanges, stalls         []*exchange
+	unrecorded                []*exchange // sent by another program; they only make queries familiar
 	serverFaults, fieldFaults []*fault
 	acks                      map[*sensor][]ack
 	clockError                float64 // milliseconds
+	skew                      int64   // milliseconds
 
 	mutex    sync.Mutex
 	offences map[offence][]string
@@ -65,8 +68,10 @@ func (a *audit) note(format string, args ...any) {
 	a.notes = append(a.notes, fmt.Sprintf(format, args...))
 }
 
+func bySending(x, y *exchange) int { return cmp.Compare(x.Sent, y.Sent) }
+
 func (a *audit) run() {
-	slices.SortStableFunc(a.exchanges, func(x, y *exchange) int { return cmp.Compare(x.Sent, y.Sent) })
+	slices.SortStableFunc(a.exchanges, bySending)
 	a.findLeaders()
 	a.checkDeadlines()
 	replies := filter(a.exchanges, func(e *exchange) bool { return e.reply != nil && a.checkShape(e) })
@@ -123,6 +128,8 @@ func checkCommand(args []string) error {
 	inventory := flags.String("inventory", "", "the workload's sensors as 'bracket inventory export' orders them; -acks counts in that order")
 	faults := flags.String("faults", "", "files of the faults that were played, in the form of faults.jsonl, separated by commas")
 	clockError := flags.Duration("clock-error", time.Millisecond, "the most that any two machines' clocks differed during the run")
+	skew := flags.Duration("skew", 0, "the most that two field machines' clocks differed; at most -clock-error")
+	unrecorded := flags.String("unrecorded", "", "i/N: the share of the workload's queries that another program sent")
 	examples := flags.Int("examples", 3, "offences of each kind to print")
 	if err := flags.Parse(args); err != nil {
 		return err
@@ -130,11 +137,24 @@ func checkCommand(args []string) error {
 	if *workload == "" || *recordings == "" || *acks == "" || *inventory == "" {
 		return errors.New("-workload, -recordings, -acks and -inventory are required")
 	}
+	if *skew < 0 || *skew > *clockError {
+		return errors.New("-skew must be from zero to -clock-error")
+	}
 	g, err := openSensors(*workload)
 	if err != nil {
 		return err
 	}
 	a := newAudit(g, clockError.Seconds()*1000)
+	a.skew = int64(math.Ceil(skew.Seconds() * 1000))
+	if *unrecorded != "" {
+		var part, parts int
+		if _, err := fmt.Sscanf(*unrecorded, "%d/%d", &part, &parts); err != nil || part < 1 || part > parts {
+			return errors.New("-unrecorded must be i/N, with i from 1 to N")
+		}
+		if a.unrecorded, err = readPlan(*workload, part, parts); err != nil {
+			return err
+		}
+	}
 	err = errors.Join(withFile(filepath.Join(*workload, "values.csv"), g.readValues), a.openAcks(*inventory, splitList(*acks)))
 	for _, path := range splitList(*faults) {
 		err = errors.Join(err, withFile(path, func(r io.Reader) error { return eachJSON(r, a.addFault) }))

@@ -127,6 +127,34 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 	}
 }
 
+// Sensor a goes from 10 to 20 at 1,100 ms, and b from 20 to 15 a little later. On one clock the sum is never 25.
+func TestSkewExcusesOnlySamplesThatChangeWithinIt(t *testing.T) {
+	const (
+		sum       = `"low":25,"high":25`
+		explained = `"low":25,"high":40,"explain":[{"sensor":"a","low":10,"high":10},{"sensor":"b","low":15,"high":15}]`
+	)
+	for _, test := range []struct {
+		name        string
+		want        offence
+		skew, apart int64
+		fields      string
+	}{
+		{"no skew", wrong, 0, 2, sum},
+		{"within the skew", "", 3, 2, sum},
+		{"beyond the skew", wrong, 3, 3, sum},
+		{"a sum that no choice of samples reaches", wrong, 3, 2, `"low":24,"high":24.5`},
+		{"explained, within the skew", "", 3, 2, explained},
+		{"explained, beyond the skew", wrong, 3, 3, explained},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			a := soundAudit(t)
+			a.skew, a.grid.byID["b"].phase = test.skew, 100+test.apart
+			must(t, a.add(0, exchangeOf(t, 1050, 1150, `{"query":"sum(load)","accuracy":20,"deadline_ms":200}`, test.fields)))
+			expectOffence(t, a, test.want)
+		})
+	}
+}
+
 func TestReadingsAreOrdered(t *testing.T) {
 	newer := `"low":34,"high":36,` + strings.Replace(explains, `"seq":2`, `"seq":3`, 1)
 	for _, test := range []struct {
@@ -218,6 +246,22 @@ func TestNeedlessRefusalsAreCaught(t *testing.T) {
 	}
 }
 
+// A round trip of 1,000 ms fits the deadline once, but not twice.
+func TestUnrecordedQueriesMakeOthersFamiliar(t *testing.T) {
+	for earlier, want := range map[int]offence{2: "", 3: badRefusals} {
+		a := soundAudit(t)
+		a.grid.byID["b"].latency = 1000
+		for i := range earlier {
+			a.unrecorded = append(a.unrecorded, exchangeOf(t, 30_000+float64(i), 0, sumOfLoad, ""))
+		}
+		for i := range 100 {
+			sent := 40_000 + float64(i)
+			must(t, a.add(0, exchangeOf(t, sent, sent+5, sumOfLoad, `"status":"refusal","reason":"too_slow","low":20,"high":120`)))
+		}
+		expectOffence(t, a, want)
+	}
+}
+
 func TestTimelineAgreesWithDirectEvaluation(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var members []*sensor
@@ -230,7 +274,7 @@ func TestTimelineAgreesWithDirectEvaluation(t *testing.T) {
 	}
 	for _, aggregate := range []string{"count", "sum", "min", "max", "avg"} {
 		q := &question{aggregate: aggregate, test: comparison{">=", 50}, members: members}
-		line := newTimeline(q, (*sensor).truth)
+		line := newTimeline(q, (*sensor).truth, 0)
 		for from := int64(0); from < 9000; from += random.Int64N(900) {
 			for i, got := range line.between(from, 1+random.IntN(400)) {
 				if want := q.evaluate(func(s *sensor) span { return s.truth(from + int64(i)) }); got != want {

@@ -18,6 +18,9 @@ func (s span) covers(inner span, tolerance float64) bool {
 	return s.low <= inner.low+tolerance && inner.high-tolerance <= s.high
 }
 
+// either is a span that anything covering s, or covering other, covers too. Its low end may be above its high end.
+func (s span) either(other span) span { return span{max(s.low, other.low), min(s.high, other.high)} }
+
 // A sensor is a row of sensors.csv with its row of values.csv. Times are milliseconds from time zero.
 type sensor struct {
 	id, station   string

@@ -19,7 +19,7 @@ type judged struct {
 // checkRefusals applies the rule of a valid run to the plain questions, for which it is defined.
 func (a *audit) checkRefusals(replies []*exchange) {
 	byText := map[string][]*exchange{}
-	for _, e := range a.exchanges {
+	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(a.exchanges, a.unrecorded)), bySending) {
 		byText[e.Request.Query] = append(byText[e.Request.Query], e)
 	}
 	var all []*judged

@@ -1,23 +1,27 @@
 package main
 
+import "slices"
+
 // A timeline follows a question's aggregate through time. Samples change on whole milliseconds, so it is exact.
 type timeline struct {
 	question *question
 	value    func(s *sensor, t int64) span
+	skew     int64                     // how long a sample may outlast its time
 	tree     []span                    // the members' terms are the second half; the root is at 1
-	changes  map[int64]map[int64][]int // period, then offset within it, to the members that take a sample then
+	changes  map[int64]map[int64][]int // period, then offset within it, to the members whose terms may change then
 	first    int64
 	values   []span // from first on, one for each millisecond
 }
 
-func newTimeline(q *question, value func(*sensor, int64) span) *timeline {
-	l := &timeline{question: q, value: value, tree: make([]span, 2*len(q.members)), changes: map[int64]map[int64][]int{}}
+func newTimeline(q *question, value func(*sensor, int64) span, skew int64) *timeline {
+	l := &timeline{question: q, value: value, skew: skew, tree: make([]span, 2*len(q.members)), changes: map[int64]map[int64][]int{}}
 	for i, s := range q.members {
 		if l.changes[s.period] == nil {
 			l.changes[s.period] = map[int64][]int{}
 		}
-		offset := s.phase % s.period
-		l.changes[s.period][offset] = append(l.changes[s.period][offset], i)
+		for _, offset := range slices.Compact([]int64{s.phase % s.period, (s.phase + skew) % s.period}) {
+			l.changes[s.period][offset] = append(l.changes[s.period][offset], i)
+		}
 	}
 	return l
 }
@@ -37,10 +41,18 @@ func (l *timeline) between(from int64, length int) []span {
 
 func (l *timeline) next() int64 { return l.first + int64(len(l.values)) }
 
+func (l *timeline) term(s *sensor, t int64) span {
+	term := l.question.term(l.value(s, t))
+	if l.skew == 0 {
+		return term
+	}
+	return term.either(l.question.term(l.value(s, t-l.skew)))
+}
+
 func (l *timeline) restart(t int64) {
 	q, n := l.question, len(l.question.members)
 	for i, s := range q.members {
-		l.tree[n+i] = q.term(l.value(s, t))
+		l.tree[n+i] = l.term(s, t)
 	}
 	for i := n - 1; i > 0; i-- {
 		l.tree[i] = q.join(l.tree[2*i], l.tree[2*i+1])
@@ -52,7 +64,7 @@ func (l *timeline) step() {
 	q, t := l.question, l.next()
 	for period, offsets := range l.changes {
 		for _, member := range offsets[t%period] {
-			node, v := len(q.members)+member, q.term(l.value(q.members[member], t))
+			node, v := len(q.members)+member, l.term(q.members[member], t)
 			for v != l.tree[node] {
 				if l.tree[node] = v; node > 1 {
 					node, v = node/2, q.join(v, l.tree[node^1])

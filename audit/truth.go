@@ -14,6 +14,7 @@ type window struct {
 	*exchange
 	from     int64
 	silences []*fault // the field faults that last through all of it
+	skew     int64    // how long a sample may outlast its time; zero at a first hearing
 
 	mutex    sync.Mutex
 	possible []bool
@@ -42,8 +43,8 @@ func (w *window) keep(holds func(i int) bool, statement func() string) {
 func (w *window) keepSamples(s *sensor, what string, holds func(t int64) bool) {
 	end := w.from + int64(len(w.possible))
 	for t := w.from; t < end; {
-		next := s.takenAt(s.sampleAt(t) + 1)
-		if !holds(t) {
+		next := min(s.takenAt(s.sampleAt(t)+1), s.takenAt(s.sampleAt(t-w.skew)+1)+w.skew)
+		if !holds(t) && !holds(t-w.skew) {
 			w.keep(func(i int) bool { return w.from+int64(i) < t || w.from+int64(i) >= next },
 				func() string { return fmt.Sprintf("%s of %s, which is %v at %d ms", what, s.id, s.truth(t), t) })
 		}
@@ -98,23 +99,40 @@ type claim struct {
 	span     span
 }
 
-// convictUntrue returns the windows that have an instant left.
+// convictUntrue returns the windows that have an instant left. One that has none on a single time line is heard
+// again, allowing for the skew between the field's machines.
 func (a *audit) convictUntrue(windows []*window, kind offence) []*window {
-	inParallel(windows, a.testSensors)
-	alike := map[string][]claim{}
-	for _, w := range windows {
-		for _, c := range a.claimsOf(w) {
-			key := fmt.Sprint(c.question.key, w.silences) // the faults print as their addresses
-			alike[key] = append(alike[key], c)
+	a.testWindows(windows)
+	var again []*window
+	for i, w := range windows {
+		if w.why != "" && a.skew > 0 {
+			windows[i] = a.windowOf(w.exchange)
+			windows[i].silences, windows[i].skew = w.silences, a.skew
+			again = append(again, windows[i])
 		}
 	}
-	inParallel(slices.Collect(maps.Values(alike)), a.testClaims)
+	a.testWindows(again)
+	if cleared := filter(again, func(w *window) bool { return w.why == "" }); cleared != nil {
+		a.note("skew: %d replies would be %s if the field had one clock, such as %v", len(cleared), kind, cleared[0].exchange)
+	}
 	return filter(windows, func(w *window) bool {
 		if w.why != "" {
 			a.convict(kind, w.exchange, "no instant fits %s", w.why)
 		}
 		return w.why == ""
 	})
+}
+
+func (a *audit) testWindows(windows []*window) {
+	inParallel(windows, a.testSensors)
+	alike := map[string][]claim{}
+	for _, w := range windows {
+		for _, c := range a.claimsOf(w) {
+			key := fmt.Sprint(c.question.key, w.silences, w.skew) // the faults print as their addresses
+			alike[key] = append(alike[key], c)
+		}
+	}
+	inParallel(slices.Collect(maps.Values(alike)), a.testClaims)
 }
 
 func (a *audit) claimsOf(w *window) (claims []claim) {
@@ -136,7 +154,7 @@ func (a *audit) claimsOf(w *window) (claims []claim) {
 
 func (a *audit) testClaims(claims []claim) {
 	q, silences := claims[0].question, claims[0].window.silences
-	line := newTimeline(q, func(s *sensor, t int64) span { return a.required(s, t, silences) })
+	line := newTimeline(q, func(s *sensor, t int64) span { return a.required(s, t, silences) }, claims[0].window.skew)
 	tolerance := q.tolerance()
 	for _, c := range claims {
 		values := line.between(c.window.from, len(c.window.possible))
@@ -179,7 +197,9 @@ func (a *audit) testLists(w *window) {
 		w.keep(func(int) bool { return false }, func() string { return "an empty list" })
 		return
 	}
-	all := newTimeline(q, (*sensor).truth).between(w.from, len(w.possible))
-	named := newTimeline(holders, (*sensor).truth).between(w.from, len(w.possible))
-	w.keep(func(i int) bool { return named[i] == all[i] }, func() string { return "the list of those that may hold the " + q.aggregate })
+	all := newTimeline(q, (*sensor).truth, w.skew).between(w.from, len(w.possible))
+	named := newTimeline(holders, (*sensor).truth, w.skew).between(w.from, len(w.possible))
+	// With skew, each extreme may be anywhere from its high end up to its low end.
+	mayMeet := func(x, y span) bool { return x == y || max(x.high, y.high) <= min(x.low, y.low) }
+	w.keep(func(i int) bool { return mayMeet(named[i], all[i]) }, func() string { return "the list of those that may hold the " + q.aggregate })
 }

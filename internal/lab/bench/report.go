@@ -40,9 +40,9 @@ type Judgement struct {
 	// They replace the workload's faults of servers.
 	Struck []workload.Fault
 	// Records are the files that the field's processes wrote.
-	Records    []string
-	Elsewhere  []check.Record
-	ClockError time.Duration
+	Records          []string
+	Elsewhere        []check.Record
+	ClockError, Skew time.Duration
 }
 
 // NewReport judges a recording and works out its figures.
@@ -84,7 +84,7 @@ func (r *Report) addFlaw(format string, args ...any) {
 func (j Judgement) run(r *Recording) (run check.Run, err error) {
 	run = check.Run{
 		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere,
-		WarmUp: workload.WarmUp, ClockError: j.ClockError,
+		WarmUp: workload.WarmUp, ClockError: j.ClockError, Skew: j.Skew,
 	}
 	if run.Truth, err = j.Workload.Truth(nil); err != nil {
 		return run, err

@@ -21,7 +21,9 @@ type trial struct {
 	familiar bool
 	// excused says that a server fault frees the reply from having to be good.
 	excused bool
-	guilty  charges
+	// needsSkew says that the reply is true only if the field machines' clocks differed.
+	needsSkew bool
+	guilty    charges
 }
 
 type judge struct {

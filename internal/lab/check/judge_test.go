@@ -85,6 +85,28 @@ func groups(east, west float64) func(*Record) {
 	}
 }
 
+// At 2 s, a goes from 11 to 12. A little later b goes from 49 to 48. On one clock the sum is never 89.
+func TestSkewExcusesOnlySamplesThatChangeWithinIt(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		skew, apart      time.Duration
+		sum              float64
+		wrong, needsSkew int
+	}{
+		{"no skew", 0, 2 * ms, 89, 1, 0},
+		{"within the skew", 3 * ms, 2 * ms, 89, 0, 1},
+		{"beyond the skew", 3 * ms, 3 * ms, 89, 1, 0},
+		{"a sum that no choice of samples reaches", 3 * ms, 2 * ms, 88.5, 1, 0},
+		{"true without it", 3 * ms, 2 * ms, 91, 0, 0},
+	} {
+		run := smallRun(t, asked(1950, "sum(load)", 0, c.sum, c.sum))
+		run.Skew, run.Truth[1].Phase = c.skew, c.apart
+		if r := Judge(run); r.Wrong != c.wrong || r.TrueBySkew != c.needsSkew {
+			t.Errorf("%s: %d wrong and %d true by skew, want %d and %d", c.name, r.Wrong, r.TrueBySkew, c.wrong, c.needsSkew)
+		}
+	}
+}
+
 func TestEachRule(t *testing.T) {
 	const sum, west = "sum(load)", `sum(load{feeder="west"})`
 	inf := math.Inf(1)

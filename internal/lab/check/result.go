@@ -25,6 +25,9 @@ type Result struct {
 	// Explained counts the replies whose sensors' reports were checked one by one.
 	Explained int `json:"explained"`
 
+	// TrueBySkew counts the replies that would be wrong, or drop a sensor, if the field had one clock.
+	TrueBySkew int `json:"true_by_skew"`
+
 	// Failed counts queries that ended in an error, with no reply to judge.
 	Failed    int `json:"failed"`
 	Wrong     int `json:"wrong"`
@@ -77,6 +80,9 @@ func (j *judge) result() *Result {
 	for i := range j.trials {
 		t := &j.trials[i]
 		r.count(t)
+		if t.needsSkew {
+			r.TrueBySkew++
+		}
 		if t.question == nil || t.excused || t.Sent < j.WarmUp {
 			continue
 		}
@@ -141,6 +147,9 @@ func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "replies    %d queries: %d answers, %d refusals, %d errors; %d explained\n", r.Queries, r.Answers, r.Refusals, r.Failed, r.Explained)
 	fmt.Fprintf(&text, "promises   %d wrong, %d late, %d stale, %d backwards, %d dropped\n", r.Wrong, r.Late, r.Stale, r.Backwards, r.Dropped)
+	if r.TrueBySkew > 0 {
+		fmt.Fprintf(&text, "skew       %d replies would be wrong, or drop a sensor, if the field had one clock\n", r.TrueBySkew)
+	}
 	fmt.Fprintf(&text, "refusals   %d bad after the warm-up; worst class %.2f%% good (%d%% needed); %d of %d new queries good (%d%% needed)\n",
 		r.BadRefusals, 100*r.WorstClass, goodPercentInClass, r.New.Good, r.New.Queries, goodPercentOfNew)
 	for _, c := range r.FailingClasses[:min(len(r.FailingClasses), mostClasses)] {

@@ -24,6 +24,9 @@ type Run struct {
 	// ClockError is the most that the clock of Records can differ from the field's. It is zero on one machine.
 	// It widens the windows in which truth and faults are looked for, and never excuses a late or backward reply.
 	ClockError time.Duration
+	// Skew is the most that two field machines' clocks differ. A reply that is false on a single time line is heard
+	// again, with each sample allowed to outlast its time by that much.
+	Skew time.Duration
 }
 
 // Record is one query as its client saw it.

@@ -18,6 +18,9 @@ func (s span) covers(inner span, doubt float64) bool {
 	return s.low <= inner.low+doubt && inner.high-doubt <= s.high
 }
 
+// either is a span that anything covering s, or covering other, covers too. Its low end may be above its high end.
+func (s span) either(other span) span { return span{max(s.low, other.low), min(s.high, other.high)} }
+
 // clamp stands in for a bad reading. Any value within the limits will do, as a reply must then hold them all.
 func (s span) clamp(v float64) float64 {
 	if v >= s.low {

@@ -15,6 +15,9 @@ type sweep struct {
 	tracks []*track
 	due    cohortHeap
 	old    []float64
+	// For skew after a sample is taken, pick chooses between it and the one before.
+	skew time.Duration
+	pick func(a, b float64) float64
 }
 
 // track is one group's part of a sweep. Its slices run parallel to sensors.
@@ -37,8 +40,8 @@ type cohort struct {
 }
 
 // newSweep prepares q's sensors. For a count, limits are all that will be asked about.
-func (j *judge) newSweep(q *question, groups []group, limits []float64) *sweep {
-	s := &sweep{}
+func (j *judge) newSweep(q *question, groups []group, limits []float64, skew time.Duration, pick func(a, b float64) float64) *sweep {
+	s := &sweep{skew: skew, pick: pick}
 	for _, g := range groups {
 		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
 		cohorts := j.cohorts(t)
@@ -68,14 +71,14 @@ func (j *judge) cohorts(t *track) []*cohort {
 	return cohorts
 }
 
-// nextChange is when the next sample is taken.
+// nextChange is when a value may next change.
 func (s *sweep) nextChange() time.Duration { return s.due[0].next }
 
 // advance brings every sensor to the sample that is current at now.
 func (s *sweep) advance(now time.Duration) {
 	for s.nextChange() <= now {
 		c := s.due[0]
-		k := sampleAt(now, c.phase, c.period)
+		k, lingering := sampleAt(now, c.phase, c.period), sampleAt(now-s.skew, c.phase, c.period)
 		values := c.track.values[c.first : c.first+len(c.series)]
 		var old []float64
 		if c.sampled {
@@ -83,10 +86,13 @@ func (s *sweep) advance(now time.Duration) {
 			old = s.old
 		}
 		for i, series := range c.series {
-			values[i] = c.track.limits[c.first+i].clamp(series.At(k))
+			limits := c.track.limits[c.first+i]
+			if values[i] = limits.clamp(series.At(k)); lingering != k {
+				values[i] = s.pick(values[i], limits.clamp(series.At(lingering)))
+			}
 		}
 		c.track.gauge.update(c.number, old, values)
-		c.sampled, c.next = true, c.phase+time.Duration(k+1)*c.period
+		c.sampled, c.next = true, c.phase+min(time.Duration(k+1)*c.period, time.Duration(lingering+1)*c.period+s.skew)
 		heap.Fix(&s.due, 0)
 	}
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 // hearing judges the trials that can share one sweep.
 type hearing struct {
 	*judge
+	// With skew, sweep takes the higher of two samples that may be current, and lower the lower. Without, they are one.
 	*sweep
+	lower *sweep
 	// unknown caches, for each track, the places of the sensors that some circumstances put out of reach.
 	unknown map[circumstances][][]int32
 }
@@ -79,31 +82,58 @@ func (j *judge) hear(docket []*trial) {
 		}
 		limits = easiestFirst(q.test.operator, limits)
 	}
-	h := hearing{j, j.newSweep(q, groups, limits), map[circumstances][][]int32{}}
-	var open []*inquiry
+	exact := j.newSweep(q, groups, limits, 0, nil)
+	h := hearing{j, exact, exact, map[circumstances][][]int32{}}
+	var admitted, doubtful []*inquiry
 	for _, t := range docket {
-		start := t.Sent - j.ClockError
+		if in := h.admit(t); in != nil {
+			admitted = append(admitted, in)
+		}
+	}
+	h.search(admitted)
+	for _, in := range admitted {
+		if in.best < holdsSilent && j.Skew > 0 {
+			doubtful = append(doubtful, in)
+		} else {
+			h.convict(in)
+		}
+	}
+	if doubtful == nil {
+		return
+	}
+	h.sweep, h.lower = j.newSweep(q, groups, limits, j.Skew, math.Max), j.newSweep(q, groups, limits, j.Skew, math.Min)
+	h.search(doubtful)
+	for _, in := range doubtful {
+		in.needsSkew = in.best >= holdsSilent
+		h.convict(in)
+	}
+}
+
+// search looks for an instant for each inquiry. They come in order of sending.
+func (h hearing) search(inquiries []*inquiry) {
+	var open []*inquiry
+	for _, in := range inquiries {
+		start := in.Sent - h.ClockError
 		open = h.pursue(open, start)
-		h.advance(start)
-		if in := h.admit(t); in != nil && !h.try(in, start) {
+		h.moveTo(start)
+		if !h.try(in, start) {
 			open = append(open, in)
 		}
 	}
 	h.pursue(open, never)
 }
 
+func (h hearing) moveTo(now time.Duration) {
+	h.advance(now)
+	h.lower.advance(now)
+}
+
 // pursue tries the open inquiries at every change of the truth up to until, and returns those still open.
 func (h hearing) pursue(open []*inquiry, until time.Duration) []*inquiry {
 	for len(open) > 0 && h.nextChange() <= until {
 		now := h.nextChange()
-		h.advance(now)
-		open = slices.DeleteFunc(open, func(in *inquiry) bool {
-			if now > in.Received+h.ClockError {
-				h.convict(in)
-				return true
-			}
-			return h.try(in, now)
-		})
+		h.moveTo(now)
+		open = slices.DeleteFunc(open, func(in *inquiry) bool { return now > in.Received+h.ClockError || h.try(in, now) })
 	}
 	return open
 }
@@ -121,20 +151,27 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 	test := in.question.test
 	for i, t := range h.tracks {
 		truth, doubt := t.gauge.read(test)
-		if exact := (span{truth, truth}); !claimed(&in.claims[i]).covers(exact, doubt) {
+		other, _ := h.lower.tracks[i].gauge.read(test)
+		if exact := (span{truth, truth}); !claimed(&in.claims[i]).covers(exact.either(span{other, other}), doubt) {
 			return nothingHolds, objection{t.name(), exact}
 		}
 	}
 	for i, sensor := range in.explained {
 		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.Sensors[sensor], &h.Truth[sensor]
-		v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(sampleAt(now, truth.Phase, spec.Period)))
-		if v < e.Low || e.High < v {
-			return nothingHolds, objection{e.Sensor, span{v, v}}
+		at := func(t time.Duration) span {
+			v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(sampleAt(t, truth.Phase, spec.Period)))
+			return span{v, v}
+		}
+		if said := (span{e.Low, e.High}); !said.covers(at(now), 0) && !said.covers(at(now-h.skew), 0) {
+			return nothingHolds, objection{e.Sensor, at(now)}
 		}
 	}
 	if c := h.faults.silence(in.trial); c.faults != "" {
 		for i, places := range h.outOfReach(c) {
 			least := h.tracks[i].withUnknown(places, test)
+			if h.skew > 0 {
+				least = least.either(h.lower.tracks[i].withUnknown(places, test))
+			}
 			if !claimed(&in.claims[i]).covers(least, least.rounding()) {
 				return holdsTruth, objection{h.tracks[i].name(), least}
 			}
@@ -186,8 +223,9 @@ func (h hearing) convict(in *inquiry) {
 		h.offences.add(in.trial, wrong, "true at no instant of its window; at %v %s was %.10g", in.bestAt, f.about, f.span.low)
 	case holdsTruth:
 		h.offences.add(in.trial, dropped, "with its unreachable sensors at their limits, %s is at least %v", f.about, f.span)
-	default:
+	case holdsSilent:
 		h.offences.add(in.trial, badRefusal, "the yardstick for %s is %v, of width %.6g", f.about, f.span, f.span.width())
+	case holdsAll:
 	}
 }
 
