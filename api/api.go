@@ -38,6 +38,9 @@ const (
 	MaxDeadlineMs = 60_000
 )
 
+// MaxRequestBytes is the length of the longest request that a server reads, as JSON.
+const MaxRequestBytes = 64 << 10
+
 // Request is one question.
 type Request struct {
 	Query string `json:"query"`

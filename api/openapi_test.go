@@ -34,6 +34,9 @@ func TestServerMatchesItsDescription(t *testing.T) {
 		d.call(t, 200, "POST /v1/query", `{"deadline_ms": 2000, `+question+`}`)
 	}
 	d.call(t, 400, "POST /v1/query", `{"query": "sum(nothing)", "accuracy": 1, "deadline_ms": 200}`)
+	if lines := d.call(t, 200, "POST /v1/stream", `7 0 {"query": "max(load)", "accuracy": 1e9, "deadline_ms": 2000}`); !strings.HasPrefix(lines, "7 200 {") {
+		t.Errorf("want a reply with its tag, got %s", lines)
+	}
 
 	d.call(t, 200, "PUT /v1/out-of-service/temperature-0", `{"reason": "under repair"}`)
 	exact := `{"query": "sum(temperature)", "accuracy": 0, "deadline_ms": 2000`
@@ -131,6 +134,8 @@ func newRequest(t *testing.T, url, line, body string) *http.Request {
 	request.Header.Set("Content-Type", "text/csv")
 	if strings.HasPrefix(body, "{") {
 		request.Header.Set("Content-Type", "application/json")
+	} else if path == "/v1/stream" {
+		request.Header.Set("Content-Type", "text/plain")
 	}
 	return request
 }

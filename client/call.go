@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 
 	"halden.example/bracket/api"
 )
@@ -22,8 +20,8 @@ const maxErrorBytes = 64 << 10
 // after any failure of a GET, and otherwise when the connection was not made or the server said 503.
 func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	var failures []error
-	for _, s := range c.healthiestFirst() {
-		data, err := c.call(ctx, s, method, path, body)
+	for _, s := range c.brief.healthiestFirst() {
+		data, err := c.calls.call(ctx, s.url+path, method, body)
 		if err == nil || isMistake(err) {
 			return data, err
 		}
@@ -37,11 +35,17 @@ func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]
 
 // CallServer is Call on one server, given by its index in Servers.
 func (c *Client) CallServer(ctx context.Context, index int, method, path string, body []byte) ([]byte, error) {
-	return c.call(ctx, c.servers[index], method, path, body)
+	return c.calls.call(ctx, c.brief.servers[index].url+path, method, body)
 }
 
-func (c *Client) call(ctx context.Context, s *server, method, path string, body []byte) ([]byte, error) {
-	response, err := c.send(ctx, s, method, path, body)
+// caller makes HTTP requests with the client's token.
+type caller struct {
+	transport *http.Transport
+	header    http.Header
+}
+
+func (c caller) call(ctx context.Context, url, method string, body []byte) ([]byte, error) {
+	response, err := c.send(ctx, url, method, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -49,16 +53,9 @@ func (c *Client) call(ctx context.Context, s *server, method, path string, body 
 	return io.ReadAll(response.Body)
 }
 
-func (c *Client) healthiestFirst() []*server {
-	first := c.nextTurn()
-	servers := slices.Concat(c.servers[first:], c.servers[:first])
-	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(a.health(), b.health()) })
-	return servers
-}
-
 // send returns a response only if it is a success.
-func (c *Client) send(ctx context.Context, s *server, method, path string, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, s.url+path, bytes.NewReader(body))
+func (c caller) send(ctx context.Context, url, method string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return nil, err
 	}
@@ -68,14 +65,19 @@ func (c *Client) send(ctx context.Context, s *server, method, path string, body 
 		return response, err
 	}
 	defer response.Body.Close()
-	failure := &serverError{status: response.StatusCode}
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&failure.cause) != nil || failure.cause.Code == "" {
-		return nil, fmt.Errorf("unexpected response %q", response.Status)
+	complaint, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // A broken one is not JSON.
+	return nil, errorOf(response.StatusCode, complaint)
+}
+
+func errorOf(status int, body []byte) error {
+	failure := &serverError{status: status}
+	if json.Unmarshal(body, &failure.cause) != nil || failure.cause.Code == "" {
+		return fmt.Errorf("unexpected response: %d %s", status, http.StatusText(status))
 	}
-	if response.StatusCode < http.StatusInternalServerError {
-		return nil, &failure.cause
+	if status < http.StatusInternalServerError {
+		return &failure.cause
 	}
-	return nil, failure
+	return failure
 }
 
 // serverError is a 5xx response: another server may do better.
@@ -93,9 +95,11 @@ func isMistake(err error) bool {
 }
 
 func hadNoEffect(err error) bool {
-	if failure, ok := errors.AsType[*serverError](err); ok {
-		return failure.status == http.StatusServiceUnavailable
-	}
 	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial"
+	return ok && failure.Op == "dial" || isUnready(err)
+}
+
+func isUnready(err error) bool {
+	failure, ok := errors.AsType[*serverError](err)
+	return ok && failure.status == http.StatusServiceUnavailable
 }

@@ -8,23 +8,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"halden.example/bracket/internal/socket"
-)
-
-const (
-	connectTimeout = 2 * time.Second
-	// A connection that has been quiet for this long is pinged, and is closed if as long again passes.
-	// Otherwise one that a partition has left backing off would stay in use after the network heals.
-	pingAfter = time.Second
 )
 
 // Config says where a cluster is and how to get in.
@@ -36,16 +27,16 @@ type Config struct {
 	Token string
 	// CAFile is the PEM file of the site's certificate authority. If empty, the system's authorities are trusted.
 	CAFile string
+	// NoStream sends each query as a POST /v1/query, which costs several times as much.
+	// It is for a proxy that cannot pass a request and its response at the same time.
+	NoStream bool
 }
 
 // Client is safe for concurrent use. Share one, since it learns which servers are well.
 type Client struct {
-	servers     []*server
-	turn        atomic.Uint32
-	recoveredAt atomic.Int64 // since processStart
-	header      http.Header
-	transport   *http.Transport
-	changes     broadcast
+	// Queries whose replies may be megabytes long have connections of their own, so that they hold up no others.
+	brief, lengthy *pool
+	calls          caller
 
 	stop     context.CancelFunc
 	monitors sync.WaitGroup
@@ -60,61 +51,56 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{
-		header:    http.Header{"Content-Type": {"application/json"}},
-		transport: newTransport(trust),
-	}
-	if config.Token != "" {
-		c.header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
-	}
+	var urls []string
 	for _, address := range config.Servers {
 		base, err := baseURL(address, config.CAFile != "")
 		if err != nil {
 			return nil, err
 		}
-		c.servers = append(c.servers, newServer(base, &c.changes))
+		urls = append(urls, base)
 	}
-	// Short-lived clients must not all start on the first server.
-	c.turn.Store(uint32(time.Now().UnixMicro() % int64(len(c.servers))))
+	header := http.Header{"Content-Type": {"application/json"}}
+	if config.Token != "" {
+		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
+	}
 	ctx, stop := context.WithCancel(context.Background())
-	c.stop = stop
-	for _, s := range c.servers {
-		c.monitors.Go(func() { s.monitor(ctx, c.transport) })
+	c := &Client{calls: caller{callTransport(trust), header}, stop: stop}
+	streams := caller{streamTransport(trust), header}
+	carry := func(s *server) carrier {
+		c.monitors.Go(func() { s.monitor(ctx) })
+		if config.NoStream {
+			return &posts{ctx: ctx, caller: c.calls, server: s}
+		}
+		return &streamer{ctx: ctx, caller: streams, server: s}
 	}
+	c.brief, c.lengthy = newPool(urls, carry), newPool(urls, carry)
 	return c, nil
+}
+
+// Connect opens the connections, so that the first queries need not spend their deadlines on that. It is optional.
+// It returns once every server has replied or failed, or when ctx ends.
+func (c *Client) Connect(ctx context.Context) {
+	var checks sync.WaitGroup
+	for _, s := range slices.Concat(c.brief.servers, c.lengthy.servers) {
+		checks.Go(func() { _ = s.carrier.check(ctx) }) // A server that is down is left for the queries to find.
+	}
+	checks.Wait()
 }
 
 // Close releases the client's goroutines and connections.
 func (c *Client) Close() {
 	c.stop()
 	c.monitors.Wait()
-	c.transport.CloseIdleConnections()
+	c.calls.transport.CloseIdleConnections()
 }
 
 // Servers returns each server's base URL, in the order given.
 func (c *Client) Servers() []string {
-	urls := make([]string, len(c.servers))
-	for i, s := range c.servers {
+	urls := make([]string, len(c.brief.servers))
+	for i, s := range c.brief.servers {
 		urls[i] = s.url
 	}
 	return urls
-}
-
-// newTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
-func newTransport(trust *tls.Config) *http.Transport {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	return &http.Transport{
-		Protocols:           &protocols,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter},
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     trust,
-		TLSHandshakeTimeout: connectTimeout,
-		// Under HTTP/2 this means one dial at a time. Another connection is still opened when one is full.
-		MaxConnsPerHost:    1,
-		DisableCompression: true,
-	}
 }
 
 func trusting(caFile string) (*tls.Config, error) {

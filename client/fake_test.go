@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/tagged"
 )
 
 var (
@@ -29,6 +32,7 @@ type fake struct {
 	reply      atomic.Pointer[api.Reply]
 	delay      atomic.Int64
 	queries    atomic.Int64
+	streams    atomic.Int64
 	deadlineMs atomic.Int64 // of the last query
 	running    sync.RWMutex
 	paused     bool
@@ -72,19 +76,49 @@ func (c pausableConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch r.URL.Path {
-	case "/readyz":
-		if f.reply.Load().Reason == api.NoQuorum {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-	case "/v1/query":
-		var request api.Request
-		_ = json.NewDecoder(r.Body).Decode(&request)
+// respond takes an empty request as a health check.
+func (f *fake) respond(body []byte) (int, []byte) {
+	if len(body) == 0 && f.reply.Load().Reason == api.NoQuorum {
+		return http.StatusServiceUnavailable, []byte(`{"code":"unavailable"}`)
+	}
+	var request api.Request
+	if json.Unmarshal(body, &request) == nil {
 		f.queries.Add(1)
 		f.deadlineMs.Store(int64(request.DeadlineMs))
 		time.Sleep(time.Duration(f.delay.Load()))
-		_ = json.NewEncoder(w).Encode(f.reply.Load())
+	}
+	reply, _ := json.Marshal(f.reply.Load())
+	return http.StatusOK, reply
+}
+
+func (f *fake) stream(w http.ResponseWriter, r *http.Request) {
+	f.streams.Add(1)
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex()
+	var writing sync.Mutex
+	var responses sync.WaitGroup
+	for lines := bufio.NewScanner(r.Body); lines.Scan(); {
+		line, _ := tagged.Parse([]byte(lines.Text()))
+		responses.Go(func() {
+			status, body := f.respond(line.Body)
+			writing.Lock()
+			defer writing.Unlock()
+			_, _ = w.Write(tagged.Line{Tag: line.Tag, Number: int64(status), Body: body}.Append(nil))
+			_ = control.Flush()
+		})
+	}
+	responses.Wait()
+}
+
+func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/readyz", "/v1/query":
+		request, _ := io.ReadAll(r.Body)
+		status, body := f.respond(request)
+		w.WriteHeader(status)
+		_, _ = w.Write(body)
+	case "/v1/stream":
+		f.stream(w, r)
 	case "/v1/watch":
 		for r.Context().Err() == nil {
 			data, _ := json.Marshal(f.reply.Load())
@@ -117,6 +151,7 @@ func unstarted(tb testing.TB, handler http.Handler) *httptest.Server {
 	tb.Helper()
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	tb.Cleanup(server.Close)
 	return server
@@ -129,7 +164,7 @@ func connect(tb testing.TB, config Config) *Client {
 		tb.Fatal(err)
 	}
 	tb.Cleanup(c.Close)
-	c.turn.Store(uint32(len(config.Servers) - 1))
+	c.brief.turn.Store(uint32(len(config.Servers) - 1))
 	return c
 }
 

@@ -35,12 +35,16 @@ func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, er
 	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
 		deadline = sooner
 	}
-	reply, err := newRace(c, request, deadline).run(ctx)
+	servers := c.brief
+	if request.Explain || request.List {
+		servers = c.lengthy
+	}
+	reply, err := newRace(servers, request, deadline).run(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if reply == nil {
-		return nil, &RefusalError{Reply: api.NoServerReply(), Cause: c.faults()}
+		return nil, &RefusalError{Reply: api.NoServerReply(), Cause: servers.faults()}
 	}
 	return onlyAnswer(reply)
 }
@@ -62,17 +66,10 @@ func (c *Client) Ask(ctx context.Context, request api.Request) (*api.Reply, erro
 	return reply, err
 }
 
-var errSilent = errors.New("no reply in time")
-
-func (c *Client) faults() error {
-	var faults []error
-	for _, s := range c.servers {
-		if fault := s.fault.Load(); fault != nil && s.health() != ready {
-			faults = append(faults, *fault)
-		}
+func decodeReply(data []byte) (*api.Reply, error) {
+	reply := new(api.Reply)
+	if err := reply.UnmarshalJSON(data); err != nil || (reply.Status != api.Answer && reply.Status != api.Refusal) {
+		return nil, fmt.Errorf("not a Bracket reply: %.80q", data)
 	}
-	if len(faults) == 0 {
-		return errSilent
-	}
-	return errors.Join(faults...)
+	return reply, nil
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halden.example/bracket/api"
 )
 
@@ -32,7 +34,7 @@ func TestSlowRepliesAreSpreadAndNotHedged(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, f := range fakes {
 		f.delay.Store(int64(100 * time.Millisecond))
-		c.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
+		c.brief.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
 	}
 	for range 6 {
 		mustAnswer(t, c)
@@ -63,7 +65,7 @@ func TestFailsOverFromASickServer(t *testing.T) {
 
 func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.servers[1].checkTime = time.Minute
+	c.brief.servers[1].checkTime = time.Minute
 	fakes[0].pause()
 	mustAnswer(t, c)
 	if left := fakes[1].deadlineMs.Load(); left >= int64(aQuestion.DeadlineMs) {
@@ -83,6 +85,47 @@ func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	}
 }
 
+func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	c.brief.servers[0].checkTime = time.Minute
+	ask := func() {
+		var queries errgroup.Group
+		for range 100 {
+			queries.Go(func() error {
+				_, err := c.Query(t.Context(), aQuestion)
+				return err
+			})
+		}
+		if err := queries.Wait(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ask()
+	fakes[0].CloseClientConnections()
+	ask()
+	if got := fakes[0].streams.Load(); got != 2 {
+		t.Errorf("%d streams were opened, want 2", got)
+	}
+}
+
+func TestNoStreamFailsOverToo(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	fakes[0].kill()
+	fakes[1].pause()
+	got := mustAnswer(t, connect(t, Config{Servers: c.Servers(), NoStream: true}))
+	if got.Version != 2 || fakes[2].streams.Load() != 0 {
+		t.Errorf("answered by server %d, with %d streams", got.Version, fakes[2].streams.Load())
+	}
+}
+
+func TestOversizedRequestIsNotSent(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	_, err := c.Query(t.Context(), api.Request{Query: strings.Repeat("x", api.MaxRequestBytes), DeadlineMs: 1000})
+	if mistake, ok := errors.AsType[*api.Error](err); !ok || mistake.Code != "body_too_large" || fakes[0].streams.Load() != 0 {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestWaitsOutAnElection(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for _, f := range fakes {
@@ -96,7 +139,7 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, width := range []float64{9, 4, 7} {
 		fakes[i].reply.Store(refusal(api.Overloaded, width))
-		c.servers[i].checkTime = time.Minute
+		c.brief.servers[i].checkTime = time.Minute
 	}
 	if got := mustRefuse(t, c, 10_000).Reply; got.High != 4 {
 		t.Errorf("got %+v", got)
@@ -105,7 +148,7 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 
 func TestRefusalAboutSensorsIsFinal(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.servers[0].checkTime = time.Minute
+	c.brief.servers[0].checkTime = time.Minute
 	fakes[0].reply.Store(refusal(api.Unreachable, 9))
 	if got := mustRefuse(t, c, 10_000).Reply; got.Reason != api.Unreachable || fakes[1].queries.Load() != 0 {
 		t.Errorf("got %+v after %d retries", got, fakes[1].queries.Load())
@@ -123,17 +166,18 @@ func TestNoServerIsUnbounded(t *testing.T) {
 }
 
 func TestTokenAndAuthority(t *testing.T) {
+	f := new(fake)
+	f.reply.Store(&anAnswer)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/query" && r.Header.Get("Authorization") != "Bearer secret" {
+		if r.Header.Get("Authorization") != "Bearer secret" {
 			w.WriteHeader(http.StatusUnauthorized)
 			_ = json.NewEncoder(w).Encode(api.Error{Code: "unauthorized", Message: "unknown token"})
 			return
 		}
-		_ = json.NewEncoder(w).Encode(anAnswer)
+		f.ServeHTTP(w, r)
 	}))
-	server.EnableHTTP2 = true
 	server.StartTLS()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	authority := filepath.Join(t.TempDir(), "ca.pem")
 	if err := os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
 		t.Fatal(err)

@@ -2,33 +2,11 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"net/http"
 	"slices"
 	"time"
 
 	"halden.example/bracket/api"
-)
-
-const (
-	// returnMargin is the most that is kept back from a deadline for a timer that fires late.
-	// It is small, so that a server which is a little behind with its own refusal still comes first.
-	returnMargin = 5 * time.Millisecond
-	// hopelessMargin is kept back instead while no ready server has the query, and half of it once a server has failed
-	// the query. Many queries then end on their timers, and among thousands some timers are much later than usual.
-	hopelessMargin = 50 * time.Millisecond
-	// recoveryMargin is kept back from when all servers are down until recoveryTime after one is back.
-	// Connecting anew for thousands of queries holds up this process's timers.
-	recoveryMargin, recoveryTime = 200 * time.Millisecond, 2 * time.Second
-	// retryPause is the least time between two rounds of the servers.
-	retryPause = 20 * time.Millisecond
-	// After an outage of longOutage, thousands of queries may be waiting. Each then waits up to a further
-	// quarter of its time, and at most maxStagger, so that they do not swamp the first server back, or this process.
-	longOutage, maxStagger = 500 * time.Millisecond, time.Second
 )
 
 // standing is where one server stands in one race.
@@ -37,7 +15,7 @@ type standing uint8
 const (
 	untried standing = iota
 	running
-	failed     // may be tried again after a pause
+	failed     // is tried again only once it is ready
 	overloaded // asking again would only add to the load
 )
 
@@ -49,97 +27,46 @@ type outcome struct {
 
 // race is one query's tour of the servers. It keeps one request running on the healthiest server to be had.
 type race struct {
-	client   *Client
+	pool     *pool
 	request  api.Request
 	deadline time.Time
+	allowed  time.Duration
 	first    int
 	standing []standing
 	outcomes chan outcome
+	sent     bool
 	best     *api.Reply // the tightest refusal so far
-	// troubled is set once a server has failed the query, or none was ready for it.
-	troubled, staggered bool
 }
 
-func newRace(c *Client, request api.Request, deadline time.Time) *race {
+func newRace(p *pool, request api.Request, deadline time.Time) *race {
 	return &race{
-		client: c, request: request, deadline: deadline, first: c.nextTurn(),
-		standing: make([]standing, len(c.servers)),
-		outcomes: make(chan outcome, len(c.servers)),
+		pool: p, request: request, deadline: deadline, allowed: time.Until(deadline), first: p.nextTurn(),
+		standing: make([]standing, len(p.servers)),
+		outcomes: make(chan outcome, len(p.servers)),
 	}
-}
-
-// recovering reports whether every server is down, or lately was.
-func (c *Client) recovering() bool {
-	now := int64(time.Since(processStart))
-	if !slices.ContainsFunc(c.servers, func(s *server) bool { return s.health() != down }) {
-		c.recoveredAt.Store(now + int64(recoveryTime))
-	}
-	return now < c.recoveredAt.Load()
-}
-
-var processStart = time.Now()
-
-// nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
-func (c *Client) nextTurn() (i int) {
-	for range c.servers {
-		i = int(c.turn.Add(1) % uint32(len(c.servers)))
-		if c.servers[i].health() == ready {
-			break
-		}
-	}
-	return i
 }
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
-	// Requests that lose the race end with it.
-	attempts, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	left := time.Until(r.deadline)
-	margin, recovering := min(hopelessMargin, left/4), r.client.recovering()
-	if recovering {
-		margin = min(recoveryMargin, left*2/5)
-	}
-	expiry := time.NewTimer(left - margin)
-	defer expiry.Stop()
-	closing := false
-	var pause <-chan time.Time
+	r.pool.races.Add(1)
+	defer r.pool.races.Add(-1)
+	closing := time.NewTimer(r.allowed)
+	defer closing.Stop()
 	for {
-		changed := r.client.changes.next()
-		if stagger := r.stagger(left); stagger > 0 {
-			changed, pause = nil, time.After(stagger)
-		} else if !r.advance(attempts) {
-			if closing {
-				return r.lastLook()
-			}
-			if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
-				return r.best, nil
-			}
-			if r.troubled = true; pause == nil {
-				pause = time.After(max(retryPause, min(time.Until(r.deadline)/8, 10*retryPause)))
-			}
+		changed := r.pool.changes.next()
+		holder := r.advance()
+		if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
+			return r.best, nil
 		}
+		closing.Reset(time.Until(r.deadline) - r.margin(holder))
 		select {
 		case o := <-r.outcomes:
 			if r.settles(o) {
 				return o.reply, o.err
 			}
-			if r.best != nil && r.msLeft() < api.MinDeadlineMs && !slices.Contains(r.standing, running) {
-				return r.best, nil // too late for another server to do better
-			}
 		case <-changed:
-		case <-pause:
-			pause = nil
-			r.forgive()
-		case <-expiry.C:
-			if closing || recovering || r.client.recovering() {
-				return r.lastLook()
-			}
-			closing = true
-			if margin /= 2; !r.troubled {
-				margin = min(returnMargin, left/10)
-			}
-			expiry.Reset(time.Until(r.deadline) - margin)
+		case <-closing.C:
+			return r.lastLook()
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 				return r.lastLook()
@@ -149,15 +76,14 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	}
 }
 
-// stagger is how long to hold the query back, once, now that a server is ready again after a long outage.
-func (r *race) stagger(allowed time.Duration) time.Duration {
-	left := time.Until(r.deadline)
-	if !r.troubled || r.staggered || allowed-left < longOutage && !r.client.recovering() || slices.Contains(r.standing, running) ||
-		!slices.ContainsFunc(r.client.servers, func(s *server) bool { return s.health() == ready }) {
-		return 0
+// margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
+// While a ready server owes the only reply, it is well inside that server's own margin, so that the reply comes first.
+// Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
+func (r *race) margin(holder health) time.Duration {
+	if holder == ready && r.best == nil {
+		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
-	r.staggered = true
-	return rand.N(max(1, min(left/4, maxStagger)))
+	return min(r.allowed/4, 50*time.Millisecond)
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.
@@ -170,54 +96,58 @@ func (r *race) lastLook() (*api.Reply, error) {
 	return r.best, nil
 }
 
-func (r *race) msLeft() int {
-	return int(time.Until(r.deadline).Round(time.Millisecond).Milliseconds())
-}
-
 // advance sends the query to a server that is healthier than any that has it, if there is one.
-// It reports whether a ready server now has the query.
-func (r *race) advance(ctx context.Context) bool {
-	toBeat := down
-	// One refusal is enough. After an outage, thousands of queries would all fetch theirs at once.
-	if r.best != nil || r.troubled && r.client.recovering() {
-		toBeat = unready
-	}
-	choice, choiceHealth := -1, down
+// It returns the best health among those that now have it, or down.
+func (r *race) advance() health {
+	holder, choice, choiceHealth := down, -1, down
 	for offset := range r.standing {
 		i := (r.first + offset) % len(r.standing)
-		s := r.client.servers[i]
+		s := r.pool.servers[i]
 		h := s.health()
 		if h != ready {
 			s.attend()
 		}
+		// One refusal is enough, so only a query that has none goes to a server that is not ready.
+		willing := r.standing[i] == untried && r.best == nil || r.standing[i] != overloaded && h == ready
 		if r.standing[i] == running {
-			toBeat = min(toBeat, h)
-		} else if r.standing[i] == untried && h < choiceHealth {
+			holder = min(holder, h)
+		} else if willing && h < choiceHealth {
 			choice, choiceHealth = i, h
 		}
 	}
-	if choiceHealth >= toBeat {
-		return toBeat == ready
+	if choiceHealth >= holder || !r.send(choice) {
+		return holder
 	}
-	r.standing[choice] = running
+	return choiceHealth
+}
+
+// send reports false if a refusal is in hand, and it is too late for another server to do better.
+func (r *race) send(server int) bool {
+	left := time.Until(r.deadline)
+	if r.sent {
+		// A server keeps less back from a shorter deadline, so its reply could miss the closing time.
+		left -= r.margin(ready)
+	}
+	leftMs := int(left.Round(time.Millisecond).Milliseconds())
+	if r.best != nil && leftMs < api.MinDeadlineMs {
+		return false
+	}
+	r.standing[server], r.sent = running, true
 	request := r.request
-	request.DeadlineMs = max(api.MinDeadlineMs, r.msLeft())
-	go func() {
-		reply, err := r.client.attempt(ctx, r.client.servers[choice], &request)
-		r.outcomes <- outcome{choice, reply, err}
-	}()
-	return choiceHealth == ready
+	request.DeadlineMs = max(api.MinDeadlineMs, leftMs)
+	r.pool.servers[server].ask(&request, func(reply *api.Reply, err error) { r.outcomes <- outcome{server, reply, err} })
+	return true
 }
 
 // settles records an outcome, and reports whether no other server could do better.
 func (r *race) settles(o outcome) bool {
-	r.standing[o.server], r.troubled = failed, true
+	r.standing[o.server] = failed
 	if o.err != nil {
 		return isMistake(o.err)
 	}
 	if o.reply.Reason == api.Overloaded {
 		// One that comes late was the leader's, which every server shares. A second try would only add to its load.
-		if r.msLeft() < r.request.DeadlineMs/2 && r.best == nil && !slices.Contains(r.standing, running) {
+		if time.Until(r.deadline) < r.allowed/2 && r.best == nil && !slices.Contains(r.standing, running) {
 			return true
 		}
 		r.standing[o.server] = overloaded
@@ -228,56 +158,4 @@ func (r *race) settles(o outcome) bool {
 		r.best = o.reply
 	}
 	return false
-}
-
-func (r *race) forgive() {
-	for i, s := range r.standing {
-		if s == failed {
-			r.standing[i] = untried
-		}
-	}
-}
-
-// attempt asks one server, and updates its health from what comes back.
-func (c *Client) attempt(ctx context.Context, s *server, request *api.Request) (*api.Reply, error) {
-	s.owed.Add(1)
-	defer s.owed.Add(-1)
-	s.attend()
-	reply, err := c.post(ctx, s, request)
-	if err != nil && !isMistake(err) {
-		if ctx.Err() == nil {
-			s.fail(down, err)
-		}
-		return nil, err
-	}
-	s.replies.Add(1)
-	if err == nil && reply.Reason == api.NoQuorum {
-		s.setHealth(unready)
-	}
-	return reply, err
-}
-
-func (c *Client) post(ctx context.Context, s *server, request *api.Request) (*api.Reply, error) {
-	body, err := json.Marshal(request)
-	if err != nil {
-		return nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"}
-	}
-	response, err := c.send(ctx, s, http.MethodPost, "/v1/query", body)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
-	if err != nil {
-		return nil, err
-	}
-	return decodeReply(data)
-}
-
-func decodeReply(data []byte) (*api.Reply, error) {
-	reply := new(api.Reply)
-	if err := reply.UnmarshalJSON(data); err != nil || (reply.Status != api.Answer && reply.Status != api.Refusal) {
-		return nil, fmt.Errorf("not a Bracket reply: %.80q", data)
-	}
-	return reply, nil
 }

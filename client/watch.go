@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
@@ -22,7 +21,6 @@ const (
 	// streamPatience is a little over two of the heartbeats that a server sends every 250 ms.
 	streamPatience = 600 * time.Millisecond
 	reconnectPause = 100 * time.Millisecond
-	maxEventBytes  = 1 << 30
 )
 
 var errNoQuorum = errors.New("the server has no quorum")
@@ -81,7 +79,7 @@ type watcher struct {
 }
 
 func (w *watcher) run(ctx context.Context) {
-	servers := w.client.healthiestFirst()
+	servers := w.client.brief.healthiestFirst()
 	for i := 0; ctx.Err() == nil; i++ {
 		s := servers[i%len(servers)]
 		err := w.follow(ctx, s)
@@ -117,13 +115,13 @@ func (w *watcher) follow(ctx context.Context, s *server) error {
 	defer cancel(nil)
 	silence := time.AfterFunc(streamPatience, func() { cancel(errSilent) })
 	defer silence.Stop()
-	response, err := w.client.send(ctx, s, http.MethodGet, w.path, nil)
+	response, err := w.client.calls.send(ctx, s.url+w.path, http.MethodGet, nil)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer response.Body.Close()
-	lines := bufio.NewScanner(&resettingReader{response.Body, silence})
-	lines.Buffer(nil, maxEventBytes)
+	lines := bufio.NewScanner(notingReader{response.Body, func() { silence.Reset(streamPatience) }})
+	lines.Buffer(nil, maxReplyBytes)
 	var event string
 	for lines.Scan() {
 		field, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
@@ -138,7 +136,7 @@ func (w *watcher) follow(ctx context.Context, s *server) error {
 			silence.Reset(streamPatience)
 		}
 	}
-	return cmp.Or(context.Cause(ctx), lines.Err(), errors.New("the server ended the stream"))
+	return cmp.Or(context.Cause(ctx), lines.Err(), errEnded)
 }
 
 func (w *watcher) handle(event string, data []byte) error {
@@ -164,16 +162,4 @@ func (w *watcher) handle(event string, data []byte) error {
 		return &failure
 	}
 	return nil
-}
-
-// resettingReader puts off a timer for as long as bytes keep coming.
-type resettingReader struct {
-	io.Reader
-	silence *time.Timer
-}
-
-func (r *resettingReader) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	r.silence.Reset(streamPatience)
-	return n, err
 }

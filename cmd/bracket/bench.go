@@ -17,6 +17,7 @@ type benchCommand struct {
 	trafficFlags
 	systemFlags
 	explainFlag
+	streamFlag
 }
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {
@@ -30,7 +31,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, system.Stop()) }()
-	sender, err := client.New(client.Config{Servers: system.URLs()})
+	sender, err := client.New(client.Config{Servers: system.URLs(), NoStream: c.NoStream})
 	if err != nil {
 		return err
 	}

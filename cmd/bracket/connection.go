@@ -12,10 +12,16 @@ type connectionFlags struct {
 	Server []string `env:"BRACKET_SERVER" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" placeholder:"HOST:PORT" help:"Every server's HTTP address. The default is the servers of 'bracket up'."`
 	Token  string   `env:"BRACKET_TOKEN" help:"Access token. Other users of this machine can see a flag, so prefer the variable."`
 	CA     string   `env:"BRACKET_CA" name:"ca" placeholder:"FILE" help:"The site's certificate authority."`
+	streamFlag
+}
+
+// streamFlag is embedded by every command that makes a client.
+type streamFlag struct {
+	NoStream bool `env:"BRACKET_NO_STREAM" help:"Send each query as a POST /v1/query, and not on a stream."`
 }
 
 func (f *connectionFlags) connect() (*client.Client, error) {
-	return client.New(client.Config{Servers: f.Server, Token: f.Token, CAFile: f.CA})
+	return client.New(client.Config{Servers: f.Server, Token: f.Token, CAFile: f.CA, NoStream: f.NoStream})
 }
 
 // call makes one request of whichever server can take it.

@@ -22,6 +22,11 @@ func NewCatalog(v *inventory.Inventory) *Catalog {
 // Inventory returns the inventory that the sets' members index.
 func (c *Catalog) Inventory() *inventory.Inventory { return c.inventory }
 
+// Remembers reports whether Resolve has this query's result at hand.
+func (c *Catalog) Remembers(text string, skipOutOfService bool) bool {
+	return c.cache.get(cacheKey{text: text, skip: skipOutOfService}) != nil
+}
+
 // Resolve parses a query and finds its sensors. Errors are *api.Error.
 func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error) {
 	if len(text) > maxTextBytes {

@@ -10,14 +10,12 @@ import (
 )
 
 // Ask implements httpapi.Engine.
-func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Token) (<-chan *api.Reply, func(), bool) {
+func (e *engine) Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) bool {
 	ask := node.Ask{Request: *request, Left: left, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget}
 	if e.tooStrainedFor(&ask) {
-		return nil, nil, false
+		return false
 	}
 	_, _ = ask.Resolve(e.Catalog()) // If the inventory has just changed, the engine finds that out again.
-	ticket, reply := e.issueTicket()
-	forget := func() { e.claim(ticket) }
 	queued := clock.Now()
 	select {
 	case e.asks <- func(now clock.Time) {
@@ -25,10 +23,9 @@ func (e *engine) Ask(request *api.Request, left time.Duration, who *registry.Tok
 			e.node.Ask(now, ticket, ask)
 		}
 	}:
-		return reply, forget, true
+		return true
 	default:
-		forget()
-		return nil, nil, false
+		return false
 	}
 }
 
@@ -46,22 +43,4 @@ func (e *engine) tooStrainedFor(ask *node.Ask) bool {
 func (e *engine) waitedSince(queued, now clock.Time) time.Duration {
 	e.askWait.Store(int64(now.Sub(queued)))
 	return now.Sub(queued)
-}
-
-func (e *engine) issueTicket() (uint64, chan *api.Reply) {
-	reply := make(chan *api.Reply, 1)
-	e.waiting.Lock()
-	defer e.waiting.Unlock()
-	e.waiting.lastTicket++
-	e.waiting.replies[e.waiting.lastTicket] = reply
-	return e.waiting.lastTicket, reply
-}
-
-// claim removes a ticket, and returns where its reply goes, or nil if nobody waits any more.
-func (e *engine) claim(ticket uint64) chan *api.Reply {
-	e.waiting.Lock()
-	defer e.waiting.Unlock()
-	reply := e.waiting.replies[ticket]
-	delete(e.waiting.replies, ticket)
-	return reply
 }

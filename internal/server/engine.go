@@ -2,11 +2,9 @@ package server
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/node"
@@ -38,12 +36,7 @@ type engine struct {
 
 	asks, inputs chan input
 	// events come from the cluster, which must never wait. They stay few, as each answers an election or a Confirm.
-	events  *mailbox.Box[input]
-	waiting struct {
-		sync.Mutex
-		replies    map[uint64]chan *api.Reply
-		lastTicket uint64
-	}
+	events *mailbox.Box[input]
 
 	catalog atomic.Pointer[query.Catalog]
 	grid    atomic.Pointer[node.Grid]
@@ -53,9 +46,7 @@ type engine struct {
 }
 
 func newEngine(ctx context.Context, self int) *engine {
-	e := &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input]()}
-	e.waiting.replies = map[uint64]chan *api.Reply{}
-	return e
+	return &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input]()}
 }
 
 func (e *engine) run() {

@@ -11,12 +11,7 @@ import (
 
 // The methods of node.Outputs run on the engine's goroutine, so none of them waits or encodes.
 
-func (s *server) Reply(ticket uint64, r *api.Reply) {
-	if waiter := s.engine.claim(ticket); waiter != nil {
-		waiter <- r
-	}
-}
-
+func (s *server) Reply(ticket uint64, r *api.Reply)  { s.handler.Settle(ticket, r) }
 func (s *server) ToPeer(server int, m *node.Message) { s.relay.send(server, m) }
 func (s *server) ToField(link uint64, d *wire.Down)  { s.hub.Send(link, d) }
 func (s *server) Confirm(token uint64)               { s.cluster.Confirm(token) }

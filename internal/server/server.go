@@ -172,7 +172,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		Handler:           s.handler,
 		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
+		IdleTimeout:       httpapi.IdleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		// Failed handshakes are the caller's to see, and would let anyone fill the log.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),

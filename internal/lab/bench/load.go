@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"runtime"
 	"runtime/debug"
 	"sort"
@@ -90,15 +89,10 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 }
 
 // connect reaches each server ahead of the load, so that the first queries do not all dial at once.
-// A server that is down is left for the queries to find.
 func (l *Load) connect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Until(l.Zero)/2)
 	defer cancel()
-	var calls sync.WaitGroup
-	for i := range l.Client.Servers() {
-		calls.Go(func() { _, _ = l.Client.CallServer(ctx, i, http.MethodGet, "/healthz", nil) })
-	}
-	calls.Wait()
+	l.Client.Connect(ctx)
 }
 
 // skipMissed lets a run start during its warm-up, without a burst of the queries that were due earlier.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxBodyBytes      = 64 << 10
+	maxBodyBytes      = api.MaxRequestBytes
 	maxInventoryBytes = 200 << 20
 )
 

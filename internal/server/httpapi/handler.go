@@ -23,8 +23,8 @@ import (
 type Engine interface {
 	// Catalog is of the inventory that the engine has now.
 	Catalog() *query.Catalog
-	// Ask queues a question, unless the engine is too far behind. The reply may never come. Call forget when done waiting.
-	Ask(request *api.Request, left time.Duration, who *registry.Token) (reply <-chan *api.Reply, forget func(), queued bool)
+	// Ask queues a question, unless the engine is too far behind. The reply goes to Handler.Settle, and may never come.
+	Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) (queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
 	// Leader is the server that the engine sends questions to, or 0.
@@ -66,6 +66,7 @@ type Handler struct {
 	mux        *http.ServeMux
 	metrics    *metrics
 	admission  admission
+	unsettled  unsettled
 	operations map[string]operation
 
 	draining atomic.Bool
@@ -81,7 +82,7 @@ type Handler struct {
 // New returns a handler.
 func New(c Config) *Handler {
 	h := &Handler{Config: c, mux: http.NewServeMux(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
-	h.metrics = newMetrics(h)
+	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	h.mux.HandleFunc("GET /readyz", h.readyz)
@@ -89,6 +90,7 @@ func New(c Config) *Handler {
 	h.mux.HandleFunc("/", h.consoleOrMistake(console.Handler()))
 
 	h.route("POST /v1/query", registry.Reader, h.query)
+	h.mux.HandleFunc("POST /v1/stream", h.stream)
 	h.route("GET /v1/watch", registry.Reader, h.watch)
 	h.route("GET /v1/status", registry.Reader, h.status)
 	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
@@ -124,8 +126,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.Serv
 // Drain makes the server unready and sends its watchers elsewhere. Queries are still answered.
 func (h *Handler) Drain() { h.draining.Store(true) }
 
-// Busy reports whether any request is in hand.
-func (h *Handler) Busy() bool { return h.active.Load() > 0 }
+// Busy reports whether any request is in hand. A stream counts only while it has a query.
+func (h *Handler) Busy() bool { return h.active.Load() > 0 || h.admission.held.Load() > 0 }
 
 // endpoint returns an error only if it has written nothing.
 type endpoint func(w http.ResponseWriter, r *http.Request, who *registry.Token) error

@@ -24,12 +24,14 @@ type stuckEngine struct {
 	Engine
 	catalog *query.Catalog
 	leader  atomic.Int64
+	tickets chan uint64
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
 func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
-func (e *stuckEngine) Ask(*api.Request, time.Duration, *registry.Token) (<-chan *api.Reply, func(), bool) {
-	return nil, func() {}, true
+func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *registry.Token) bool {
+	e.tickets <- ticket
+	return true
 }
 
 // soloCluster applies each proposal at once.
@@ -50,7 +52,7 @@ func (soloCluster) Status() cluster.Status { return cluster.Status{} }
 
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()
-	engine := new(stuckEngine)
+	engine := &stuckEngine{tickets: make(chan uint64, 100)}
 	engine.leader.Store(1)
 	state, err := registry.New(func(v *inventory.Inventory) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
 	if err != nil {

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// writeTimeout frees what a response holds when its client has stopped reading.
-const writeTimeout = 30 * time.Second
+const (
+	// writeTimeout frees what a response holds when its client has stopped reading.
+	writeTimeout = 30 * time.Second
+	// stuckReaderTimeout drops a watch or a stream that is not being read, before it can be fed old intervals.
+	stuckReaderTimeout = 2 * time.Second
+)
 
 // Outcome is a finished JSON response.
 type Outcome struct {
@@ -59,10 +63,14 @@ func writeBody(w http.ResponseWriter, status int, body []byte) {
 }
 
 func begin(w http.ResponseWriter, status int, contentType string) {
+	describeContent(w, contentType)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed connection.
+	w.WriteHeader(status)
+}
+
+func describeContent(w http.ResponseWriter, contentType string) {
 	header := w.Header()
 	header.Set("Content-Type", contentType)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed connection.
-	w.WriteHeader(status)
 }

@@ -15,10 +15,8 @@ import (
 
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	// watchWriteTimeout drops a watcher that has stopped reading, before it can be fed old intervals.
-	watchWriteTimeout = 2 * time.Second
-	minEveryMs        = 100
-	maxEveryMs        = 60_000
+	minEveryMs     = 100
+	maxEveryMs     = 60_000
 	// watchWeight is what an open stream takes of the capacity, which bounds their number.
 	watchWeight = 4
 )
@@ -99,7 +97,7 @@ func (s *eventStream) send(event string, data []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	control := http.NewResponseController(s.w)
-	_ = control.SetWriteDeadline(time.Now().Add(watchWriteTimeout)) // Flush reports a closed connection.
+	_ = control.SetWriteDeadline(time.Now().Add(stuckReaderTimeout)) // Flush reports a closed connection.
 	fmt.Fprintf(s.w, "event: %s\ndata: %s\n\n", event, data)
 	if err := control.Flush(); err != nil {
 		s.end(err)

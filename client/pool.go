@@ -1,0 +1,61 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+)
+
+// pool is one way to each of the servers.
+type pool struct {
+	servers []*server
+	turn    atomic.Uint32
+	races   atomic.Int64 // in progress
+	// changes fires when a server's health does.
+	changes broadcast
+}
+
+func newPool(urls []string, carry func(*server) carrier) *pool {
+	p := new(pool)
+	for _, url := range urls {
+		s := &server{url: url, wake: make(chan struct{}, 1), pool: p}
+		s.carrier = carry(s)
+		p.servers = append(p.servers, s)
+	}
+	p.turn.Store(rand.Uint32()) // Short-lived clients must not all start on the first server.
+	return p
+}
+
+// nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
+func (p *pool) nextTurn() (i int) {
+	for range p.servers {
+		i = int(p.turn.Add(1) % uint32(len(p.servers)))
+		if p.servers[i].health() == ready {
+			break
+		}
+	}
+	return i
+}
+
+func (p *pool) healthiestFirst() []*server {
+	first := p.nextTurn()
+	servers := slices.Concat(p.servers[first:], p.servers[:first])
+	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(a.health(), b.health()) })
+	return servers
+}
+
+// faults says why no server replied.
+func (p *pool) faults() error {
+	var faults []error
+	for _, s := range p.servers {
+		if fault := s.fault.Load(); fault != nil && s.health() != ready {
+			faults = append(faults, *fault)
+		}
+	}
+	if len(faults) == 0 {
+		return errSilent
+	}
+	return errors.Join(faults...)
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// health orders servers from best to worst.
+type health int32
+
+const (
+	ready   health = iota
+	unready        // replies, but only to refuse
+	silent         // neither replies nor fails: paused, or cut off
+	down           // connections fail
+)
+
+// carrier takes queries to one server, and adds to its count of what has been heard.
+type carrier interface {
+	// ask never waits. It calls done once, with a body that is good only during that call.
+	ask(request []byte, done func(reply []byte, err error))
+	// check returns nil if the server says that it is ready.
+	check(ctx context.Context) error
+}
+
+// server is what the client knows about one server.
+// A sick server is tried again by health checks alone, so finding out never risks a query.
+type server struct {
+	url     string
+	pool    *pool
+	carrier carrier
+	state   atomic.Int32
+	fault   atomic.Pointer[error] // why it last failed
+	owed    atomic.Int64          // queries sent and not yet finished
+	heard   atomic.Uint64         // rises whenever something arrives
+	wake    chan struct{}
+
+	checkTime time.Duration // smoothed; only the monitor uses it
+}
+
+// ask never waits. The server's health has been brought up to date by the time that done is called.
+func (s *server) ask(request *api.Request, done func(*api.Reply, error)) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		done(nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
+		return
+	}
+	if len(body) > api.MaxRequestBytes { // A server would end the stream, which other queries share.
+		done(nil, &api.Error{Code: "body_too_large", Message: fmt.Sprintf("the request is larger than %d bytes", api.MaxRequestBytes)})
+		return
+	}
+	s.owed.Add(1)
+	s.attend()
+	s.carrier.ask(body, func(data []byte, err error) {
+		var reply *api.Reply
+		if err == nil {
+			reply, err = decodeReply(data)
+		}
+		if err != nil {
+			s.fail(err)
+		} else if reply.Reason == api.NoQuorum {
+			s.setHealth(unready)
+		}
+		s.owed.Add(-1)
+		done(reply, err)
+	})
+}
+
+func (s *server) health() health { return health(s.state.Load()) }
+
+func (s *server) setHealth(h health) {
+	if s.health() != h {
+		s.state.Store(int32(h))
+		s.pool.changes.fire()
+	}
+}
+
+// fail sets the health that an error shows.
+func (s *server) fail(err error) {
+	h := down
+	switch {
+	case isMistake(err):
+		return
+	case isUnready(err):
+		h = unready
+	case errors.Is(err, errSilent):
+		h = silent
+	case errors.Is(err, io.ErrUnexpectedEOF) && strings.HasPrefix(s.url, "http:"):
+		err = fmt.Errorf("%w (a server with credentials needs HTTPS and the site's ca.pem)", err)
+	}
+	err = fmt.Errorf("%s: %w", s.url, err)
+	s.fault.Store(&err)
+	s.setHealth(h)
+}

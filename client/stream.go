@@ -1,0 +1,170 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/tagged"
+)
+
+const (
+	bufferBytes   = 64 << 10
+	maxReplyBytes = 1 << 30
+	// A reply longer than this is decoded on a goroutine of its own, so that those behind it do not wait.
+	longReplyBytes = 16 << 10
+)
+
+// streamer carries queries as lines of one long POST /v1/stream, and opens another when that ends.
+type streamer struct {
+	ctx    context.Context
+	caller caller
+	server *server
+
+	mu      sync.Mutex
+	current *stream
+}
+
+// stream is one request. Its streamer's lock guards it.
+type stream struct {
+	*streamer
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	lastTag uint64
+	waiting map[uint64]func([]byte, error)
+	// Lines gather in unsent while the last ones are being written.
+	unsent []byte
+	more   chan struct{}
+}
+
+func (c *streamer) ask(request []byte, done func([]byte, error)) { c.send(request, done) }
+
+// check ends the stream if ctx ends with errLost, since TCP may be slow to recover even once the server is back.
+func (c *streamer) check(ctx context.Context) error {
+	result := make(chan error, 1)
+	s := c.send(nil, func(_ []byte, err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), errLost) {
+			s.end(errLost)
+		}
+		return context.Cause(ctx)
+	}
+}
+
+func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
+	c.mu.Lock()
+	if c.current == nil {
+		c.current = &stream{streamer: c, waiting: map[uint64]func([]byte, error){}, more: make(chan struct{}, 1)}
+		c.current.ctx, c.current.end = context.WithCancelCause(c.ctx)
+		context.AfterFunc(c.current.ctx, c.current.abandon)
+		go c.current.run()
+	}
+	s := c.current
+	s.lastTag++
+	s.waiting[s.lastTag] = done
+	s.unsent = tagged.Line{Tag: s.lastTag, Number: time.Duration(clock.Now()).Microseconds(), Body: body}.Append(s.unsent)
+	c.mu.Unlock()
+	select {
+	case s.more <- struct{}{}:
+	default:
+	}
+	return s
+}
+
+// Read is the request's body.
+func (s *stream) Read(p []byte) (int, error) {
+	for {
+		s.mu.Lock()
+		n := copy(p, s.unsent)
+		s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
+		s.mu.Unlock()
+		if n > 0 {
+			return n, nil
+		}
+		select {
+		case <-s.more:
+		case <-s.ctx.Done():
+			return 0, s.ctx.Err()
+		}
+	}
+}
+
+func (s *stream) run() {
+	response, err := s.caller.send(s.ctx, s.server.url+"/v1/stream", http.MethodPost, s)
+	if mistake, ok := errors.AsType[*api.Error](err); ok && mistake.Code == "not_found" {
+		err = errors.New("the server has no /v1/stream: upgrade it, or turn the stream off")
+	}
+	if err != nil {
+		s.end(err)
+		return
+	}
+	defer response.Body.Close()
+	s.end(s.receive(response.Body))
+}
+
+func (s *stream) receive(body io.Reader) error {
+	lines := bufio.NewScanner(notingReader{body, func() { s.server.heard.Add(1) }})
+	lines.Buffer(make([]byte, bufferBytes), maxReplyBytes)
+	for lines.Scan() {
+		line, err := tagged.Parse(lines.Bytes())
+		if err != nil {
+			return cmp.Or(lines.Err(), err)
+		}
+		s.mu.Lock()
+		done := s.waiting[line.Tag]
+		delete(s.waiting, line.Tag)
+		s.mu.Unlock()
+		if line.Number != http.StatusOK {
+			err = errorOf(int(line.Number), line.Body)
+		}
+		switch {
+		case done == nil && err != nil:
+			s.server.fail(err)
+		case done == nil:
+		case len(line.Body) > longReplyBytes:
+			go done(bytes.Clone(line.Body), err)
+		default:
+			done(line.Body, err)
+		}
+	}
+	return cmp.Or(lines.Err(), errEnded)
+}
+
+// abandon fails what an ended stream still owes.
+func (s *stream) abandon() {
+	s.mu.Lock()
+	waiting := s.waiting
+	s.waiting, s.current = nil, nil
+	s.mu.Unlock()
+	for _, done := range waiting {
+		done(nil, context.Cause(s.ctx))
+	}
+}
+
+var errEnded = errors.New("the server ended the stream")
+
+// notingReader calls note whenever bytes have come.
+type notingReader struct {
+	io.Reader
+	note func()
+}
+
+func (r notingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if n > 0 {
+		r.note()
+	}
+	return n, err
+}

@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"sync"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/timetable"
+)
+
+// inquiry is one query's life in this server, however it came: begin, then Settle, then encode and finish.
+type inquiry struct {
+	who     *registry.Token
+	arrived time.Time
+	// settled is called once, in time for the deadline, whatever the engine does. It must not wait.
+	settled func()
+
+	question *query.Question
+	times    timetable.Timetable
+	weight   int64 // zero unless admitted
+	ticket   uint64
+	giveUp   *time.Timer
+	reply    *api.Reply
+}
+
+// unsettled holds the inquiries that wait for the engine.
+type unsettled struct {
+	sync.Mutex
+	byTicket   map[uint64]*inquiry
+	lastTicket uint64
+}
+
+func (h *Handler) check(request *api.Request) (*query.Question, error) {
+	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
+		return nil, errNoInventory
+	}
+	return h.Engine.Catalog().Check(request)
+}
+
+// begin either returns an error or sees to it that q is settled.
+func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
+	if q.question, err = h.check(request); err != nil {
+		return err
+	}
+	q.times = timetable.For(request, q.question)
+	weight, spent := 1+int64(q.times.Work/workPerWeight), time.Since(q.arrived)
+	if spent >= q.times.Engine || !h.admission.enter(weight, q.who.Priority) {
+		q.settled()
+		return nil
+	}
+	h.unsettled.Lock()
+	h.unsettled.lastTicket++
+	q.weight, q.ticket = weight, h.unsettled.lastTicket
+	q.giveUp = time.AfterFunc(q.times.GiveUp-spent, func() { h.Settle(q.ticket, nil) })
+	h.unsettled.byTicket[q.ticket] = q
+	h.unsettled.Unlock()
+	if !h.Engine.Ask(q.ticket, request, q.times.Engine-spent, q.who) {
+		h.Settle(q.ticket, nil)
+	}
+	return nil
+}
+
+// Settle takes the engine's reply, or nil if none is to be waited for. Only the first call for a ticket counts. It never waits.
+func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
+	h.unsettled.Lock()
+	q := h.unsettled.byTicket[ticket]
+	delete(h.unsettled.byTicket, ticket)
+	h.unsettled.Unlock()
+	if q != nil {
+		q.reply = reply
+		q.settled()
+	}
+}
+
+// encode falls back on the physical limits, which are true without the engine.
+func (h *Handler) encode(q *inquiry) ([]byte, error) {
+	// Encoding is about a third of a reply's work. For a long explanation that may no longer fit.
+	if q.reply == nil || (len(q.reply.Explain) > 0 && q.times.Deadline-time.Since(q.arrived) < q.times.Work/3) {
+		reason := api.Overloaded
+		if h.Engine.Leader() == 0 {
+			reason = api.NoQuorum
+		}
+		q.reply = q.question.AtLimits(reason)
+	}
+	return q.reply.MarshalJSON()
+}
+
+// finish counts a reply that has been written.
+func (h *Handler) finish(q *inquiry) {
+	h.release(q)
+	now := time.Now()
+	took := now.Sub(q.arrived)
+	h.metrics.replied(q.reply, took, took > q.times.Deadline)
+	if q.reply.Status == api.Refusal {
+		h.Refusals.Record(now, q.who.Name, q.reply)
+	}
+}
+
+func (h *Handler) release(q *inquiry) {
+	if q.weight > 0 {
+		q.giveUp.Stop()
+		h.admission.leave(q.weight)
+	}
+}
