@@ -56,7 +56,7 @@ func newFaults(run *Run) *faults {
 	fs := &faults{sensors: run.Inventory.Sensors, clockError: run.ClockError}
 	for _, f := range run.Faults {
 		switch f.Kind {
-		case workload.Clock:
+		case workload.Clock, workload.Drain:
 		case workload.Slow, workload.Cut, workload.Restart:
 			fs.field = append(fs.field, newFieldFault(f, run.Inventory))
 		case workload.Blackout:

@@ -59,6 +59,9 @@ func (s *System) play(f workload.Fault, copies string) error {
 		victims = s.servers[f.Server-1 : f.Server]
 	}
 	f.At = time.Since(s.zero)
+	if f.Kind == workload.Drain {
+		victims[0].drain()
+	}
 	for _, v := range victims[1:] {
 		// Killing takes a moment, in which the others must not run on.
 		v.hold(&v.paused, 1)

@@ -86,6 +86,16 @@ func (v *server) hold(count *int, change int) {
 	}
 }
 
+// drain returns once the server has stopped of its own accord.
+func (v *server) drain() {
+	v.mutex.Lock()
+	running := v.process
+	v.mutex.Unlock()
+	if running != nil {
+		running.terminate()
+	}
+}
+
 // keepIsolation tells each life of the server whether it is isolated. It has to keep trying,
 // because a server that is paused or starting cannot listen.
 func (v *server) keepIsolation() {

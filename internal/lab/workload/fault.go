@@ -25,6 +25,8 @@ const (
 	Wipe     Kind = "wipe"
 	Rewind   Kind = "rewind"
 	Blackout Kind = "blackout"
+	// Drain asks a server to stop, as a rolling restart does.
+	Drain Kind = "drain"
 )
 
 // InField reports whether the fault strikes sensors or stations.
@@ -77,7 +79,7 @@ func parseFault(line []byte, v *inventory.Inventory) (Fault, error) {
 	switch f.Kind {
 	case Slow, Cut, Restart, Clock:
 		return f, f.checkField(v)
-	case Kill, Pause, Isolate, Wipe, Rewind:
+	case Kill, Pause, Isolate, Wipe, Rewind, Drain:
 		if n, ok := l.Server.(float64); ok && n >= 1 && n == math.Trunc(n) {
 			f.Server = int(n)
 		} else if l.Server != "leader" {

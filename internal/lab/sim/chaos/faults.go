@@ -17,8 +17,6 @@ const (
 	Reload workload.Kind = "reload"
 	// WallStep sets its wall clock an hour ahead or back, until the fault ends.
 	WallStep workload.Kind = "wall step"
-	// Drain has it hand over its leadership, and restarts it when the fault ends.
-	Drain workload.Kind = "drain"
 )
 
 // rewindAge is the most by which a rewound disk is out of date.
@@ -94,7 +92,7 @@ func (w *World) strike(kind workload.Kind, s *server) (mend func()) {
 	case WallStep:
 		s.setWallClock(time.Duration(2*w.random.IntN(2)-1) * time.Hour)
 		return func() { s.setWallClock(0) }
-	case Drain:
+	case workload.Drain:
 		if s.life != nil {
 			s.life.member.HandOver()
 		}

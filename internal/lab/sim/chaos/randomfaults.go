@@ -53,7 +53,7 @@ func (d dice) fieldFault(v *inventory.Inventory) workload.Fault {
 func (d dice) serverFault(servers int, fragile []int) workload.Fault {
 	f := workload.Fault{
 		Kind: oneOf(d, workload.Kill, workload.Kill, workload.Pause, workload.Pause, workload.Isolate, Partition, Partition,
-			workload.Wipe, workload.Rewind, workload.Blackout, Reconnect, Reload, WallStep, Drain),
+			workload.Wipe, workload.Rewind, workload.Blackout, Reconnect, Reload, WallStep, workload.Drain),
 		Server: oneOf(d, workload.Leader, 1+d.IntN(servers)),
 	}
 	if f.Kind == workload.Wipe || f.Kind == workload.Rewind {
