@@ -31,7 +31,7 @@ func TestLeaderIsReplacedQuickly(t *testing.T) {
 		{"isolated", 200 * ms, func(w *world, h *host) { w.isolate(h, true, true) }},
 		{"mute", 200 * ms, func(w *world, h *host) { w.isolate(h, false, true) }},
 		{"deaf", 200 * ms, func(w *world, h *host) { w.isolate(h, true, false) }},
-		{"draining", 30 * ms, func(_ *world, h *host) { h.member.HandOver() }},
+		{"draining", 30 * ms, func(_ *world, h *host) { h.member.HandOver(0) }},
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
@@ -56,12 +56,12 @@ func TestHandOverPassesOverServersThatDrainToo(t *testing.T) {
 	old, last := w.leader(), w.hosts[4]
 	forEach(w, func(h *host) {
 		if h != last {
-			h.member.HandOver()
+			h.member.HandOver(0)
 		}
 	})
-	check(w.call(time.Second, old.member.handOver))
+	check(w.call(time.Second, handOver(old)))
 	w.expect("a leader that is not draining", 50*ms, func() bool { return w.leader() == last })
-	check(w.call(time.Second, last.member.handOver))
+	check(w.call(time.Second, handOver(last)))
 }
 
 func TestTwoOfFiveFailAtOnce(t *testing.T) {
@@ -118,4 +118,8 @@ func forEach(w *world, f func(*host)) {
 	for _, h := range w.hosts {
 		f(h)
 	}
+}
+
+func handOver(h *host) func(done func(error)) {
+	return func(done func(error)) { h.member.handOver(0, done) }
 }

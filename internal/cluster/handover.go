@@ -2,12 +2,20 @@ package cluster
 
 import "go.etcd.io/raft/v3"
 
-// HandOver passes leadership on, if this server has it, and ends its campaigning for good.
-func (m *Member) HandOver() { m.handOver(nil) }
+// HandOver passes leadership on, if this server has it, to heir if that can be reached. It ends its campaigning for good.
+func (m *Member) HandOver(heir int) { m.handOver(heir, nil) }
+
+// Heir returns the server that is best placed to lead next, or zero if this one does not lead or there is none.
+func (m *Member) Heir() int {
+	if !m.leading() {
+		return 0
+	}
+	return serverOf(m.successor())
+}
 
 // handOver calls done once another server leads, or there is no point in waiting for one.
-func (m *Member) handOver(done func(error)) {
-	m.draining = true
+func (m *Member) handOver(heir int, done func(error)) {
+	m.draining, m.heir = true, heir
 	if done != nil {
 		m.handedOver = append(m.handedOver, done)
 	}
@@ -28,14 +36,16 @@ func (m *Member) runHandOver() {
 	m.handedOver = nil
 }
 
-// successor returns the reachable voter with the longest log, or raft.None. It passes over those
-// already asked, which may be draining too.
+// successor returns the heir, or else the voter with the longest log, or raft.None. It passes over those
+// that cannot be reached, and those already asked, which may be draining too.
 func (m *Member) successor() (best uint64) {
 	progress := m.seat.node.Status().Progress
 	for _, server := range m.seat.roster.voters() {
-		id := m.seat.roster[server].Voter
-		if id != m.seat.id && m.reachable(id) && !m.lead.followers[id].asked &&
-			(best == raft.None || progress[id].Match > progress[best].Match) {
+		switch id := m.seat.roster[server].Voter; {
+		case id == m.seat.id || !m.reachable(id) || m.lead.followers[id].asked:
+		case server == m.heir:
+			return id
+		case best == raft.None || progress[id].Match > progress[best].Match:
 			best = id
 		}
 	}

@@ -48,6 +48,7 @@ type Member struct {
 
 	announced  int // the leader last named to Events
 	draining   bool
+	heir       int
 	handedOver []func(error)
 }
 

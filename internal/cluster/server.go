@@ -174,8 +174,21 @@ func (s *Server) RemoveServer(ctx context.Context, server int) error {
 }
 
 // HandOver is Member.HandOver. It returns once another server leads, or none can.
-func (s *Server) HandOver(ctx context.Context) error {
-	return s.await(ctx, s.member.handOver)
+func (s *Server) HandOver(ctx context.Context, heir int) error {
+	return s.await(ctx, func(done func(error)) { s.member.handOver(heir, done) })
+}
+
+// Heir is Member.Heir.
+func (s *Server) Heir(ctx context.Context) (int, error) {
+	heir := 0
+	err := s.await(ctx, func(done func(error)) {
+		heir = s.member.Heir()
+		done(nil)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return heir, nil
 }
 
 func (s *Server) await(ctx context.Context, start func(done func(error))) error {

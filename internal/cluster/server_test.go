@@ -166,7 +166,7 @@ func TestServerFindsALeaderAddedAfterItsListWasMade(t *testing.T) {
 	s.await("the server to be added", func() bool { return s.leaderAfter(0).AddServer(t.Context(), 4, added.mesh.Addr()) == nil })
 	s.settle()
 	for server := 1; server <= 3; server++ {
-		check(s.processes[server].HandOver(t.Context()))
+		check(s.processes[server].HandOver(t.Context(), 0))
 	}
 	s.await("the added server to lead", func() bool { return added.epoch.Load() != 0 })
 
@@ -210,7 +210,7 @@ func TestRealClusterSurvivesEachFaultInTurn(t *testing.T) {
 	s.expectEverywhere([]byte("after the damage"))
 
 	leader = s.settle()
-	check(leader.HandOver(t.Context()))
+	check(leader.HandOver(t.Context(), 0))
 	s.await("another server to be confirmed", func() bool {
 		next := s.leaderAfter(0)
 		next.Confirm(7)

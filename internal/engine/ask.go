@@ -61,23 +61,6 @@ func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 	e.enqueue(l, w)
 }
 
-// TakeOver asks again the queries that an engine for an earlier inventory had in hand, and keeps its clients' accounts.
-func (e *Engine) TakeOver(now clock.Time, old *Engine) {
-	e.accounts = old.accounts
-	again := func(waiters []*waiter) {
-		for _, w := range waiters {
-			w.ask.Left, w.ask.Waited = w.replyBy.Sub(now), w.ask.Waited+now.Sub(w.arrived)
-			e.Ask(now, w.origin, &w.ask)
-		}
-	}
-	for _, r := range old.rounds {
-		again(r.waiters)
-	}
-	for _, l := range old.queued {
-		again(l.waiters)
-	}
-}
-
 func (e *Engine) enqueue(l *lane, w *waiter) {
 	if len(l.waiters) == 0 {
 		e.queued = append(e.queued, l)

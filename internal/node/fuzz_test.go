@@ -37,6 +37,7 @@ type leader struct {
 
 func (l *leader) Reply(ticket uint64, r *api.Reply) { l.replies[ticket] = r }
 func (l *leader) ToPeer(int, *Message)              {}
+func (l *leader) Handover(int, *Handover)           {}
 func (l *leader) Alarm(_, _ string)                 {}
 
 func (l *leader) Confirm(token uint64) {
@@ -63,7 +64,7 @@ func (l *leader) frame(station string, seq uint64) wire.Frame {
 }
 
 func (l *leader) hear(frames ...wire.Frame) {
-	l.FromField(l.now, l.now, 1, &wire.Up{Session: session, Key: l.lead.keyOf(session), Frames: frames})
+	l.FromField(l.now, l.now, 1, &wire.Up{Session: session, Key: l.lead.sessions.keyOf(session), Frames: frames})
 }
 
 func (l *leader) fromHonest(reports ...wire.Report) {
@@ -238,7 +239,7 @@ func TestPeerMessageWithMissingPartsIsIgnored(t *testing.T) {
 func TestProcessCannotDrawAwayTheOrdersOfAnothersSession(t *testing.T) {
 	l := newLeader(t)
 	l.LinkUp(l.now, 2)
-	l.FromField(l.now, l.now, 2, &wire.Up{Session: session, Key: l.lead.keyOf(session + 1), Seek: true})
+	l.FromField(l.now, l.now, 2, &wire.Up{Session: session, Key: l.lead.sessions.keyOf(session + 1), Seek: true})
 	l.Ask(l.now, 1, Ask{Request: api.Request{Query: `max(load{id="honest"})`, Accuracy: api.Within(0), DeadlineMs: 50}, Left: 40 * time.Millisecond})
 	if l.pass(41 * time.Millisecond); l.replies[1].Status != api.Answer {
 		t.Errorf("got %+v", l.replies[1])

@@ -38,10 +38,12 @@ func (n *Node) keepEarly(now clock.Time, from int, asks []Forwarded) {
 	}
 }
 
-func (n *Node) askEarly(now clock.Time) {
+// askWaiting gives a new engine the queries that came before it.
+func (n *Node) askWaiting(now clock.Time) {
+	n.redispatch(now)
 	for _, e := range n.early {
 		if e.ask.Left -= now.Sub(e.arrived); e.ask.Left > 0 {
-			n.engine().Ask(now, e.from, &e.ask)
+			n.lead.ask(now, e.from, &e.ask)
 		}
 	}
 	n.early = nil
@@ -60,7 +62,7 @@ func (n *Node) dispatch(now clock.Time, ticket uint64, h *held) {
 	ask.Waited = h.ask.Left - ask.Left
 	switch {
 	case n.engine() != nil:
-		n.engine().Ask(now, engine.Origin{Server: n.self, Ticket: ticket}, &ask)
+		n.lead.ask(now, engine.Origin{Server: n.self, Ticket: ticket ^ n.seed}, &ask)
 	case n.leader != 0 && n.leader != n.self:
 		ask.Left -= returnTime
 		m := n.message(n.leader)

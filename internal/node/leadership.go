@@ -14,16 +14,21 @@ const epochShift = 32
 // leadership is what a node holds while it leads. It is the engine's outputs.
 type leadership struct {
 	*Node
-	epoch  uint64
-	began  clock.Time
-	now    clock.Time
-	engine *engine.Engine
+	epoch uint64
+	began clock.Time
+	now   clock.Time
+	// engine is nil until there is an inventory, and while the last leader's engine has yet to stop.
+	engine   *engine.Engine
+	barriers []barrier
+	fieldSide
 
-	// Sessions from firstSession up to but excluding nextSession were issued for this engine.
-	firstSession, nextSession uint64
-	barriers                  []barrier
-	// routes holds the way by which each session's process last spoke.
-	routes map[uint64]engine.Route
+	// briefer is nil unless a handover from this engine is under way.
+	briefer *briefer
+	// inherited is the queries that the engine already had when it took over. Their servers will ask them again.
+	inherited map[engine.Origin]*api.Reply
+	// An engine that has taken over believes itself confirmed. So it is provisional until it is, and its replies are withheld.
+	provisional bool
+	withheld    []addressed
 }
 
 // barrier is a request for confirmation. It serves every query that had arrived when it was made.
@@ -32,41 +37,74 @@ type barrier struct {
 	made  clock.Time
 }
 
+type addressed struct {
+	to    engine.Origin
+	reply *api.Reply
+}
+
+func (n *Node) newEngine(now clock.Time, term uint64, out engine.Outputs) *engine.Engine {
+	e := engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Term: term, Out: out})
+	e.SetWallClock(n.wallClockAt, n.wallClockMs)
+	return e
+}
+
+// startEngine begins from nothing but the stations' snapshots.
 func (n *Node) startEngine(now clock.Time) {
 	l := n.lead
-	old := l.engine
-	l.nextSession = max(l.nextSession, l.epoch<<epochShift) + 1
-	l.now, l.firstSession, l.barriers, l.routes = now, l.nextSession, nil, map[uint64]engine.Route{}
-	l.engine = engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Term: l.firstSession - 1, Out: l})
-	l.engine.SetWallClock(n.wallClockAt, n.wallClockMs)
-	for _, link := range sortedKeys(n.links) {
-		l.greet(now, engine.Route{Server: n.self, Link: link})
-	}
-	if old != nil {
-		l.engine.TakeOver(now, old)
-	} else {
-		n.redispatch(now)
-		n.askEarly(now)
-	}
+	l.sessions = Sessions{Secret: mix(n.seed, l.epoch), Next: l.epoch << epochShift}
+	term := l.sessions.draw()
+	l.greetAll(now)
+	l.now, l.engine = now, n.newEngine(now, term, l)
+	n.askWaiting(now)
+}
+
+func (n *Node) stepDown(now clock.Time) {
+	n.lead = nil
+	n.redispatch(now)
 }
 
 // Confirmed says that a quorum confirmed this leadership after the token was issued.
 func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 	l := n.lead
-	for l != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
+	for n.engine() != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
 		l.engine.Confirmed(l.barriers[0].made)
-		l.barriers = l.barriers[1:]
+		l.barriers, l.provisional = l.barriers[1:], false
+		for _, w := range l.withheld {
+			if w.reply.Version != 0 {
+				w.reply.Version = l.Version()
+			}
+			l.Reply(w.to, w.reply)
+		}
+		l.withheld = nil
 	}
 }
 
 func (l *leadership) tick(now clock.Time) {
 	l.now = now
+	l.greetAbsent(now)
 	l.engine.Tick(now)
 }
 
+func (l *leadership) ask(now clock.Time, from engine.Origin, ask *Ask) {
+	if _, has := l.inherited[from]; has {
+		return
+	}
+	if l.briefer != nil {
+		l.briefer.asked(now, from, *ask)
+	}
+	l.engine.Ask(now, from, ask)
+}
+
 func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
+	if l.provisional {
+		l.withheld = append(l.withheld, addressed{to, r})
+		return
+	}
+	if l.briefer != nil {
+		l.briefer.replied(to)
+	}
 	if to.Server == l.self {
-		l.reply(to.Ticket, r)
+		l.reply(to.Ticket^l.seed, r)
 		return
 	}
 	m := l.message(to.Server)

@@ -20,6 +20,7 @@ type Outputs interface {
 	// Reply comes at most once for a ticket, and may never come.
 	Reply(ticket uint64, r *api.Reply)
 	ToPeer(server int, m *Message)
+	Handover(server int, h *Handover)
 	ToField(link uint64, d *wire.Down)
 	// Confirm asks a quorum whether this server still leads. Tokens rise.
 	Confirm(token uint64)
@@ -57,6 +58,11 @@ type Node struct {
 	lead       *leadership
 	tokens     uint64
 
+	// understudy is nil unless a handover to this server is under way.
+	understudy   *understudy
+	lastHandover uint64
+	toSelf       []*Handover
+
 	held      map[uint64]*held
 	early     []early
 	nextSweep clock.Time
@@ -79,19 +85,29 @@ func New(config Config) (*Node, error) {
 	}, nil
 }
 
-// SetGrid changes the inventory. A leader starts a new engine for it, so no evidence outlives the rows that it was about,
-// unless sensors have only gone out of service or come back.
+// SetGrid changes the inventory. A leader hands over to a new engine for it, unless sensors have only gone
+// out of service or come back, and answers from the last inventory while Briefing reports true.
 func (n *Node) SetGrid(now clock.Time, grid *Grid) {
-	n.grid = grid
-	if n.lead != nil && (n.engine() == nil || !n.engine().Remark(grid)) {
+	n.grid, n.understudy = grid, nil
+	switch {
+	case n.lead == nil:
+	case n.engine() == nil:
 		n.startEngine(now)
+	case n.leader != n.self:
+		n.stepDown(now)
+	case n.engine().Remark(grid):
+		n.lead.briefer = nil
+	default:
+		n.lead.brief(now, n.self)
 	}
 }
 
 // Lead says that this server leads in a new epoch.
 func (n *Node) Lead(now clock.Time, epoch uint64) {
-	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now}
-	if n.grid != nil {
+	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now, fieldSide: fieldSide{routes: map[uint64]engine.Route{}}}
+	if u := n.understudy; u != nil && u.succeeds(epoch) {
+		u.askToStop(now)
+	} else if n.understudy = nil; n.grid != nil {
 		n.startEngine(now)
 	}
 }
@@ -104,8 +120,15 @@ func (n *Node) Follow(now clock.Time, leader int) {
 	if leader == 0 && n.leader != 0 {
 		n.leaderless = now
 	}
-	n.leader, n.lead = leader, nil
-	n.redispatch(now)
+	if n.leader = leader; n.lead != nil {
+		// The engine of a leader that is handing over serves the field until its heir asks it to stop.
+		if b := n.lead.briefer; b != nil && b.awaitsElection() && (leader == 0 || leader == b.heir) {
+			b.deposedAt = min(b.deposedAt, now)
+			return
+		}
+		n.understudy = nil
+	}
+	n.stepDown(now)
 }
 
 // SetWallClock relates now to Unix time. That only labels replies.
@@ -135,17 +158,17 @@ func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 			n.out.ToField(d.Link, d.Down)
 		}
 	}
+	for _, u := range m.Ups {
+		if u.Up != nil {
+			n.takeUp(now, now, engine.Route{Server: from, Link: u.Link}, u.Up)
+		}
+	}
 	if n.engine() == nil {
 		n.keepEarly(now, from, m.Asks)
 		return
 	}
 	for i := range m.Asks {
-		n.engine().Ask(now, engine.Origin{Server: from, Ticket: m.Asks[i].Ticket}, &m.Asks[i].Ask)
-	}
-	for _, u := range m.Ups {
-		if u.Up != nil {
-			n.lead.fromField(now, now, engine.Route{Server: from, Link: u.Link}, u.Up)
-		}
+		n.lead.ask(now, engine.Origin{Server: from, Ticket: m.Asks[i].Ticket}, &m.Asks[i].Ask)
 	}
 }
 
@@ -162,11 +185,19 @@ func (n *Node) LinkDown(_ clock.Time, link uint64) { delete(n.links, link) }
 
 // FromField takes a field process's message. Time that it has spent in a queue since it arrived adds no doubt about clocks.
 func (n *Node) FromField(now, arrived clock.Time, link uint64, up *wire.Up) {
-	if n.engine() != nil {
-		n.lead.fromField(now, arrived, engine.Route{Server: n.self, Link: link}, up)
-	} else if n.leader != 0 && n.leader != n.self {
+	if n.lead != nil {
+		n.takeUp(now, arrived, engine.Route{Server: n.self, Link: link}, up)
+	} else if n.leader != 0 {
 		m := n.message(n.leader)
 		m.Ups = append(m.Ups, RelayedUp{link, up})
+	}
+}
+
+func (n *Node) takeUp(now, arrived clock.Time, from engine.Route, up *wire.Up) {
+	if n.engine() != nil {
+		n.lead.fromField(now, arrived, from, up)
+	} else if u := n.understudy; u != nil && n.lead != nil {
+		u.early = append(u.early, RoutedUp{from, *up})
 	}
 }
 
@@ -175,6 +206,7 @@ func (n *Node) Tick(now clock.Time) {
 	if n.engine() != nil {
 		n.lead.tick(now)
 	}
+	n.tickHandover(now)
 	if now >= n.nextSweep || n.nextSweep.Sub(now) > time.Second {
 		n.sweep(now)
 	}

@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	// handOverTimeout passes in full only when no other server is left to lead.
-	handOverTimeout = time.Second
-	drainTimeout    = 20 * time.Second
+	drainTimeout = 20 * time.Second
 	// quietPeriod lets requests and relayed frames that are already on their way arrive.
 	quietPeriod = 150 * time.Millisecond
 )
@@ -24,9 +22,7 @@ func (s *server) drain(ctx context.Context) {
 	defer cancel()
 	s.handler.Drain()
 
-	handOver, cancelHandOver := context.WithTimeout(ctx, handOverTimeout)
-	defer cancelHandOver()
-	if err := s.cluster.HandOver(handOver); err != nil {
+	if err := s.handOver(ctx); err != nil {
 		slog.Info("no other server took the lead", "cause", err)
 	}
 	// Shutdown tells HTTP/2 clients to go elsewhere. It is not waited for, because it gives every connection

@@ -17,11 +17,9 @@ func (e *engine) adopt(v *inventory.Inventory) {
 	grid := node.Prepare(catalog)
 	grid.Stock()
 	e.grid.Store(grid)
-	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { // It fails only when the server is stopping.
-		e.node.SetGrid(now, grid)
-		e.catalog.Store(catalog)
-		return true
-	})
+	e.feed(func(now clock.Time) { e.node.SetGrid(now, grid) })
+	e.awaitBriefing(e.ctx)
+	e.catalog.Store(catalog)
 }
 
 // Lead, Follow and Confirmed implement cluster.Events.

@@ -11,10 +11,11 @@ import (
 
 // The methods of node.Outputs run on the engine's goroutine, so none of them waits or encodes.
 
-func (s *server) Reply(ticket uint64, r *api.Reply)  { s.handler.Settle(ticket, r) }
-func (s *server) ToPeer(server int, m *node.Message) { s.relay.send(server, m) }
-func (s *server) ToField(link uint64, d *wire.Down)  { s.hub.Send(link, d) }
-func (s *server) Confirm(token uint64)               { s.cluster.Confirm(token) }
+func (s *server) Reply(ticket uint64, r *api.Reply)     { s.handler.Settle(ticket, r) }
+func (s *server) ToPeer(server int, m *node.Message)    { s.relay.send(server, m) }
+func (s *server) Handover(server int, h *node.Handover) { s.handovers.send(server, h) }
+func (s *server) ToField(link uint64, d *wire.Down)     { s.hub.Send(link, d) }
+func (s *server) Confirm(token uint64)                  { s.cluster.Confirm(token) }
 
 // Alarm counts every alarm, but in a flood the log misses some.
 func (s *server) Alarm(sensor, text string) {

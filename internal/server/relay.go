@@ -1,11 +1,7 @@
 package server
 
 import (
-	"context"
-	"log/slog"
 	"slices"
-
-	"github.com/shamaton/msgpack/v3"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -13,61 +9,26 @@ import (
 	"halden.example/bracket/internal/peer"
 )
 
-const (
-	// relayStream carries the format's version. Fields are encoded by position, so raise it when node.Message,
-	// or anything in it, changes after a release.
-	relayStream = "node-1"
-	relayQueue  = 4096
-)
-
-type outgoing struct {
-	server  int
-	message *node.Message
-}
+const relayStream = "node-1"
 
 // relay carries node messages between servers: forwarded queries, their replies and relayed field messages.
 type relay struct {
+	*courier[node.Message]
 	engine *engine
-	stream *peer.Stream
-	queue  chan outgoing
 }
 
 func newRelay(mesh *peer.Mesh, e *engine) *relay {
-	r := &relay{engine: e, queue: make(chan outgoing, relayQueue)}
-	r.stream = mesh.Stream(relayStream, r.receive)
+	r := &relay{engine: e}
+	opened := make(chan struct{}) // A message can arrive before there is a courier to answer it.
+	r.courier = newCourier(mesh, relayStream, func(from int, arrived clock.Time, m *node.Message) {
+		<-opened
+		r.receive(from, arrived, m)
+	})
+	close(opened)
 	return r
 }
 
-// send loses the message if the queue is full.
-func (r *relay) send(server int, m *node.Message) {
-	select {
-	case r.queue <- outgoing{server, m}:
-	default:
-	}
-}
-
-func (r *relay) run(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case out := <-r.queue:
-			data, err := msgpack.MarshalAsArray(out.message)
-			if err != nil {
-				slog.Error("cannot encode a message", "cause", err)
-				continue
-			}
-			r.stream.Send(out.server, data)
-		}
-	}
-}
-
-func (r *relay) receive(from int, data []byte) {
-	arrived, m := clock.Now(), new(node.Message)
-	if err := msgpack.UnmarshalAsArray(data, m); err != nil {
-		slog.Warn("dropped a malformed message", "server", from, "cause", err)
-		return
-	}
+func (r *relay) receive(from int, arrived clock.Time, m *node.Message) {
 	r.screen(from, m)
 	r.engine.feed(func(now clock.Time) {
 		if len(m.Asks) > 0 {

@@ -56,7 +56,7 @@ func TestMessageSurvivesEncoding(t *testing.T) {
 func TestStrainedLeaderRefusesLowPriorityFirst(t *testing.T) {
 	sensors, err := inventory.Read(strings.NewReader(sensorsCSV))
 	must(t, err)
-	r := &relay{engine: newEngine(t.Context(), 1), queue: make(chan outgoing, 1)}
+	r := &relay{engine: newEngine(t.Context(), 1), courier: &courier[node.Message]{queue: make(chan outgoing[node.Message], 1)}}
 	r.engine.catalog.Store(query.NewCatalog(sensors))
 	r.engine.beat.Store(int64(clock.Now().Add(-20 * time.Second)))
 	m := &node.Message{Asks: []node.Forwarded{

@@ -54,16 +54,17 @@ func (c *Config) peerListen() string { return cmp.Or(c.PeerListen, c.Peers[c.ID]
 
 // server holds the parts, and is the node's Outputs.
 type server struct {
-	engine   *engine
-	registry *registry.Registry
-	refusals *refusals.Log
-	cluster  *cluster.Server
-	mesh     *peer.Mesh
-	relay    *relay
-	hub      *fieldlink.Hub
-	handler  *httpapi.Handler
-	web      *http.Server
-	alarms   chan alarm
+	engine    *engine
+	registry  *registry.Registry
+	refusals  *refusals.Log
+	cluster   *cluster.Server
+	mesh      *peer.Mesh
+	relay     *relay
+	handovers *courier[node.Handover]
+	hub       *fieldlink.Hub
+	handler   *httpapi.Handler
+	web       *http.Server
+	alarms    chan alarm
 
 	httpListener, fieldListener net.Listener
 }
@@ -145,7 +146,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	e.catalog.Store(query.NewCatalog(s.registry.State().Inventory))
 	e.node.SetGrid(clock.Now(), node.Prepare(e.Catalog()))
 	s.hub = fieldlink.NewHub(e, guards.field)
-	s.relay = newRelay(s.mesh, e)
+	s.relay, s.handovers = newRelay(s.mesh, e), newHandovers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: filepath.Join(c.Data, "raft"), Mesh: s.mesh, Events: e, State: s.registry,
 	})
@@ -192,6 +193,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(s.engine.run)
 	parts.Go(func() { s.logAlarms(ctx) })
 	parts.Go(func() { s.relay.run(ctx) })
+	parts.Go(func() { s.handovers.run(ctx) })
 	parts.Go(func() { s.refusals.Run(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })

@@ -24,6 +24,9 @@ type Up struct {
 	Frames []Frame
 }
 
+// Summons, as a Down's Session, asks a process to bring the session that it has to this link, with a seek.
+const Summons = 0
+
 // Down is one message from the leading server to a field process.
 type Down struct {
 	// Session rises with every greeting, across all leaders. A process that sees a higher one

@@ -42,6 +42,8 @@ const (
 	lastSeek = 800 * time.Millisecond
 	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
 	idleSeek = 3 * time.Second
+	// movePause lets the frames that went by the old server arrive before any that go by the new one.
+	movePause = 10 * time.Millisecond
 )
 
 // Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
@@ -62,6 +64,8 @@ type Host struct {
 	seekGap   time.Duration
 	seeks     int
 	heardAt   clock.Time
+	// A host that is moving, because it was summoned, is silent until seekAt.
+	moving bool
 }
 
 // NewHost returns a host whose stations have no sensors until the leader sends their rosters.
@@ -117,6 +121,9 @@ func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *me
 // Receive takes a message from a server.
 func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	switch {
+	case down.Session == wire.Summons:
+		h.server, h.seeks, h.moving, h.seekAt = server, 0, true, now.Add(movePause)
+		return
 	case down.Session < h.session:
 		return
 	case down.Session > h.session:
@@ -130,7 +137,7 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	case server != h.server && h.seeks > 0:
 		h.server = server
 	}
-	if server == h.server && !h.ungreeted {
+	if server == h.server && !h.ungreeted && !h.moving {
 		h.seekAt, h.seekGap, h.seeks, h.heardAt = clock.Never, firstSeek, 0, now
 	}
 	for i := range down.Orders {
@@ -168,6 +175,14 @@ func (h *Host) order(now clock.Time, index int, down *wire.Down, o *wire.Order) 
 
 // Tick sends what is due, and returns the latest time at which to call it again.
 func (h *Host) Tick(now clock.Time) (next clock.Time) {
+	if h.moving {
+		if now < h.seekAt {
+			return h.seekAt
+		}
+		h.moving = false
+		h.sendSeek(h.server)
+		h.seekLater(now)
+	}
 	next = clock.Never
 	var frames []wire.Frame
 	for i := range h.due {
@@ -207,12 +222,16 @@ func (h *Host) look(now clock.Time, index int, frames []wire.Frame) []wire.Frame
 	return append(frames, *frame)
 }
 
-func (h *Host) seek(now clock.Time) {
+func (h *Host) sendSeek(server int) {
 	up := &wire.Up{Seek: true}
 	if !h.ungreeted {
 		up.Session, up.Key = h.session, h.key
 	}
-	h.Uplink.Send((h.server+h.seeks)%h.Servers, up)
+	h.Uplink.Send(server, up)
+}
+
+func (h *Host) seek(now clock.Time) {
+	h.sendSeek((h.server + h.seeks) % h.Servers)
 	if h.seeks++; !h.ungreeted {
 		h.seekGap = nextSeek
 	}

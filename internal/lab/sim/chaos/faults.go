@@ -2,9 +2,12 @@ package chaos
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/query"
 )
 
 // These faults of a server come on top of those that a workload can hold.
@@ -13,7 +16,7 @@ const (
 	Partition workload.Kind = "partition"
 	// Reconnect makes every field process open a new connection. The server sees the old ones close up to 2 s later.
 	Reconnect workload.Kind = "reconnect"
-	// Reload gives it the same inventory anew.
+	// Reload gives it the inventory anew, perhaps with an edit.
 	Reload workload.Kind = "reload"
 	// WallStep sets its wall clock an hour ahead or back, until the fault ends.
 	WallStep workload.Kind = "wall step"
@@ -87,18 +90,42 @@ func (w *World) strike(kind workload.Kind, s *server) (mend func()) {
 		}
 	case Reload:
 		if s.life != nil {
-			s.life.loadGrid()
+			s.life.loadGrid(w.editedCatalog())
 		}
 	case WallStep:
 		s.setWallClock(time.Duration(2*w.random.IntN(2)-1) * time.Hour)
 		return func() { s.setWallClock(0) }
 	case workload.Drain:
 		if s.life != nil {
-			s.life.member.HandOver()
+			s.life.drain()
 		}
 		return func() { w.strike(workload.Kill, s)() }
 	}
 	return func() {}
+}
+
+// editedCatalog changes only what leaves the truth as it is. A new cost concerns only the servers. A new rate
+// changes a station's roster, and starts the sensor afresh.
+func (w *World) editedCatalog() *query.Catalog {
+	sensors := slices.Clone(w.Inventory.Sensors)
+	for range w.random.IntN(3) {
+		edited := &sensors[w.random.IntN(len(sensors))]
+		if edited.Cost++; w.chance(0.5) {
+			edited.MaxRate *= 2
+		}
+	}
+	labels := map[string][]string{}
+	for _, name := range w.Inventory.LabelNames() {
+		for i := range sensors {
+			labels[name] = append(labels[name], w.Inventory.Label(int32(i), name))
+		}
+	}
+	edited, err := inventory.New(sensors, labels)
+	if err != nil {
+		w.breachf("the edited inventory is refused: %v", err)
+		return w.catalog
+	}
+	return query.NewCatalog(edited)
 }
 
 func (w *World) routesOf(s *server, kind workload.Kind) []route {

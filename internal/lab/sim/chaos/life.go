@@ -5,6 +5,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func newLife(s *server) (*life, error) {
 	if l.node, err = node.New(node.Config{Self: s.number, Policy: w.Policy, Seed: w.random.Uint64(), Out: nodeOutputs{l}}); err != nil {
 		return nil, err
 	}
-	l.loadGrid()
+	l.loadGrid(w.catalog)
 	servers := map[int]string{}
 	for n := 1; n <= w.Servers; n++ {
 		servers[n] = ""
@@ -43,8 +44,25 @@ func newLife(s *server) (*life, error) {
 	return l, nil
 }
 
-func (l *life) loadGrid() {
-	l.take(func(now clock.Time) { l.node.SetGrid(now, node.Prepare(l.world.catalog)) })
+func (l *life) loadGrid(catalog *query.Catalog) {
+	l.take(func(now clock.Time) { l.node.SetGrid(now, node.Prepare(catalog)) })
+}
+
+// drain briefs an heir and then hands over to it, as the real server does.
+func (l *life) drain() {
+	heir := l.member.Heir()
+	var awaitBriefing func(clock.Time)
+	awaitBriefing = func(clock.Time) {
+		if l.node.Briefing() {
+			l.take(awaitBriefing)
+		} else {
+			l.member.HandOver(heir)
+		}
+	}
+	if heir != 0 {
+		l.take(func(now clock.Time) { l.node.Brief(now, heir) })
+	}
+	l.take(awaitBriefing)
 }
 
 func (l *life) take(input func(now clock.Time)) { l.inbox = append(l.inbox, input) }
@@ -80,9 +98,20 @@ type nodeOutputs struct{ *life }
 func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.world.replied(ticket, r) }
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
+	l.toNode(to, func(now clock.Time, peer *node.Node) { peer.FromPeer(now, l.number, m) })
+}
+
+func (l nodeOutputs) Handover(to int, h *node.Handover) {
+	if tamper := l.world.Seams.Handover; tamper != nil {
+		tamper(h)
+	}
+	l.toNode(to, func(now clock.Time, peer *node.Node) { peer.FromHandover(now, now, l.number, h) })
+}
+
+func (l nodeOutputs) toNode(to int, input func(clock.Time, *node.Node)) {
 	l.world.carry(route{l.number, to}, func() {
 		if peer := l.world.servers[to-1].life; peer != nil {
-			peer.take(func(now clock.Time) { peer.node.FromPeer(now, l.number, m) })
+			peer.take(func(now clock.Time) { input(now, peer.node) })
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/desk"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -44,6 +45,8 @@ type Seams struct {
 	Up func(up *wire.Up, reply func(*wire.Down)) (hold time.Duration)
 	// Confirm says whether to confirm a leadership at once, without asking the cluster.
 	Confirm func() bool
+	// Handover sees each message between a leader and its heir, and may change it.
+	Handover func(*node.Handover)
 }
 
 // World is a running site. Its methods take and give true time, which none of its machines can read.

@@ -153,5 +153,6 @@ func (r *run) Confirm(token uint64) { r.later(func() { r.node.Confirmed(r.uptime
 func (r *run) Reply(ticket uint64, reply *api.Reply) { r.desk.Reply(r.now, ticket, reply) }
 
 // A lone server has no peers, and nobody watches its alarms.
-func (r *run) ToPeer(int, *node.Message) {}
-func (r *run) Alarm(_, _ string)         {}
+func (r *run) ToPeer(int, *node.Message)    {}
+func (r *run) Handover(int, *node.Handover) {}
+func (r *run) Alarm(_, _ string)            {}
