@@ -4,13 +4,10 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +22,8 @@ type Config struct {
 	Servers []string
 	// Token is sent as a bearer token, if set.
 	Token string
-	// CAFile is the PEM file of the site's certificate authority. If empty, the system's authorities are trusted.
+	// CAFile is the site's ca.pem. It is reread every second, for the certificates that it revokes.
+	// If empty, the system's authorities are trusted.
 	CAFile string
 	// NoStream sends each query as a POST /v1/query, which costs several times as much.
 	// It is for a proxy that cannot pass a request and its response at the same time.
@@ -47,10 +45,6 @@ func New(config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, errors.New("no server address was given")
 	}
-	trust, err := trusting(config.CAFile)
-	if err != nil {
-		return nil, err
-	}
 	var urls []string
 	for _, address := range config.Servers {
 		base, err := baseURL(address, config.CAFile != "")
@@ -64,6 +58,11 @@ func New(config Config) (*Client, error) {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
 	}
 	ctx, stop := context.WithCancel(context.Background())
+	trust, err := newTrust(ctx, config.CAFile)
+	if err != nil {
+		stop()
+		return nil, err
+	}
 	c := &Client{calls: caller{callTransport(trust), header}, stop: stop}
 	streams := caller{streamTransport(trust), header}
 	carry := func(s *server) carrier {
@@ -101,22 +100,6 @@ func (c *Client) Servers() []string {
 		urls[i] = s.url
 	}
 	return urls
-}
-
-func trusting(caFile string) (*tls.Config, error) {
-	trust := &tls.Config{MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
-	if caFile == "" {
-		return trust, nil
-	}
-	pem, err := os.ReadFile(caFile)
-	if err != nil {
-		return nil, fmt.Errorf("read the certificate authority: %w", err)
-	}
-	trust.RootCAs = x509.NewCertPool()
-	if !trust.RootCAs.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-	}
-	return trust, nil
 }
 
 // baseURL never picks plain HTTP by itself for an address where the token would cross a network.

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -15,8 +14,8 @@ const (
 )
 
 // callTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
-func callTransport(trust *tls.Config) *http.Transport {
-	t := newTransport(trust)
+func callTransport(trust *trust) *http.Transport {
+	t := newTransport(trust, "h2")
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
@@ -26,20 +25,19 @@ func callTransport(trust *tls.Config) *http.Transport {
 }
 
 // streamTransport speaks only HTTP/1.1, which gives each stream its own socket and passes no line between goroutines.
-func streamTransport(trust *tls.Config) *http.Transport {
-	t := newTransport(trust)
+func streamTransport(trust *trust) *http.Transport {
+	t := newTransport(trust, "http/1.1")
 	t.Protocols.SetHTTP1(true)
 	t.DisableKeepAlives = true
 	t.ReadBufferSize, t.WriteBufferSize = bufferBytes, bufferBytes
 	return t
 }
 
-func newTransport(trust *tls.Config) *http.Transport {
+func newTransport(trust *trust, protocol string) *http.Transport {
 	return &http.Transport{
-		Protocols:           new(http.Protocols),
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     trust.Clone(),
-		TLSHandshakeTimeout: connectTimeout,
-		DisableCompression:  true,
+		Protocols:          new(http.Protocols),
+		DialContext:        (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialTLSContext:     trust.dialer(protocol),
+		DisableCompression: true,
 	}
 }

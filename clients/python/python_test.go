@@ -2,10 +2,14 @@
 package python
 
 import (
+	"errors"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/uptest"
 )
@@ -19,7 +23,15 @@ func python(t *testing.T, environment []string, args ...string) (string, error) 
 }
 
 func TestAgainstFakeServers(t *testing.T) {
-	if output, err := python(t, nil, "-m", "unittest"); err != nil {
+	dir := filepath.Join(t.TempDir(), "site")
+	site, err := creds.Create(dir, creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.CopyFS(filepath.Join(dir, "before"), os.DirFS(site.Folder("stolen"))), site.Replace("stolen")); err != nil {
+		t.Fatal(err)
+	}
+	if output, err := python(t, []string{"REVOKED_SITE=" + dir}, "-m", "unittest"); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }

@@ -62,7 +62,6 @@ func (s *Site) populate(parties []Party) error {
 	s.authority = &authority
 	if err := errors.Join(
 		WriteFile(s.Folder(authorityFolder), identityFile, identity),
-		WriteFile(s.Folder(AdminFolder), AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)),
 		s.publishRevoked(nil),
 		s.Replace(AdminFolder),
 	); err != nil {
@@ -191,7 +190,7 @@ func (s *Site) writeFolder(p Party) error {
 			return err
 		}
 	}
-	return errors.Join(WriteFile(dir, AuthorityFile, encodePEM("CERTIFICATE", s.authority.Leaf.Raw)), WriteFile(dir, identityFile, identity))
+	return errors.Join(s.writeAuthority(p.Name), WriteFile(dir, identityFile, identity))
 }
 
 // sign returns an identity file with a new key. A site's first certificate signs itself.
@@ -229,7 +228,21 @@ func (s *Site) publishRevoked(entries []x509.RevocationListEntry) error {
 	if err != nil {
 		return err
 	}
-	return s.publish(revokedFile, encodePEM("X509 CRL", list), false)
+	parties, err := s.Parties()
+	err = errors.Join(err, s.publish(revokedFile, encodePEM("X509 CRL", list), false), s.writeAuthority(AdminFolder))
+	for _, p := range parties {
+		err = errors.Join(err, s.writeAuthority(p.Name))
+	}
+	return err
+}
+
+// writeAuthority puts the revocation list in ca.pem too, since that is the one file which a client is given.
+func (s *Site) writeAuthority(folder string) error {
+	list, err := os.ReadFile(filepath.Join(s.Folder(authorityFolder), revokedFile))
+	if err != nil {
+		return err
+	}
+	return WriteFile(s.Folder(folder), AuthorityFile, append(encodePEM("CERTIFICATE", s.authority.Leaf.Raw), list...))
 }
 
 func (s *Site) publishTokenHash(hash string) error {

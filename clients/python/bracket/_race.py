@@ -12,10 +12,6 @@ MIN_DEADLINE_MS = 20
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
 # So a server that has had the query for this long is sent a health check.
 QUIET_SPELL = 0.01
-# The client gives up after this share of a deadline, because threads wake late. It never keeps back
-# more than MAX_MARGIN. Servers keep back more, so that their reply comes first.
-USABLE_SHARE = 0.925
-MAX_MARGIN = 0.02
 
 
 class Race:
@@ -24,7 +20,9 @@ class Race:
     def __init__(self, servers: list[Server], request: dict[str, Any], deadline: float) -> None:
         self._servers = servers
         self._request = request
-        self._expiry = time.monotonic() + max(deadline - MAX_MARGIN, deadline * USABLE_SHARE)
+        self._allowed = deadline
+        self._deadline = time.monotonic() + deadline
+        self._sent = False
         self._outcomes: queue.SimpleQueue[tuple[Server, Answer | Refusal | RequestError | None]]
         self._outcomes = queue.SimpleQueue()
         self._running: set[Server] = set()
@@ -33,13 +31,17 @@ class Race:
         self._refusals: list[Refusal] = []
 
     def run(self) -> Answer | Refusal:
-        while (left := self._expiry - time.monotonic()) > 0:
+        while True:
             self._advance()
             if self._overloaded and not self._running:
                 break
+            holder = min((server.health for server in self._running), default=Health.DOWN)
+            wait = self._left() - self._margin(holder)
             try:
-                server, outcome = self._outcomes.get(timeout=min(left, QUIET_SPELL))
+                server, outcome = self._outcomes.get(timeout=min(max(wait, 0), QUIET_SPELL))
             except queue.Empty:
+                if self._left() <= self._margin(holder):
+                    break
                 self._failed.clear()
                 for server in self._running:
                     server.check()
@@ -58,16 +60,30 @@ class Race:
         to_beat = min([Health.UNREADY if self._refusals else Health.DOWN] + [s.health for s in self._running])
         used = self._running | self._failed | self._overloaded
         choices = [s for s in self._servers if s.health < to_beat and s not in used]
-        if choices:
+        # A server keeps less back from a shorter deadline, so a second try's reply could miss the closing time.
+        left_ms = round(1000 * (self._left() - (self._margin(Health.READY) if self._sent else 0)))
+        if choices and (left_ms >= MIN_DEADLINE_MS or not self._refusals):
             choice = min(choices, key=lambda server: server.health)
             self._running.add(choice)
-            usable = self._expiry - time.monotonic()
-            left = min(usable + MAX_MARGIN, usable / USABLE_SHARE)
-            threading.Thread(target=self._attempt, args=(choice, left), daemon=True).start()
+            self._sent = True
+            threading.Thread(target=self._attempt, args=(choice, left_ms), daemon=True).start()
 
-    def _attempt(self, server: Server, left: float) -> None:
-        request = self._request | {"deadline_ms": max(MIN_DEADLINE_MS, round(left * 1000))}
-        self._outcomes.put((server, server.query(request, timeout=left + 1)))
+    def _left(self) -> float:
+        return self._deadline - time.monotonic()
+
+    def _margin(self, holder: Health) -> float:
+        """What is kept back for a thread that wakes late, given the best server that has the query.
+
+        While a ready server owes the only reply, it is inside that server's own margin, so that the reply
+        comes first. It is twice the Go client's there, because a thread must also wait for the interpreter.
+        """
+        if holder == Health.READY and not self._refusals:
+            return min(max(self._allowed * 0.08, 0.004), 0.02)
+        return min(self._allowed / 4, 0.05)
+
+    def _attempt(self, server: Server, left_ms: int) -> None:
+        request = self._request | {"deadline_ms": max(MIN_DEADLINE_MS, left_ms)}
+        self._outcomes.put((server, server.query(request, timeout=left_ms / 1000 + 1)))
 
     def _settle(
         self, server: Server, outcome: Answer | Refusal | RequestError | None
@@ -79,7 +95,10 @@ class Race:
             raise outcome
         if not isinstance(outcome, Refusal) or outcome.reason not in ("no_quorum", "overloaded"):
             return outcome
-        self._refusals.append(outcome)
         if outcome.reason == "overloaded":
+            # One that comes late was the leader's, which every server shares.
+            if self._left() < self._allowed / 2 and not self._refusals and not self._running:
+                return outcome
             self._overloaded.add(server)
+        self._refusals.append(outcome)
         return None

@@ -11,6 +11,7 @@ from enum import IntEnum
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._trust import Trust
 from .replies import Answer, Refusal, RequestError, parse_reply
 
 # A server is silent once a health check has taken this much longer than three usual ones.
@@ -39,18 +40,18 @@ class Server:
         self.health = Health.READY
         self.fault = "no reply in time"
         self._host, self._port, self._prefix = url.hostname, url.port, url.path.rstrip("/")
-        self._tls = None if plain else ssl.create_default_context(cafile=ca)
+        self._trust = None if plain else Trust(ca)
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = "Bearer " + token.strip()
-        self._idle: deque[http.client.HTTPConnection] = deque()
+        self._idle: deque[tuple[http.client.HTTPConnection, ssl.SSLContext | None]] = deque()
         self._checking = threading.Lock()
         self._check_began = 0.0
         self._check_time = 0.0
 
     def close(self) -> None:
         while self._idle:
-            self._idle.pop().close()
+            self._idle.pop()[0].close()
 
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
         """Returns None if the server failed."""
@@ -105,8 +106,9 @@ class Server:
         self.fault, self.health = repr(error), Health.DOWN
 
     def _exchange(self, method: str, path: str, body: bytes | None, timeout: float) -> tuple[int, bytes]:
+        tls = self._trust.context() if self._trust else None
         while True:
-            connection = self._connection(timeout)
+            connection = self._connection(tls, timeout)
             reused = connection.sock is not None
             try:
                 connection.request(method, self._prefix + path, body, self._headers)
@@ -117,15 +119,18 @@ class Server:
                 if reused and not isinstance(error, TimeoutError):
                     continue  # the server closed it while it was idle
                 raise
-            self._idle.append(connection)
+            self._idle.append((connection, tls))
             return result
 
-    def _connection(self, timeout: float) -> http.client.HTTPConnection:
+    def _connection(self, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
         try:
-            connection = self._idle.pop()
+            connection, made_with = self._idle.pop()
+            while made_with is not tls:  # its certificate may have been revoked since
+                connection.close()
+                connection, made_with = self._idle.pop()
         except IndexError:
-            if self._tls:
-                return http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=self._tls)
+            if tls:
+                return http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=tls)
             return http.client.HTTPConnection(self._host, self._port, timeout=timeout)
         connection.timeout = timeout
         if connection.sock:

@@ -1,6 +1,7 @@
 """A server whose reply can be set, and which can be paused like a stopped process."""
 
 import json
+import ssl
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -8,8 +9,12 @@ from typing import Any
 
 
 class Fake(ThreadingHTTPServer):
-    def __init__(self, version: int) -> None:
+    def __init__(self, version: int, identity: str | None = None) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
+        if identity:
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            tls.load_cert_chain(identity)
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
         self.address = f"127.0.0.1:{self.server_port}"
         self.status = 200
         self.reply: dict[str, Any] = {"status": "answer", "low": 1, "high": 2, "version": version}
@@ -33,6 +38,7 @@ class Fake(ThreadingHTTPServer):
 
 class Handler(BaseHTTPRequestHandler):
     server: Fake
+    protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
         self.respond(503 if self.server.reply.get("reason") == "no_quorum" else 200)
@@ -46,8 +52,10 @@ class Handler(BaseHTTPRequestHandler):
     def respond(self, status: int) -> None:
         self.server.running.wait()
         self.send_response(status)
+        body = json.dumps(self.server.reply).encode()
+        self.send_header("Content-Length", str(len(body)))
         self.end_headers()
-        self.wfile.write(json.dumps(self.server.reply).encode())
+        self.wfile.write(body)
 
     def log_message(self, format: str, *args: object) -> None:
         """Keeps the test output readable."""

@@ -1,5 +1,7 @@
 import itertools
 import math
+import os
+import shutil
 import threading
 import time
 import unittest
@@ -93,6 +95,18 @@ class ClientTest(unittest.TestCase):
         self.assertFalse(any(hasattr(refusal, name) for name in ("low", "high", "verdict")))
         self.assertRaises(TypeError, bool, refusal)
         self.assertEqual(refusal.groups, {"1": Group(0, 1, 3, False), "2": RefusedGroup(Interval(0, 9), 4)})
+
+    @unittest.skipUnless("REVOKED_SITE" in os.environ, "needs the credentials that python_test.go makes")
+    def test_a_revoked_server_gets_no_more_tokens(self) -> None:
+        site = os.environ["REVOKED_SITE"]
+        stolen = Fake(7, f"{site}/before/identity.pem")
+        self.addCleanup(stolen.kill)
+        self.client = Client(stolen.address, token="secret", ca=f"{site}/before/ca.pem")
+        self.addCleanup(self.client.close)
+        self.assertEqual(self.answer().version, 7)
+        shutil.copy(f"{site}/admin/ca.pem", f"{site}/before/ca.pem")
+        self.assertIn("revoked", self.refusal(1000).cause)
+        self.assertEqual(len(stolen.requests), 1)
 
     @never_silent
     def test_a_mistake_is_raised(self) -> None:

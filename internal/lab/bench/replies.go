@@ -60,11 +60,12 @@ func percentiles(times []time.Duration) Percentiles {
 func refused(r *check.Record) bool { return r.Reply != nil && r.Reply.Status != api.Answer }
 
 func (r *Report) addReplies(records []check.Record, from time.Duration) {
-	r.RefusalsByReason = map[api.Reason]int{}
+	r.RefusalsByReason, r.LeastSpareMs = map[api.Reason]int{}, api.MaxDeadlineMs
 	var all []time.Duration
 	byDeadline, answers := map[int][]time.Duration{}, 0
 	for i := range records {
 		c := &records[i]
+		r.LeastSpareMs = min(r.LeastSpareMs, float64(c.Request.DeadlineMs)-milliseconds(c.Received-c.Sent))
 		if refused(c) {
 			r.RefusalsByReason[c.Reply.Reason]++
 		}

@@ -27,7 +27,9 @@ type Report struct {
 	RefusalsByReason map[api.Reason]int `json:"refusals_by_reason"`
 	Percentiles
 	ByDeadline []DeadlineTimes `json:"by_deadline"`
-	SendLag    Percentiles     `json:"send_lag"`
+	// LeastSpareMs is how near any reply came to its deadline, the warm-up included. It is negative if one was late.
+	LeastSpareMs float64     `json:"least_spare_ms"`
+	SendLag      Percentiles `json:"send_lag"`
 	Costs
 	ServerLoad
 	Faults []FaultEffect `json:"server_faults"`

@@ -18,7 +18,7 @@ func (r *Report) String() string {
 	}
 	text.WriteString(r.Result.String())
 	line("answered", "%.3f%% of the last %.0f s; refusals in the whole run: %s", 100*r.AnswerShare, r.MeasuredS, listed("%s %d", r.RefusalsByReason))
-	line("time", "%s", r.text())
+	line("time", "%s; the least to spare was %.1f ms", r.text(), r.LeastSpareMs)
 	for _, d := range r.ByDeadline[:min(len(r.ByDeadline), mostDeadlines)] {
 		line("", "deadline %5d ms: %s", d.DeadlineMs, d.text())
 	}

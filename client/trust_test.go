@@ -1,0 +1,62 @@
+package client
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/creds"
+)
+
+func TestRevokedServerGetsNoToken(t *testing.T) {
+	site, err := creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "stolen", Server: true, Hosts: []string{"127.0.0.1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	identity := filepath.Join(site.Folder("stolen"), "identity.pem")
+	certificate, err := tls.LoadX509KeyPair(identity, identity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := new(fake)
+	f.reply.Store(&anAnswer)
+	var laterTokens atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer later" {
+			laterTokens.Add(1)
+		}
+		f.ServeHTTP(w, r)
+	}))
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	config := Config{Servers: []string{server.URL}, CAFile: filepath.Join(site.Folder(creds.AdminFolder), creds.AuthorityFile)}
+	running := connect(t, config)
+	mustAnswer(t, running)
+	if _, err := running.Call(t.Context(), http.MethodGet, "/readyz", nil); err != nil {
+		t.Fatal(err)
+	}
+
+	if err := site.Revoke("stolen"); err != nil {
+		t.Fatal(err)
+	}
+	config.Token = "later"
+	if refused := mustRefuse(t, connect(t, config), 1000); !strings.Contains(refused.Error(), "stolen is revoked") || laterTokens.Load() > 0 {
+		t.Errorf("a new client got %v, and sent its token %d times", refused, laterTokens.Load())
+	}
+	for limit := time.Now().Add(10 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := running.Call(t.Context(), http.MethodGet, "/readyz", nil); err != nil {
+			break
+		}
+		if time.Now().After(limit) {
+			t.Fatal("a running client kept its connection")
+		}
+	}
+	mustRefuse(t, running, 300)
+}
