@@ -28,7 +28,7 @@ func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batc
 		if term.Lo == term.Hi || scaled(trip, luckyTrip) > s.deadline {
 			return true
 		}
-		cost := e.store.Inventory.Sensors[sensor].Cost
+		cost := e.store.Sensors[sensor].Cost
 		if a.extreme {
 			e.contenders = append(e.contenders, plan.Contender{Sensor: sensor, Lo: term.Lo, Hi: term.Hi, Cost: cost})
 			return true

@@ -64,7 +64,9 @@ type Engine struct {
 	policy policy.Policy
 	links  []link
 	needs  []vouchNeed
-	probes []probe
+	// deadlines has an entry for each bank. It is kept apart from needs, which is read far more often.
+	deadlines []deadlines
+	probes    []probe
 	// newestProbes covers, for each bank, whatever any of its sensors' probes does.
 	newestProbes []probe
 	// unsynced stations have sent no snapshot yet. The latest of the others did at syncedAt.
@@ -72,7 +74,9 @@ type Engine struct {
 	syncedAt clock.Time
 	// revisions count, for each station, the events that can change a tally.
 	revisions []uint32
-	outbox    outbox
+	// upsets counts the frames that have taken evidence away.
+	upsets uint64
+	outbox outbox
 
 	lanes    map[laneKey]*lane
 	layouts  map[string]*layout
@@ -101,7 +105,9 @@ type Engine struct {
 	heldProbes []heldProbe
 
 	unread     []int32
-	filings    [helpers]filing
+	readings   []reading
+	helpers    [helpers]helper
+	due        []*round
 	candidates []plan.Candidate
 	contenders []plan.Contender
 }
@@ -112,8 +118,9 @@ func New(now clock.Time, config Config) *Engine {
 	e := &Engine{
 		Config: config, store: store, policy: config.Policy(store),
 		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
-		needs: make([]vouchNeed, len(store.Banks)), probes: make([]probe, len(store.Sensors)),
-		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
+		needs: make([]vouchNeed, len(store.Banks)), deadlines: make([]deadlines, len(store.Banks)),
+		probes: make([]probe, len(store.Sensors)),
+		lanes:  map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
 		censuses: map[string]*census{}, small: newAllowance(now, smallRest), large: newAllowance(now, largeRest),
 		rare: newAllowance(now, rareRest), glances: newAllowance(now, glanceRest),
 		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},

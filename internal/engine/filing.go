@@ -1,15 +1,17 @@
 package engine
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/interval"
 )
 
 const (
-	// More than manyParts parts are tallied by several goroutines, since the time goes to waiting for memory.
+	// More than manyParts parts are tallied by several goroutines.
 	// Their number and their shares are fixed, so the result does not depend on the machine.
 	manyParts = 1500
 	helpers   = 4
@@ -34,76 +36,128 @@ func (f *filing) reset(a arithmetic) {
 	*f = filing{exact: a.empty(), loose: f.loose[:0], open: f.open[:0]}
 }
 
+func (f *filing) add(a arithmetic, part int32, t *partTally) {
+	switch {
+	case t.waiting():
+		f.open = append(f.open, filedPart{part, *t})
+	case t.exact():
+		f.exact.proven, f.exact.magnitude = a.join(f.exact.proven, t.proven), f.exact.magnitude+t.magnitude
+	default:
+		f.loose = append(f.loose, filedPart{part, *t})
+	}
+}
+
+// helper is one goroutine's share of a large group.
+type helper struct {
+	unread []int32
+	filing
+}
+
 // fileUnread tallies the parts listed in e.unread into the group, and sums it.
 func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
 	if len(e.unread) > manyParts {
 		e.fileInParallel(now, r, g)
 	} else {
-		for _, index := range e.unread {
-			e.file(now, r, g, index, &g.filing)
-		}
+		e.file(now, r, g, e.unread, &g.filing)
 	}
 	e.unbilled, g.work = e.unbilled+g.work, 0
 	g.sum(r.lane.arithmetic, rested)
+	e.findNearest(r, g)
 }
 
 // fileInParallel is safe because a tally writes only what belongs to its own bank.
 func (e *Engine) fileInParallel(now clock.Time, r *round, g *group) {
 	var all sync.WaitGroup
-	for helper := range int32(helpers) {
+	for n := range int32(helpers) {
 		all.Go(func() {
-			f := e.filings[helper] // a copy, which shares no cache line
-			f.reset(r.lane.arithmetic)
+			h := e.helpers[n] // a copy, which shares no cache line
+			h.reset(r.lane.arithmetic)
+			h.unread = h.unread[:0]
 			for _, index := range e.unread {
-				if g.parts[index].bank/bankRun%helpers == helper {
-					e.file(now, r, g, index, &f)
+				if g.parts[index].bank/bankRun%helpers == n {
+					h.unread = append(h.unread, index)
 				}
 			}
-			e.filings[helper] = f
+			e.file(now, r, g, h.unread, &h.filing)
+			e.helpers[n] = h
 		})
 	}
 	all.Wait()
-	for i := range e.filings {
-		f := &e.filings[i]
-		r.lane.add(&g.exact, &f.exact)
-		g.loose, g.open, g.work = append(g.loose, f.loose...), append(g.open, f.open...), g.work+f.work/helpers
+	for i := range e.helpers {
+		h := &e.helpers[i]
+		r.lane.add(&g.exact, &h.exact)
+		g.loose, g.open, g.work = append(g.loose, h.loose...), append(g.open, h.open...), g.work+h.work/helpers
 	}
 }
 
-// file tallies a part, unless the lane has kept a tally that still stands, and puts it where it belongs.
-func (e *Engine) file(now clock.Time, r *round, g *group, index int32, into *filing) {
-	var settled *settledPart
-	if g.sketch != nil {
-		if settled = new(settledPart); g.settled != nil {
-			settled = &g.settled[index]
-		}
-		if !e.stands(settled, r) {
-			work, ok := e.settleBySketch(now, r, g, index, settled)
-			if into.work += work; !ok {
-				settled = nil
-			}
-		}
-		if settled != nil && settled.unsettled == 0 {
-			into.exact.proven = interval.Point(into.exact.proven.Lo + float64(settled.count))
-			return
+func (e *Engine) file(now clock.Time, r *round, g *group, unread []int32, into *filing) {
+	into.work += time.Duration(len(unread)) * keptWork
+	for batch := range slices.Chunk(unread, fetchBatch) {
+		if r.lane.census != nil {
+			e.fileCounted(now, r, g, batch, into)
+		} else {
+			e.fileJoined(now, r, g, batch, into)
 		}
 	}
-	var scratch partTally
-	t, stands := &scratch, false
-	if r.lane.kept != nil {
-		if kept := &r.lane.kept[g.index][index]; kept.ends == 0 || r.instant >= kept.instant {
-			t, stands = kept, r.instant < kept.ends && kept.ends != 0 && kept.revision == e.revisions[kept.station] && now < kept.changes
+}
+
+// fileCounted tallies only the sensors that are not settled, and settles more of them.
+func (e *Engine) fileCounted(now clock.Time, r *round, g *group, batch []int32, into *filing) {
+	var settled [fetchBatch]settledPart
+	var room [fetchBatch]reading
+	readings := room[:0]
+	into.work += e.settleParts(now, r, g, batch, &settled)
+	for i, index := range batch {
+		if settled[i].unsettled != 0 {
+			readings = append(readings, reading{index, settled[i].unsettled})
 		}
 	}
-	if into.work += keptWork; !stands {
-		into.work += e.tallyPart(now, r, g, index, settled, t)
+	e.fetchReadings(r, g, readings, false)
+	for i, index := range batch {
+		if s := &settled[i]; s.unsettled == 0 {
+			into.exact.proven = interval.Point(into.exact.proven.Lo + float64(s.count))
+		} else {
+			var t partTally
+			into.work += e.tallyPart(now, r, g, reading{index, s.unsettled}, float64(s.count), &t)
+			into.add(r.lane.arithmetic, index, &t)
+			s.unsettled, s.count = t.unsettled, uint8(t.known(r.lane.arithmetic).Lo)
+		}
+		if g.roll != nil {
+			g.roll.enter(index, &settled[i])
+		}
 	}
-	switch {
-	case t.waiting():
-		into.open = append(into.open, filedPart{index, *t})
-	case t.exact():
-		into.exact.proven, into.exact.magnitude = r.lane.join(into.exact.proven, t.proven), into.exact.magnitude+t.magnitude
-	default:
-		into.loose = append(into.loose, filedPart{index, *t})
+}
+
+// fileJoined is for any question but a count. It tallies a part unless the lane has kept a tally that still stands.
+func (e *Engine) fileJoined(now clock.Time, r *round, g *group, batch []int32, into *filing) {
+	var room [fetchBatch]reading
+	a, readings := r.lane.arithmetic, room[:0]
+	for _, index := range batch {
+		if fetch.Value(&g.parts[index]); g.kept != nil {
+			fetch.Value(&g.kept[index])
+		}
 	}
+	for _, index := range batch {
+		if t := g.keptFor(r, index); t != nil && r.instant < t.ends && e.unchanged(now, t) {
+			into.add(a, index, t)
+		} else {
+			readings = append(readings, reading{index, g.parts[index].everyone()})
+		}
+	}
+	e.fetchReadings(r, g, readings, false)
+	for _, reading := range readings {
+		var t partTally
+		into.work += e.tallyPart(now, r, g, reading, a.none().Lo, &t)
+		if into.add(a, reading.part, &t); g.keptFor(r, reading.part) != nil {
+			g.kept[reading.part] = t
+		}
+	}
+}
+
+// keptFor is the lane's tally of a part, or nil if it has none or has moved on to a later instant.
+func (g *group) keptFor(r *round, index int32) *partTally {
+	if g.kept == nil || r.instant < g.kept[index].instant {
+		return nil
+	}
+	return &g.kept[index]
 }

@@ -1,12 +1,16 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
+
+// unknownStation stands for one that the inventory does not name.
+const unknownStation = -1
 
 // link is the leader's conversation with one station.
 type link struct {
@@ -34,21 +38,23 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 // Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
 func (e *Engine) Frames(now, arrived clock.Time, from Route, up *wire.Up) {
 	e.checkPrices(now)
-	for i := range up.Frames {
-		f := &up.Frames[i]
-		station, known := e.Grid.stations[f.Station]
-		if order, ok := e.admit(now, station, known, up.Session, f); order != nil {
-			order.Station = f.Station
-			e.outbox.add(from, up.Session, *order)
-		} else if ok {
-			e.accept(now, arrived, station, from, up.Session, f)
+	var room [fetchBatch]int32
+	for batch := range slices.Chunk(up.Frames, fetchBatch) {
+		for i, station := range e.fetchFrames(batch, room[:0]) {
+			f := &batch[i]
+			if order, ok := e.admit(now, station, up.Session, f); order != nil {
+				order.Station = f.Station
+				e.outbox.add(from, up.Session, *order)
+			} else if ok {
+				e.accept(now, arrived, station, from, up.Session, f)
+			}
 		}
 	}
 }
 
 // admit reports whether a frame is the station's next. If not, it may return an order that will put that right.
-func (e *Engine) admit(now clock.Time, station int32, known bool, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
-	if !known {
+func (e *Engine) admit(now clock.Time, station int32, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
+	if station == unknownStation {
 		if f.Snapshot && f.Digest == emptyDigest {
 			return &wire.Order{Ack: f.Seq}, false
 		} else if f.Snapshot {
@@ -68,16 +74,19 @@ func (e *Engine) admit(now clock.Time, station int32, known bool, session uint64
 	case f.Snapshot && f.Digest != e.Grid.digests[station]:
 		return &wire.Order{Roster: e.Grid.roster(station)}, false
 	default:
+		e.fetchStation(station, f)
 		return nil, e.store.Fits(now, station, f)
 	}
 }
 
 func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, session uint64, f *wire.Frame) {
 	l, first := &e.links[station], e.store.Inventory.Stations[station].First
+	upsets := e.store.Upsets[station]
 	vouchCost := e.store.Apply(arrived, station, f, func(sensor int32) {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	})
 	e.revisions[station]++
+	e.upsets += uint64(e.store.Upsets[station] - upsets)
 	e.totals.frame(f, vouchCost)
 
 	if l.session == 0 {
@@ -100,7 +109,7 @@ func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, sess
 		e.newestProbes[e.store.Sensors[sensor].Bank].join(&e.probes[sensor])
 		if r.Pushed {
 			e.totals.Pushes++
-			e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
+			e.totals.SensorCost += e.store.Sensors[sensor].Cost
 			order.Commands = append(order.Commands, e.acknowledge(now, sensor, r))
 		}
 	}

@@ -22,7 +22,7 @@ func (e *Engine) glance(now clock.Time, r *round) bool {
 	var work time.Duration
 	for i := range r.groups {
 		g := &r.groups[i]
-		g.total, g.loose, g.open, g.glanced = a.empty(), g.loose[:0], g.open[:0], true
+		g.total, g.loose, g.open, g.skimmed = a.empty(), g.loose[:0], g.open[:0], true
 		for j := range g.parts {
 			p := &g.parts[j]
 			view := e.store.View(p.bank, r.instant)
@@ -49,17 +49,14 @@ func (e *Engine) glance(now clock.Time, r *round) bool {
 func (e *Engine) shed(now clock.Time, l *lane) {
 	if first := l.waiters[0]; e.lastChance(now.Add(l.deadline/10), first.replyBy, l) {
 		// Only those that have waited long enough for their vouches, and for the quorum.
-		r := &round{lane: l, instant: first.notBefore}
+		ready, instant := 0, first.notBefore
 		for _, w := range l.waiters {
 			if w.arrived > e.confirmed || w.notBefore > min(now, first.notBefore.Add(l.deadline/8)) {
 				break
 			}
-			r.waiters, r.instant = append(r.waiters, w), max(r.instant, w.notBefore)
+			ready, instant = ready+1, max(instant, w.notBefore)
 		}
-		for i, layout := range l.layouts {
-			r.groups = append(r.groups, group{layout: layout, index: i, store: e.store, instant: r.instant})
-		}
-		if len(r.waiters) > 0 && e.glance(now, r) {
+		if ready > 0 && e.glance(now, e.newRound(now, l, instant, slices.Clone(l.waiters[:ready]))) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w.done })
 		}
 	}

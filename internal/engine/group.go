@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/interval"
 )
 
@@ -13,19 +15,17 @@ import (
 type group struct {
 	*layout
 	index int
-	// sketch is nil unless the question is a count, and settled unless it is a hot one.
-	sketch  *sketch
-	settled []settledPart
+	// roll is nil unless the question is a hot count, and kept unless it is any other hot one.
+	roll *roll
+	kept []partTally
 	filing
-	// rested is the sum of loose.
+	// rested is the sum of the parts that await nothing, but that a probe could tighten. They are in loose,
+	// unless skimmed is set: most rounds never need them again.
 	rested, total tally
-	// glanced says that total comes from a glance, and that nothing is filed.
-	glanced bool
+	skimmed       bool
 
-	// The evidence at the round's instant is read again for an exact sum, which is then kept.
-	store        *evidence.Store
-	instant      clock.Time
-	nearestValue float64
+	// nearest is known only for a sum or an average of exact readings.
+	nearest      float64
 	nearestKnown bool
 
 	// planned is the expected width for which the last plan could do no more, or zero.
@@ -37,25 +37,45 @@ type group struct {
 
 // readAll tallies the group afresh.
 func (e *Engine) readAll(now clock.Time, r *round, g *group) {
-	g.reset(r.lane.arithmetic)
-	count, settled, unread := 0, g.settled, e.unread[:0]
-	for i := range g.parts {
-		if i < len(settled) && settled[i].unsettled == 0 && e.stands(&settled[i], r) {
-			count += int(settled[i].count)
-		} else {
-			unread = append(unread, int32(i))
+	a := r.lane.arithmetic
+	g.reset(a)
+	e.unread, g.rested, g.skimmed = e.unread[:0], a.empty(), false
+	switch {
+	case g.roll != nil && r.instant >= g.roll.newest:
+		g.exact.proven = interval.Point(float64(e.callRoll(r, g)))
+	case g.kept != nil && now == r.instant:
+		e.skim(now, a, g)
+	default:
+		for i := range g.parts {
+			e.unread = append(e.unread, int32(i))
 		}
 	}
-	if settled != nil {
-		e.unbilled += time.Duration(len(settled)) * glanceWork
-		g.exact.proven = interval.Point(float64(count))
-	}
-	e.unread, g.rested = unread, r.lane.empty()
 	e.fileUnread(now, r, g, 0)
+}
+
+// skim adds up the kept tallies that are loose and still stand, and lists the other parts in e.unread.
+func (e *Engine) skim(now clock.Time, a arithmetic, g *group) {
+	sum, kept := &g.rested, g.kept
+	for i := range kept {
+		fetch.Value(&kept[i].ends)
+	}
+	for i := range kept {
+		if t := &kept[i]; t.plain && now < t.ends && e.unchanged(now, t) {
+			sum.proven, sum.magnitude, g.skimmed = a.join(sum.proven, t.proven), sum.magnitude+t.magnitude, true
+		} else {
+			e.unread = append(e.unread, int32(i))
+		}
+	}
+	sum.expected = sum.proven
+	e.unbilled += time.Duration(len(kept)) * keptWork
 }
 
 // readLoose brings up to date all that a probe, from any round, could have tightened.
 func (e *Engine) readLoose(now clock.Time, r *round, g *group) {
+	if g.skimmed {
+		e.readAll(now, r, g)
+		return
+	}
 	e.unread, g.rested = e.unread[:0], r.lane.empty()
 	g.loose, g.open = e.withoutChanged(now, g.loose), e.withoutChanged(now, g.open)
 	e.fileUnread(now, r, g, 0)
@@ -75,7 +95,7 @@ func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 func (e *Engine) withoutChanged(now clock.Time, parts []filedPart) []filedPart {
 	e.unbilled += time.Duration(len(parts)) * keptWork
 	for i := 0; i < len(parts); {
-		if p := &parts[i]; p.revision == e.revisions[p.station] && now < p.changes {
+		if p := &parts[i]; e.unchanged(now, &p.partTally) {
 			i++
 		} else {
 			e.unread = append(e.unread, p.part)
@@ -90,7 +110,7 @@ func (g *group) sum(a arithmetic, rested int) {
 	for i := rested; i < len(g.loose); i++ {
 		a.add(&g.rested, &g.loose[i].tally)
 	}
-	g.total, g.glanced = g.exact, false
+	g.total = g.exact
 	g.total.expected = g.exact.proven
 	a.add(&g.total, &g.rested)
 	for i := range g.open {
@@ -104,27 +124,46 @@ func (g *group) proven(a arithmetic) interval.Interval {
 }
 
 // exactly reports whether only rounding keeps the proven interval from being a point.
-func (g *group) exactly() bool { return !g.glanced && len(g.loose) == 0 && len(g.open) == 0 }
+func (g *group) exactly() bool { return !g.skimmed && len(g.loose) == 0 && len(g.open) == 0 }
+
+// inexact lists some members of some parts, among which is every sensor whose term is not exact.
+func (g *group) inexact(readings []reading) []reading {
+	if g.skimmed {
+		for i := range g.parts {
+			readings = append(readings, reading{int32(i), g.parts[i].everyone()})
+		}
+		return readings
+	}
+	for _, filed := range [...][]filedPart{g.loose, g.open} {
+		for i := range filed {
+			readings = append(readings, reading{filed[i].part, filed[i].unsettled})
+		}
+	}
+	return readings
+}
 
 // eachUnsettled visits the sensors whose terms are not exact, while visit returns true.
 func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*setting, int32, interval.Interval, *outlook) bool) {
 	var s setting
 	var o outlook
-	for i := range len(g.loose) + len(g.open) {
-		var p *part
-		if i < len(g.loose) {
-			p = &g.parts[g.loose[i].part]
-		} else {
-			p = &g.parts[g.open[i-len(g.loose)].part]
+	e.readings = g.inexact(e.readings[:0])
+	for batch := range slices.Chunk(e.readings, fetchBatch) {
+		for _, reading := range batch {
+			fetch.Value(&g.parts[reading.part])
 		}
-		s.set(e, now, r, p.bank)
-		e.unbilled += partWork + time.Duration(p.end-p.first)*sensorWork
-		for _, sensor := range g.members[p.first:p.end] {
-			have, basis, _ := s.view.At(sensor)
-			if term := r.lane.term(have); term.Lo != term.Hi {
-				e.unbilled += outlookWork
-				if o = s.outlook(sensor, have, basis); !visit(&s, sensor, term, &o) {
-					return
+		e.fetchReadings(r, g, batch, true)
+		for _, reading := range batch {
+			p := &g.parts[reading.part]
+			s.set(e, now, r, p.bank)
+			e.unbilled += partWork + time.Duration(bits.OnesCount32(reading.members))*sensorWork
+			for rest := reading.members; rest != 0; rest &= rest - 1 {
+				sensor := g.members[int(p.first)+bits.TrailingZeros32(rest)]
+				have, basis, _ := s.view.At(sensor)
+				if term := r.lane.term(have); term.Lo != term.Hi {
+					e.unbilled += outlookWork
+					if o = s.outlook(sensor, have, basis); !visit(&s, sensor, term, &o) {
+						return
+					}
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -26,12 +27,11 @@ type laneKey struct {
 type lane struct {
 	arithmetic
 	// deadline is the longest that the lane's queries have had.
-	deadline   time.Duration
-	deadlineMs uint16
-	layouts    []*layout
-	parts      int
-	large      bool
-	allowance  *allowance
+	deadline  time.Duration
+	layouts   []*layout
+	parts     int
+	large     bool
+	allowance *allowance
 	// A count keeps its settled parts in census. Any other question keeps its latest tallies in kept, once it is hot.
 	census *census
 	kept   [][]partTally
@@ -69,7 +69,6 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
-	l.deadlineMs = uint16(l.deadline.Milliseconds())
 	return l
 }
 
@@ -78,18 +77,12 @@ func (l *lane) beginRound(now clock.Time) {
 	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
 	l.rounds++
 	l.heat.warm(now)
-	if c := l.census; c != nil {
-		c.used = now
-		for _, set := range l.layouts {
-			if set.counted.warm(now); set.sketch == nil && set.counted.hot() {
-				set.sketch = &sketch{make([]sketchedPart, len(set.parts)), make([]sketchedSensor, len(set.members))}
-			}
-		}
-		if c.warm(now); c.settled == nil && c.hot() {
-			c.settled = perPart[settledPart](l.layouts)
-		}
+	if l.census != nil {
+		l.census.beginRound(now, l)
 	} else if l.kept == nil && l.heat.hot() {
-		l.kept = perPart[partTally](l.layouts)
+		for _, set := range l.layouts {
+			l.kept = append(l.kept, slices.Repeat([]partTally{{instant: now, ends: now}}, len(set.parts)))
+		}
 	}
 }
 

@@ -17,15 +17,14 @@ type layout struct {
 	slowest       time.Duration
 	streamingCost float64
 	used          clock.Time
-	// sketch is nil until the set is often counted.
-	sketch  *sketch
-	counted heat
 }
 
 // part is members[first:end].
 type part struct {
 	bank, station int32
 	first, end    int32
+	// firstSensor is members[first], to be fetched without waiting for that.
+	firstSensor int32
 	// step is the most that any of them moves in a sample. One that is fullMargin from a threshold
 	// cannot cross it in fullStride samples, which is as long as a declared rate is trusted.
 	step, fullMargin float64
@@ -48,7 +47,7 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 			if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
 				bank := &e.store.Banks[state.Bank]
 				stride := max(1, min(strides, int(evidence.Overdue/bank.Period)))
-				l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
+				l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), firstSensor: sensor, fullStride: stride})
 			}
 			p := &l.parts[len(l.parts)-1]
 			p.end, p.step = int32(i+1), max(p.step, state.Step)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 )
 
 const (
@@ -19,6 +20,7 @@ const (
 func (e *Engine) openRounds(now clock.Time) {
 	queued := e.queued
 	e.queued = nil
+	e.fetchLanes(queued)
 	if !e.large.free(now.Add(-burst/2)) || !e.rare.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
 		// Some may have to wait, so those that can best afford it go last.
 		for _, l := range queued {
@@ -57,8 +59,16 @@ func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
 	if l.parts > fewParts || now.Sub(l.waiters[0].notBefore) >= min(boundaryWait, l.deadline/20) {
 		return false
 	}
-	for _, layout := range l.layouts {
+	for group, layout := range l.layouts {
+		if l.kept != nil {
+			for i := range l.kept[group] {
+				fetch.Value(&l.kept[group][i].ends)
+			}
+		}
 		for i := range layout.parts {
+			if l.kept != nil && now < l.kept[group][i].ends {
+				continue
+			}
 			if view := e.store.View(layout.parts[i].bank, now); view.First != view.Last && view.Doubt < boundaryWait {
 				return true
 			}
@@ -69,17 +79,11 @@ func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
 
 func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	l.beginRound(now)
-	r := &round{lane: l, instant: now, waiters: waiters, groups: l.takeGroups()}
+	r := e.newRound(now, l, now, waiters)
 	e.unbilled += roundWork
-	for i, layout := range l.layouts {
-		layout.used = now
+	for i := range r.groups {
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, store: e.store, instant: now, holdUntil: now, filing: g.filing}
-		if l.census != nil {
-			if g.sketch = layout.sketch; l.census.settled != nil {
-				g.settled = l.census.settled[i]
-			}
-		}
+		g.used = now
 		e.readAll(now, r, g)
 		// Each round watches all the parts that it awaits, so the more of those, the fewer rounds.
 		l.nextRound = max(l.nextRound, now.Add(min(time.Duration(len(g.open))*awaitSpacing, l.deadline/12)))

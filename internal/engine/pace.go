@@ -8,7 +8,8 @@ import (
 
 // Work is counted at these nominal prices, not timed, so that the same inputs at the same times give the same outputs.
 const (
-	glanceWork  = 2 * time.Nanosecond
+	rollWork    = time.Nanosecond
+	sketchWork  = 3 * time.Nanosecond
 	keptWork    = 15 * time.Nanosecond
 	partWork    = 150 * time.Nanosecond
 	sensorWork  = 6 * time.Nanosecond

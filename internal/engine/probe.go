@@ -115,7 +115,7 @@ func (e *Engine) sendProbe(now clock.Time, p heldProbe) {
 	})
 	e.unbilled += probeWork
 	e.totals.Probes++
-	e.totals.SensorCost += e.store.Inventory.Sensors[sensor].Cost
+	e.totals.SensorCost += e.store.Sensors[sensor].Cost
 }
 
 // renew probes a sensor for the sake of later queries, unless that was tried lately or cannot work.

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/fetch"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 type round struct {
 	lane    *lane
 	instant clock.Time
+	// urgency is the deadline that vouches are to be in time for. A count speaks for all its lanes.
+	urgency time.Duration
 	groups  []group
 	waiters []*waiter
 	// replyBy is the earliest of the waiters'.
@@ -30,23 +34,58 @@ type round struct {
 	probed []int32
 }
 
+func (e *Engine) newRound(now clock.Time, l *lane, instant clock.Time, waiters []*waiter) *round {
+	r := &round{lane: l, instant: instant, urgency: l.deadline, waiters: waiters, groups: l.takeGroups()}
+	if l.census != nil {
+		r.urgency = cmp.Or(l.census.deadlines.shortest(now), l.deadline)
+	}
+	for i, layout := range l.layouts {
+		g := &r.groups[i]
+		*g = group{layout: layout, index: i, holdUntil: instant, filing: g.filing}
+		if l.census != nil && l.census.rolls != nil {
+			g.roll = &l.census.rolls[i]
+		} else if l.kept != nil {
+			g.kept = l.kept[i]
+		}
+	}
+	return r
+}
+
 func (e *Engine) advanceRounds(now clock.Time) {
-	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool {
-		a, due := r.lane.allowance, e.lastChance(now, r.replyBy, r.lane)
-		r.rushed = a.exhausted(now)
-		switch {
-		case now >= r.nextLook && a.free(now) || due && !r.rushed:
-			e.look(now, r)
-		case due && e.confirmed >= r.instant && e.glance(now, r):
-		case due || r.unsent && e.confirmed >= r.waiters[0].arrived:
-			e.settle(now, r, false)
-			e.charge(now, r.lane)
+	for _, r := range e.rounds {
+		fetch.Value(r)
+	}
+	e.due = e.due[:0]
+	for _, r := range e.rounds {
+		if now >= r.nextLook || r.unsent || now.Add(2*e.stepLag) >= r.replyBy {
+			e.due = append(e.due, r)
 		}
-		if len(r.waiters) == 0 {
-			r.lane.giveBack(r.groups)
+	}
+	for batch := range slices.Chunk(e.due, fetchBatch) {
+		e.fetchRounds(batch)
+		for _, r := range batch {
+			e.attend(now, r)
 		}
-		return len(r.waiters) == 0
-	})
+	}
+	clear(e.due)
+	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+}
+
+// attend does as much for a round as its lane has time for.
+func (e *Engine) attend(now clock.Time, r *round) {
+	a, due := r.lane.allowance, e.lastChance(now, r.replyBy, r.lane)
+	r.rushed = a.exhausted(now)
+	switch {
+	case now >= r.nextLook && a.free(now) || due && !r.rushed:
+		e.look(now, r)
+	case due && e.confirmed >= r.instant && e.glance(now, r):
+	case due || r.unsent && e.confirmed >= r.waiters[0].arrived:
+		e.settle(now, r, false)
+		e.charge(now, r.lane)
+	}
+	if len(r.waiters) == 0 {
+		r.lane.giveBack(r.groups)
+	}
 }
 
 // look takes in what has arrived for a round, and acts on it.

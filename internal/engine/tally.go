@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -15,10 +14,11 @@ import (
 // tally is the joined terms of some sensors at one instant.
 type tally struct {
 	// What is known is split three ways: the sensors that block, those whose evidence is on its way, and the rest.
-	blocked, awaited, proven interval.Interval
+	proven           interval.Interval
+	magnitude        float64
+	blocked, awaited interval.Interval
 	// expected is what will be known of all that do not block, without more probes.
-	expected  interval.Interval
-	magnitude float64
+	expected interval.Interval
 	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
 	atLimits float64
 
@@ -62,15 +62,28 @@ func (t *tally) exact() bool { return !t.waiting() && t.blockers == 0 && t.prove
 // partTally is the tally of one part. It stands until its station's revision moves or the time reaches changes,
 // for any instant from its own until ends.
 type partTally struct {
-	station                int32
-	revision               uint32
+	station  int32
+	revision uint32
+	// unsettled is the members whose terms are not exact. plain says that there are some, and that all are idle.
+	unsettled              memberMask
+	plain                  bool
 	instant, ends, changes clock.Time
 	tally
 }
 
-// tallyPart reads the evidence about one part of a group. If some of it is settled, it reads the rest and settles more.
-func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, settled *settledPart, out *partTally) (work time.Duration) {
-	p, a := &g.parts[index], r.lane.arithmetic
+func (e *Engine) unchanged(now clock.Time, t *partTally) bool {
+	return t.revision == e.revisions[t.station] && now < t.changes
+}
+
+// reading is some members of one part.
+type reading struct {
+	part    int32
+	members memberMask
+}
+
+// tallyPart reads the evidence about some members of a part. The terms of the others join to settled.
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, settled float64, out *partTally) (work time.Duration) {
+	p, unread, a := &g.parts[what.part], what.members, r.lane.arithmetic
 	var s setting
 	s.set(e, now, r, p.bank)
 	*out = partTally{station: p.station, revision: e.revisions[p.station], instant: r.instant, ends: s.view.Ends, changes: clock.Never, tally: a.empty()}
@@ -78,31 +91,22 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, sett
 		out.ends = r.instant
 	}
 	// plain joins the terms that will stay as they are unless they are probed.
-	plain, unread, unsettled := a.none(), p.everyone(), memberMask(0)
-	if settled != nil {
-		plain, unread = interval.Point(float64(settled.count)), settled.unsettled
-	}
+	plain := interval.Point(settled)
 	work = partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
-	members, counting, limit := g.members[p.first:p.end], a.question.Aggregate == query.Count, a.question.Test.Limit
-	// Only a sensor that is nearer to a count's threshold than near can shorten the stride.
-	stride, near := strides+1, math.Inf(1)
+	members, counting, needsVouch := g.members[p.first:p.end], a.question.Aggregate == query.Count, false
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.view.Held(sensor)
 		if !held {
 			have, basis, _ = s.view.At(sensor)
 		}
-		if stride > 1 && settled == nil && (!counting || limit-have.Hi < near && have.Lo-limit < near) {
-			if stride = min(stride, s.strideFor(a.question, p, sensor, have, basis)); stride <= strides {
-				near = p.step * (float64(stride) + 1e-6)
-			}
-		}
 		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
+			needsVouch = needsVouch || basis == evidence.Vouched || basis == evidence.Missing && e.store.Sensors[sensor].Promise.Live()
 		}
 		if term.Lo != term.Hi {
-			if unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
+			if out.unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
 				work += outlookWork
 				o := s.outlook(sensor, have, basis)
 				if out.include(a, now, term, &o); o.blocks() && !a.extreme {
@@ -115,11 +119,9 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, index int32, sett
 		plain = a.join(plain, term)
 	}
 	out.proven, out.expected = a.join(out.proven, plain), a.join(out.expected, plain)
-	if stride <= strides {
-		e.needs[p.bank].note(now, s.view.Last, stride, s.deadline)
-	}
-	if settled != nil {
-		settled.unsettled, settled.count = unsettled, uint16(out.proven.Lo)
+	out.plain = out.unsettled != 0 && !out.waiting() && out.blockers == 0
+	if needsVouch {
+		e.noteNeed(now, p.bank, s.view.Last, 1, s.deadline)
 	}
 	return work
 }

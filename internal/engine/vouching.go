@@ -37,7 +37,7 @@ func (e *Engine) renewLease(now clock.Time, station int32, order *wire.Order) {
 		if bankEvery := time.Duration(n.stride(now, period)) * period; bankEvery > 0 && (every == 0 || bankEvery < every) {
 			every = bankEvery
 		}
-		if needed := n.deadlines.shortest(now); needed > 0 && (deadline == 0 || needed < deadline) {
+		if needed := e.deadlines[b].shortest(now); needed > 0 && (deadline == 0 || needed < deadline) {
 			deadline = needed
 		}
 	}

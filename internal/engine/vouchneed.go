@@ -23,13 +23,13 @@ type vouchNeed struct {
 	sample   int64
 	tightest int8
 	at       clock.Time
-
-	deadlines deadlines
+	// deadline is the shortest that was noted in sample.
+	deadline time.Duration
 }
 
-// note records that in a sample a question with this deadline wanted a vouch at least once in stride samples.
-func (n *vouchNeed) note(now clock.Time, sample int64, stride int, deadline time.Duration) {
-	n.deadlines.note(now, deadline)
+// noteNeed records that in a sample a question with this deadline wanted a vouch at least once in stride samples.
+func (e *Engine) noteNeed(now clock.Time, bank int32, sample int64, stride int, deadline time.Duration) {
+	n := &e.needs[bank]
 	if n.tightest == 0 || sample != n.sample && now > n.at {
 		if sample < n.sample && sample > n.sample-needMemory && n.tightest != 0 {
 			return // a round about an earlier instant
@@ -38,7 +38,11 @@ func (n *vouchNeed) note(now clock.Time, sample int64, stride int, deadline time
 		for i := range n.use {
 			n.use[i] *= fade
 		}
-		n.sample, n.tightest, n.at = sample, strides+1, now
+		n.sample, n.tightest, n.at, n.deadline = sample, strides+1, now, 0
+	}
+	if n.deadline == 0 || deadline < n.deadline {
+		n.deadline = deadline
+		e.deadlines[bank].note(now, deadline)
 	}
 	for ; int(n.tightest) > stride; n.tightest-- {
 		n.use[n.tightest-2] += 1.0 / needMemory

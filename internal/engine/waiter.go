@@ -29,8 +29,8 @@ func (w *waiter) bounds(a arithmetic, g *group) (interval.Interval, bool) {
 		return proven, true
 	}
 	// The sum of exact readings is seldom a float64. Rounding it outward would refuse accuracy 0 for ever.
-	if value, ok := g.nearest(a); ok {
-		return interval.Point(value), true
+	if g.nearestKnown {
+		return interval.Point(g.nearest), true
 	}
 	return proven, false
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
@@ -26,6 +27,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 		if step := &s.Sensors[sensor].Step; broken && !math.IsInf(*step, 1) {
 			*step = math.Inf(1)
 			s.Upsets[station]++
+			s.redraw(sensor)
 			brokeRate(sensor)
 		}
 	}
@@ -36,6 +38,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 		wasBad := s.Sensors[index].Bad
 		loseRate(index, r.RateBroken)
 		s.report(index, r)
+		s.redraw(index)
 		healthChanged = healthChanged || s.Sensors[index].Bad != wasBad
 	}
 	for i := range f.Promises {
@@ -46,6 +49,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 			s.forgetSensor(index)
 		}
 		sensor.Seq, sensor.Promise = f.Promises[i].Seq, usable(f.Promises[i].Promise)
+		s.redraw(index)
 	}
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
@@ -68,6 +72,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 func (s *Store) forgetPromises(station int32) {
 	for i, end := s.Inventory.Stations[station].First, s.Inventory.Stations[station].End; i < end; i++ {
 		s.Sensors[i].Promise, s.Sensors[i].Seq = wire.Promise{}, 0
+		s.redraw(i)
 	}
 }
 
@@ -90,6 +95,7 @@ func (s *Store) forgetSensor(index int32) {
 		s.row(bank, k)[index-bank.First] = cell{}
 	}
 	sensor.Latest, sensor.latestSeq = sensor.Limits, 0
+	s.redraw(index)
 }
 
 func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
@@ -121,13 +127,14 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 	for b := state.FirstBank; b < state.EndBank; b++ {
 		bank := &s.Banks[b]
 		current := vouch.Through.Sample(bank.Period)
+		fetch.Slice(s.row(bank, current))
 		for i := bank.First; i < bank.End; i++ {
 			through := current
 			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
 				through, behind = min(through, behind[0].Through), behind[1:]
 			}
 			if s.extend(bank, i, through) && cheapest != 1 {
-				if cost := s.Sensors[i].cost; cheapest == 0 || cost < cheapest {
+				if cost := s.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
 					cheapest = cost
 				}
 			}
@@ -156,6 +163,7 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 			s.record(index, k, band, 2*sensor.Seq+1)
 		}
 	}
+	s.redraw(index)
 	return from <= through
 }
 
@@ -172,6 +180,6 @@ func (s *Store) record(index int32, k int64, value interval.Interval, mark uint3
 	}
 	*c = cell{Interval: value, sample: uint32(k), mark: mark}
 	if sensor.latestSeq == 0 || k >= sensor.LatestSample {
-		sensor.Latest, sensor.LatestSample, sensor.latestSeq = value, k, mark>>1
+		sensor.Latest, sensor.LatestSample, sensor.latestSeq, sensor.latestRead = value, k, mark>>1, mark&1 == 0
 	}
 }

@@ -31,12 +31,30 @@ type Store struct {
 	Stations  []Station
 	// Upsets counts, for each station, the events that can take evidence away: snapshots, bad readings,
 	// broken rates and marks of service.
-	Upsets []uint32
-	cells  []cell
+	Upsets   []uint32
+	cells    []cell
+	sketches []Sketch
 }
 
-// Sensor is the present state of one sensor.
+// Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
 type Sensor struct {
+	state
+	// Profile came with the latest report.
+	Profile wire.Profile
+}
+
+type state struct {
+	proof
+	// Lag is the typical one-way delay between the sensor and its station.
+	Lag time.Duration
+	// SilentSince is clock.Never unless the station has reported the sensor silent.
+	SilentSince clock.Time
+	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
+	offer wire.Promise
+}
+
+// proof is what a vouch needs.
+type proof struct {
 	Bank int32
 	// Seq is the number of the latest report.
 	Seq    uint32
@@ -47,18 +65,11 @@ type Sensor struct {
 	Latest       interval.Interval
 	LatestSample int64
 	latestSeq    uint32
+	latestRead   bool
 
 	Bad, OutOfService bool
-	cost              float64
-	// Lag is the typical one-way delay between the sensor and its station.
-	Lag time.Duration
-	// SilentSince is clock.Never unless the station has reported the sensor silent.
-	SilentSince clock.Time
-	Promise     wire.Promise
-	// Profile came with the latest report.
-	Profile wire.Profile
-	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
-	offer wire.Promise
+	Cost              float64
+	Promise           wire.Promise
 }
 
 // Expected is the promise that the sensor most likely holds.
@@ -108,7 +119,7 @@ type cell struct {
 // NewStore returns a store in which every sensor stands at its physical limits.
 func NewStore(inv *inventory.Inventory) *Store {
 	s := &Store{Inventory: inv, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations))}
-	s.Upsets = make([]uint32, len(inv.Stations))
+	s.Upsets, s.sketches = make([]uint32, len(inv.Stations)), make([]Sketch, len(inv.Sensors))
 	for n, station := range inv.Stations {
 		firstBank := int32(len(s.Banks))
 		for first := station.First; first < station.End; {
@@ -148,11 +159,13 @@ func (s *Store) newBank(station, first, stationEnd int32) Bank {
 	bank := Bank{Station: station, First: first, End: first, Period: s.Inventory.Sensors[first].Period}
 	for ; bank.End < stationEnd && s.Inventory.Sensors[bank.End].Period == bank.Period; bank.End++ {
 		row := &s.Inventory.Sensors[bank.End]
-		s.Sensors[bank.End] = Sensor{
-			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, cost: row.Cost,
-			Step:         wire.MaxStep(row.MaxRate, row.Period, row.Limits.Lo, row.Limits.Hi),
-			OutOfService: row.OutOfService != "", Lag: row.Latency / 2, SilentSince: clock.Never,
+		sensor := &s.Sensors[bank.End]
+		sensor.proof = proof{
+			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
+			Step: wire.MaxStep(row.MaxRate, row.Period, row.Limits.Lo, row.Limits.Hi),
 		}
+		sensor.Lag, sensor.SilentSince = row.Latency/2, clock.Never
+		s.redraw(bank.End)
 	}
 	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
 	bank.trusted = int64(Overdue / bank.Period)
