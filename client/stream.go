@@ -21,6 +21,8 @@ const (
 	maxReplyBytes = 1 << 30
 	// A reply longer than this is decoded on a goroutine of its own, so that those behind it do not wait.
 	longReplyBytes = 16 << 10
+	// writeGap lets the lines of a busy stream share a packet, and so a wake-up at each end.
+	writeGap = time.Millisecond
 )
 
 // streamer carries queries as lines of one long POST /v1/stream, and opens another when that ends.
@@ -42,8 +44,9 @@ type stream struct {
 	lastTag uint64
 	waiting map[uint64]func([]byte, error)
 	// Lines gather in unsent while the last ones are being written.
-	unsent []byte
-	more   chan struct{}
+	unsent    []byte
+	more      chan struct{}
+	nextWrite time.Time // only Read uses it
 }
 
 func (c *streamer) ask(request []byte, done func([]byte, error)) { c.send(request, done) }
@@ -85,12 +88,16 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 
 // Read is the request's body.
 func (s *stream) Read(p []byte) (int, error) {
+	time.Sleep(time.Until(s.nextWrite))
 	for {
 		s.mu.Lock()
 		n := copy(p, s.unsent)
 		s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
 		s.mu.Unlock()
 		if n > 0 {
+			if n < len(p) {
+				s.nextWrite = time.Now().Add(writeGap)
+			}
 			return n, nil
 		}
 		select {
