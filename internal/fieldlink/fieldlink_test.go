@@ -100,7 +100,36 @@ func TestNewerVersionIsRefusedByName(t *testing.T) {
 	go func() { _, _ = io.Copy(io.Discard, theirs) }()
 	go func() { _, _ = io.WriteString(theirs, magic+"\x09") }()
 	defer func() { _ = theirs.Close() }()
-	if _, err := greet(t.Context(), ours); err == nil || !strings.Contains(err.Error(), "version 9") {
+	if err := greet(t.Context(), ours); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestStuckLinksKeepNoOtherWaiting(t *testing.T) {
+	crew := &writers{spare: 1}
+	var last net.Conn
+	for range 4 {
+		ours, theirs := net.Pipe()
+		newStream(t.Context(), ours, crew).send(&wire.Down{Session: 7})
+		last = theirs
+	}
+	var got wire.Down
+	if err := readMessage(last, func(data []byte) error { return decode(data, &got) }); err != nil || got.Session != 7 {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestSilentCallerHoldsNoTurn(t *testing.T) {
+	turns := make(chan struct{}, 1)
+	ours, theirs := net.Pipe()
+	silent, read := takeTurns(ours, turns), make(chan error)
+	go func() {
+		_, err := silent.Read(make([]byte, 1))
+		read <- err
+	}()
+	takeTurns(nil, turns).finish()
+	_ = theirs.Close()
+	if err := <-read; err == nil || len(turns) != 1 {
+		t.Errorf("the read gave %v, and left %d turns taken", err, len(turns))
 	}
 }

@@ -7,12 +7,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -40,19 +42,31 @@ type Allow func([]wire.Frame) error
 type Hub struct {
 	handler  Handler
 	guard    *Guard
-	streams  sync.Map // link number to *stream
+	links    sync.Map // link number to *link
+	writers  writers
+	turns    chan struct{}
 	complain rate.Sometimes
+}
+
+type link struct {
+	*stream
+	allow Allow
 }
 
 // NewHub returns a hub that is plain TCP and trusts everyone if guard is nil.
 func NewHub(handler Handler, guard *Guard) *Hub {
-	return &Hub{handler: handler, guard: guard, complain: rate.Sometimes{First: 10, Interval: 10 * time.Second}}
+	// However many links there are, writes and handshakes each leave half the processors to the rest of the server.
+	share := max(1, runtime.GOMAXPROCS(0)/2)
+	return &Hub{
+		handler: handler, guard: guard, writers: writers{spare: share}, turns: make(chan struct{}, share),
+		complain: rate.Sometimes{First: 10, Interval: 10 * time.Second},
+	}
 }
 
 // Send never blocks. The message is lost if the link is gone or full. The caller must not change it afterwards.
-func (h *Hub) Send(link uint64, down *wire.Down) {
-	if s, ok := h.streams.Load(link); ok {
-		s.(*stream).send(down)
+func (h *Hub) Send(number uint64, down *wire.Down) {
+	if l, ok := h.links.Load(number); ok {
+		l.(*link).send(down)
 	}
 }
 
@@ -61,8 +75,9 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var links sync.WaitGroup
 	defer links.Wait()
+	links.Go(func() { h.recheck(ctx) })
 	greeting := make(chan struct{}, maxGreeting)
-	for link := uint64(1); ; link++ {
+	for number := uint64(1); ; number++ {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -73,52 +88,68 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 			continue
 		}
 		greeting <- struct{}{}
+		end := func(cause error) {
+			if _ = socket.Close(); ctx.Err() == nil && !hungUp(cause) {
+				h.complain.Do(func() { slog.Warn("closed a field link", "from", socket.RemoteAddr(), "cause", cause) })
+			}
+		}
 		links.Go(func() {
-			defer func() { _ = socket.Close() }()
-			s, allow, err := h.admit(ctx, socket)
-			<-greeting
-			if err == nil {
-				err = h.carry(ctx, link, s, allow)
+			conn, allow, err := h.admit(ctx, socket)
+			if <-greeting; err != nil {
+				end(err)
+				return
 			}
-			if ctx.Err() == nil && !hungUp(err) {
-				h.complain.Do(func() { slog.Warn("closed a field link", "from", socket.RemoteAddr(), "cause", err) })
-			}
+			// A new goroutine leaves behind the large stack that the handshake grew.
+			links.Go(func() { end(h.carry(number, &link{newStream(ctx, conn, &h.writers), allow})) })
 		})
 	}
 }
 
-func (h *Hub) admit(ctx context.Context, socket net.Conn) (s *stream, allow Allow, err error) {
+func (h *Hub) admit(ctx context.Context, socket net.Conn) (net.Conn, Allow, error) {
 	if err := giveUpWhenUnheard(socket); err != nil {
 		return nil, nil, err
 	}
 	if h.guard == nil {
-		s, err = greet(ctx, socket)
-		return s, func([]wire.Frame) error { return nil }, err
+		return socket, func([]wire.Frame) error { return nil }, greet(ctx, socket)
 	}
-	secured := tls.Server(socket, h.guard.TLS)
-	if s, err = greet(ctx, secured); err != nil {
+	patient := takeTurns(socket, h.turns)
+	defer patient.finish()
+	secured := tls.Server(patient, h.guard.TLS)
+	if err := greet(ctx, secured); err != nil {
 		return nil, nil, err
 	}
-	allow = h.guard.Rights(secured.ConnectionState())
-	return s, allow, allow(nil)
+	allow := h.guard.Rights(secured.ConnectionState())
+	return secured, allow, allow(nil)
 }
 
-func (h *Hub) carry(ctx context.Context, link uint64, s *stream, allow Allow) error {
-	h.streams.Store(link, s)
-	defer h.streams.Delete(link)
-	h.handler.LinkUp(link)
-	defer h.handler.LinkDown(link)
-	return s.run(ctx, func(data []byte) error {
+// recheck closes the links that are no longer allowed.
+func (h *Hub) recheck(ctx context.Context) {
+	for clock.Sleep(ctx, recheckEvery) {
+		for _, value := range h.links.Range {
+			l := value.(*link)
+			if err := l.allow(nil); err != nil {
+				l.fail(err)
+			}
+		}
+	}
+}
+
+func (h *Hub) carry(number uint64, l *link) error {
+	h.links.Store(number, l)
+	defer h.links.Delete(number)
+	h.handler.LinkUp(number)
+	defer h.handler.LinkDown(number)
+	return l.run(func(data []byte) error {
 		up := new(wire.Up)
 		if err := decode(data, up); err != nil {
 			return err
 		}
-		if err := allow(up.Frames); err != nil {
+		if err := l.allow(up.Frames); err != nil {
 			return err
 		}
-		h.handler.FromField(link, up)
+		h.handler.FromField(number, up)
 		return nil
-	}, func() error { return allow(nil) })
+	})
 }
 
 // hungUp reports whether the other side simply went away, which is no cause for a warning.

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	redialAfter = 100 * time.Millisecond
-	dialTimeout = 2 * time.Second
+	// A server that stays away is tried less often, since thousands of processes may be at it.
+	redialAfter, slowestRedial = 100 * time.Millisecond, 400 * time.Millisecond
+	dialTimeout                = 2 * time.Second
 	// complainEvery keeps a server that stays away from filling the log.
 	complainEvery = time.Minute
 )
@@ -30,6 +31,7 @@ type Incoming struct {
 type Links struct {
 	streams   []atomic.Pointer[stream]
 	tlsConfig func() *tls.Config
+	writers   writers
 	inbox     chan Incoming
 	bytes     atomic.Uint64
 }
@@ -40,6 +42,7 @@ func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Li
 	l := &Links{
 		streams:   make([]atomic.Pointer[stream], len(addrs)),
 		tlsConfig: tlsConfig,
+		writers:   writers{spare: len(addrs)},
 		inbox:     make(chan Incoming, queueLength),
 	}
 	for server, addr := range addrs {
@@ -64,9 +67,13 @@ func (l *Links) Bytes() uint64 { return l.bytes.Load() }
 func (l *Links) keep(ctx context.Context, server int, addr string) {
 	// Servers and stations often start together, so the first seconds of failure are not news.
 	quietUntil := time.Now().Add(3 * time.Second)
-	for {
+	for gap := redialAfter; ; gap = min(gap+gap/4, slowestRedial) {
+		began := time.Now()
 		err := l.connect(ctx, server, addr)
-		if !clock.Sleep(ctx, redialAfter/2+rand.N(redialAfter)) {
+		if time.Since(began) > greetTimeout {
+			gap = redialAfter
+		}
+		if !clock.Sleep(ctx, gap/2+rand.N(gap)) {
 			return
 		}
 		if time.Now().After(quietUntil) {
@@ -88,13 +95,20 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		return err
 	}
 	conn, stillTrusted := l.secure(countingConn{socket, &l.bytes}, addr)
-	s, err := greet(ctx, conn)
-	if err != nil {
+	if err := greet(ctx, conn); err != nil {
 		return err
 	}
+	s := newStream(ctx, conn, &l.writers)
+	go func() {
+		for clock.Sleep(s.ctx, recheckEvery) {
+			if err := stillTrusted(); err != nil {
+				s.fail(err)
+			}
+		}
+	}()
 	l.streams[server].Store(s)
 	defer l.streams[server].Store(nil)
-	return s.run(ctx, func(data []byte) error {
+	return s.run(func(data []byte) error {
 		down := new(wire.Down)
 		if err := decode(data, down); err != nil {
 			return err
@@ -105,7 +119,7 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-	}, stillTrusted)
+	})
 }
 
 func (l *Links) secure(socket net.Conn, addr string) (conn net.Conn, stillTrusted func() error) {

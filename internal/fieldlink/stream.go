@@ -13,7 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -27,26 +29,55 @@ const (
 
 	// maxMessage leaves room for the snapshots or rosters of several hundred thousand sensors.
 	maxMessage = 64 << 20
-	// keptBuffer is the largest buffer that a stream holds on to between messages.
-	keptBuffer  = 256 << 10
-	queueLength = 1024
+	// keptBuffer is the largest buffer that is used again. A stream holds only its readAhead between messages.
+	keptBuffer, readAhead = 256 << 10, 1 << 10
+	queueLength           = 1024
 
 	greetTimeout = 5 * time.Second
 	writeTimeout = 10 * time.Second
 	unheardLimit = 4 * time.Second
-	recheckEvery = time.Second
+	// The kernel checks an idle link after between once and twice keepAliveAfter.
+	keepAliveAfter = 15 * time.Second
+	recheckEvery   = time.Second
 )
 
 // errMalformed marks the failures that are the other side's mistake and not the network's.
 var errMalformed = errors.New("malformed field message")
 
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(b *bytes.Buffer) {
+	if b.Reset(); b.Cap() <= keptBuffer {
+		buffers.Put(b)
+	}
+}
+
 // stream is one connection, seen from either end.
 type stream struct {
-	conn  net.Conn
-	queue chan msgp.Marshaler
+	conn    net.Conn
+	writers *writers
+	// fail closes the connection, and run returns the first cause.
+	fail func(error)
+	ctx  context.Context
+
+	mu    sync.Mutex
+	queue []msgp.Marshaler
+	// scheduled is set from the first message queued until a writer finds no more.
+	scheduled bool
+}
+
+func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
+	s := &stream{conn: conn, writers: w}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
+	return s
 }
 
 func giveUpWhenUnheard(conn net.Conn) error {
+	// One lost check now ends a link. Links that opened together must not all be checked together, and overflow a queue.
+	if err := conn.(*net.TCPConn).SetKeepAlivePeriod(keepAliveAfter + rand.N(keepAliveAfter)); err != nil {
+		return err
+	}
 	raw, err := conn.(*net.TCPConn).SyscallConn()
 	if err != nil {
 		return err
@@ -55,102 +86,103 @@ func giveUpWhenUnheard(conn net.Conn) error {
 }
 
 // greet exchanges preambles. On a TLS connection it also completes the handshake.
-func greet(ctx context.Context, conn net.Conn) (*stream, error) {
+func greet(ctx context.Context, conn net.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := conn.SetDeadline(time.Now().Add(greetTimeout)); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := conn.Write(append([]byte(magic), version)); err != nil {
-		return nil, err
+		return err
 	}
 	var theirs [len(magic) + 1]byte
 	if _, err := io.ReadFull(conn, theirs[:]); err != nil {
-		return nil, err
+		return err
 	}
 	if string(theirs[:len(magic)]) != magic {
-		return nil, errors.New("the other side is not a Bracket field link, or only one side uses TLS")
+		return errors.New("the other side is not a Bracket field link, or only one side uses TLS")
 	}
 	if got := theirs[len(magic)]; got != version {
-		return nil, fmt.Errorf("the other side speaks field link version %d and this build speaks %d: upgrade the older one", got, version)
+		return fmt.Errorf("the other side speaks field link version %d and this build speaks %d: upgrade the older one", got, version)
 	}
-	return &stream{conn: conn, queue: make(chan msgp.Marshaler, queueLength)}, conn.SetDeadline(time.Time{})
+	return conn.SetDeadline(time.Time{})
 }
 
 // send never blocks: a message that finds the queue full is lost.
 func (s *stream) send(m msgp.Marshaler) {
-	select {
-	case s.queue <- m:
-	default:
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) < queueLength {
+		s.queue = append(s.queue, m)
+	}
+	if !s.scheduled {
+		s.scheduled = true
+		s.writers.schedule(s)
 	}
 }
 
-// run moves messages both ways until one fails, ctx ends or stillTrusted objects, and then closes the connection.
-// receive must not keep its argument.
-func (s *stream) run(ctx context.Context, receive func([]byte) error, stillTrusted func() error) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	context.AfterFunc(ctx, func() { _ = s.conn.Close() })
-	go func() { fail(s.write(ctx, stillTrusted)) }()
-	fail(s.read(receive))
-	return context.Cause(ctx)
+// run takes messages until the stream fails. receive must not keep its argument.
+func (s *stream) run(receive func([]byte) error) error {
+	for in := bufio.NewReaderSize(s.conn, readAhead); ; {
+		if err := readMessage(in, receive); err != nil {
+			s.fail(err)
+			return context.Cause(s.ctx)
+		}
+	}
 }
 
-func (s *stream) read(receive func([]byte) error) error {
-	in := bufio.NewReaderSize(s.conn, 16<<10)
+func readMessage(in io.Reader, receive func([]byte) error) error {
 	var header [4]byte
-	var body bytes.Buffer
-	for {
-		if _, err := io.ReadFull(in, header[:]); err != nil {
-			return err
-		}
-		size := binary.BigEndian.Uint32(header[:])
-		if size > maxMessage {
-			return fmt.Errorf("%w: %d bytes, and the limit is %d", errMalformed, size, maxMessage)
-		}
-		// The buffer grows only as bytes arrive, so a false length reserves nothing.
-		if _, err := io.CopyN(&body, in, int64(size)); err != nil {
-			return err
-		}
-		if err := receive(body.Bytes()); err != nil {
-			return err
-		}
-		body.Reset()
-		if body.Cap() > keptBuffer {
-			body = bytes.Buffer{}
-		}
+	if _, err := io.ReadFull(in, header[:]); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > maxMessage {
+		return fmt.Errorf("%w: %d bytes, and the limit is %d", errMalformed, size, maxMessage)
+	}
+	body := buffers.Get().(*bytes.Buffer)
+	defer recycle(body)
+	// The buffer grows only as bytes arrive, so a false length reserves nothing.
+	if _, err := io.CopyN(body, in, int64(size)); err != nil {
+		return err
+	}
+	return receive(body.Bytes())
+}
+
+// flush writes what is queued, and goes to the back of the line if more comes meanwhile.
+func (s *stream) flush() {
+	s.mu.Lock()
+	messages := s.queue
+	s.queue = nil
+	s.mu.Unlock()
+	if err := s.write(messages); err != nil {
+		s.fail(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.scheduled = len(s.queue) > 0; s.scheduled {
+		s.writers.schedule(s)
 	}
 }
 
-func (s *stream) write(ctx context.Context, stillTrusted func() error) error {
-	recheck := time.NewTicker(recheckEvery)
-	defer recheck.Stop()
-	var batch []byte
-	for {
-		var err error
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-recheck.C:
-			err = stillTrusted()
-		case m := <-s.queue:
-			if batch, err = appendMessage(batch, m); err == nil && (len(s.queue) == 0 || len(batch) > keptBuffer/2) {
-				batch, err = s.flush(batch)
-			}
-		}
+func (s *stream) write(messages []msgp.Marshaler) error {
+	batch := buffers.Get().(*bytes.Buffer)
+	defer recycle(batch)
+	for i, m := range messages {
+		encoded, err := appendMessage(batch.AvailableBuffer(), m)
 		if err != nil {
 			return err
 		}
+		if batch.Write(encoded); batch.Len() < keptBuffer/4 && i < len(messages)-1 {
+			continue
+		}
+		if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
+		if _, err := batch.WriteTo(s.conn); err != nil {
+			return err
+		}
 	}
-}
-
-// flush writes the batch, and returns an empty one.
-func (s *stream) flush(batch []byte) ([]byte, error) {
-	if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-		return nil, err
-	}
-	if _, err := s.conn.Write(batch); err != nil || cap(batch) > keptBuffer {
-		return nil, err
-	}
-	return batch[:0], nil
+	return nil
 }
 
 func appendMessage(batch []byte, m msgp.Marshaler) ([]byte, error) {
