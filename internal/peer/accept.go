@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"time"
 )
@@ -31,8 +32,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout))
-	r := bufio.NewReaderSize(conn, bufferBytes)
-	from, stream, err := m.admit(r)
+	from, stream, err := m.admit(conn)
 	if err != nil {
 		_ = writeFrame(conn, []byte(err.Error())) // The caller logs it.
 		return
@@ -45,7 +45,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	stream.attach(from, conn)
 	defer stream.detach(from, conn)
 	m.watch(ctx, conn)
-	for {
+	for r := bufio.NewReaderSize(polling{conn}, bufferBytes); ; {
 		msg, err := readFrame(r, MaxMessage)
 		if err != nil {
 			return
@@ -56,7 +56,7 @@ func (m *Mesh) serve(conn net.Conn) {
 	}
 }
 
-func (m *Mesh) admit(r *bufio.Reader) (from int, _ *Stream, _ error) {
+func (m *Mesh) admit(r io.Reader) (from int, _ *Stream, _ error) {
 	g, err := readGreeting(r)
 	if err != nil {
 		return 0, nil, err
