@@ -123,3 +123,29 @@ func forEach(w *world, f func(*host)) {
 func handOver(h *host) func(done func(error)) {
 	return func(done func(error)) { h.member.handOver(0, done) }
 }
+
+func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {
+	for _, claim := range []func(epoch uint64) uint64{
+		func(epoch uint64) uint64 { return epoch },
+		func(uint64) uint64 { return EpochLimit/2 - 1 },
+		func(epoch uint64) uint64 { return epoch + EpochLimit/4 },
+	} {
+		w, elections := settledWorld(t, 1, 3), 0
+		for range 30 {
+			old := w.leader()
+			epoch, claimed := old.epoch, claim(old.epoch)
+			old.do(func() { old.member.Surpass(claimed) })
+			w.run(20 * ms)
+			w.settle(time.Second)
+			if w.leader().epoch != epoch {
+				elections++
+			}
+			if got := w.leader().epoch; got <= claimed && claimed < EpochLimit/2 {
+				t.Fatalf("epoch %d followed a claim of %d", got, claimed)
+			}
+		}
+		if last := w.leader().epoch; elections > 15 || last > EpochLimit/2+5 {
+			t.Errorf("%d elections reached epoch %d", elections, last)
+		}
+	}
+}

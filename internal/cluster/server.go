@@ -158,6 +158,9 @@ func (s *Server) Ready() bool { return s.status.Load().Ready }
 // Confirm is Member.Confirm.
 func (s *Server) Confirm(token uint64) { s.calls.Put(func() { s.member.Confirm(token) }) }
 
+// Surpass is Member.Surpass.
+func (s *Server) Surpass(epoch uint64) { s.calls.Put(func() { s.member.Surpass(epoch) }) }
+
 // Propose is Member.Propose. If ctx ends first, the change may still be made.
 func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {
 	return s.await(ctx, func(done func(error)) { s.member.Propose(data, everyMember, done) })

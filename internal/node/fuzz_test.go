@@ -38,6 +38,7 @@ type leader struct {
 func (l *leader) Reply(ticket uint64, r *api.Reply) { l.replies[ticket] = r }
 func (l *leader) ToPeer(int, *Message)              {}
 func (l *leader) Handover(int, *Handover)           {}
+func (l *leader) Surpass(uint64)                    {}
 func (l *leader) Alarm(_, _ string)                 {}
 
 func (l *leader) Confirm(token uint64) {

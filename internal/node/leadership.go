@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -14,9 +15,10 @@ const epochShift = 32
 // leadership is what a node holds while it leads. It is the engine's outputs.
 type leadership struct {
 	*Node
-	epoch uint64
-	began clock.Time
-	now   clock.Time
+	epoch     uint64
+	began     clock.Time
+	beganUnix int64
+	now       clock.Time
 	// engine is nil until there is an inventory, and while the last leader's engine has yet to stop.
 	engine   *engine.Engine
 	barriers []barrier
@@ -35,6 +37,8 @@ type leadership struct {
 type barrier struct {
 	token uint64
 	made  clock.Time
+	// claimed, unless zero, is an epoch that a field process had seen before the request, and that is not behind this one.
+	claimed uint64
 }
 
 type addressed struct {
@@ -68,6 +72,9 @@ func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 	l := n.lead
 	for n.engine() != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
 		l.engine.Confirmed(l.barriers[0].made)
+		if claimed := l.barriers[0].claimed; claimed != 0 {
+			l.out.Surpass(claimed)
+		}
 		l.barriers, l.provisional = l.barriers[1:], false
 		for _, w := range l.withheld {
 			if w.reply.Version != 0 {
@@ -113,13 +120,24 @@ func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
 
 func (l *leadership) Confirm() {
 	l.tokens++
-	l.barriers = append(l.barriers, barrier{l.tokens, l.now})
+	l.barriers = append(l.barriers, barrier{token: l.tokens, made: l.now})
 	l.out.Confirm(l.tokens)
 }
 
-// Version counts tenths of a second into the epoch, and stays at its top after thirteen years.
+// doubtEpoch is for a session that this leader has not reached. Usually a newer leader gave it, and this one is never
+// confirmed again. If it is, the session dates from before the servers lost their disks.
+func (l *leadership) doubtEpoch(now clock.Time, claimed uint64) {
+	if !slices.ContainsFunc(l.barriers, func(b barrier) bool { return b.claimed != 0 }) {
+		l.now = now
+		l.Confirm()
+		l.barriers[len(l.barriers)-1].claimed = claimed
+	}
+}
+
+// Version counts seconds on from the Unix time at which the epoch began. So it also rises if an epoch is used
+// again after the disks are lost, and no field process notices.
 func (l *leadership) Version() uint64 {
-	return l.epoch<<epochShift | min(uint64(l.now.Sub(l.began)/(100*time.Millisecond)), 1<<epochShift-1)
+	return l.epoch<<epochShift | uint64(min(max(0, l.beganUnix)+int64(l.now.Sub(l.began)/time.Second), 1<<epochShift-1))
 }
 
 func (l *leadership) Alarm(sensor, text string) { l.out.Alarm(sensor, text) }

@@ -24,6 +24,8 @@ type Outputs interface {
 	ToField(link uint64, d *wire.Down)
 	// Confirm asks a quorum whether this server still leads. Tokens rise.
 	Confirm(token uint64)
+	// Surpass says that the field has seen this epoch from a cluster whose history has been lost.
+	Surpass(epoch uint64)
 	Alarm(sensor, text string)
 }
 
@@ -104,7 +106,8 @@ func (n *Node) SetGrid(now clock.Time, grid *Grid) {
 
 // Lead says that this server leads in a new epoch.
 func (n *Node) Lead(now clock.Time, epoch uint64) {
-	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now, fieldSide: fieldSide{routes: map[uint64]engine.Route{}}}
+	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now, beganUnix: n.wallClockMs / 1000}
+	n.lead.routes = map[uint64]engine.Route{}
 	if u := n.understudy; u != nil && u.succeeds(epoch) {
 		u.askToStop(now)
 	} else if n.understudy = nil; n.grid != nil {

@@ -17,6 +17,8 @@ const (
 	maxRoutes = 1 << 20
 	// summonsPatience is how long a field process has to answer a summons, before it is greeted instead.
 	summonsPatience = 100 * time.Millisecond
+	// greetingTime is how long it may take to greet every field process.
+	greetingTime = time.Second
 )
 
 // Sessions is those from First up to but excluding Next. Their keys come from Secret, which no field process sees.
@@ -50,9 +52,9 @@ type fieldSide struct {
 	shift time.Duration
 	// routes holds the way by which each session's process last spoke.
 	routes map[uint64]engine.Route
-	// absent is the links that have not answered the summons made at summonedAt.
-	absent     map[uint64]struct{}
-	summonedAt clock.Time
+	// calledAt is when every link was last greeted or summoned. absent is those that have not answered a summons.
+	calledAt clock.Time
+	absent   map[uint64]struct{}
 }
 
 // unshifted copies a message, with its echoes on this server's clock.
@@ -67,7 +69,7 @@ func unshifted(up *wire.Up, shift time.Duration) *wire.Up {
 
 // greetAll ends every session, so that each station sends a snapshot.
 func (l *leadership) greetAll(now clock.Time) {
-	l.sessions.First, l.absent = l.sessions.Next, nil
+	l.sessions.First, l.calledAt, l.absent = l.sessions.Next, now, nil
 	clear(l.routes)
 	for _, link := range sortedKeys(l.links) {
 		l.greet(now, engine.Route{Server: l.self, Link: link})
@@ -81,14 +83,14 @@ func (l *leadership) greet(now clock.Time, to engine.Route) {
 
 // summonAll has every field process bring its session to this server.
 func (l *leadership) summonAll(now clock.Time) {
-	l.absent, l.summonedAt = maps.Clone(l.links), now
+	l.absent, l.calledAt = maps.Clone(l.links), now
 	for _, link := range sortedKeys(l.links) {
 		l.out.ToField(link, &wire.Down{Session: wire.Summons})
 	}
 }
 
 func (l *leadership) greetAbsent(now clock.Time) {
-	if len(l.absent) > 0 && now.Sub(l.summonedAt) >= summonsPatience {
+	if len(l.absent) > 0 && now.Sub(l.calledAt) >= summonsPatience {
 		for _, link := range sortedKeys(l.absent) {
 			l.greet(now, engine.Route{Server: l.self, Link: link})
 		}
@@ -110,6 +112,10 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	switch {
 	case up.Seek && issued:
 		l.Orders(from, &wire.Down{Session: up.Session, Sent: now})
+	case up.Seek && up.Session >= l.sessions.Next:
+		l.doubtEpoch(now, up.Session>>epochShift)
+	case up.Seek && up.Key != 0 && now.Sub(l.calledAt) < greetingTime:
+		// It has crossed its greeting. Another would cost a snapshot, and might leave the process on a relay.
 	case up.Seek:
 		l.greet(now, from)
 	case issued:

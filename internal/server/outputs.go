@@ -16,6 +16,7 @@ func (s *server) ToPeer(server int, m *node.Message)    { s.relay.send(server, m
 func (s *server) Handover(server int, h *node.Handover) { s.handovers.send(server, h) }
 func (s *server) ToField(link uint64, d *wire.Down)     { s.hub.Send(link, d) }
 func (s *server) Confirm(token uint64)                  { s.cluster.Confirm(token) }
+func (s *server) Surpass(epoch uint64)                  { s.cluster.Surpass(epoch) }
 
 // Alarm counts every alarm, but in a flood the log misses some.
 func (s *server) Alarm(sensor, text string) {

@@ -2,8 +2,8 @@ package wire
 
 import "iter"
 
-// batchEntries keeps a message well under the size that a link accepts.
-const batchEntries = 2048
+// BatchEntries keeps a message well under the size that a link accepts.
+const BatchEntries = 2048
 
 // Entries is about how many sensors the frame speaks of.
 func (f *Frame) Entries() int { return 1 + len(f.Reports) + len(f.Promises) + len(f.Health) }
@@ -16,12 +16,12 @@ func (o *Order) Entries() int {
 	return 1 + len(o.Commands)
 }
 
-// Batches splits frames or orders into runs that each fit one message.
+// Batches splits orders into runs that each fit one message.
 func Batches[T any](items []T, entries func(*T) int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {
 		first, size := 0, 0
 		for i := range items {
-			if size += entries(&items[i]); size >= batchEntries || i == len(items)-1 {
+			if size += entries(&items[i]); size >= BatchEntries || i == len(items)-1 {
 				if !yield(items[first : i+1 : i+1]) {
 					return
 				}

@@ -51,7 +51,7 @@ func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
 }
 
 func TestBatchesKeepEveryItemInOrderAndStopOnceFull(t *testing.T) {
-	items := []int{1, batchEntries - 2, 1, 3 * batchEntries, 5, 6}
+	items := []int{1, BatchEntries - 2, 1, 3 * BatchEntries, 5, 6}
 	got := slices.Collect(Batches(items, func(entries *int) int { return *entries }))
 	if want := [][]int{items[:3], items[3:4], items[4:]}; !slices.EqualFunc(got, want, slices.Equal) {
 		t.Errorf("got %v, want %v", got, want)

@@ -37,7 +37,7 @@ type Config struct {
 const (
 	// firstSeek asks the present server. By the next seek an election would be over, whose winner greets the host unasked.
 	firstSeek = 160 * time.Millisecond
-	// The other servers are tried nextSeek apart, and then all of them again at the slower lastSeek.
+	// All the other servers are tried after nextSeek, and then one at a time, lastSeek apart.
 	nextSeek = 80 * time.Millisecond
 	lastSeek = 800 * time.Millisecond
 	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
@@ -124,18 +124,17 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	case down.Session == wire.Summons:
 		h.server, h.seeks, h.moving, h.seekAt = server, 0, true, now.Add(movePause)
 		return
+	case down.Session <= h.session && down.Key != 0 && down.Key != h.key:
+		// The greeter is out of date, or the servers have lost their history. They learn it from this.
+		h.Uplink.Send(server, &wire.Up{Seek: true, Session: h.session})
+		return
 	case down.Session < h.session:
 		return
 	case down.Session > h.session:
-		h.session, h.key, h.server, h.ungreeted = down.Session, down.Key, server, false
-		h.forAll(now, down, func(s *station) {
-			s.snapshotDue = true
-			if s.incarnation == 0 {
-				s.incarnation = h.session
-			}
-		})
+		h.session, h.key, h.ungreeted = down.Session, down.Key, false
+		h.startOver(now, server, down)
 	case server != h.server && h.seeks > 0:
-		h.server = server
+		h.startOver(now, server, down)
 	}
 	if server == h.server && !h.ungreeted && !h.moving {
 		h.seekAt, h.seekGap, h.seeks, h.heardAt = clock.Never, firstSeek, 0, now
@@ -147,10 +146,14 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	}
 }
 
-func (h *Host) forAll(now clock.Time, down *wire.Down, do func(*station)) {
+// startOver has every station send a snapshot by this server, since frames and orders may have been lost.
+func (h *Host) startOver(now clock.Time, server int, down *wire.Down) {
+	h.server = server
 	for i := range h.stations {
 		s, _ := h.hear(now, i, down)
-		do(s)
+		if s.snapshotDue = true; s.incarnation == 0 && !h.ungreeted {
+			s.incarnation = h.session
+		}
 	}
 }
 
@@ -184,15 +187,19 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 		h.seekLater(now)
 	}
 	next = clock.Never
+	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
+	entries := 0
 	for i := range h.due {
-		if h.due[i] <= now {
-			frames = h.look(now, i, frames)
+		if h.due[i] <= now && entries < wire.BatchEntries {
+			if frame := h.look(now, i); frame != nil {
+				frames, entries = append(frames, *frame), entries+frame.Entries()
+			}
 		}
 		next = min(next, h.due[i])
 	}
-	for batch := range wire.Batches(frames, (*wire.Frame).Entries) {
-		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: batch})
+	if len(frames) > 0 {
+		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: frames})
 	}
 	if now >= h.seekAt {
 		h.seek(now)
@@ -205,21 +212,18 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	return min(next, h.seekAt)
 }
 
-func (h *Host) look(now clock.Time, index int, frames []wire.Frame) []wire.Frame {
+func (h *Host) look(now clock.Time, index int) *wire.Frame {
 	s := &h.stations[index]
 	h.due[index] = clock.Never
 	if s.incarnation == 0 {
-		return frames
+		return nil
 	}
 	local, sampling := h.Driver.Clocks(index, now)
 	frame, wake := s.speak(local, sampling)
 	if wake != clock.Never {
 		h.due[index] = now.Add(max(wake.Sub(sampling), time.Millisecond))
 	}
-	if frame == nil {
-		return frames
-	}
-	return append(frames, *frame)
+	return frame
 }
 
 func (h *Host) sendSeek(server int) {
@@ -231,8 +235,15 @@ func (h *Host) sendSeek(server int) {
 }
 
 func (h *Host) seek(now clock.Time) {
-	h.sendSeek((h.server + h.seeks) % h.Servers)
-	if h.seeks++; !h.ungreeted {
+	servers := 1
+	if h.seeks == 1 && !h.ungreeted { // One that wants a session would be given several.
+		servers = max(1, h.Servers-1)
+	}
+	for range servers {
+		h.sendSeek((h.server + h.seeks) % h.Servers)
+		h.seeks++
+	}
+	if !h.ungreeted {
 		h.seekGap = nextSeek
 	}
 	if h.seeks > h.Servers {

@@ -134,6 +134,11 @@ func (l nodeOutputs) Confirm(token uint64) {
 	}
 }
 
+func (l nodeOutputs) Surpass(epoch uint64) {
+	l.world.tracef("server %d is told of epoch %d", l.number, epoch)
+	l.member.Surpass(epoch)
+}
+
 func (l nodeOutputs) Alarm(sensor, text string) { l.world.tracef("alarm for %s: %s", sensor, text) }
 
 // memberShell is the member's network, listener and state machine.

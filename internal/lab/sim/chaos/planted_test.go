@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -49,6 +50,13 @@ func (h numberBlind) Signal(now clock.Time, station int, sensor uint16, s wire.S
 	h.Host.Signal(now, station, sensor, s)
 }
 
+// briefCarelessly leaves the frames out of the heir's briefings.
+func briefCarelessly(h *node.Handover) {
+	if h.Briefing != nil {
+		h.Briefing.Ups = nil
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	wrong := func(r *check.Result) int { return r.Wrong }
 	for _, bug := range []struct {
@@ -58,6 +66,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		{"acknowledging before the evidence is kept", Seams{Up: acknowledgeEarly}, func(r *check.Result) int { return r.Stale }},
 		{"skipping the read barrier", Seams{Confirm: func() bool { return true }}, func(r *check.Result) int { return r.Backwards }},
+		{"an heir that misses frames", Seams{Handover: briefCarelessly}, func(r *check.Result) int { return r.Stale }},
 		{"trusting silence", Seams{Up: trustSilence}, wrong},
 		{"ignoring the promise number in a signal", Seams{Host: func(h sim.Host) sim.Host { return numberBlind{h, map[[2]int]uint32{}} }}, wrong},
 	} {

@@ -61,3 +61,14 @@ func (d dice) serverFault(servers int, fragile []int) workload.Fault {
 	}
 	return f
 }
+
+// handovers draws a drain or a new inventory for the leader every second or so. Among the other faults
+// they are too rare, and too short, for many to be completed.
+func (d dice) handovers(healed time.Duration) (faults []workload.Fault) {
+	for at := time.Second; at < healed; at += d.between(time.Second/4, 3*time.Second) {
+		f := workload.Fault{At: at, Kind: oneOf(d, workload.Drain, workload.Drain, Reload), Server: workload.Leader}
+		f.For = min(healed-at, d.between(time.Second/2, 4*time.Second))
+		faults = append(faults, f)
+	}
+	return faults
+}

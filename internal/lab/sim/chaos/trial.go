@@ -36,6 +36,11 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	for _, f := range d.faults(&site, healed) {
 		w.Inject(f)
 	}
+	if seed%3 == 0 {
+		for _, f := range d.handovers(healed) {
+			w.Inject(f)
+		}
+	}
 	// A few questions recur, so that sensors are given promises.
 	var questions []api.Request
 	for range 1 + d.IntN(5) {

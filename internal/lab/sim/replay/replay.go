@@ -154,5 +154,6 @@ func (r *run) Reply(ticket uint64, reply *api.Reply) { r.desk.Reply(r.now, ticke
 
 // A lone server has no peers, and nobody watches its alarms.
 func (r *run) ToPeer(int, *node.Message)    {}
+func (r *run) Surpass(uint64)               {}
 func (r *run) Handover(int, *node.Handover) {}
 func (r *run) Alarm(_, _ string)            {}

@@ -1,0 +1,107 @@
+package chaos
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
+)
+
+// restless has a meter on each of three stations, which moves every second.
+func restless(t *testing.T) scene {
+	var meters []meter
+	for i := range 3 {
+		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), reads: func(second int) float64 { return float64(second * (7 + i) % 50) }})
+	}
+	return newScene(t, meters...)
+}
+
+// pester asks a server every 4 ms, with a deadline that leaves no time to start again, and returns when each refused query was sent.
+func (s scene) pester(server int, seconds float64) (refused []time.Duration) {
+	var tickets []uint64
+	for end := s.Now().Seconds() + seconds; s.Now().Seconds() < end; s.wait(0.004) {
+		tickets = append(tickets, s.Send(server, api.Request{Query: "sum(load)", Accuracy: api.Within(110), DeadlineMs: 100}))
+	}
+	s.wait(0.1)
+	for _, ticket := range tickets {
+		if r := s.Record(ticket); r.Reply == nil || r.Reply.Status != api.Answer {
+			refused = append(refused, r.Sent)
+		}
+	}
+	return refused
+}
+
+func (s scene) leader() int { return s.server(workload.Leader).number }
+
+func (s scene) countSnapshots() *int {
+	snapshots := new(int)
+	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+		for _, frame := range up.Frames {
+			if frame.Snapshot {
+				*snapshots++
+			}
+		}
+		return 0
+	}
+	return snapshots
+}
+
+func TestRollingRestartRefusesNothingAndNeedsNoSnapshot(t *testing.T) {
+	s := restless(t)
+	s.pester(1, 5)
+	snapshots := s.countSnapshots()
+	for range 6 {
+		old := s.leader()
+		s.strike(3, workload.Fault{Kind: workload.Drain, Server: old})
+		if refused := s.pester(old%s.Servers+1, 4.37); len(refused) > 0 || s.leader() == old {
+			t.Fatalf("server %d leads after server %d, and queries were refused at %v", s.leader(), old, refused)
+		}
+	}
+	if *snapshots > 0 {
+		t.Errorf("the stations sent %d snapshots", *snapshots)
+	}
+}
+
+func TestNewInventoryRefusesNothing(t *testing.T) {
+	s := restless(t)
+	s.pester(1, 5)
+	for range 6 {
+		s.strike(0, workload.Fault{Kind: Reload, Server: workload.Leader})
+		if refused := s.pester(1, 2.37); len(refused) > 0 {
+			t.Fatalf("queries were refused at %v", refused)
+		}
+	}
+}
+
+func TestFieldThatIsPartedFromTheLeaderMovesToARelay(t *testing.T) {
+	s := restless(t)
+	s.pester(1, 5)
+	for _, p := range s.processes {
+		s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+	}
+	if refused := s.pester(1, 5); len(refused) == 0 || refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
+		t.Errorf("queries were refused at %v", refused)
+	}
+}
+
+func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
+	for _, earlierBlackouts := range []int{0, 3} {
+		s := restless(t)
+		for range earlierBlackouts {
+			s.strike(0.1, workload.Fault{Kind: workload.Blackout})
+			s.wait(3)
+		}
+		before := s.keepAsking("sum(load)", 10, s.Now().Seconds()+10, api.Answer)
+		for server := range s.Servers {
+			s.strike(0.1, workload.Fault{Kind: workload.Wipe, Server: server + 1})
+		}
+		clear(s.leaders) // The first epoch is used again.
+		s.wait(2)
+		if after := s.ask("sum(load)", 10); after.Status != api.Answer || after.Version <= before.Version {
+			t.Errorf("after %d blackouts and version %d: %+v", earlierBlackouts, before.Version, after)
+		}
+	}
+}
