@@ -22,14 +22,6 @@ var (
 	errLost   = errors.New("no reply to a health check")
 )
 
-// attend starts the monitor, which sleeps while nobody uses the client.
-func (s *server) attend() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
 func (s *server) monitor(ctx context.Context) {
 	for {
 		select {
@@ -37,7 +29,7 @@ func (s *server) monitor(ctx context.Context) {
 			return
 		case <-s.wake:
 		}
-		for busy := true; busy && ctx.Err() == nil; busy = s.pool.races.Load() > 0 || s.owed.Load() > 0 {
+		for busy := true; busy && ctx.Err() == nil; busy = s.owed.Load() > 0 || s.races.present() {
 			heard := s.heard.Load()
 			time.Sleep(quietSpell)
 			if s.health() != ready || (s.owed.Load() > 0 && s.heard.Load() == heard) {

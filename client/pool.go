@@ -12,15 +12,13 @@ import (
 type pool struct {
 	servers []*server
 	turn    atomic.Uint32
-	races   atomic.Int64 // in progress
-	// changes fires when a server's health does.
-	changes broadcast
+	races   audience
 }
 
 func newPool(urls []string, carry func(*server) carrier) *pool {
-	p := new(pool)
+	p := &pool{races: audience{members: map[signal]struct{}{}}}
 	for _, url := range urls {
-		s := &server{url: url, wake: make(chan struct{}, 1), pool: p}
+		s := &server{url: url, wake: newSignal(), races: &p.races}
 		s.carrier = carry(s)
 		p.servers = append(p.servers, s)
 	}

@@ -48,12 +48,13 @@ func newRace(p *pool, request api.Request, deadline time.Time) *race {
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
-	r.pool.races.Add(1)
-	defer r.pool.races.Add(-1)
+	changed := newSignal()
+	r.pool.races.join(changed)
+	defer r.pool.races.leave(changed)
+	defer context.AfterFunc(ctx, changed.raise)()
 	closing := time.NewTimer(r.allowed)
 	defer closing.Stop()
-	for {
-		changed := r.pool.changes.next()
+	for ctx.Err() == nil {
 		holder := r.advance()
 		if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 			return r.best, nil
@@ -67,13 +68,12 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		case <-changed:
 		case <-closing.C:
 			return r.lastLook()
-		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				return r.lastLook()
-			}
-			return nil, ctx.Err()
 		}
 	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return r.lastLook()
+	}
+	return nil, ctx.Err()
 }
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
@@ -105,7 +105,7 @@ func (r *race) advance() health {
 		s := r.pool.servers[i]
 		h := s.health()
 		if h != ready {
-			s.attend()
+			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.
 		willing := r.standing[i] == untried && r.best == nil || r.standing[i] != overloaded && h == ready

@@ -35,13 +35,13 @@ type carrier interface {
 // A sick server is tried again by health checks alone, so finding out never risks a query.
 type server struct {
 	url     string
-	pool    *pool
 	carrier carrier
 	state   atomic.Int32
 	fault   atomic.Pointer[error] // why it last failed
 	owed    atomic.Int64          // queries sent and not yet finished
 	heard   atomic.Uint64         // rises whenever something arrives
-	wake    chan struct{}
+	wake    signal                // starts the monitor, which sleeps while nobody uses the client
+	races   *audience
 
 	checkTime time.Duration // smoothed; only the monitor uses it
 }
@@ -58,7 +58,7 @@ func (s *server) ask(request *api.Request, done func(*api.Reply, error)) {
 		return
 	}
 	s.owed.Add(1)
-	s.attend()
+	s.wake.raise()
 	s.carrier.ask(body, func(data []byte, err error) {
 		var reply *api.Reply
 		if err == nil {
@@ -79,7 +79,7 @@ func (s *server) health() health { return health(s.state.Load()) }
 func (s *server) setHealth(h health) {
 	if s.health() != h {
 		s.state.Store(int32(h))
-		s.pool.changes.fire()
+		s.races.tell()
 	}
 }
 

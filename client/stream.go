@@ -45,7 +45,7 @@ type stream struct {
 	waiting map[uint64]func([]byte, error)
 	// Lines gather in unsent while the last ones are being written.
 	unsent    []byte
-	more      chan struct{}
+	more      signal
 	nextWrite time.Time // only Read uses it
 }
 
@@ -69,7 +69,7 @@ func (c *streamer) check(ctx context.Context) error {
 func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 	c.mu.Lock()
 	if c.current == nil {
-		c.current = &stream{streamer: c, waiting: map[uint64]func([]byte, error){}, more: make(chan struct{}, 1)}
+		c.current = &stream{streamer: c, waiting: map[uint64]func([]byte, error){}, more: newSignal()}
 		c.current.ctx, c.current.end = context.WithCancelCause(c.ctx)
 		context.AfterFunc(c.current.ctx, c.current.abandon)
 		go c.current.run()
@@ -79,10 +79,7 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 	s.waiting[s.lastTag] = done
 	s.unsent = tagged.Line{Tag: s.lastTag, Number: time.Duration(clock.Now()).Microseconds(), Body: body}.Append(s.unsent)
 	c.mu.Unlock()
-	select {
-	case s.more <- struct{}{}:
-	default:
-	}
+	s.more.raise()
 	return s
 }
 

@@ -24,6 +24,8 @@ const (
 	progressEvery = 5 * time.Second
 	// senderThreads is capped because, on a busy machine, a sender with a thread for every core falls behind sooner.
 	senderThreads = 8
+	// garbageBytes is enough for about three million queries.
+	garbageBytes = 4 << 30
 )
 
 // Load is a run to be made.
@@ -56,12 +58,11 @@ type tally struct{ answers, refusals, errors, late atomic.Int64 }
 
 // Run sends each query at its time, whether or not earlier ones have returned.
 func (l *Load) Run(ctx context.Context) (*Recording, error) {
+	defer debug.SetGCPercent(putOffCollection())
 	l.connect(ctx)
 	if err := l.skipMissed(); err != nil {
 		return nil, err
 	}
-	// Every reply is kept until the end. Collecting garbage less often keeps that from delaying the sender.
-	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), senderThreads)))
 	last := l.Queries[len(l.Queries)-1].At
 	r := &Recording{
@@ -73,19 +74,37 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.Field = l.meter(ctx, r.Length) })
 	tasks.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
-	for i := range l.Queries {
-		q := &l.Queries[i]
-		if !l.sleepUntil(ctx, q.At) {
-			break
-		}
-		tasks.Go(func() {
-			r.Records[i] = l.ask(ctx, q.Request)
-			r.Lags[i] = r.Records[i].Sent - q.At
-			count.add(&r.Records[i])
-		})
+	send := func(i int) {
+		r.Records[i] = l.ask(ctx, l.Queries[i].Request)
+		r.Lags[i] = r.Records[i].Sent - l.Queries[i].At
+		count.add(&r.Records[i])
 	}
+	// Goroutines are used again, because growing a new one's stack costs a sixth of the sender's time.
+	due := make(chan int)
+	for i := 0; i < len(l.Queries) && l.sleepUntil(ctx, l.Queries[i].At); i++ {
+		select {
+		case due <- i:
+		default:
+			tasks.Go(func() {
+				send(i)
+				for next := range due {
+					send(next)
+				}
+			})
+		}
+	}
+	close(due)
 	tasks.Wait()
 	return r, context.Cause(ctx)
+}
+
+// putOffCollection returns the collector's former setting. When thousands of queries wait, as at a cold start,
+// each of their goroutines is made to help with a collection, and that stalls the sender for up to 100 ms.
+func putOffCollection() int {
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return debug.SetGCPercent(int(max(100, 100*garbageBytes/memory.HeapAlloc)))
 }
 
 // connect reaches each server ahead of the load, so that the first queries do not all dial at once.
