@@ -62,6 +62,16 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	return true
 }
 
+// ExpectSnapshots has rounds wait for the stations that have sent none, as they do when an engine is new.
+func (e *Engine) ExpectSnapshots(now clock.Time) {
+	for i := range e.links {
+		if l := &e.links[i]; l.session == 0 {
+			l.owedSince = now
+			e.revisions[i]++
+		}
+	}
+}
+
 // InHand visits every query that has had no reply, as it would be asked now.
 func (e *Engine) InHand(now clock.Time, visit func(Origin, Ask)) {
 	each := func(waiters []*waiter) {

@@ -24,6 +24,14 @@ type held struct {
 	replyBy clock.Time
 }
 
+// askedAt is the query with the time that it has left.
+func (h *held) askedAt(now clock.Time) *Ask {
+	ask := h.ask
+	ask.Left = h.replyBy.Sub(now)
+	ask.Waited += h.ask.Left - ask.Left
+	return &ask
+}
+
 // early is a query from a server that learned of this one's election before this one could begin to lead.
 // If another leads instead, that server asks again there.
 type early struct {
@@ -57,16 +65,14 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 }
 
 func (n *Node) dispatch(now clock.Time, ticket uint64, h *held) {
-	ask := h.ask
-	ask.Left = h.replyBy.Sub(now)
-	ask.Waited = h.ask.Left - ask.Left
+	ask := h.askedAt(now)
 	switch {
 	case n.engine() != nil:
-		n.lead.ask(now, engine.Origin{Server: n.self, Ticket: ticket ^ n.seed}, &ask)
+		n.lead.ask(now, engine.Origin{Server: n.self, Ticket: ticket ^ n.seed}, ask)
 	case n.leader != 0 && n.leader != n.self:
 		ask.Left -= returnTime
 		m := n.message(n.leader)
-		m.Asks = append(m.Asks, Forwarded{ticket ^ n.seed, ask})
+		m.Asks = append(m.Asks, Forwarded{ticket ^ n.seed, *ask})
 	case n.leader == 0 && now.Sub(n.leaderless) >= electionTime:
 		n.refuse(ticket, h)
 	}

@@ -32,8 +32,8 @@ type understudy struct {
 	// other sensors, is not among them: its frames would mean something else here.
 	inherited map[string]bool
 	dossiers  int
-	// replies has each query that the leader has in hand, with the understudy's reply once there is one.
-	replies   map[engine.Origin]*api.Reply
+	// inHand is the queries to which the leader has not replied.
+	inHand    map[engine.Origin]*doubled
 	probes    []RoutedDown
 	rehearsed bool
 
@@ -42,11 +42,17 @@ type understudy struct {
 	early       []RoutedUp
 }
 
+// doubled is a query that both engines work on, with the understudy's reply once there is one.
+type doubled struct {
+	held
+	reply *api.Reply
+}
+
 func (n *Node) takeBriefing(now, arrived clock.Time, from int, b *Briefing) {
 	if b.Seq == 1 && b.ID > n.lastHandover && n.grid != nil && (n.lead != nil) == (from == n.self) {
 		u := &understudy{
 			node: n, leader: from, id: b.ID, epoch: b.Epoch, overtakers: map[uint64]*Briefing{},
-			inherited: map[string]bool{}, replies: map[engine.Origin]*api.Reply{}, stopAskedAt: clock.Never,
+			inherited: map[string]bool{}, inHand: map[engine.Origin]*doubled{}, stopAskedAt: clock.Never,
 		}
 		n.understudy, n.lastHandover, u.engine = u, b.ID, n.newEngine(now, b.ID, u)
 	}
@@ -79,12 +85,12 @@ func (u *understudy) apply(now, arrived clock.Time, b *Briefing) {
 		u.dossiers++
 	}
 	for _, r := range b.Asks {
-		u.replies[r.From] = nil
-		r.Ask.Left -= now.Sub(arrived)
-		u.engine.Ask(now, r.From, &r.Ask)
+		d := &doubled{held: held{r.Ask, arrived.Add(r.Ask.Left)}}
+		u.inHand[r.From] = d
+		u.engine.Ask(now, r.From, d.askedAt(now))
 	}
 	for _, origin := range b.Replied {
-		delete(u.replies, origin)
+		delete(u.inHand, origin)
 	}
 	if b.Rehearsed {
 		if u.rehearsed = true; u.leader == u.node.self {
@@ -132,13 +138,8 @@ func (u *understudy) takeOver(now clock.Time, sessions Sessions, shift time.Dura
 	n.understudy, u.engine.Out = nil, l
 	sessions.Next = max(sessions.Next, l.epoch<<epochShift)
 	l.now, l.engine, l.sessions, l.shift, l.barriers = now, u.engine, sessions, shift, nil
-	l.inherited, l.provisional = u.replies, true
+	l.inherited, l.provisional = u.inHand, true
 	l.Confirm()
-	for _, origin := range slices.SortedFunc(maps.Keys(u.replies), compareOrigins) {
-		if reply := u.replies[origin]; reply != nil {
-			l.Reply(origin, reply)
-		}
-	}
 	for _, r := range u.probes {
 		l.Orders(r.To, &r.Down)
 	}
@@ -147,8 +148,18 @@ func (u *understudy) takeOver(now clock.Time, sessions Sessions, shift time.Dura
 	}
 	if same := len(u.inherited); same != u.dossiers || same != l.engine.Stations() {
 		l.greetAll(now)
+		l.engine.ExpectSnapshots(now)
 	} else if u.leader != n.self {
 		l.summonAll(now)
+	}
+	for _, origin := range slices.SortedFunc(maps.Keys(u.inHand), compareOrigins) {
+		switch d := u.inHand[origin]; {
+		case d.reply == nil:
+		case d.reply.Status != api.Answer && now < d.replyBy: // It may only have lacked a station that is new to it.
+			l.engine.Ask(now, origin, d.askedAt(now))
+		default:
+			l.Reply(origin, d.reply)
+		}
 	}
 	if u.leader != n.self {
 		n.askWaiting(now)
@@ -160,8 +171,8 @@ func compareOrigins(a, b engine.Origin) int {
 }
 
 func (u *understudy) Reply(to engine.Origin, r *api.Reply) {
-	if _, wanted := u.replies[to]; wanted {
-		u.replies[to] = r
+	if d := u.inHand[to]; d != nil {
+		d.reply = r
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Driver is the sensors' side of a host's stations. A station is named by its index in Config.Stations.
 type Driver interface {
-	// Enrol replaces a station's sensors, and drops their messages in flight.
+	// Enrol replaces a station's sensors. Of the messages in flight, only those of unchanged sensors may arrive, renumbered.
 	// kept[i] is the old index of a sensor that is unchanged, or -1 for one that starts afresh.
 	Enrol(station int, roster []wire.Spec, kept []int)
 	// Command carries c to its sensor.

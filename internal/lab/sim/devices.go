@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -66,28 +67,30 @@ func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
 	s := &f.sites[station]
 	old := s.devices
 	s.devices = make([]device, len(roster))
-	s.enrolment++
+	s.enrolment, s.kept = s.enrolment+1, kept
 	if len(roster) == 0 {
 		return // The meter keeps the old roster, to price the probes that are still sent to it.
 	}
 	accounts := make([]sensorAccount, len(roster))
+	oldAccounts := f.meter.stations[station].sensors
 	f.meter.stations[station].sensors = accounts
 	for i, spec := range roster {
 		d := &s.devices[i]
+		k := f.now.Add(-s.phase).Sample(spec.Period)
 		if kept[i] >= 0 {
-			*d = old[kept[i]]
+			*d, accounts[i] = old[kept[i]], oldAccounts[kept[i]]
 			d.sensor.Renumber(uint16(i))
 		} else {
-			*d = f.newDevice(s, uint16(i), spec)
+			*d, accounts[i] = f.newDevice(s, uint16(i), spec), sensorAccount{cost: bareCost, period: spec.Period}
 		}
-		accounts[i] = sensorAccount{cost: bareCost, period: spec.Period}
 		if d.series != nil {
 			declared := &f.config.Inventory.Sensors[d.id]
 			accounts[i].cost, accounts[i].quantity = declared.Cost, declared.Quantity
 		}
-		// A sensor has a value from the start. Its signal would be long overdue, so it sends none.
-		k := f.now.Add(-s.phase).Sample(spec.Period)
-		f.take(station, uint16(i), k)
+		// A new sensor has a value from the start. Its signal would be long overdue, so it sends none.
+		if signal, ok := f.take(station, uint16(i), k); ok && kept[i] >= 0 {
+			f.signal(station, uint16(i), signal)
+		}
 		if i == 0 || spec.Period != roster[i-1].Period {
 			f.scheduleSample(station, uint16(i), k+1)
 		}
@@ -147,7 +150,7 @@ func (f *Field) handle(now clock.Time, e *event) {
 	}
 	station := int(e.station)
 	s := &f.sites[station]
-	if e.enrolment != s.enrolment || e.kind != sampleDue && len(f.faults.cut) > 0 && s.devices[e.sensor].cut {
+	if !s.renumber(e) || e.kind != sampleDue && len(f.faults.cut) > 0 && s.devices[e.sensor].cut {
 		return
 	}
 	switch e.kind {
@@ -162,15 +165,36 @@ func (f *Field) handle(now clock.Time, e *event) {
 	}
 }
 
+// renumber reports whether an event still has a sensor. A message to or from one that the latest roster kept does.
+func (s *site) renumber(e *event) bool {
+	if e.enrolment == s.enrolment {
+		return true
+	}
+	index := slices.Index(s.kept, int(e.sensor))
+	if e.enrolment != s.enrolment-1 || e.kind == sampleDue || index < 0 {
+		return false
+	}
+	if e.sensor = uint16(index); e.kind == reportArrives {
+		e.report.Sensor = e.sensor
+	} else if e.kind == commandArrives {
+		e.command.Sensor = e.sensor
+	}
+	return true
+}
+
 func (f *Field) sampleRun(station int, first uint16, k int64) {
 	devices := f.sites[station].devices
 	for i := first; int(i) < len(devices) && devices[i].period == devices[first].period; i++ {
 		if signal, ok := f.take(station, i, k); ok {
-			f.meter.totals.Signals++
-			f.carry(station, event{kind: signalArrives, sensor: i, sample: signal.Sample, promise: signal.Promise})
+			f.signal(station, i, signal)
 		}
 	}
 	f.scheduleSample(station, first, k+1)
+}
+
+func (f *Field) signal(station int, sensor uint16, signal wire.Signal) {
+	f.meter.totals.Signals++
+	f.carry(station, event{kind: signalArrives, sensor: sensor, sample: signal.Sample, promise: signal.Promise})
 }
 
 func (f *Field) obey(station int, c *wire.Command) {

@@ -50,7 +50,7 @@ func (f *Field) applyFaults() {
 	for i, effect := range effects {
 		s := &f.sites[i]
 		if effect.down && !s.down {
-			s.enrolment++ // Its sensors stop.
+			s.enrolment, s.kept = s.enrolment+1, nil // Its sensors stop.
 		} else if s.down && !effect.down {
 			s.local, s.ledger = NewDriftingClock(f.now, f.random), ledger{}
 			f.host.Restart(f.now, i)

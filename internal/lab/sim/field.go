@@ -61,8 +61,9 @@ type site struct {
 	phase   time.Duration
 	local   DriftingClock
 	devices []device
-	// enrolment rises with each roster, which voids the messages in flight.
+	// enrolment rises with each roster. kept gives each sensor's index in the roster before, or -1.
 	enrolment uint32
+	kept      []int
 	// A station that is down is also cut.
 	cut, down bool
 	ledger    ledger
