@@ -118,19 +118,20 @@ func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
 	m.Replies = append(m.Replies, Returned{to.Ticket, r})
 }
 
-func (l *leadership) Confirm() {
+func (l *leadership) Confirm() { l.raise(barrier{made: l.now}) }
+
+func (l *leadership) raise(b barrier) {
 	l.tokens++
-	l.barriers = append(l.barriers, barrier{token: l.tokens, made: l.now})
-	l.out.Confirm(l.tokens)
+	b.token = l.tokens
+	l.barriers = append(l.barriers, b)
+	l.out.Confirm(b.token)
 }
 
 // doubtEpoch is for a session that this leader has not reached. Usually a newer leader gave it, and this one is never
 // confirmed again. If it is, the session dates from before the servers lost their disks.
 func (l *leadership) doubtEpoch(now clock.Time, claimed uint64) {
 	if !slices.ContainsFunc(l.barriers, func(b barrier) bool { return b.claimed != 0 }) {
-		l.now = now
-		l.Confirm()
-		l.barriers[len(l.barriers)-1].claimed = claimed
+		l.raise(barrier{made: now, claimed: claimed})
 	}
 }
 
