@@ -17,6 +17,8 @@ const (
 	// for a random walk. It then takes rampShare of its expected life to grow halfway, to rampWidth times the steady width.
 	rampBelow, rampSteep = 0.15, 3
 	rampShare, rampWidth = 0.055, 1.1
+	// A band that follows a trend is taken to slide for up to sweepLives times its expected life.
+	sweepLives = 2
 	// floorShare of its lead over the cut is what a sensor gives up, in case the min rises.
 	floorShare = 0.5
 	// A witness pushes for witnessLease times as long as the others.
@@ -49,9 +51,6 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 	if len(terms.Marks) == 0 && len(terms.Extremes) == 0 {
 		return byWidth(promise, terms, p, value), true
 	}
-	if len(terms.Marks) > 0 || terms.Price > 0 {
-		band = band.Meet(priced(terms, p, limits, value))
-	}
 	for i := range terms.Extremes {
 		e := &terms.Extremes[i]
 		witness := value < e.Bar
@@ -65,8 +64,38 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 			promise.PushUntil = k + witnessLease*terms.PushFor
 		}
 	}
+	if len(terms.Marks) > 0 || terms.Price > 0 {
+		fixed, cost := priced(terms, p, limits, value)
+		// Far from every mark and cut, a band may as well follow a trend or keep to a haunt.
+		if terms.Price > 0 {
+			if free, freeCost, swept := unbound(promise, terms, p, value); freeCost < cost && band.Meet(swept) == limits.Meet(swept) {
+				return free, true
+			}
+		}
+		band = band.Meet(fixed)
+	}
 	promise.Lo, promise.Hi = band.Lo, band.Hi
 	return promise, band.Contains(value)
+}
+
+// unbound is the promise that the price on width alone would give. It returns what that costs with the marks
+// that it takes in or slides across, and the range that it is likely to sweep.
+func unbound(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value float64) (_ wire.Promise, cost float64, swept interval.Interval) {
+	option := Cheapest(p, terms.Price)
+	promise = byWidth(promise, terms, p, value)
+	swept = interval.Interval{Lo: promise.Lo, Hi: promise.Hi}
+	inside := 1.0
+	if slide := promise.Slope * sweepLives / max(option.Exits, calmRate); slide != 0 {
+		inside = swept.Width() / (swept.Width() + math.Abs(slide)/sweepLives)
+		swept = swept.Hull(interval.Interval{Lo: swept.Lo + slide, Hi: swept.Hi + slide})
+	}
+	cost = option.Exits + terms.Price*option.Width
+	for _, mark := range terms.Marks {
+		if swept.Lo <= mark.At && mark.At < swept.Hi {
+			cost += inside * float64(mark.Rate)
+		}
+	}
+	return promise, cost, swept
 }
 
 // byWidth completes a promise when only its width matters, so that it is free to move, or to leave out a stray value.
@@ -93,15 +122,18 @@ func byWidth(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value flo
 }
 
 // priced chooses each end of the band by itself: the exits through it, against the width and the marks that it takes in.
-func priced(terms *wire.Terms, p *wire.Profile, limits interval.Interval, value float64) interval.Interval {
+func priced(terms *wire.Terms, p *wire.Profile, limits interval.Interval, value float64) (band interval.Interval, cost float64) {
 	above := sort.Search(len(terms.Marks), func(i int) bool { return terms.Marks[i].At >= value })
-	return interval.Interval{Lo: edge(terms, p, value, limits.Lo, above-1, -1), Hi: edge(terms, p, value, limits.Hi, above, 1)}
+	lo, below := edge(terms, p, value, limits.Lo, above-1, -1)
+	hi, beyond := edge(terms, p, value, limits.Hi, above, 1)
+	return interval.Interval{Lo: lo, Hi: hi}, below + beyond
 }
 
 // edge walks from the value towards a limit, past the profile's rungs and the marks from the given one on.
-func edge(terms *wire.Terms, p *wire.Profile, value, limit float64, mark, direction int) float64 {
+// It returns the best place to end a band, and what that half of the band costs.
+func edge(terms *wire.Terms, p *wire.Profile, value, limit float64, mark, direction int) (best, least float64) {
 	sign := float64(direction)
-	best, least := value, math.Inf(1)
+	best, least = value, math.Inf(1)
 	holding, rung := 0.0, p.Least
 	for at, last := value, false; ; {
 		distance := math.Abs(at - value)
@@ -117,7 +149,7 @@ func edge(terms *wire.Terms, p *wire.Profile, value, limit float64, mark, direct
 			best, least = at, exits+held
 		}
 		if held >= least || at == limit {
-			return best
+			return best, least
 		}
 		if last {
 			holding, mark = holding+float64(terms.Marks[mark].Rate), mark+direction

@@ -157,3 +157,20 @@ func TestNoProfileCanHangChooseOrYieldAnEndlessBand(t *testing.T) {
 		}
 	}
 }
+
+func TestBandFollowsATrendUnlessBusyThresholdsLieAhead(t *testing.T) {
+	samples := walk(0.02)
+	for k := range samples {
+		samples[k] += 0.2 * float64(k)
+	}
+	slopeWithThresholdsFrom := func(offset float64) float64 {
+		terms := wire.Terms{Price: 0.002}
+		for i := range 20 {
+			terms.Marks = append(terms.Marks, wire.Mark{At: samples[History-1] + offset + float64(i)/2, Rate: 1})
+		}
+		return promiseAfter(t, samples, terms).Slope
+	}
+	if behind, ahead := slopeWithThresholdsFrom(-15), slopeWithThresholdsFrom(3); behind < 0.15 || ahead != 0 {
+		t.Errorf("the slope is %g with the thresholds behind, and %g with them ahead", behind, ahead)
+	}
+}
