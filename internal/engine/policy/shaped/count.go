@@ -8,7 +8,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -25,23 +24,12 @@ const (
 	slackMemory = 8
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
-
-	// The thresholds that a set's demand begins with are mostly standing ones, and count only firstSightings as news.
-	firstSightings = 0.2
-	// Before any has been seen, priorNovelty new thresholds a second are expected, anywhere in the range.
-	// Those that follow a first are expected within about priorSpread of the range from it.
-	priorNovelty, priorSpread = 0.005, 0.1
 )
 
 // thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.
 type thresholds struct {
-	born   clock.Time
-	limits interval.Interval
-	period time.Duration
-	seen   []threshold
-	// novel counts first sightings, fading with time, and sums their places and squared places.
-	novel, novelSum, novelSquares float64
-	novelAt                       clock.Time
+	novelty
+	seen []threshold
 }
 
 // threshold is the demand at one limit. An episode is a sample in which it was asked, since those share their probes.
@@ -66,7 +54,7 @@ func (t *thresholds) asked(now clock.Time, test query.Comparison) {
 	}
 	i, found := t.find(at)
 	if !found {
-		t.noteNovel(now, at)
+		t.note(now, test)
 		if len(t.seen) >= maxThresholds {
 			t.forgetOlderHalf()
 			i, _ = t.find(at)
@@ -132,49 +120,12 @@ func (t *thresholds) price(now clock.Time, s *threshold, level float64) float64 
 	return t.rate(now, s) * max(share, 0.02)
 }
 
-func (t *thresholds) noteNovel(now clock.Time, at float64) {
-	fade := t.noveltyFade(now)
-	at, weight := at-t.limits.Lo, 1.0
-	if now.Sub(t.born) < often*t.period {
-		weight = firstSightings
-	}
-	t.novel, t.novelAt = t.novel*fade+weight, now
-	t.novelSum, t.novelSquares = t.novelSum*fade+weight*at, t.novelSquares*fade+weight*at*at
-}
-
-// noveltyMemory grows with the demand's age, so that the thresholds seen at its start soon stop counting as news.
-func (t *thresholds) noveltyMemory(now clock.Time) float64 {
-	return min(max(now.Sub(t.born)/3, 10*time.Second), thresholdMemory).Seconds()
-}
-
-func (t *thresholds) noveltyFade(now clock.Time) float64 {
-	if t.novel == 0 {
-		return 0
-	}
-	return math.Exp(-now.Sub(t.novelAt).Seconds() / t.noveltyMemory(now))
-}
-
-// density is how many new thresholds a second are expected in each unit of the range near v.
-func (t *thresholds) density(now clock.Time, v float64) float64 {
-	span := max(t.limits.Width(), math.SmallestNonzeroFloat32)
-	density := priorNovelty / span
-	if t.novel > 0 {
-		mean := t.novelSum / t.novel
-		spread := math.Sqrt(max(0, t.novelSquares/t.novel-mean*mean) + priorSpread*priorSpread*span*span/t.novel)
-		// The tails are heavy, since the next threshold may be well outside those seen.
-		z := (v - t.limits.Lo - mean) / spread
-		tail := 1 + z*z/5
-		density += discount * t.novel * t.noveltyFade(now) / t.noveltyMemory(now) * 0.38 / spread / (tail * tail * tail)
-	}
-	return density
-}
-
 // addTo adds the prices of the thresholds near a sensor to its terms.
 func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.Sensor, cost float64, period time.Duration) {
 	near := sensor.Latest
 	low, _ := t.find(near.Lo)
 	high, _ := t.find(near.Hi)
-	terms.Price += t.density(now, near.Mid()) * period.Seconds()
+	t.foresee(terms, now, near, period)
 	level := math.Log(cost) / math.Log(costRatio)
 	priceOf := func(i int) float64 { return min(1, t.price(now, &t.seen[i], level)*period.Seconds()) }
 	if high-low > maxMarks {
@@ -189,17 +140,17 @@ func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.S
 	for total, limit := 0.0, min(len(t.seen), high+sideMarks); high < limit && total < 2; high++ {
 		total += priceOf(high)
 	}
-	others := len(terms.Marks)
 	terms.Marks = slices.Grow(terms.Marks, high-low)
 	for i := low; i < high; i++ {
 		terms.Marks = append(terms.Marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
 	}
-	if others > 0 {
-		terms.Marks = merged(terms.Marks)
-	}
 }
 
+// merged puts marks in order, and joins those at one place.
 func merged(marks []wire.Mark) []wire.Mark {
+	if len(marks) == 0 {
+		return nil
+	}
 	slices.SortFunc(marks, func(a, b wire.Mark) int { return cmp.Compare(a.At, b.At) })
 	out := marks[:1]
 	for _, mark := range marks[1:] {

@@ -67,7 +67,7 @@ func newDemand(now clock.Time, k key, members []int32, store *evidence.Store) *d
 		}
 		limits, d.price.ranges = limits.Hull(state.Limits), d.price.ranges+state.Limits.Width()
 	}
-	d.thresholds = thresholds{born: now, limits: limits, period: d.period}
+	d.thresholds.novelty = novelty{born: now, limits: limits, period: d.period}
 	d.price.fill = firstFill
 	d.price.due, d.cut.due, d.cut.usual = now, now, math.Inf(-1)
 	return d
