@@ -11,7 +11,7 @@ const (
 	// minRestlessness is the least restlessness at which a signal is taken to keep to its range.
 	minRestlessness = 0.25
 	// surprises is how many exits a window's length of samples is expected to hold, beyond those that the past shows.
-	surprises = 0.3
+	surprises = 0.25
 )
 
 // learnHaunts adds the ranges that the signal keeps returning to, where they beat a band centred on its value.

@@ -15,7 +15,7 @@ const (
 	// That guess weighs as much as priorSamples.
 	priorStep, priorSamples = 1.0 / 800, 0.5
 	// A step of more than jumpSteps typical ones is a jump.
-	jumpSteps = 10
+	jumpSteps = 7
 	// The estimate from single steps gives way to that from long strides if they differ oddStrides times, and to
 	// replayed exits if they differ by oddReplay standard deviations. It then weighs as much as priorExits of those.
 	oddStrides, oddReplay, priorExits = 4, 2, 3

@@ -18,16 +18,20 @@ const (
 	repriceGap = 4 * time.Microsecond
 	// Promises start by aiming at firstFill of the accuracy. That moves by fillStep in a sample without probes,
 	// and by up to fillClamp times as much the other way in one with dear probes.
-	firstFill, fillStep, fillClamp = 0.92, 0.002, 4
+	firstFill, fillStep, fillClamp = 0.95, 0.002, 2
 	// probeWaste is the share of a probe's cost that is not made good by the fresh promise it leaves.
-	probeWaste = 0.5
+	probeWaste = 0.8
 	// blindFill is the share that is handed out before any profile is known. It is too much on purpose:
 	// plans then probe the widest again, and those get promises that fit.
 	blindFill = 2
 	// The price leans against the widths that sensors already hold: by this power of their excess, up to maxLean times.
-	correction, maxLean = 6, 2.0
-	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples.
-	renewLean, renewHorizon = 1.1, 50
+	correction, maxLean = 6, 2.5
+	// The excess is averaged over excessMemory samples, each taken as at most maxExcess. Restless sensors follow a price
+	// within a sample or two, and would overshoot one that chased every swing.
+	excessMemory, maxExcess = 6, 0.3
+	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples. A renewal costs only
+	// renewWaste of its contact, since it also centres the band and brings a better profile.
+	renewLean, renewHorizon, renewWaste = 1.1, 50, 0.7
 )
 
 // price is what a unit of width costs a sum, in field cost per second.
@@ -35,7 +39,9 @@ type price struct {
 	// steady is the price at which the members would choose widths that just fill the accuracy, or zero if unknown.
 	steady, asked float64
 	width, ranges float64
-	due           clock.Time
+	due, leanedAt clock.Time
+	// excess is the logarithm of the width that the members have lately held, against their budget.
+	excess float64
 	// fill is the share of the accuracy that promises aim to take up, and dearest the price of this sample's probes.
 	fill, dearest float64
 }
@@ -56,7 +62,7 @@ type panelist struct {
 }
 
 func (p *Policy) addPrice(terms *wire.Terms, now clock.Time, d *demand, sensor int32) {
-	if now >= d.price.due || math.Abs(d.price.width-d.width) > d.width/8 {
+	if now >= d.price.due || d.widthMoved() {
 		p.reprice(now, d)
 	}
 	if d.price.steady > 0 {
@@ -74,7 +80,20 @@ func (p *Policy) perSample(sensor int32) float64 {
 	return 1 / p.store.Inventory.Sensors[sensor].StreamingCost()
 }
 
+func (d *demand) widthMoved() bool { return math.Abs(d.price.width-d.width) > d.width/8 }
+
+// lean takes in the width that is held now, as a multiple of the budget, and returns what to multiply the price by.
+func (c *price) lean(now clock.Time, held float64, memory time.Duration) float64 {
+	excess := min(max(math.Log(held), -maxExcess), maxExcess)
+	c.excess, c.leanedAt = excess+(c.excess-excess)*math.Exp(-float64(now.Sub(c.leanedAt))/float64(memory+1)), now
+	return min(max(math.Exp(correction*c.excess), 1/maxLean), maxLean)
+}
+
 func (p *Policy) reprice(now clock.Time, d *demand) {
+	memory := excessMemory * d.period
+	if d.widthMoved() {
+		memory = 0
+	}
 	d.price.due, d.price.width = now.Add(d.refreshGap(max(d.period/3, time.Duration(len(p.store.Sensors))*repriceGap))), d.width
 	panel, held, heldUnknown, known := p.panel(d)
 	if len(panel) == 0 || 8*known < len(d.members) && d.price.steady == 0 {
@@ -88,7 +107,7 @@ func (p *Policy) reprice(now clock.Time, d *demand) {
 	open := d.price.solve(panel, target, max(d.share, 0.1), 1e-6*float64(len(d.members))/d.price.ranges)
 	lean := 1.0
 	if d.standing && budget > 0 {
-		lean = min(max(math.Pow(held*open/budget, correction), 1/maxLean), maxLean)
+		lean = d.price.lean(now, held*open/budget, memory)
 	}
 	d.price.asked = d.price.steady * lean
 	if lean > renewLean && d.share >= pushShare {
@@ -136,7 +155,7 @@ func (p *Policy) narrowStale(d *demand) {
 			continue
 		}
 		heldExits := min(option.Exits, shape.ExitRate(&state.Profile, held/2))
-		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > max(heldExits, 1/horizon) {
+		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > renewWaste*max(heldExits, 1/horizon) {
 			p.stale = append(p.stale, sensor)
 		}
 	}

@@ -1,0 +1,55 @@
+# The last few percent of field cost
+
+Figures are sensor cost per second from `bracket replay`, one run each; runs with trivial changes differ by about 10 on `day`.
+Most come from one quantity of seed 1 played alone. "Own" workloads are at scale 0.1 and 600 queries/s.
+
+## The problem
+
+`day` cost 0.69 to 0.72 of the best baseline, against an aim of 0.5. Vouches cannot fall ([why](shaping-promises.md#vouches)), so
+we looked for what is left in the 3,500 that sensors cost: load 2,700, temperature 560 and voltage 240.
+
+## How much there is to find
+
+| check | result |
+| --- | --- |
+| Load with no latency, no probes, no new questions, one price for the whole run, and the accuracy filled exactly on average | 2,169 on `day` and 5,036 on the recordings, where the system paid 2,678 and 6,661 |
+| The best band of any shape for a random walk with jumps, found numerically | 0 to 3% cheaper than a fixed band, and within 0.4% of the ramp that we already had |
+| Jumps, which leave nearly any band | about 700 of the 2,169, by arithmetic |
+| Leaving out the questions that are asked once | load 2,582, temperature 94, voltage 186 |
+
+Half of the baseline's cost is about 2,450. The idealised load and the rest without new questions already add up to that. So the
+aim is out of reach for promises of this kind, and what remains is control of the price, and foresight of new thresholds.
+
+## What we tried
+
+| idea | result | |
+| --- | --- | --- |
+| Expect new thresholds on numbers as round as the earlier ones | temperature 579, 576 and 448 on seeds 1 to 3 fell to 506, 506 and 393; recordings 2,092 to 2,060 | kept |
+| Average the excess width over 6 samples before the price leans | load on the recordings 6,661 to 6,439; `day` unchanged | kept |
+| With that, lean further and renew sooner | `day` load 2,678 to about 2,615 | kept, in part |
+| Let a sensor that serves a count follow its trend | `water` 417 to 388 | kept |
+| Use a weak trend, shrunk towards zero, in place of none | idealised load 2,167 to 2,130, but `wind` 3,775 to 3,863 | dropped |
+| Check that a renewal would really narrow the band | no gain once bands could follow trends | dropped |
+| Expect 20 times as many new thresholds before seeing any | `day` temperature 523 to 455, but the recordings 2,051 to 2,269 | 4 times |
+
+The sensitivity runs found the oscillation. Doubling the lean's power cost the recordings 18% and `day` nothing. Their sensors leave
+their bands every few samples, so they follow a price at once, and renewals that one swing ordered arrived with the terms of the next.
+
+A wrong turn: after tuning eight constants on `day` and the recordings, `water` cost a third more. The tuning had magnified an old
+fault. A level that served both a count and an average got a fixed band, however steady its trend, and was probed again and again to
+narrow it. We fixed that, and moved the constants halfway back.
+
+## Result
+
+| workload | before | after |
+| --- | --- | --- |
+| `day`, seeds 1 and 2 | 3,507, 3,551 | 3,348, 3,421 |
+| recordings | 9,766 | 9,542 |
+| `storm`, all 90 s | 1,741 | 1,555 |
+| `adhoc` | 36,098 | 36,010 |
+| `tail` | 6,238 | 6,495 |
+| `water`, `wind`, `utility` | 390, 930, 252 | 388, 929, 251 |
+| `datacentre` | 377 | 397 |
+
+`tail` and `datacentre` lost 4 and 5%. We kept the change because `day` is the usual load. The ideas that lost were a few lines each,
+and are not in the history.
