@@ -11,10 +11,12 @@ import (
 type arithmetic struct {
 	question *query.Question
 	extreme  bool
+	// cut is the highest value on the low side of a count's test.
+	cut float64
 }
 
 func arithmeticOf(q *query.Question) arithmetic {
-	return arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max}
+	return arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max, q.Test.Cut()}
 }
 
 func (a arithmetic) term(v interval.Interval) interval.Interval { return a.mirror(a.question.Term(v)) }

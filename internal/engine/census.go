@@ -2,10 +2,12 @@ package engine
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
+	"halden.example/bracket/internal/query"
 )
 
 // census is what the lanes of one count share, whatever their deadlines.
@@ -131,31 +133,24 @@ func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, 
 }
 
 func (e *Engine) settleBySketch(now clock.Time, r *round, g *group, p *part) (out settledPart) {
-	q, upsets := r.lane.question, e.store.Upsets[p.station]
+	upsets := e.store.Upsets[p.station]
 	view := e.store.View(p.bank, r.instant)
 	if out = (settledPart{from: r.instant, until: r.instant, upsets: upsets}); !view.Known {
 		out.unsettled = p.everyone()
 		return out
 	}
 	out.until = view.Ends
-	margin := math.Inf(1)
-	for i, sensor := range g.members[p.first:p.end] {
-		sketch := e.store.Sketch(sensor)
-		have, ok := sketch.At(&view)
-		if term := q.Term(have); !ok || term.Lo != term.Hi {
-			out.unsettled |= 1 << i
-		} else if term.Lo == 1 {
-			out.count++
-		}
-		if m := marginOf(q, sketch.Latest()); m < margin && sketch.Vouchable(&view) {
-			margin = m
-		}
+	sides := view.Sides(g.members[p.first:p.end], r.lane.cut)
+	passing := sides.Above
+	if r.lane.question.Test.Operator >= query.Below {
+		passing = sides.Below
 	}
+	out.unsettled, out.count = p.everyone()&^(sides.Above|sides.Below), uint8(bits.OnesCount32(passing))
 	if view.First != view.Last && out.unsettled != 0 {
 		out.until = r.instant // What a later instant settles of the rest would not hold for this one.
 	}
-	if !math.IsInf(margin, 1) {
-		e.noteNeed(now, p.bank, view.Last, p.strideAt(margin), r.urgency)
+	if !math.IsInf(sides.Margin, 1) {
+		e.noteNeed(now, p.bank, view.Last, p.strideAt(sides.Margin), r.urgency)
 	}
 	return out
 }

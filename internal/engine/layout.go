@@ -61,3 +61,11 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 	l.used = now
 	return l
 }
+
+// strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.
+func (p *part) strideAt(margin float64) int {
+	if margin >= p.fullMargin {
+		return p.fullStride
+	}
+	return max(1, min(p.fullStride, int(max(0, margin/p.step-1e-6))))
+}

@@ -65,6 +65,7 @@ func (s *Store) Inherit(notBefore, arrived clock.Time, station int32, x *Extract
 		if from.Mark != 0 {
 			s.record(first+int32(i), from.Sample, from.Value, from.Mark)
 		}
+		s.redraw(first + int32(i))
 	}
 	for b := state.FirstBank; b < state.EndBank; b++ {
 		s.summarize(&s.Banks[b])

@@ -3,48 +3,56 @@ package evidence
 import (
 	"math"
 
-	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
-// Sketch is a compact copy of a sensor's latest evidence, rounded outward. Whatever a count's threshold,
-// it shows most sensors to be on one side, without a visit to the bulky original.
-type Sketch struct {
+// sketch is a compact copy of a sensor's latest evidence, rounded outward.
+type sketch struct {
 	lo, hi, step float32
-	// Promised says that the sensor holds a promise, and read that its latest evidence is a report.
+	// promised says that the sensor holds a promise, and read that its latest evidence is a report.
 	promised, read bool
 	sample         int64
 }
 
-// Sketch returns a sensor's sketch.
-func (s *Store) Sketch(sensor int32) *Sketch { return &s.sketches[sensor] }
-
-// Latest holds the sensor's latest interval.
-func (k *Sketch) Latest() interval.Interval {
-	return interval.Interval{Lo: float64(k.lo), Hi: float64(k.hi)}
+// Sides is where up to 32 sensors stand against a cut.
+type Sides struct {
+	// Above and Below have a bit for each sensor that is surely there. Only At can tell about the others.
+	Above, Below uint32
+	// Margin is how near to the cut any sensor is whose evidence rests on a vouch, or will. It is +Inf if there is none.
+	Margin float64
 }
 
-// At holds whatever v.At would return, or is false if only that can tell.
-func (k *Sketch) At(v *View) (interval.Interval, bool) {
-	age, reach := v.Last-k.sample, 0.0
-	if age != 0 {
-		reach = float64(k.step) * float64(age)
+// Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
+func (v *View) Sides(sensors []int32, cut float64) Sides {
+	sides, sketches, oldest := Sides{Margin: math.Inf(1)}, v.store.sketches, v.Last-v.bank.trusted
+	for i, sensor := range sensors {
+		k := &sketches[sensor]
+		over, under, reach, vouched := float64(k.lo)-cut, cut-float64(k.hi), 0.0, !k.read
+		if k.sample < v.Last {
+			reach, vouched = float64(k.step)*float64(v.Last-k.sample), k.promised
+		}
+		if oldest <= k.sample && k.sample <= v.First {
+			sides.Above |= bit(over > reach) << (i & 31)
+			sides.Below |= bit(under > reach) << (i & 31)
+		}
+		if vouched && over < sides.Margin && under < sides.Margin {
+			sides.Margin = max(over, under)
+		}
 	}
-	return interval.Interval{Lo: float64(k.lo) - reach, Hi: float64(k.hi) + reach}, k.sample <= v.First && age <= v.bank.trusted
+	return sides
 }
 
-// Vouchable reports whether the evidence in v rests on a vouch, or will.
-func (k *Sketch) Vouchable(v *View) bool {
-	if k.sample >= v.Last {
-		return !k.read
+func bit(set bool) uint32 {
+	if set {
+		return 1
 	}
-	return k.promised
+	return 0
 }
 
 // redraw must follow each change of a sensor's latest evidence, promise or step.
 func (s *Store) redraw(index int32) {
 	sensor := &s.Sensors[index]
-	k := Sketch{
+	k := sketch{
 		lo: -above(-sensor.Latest.Lo), hi: above(sensor.Latest.Hi), step: above(sensor.Step),
 		promised: sensor.Promise.Live(), read: sensor.latestRead, sample: sensor.LatestSample,
 	}

@@ -33,7 +33,7 @@ type Store struct {
 	// broken rates and marks of service.
 	Upsets   []uint32
 	cells    []cell
-	sketches []Sketch
+	sketches []sketch
 }
 
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
@@ -119,7 +119,7 @@ type cell struct {
 // NewStore returns a store in which every sensor stands at its physical limits.
 func NewStore(inv *inventory.Inventory) *Store {
 	s := &Store{Inventory: inv, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations))}
-	s.Upsets, s.sketches = make([]uint32, len(inv.Stations)), make([]Sketch, len(inv.Sensors))
+	s.Upsets, s.sketches = make([]uint32, len(inv.Stations)), make([]sketch, len(inv.Sensors))
 	for n, station := range inv.Stations {
 		firstBank := int32(len(s.Banks))
 		for first := station.First; first < station.End; {
