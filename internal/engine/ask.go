@@ -38,7 +38,6 @@ func (a *Ask) Resolve(catalog *query.Catalog) (*query.Question, error) {
 
 // Ask takes a query. One that the inventory no longer matches is dropped, and left to its server's deadline timer.
 func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
-	e.checkPrices(now)
 	q, err := ask.Resolve(e.Grid.Catalog)
 	if err != nil {
 		return
@@ -56,7 +55,6 @@ func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 		w.notBefore = max(now, e.since(now.Add(-scaled(ask.Waited, 0.998)), ask.Request.SampledAfter).Add(scaled(e.Grid.Catalog.LongestPeriod(q), 1.002)))
 	}
 	e.pending++
-	e.load.add(queryWork)
 	e.confirmBy = min(e.confirmBy, e.confirmedAt.Add(min(confirmEvery, ask.Left/32)))
 	e.enqueue(l, w)
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"math"
 	"math/bits"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
@@ -55,7 +54,7 @@ func (e *Engine) censusOf(now clock.Time, question string) *census {
 func (c *census) beginRound(now clock.Time, l *lane) {
 	c.used = now
 	c.deadlines.note(now, l.deadline)
-	if c.warm(now); c.rolls != nil || !c.hot() {
+	if c.rolls != nil || !c.hot() {
 		return
 	}
 	for _, set := range l.layouts {
@@ -88,7 +87,7 @@ func (e *Engine) callRoll(r *round, g *group) (count int) {
 			unread = append(unread, int32(i))
 		}
 	}
-	e.unread, e.unbilled = unread, e.unbilled+time.Duration(len(counts))*rollWork
+	e.unread = unread
 	return count
 }
 
@@ -104,7 +103,7 @@ func (roll *roll) enter(index int32, settled *settledPart) {
 }
 
 // settleParts finds what is settled of some parts of a count, from its roll or else from the sensors' sketches.
-func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, out *[fetchBatch]settledPart) (work time.Duration) {
+func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, out *[fetchBatch]settledPart) {
 	for _, index := range batch {
 		if fetch.Value(&g.parts[index]); g.roll != nil {
 			fetch.Value(&g.roll.parts[index])
@@ -126,10 +125,8 @@ func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, 
 		fetch.Value(&e.needs[p.bank])
 	}
 	for _, i := range stale {
-		p := &g.parts[batch[i]]
-		out[i], work = e.settleBySketch(now, r, g, p), work+partWork/2+time.Duration(p.end-p.first)*sketchWork
+		out[i] = e.settleBySketch(now, r, g, &g.parts[batch[i]])
 	}
-	return work
 }
 
 func (e *Engine) settleBySketch(now clock.Time, r *round, g *group, p *part) (out settledPart) {

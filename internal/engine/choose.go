@@ -12,13 +12,15 @@ import (
 const (
 	// safetyPremium is how many times dearer a plan may be, for using only sensors that are sure to reply in time.
 	safetyPremium = 2
+	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
+	maxPlan = 1 << 16
 )
 
 // choose picks the cheapest probes that bring the group to the target. partial says that more may follow.
 func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batches int) (chosen []plan.Candidate, partial bool) {
 	left, a := r.replyBy.Sub(now), r.lane.arithmetic
 	e.candidates, e.contenders = e.candidates[:0], e.contenders[:0]
-	safe, safeGain := 0, 0.0
+	safe, safeGain, gain, need := 0, 0.0, 0.0, g.total.expected.Width()-target
 	e.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *outlook) bool {
 		if o.prospect > vouching {
 			return true
@@ -38,7 +40,9 @@ func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batc
 			e.candidates[safe], e.candidates[last] = e.candidates[last], e.candidates[safe]
 			safe, safeGain = safe+1, safeGain+term.Width()
 		}
-		return true
+		gain += term.Width()
+		partial = len(e.candidates) >= maxPlan && gain < need
+		return !partial
 	})
 	if a.extreme {
 		for _, c := range plan.Lowest(e.contenders, g.total.expected.Hi, target, batches) {
@@ -46,10 +50,10 @@ func (e *Engine) choose(now clock.Time, r *round, g *group, target float64, batc
 		}
 		return e.candidates, batches > 1
 	}
-	if target == 0 {
-		return e.candidates, false
+	if target == 0 || partial {
+		return e.candidates, partial
 	}
-	return cover(e.candidates, safe, safeGain, g.total.expected.Width()-target), false
+	return cover(e.candidates, safe, safeGain, need), false
 }
 
 // cover picks from candidates, of which the first safe are sure to reply in time, and the rest only likely to.

@@ -1,5 +1,5 @@
 // Package engine is the leader's work: it takes queries and field frames, and returns replies and orders.
-// It does no I/O and reads no clock.
+// It does no I/O, and is told the time.
 //
 // An engine starts with every sensor at its physical limits, and lasts for one leadership and one inventory.
 package engine
@@ -9,7 +9,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/engine/plan"
 	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/wire"
@@ -55,25 +54,18 @@ type Config struct {
 	// Term names this engine in reply IDs, and differs from that of every other.
 	Term uint64
 	Out  Outputs
+	// Stopwatch times the engine's own work, to share it out. Without one, work takes no time.
+	Stopwatch func() clock.Time
 }
 
 // Engine is not safe for concurrent use.
 type Engine struct {
 	Config
-	store  *evidence.Store
+	books
 	policy policy.Policy
-	links  []link
-	needs  []vouchNeed
-	// deadlines has an entry for each bank. It is kept apart from needs, which is read far more often.
-	deadlines []deadlines
-	probes    []probe
-	// newestProbes covers, for each bank, whatever any of its sensors' probes does.
-	newestProbes []probe
-	// unsynced stations have sent no snapshot yet. The latest of the others did at syncedAt.
+	// unsynced stations have sent no snapshot yet. The next is expected by syncDue.
 	unsynced int
-	syncedAt clock.Time
-	// revisions count, for each station, the events that can change a tally.
-	revisions []uint32
+	syncDue  clock.Time
 	// upsets counts the frames that have taken evidence away.
 	upsets uint64
 	outbox outbox
@@ -87,22 +79,22 @@ type Engine struct {
 	pending  int
 	replies  uint64
 
-	small, large, rare, glances allowance
-	// stepLag is how much longer than usual steps have lately been apart.
-	stepLag time.Duration
-	load    load
-	// unbilled is the work done since a lane was last charged.
-	unbilled time.Duration
+	allowances
+	load load
+	// billedAt is the stopwatch's reading at the last charge.
+	billedAt clock.Time
+	// crowded says that the last step held some lane back.
+	crowded bool
 
 	// confirmed is the latest time before which this server is known to have led.
 	confirmed clock.Time
 	// A confirmation was last asked for at confirmedAt, and the next is due at confirmBy.
-	confirmedAt, confirmBy      clock.Time
-	steppedAt, nextStep, chores clock.Time
-	wallClockOffsetMs           int64
-	totals                      Totals
+	confirmedAt, confirmBy clock.Time
+	nextStep, chores       clock.Time
+	wallClockOffsetMs      int64
+	totals                 Totals
 
-	heldProbes []heldProbe
+	departures []departure
 
 	unread     []int32
 	readings   []reading
@@ -114,18 +106,16 @@ type Engine struct {
 
 // New returns an engine that has heard from no station.
 func New(now clock.Time, config Config) *Engine {
-	store := config.Grid.emptyStore()
+	if config.Stopwatch == nil {
+		config.Stopwatch = func() clock.Time { return 0 }
+	}
 	e := &Engine{
-		Config: config, store: store, policy: config.Policy(store),
-		links: make([]link, len(store.Stations)), revisions: make([]uint32, len(store.Stations)),
-		needs: make([]vouchNeed, len(store.Banks)), deadlines: make([]deadlines, len(store.Banks)),
-		probes: make([]probe, len(store.Sensors)),
-		lanes:  map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{},
-		censuses: map[string]*census{}, small: newAllowance(now, smallRest), large: newAllowance(now, largeRest),
-		rare: newAllowance(now, rareRest), glances: newAllowance(now, glanceRest),
-		newestProbes: make([]probe, len(store.Banks)), unsynced: len(store.Stations), syncedAt: now, load: load{at: now},
+		Config: config, books: *config.Grid.emptyBooks(),
+		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, censuses: map[string]*census{}, accounts: map[string]*account{},
+		allowances: newAllowances(now), syncDue: now.Add(firstSync),
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
+	e.policy, e.unsynced = config.Policy(e.store), len(e.links)
 	for i := range e.links {
 		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, leaseUntil: -clock.Never}
 	}
@@ -150,23 +140,20 @@ func (e *Engine) Busy() bool { return e.pending > 0 }
 
 // Tick does what is due, and then flushes all output.
 func (e *Engine) Tick(now clock.Time) {
-	e.checkPrices(now)
 	if now < e.nextStep {
 		return
 	}
-	elapsed := now.Sub(e.steppedAt)
-	e.nextStep, e.steppedAt = now.Add(stepEvery), now
-	e.noteStep(elapsed)
+	e.nextStep = now.Add(stepEvery)
 	if now >= e.confirmBy {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
-	if e.load.fade(now); e.load.share() > 0.25 {
+	e.depart(now)
+	if e.load.busy > 0.25 {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
 	}
-	e.releaseProbes(now, elapsed)
-	e.load.add(e.unbilled)
-	e.unbilled = 0
+	e.beginStep()
+	e.billedAt = e.Stopwatch()
 	e.advanceRounds(now)
 	e.openRounds(now)
 	if now >= e.chores {
@@ -175,7 +162,6 @@ func (e *Engine) Tick(now clock.Time) {
 		for _, sensor := range e.policy.Renewals(now) {
 			e.renew(now, sensor)
 		}
-		e.unbilled = 0
 	}
 	e.flush(now)
 }

@@ -61,7 +61,6 @@ func (e *Engine) fetchLanes(lanes []*lane) {
 		fetch.Slice(l.waiters)
 		fetch.Slice(l.layouts)
 		fetch.Slice(l.kept)
-		fetch.Slice(l.spare)
 		fetch.Value(l.question)
 	}
 }
@@ -91,4 +90,10 @@ func (e *Engine) fetchStation(station int32, f *wire.Frame) {
 	fetch.Slice(e.store.Banks[state.FirstBank:state.EndBank])
 	fetch.Slice(e.needs[state.FirstBank:state.EndBank])
 	e.store.FetchFor(station, f)
+}
+
+func (e *Engine) fetchContact(sensor int32) {
+	e.store.Sensors[sensor].Fetch()
+	fetch.Value(&e.store.Inventory.Sensors[sensor].Cost)
+	fetch.Value(&e.probes[sensor])
 }

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
@@ -24,7 +23,6 @@ type filing struct {
 	// exact is the parts that no probe could tighten. Loose parts await nothing, and open ones do.
 	exact       tally
 	loose, open []filedPart
-	work        time.Duration
 }
 
 type filedPart struct {
@@ -60,7 +58,6 @@ func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
 	} else {
 		e.file(now, r, g, e.unread, &g.filing)
 	}
-	e.unbilled, g.work = e.unbilled+g.work, 0
 	g.sum(r.lane.arithmetic, rested)
 	e.findNearest(r, g)
 }
@@ -86,12 +83,11 @@ func (e *Engine) fileInParallel(now clock.Time, r *round, g *group) {
 	for i := range e.helpers {
 		h := &e.helpers[i]
 		r.lane.add(&g.exact, &h.exact)
-		g.loose, g.open, g.work = append(g.loose, h.loose...), append(g.open, h.open...), g.work+h.work/helpers
+		g.loose, g.open = append(g.loose, h.loose...), append(g.open, h.open...)
 	}
 }
 
 func (e *Engine) file(now clock.Time, r *round, g *group, unread []int32, into *filing) {
-	into.work += time.Duration(len(unread)) * keptWork
 	for batch := range slices.Chunk(unread, fetchBatch) {
 		if r.lane.census != nil {
 			e.fileCounted(now, r, g, batch, into)
@@ -106,7 +102,7 @@ func (e *Engine) fileCounted(now clock.Time, r *round, g *group, batch []int32, 
 	var settled [fetchBatch]settledPart
 	var room [fetchBatch]reading
 	readings := room[:0]
-	into.work += e.settleParts(now, r, g, batch, &settled)
+	e.settleParts(now, r, g, batch, &settled)
 	for i, index := range batch {
 		if settled[i].unsettled != 0 {
 			readings = append(readings, reading{index, settled[i].unsettled})
@@ -118,7 +114,7 @@ func (e *Engine) fileCounted(now clock.Time, r *round, g *group, batch []int32, 
 			into.exact.proven = interval.Point(into.exact.proven.Lo + float64(s.count))
 		} else {
 			var t partTally
-			into.work += e.tallyPart(now, r, g, reading{index, s.unsettled}, float64(s.count), &t)
+			e.tallyPart(now, r, g, reading{index, s.unsettled}, float64(s.count), &t)
 			into.add(r.lane.arithmetic, index, &t)
 			s.unsettled, s.count = t.unsettled, uint8(t.known(r.lane.arithmetic).Lo)
 		}
@@ -147,7 +143,7 @@ func (e *Engine) fileJoined(now clock.Time, r *round, g *group, batch []int32, i
 	e.fetchReadings(r, g, readings, false)
 	for _, reading := range readings {
 		var t partTally
-		into.work += e.tallyPart(now, r, g, reading, a.none().Lo, &t)
+		e.tallyPart(now, r, g, reading, a.none().Lo, &t)
 		if into.add(a, reading.part, &t); g.keptFor(r, reading.part) != nil {
 			g.kept[reading.part] = t
 		}

@@ -37,7 +37,6 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 
 // Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
 func (e *Engine) Frames(now, arrived clock.Time, from Route, up *wire.Up) {
-	e.checkPrices(now)
 	var room [fetchBatch]int32
 	for batch := range slices.Chunk(up.Frames, fetchBatch) {
 		for i, station := range e.fetchFrames(batch, room[:0]) {
@@ -90,9 +89,8 @@ func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, sess
 	e.totals.frame(f, vouchCost)
 
 	if l.session == 0 {
-		e.unsynced, e.syncedAt = e.unsynced-1, now
+		e.unsynced, e.syncDue = e.unsynced-1, now.Add(syncGap)
 	}
-	e.load.add(frameWork + time.Duration(f.Entries())*entryWork)
 	l.session, l.seq, l.route = session, f.Seq, from
 	l.time(now, max(0, arrived.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
@@ -105,7 +103,7 @@ func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, sess
 	for i := range f.Reports {
 		r := &f.Reports[i]
 		sensor := first + int32(r.Sensor)
-		e.probes[sensor].answeredBy(r)
+		e.probes[sensor].answeredBy(now, r)
 		e.newestProbes[e.store.Sensors[sensor].Bank].join(&e.probes[sensor])
 		if r.Pushed {
 			e.totals.Pushes++

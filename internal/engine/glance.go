@@ -2,52 +2,26 @@ package engine
 
 import (
 	"slices"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 )
 
-// glanceRest gives glances one part in so many of the time.
-const glanceRest = 3
-
-// glance tallies a round from the evidence alone, with no thought of what is on its way or could be probed, and reports
-// whether there was time for that. It is for queries that are out of time while proper rounds are held back. By then
-// the vouches for their instant are in, so it answers most of them, and refuses the rest far tighter than the limits.
-func (e *Engine) glance(now clock.Time, r *round) bool {
-	if !e.glances.free(now) {
-		return false
-	}
-	a := r.lane.arithmetic
-	var work time.Duration
+// glance replies from the evidence alone, with no probes. It is for queries that are out of time while proper rounds are
+// held back. By then the vouches for their instant are in, so it answers most, and refuses the rest far tighter than the limits.
+func (e *Engine) glance(now clock.Time, r *round) {
 	for i := range r.groups {
-		g := &r.groups[i]
-		g.total, g.loose, g.open, g.skimmed = a.empty(), g.loose[:0], g.open[:0], true
-		for j := range g.parts {
-			p := &g.parts[j]
-			view := e.store.View(p.bank, r.instant)
-			for _, sensor := range g.members[p.first:p.end] {
-				have, _, held := view.Held(sensor)
-				if !held {
-					have, _, _ = view.At(sensor)
-				}
-				term := a.term(have)
-				g.total.proven, g.total.magnitude = a.join(g.total.proven, term), g.total.magnitude+max(term.Hi, -term.Lo)
-			}
-		}
-		g.total.expected = g.total.proven
-		work += time.Duration(len(g.parts))*partWork/2 + time.Duration(len(g.members))*sensorWork
+		e.readAll(now, r, &r.groups[i])
 	}
-	e.glances.freeAt = max(e.glances.freeAt, now.Add(-overdraft)).Add(scaled(work, e.glances.rest))
-	e.load.add(work)
 	r.rushed = true
 	e.settle(now, r, true)
-	return true
+	e.charge(now, e.glances)
+	r.recycle()
 }
 
 // shed replies to the queries that are running out of time while their lane is held back.
-func (e *Engine) shed(now clock.Time, l *lane) {
-	if first := l.waiters[0]; e.lastChance(now.Add(l.deadline/10), first.replyBy, l) {
+func (e *Engine) shed(now clock.Time, l *lane, mayGlance bool) {
+	if first := l.waiters[0]; mayGlance && e.lastChance(now.Add(l.deadline/10), first.replyBy, l) {
 		// Only those that have waited long enough for their vouches, and for the quorum.
 		ready, instant := 0, first.notBefore
 		for _, w := range l.waiters {
@@ -56,7 +30,8 @@ func (e *Engine) shed(now clock.Time, l *lane) {
 			}
 			ready, instant = ready+1, max(instant, w.notBefore)
 		}
-		if ready > 0 && e.glance(now, e.newRound(now, l, instant, slices.Clone(l.waiters[:ready]))) {
+		if ready > 0 {
+			e.glance(now, e.newRound(now, l, instant, l.waiters[:ready]))
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool { return w.done })
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -23,7 +22,7 @@ type Grid struct {
 	fingerprint uint64
 
 	stocking sync.Mutex
-	stock    atomic.Pointer[evidence.Store]
+	stock    atomic.Pointer[books]
 }
 
 // emptyDigest is that of a station which the inventory does not name.
@@ -72,22 +71,6 @@ func (g *Grid) hash(inv *inventory.Inventory) uint64 {
 		}
 	}
 	return h.Sum64()
-}
-
-// Stock makes an empty store ready for the next engine, which would otherwise begin by keeping every query waiting.
-func (g *Grid) Stock() {
-	g.stocking.Lock()
-	defer g.stocking.Unlock()
-	if g.stock.Load() == nil {
-		g.stock.Store(evidence.NewStore(g.Catalog.Inventory()))
-	}
-}
-
-func (g *Grid) emptyStore() *evidence.Store {
-	if store := g.stock.Swap(nil); store != nil {
-		return store
-	}
-	return evidence.NewStore(g.Catalog.Inventory())
 }
 
 // Remark moves to a grid that differs only in which sensors are out of service, and otherwise reports false.

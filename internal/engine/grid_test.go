@@ -11,7 +11,7 @@ import (
 func TestAMarkKeepsTheOtherSensorsEvidence(t *testing.T) {
 	const text = "count(temperature > 170)"
 	s := newSite(t, 10)
-	for range 2 * hotRounds {
+	for range 2 * hotQueries {
 		s.answer(text, 1)
 	}
 	marked, err := s.store.Inventory.WithOutOfService("t0000005", "repair")

@@ -3,7 +3,6 @@ package engine
 import (
 	"math/bits"
 	"slices"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
@@ -67,7 +66,6 @@ func (e *Engine) skim(now clock.Time, a arithmetic, g *group) {
 		}
 	}
 	sum.expected = sum.proven
-	e.unbilled += time.Duration(len(kept)) * keptWork
 }
 
 // readLoose brings up to date all that a probe, from any round, could have tightened.
@@ -93,7 +91,6 @@ func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 
 // withoutChanged moves the parts whose tallies no longer stand to e.unread.
 func (e *Engine) withoutChanged(now clock.Time, parts []filedPart) []filedPart {
-	e.unbilled += time.Duration(len(parts)) * keptWork
 	for i := 0; i < len(parts); {
 		if p := &parts[i]; e.unchanged(now, &p.partTally) {
 			i++
@@ -155,12 +152,10 @@ func (e *Engine) eachUnsettled(now clock.Time, r *round, g *group, visit func(*s
 		for _, reading := range batch {
 			p := &g.parts[reading.part]
 			s.set(e, now, r, p.bank)
-			e.unbilled += partWork + time.Duration(bits.OnesCount32(reading.members))*sensorWork
 			for rest := reading.members; rest != 0; rest &= rest - 1 {
 				sensor := g.members[int(p.first)+bits.TrailingZeros32(rest)]
 				have, basis, _ := s.view.At(sensor)
 				if term := r.lane.term(have); term.Lo != term.Hi {
-					e.unbilled += outlookWork
 					if o = s.outlook(sensor, have, basis); !visit(&s, sensor, term, &o) {
 						return
 					}

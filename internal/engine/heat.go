@@ -7,25 +7,26 @@ import (
 )
 
 const (
-	// A question is hot, and its tallies are worth keeping, once it has had hotRounds rounds within hotWindow.
-	hotRounds = 4
-	hotWindow = time.Second
+	// A question is hot, and its tallies are worth keeping, once it has been asked hotQueries times within hotWindow.
+	// Rounds would not do as a measure, since a question that is held back has few.
+	hotQueries = 4
+	hotWindow  = time.Second
 )
 
-// heat counts recent rounds.
+// heat counts recent queries.
 type heat struct {
-	rounds int
-	since  clock.Time
+	queries int
+	since   clock.Time
 	// recurs stays set once it has been hot.
 	recurs bool
 }
 
 func (h *heat) warm(now clock.Time) {
 	if now.Sub(h.since) > hotWindow {
-		h.rounds, h.since = 0, now
+		h.queries, h.since = 0, now
 	}
-	h.rounds++
+	h.queries++
 	h.recurs = h.recurs || h.hot()
 }
 
-func (h *heat) hot() bool { return h.rounds >= hotRounds }
+func (h *heat) hot() bool { return h.queries >= hotQueries }

@@ -37,9 +37,7 @@ type lane struct {
 	kept   [][]partTally
 	heat   heat
 
-	waiters []*waiter
-	// spare is the groups of finished rounds, whose memory later rounds use again.
-	spare                   [][]group
+	waiters                 []*waiter
 	rounds                  int
 	nextRound, openBy, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
@@ -50,7 +48,7 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 	key := laneKey{q.Key, int(4 * math.Log2(float64(deadline)))}
 	l := e.lanes[key]
 	if l == nil {
-		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now, heat: heat{since: now}, allowance: &e.small}
+		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now, heat: heat{since: now}, allowance: e.small}
 		sensors := 0
 		for _, set := range q.Sets {
 			layout := e.layoutOf(now, set)
@@ -62,10 +60,13 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 		e.lanes[key] = l
 	}
+	if l.heat.warm(now); l.census != nil {
+		l.census.warm(now)
+	}
 	if l.large {
 		// A burst of new questions can take thousands of probes each, and must not hold up those that recur.
-		if l.allowance = &e.rare; l.heat.recurs || l.census != nil && l.census.recurs {
-			l.allowance = &e.large
+		if l.allowance = e.rare; l.heat.recurs || l.census != nil && l.census.recurs {
+			l.allowance = e.large
 		}
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
@@ -76,28 +77,12 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 func (l *lane) beginRound(now clock.Time) {
 	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
 	l.rounds++
-	l.heat.warm(now)
 	if l.census != nil {
 		l.census.beginRound(now, l)
 	} else if l.kept == nil && l.heat.hot() {
 		for _, set := range l.layouts {
 			l.kept = append(l.kept, slices.Repeat([]partTally{{instant: now, ends: now}}, len(set.parts)))
 		}
-	}
-}
-
-func (l *lane) takeGroups() (groups []group) {
-	if last := len(l.spare) - 1; last >= 0 {
-		groups, l.spare = l.spare[last], l.spare[:last]
-		return groups
-	}
-	return make([]group, len(l.layouts))
-}
-
-// giveBack keeps groups only for a lane that is likely to have another round soon.
-func (l *lane) giveBack(groups []group) {
-	if l.heat.hot() {
-		l.spare = append(l.spare, groups)
 	}
 }
 

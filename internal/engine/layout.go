@@ -56,7 +56,6 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 			l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
 		}
 		e.layouts[set.Key] = l
-		e.load.add(time.Duration(len(l.members)) * outlookWork)
 	}
 	l.used = now
 	return l

@@ -19,21 +19,24 @@ const (
 
 func (e *Engine) openRounds(now clock.Time) {
 	queued := e.queued
-	e.queued = nil
+	e.queued = make([]*lane, 0, len(queued))
 	e.fetchLanes(queued)
-	if !e.large.free(now.Add(-burst/2)) || !e.rare.free(now.Add(-burst/2)) || !e.small.free(now.Add(-burst/2)) {
+	if e.crowded {
 		// Some may have to wait, so those that can best afford it go last.
 		for _, l := range queued {
 			l.openBy = l.waiters[0].notBefore.Add(min(l.deadline/4, longestYield))
 		}
 		slices.SortStableFunc(queued, func(a, b *lane) int { return cmp.Compare(a.openBy, b.openBy) })
 	}
+	e.crowded = false
+	var ready []*waiter
 	for _, l := range queued {
-		var ready []*waiter
+		ready = ready[:0]
 		// While many probes are queued, a new large question would only add to them, and find its own too late.
-		backlog := l.allowance == &e.rare && len(e.heldProbes) > longQueue
-		if backlog || !l.allowance.free(now) || l.large && e.syncing(now) {
-			e.shed(now, l)
+		backlog := l.allowance == e.rare && e.backlog(now) > l.deadline/5
+		if syncing := l.large && e.syncing(now); syncing || backlog || !l.allowance.free(now) {
+			e.crowded = true
+			e.shed(now, l, !syncing && e.glances.free(now))
 		} else if now >= l.nextRound && !e.betterSoon(now, l) {
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 				if w.notBefore <= now {
@@ -49,7 +52,7 @@ func (e *Engine) openRounds(now clock.Time) {
 		}
 		if len(ready) > 0 {
 			e.open(now, l, ready)
-			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l))))
+			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l.allowance))))
 		}
 	}
 }
@@ -80,7 +83,6 @@ func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
 func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	l.beginRound(now)
 	r := e.newRound(now, l, now, waiters)
-	e.unbilled += roundWork
 	for i := range r.groups {
 		g := &r.groups[i]
 		g.used = now
@@ -96,9 +98,7 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	for _, w := range waiters {
 		w.rounds++
 	}
-	if e.advance(now, r, true) {
+	if e.advance(now, r, true); !r.recycle() {
 		e.rounds = append(e.rounds, r)
-	} else {
-		l.giveBack(r.groups)
 	}
 }

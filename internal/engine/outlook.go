@@ -158,6 +158,10 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, last *probe, retry clock
 		o := s.silent(last.sentAt)
 		o.solicit, o.changes = l.solicitedAt < due && l.owedSince == clock.Never, min(o.changes, retry)
 		return o
+	case last.sentAt.Sub(s.now) > s.deadline: // Its turn is a long way off.
+		o := blocked(hopeless, api.WhyTooSlow)
+		o.changes = last.sentAt.Add(-s.deadline)
+		return o
 	case lucky > s.deadline:
 		return s.slow(last.sentAt.Add(lucky), due)
 	default:

@@ -33,7 +33,7 @@ func TestAFloodOfLargeQuestionsIsShedAndEveryQueryGetsAReply(t *testing.T) {
 func TestABadReadingUnsettlesAHotCount(t *testing.T) {
 	s := newSite(t, 10)
 	var before *api.Reply
-	for range 2 * hotRounds {
+	for range 2 * hotQueries {
 		before = s.answer("count(temperature > 70)", 5)
 	}
 	cold := slices.IndexFunc(s.values, func(v float64) bool { return v < 60 })
@@ -45,21 +45,13 @@ func TestABadReadingUnsettlesAHotCount(t *testing.T) {
 	}
 }
 
-// BenchmarkCountAtNewThreshold is all that the engine does for one such query over 48,000 sensors, when no probe is needed:
-// as the first count after every sensor's evidence has changed, and as a later one.
+// BenchmarkCountAtNewThreshold is all that the engine does for one such query over 48,000 sensors, when no probe is needed.
 func BenchmarkCountAtNewThreshold(b *testing.B) {
-	for _, name := range []string{"first", "later"} {
-		b.Run(name, func(b *testing.B) {
-			s, threshold := newSite(b, 4000), 80.0
-			for b.Loop() {
-				for i := 0; name == "first" && i < len(s.store.Upsets); i++ {
-					s.store.Upsets[i]++
-				}
-				threshold += 0.0001
-				if r := s.answer(fmt.Sprintf("count(temperature > %g)", threshold), 100); r.Status != api.Answer || r.Probed > 0 {
-					b.Fatalf("%+v", r)
-				}
-			}
-		})
+	s, threshold := newSite(b, 4000), 80.0
+	for b.Loop() {
+		threshold += 0.0001
+		if r := s.answer(fmt.Sprintf("count(temperature > %g)", threshold), 100); r.Status != api.Answer || r.Probed > 0 {
+			b.Fatalf("%+v", r)
+		}
 	}
 }

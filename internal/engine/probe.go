@@ -13,18 +13,13 @@ const (
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
 	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
 	probeBackoff = 1500 * time.Millisecond
-	// Of one plan, probesAtOnce leave at once. The rest of all plans queue, and leave at most mostAtOnce in a step and
-	// probeGap apart, or fast enough to cover the site in two seconds. A burst would delay the vouches of every other query.
-	probesAtOnce, mostAtOnce, probeGap = 320, 4096, 20 * time.Microsecond
-	longQueue                          = 2048
-	// With at most fewPending queries in hand there is hardly anyone to delay, and the queue is not spaced.
-	fewPending = 4
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 )
 
 // probe is the latest probe of one sensor. It is free to every query whose instant it covers, and no query can cancel it.
 type probe struct {
+	// sentAt is in the future while the probe waits for its turn.
 	sentAt   clock.Time
 	through  int64
 	sent     bool
@@ -45,9 +40,9 @@ func (p *probe) join(q *probe) {
 	}
 }
 
-func (p *probe) answeredBy(r *wire.Report) {
+func (p *probe) answeredBy(now clock.Time, r *wire.Report) {
 	if p.inFlight && r.Sample >= p.through {
-		p.inFlight, p.through = false, r.Sample
+		p.inFlight, p.through, p.sentAt = false, r.Sample, min(p.sentAt, now)
 	}
 }
 
@@ -58,8 +53,8 @@ func (e *Engine) roundTrip(sensor *evidence.Sensor, station int32) time.Duration
 
 func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
 
-// probe asks a sensor for its samples from the instant on.
-func (e *Engine) probe(now, instant clock.Time, sensor int32, mayWait bool) {
+// probe asks a sensor for its samples from the instant on. The probe leaves at the given time, and counts as under way from now.
+func (e *Engine) probe(now, instant, leaves clock.Time, sensor int32) {
 	bank := e.store.Sensors[sensor].Bank
 	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
 	through := current.First
@@ -67,44 +62,17 @@ func (e *Engine) probe(now, instant clock.Time, sensor int32, mayWait bool) {
 	if last := &e.probes[sensor]; current.Doubt < smallDoubt || last.sent && last.through >= through {
 		through = current.Last
 	}
-	e.probes[sensor] = probe{sentAt: now, through: through, sent: true, inFlight: true}
+	e.probes[sensor] = probe{sentAt: leaves, through: through, sent: true, inFlight: true}
 	e.newestProbes[bank].join(&e.probes[sensor])
 	e.revisions[station]++
-	if p := (heldProbe{sensor, now, e.store.View(bank, instant).First}); mayWait {
-		e.heldProbes = append(e.heldProbes, p)
+	if p := (departure{sensor, leaves, e.store.View(bank, instant).First}); leaves > now {
+		e.departures = append(e.departures, p)
 	} else {
 		e.sendProbe(now, p)
 	}
 }
 
-// heldProbe was decided on at some time, and counts as sent from then on.
-type heldProbe struct {
-	sensor int32
-	at     clock.Time
-	from   int64
-}
-
-// releaseProbes sends the held probes that are due after so much time, apart from any that a snapshot has cancelled.
-func (e *Engine) releaseProbes(now clock.Time, elapsed time.Duration) {
-	gap := min(probeGap, 2*time.Second/time.Duration(len(e.probes)+1))
-	if e.pending <= fewPending {
-		gap = 1
-	}
-	due := min(len(e.heldProbes), int(elapsed/gap), mostAtOnce)
-	for _, p := range e.heldProbes[:due] {
-		if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
-			last.sentAt = now
-			e.revisions[e.store.Banks[e.store.Sensors[p.sensor].Bank].Station]++
-			e.newestProbes[e.store.Sensors[p.sensor].Bank].join(last)
-			e.sendProbe(now, p)
-		}
-	}
-	if e.heldProbes = e.heldProbes[due:]; len(e.heldProbes) == 0 {
-		e.heldProbes = nil
-	}
-}
-
-func (e *Engine) sendProbe(now clock.Time, p heldProbe) {
+func (e *Engine) sendProbe(now clock.Time, p departure) {
 	sensor := p.sensor
 	station := e.store.Banks[e.store.Sensors[sensor].Bank].Station
 	order := e.orderFor(station)
@@ -113,7 +81,6 @@ func (e *Engine) sendProbe(now clock.Time, p heldProbe) {
 		Probe:  true, From: p.from, Through: e.probes[sensor].through,
 		Terms: e.policy.Terms(now, sensor, false),
 	})
-	e.unbilled += probeWork
 	e.totals.Probes++
 	e.totals.SensorCost += e.store.Sensors[sensor].Cost
 }
@@ -128,6 +95,6 @@ func (e *Engine) renew(now clock.Time, sensor int32) {
 		return
 	}
 	if !last.sent || now.Sub(last.sentAt) > probeBackoff+scaled(e.roundTrip(state, bank.Station), overdueTrip) {
-		e.probe(now, now, sensor, false)
+		e.probe(now, now, now, sensor)
 	}
 }

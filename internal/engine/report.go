@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/wire"
@@ -41,7 +43,7 @@ type SilentSensor struct {
 	SilentMs        int64
 }
 
-// Report takes time in proportion to the number of sensors.
+// Report takes time in proportion to the number of stations, and of sensors in trouble.
 func (e *Engine) Report(now clock.Time) Report {
 	inv := e.store.Inventory
 	report := Report{Totals: e.totals, StreamingCost: e.Grid.streamingCost, Stations: len(inv.Stations), Pending: e.pending}
@@ -49,6 +51,10 @@ func (e *Engine) Report(now clock.Time) Report {
 		l := &e.links[n]
 		if l.session != 0 && now < l.replyDue {
 			report.StationsSynced++
+		}
+		banks := e.store.Banks[e.store.Stations[n].FirstBank:e.store.Stations[n].EndBank]
+		if now.Sub(l.owedSince) < evidence.Overdue && !slices.ContainsFunc(banks, func(b evidence.Bank) bool { return b.Troubled }) {
+			continue
 		}
 		for i := station.First; i < station.End; i++ {
 			silent := now.Sub(min(l.owedSince, e.store.Sensors[i].SilentSince))

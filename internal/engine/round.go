@@ -35,7 +35,12 @@ type round struct {
 }
 
 func (e *Engine) newRound(now clock.Time, l *lane, instant clock.Time, waiters []*waiter) *round {
-	r := &round{lane: l, instant: instant, urgency: l.deadline, waiters: waiters, groups: l.takeGroups()}
+	r, _ := l.allowance.spare.Get().(*round)
+	if r == nil {
+		r = new(round)
+	}
+	groups := slices.Grow(r.groups[:0], len(l.layouts))[:len(l.layouts)]
+	*r = round{lane: l, instant: instant, urgency: l.deadline, waiters: append(r.waiters[:0], waiters...), groups: groups}
 	if l.census != nil {
 		r.urgency = cmp.Or(l.census.deadlines.shortest(now), l.deadline)
 	}
@@ -51,13 +56,22 @@ func (e *Engine) newRound(now clock.Time, l *lane, instant clock.Time, waiters [
 	return r
 }
 
+// recycle gives up a round that has no waiters left, and reports whether it did.
+func (r *round) recycle() bool {
+	done := len(r.waiters) == 0
+	if done {
+		r.lane.allowance.spare.Put(r)
+	}
+	return done
+}
+
 func (e *Engine) advanceRounds(now clock.Time) {
 	for _, r := range e.rounds {
 		fetch.Value(r)
 	}
 	e.due = e.due[:0]
 	for _, r := range e.rounds {
-		if now >= r.nextLook || r.unsent || now.Add(2*e.stepLag) >= r.replyBy {
+		if now >= r.nextLook || r.unsent || now.Add(e.load.stint) >= r.replyBy {
 			e.due = append(e.due, r)
 		}
 	}
@@ -68,40 +82,33 @@ func (e *Engine) advanceRounds(now clock.Time) {
 		}
 	}
 	clear(e.due)
-	e.rounds = slices.DeleteFunc(e.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+	e.rounds = slices.DeleteFunc(e.rounds, (*round).recycle)
 }
 
 // attend does as much for a round as its lane has time for.
 func (e *Engine) attend(now clock.Time, r *round) {
 	a, due := r.lane.allowance, e.lastChance(now, r.replyBy, r.lane)
-	r.rushed = a.exhausted(now)
-	switch {
-	case now >= r.nextLook && a.free(now) || due && !r.rushed:
+	if r.rushed = a.exhausted(now); now >= r.nextLook && a.free(now) || due && !r.rushed {
 		e.look(now, r)
-	case due && e.confirmed >= r.instant && e.glance(now, r):
-	case due || r.unsent && e.confirmed >= r.waiters[0].arrived:
+	} else if due || r.unsent && e.confirmed >= r.waiters[0].arrived {
 		e.settle(now, r, false)
-		e.charge(now, r.lane)
-	}
-	if len(r.waiters) == 0 {
-		r.lane.giveBack(r.groups)
+		e.charge(now, a)
 	}
 }
 
 // look takes in what has arrived for a round, and acts on it.
 func (e *Engine) look(now clock.Time, r *round) {
-	e.unbilled += lookWork
 	changed := false
 	for i := range r.groups {
 		g := &r.groups[i]
 		changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
 	}
 	e.advance(now, r, changed)
-	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(e.restAfter(r.lane, e.charge(now, r.lane)))))
+	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(e.restAfter(r.lane, e.charge(now, r.lane.allowance)))))
 }
 
-// advance replies to the waiters whose outcome is known, probes for the rest, and reports whether any remain.
-func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
+// advance replies to the waiters whose outcome is known, and probes for the rest.
+func (e *Engine) advance(now clock.Time, r *round, changed bool) {
 	if changed || r.unsent || e.lastChance(now, r.replyBy, r.lane) {
 		e.settle(now, r, false)
 	}
@@ -123,13 +130,13 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) bool {
 	}
 	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
 		if !stale && now > r.instant && e.blockersEased(now, r) {
-			return e.advance(now, r, true)
+			e.advance(now, r, true)
+			return
 		}
 		e.retry(now, r, stale)
 		e.settle(now, r, true)
 	}
 	r.nextLook = min(r.replyBy, now.Add(min(time.Duration(open)*openSpacing, r.lane.deadline/25)))
-	return len(r.waiters) > 0
 }
 
 // blockersEased looks again, before refusing, at the sensors that the round gave up on while it waited for others.

@@ -20,9 +20,9 @@ const perStation = 12
 // site is an engine whose stations have each vouched for narrow promises, a tenth of the way into a long sample.
 type site struct {
 	*Engine
-	now     clock.Time
-	values  []float64
-	replies []*api.Reply
+	now, worked clock.Time
+	values      []float64
+	replies     []*api.Reply
 }
 
 func (s *site) Reply(_ Origin, r *api.Reply) { s.replies = append(s.replies, r) }
@@ -30,6 +30,12 @@ func (s *site) Orders(Route, *wire.Down)     {}
 func (s *site) Confirm()                     { s.Confirmed(clock.Never) }
 func (s *site) Version() uint64              { return 1 }
 func (s *site) Alarm(_, _ string)            {}
+
+// stopwatch makes every round, and every look at one, take the same time.
+func (s *site) stopwatch() clock.Time {
+	s.worked = s.worked.Add(100 * time.Microsecond)
+	return s.worked
+}
 
 const samplePeriod = time.Hour
 
@@ -51,7 +57,7 @@ func newSite(t testing.TB, stations int) *site {
 		t.Fatal(err)
 	}
 	s, random := &site{now: clock.Time(samplePeriod / 10)}, rand.New(rand.NewPCG(1, 1))
-	s.Engine = New(s.now, Config{Grid: NewGrid(query.NewCatalog(inv)), Policy: maker, Term: 1, Out: s})
+	s.Engine = New(s.now, Config{Grid: NewGrid(query.NewCatalog(inv)), Policy: maker, Term: 1, Out: s, Stopwatch: s.stopwatch})
 	for n := range stations {
 		f := s.frame(n)
 		f.Snapshot, f.Digest, f.Incarnation, f.Vouch = true, s.Grid.digests[n], 1, &wire.Vouch{}

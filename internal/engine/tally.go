@@ -2,7 +2,6 @@ package engine
 
 import (
 	"math/bits"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -82,7 +81,7 @@ type reading struct {
 }
 
 // tallyPart reads the evidence about some members of a part. The terms of the others join to settled.
-func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, settled float64, out *partTally) (work time.Duration) {
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, settled float64, out *partTally) {
 	p, unread, a := &g.parts[what.part], what.members, r.lane.arithmetic
 	var s setting
 	s.set(e, now, r, p.bank)
@@ -92,7 +91,6 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, set
 	}
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain := interval.Point(settled)
-	work = partWork + time.Duration(bits.OnesCount32(unread))*sensorWork
 	members, counting, needsVouch := g.members[p.first:p.end], a.question.Aggregate == query.Count, false
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
@@ -107,7 +105,6 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, set
 		}
 		if term.Lo != term.Hi {
 			if out.unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
-				work += outlookWork
 				o := s.outlook(sensor, have, basis)
 				if out.include(a, now, term, &o); o.blocks() && !a.extreme {
 					out.atLimits += a.term(e.store.Sensors[sensor].Limits).Width()
@@ -123,7 +120,6 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, set
 	if needsVouch {
 		e.noteNeed(now, p.bank, s.view.Last, 1, s.deadline)
 	}
-	return work
 }
 
 func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval, o *outlook) {

@@ -75,8 +75,8 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			payer.overdrawn, r.unsent = true, true
 			continue
 		}
-		for i, c := range chosen {
-			e.probe(now, r.instant, c.Sensor, i >= probesAtOnce)
+		e.launch(now, r.instant, chosen)
+		for _, c := range chosen {
 			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost/c.Gain)
 		}
 		if q := r.lane.question; !r.lane.extreme && payer.account == nil {
@@ -104,7 +104,7 @@ func (r *round) blockedFor(g *group) bool {
 // renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
 // to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
 func (e *Engine) renewBlockers(now clock.Time, r *round, g *group) {
-	a := r.lane.arithmetic
+	a, visits := r.lane.arithmetic, 0
 	e.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *outlook) bool {
 		state := &e.store.Sensors[sensor]
 		matters := !a.extreme || term.Lo < g.total.expected.Lo
@@ -113,6 +113,7 @@ func (e *Engine) renewBlockers(now clock.Time, r *round, g *group) {
 		if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
 			e.renew(now, sensor)
 		}
-		return true
+		visits++
+		return visits < maxPlan
 	})
 }

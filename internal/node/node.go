@@ -38,6 +38,8 @@ type Config struct {
 	// It must be secret from the field, since the keys of sessions come from it.
 	Seed uint64
 	Out  Outputs
+	// Stopwatch times a leader's work. It is nil in virtual time.
+	Stopwatch func() clock.Time
 }
 
 // Grid is a prepared inventory.
@@ -53,6 +55,8 @@ type Node struct {
 	policy policy.Maker
 	out    Outputs
 	grid   *Grid
+
+	stopwatch func() clock.Time
 
 	// leader is zero while none is known, as it has been since leaderless.
 	leader     int
@@ -82,7 +86,7 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	return &Node{
-		self: config.Self, seed: config.Seed, policy: maker, out: config.Out, leaderless: -clock.Never,
+		self: config.Self, seed: config.Seed, policy: maker, out: config.Out, stopwatch: config.Stopwatch, leaderless: -clock.Never,
 		held: map[uint64]*held{}, links: map[uint64]struct{}{},
 	}, nil
 }

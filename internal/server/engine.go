@@ -53,7 +53,7 @@ func (e *engine) run() {
 	every := tickEvery
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
-	var nextWallClock, windowEnd clock.Time
+	var nextWallClock, windowEnd, finished clock.Time
 	recent, busy := 0, false
 	for {
 		events, inputs, asks := e.events.Ready(), e.inputs, e.asks
@@ -69,6 +69,7 @@ func (e *engine) run() {
 		case first = <-inputs:
 		case first = <-asks:
 		}
+		woke := clock.Now()
 		for _, event := range e.events.Take() {
 			event(clock.Now())
 		}
@@ -80,6 +81,9 @@ func (e *engine) run() {
 		}
 		e.node.Tick(now)
 		e.beat.Store(int64(now))
+		idle := woke.Sub(finished)
+		finished = clock.Now()
+		e.node.Worked(idle, finished.Sub(woke))
 
 		if took == 0 {
 			e.askWait.Store(0)

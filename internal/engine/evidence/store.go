@@ -7,10 +7,10 @@ package evidence
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
@@ -147,12 +147,7 @@ func (s *Store) layOutCells() {
 		}
 		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
 	}
-	s.cells = make([]cell, cells)
-	// Fresh memory is slow to touch, and a store may be made long before it is needed.
-	// One clear of it all could not be interrupted, and would hold up the whole process at the next collection.
-	for page := range slices.Chunk(s.cells, 128) {
-		clear(page)
-	}
+	s.cells = fetch.Make[cell](cells)
 }
 
 func (s *Store) newBank(station, first, stationEnd int32) Bank {

@@ -1,4 +1,4 @@
-// Package fetch asks the processor to bring memory into its cache, and does not wait. It changes no result.
+// Package fetch gets memory ready before it is read. It changes no result.
 //
 // A read that misses the cache takes about 200 ns, but a dozen or more can be under way together. So code that is
 // about to visit many scattered values first fetches them all, with one loop for each pointer that must be followed.
@@ -6,7 +6,7 @@ package fetch
 
 import "unsafe"
 
-// Value fetches what p points to.
+// Value asks the processor to bring what p points to into its cache, and does not wait.
 func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // Slice fetches all the values.

@@ -1,0 +1,68 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/plan"
+)
+
+// Of one plan, probesAtOnce leave at once. A burst would delay the vouches that other queries await, so the rest of all
+// plans take turns. These are gapPerQuery apart for each query in hand, and at most probeGap.
+const probesAtOnce, gapPerQuery, probeGap = 320, 200 * time.Nanosecond, 10 * time.Microsecond
+
+// departure is a probe of the samples from one on, and the time of its turn.
+type departure struct {
+	sensor int32
+	at     clock.Time
+	from   int64
+}
+
+// backlog is how long a new turn is away.
+func (e *Engine) backlog(now clock.Time) time.Duration {
+	if len(e.departures) == 0 {
+		return 0
+	}
+	return max(0, e.departures[len(e.departures)-1].at.Sub(now))
+}
+
+// launch sends a plan's probes, or gives them turns.
+func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
+	turn, gap := now.Add(e.backlog(now)), min(probeGap, time.Duration(e.pending)*gapPerQuery)
+	launched := 0
+	for batch := range slices.Chunk(chosen, fetchBatch) {
+		for _, c := range batch {
+			e.fetchContact(c.Sensor)
+		}
+		for _, c := range batch {
+			leaves := now
+			if launched++; launched > probesAtOnce {
+				turn = turn.Add(gap)
+				leaves = turn
+			}
+			e.probe(now, instant, leaves, c.Sensor)
+		}
+	}
+}
+
+// depart sends the probes whose turn has come, apart from any that a report or a snapshot has made needless.
+func (e *Engine) depart(now clock.Time) {
+	due := 0
+	for due < len(e.departures) && e.departures[due].at <= now {
+		due++
+	}
+	for batch := range slices.Chunk(e.departures[:due], fetchBatch) {
+		for _, p := range batch {
+			e.fetchContact(p.sensor)
+		}
+		for _, p := range batch {
+			if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
+				e.sendProbe(now, p)
+			}
+		}
+	}
+	if e.departures = e.departures[due:]; len(e.departures) == 0 {
+		e.departures = nil
+	}
+}
