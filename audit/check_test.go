@@ -227,6 +227,18 @@ func TestOutageIsCaught(t *testing.T) {
 	}
 }
 
+func TestADrainExcusesNoRefusalOfAnotherServer(t *testing.T) {
+	for kind, want := range map[string]offence{"kill": "", "drain": badRefusals} {
+		a := soundAudit(t)
+		must(t, a.addFault(&fault{Kind: kind, At: 40_000, For: 1000, Server: 2.0}))
+		for i := range 100 {
+			sent := 40_000 + float64(i)
+			must(t, a.add(0, exchangeOf(t, sent, sent+5, sumOfLoad, `"status":"refusal","reason":"too_slow","low":20,"high":120`)))
+		}
+		expectOffence(t, a, want)
+	}
+}
+
 func TestNeedlessRefusalsAreCaught(t *testing.T) {
 	for _, test := range []struct {
 		want        offence

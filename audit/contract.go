@@ -60,11 +60,21 @@ func hasFields(body []byte, names string) bool {
 
 const replyFields = "status low high unit sensors unreachable probed version"
 
+// A queryTest with no code expects a reply.
+type queryTest struct{ body, code string }
+
+func (t queryTest) accepts(status int, body []byte) bool {
+	if t.code == "" {
+		return status == http.StatusOK && hasFields(body, replyFields)
+	}
+	return status == http.StatusBadRequest && hasFields(body, "error code") && strings.Contains(string(body), `"`+t.code+`"`)
+}
+
 func (c *contract) testQueries(server int, quantity string) {
 	ask := func(query, rest string) string { return fmt.Sprintf(`{"query":%q,%s}`, query, rest) }
 	const usual = `"accuracy":1e18,"deadline_ms":1000`
 	sum := "sum(" + quantity + ")"
-	for _, test := range []struct{ body, code string }{
+	tests := []queryTest{
 		{ask(sum, usual), ""},
 		{ask(strings.ToUpper(sum), usual), ""},
 		{ask("avg("+quantity+`{station=~".*", id!=""})`, usual), ""},
@@ -85,15 +95,27 @@ func (c *contract) testQueries(server int, quantity string) {
 		{ask("sum(no_such_quantity)", usual), "unknown_quantity"},
 		{ask("sum("+quantity+`{no_such_label="1"})`, usual), "unknown_label"},
 		{ask("sum("+quantity+`{id="no such sensor"})`, usual), "no_match"},
-		{ask(strings.Repeat(" ", 70_000)+sum, usual), "body_too_large"},
 		{"{", "bad_json"},
-	} {
+	}
+	c.testStream(server, tests)
+	for _, test := range append(tests, queryTest{ask(strings.Repeat(" ", 70_000)+sum, usual), "body_too_large"}) {
 		status, got, err := c.call(server, http.MethodPost, "/v1/query", []byte(test.body), 5*time.Second)
-		holds := status == http.StatusOK && hasFields(got, replyFields)
-		if test.code != "" {
-			holds = status == http.StatusBadRequest && hasFields(got, "error code") && strings.Contains(string(got), `"`+test.code+`"`)
-		}
-		c.expect(holds, "server %d: %.120s gave %d %.200s %v; want code %q", server, test.body, status, got, err, test.code)
+		c.expect(test.accepts(status, got), "server %d: %.120s gave %d %.200s %v; want code %q", server, test.body, status, got, err, test.code)
+	}
+}
+
+// testStream sends all the queries on one request. Each must get one line, which says what /v1/query would.
+func (c *contract) testStream(server int, tests []queryTest) {
+	var lines []byte
+	for i, test := range tests {
+		lines = fmt.Appendf(lines, "%d 0 %s\n", i+1, test.body)
+	}
+	_, got, err := c.call(server, http.MethodPost, "/v1/stream", lines, 5*time.Second)
+	c.expect(err == nil, "server %d: the stream did not end: %v", server, err)
+	for i, test := range tests {
+		found := regexp.MustCompile(fmt.Sprintf(`(?m)^%d (\d+) (.*)$`, i+1)).FindAllSubmatch(got, -1)
+		holds := len(found) == 1 && test.accepts(int(numberOr(string(found[0][1]), 0)), found[0][2])
+		c.expect(holds, "server %d: on a stream, %.120s gave %.200s; want code %q", server, test.body, found, test.code)
 	}
 }
 

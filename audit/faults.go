@@ -28,7 +28,7 @@ func (f *fault) strikes(server int) bool { return f.Kind == "blackout" || f.vict
 
 func (a *audit) addFault(f *fault) error {
 	switch f.Kind {
-	case "kill", "pause", "isolate", "wipe", "rewind", "blackout":
+	case "kill", "drain", "pause", "isolate", "wipe", "rewind", "blackout":
 		if number, ok := f.Server.(float64); ok {
 			f.victim = int(number)
 		}
@@ -92,11 +92,11 @@ func (a *audit) mayBeDown(e *exchange) bool {
 	})
 }
 
-// needNotBeGood covers the first second of any server fault, and a struck server until it has recovered.
+// needNotBeGood covers the first second of any server fault but a drain, and a struck server until it has recovered.
 // A client library would have left that server.
 func (a *audit) needNotBeGood(e *exchange) bool {
 	return slices.ContainsFunc(a.serverFaults, func(f *fault) bool {
 		from := f.At - a.clockError
-		return e.overlaps(from, f.At+1000+a.clockError) || f.strikes(e.Server) && e.overlaps(from, f.end()+recoveryMs)
+		return f.Kind != "drain" && e.overlaps(from, f.At+1000+a.clockError) || f.strikes(e.Server) && e.overlaps(from, f.end()+recoveryMs)
 	})
 }

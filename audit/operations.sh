@@ -57,7 +57,7 @@ for n in 1 2 3; do
 	kill "${servers[$n]}"
 	wait "${servers[$n]}"
 	start_server $n
-	echo "{\"at_ms\":$stopped,\"for_ms\":$(($(elapsed) - stopped)),\"kind\":\"kill\",\"server\":$n}" >>played.jsonl
+	echo "{\"at_ms\":$stopped,\"for_ms\":$(($(elapsed) - stopped)),\"kind\":\"drain\",\"server\":$n}" >>played.jsonl
 	await_server $n
 done
 wait "${recorders[@]}"

@@ -39,6 +39,10 @@ func (a *audit) checkRefusals(replies []*exchange) {
 		a.requireGood(class, classes[class], 0.99)
 	}
 	a.requireGood("new queries", filter(all, func(j *judged) bool { return !j.familiar }), 0.95)
+	for _, f := range filter(a.serverFaults, func(f *fault) bool { return f.Kind == "drain" }) {
+		during := filter(all, func(j *judged) bool { return j.overlaps(f.At, f.end()) })
+		a.note("drain at %.0f ms: %d of %d replies of the other servers are not good", f.At, len(filter(during, (*judged).bad)), len(during))
+	}
 	a.note("refusals: %d of %d judged replies are not good, in %d classes", len(filter(all, (*judged).bad)), len(all), len(classes))
 }
 
