@@ -64,6 +64,9 @@ type Registry struct {
 	initial *State
 	adopt   func(*inventory.Inventory)
 	fail    func(error)
+	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
+	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
+	encoded []byte
 }
 
 // New returns an empty registry. It calls adopt with each new inventory before State shows it,
@@ -91,10 +94,14 @@ func (r *Registry) Restore(data []byte) {
 		return
 	}
 	r.publish(restore(data))
+	r.encoded = data
 }
 
 // Snapshot encodes the whole state.
 func (r *Registry) Snapshot() []byte {
+	if r.encoded != nil {
+		return r.encoded
+	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
 	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens})
@@ -102,11 +109,12 @@ func (r *Registry) Snapshot() []byte {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
 	}
+	r.encoded = data
 	return data
 }
 
 func (r *Registry) publish(next State, err error) {
-	if err != nil {
+	if r.encoded = nil; err != nil {
 		r.fail(fmt.Errorf("replicated state: %w", err))
 		return
 	}
