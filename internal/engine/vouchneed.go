@@ -13,6 +13,8 @@ const (
 	needMemory = 8
 	// A vouch that is asked for costs twice one that comes unasked, so a standing order pays if about half are used.
 	breakEven = 0.4
+	// For secondTries after the stations have greeted a new leader, queries come with what was left of their deadlines.
+	secondTries = 300 * time.Millisecond
 )
 
 // vouchNeed is how often questions have lately depended on a bank's vouches.
@@ -40,7 +42,7 @@ func (e *Engine) noteNeed(now clock.Time, bank int32, sample int64, stride int, 
 		}
 		n.sample, n.tightest, n.at, n.deadline = sample, strides+1, now, 0
 	}
-	if n.deadline == 0 || deadline < n.deadline {
+	if (n.deadline == 0 || deadline < n.deadline) && now.Sub(e.syncedAt) > secondTries {
 		n.deadline = deadline
 		e.deadlines[bank].note(now, deadline)
 	}
