@@ -42,7 +42,7 @@ func (e *Engine) noteNeed(now clock.Time, bank int32, sample int64, stride int, 
 		}
 		n.sample, n.tightest, n.at, n.deadline = sample, strides+1, now, 0
 	}
-	if (n.deadline == 0 || deadline < n.deadline) && now.Sub(e.syncedAt) > secondTries {
+	if (n.deadline == 0 || deadline < n.deadline) && now.Sub(e.syncDue) > secondTries {
 		n.deadline = deadline
 		e.deadlines[bank].note(now, deadline)
 	}
