@@ -47,7 +47,10 @@ type Request struct {
 	// Accuracy is required unless the query is a decision.
 	Accuracy   Accuracy `json:"accuracy,omitzero"`
 	DeadlineMs int      `json:"deadline_ms"`
-	Explain    bool     `json:"explain,omitempty"`
+	// SpentMs is how much of the deadline has already gone, as it has when a query is sent again.
+	// Only the server that takes the query needs it.
+	SpentMs int  `json:"spent_ms,omitempty" msgpack:"-"`
+	Explain bool `json:"explain,omitempty"`
 	// List asks for Reply.Certain and Reply.Possible.
 	List             bool `json:"list,omitempty"`
 	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`

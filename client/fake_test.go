@@ -29,13 +29,13 @@ func refusal(reason api.Reason, width float64) *api.Reply {
 // fake is a server whose reply can be set, and which can be paused like a stopped process.
 type fake struct {
 	*httptest.Server
-	reply      atomic.Pointer[api.Reply]
-	delay      atomic.Int64
-	queries    atomic.Int64
-	streams    atomic.Int64
-	deadlineMs atomic.Int64 // of the last query
-	running    sync.RWMutex
-	paused     bool
+	reply   atomic.Pointer[api.Reply]
+	delay   atomic.Int64
+	queries atomic.Int64
+	streams atomic.Int64
+	last    atomic.Pointer[api.Request]
+	running sync.RWMutex
+	paused  bool
 }
 
 func (f *fake) pause() {
@@ -84,7 +84,7 @@ func (f *fake) respond(body []byte) (int, []byte) {
 	var request api.Request
 	if json.Unmarshal(body, &request) == nil {
 		f.queries.Add(1)
-		f.deadlineMs.Store(int64(request.DeadlineMs))
+		f.last.Store(&request)
 		time.Sleep(time.Duration(f.delay.Load()))
 	}
 	reply, _ := json.Marshal(f.reply.Load())

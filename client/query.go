@@ -31,7 +31,7 @@ func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, er
 		return nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
 			"the deadline must be from %d to %d ms, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, request.DeadlineMs)}
 	}
-	deadline := time.Now().Add(time.Duration(request.DeadlineMs) * time.Millisecond)
+	deadline := time.Now().Add(time.Duration(request.DeadlineMs-request.SpentMs) * time.Millisecond)
 	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
 		deadline = sooner
 	}

@@ -68,8 +68,8 @@ func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	c.brief.servers[1].checkTime = time.Minute
 	fakes[0].pause()
 	mustAnswer(t, c)
-	if left := fakes[1].deadlineMs.Load(); left >= int64(aQuestion.DeadlineMs) {
-		t.Errorf("the hedge was given %d ms, not the time left", left)
+	if hedge := fakes[1].last.Load(); hedge.DeadlineMs != aQuestion.DeadlineMs || hedge.SpentMs == 0 {
+		t.Errorf("the hedge was %+v, and not the same deadline with some of it spent", hedge)
 	}
 	for range 20 {
 		mustAnswer(t, c)

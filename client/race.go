@@ -34,7 +34,6 @@ type race struct {
 	first    int
 	standing []standing
 	outcomes chan outcome
-	sent     bool
 	best     *api.Reply // the tightest refusal so far
 }
 
@@ -124,17 +123,13 @@ func (r *race) advance() health {
 // send reports false if a refusal is in hand, and it is too late for another server to do better.
 func (r *race) send(server int) bool {
 	left := time.Until(r.deadline)
-	if r.sent {
-		// A server keeps less back from a shorter deadline, so its reply could miss the closing time.
-		left -= r.margin(ready)
-	}
-	leftMs := int(left.Round(time.Millisecond).Milliseconds())
-	if r.best != nil && leftMs < api.MinDeadlineMs {
+	if r.best != nil && left < r.margin(ready) {
 		return false
 	}
-	r.standing[server], r.sent = running, true
+	r.standing[server] = running
+	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
-	request.DeadlineMs = max(api.MinDeadlineMs, leftMs)
+	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
 	r.pool.servers[server].ask(&request, func(reply *api.Reply, err error) { r.outcomes <- outcome{server, reply, err} })
 	return true
 }

@@ -108,7 +108,7 @@ func (s *stream) Read(p []byte) (int, error) {
 func (s *stream) run() {
 	response, err := s.caller.send(s.ctx, s.server.url+"/v1/stream", http.MethodPost, s)
 	if mistake, ok := errors.AsType[*api.Error](err); ok && mistake.Code == "not_found" {
-		err = errors.New("the server has no /v1/stream: upgrade it, or turn the stream off")
+		err = errors.New("the server has no /v1/stream: upgrade servers before clients")
 	}
 	if err != nil {
 		s.end(err)

@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"halden.example/bracket/internal/socket"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// Otherwise one that a partition has left backing off would stay in use after the network heals.
 	pingAfter = time.Second
 )
+
+var dialer = &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon}
 
 // callTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
 func callTransport(trust *trust) *http.Transport {
@@ -36,8 +40,8 @@ func streamTransport(trust *trust) *http.Transport {
 func newTransport(trust *trust, protocol string) *http.Transport {
 	return &http.Transport{
 		Protocols:          new(http.Protocols),
-		DialContext:        (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		DialTLSContext:     trust.dialer(protocol),
+		DialContext:        dialer.DialContext,
+		DialTLSContext:     trust.dial(protocol),
 		DisableCompression: true,
 	}
 }

@@ -69,12 +69,12 @@ func (t *trust) learn(text []byte) error {
 	return nil
 }
 
-// dialer makes TLS connections that offer one protocol.
-func (t *trust) dialer(protocol string) func(ctx context.Context, network, address string) (net.Conn, error) {
+// dial makes TLS connections that offer one protocol.
+func (t *trust) dial(protocol string) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		raw, err := new(net.Dialer).DialContext(ctx, network, address)
+		raw, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

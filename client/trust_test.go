@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/creds"
 )
 
@@ -58,5 +59,7 @@ func TestRevokedServerGetsNoToken(t *testing.T) {
 			t.Fatal("a running client kept its connection")
 		}
 	}
-	mustRefuse(t, running, 300)
+	if refused := mustRefuse(t, running, 300); refused.Reply.Reason != api.NoServer {
+		t.Errorf("a running client got %v", refused)
+	}
 }

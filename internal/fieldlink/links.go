@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/socket"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -85,16 +86,16 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 
 // connect returns when the connection has failed.
 func (l *Links) connect(ctx context.Context, server int, addr string) error {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", addr)
+	dialer := net.Dialer{Timeout: dialTimeout, Control: socket.ResendSoon}
+	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = socket.Close() }()
-	if err := giveUpWhenUnheard(socket); err != nil {
+	defer func() { _ = tcp.Close() }()
+	if err := giveUpWhenUnheard(tcp); err != nil {
 		return err
 	}
-	conn, stillTrusted := l.secure(countingConn{socket, &l.bytes}, addr)
+	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
 	if err := greet(ctx, conn); err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"halden.example/bracket/internal/socket"
 )
 
 // Config describes one server's place in the mesh.
@@ -48,7 +50,7 @@ type Mesh struct {
 // Listen opens the mesh's port. Peers are dialled when there is something to send them.
 func Listen(c Config) (*Mesh, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
+	listener, err := socket.Listen(ctx, c.Listen)
 	if err != nil {
 		cancel()
 		return nil, fmt.Errorf("listen for peers: %w", err)

@@ -124,8 +124,8 @@ func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
 	if address == "" {
 		return nil, errors.New("its address is unknown")
 	}
-	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(_, _ string, raw syscall.RawConn) error {
-		return socket.GiveUpWhenUnheard(raw, unheardLimit)
+	dialer := &net.Dialer{Timeout: dialTimeout, Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(socket.ResendSoon(network, address, raw), socket.GiveUpWhenUnheard(raw, unheardLimit))
 	}}
 	if m.config.ClientTLS == nil {
 		return dialer.DialContext(ctx, "tcp", address)

@@ -24,6 +24,8 @@ func (c *Catalog) Check(r *api.Request) (*Question, error) {
 		return nil, mistake(CodeBadAccuracy, "accuracy must be a finite number, zero or more, not %v", r.Accuracy)
 	case r.DeadlineMs < api.MinDeadlineMs || r.DeadlineMs > api.MaxDeadlineMs:
 		return nil, mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
+	case r.SpentMs < 0 || r.SpentMs > r.DeadlineMs:
+		return nil, mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
 	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg):
 		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):

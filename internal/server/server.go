@@ -28,6 +28,7 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/socket"
 )
 
 // maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.
@@ -108,7 +109,7 @@ func Run(stop context.Context, c Config) error {
 // listen opens the three ports, which close when ctx ends.
 func (s *server) listen(ctx context.Context, c *Config, guards security) (err error) {
 	open := func(flag, address string) (net.Listener, error) {
-		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+		listener, err := socket.Listen(ctx, address)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", flag, err)
 		}

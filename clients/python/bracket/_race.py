@@ -8,7 +8,6 @@ from typing import Any
 from ._server import Health, Server
 from .replies import Answer, Refusal, RequestError
 
-MIN_DEADLINE_MS = 20
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
 # So a server that has had the query for this long is sent a health check.
 QUIET_SPELL = 0.01
@@ -22,7 +21,6 @@ class Race:
         self._request = request
         self._allowed = deadline
         self._deadline = time.monotonic() + deadline
-        self._sent = False
         self._outcomes: queue.SimpleQueue[tuple[Server, Answer | Refusal | RequestError | None]]
         self._outcomes = queue.SimpleQueue()
         self._running: set[Server] = set()
@@ -60,13 +58,10 @@ class Race:
         to_beat = min([Health.UNREADY if self._refusals else Health.DOWN] + [s.health for s in self._running])
         used = self._running | self._failed | self._overloaded
         choices = [s for s in self._servers if s.health < to_beat and s not in used]
-        # A server keeps less back from a shorter deadline, so a second try's reply could miss the closing time.
-        left_ms = round(1000 * (self._left() - (self._margin(Health.READY) if self._sent else 0)))
-        if choices and (left_ms >= MIN_DEADLINE_MS or not self._refusals):
+        if choices and (not self._refusals or self._left() > self._margin(Health.READY)):
             choice = min(choices, key=lambda server: server.health)
             self._running.add(choice)
-            self._sent = True
-            threading.Thread(target=self._attempt, args=(choice, left_ms), daemon=True).start()
+            threading.Thread(target=self._attempt, args=(choice,), daemon=True).start()
 
     def _left(self) -> float:
         return self._deadline - time.monotonic()
@@ -81,9 +76,13 @@ class Race:
             return min(max(self._allowed * 0.08, 0.004), 0.02)
         return min(self._allowed / 4, 0.05)
 
-    def _attempt(self, server: Server, left_ms: int) -> None:
-        request = self._request | {"deadline_ms": max(MIN_DEADLINE_MS, left_ms)}
-        self._outcomes.put((server, server.query(request, timeout=left_ms / 1000 + 1)))
+    def _attempt(self, server: Server) -> None:
+        # The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
+        request = self._request | {"deadline_ms": round(1000 * self._allowed)}
+        left = max(0, self._left())
+        if spent_ms := int(1000 * (self._allowed - left)):
+            request["spent_ms"] = spent_ms
+        self._outcomes.put((server, server.query(request, timeout=left + 1)))
 
     def _settle(
         self, server: Server, outcome: Answer | Refusal | RequestError | None

@@ -1,9 +1,12 @@
 """One server: its connections and its health."""
 
+import contextlib
 import http.client
 import ipaddress
 import json
+import socket
 import ssl
+import sys
 import threading
 import time
 from collections import deque
@@ -111,6 +114,9 @@ class Server:
             connection = self._connection(tls, timeout)
             reused = connection.sock is not None
             try:
+                if not reused:
+                    connection.connect()
+                    _resend_soon(connection.sock)
                 connection.request(method, self._prefix + path, body, self._headers)
                 response = connection.getresponse()
                 result = response.status, response.read()
@@ -136,6 +142,14 @@ class Server:
         if connection.sock:
             connection.sock.settimeout(timeout)
         return connection
+
+
+def _resend_soon(link: socket.socket) -> None:
+    """Lowers TCP's least wait to resend a lost packet from 200 ms, which is a whole deadline, to 8 ms."""
+    tcp_rto_min_us = 45
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # Linux before 6.15 refuses
+            link.setsockopt(socket.IPPROTO_TCP, tcp_rto_min_us, 8000)
 
 
 def _is_loopback(host: str) -> bool:

@@ -7,10 +7,11 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from ._race import MIN_DEADLINE_MS, Race
+from ._race import Race
 from ._server import Server
 from .replies import Answer, Refusal, RequestError
 
+MIN_DEADLINE_MS = 20
 MAX_DEADLINE_MS = 60_000
 SANDBOX_SERVERS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 

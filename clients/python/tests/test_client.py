@@ -57,7 +57,8 @@ class ClientTest(unittest.TestCase):
     def test_hedges_past_a_paused_server_and_returns_to_it(self) -> None:
         self.fakes[0].running.clear()
         self.assertEqual(self.answer().version, 1)
-        self.assertLess(self.fakes[1].requests[0]["deadline_ms"], 10_000)
+        self.assertEqual(self.fakes[1].requests[0]["deadline_ms"], 10_000)
+        self.assertGreater(self.fakes[1].requests[0]["spent_ms"], 0)
         self.fakes[0].running.set()
         limit = time.monotonic() + 10
         while self.answer().version != 0:

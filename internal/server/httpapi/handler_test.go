@@ -106,6 +106,15 @@ func TestStuckEngineStillGivesATrueRefusal(t *testing.T) {
 	}
 }
 
+func TestSpentTimeComesOffTheDeadline(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	var reply api.Reply
+	exchange(t, h, "POST /v1/query", `{"query":"sum(load)","accuracy":1,"deadline_ms":60000,"spent_ms":59990}`, &reply)
+	if reply.Reason != api.Overloaded || reply.High < 30 || len(engine.tickets) > 0 {
+		t.Errorf("got %+v, after asking the engine %d times", reply, len(engine.tickets))
+	}
+}
+
 func TestMistakesNameTheirCause(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	const ask = "POST /v1/query"
@@ -124,6 +133,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{ask, `{"accuracy":1e999}`, 400, "bad_accuracy", "finite"},
 		{ask, `{"query":"sum(lod)","accuracy":1,"deadline_ms":200}`, 400, "unknown_quantity", "lod"},
 		{ask, `{"query":"sum(load)","accuracy":1,"deadline_ms":5}`, 400, "bad_deadline", "20"},
+		{ask, `{"query":"sum(load)","accuracy":1,"deadline_ms":50,"spent_ms":51}`, 400, "bad_deadline", "spent_ms"},
 		{ask, strings.Repeat(" ", maxBodyBytes+1), 400, "body_too_large", "65536"},
 		{"GET /v1/query", ``, 405, "bad_method", "POST"},
 		{"GET /v1/nothing", ``, 404, "not_found", "/v1/nothing"},

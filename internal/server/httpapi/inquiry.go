@@ -44,6 +44,7 @@ func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
 	if q.question, err = h.check(request); err != nil {
 		return err
 	}
+	q.arrived = q.arrived.Add(-time.Duration(request.SpentMs) * time.Millisecond)
 	q.times = timetable.For(request, q.question)
 	weight, spent := 1+int64(q.times.Work/workPerWeight), time.Since(q.arrived)
 	if spent >= q.times.Engine || !h.admission.enter(weight, q.who.Priority) {

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package socket
+
+import "syscall"
+
+// ResendSoon needs a Linux socket option.
+func ResendSoon(_, _ string, _ syscall.RawConn) error { return nil }
