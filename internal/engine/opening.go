@@ -34,7 +34,7 @@ func (e *Engine) openRounds(now clock.Time) {
 		ready = ready[:0]
 		// While many probes are queued, a new large question would only add to them, and find its own too late.
 		backlog := l.allowance == e.rare && e.backlog(now) > l.deadline/5
-		if syncing := l.large && e.syncing(now); syncing || backlog || !l.allowance.free(now) {
+		if syncing := e.syncing(now); syncing || backlog || !l.allowance.free(now) {
 			e.crowded = true
 			e.shed(now, l, !syncing && e.glances.free(now))
 		} else if now >= l.nextRound && !e.betterSoon(now, l) {

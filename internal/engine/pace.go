@@ -81,7 +81,7 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 	return min(selfRest*work+scaled(longest, busy*busy*busy), longest)
 }
 
-// syncing reports whether stations are still greeting this engine. A large question would be tallied in vain, and delay them.
+// syncing reports whether stations are still greeting this engine. A round would be tallied in vain, and delay them.
 func (e *Engine) syncing(now clock.Time) bool { return e.unsynced > 0 && now < e.syncDue }
 
 // lastChance reports whether a reply must be made in this step. While steps are long,

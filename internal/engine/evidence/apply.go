@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
@@ -152,6 +153,9 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 	from := max(sensor.Promise.Start, through-bank.rowMask)
 	if sensor.latestSeq != 0 {
 		from = max(from, sensor.LatestSample+1)
+	} else {
+		// Filling the whole memory would be most of a new leader's work, for instants before it had any query.
+		from = max(from, through-max(1, int64(time.Second/bank.Period)))
 	}
 	for k := from; k <= through; k++ {
 		band := sensor.Promise.At(k).Meet(sensor.Limits)
