@@ -66,8 +66,22 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 // Send never blocks. The message is lost if the link is gone or full. The caller must not change it afterwards.
 func (h *Hub) Send(number uint64, down *wire.Down) {
 	if l, ok := h.links.Load(number); ok {
-		l.(*link).send(down)
+		l.(*link).send(queuedDown{down, clock.Now()})
 	}
+}
+
+// queuedDown adds its time in the queue to the clock reading that it carries. Otherwise that would count as
+// part of a round trip, and so as doubt about the station's clock.
+type queuedDown struct {
+	down *wire.Down
+	at   clock.Time
+}
+
+func (q queuedDown) MarshalMsg(to []byte) ([]byte, error) {
+	down := *q.down
+	// The reading may be another server's, whose clock can be slower.
+	down.Sent = down.Sent.Add(max(0, clock.Soonest(q.at, clock.Now())))
+	return down.MarshalMsg(to)
 }
 
 // Serve accepts links until ctx ends, and returns when all are closed. Link numbers start at 1 and are never reused.
