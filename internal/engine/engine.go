@@ -152,7 +152,7 @@ func (e *Engine) Tick(now clock.Time) {
 	if e.load.busy > 0.25 {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
 	}
-	e.beginStep()
+	e.beginStep(e.load.behind)
 	e.billedAt = e.Stopwatch()
 	e.advanceRounds(now)
 	e.openRounds(now)

@@ -41,8 +41,13 @@ func newAllowances(now clock.Time) allowances {
 	return allowances{small: part(1), large: part(2), rare: part(4), glances: part(8)}
 }
 
-func (a *allowances) beginStep() {
-	a.small.stepWork, a.large.stepWork, a.rare.stepWork, a.glances.stepWork = 0, 0, 0, 0
+// beginStep leaves no time for large questions while inputs are waiting, since those are what their rounds would wait for.
+func (a *allowances) beginStep(behind bool) {
+	var spent time.Duration
+	if behind {
+		spent = slice
+	}
+	a.small.stepWork, a.large.stepWork, a.rare.stepWork, a.glances.stepWork = 0, spent, spent, spent
 }
 
 func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt && a.stepWork < slice }
@@ -63,10 +68,13 @@ type load struct {
 	// busy is the share of the time, and stint the length of the stretch of work that a random moment falls in.
 	busy  float64
 	stint time.Duration
+	// behind says that inputs are waiting.
+	behind bool
 }
 
-// Worked says that the caller rested for idle, and was then busy with inputs and a Tick.
-func (e *Engine) Worked(idle, busy time.Duration) {
+// Worked says how long the caller has rested and worked since the last call, and whether inputs are still waiting.
+func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
+	e.load.behind = behind
 	if span := idle + busy; span > 0 {
 		weight, share := float64(span)/float64(span+loadMemory), float64(busy)/float64(span)
 		e.load.busy += weight * (share - e.load.busy)

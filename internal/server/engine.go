@@ -53,10 +53,12 @@ func (e *engine) run() {
 	every := tickEvery
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
-	var nextWallClock, windowEnd, finished clock.Time
+	var nextWallClock, windowEnd clock.Time
+	ticked := clock.Now()
 	recent, busy := 0, false
 	for {
 		events, inputs, asks := e.events.Ready(), e.inputs, e.asks
+		rested := clock.Now()
 		if every == tickEvery {
 			events, inputs, asks = nil, nil, nil
 		}
@@ -69,7 +71,7 @@ func (e *engine) run() {
 		case first = <-inputs:
 		case first = <-asks:
 		}
-		woke := clock.Now()
+		idle := clock.Now().Sub(rested)
 		for _, event := range e.events.Take() {
 			event(clock.Now())
 		}
@@ -79,11 +81,10 @@ func (e *engine) run() {
 			e.node.SetWallClock(now, time.Now().UnixMilli())
 			nextWallClock = now.Add(time.Second)
 		}
+		e.node.Worked(idle, now.Sub(ticked)-idle, now.Sub(rested)-idle >= takeFor)
 		e.node.Tick(now)
+		ticked = now
 		e.beat.Store(int64(now))
-		idle := woke.Sub(finished)
-		finished = clock.Now()
-		e.node.Worked(idle, finished.Sub(woke))
 
 		if took == 0 {
 			e.askWait.Store(0)
