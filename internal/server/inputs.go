@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"runtime"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory"
@@ -15,11 +16,18 @@ import (
 func (e *engine) adopt(v *inventory.Inventory) {
 	catalog := query.NewCatalog(v)
 	grid := node.Prepare(catalog)
-	grid.Stock()
+	stock(grid)
 	e.grid.Store(grid)
 	e.feed(func(now clock.Time) { e.node.SetGrid(now, grid) })
 	e.awaitBriefing(e.ctx)
 	e.catalog.Store(catalog)
+}
+
+// stock collects garbage first. On a large site an engine's books are most of the heap, and the new ones can then
+// take the place of the old ones, or of what reading the inventory left.
+func stock(grid *node.Grid) {
+	runtime.GC()
+	grid.Stock()
 }
 
 // Lead, Follow and Confirmed implement cluster.Events.
@@ -30,10 +38,12 @@ func (e *engine) Lead(epoch uint64) {
 }
 
 func (e *engine) Follow(leader int) {
-	e.events.Put(func(now clock.Time) { e.node.Follow(now, leader) })
-	if grid := e.grid.Load(); e.leader.Swap(int64(leader)) == int64(e.self) && grid != nil {
-		go grid.Stock()
-	}
+	led := e.leader.Swap(int64(leader)) == int64(e.self)
+	e.events.Put(func(now clock.Time) {
+		if e.node.Follow(now, leader); led && e.grid.Load() != nil {
+			go stock(e.grid.Load())
+		}
+	})
 }
 
 func (e *engine) Confirmed(epoch, token uint64) {
