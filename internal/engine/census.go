@@ -15,6 +15,7 @@ type census struct {
 	// rolls has one for each group, once the count is hot.
 	rolls     []roll
 	deadlines deadlines
+	shard     *shard
 	used      clock.Time
 }
 
@@ -40,10 +41,10 @@ type settledPart struct {
 	count     uint8
 }
 
-func (e *Engine) censusOf(now clock.Time, question string) *census {
+func (e *Engine) censusOf(now clock.Time, question string, large bool) *census {
 	c := e.censuses[question]
 	if c == nil {
-		c = &census{heat: heat{since: now}}
+		c = &census{heat: heat{since: now}, shard: e.nextShard(large)}
 		e.censuses[question] = c
 	}
 	c.used = now
@@ -67,7 +68,7 @@ func (c *census) beginRound(now clock.Time, l *lane) {
 	}
 }
 
-// callRoll counts the group's settled parts, and lists the others in e.unread.
+// callRoll counts the group's settled parts, and lists the others as unread.
 func (e *Engine) callRoll(r *round, g *group) (count int) {
 	roll := g.roll
 	if roll.upsets != e.upsets {
@@ -79,7 +80,7 @@ func (e *Engine) callRoll(r *round, g *group) (count int) {
 		roll.upsets = e.upsets
 	}
 	roll.newest = r.instant
-	unread, counts, instant := e.unread, roll.counts[:len(roll.until)], r.instant
+	unread, counts, instant := r.shard.unread, roll.counts[:len(roll.until)], r.instant
 	for i, until := range roll.until {
 		if instant < until {
 			count += int(counts[i])
@@ -87,7 +88,7 @@ func (e *Engine) callRoll(r *round, g *group) (count int) {
 			unread = append(unread, int32(i))
 		}
 	}
-	e.unread = unread
+	r.shard.unread = unread
 	return count
 }
 
@@ -103,7 +104,7 @@ func (roll *roll) enter(index int32, settled *settledPart) {
 }
 
 // settleParts finds what is settled of some parts of a count, from its roll or else from the sensors' sketches.
-func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, out *[fetchBatch]settledPart) {
+func (e *Engine) settleParts(r *round, g *group, batch []int32, out *[fetchBatch]settledPart, into *filing) {
 	for _, index := range batch {
 		if fetch.Value(&g.parts[index]); g.roll != nil {
 			fetch.Value(&g.roll.parts[index])
@@ -125,11 +126,11 @@ func (e *Engine) settleParts(now clock.Time, r *round, g *group, batch []int32, 
 		fetch.Value(&e.needs[p.bank])
 	}
 	for _, i := range stale {
-		out[i] = e.settleBySketch(now, r, g, &g.parts[batch[i]])
+		out[i] = e.settleBySketch(r, g, &g.parts[batch[i]], into)
 	}
 }
 
-func (e *Engine) settleBySketch(now clock.Time, r *round, g *group, p *part) (out settledPart) {
+func (e *Engine) settleBySketch(r *round, g *group, p *part, into *filing) (out settledPart) {
 	upsets := e.store.Upsets[p.station]
 	view := e.store.View(p.bank, r.instant)
 	if out = (settledPart{from: r.instant, until: r.instant, upsets: upsets}); !view.Known {
@@ -147,7 +148,7 @@ func (e *Engine) settleBySketch(now clock.Time, r *round, g *group, p *part) (ou
 		out.until = r.instant // What a later instant settles of the rest would not hold for this one.
 	}
 	if !math.IsInf(sides.Margin, 1) {
-		e.noteNeed(now, p.bank, view.Last, p.strideAt(sides.Margin), r.urgency)
+		e.fileNeed(into, need{p.bank, int32(p.strideAt(sides.Margin)), view.Last, r.urgency})
 	}
 	return out
 }

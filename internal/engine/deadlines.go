@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 )
 
 const (
@@ -26,10 +27,20 @@ type deadlines struct {
 	}
 }
 
-func (d *deadlines) note(now clock.Time, deadline time.Duration) {
+func classOf(deadline time.Duration) int {
 	ms := uint64(max(16, deadline/time.Millisecond))
 	doublings := bits.Len64(ms) - 5
-	class := min(2*doublings+int(ms>>(doublings+3)&1), deadlineClasses-1)
+	return min(2*doublings+int(ms>>(doublings+3)&1), deadlineClasses-1)
+}
+
+// fetch fetches what note reads.
+func (d *deadlines) fetch(deadline time.Duration) {
+	fetch.Value(&d.seen)
+	fetch.Value(&d.classes[classOf(deadline)])
+}
+
+func (d *deadlines) note(now clock.Time, deadline time.Duration) {
+	class := classOf(deadline)
 	c := &d.classes[class]
 	if d.seen&(1<<class) == 0 || now.Sub(c.last) > longMemory {
 		c.first = now

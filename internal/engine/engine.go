@@ -55,6 +55,7 @@ type Config struct {
 	Term uint64
 	Out  Outputs
 	// Stopwatch times the engine's own work, to share it out. Without one, work takes no time.
+	// It must be safe for concurrent use if Worked is ever called.
 	Stopwatch func() clock.Time
 }
 
@@ -80,9 +81,11 @@ type Engine struct {
 	replies  uint64
 
 	allowances
-	load load
-	// billedAt is the stopwatch's reading at the last charge.
-	billedAt clock.Time
+	shards [2 * shardsPerKind]*shard
+	dealt  [2]int
+	load   load
+	// lapped is the stopwatch's reading at the last lap.
+	lapped clock.Time
 	// crowded says that the last step held some lane back.
 	crowded bool
 
@@ -96,9 +99,7 @@ type Engine struct {
 
 	departures []departure
 
-	unread     []int32
 	readings   []reading
-	helpers    [helpers]helper
 	due        []*round
 	candidates []plan.Candidate
 	contenders []plan.Contender
@@ -115,6 +116,7 @@ func New(now clock.Time, config Config) *Engine {
 		allowances: newAllowances(now), syncDue: now.Add(firstSync),
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
+	e.shards = newShards(e.allowances)
 	e.policy, e.unsynced = config.Policy(e.store), len(e.links)
 	for i := range e.links {
 		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, leaseUntil: -clock.Never}
@@ -153,9 +155,12 @@ func (e *Engine) Tick(now clock.Time) {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
 	}
 	e.beginStep(e.load.behind)
-	e.billedAt = e.Stopwatch()
+	e.lap()
+	e.findDue(now)
+	e.readAhead(now)
 	e.advanceRounds(now)
 	e.openRounds(now)
+	e.noteNeeds(now)
 	if now >= e.chores {
 		e.chores = now.Add(choreEvery)
 		e.forgetIdle(now)

@@ -9,20 +9,15 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
-const (
-	// More than manyParts parts are tallied by several goroutines.
-	// Their number and their shares are fixed, so the result does not depend on the machine.
-	manyParts = 1500
-	helpers   = 4
-	// bankRun is how many neighbouring banks go to one of them.
-	bankRun = 128
-)
+// More than manyParts parts are tallied by several goroutines, in shares of shareParts.
+const manyParts, shareParts = 1536, 512
 
 // filing is tallied parts, sorted by what may yet become of them.
 type filing struct {
 	// exact is the parts that no probe could tighten. Loose parts await nothing, and open ones do.
 	exact       tally
 	loose, open []filedPart
+	needs       []need
 }
 
 type filedPart struct {
@@ -31,7 +26,7 @@ type filedPart struct {
 }
 
 func (f *filing) reset(a arithmetic) {
-	*f = filing{exact: a.empty(), loose: f.loose[:0], open: f.open[:0]}
+	*f = filing{exact: a.empty(), loose: f.loose[:0], open: f.open[:0], needs: f.needs[:0]}
 }
 
 func (f *filing) add(a arithmetic, part int32, t *partTally) {
@@ -45,45 +40,34 @@ func (f *filing) add(a arithmetic, part int32, t *partTally) {
 	}
 }
 
-// helper is one goroutine's share of a large group.
-type helper struct {
-	unread []int32
-	filing
-}
+var spareFilings = sync.Pool{New: func() any { return new(filing) }}
 
-// fileUnread tallies the parts listed in e.unread into the group, and sums it.
+// fileUnread tallies the unread parts into the group, and sums it.
 func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
-	if len(e.unread) > manyParts {
+	if len(r.shard.unread) > manyParts {
 		e.fileInParallel(now, r, g)
 	} else {
-		e.file(now, r, g, e.unread, &g.filing)
+		e.file(now, r, g, r.shard.unread, &g.filing)
 	}
+	r.shard.needs, g.needs = append(r.shard.needs, g.needs...), g.needs[:0]
 	g.sum(r.lane.arithmetic, rested)
 	e.findNearest(r, g)
 }
 
-// fileInParallel is safe because a tally writes only what belongs to its own bank.
+// fileInParallel is safe because a tally writes only what belongs to its own part.
 func (e *Engine) fileInParallel(now clock.Time, r *round, g *group) {
-	var all sync.WaitGroup
-	for n := range int32(helpers) {
-		all.Go(func() {
-			h := e.helpers[n] // a copy, which shares no cache line
-			h.reset(r.lane.arithmetic)
-			h.unread = h.unread[:0]
-			for _, index := range e.unread {
-				if g.parts[index].bank/bankRun%helpers == n {
-					h.unread = append(h.unread, index)
-				}
-			}
-			e.file(now, r, g, h.unread, &h.filing)
-			e.helpers[n] = h
-		})
-	}
-	all.Wait()
-	for i := range e.helpers {
-		h := &e.helpers[i]
-		r.lane.add(&g.exact, &h.exact)
-		g.loose, g.open = append(g.loose, h.loose...), append(g.open, h.open...)
+	shares := slices.Collect(slices.Chunk(r.shard.unread, shareParts))
+	filings := make([]*filing, len(shares))
+	inParallel(helpers, len(shares), func(i int) {
+		f := spareFilings.Get().(*filing)
+		f.reset(r.lane.arithmetic)
+		e.file(now, r, g, shares[i], f)
+		filings[i] = f
+	})
+	for _, f := range filings {
+		r.lane.add(&g.exact, &f.exact)
+		g.loose, g.open, g.needs = append(g.loose, f.loose...), append(g.open, f.open...), append(g.needs, f.needs...)
+		spareFilings.Put(f)
 	}
 }
 
@@ -102,7 +86,7 @@ func (e *Engine) fileCounted(now clock.Time, r *round, g *group, batch []int32, 
 	var settled [fetchBatch]settledPart
 	var room [fetchBatch]reading
 	readings := room[:0]
-	e.settleParts(now, r, g, batch, &settled)
+	e.settleParts(r, g, batch, &settled, into)
 	for i, index := range batch {
 		if settled[i].unsettled != 0 {
 			readings = append(readings, reading{index, settled[i].unsettled})
@@ -114,7 +98,7 @@ func (e *Engine) fileCounted(now clock.Time, r *round, g *group, batch []int32, 
 			into.exact.proven = interval.Point(into.exact.proven.Lo + float64(s.count))
 		} else {
 			var t partTally
-			e.tallyPart(now, r, g, reading{index, s.unsettled}, float64(s.count), &t)
+			e.tallyPart(now, r, g, reading{index, s.unsettled}, float64(s.count), &t, into)
 			into.add(r.lane.arithmetic, index, &t)
 			s.unsettled, s.count = t.unsettled, uint8(t.known(r.lane.arithmetic).Lo)
 		}
@@ -143,7 +127,7 @@ func (e *Engine) fileJoined(now clock.Time, r *round, g *group, batch []int32, i
 	e.fetchReadings(r, g, readings, false)
 	for _, reading := range readings {
 		var t partTally
-		e.tallyPart(now, r, g, reading, a.none().Lo, &t)
+		e.tallyPart(now, r, g, reading, a.none().Lo, &t, into)
 		if into.add(a, reading.part, &t); g.keptFor(r, reading.part) != nil {
 			g.kept[reading.part] = t
 		}

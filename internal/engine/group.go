@@ -38,23 +38,23 @@ type group struct {
 func (e *Engine) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
 	g.reset(a)
-	e.unread, g.rested, g.skimmed = e.unread[:0], a.empty(), false
+	r.shard.unread, g.rested, g.skimmed = r.shard.unread[:0], a.empty(), false
 	switch {
 	case g.roll != nil && r.instant >= g.roll.newest:
 		g.exact.proven = interval.Point(float64(e.callRoll(r, g)))
 	case g.kept != nil && now == r.instant:
-		e.skim(now, a, g)
+		e.skim(now, r, g)
 	default:
 		for i := range g.parts {
-			e.unread = append(e.unread, int32(i))
+			r.shard.unread = append(r.shard.unread, int32(i))
 		}
 	}
 	e.fileUnread(now, r, g, 0)
 }
 
-// skim adds up the kept tallies that are loose and still stand, and lists the other parts in e.unread.
-func (e *Engine) skim(now clock.Time, a arithmetic, g *group) {
-	sum, kept := &g.rested, g.kept
+// skim adds up the kept tallies that are loose and still stand, and lists the other parts as unread.
+func (e *Engine) skim(now clock.Time, r *round, g *group) {
+	a, sum, kept := r.lane.arithmetic, &g.rested, g.kept
 	for i := range kept {
 		fetch.Value(&kept[i].ends)
 	}
@@ -62,7 +62,7 @@ func (e *Engine) skim(now clock.Time, a arithmetic, g *group) {
 		if t := &kept[i]; t.plain && now < t.ends && e.unchanged(now, t) {
 			sum.proven, sum.magnitude, g.skimmed = a.join(sum.proven, t.proven), sum.magnitude+t.magnitude, true
 		} else {
-			e.unread = append(e.unread, int32(i))
+			r.shard.unread = append(r.shard.unread, int32(i))
 		}
 	}
 	sum.expected = sum.proven
@@ -74,28 +74,28 @@ func (e *Engine) readLoose(now clock.Time, r *round, g *group) {
 		e.readAll(now, r, g)
 		return
 	}
-	e.unread, g.rested = e.unread[:0], r.lane.empty()
-	g.loose, g.open = e.withoutChanged(now, g.loose), e.withoutChanged(now, g.open)
+	r.shard.unread, g.rested = r.shard.unread[:0], r.lane.empty()
+	g.loose, g.open = e.withoutChanged(now, r, g.loose), e.withoutChanged(now, r, g.open)
 	e.fileUnread(now, r, g, 0)
 }
 
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
-	e.unread = e.unread[:0]
-	if g.open = e.withoutChanged(now, g.open); len(e.unread) == 0 {
+	r.shard.unread = r.shard.unread[:0]
+	if g.open = e.withoutChanged(now, r, g.open); len(r.shard.unread) == 0 {
 		return false
 	}
 	e.fileUnread(now, r, g, len(g.loose))
 	return true
 }
 
-// withoutChanged moves the parts whose tallies no longer stand to e.unread.
-func (e *Engine) withoutChanged(now clock.Time, parts []filedPart) []filedPart {
+// withoutChanged moves the parts whose tallies no longer stand to the unread.
+func (e *Engine) withoutChanged(now clock.Time, r *round, parts []filedPart) []filedPart {
 	for i := 0; i < len(parts); {
 		if p := &parts[i]; e.unchanged(now, &p.partTally) {
 			i++
 		} else {
-			e.unread = append(e.unread, p.part)
+			r.shard.unread = append(r.shard.unread, p.part)
 			*p, parts = parts[len(parts)-1], parts[:len(parts)-1]
 		}
 	}

@@ -27,9 +27,14 @@ type laneKey struct {
 type lane struct {
 	arithmetic
 	// deadline is the longest that the lane's queries have had.
-	deadline  time.Duration
-	layouts   []*layout
-	parts     int
+	deadline time.Duration
+	layouts  []*layout
+	parts    int
+	shard    *shard
+	// light says that its last round had few parts to watch, and that the next is expected soon.
+	light bool
+	// prepared is a round that has been read in this step, and has no waiters yet.
+	prepared  *round
 	large     bool
 	allowance *allowance
 	// A count keeps its settled parts in census. Any other question keeps its latest tallies in kept, once it is hot.
@@ -56,7 +61,10 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 		l.large = sensors > largeSensors
 		if q.Aggregate == query.Count {
-			l.census = e.censusOf(now, q.Key)
+			l.census = e.censusOf(now, q.Key, l.large)
+			l.shard = l.census.shard
+		} else {
+			l.shard = e.nextShard(l.large)
 		}
 		e.lanes[key] = l
 	}
@@ -73,10 +81,8 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 	return l
 }
 
-// beginRound notes that a round opens now.
+// beginRound gives a lane that has become hot the memory for its tallies.
 func (l *lane) beginRound(now clock.Time) {
-	l.nextRound = now.Add(min(l.deadline/12, time.Duration(l.parts)*partSpacing))
-	l.rounds++
 	if l.census != nil {
 		l.census.beginRound(now, l)
 	} else if l.kept == nil && l.heat.hot() {

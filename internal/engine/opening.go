@@ -34,26 +34,30 @@ func (e *Engine) openRounds(now clock.Time) {
 		ready = ready[:0]
 		// While many probes are queued, a new large question would only add to them, and find its own too late.
 		backlog := l.allowance == e.rare && e.backlog(now) > l.deadline/5
-		if syncing := e.syncing(now); syncing || backlog || !l.allowance.free(now) {
+		if syncing := e.syncing(now); syncing || backlog || l.prepared == nil && !l.allowance.free(now) || l.allowance.exhausted(now) {
 			e.crowded = true
 			e.shed(now, l, !syncing && e.glances.free(now))
-		} else if now >= l.nextRound && !e.betterSoon(now, l) {
+		} else {
+			e.prepare(now, l)
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
-				if w.notBefore <= now {
+				joins := l.prepared != nil && w.notBefore <= now
+				if joins {
 					ready = append(ready, w)
-				} else if w.notBefore >= w.replyBy {
+				} else if w.notBefore > now && w.notBefore >= w.replyBy {
 					e.refuseUnsampled(now, w)
 				}
-				return w.notBefore <= now || w.done
+				return joins || w.done
 			})
 		}
 		if len(l.waiters) > 0 {
 			e.queued = append(e.queued, l)
 		}
 		if len(ready) > 0 {
-			e.open(now, l, ready)
-			l.nextRound = max(l.nextRound, now.Add(e.restAfter(l, e.charge(now, l.allowance))))
+			e.open(now, l.prepared, ready)
+		} else if l.prepared != nil {
+			l.prepared.recycle()
 		}
+		l.prepared = nil
 	}
 }
 
@@ -80,15 +84,30 @@ func (e *Engine) betterSoon(now clock.Time, l *lane) bool {
 	return false
 }
 
-func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
+// prepare reads the evidence for the lane's next round, if this is the time for one. It changes only the lane's shard.
+func (e *Engine) prepare(now clock.Time, l *lane) {
+	ready := func(w *waiter) bool { return w.notBefore <= now }
+	if l.prepared != nil || now < l.nextRound || e.betterSoon(now, l) || !slices.ContainsFunc(l.waiters, ready) {
+		return
+	}
 	l.beginRound(now)
-	r := e.newRound(now, l, now, waiters)
+	r, watched := e.newRound(now, l, now, nil), 0
+	for i := range r.groups {
+		e.readAll(now, r, &r.groups[i])
+		watched += len(r.groups[i].open) + len(r.groups[i].loose)
+	}
+	l.prepared, l.light = r, watched <= manyParts && l.allowance != e.rare && l.heat.recurs
+	r.light = watched <= manyParts && l.allowance != e.rare
+}
+
+func (e *Engine) open(now clock.Time, r *round, waiters []*waiter) {
+	l := r.lane
+	l.rounds++
+	r.waiters = append(r.waiters, waiters...)
 	for i := range r.groups {
 		g := &r.groups[i]
 		g.used = now
-		e.readAll(now, r, g)
-		// Each round watches all the parts that it awaits, so the more of those, the fewer rounds.
-		l.nextRound = max(l.nextRound, now.Add(min(time.Duration(len(g.open))*awaitSpacing, l.deadline/12)))
+		e.findNearest(r, g)
 		for _, w := range waiters {
 			if w.rounds == 0 {
 				e.noteDemand(now, r, g, w)
@@ -98,7 +117,11 @@ func (e *Engine) open(now clock.Time, l *lane, waiters []*waiter) {
 	for _, w := range waiters {
 		w.rounds++
 	}
-	if e.advance(now, r, true); !r.recycle() {
+	// Each round watches all the parts that it awaits, so the more of those, the fewer rounds.
+	gap := min(max(time.Duration(l.parts)*partSpacing, time.Duration(r.openParts())*awaitSpacing), l.deadline/12)
+	e.advance(now, r, true)
+	l.nextRound = now.Add(max(gap, e.restAfter(l, e.charge(now, l.allowance))))
+	if e.lookLater(now, r, 0); !r.recycle() {
 		e.rounds = append(e.rounds, r)
 	}
 }

@@ -54,12 +54,21 @@ func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt && a.step
 
 func (a *allowance) exhausted(now clock.Time) bool { return a.freeAt.Sub(now) > savings }
 
-// charge bills an allowance for the time since the last charge, and returns that time.
-func (e *Engine) charge(now clock.Time, a *allowance) time.Duration {
-	since := e.billedAt
-	e.billedAt = e.Stopwatch()
-	work := e.billedAt.Sub(since)
+func (a *allowance) spend(now clock.Time, work time.Duration) {
 	a.stepWork, a.freeAt = a.stepWork+work, max(a.freeAt, now.Add(-savings)).Add(scaled(work, a.rest))
+}
+
+// lap is the stopwatch's time since the last lap.
+func (e *Engine) lap() time.Duration {
+	since := e.lapped
+	e.lapped = e.Stopwatch()
+	return e.lapped.Sub(since)
+}
+
+// charge bills an allowance for the time since the last lap, and returns that time.
+func (e *Engine) charge(now clock.Time, a *allowance) time.Duration {
+	work := e.lap()
+	a.spend(now, work)
 	return work
 }
 

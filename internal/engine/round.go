@@ -20,6 +20,7 @@ const (
 // round answers queries about one instant, which is later than all their arrivals.
 type round struct {
 	lane    *lane
+	shard   *shard
 	instant clock.Time
 	// urgency is the deadline that vouches are to be in time for. A count speaks for all its lanes.
 	urgency time.Duration
@@ -31,7 +32,10 @@ type round struct {
 	unsent bool
 	// rushed is set while there is no time to read the evidence again before replying.
 	rushed bool
-	probed []int32
+	// light is the lane's when the round opened. changed is set from a read that finds news until the round acts on that.
+	light, changed bool
+	readAt         clock.Time
+	probed         []int32
 }
 
 func (e *Engine) newRound(now clock.Time, l *lane, instant clock.Time, waiters []*waiter) *round {
@@ -40,7 +44,7 @@ func (e *Engine) newRound(now clock.Time, l *lane, instant clock.Time, waiters [
 		r = new(round)
 	}
 	groups := slices.Grow(r.groups[:0], len(l.layouts))[:len(l.layouts)]
-	*r = round{lane: l, instant: instant, urgency: l.deadline, waiters: append(r.waiters[:0], waiters...), groups: groups}
+	*r = round{lane: l, shard: l.shard, instant: instant, readAt: now, urgency: l.deadline, waiters: append(r.waiters[:0], waiters...), groups: groups}
 	if l.census != nil {
 		r.urgency = cmp.Or(l.census.deadlines.shortest(now), l.deadline)
 	}
@@ -65,16 +69,28 @@ func (r *round) recycle() bool {
 	return done
 }
 
-func (e *Engine) advanceRounds(now clock.Time) {
+func (e *Engine) isDue(now clock.Time, r *round) bool {
+	return now >= r.nextLook || r.unsent || now.Add(e.load.stint) >= r.replyBy
+}
+
+// findDue lists the rounds that may need attention in this step.
+func (e *Engine) findDue(now clock.Time) {
 	for _, r := range e.rounds {
 		fetch.Value(r)
 	}
 	e.due = e.due[:0]
 	for _, r := range e.rounds {
-		if now >= r.nextLook || r.unsent || now.Add(e.load.stint) >= r.replyBy {
+		if e.isDue(now, r) {
 			e.due = append(e.due, r)
 		}
 	}
+}
+
+func (e *Engine) advanceRounds(now clock.Time) {
+	for _, r := range e.due {
+		fetch.Value(r)
+	}
+	e.due = slices.DeleteFunc(e.due, func(r *round) bool { return !e.isDue(now, r) })
 	for batch := range slices.Chunk(e.due, fetchBatch) {
 		e.fetchRounds(batch)
 		for _, r := range batch {
@@ -96,15 +112,59 @@ func (e *Engine) attend(now clock.Time, r *round) {
 	}
 }
 
+// takeIn reads what has arrived for a round, once in a step.
+func (e *Engine) takeIn(now clock.Time, r *round) {
+	for i := 0; i < len(r.groups) && r.readAt != now; i++ {
+		g := &r.groups[i]
+		r.changed = e.readOpen(now, r, g) || r.changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
+	}
+	r.readAt = now
+}
+
+// glimpse is as much of a look as changes only the round's shard. Most often that is all of it.
+func (e *Engine) glimpse(now clock.Time, r *round) {
+	if e.takeIn(now, r); !r.changed && r.waiting(now) && !r.stale(now) {
+		e.lookLater(now, r, 0)
+	}
+}
+
 // look takes in what has arrived for a round, and acts on it.
 func (e *Engine) look(now clock.Time, r *round) {
-	changed := false
+	e.takeIn(now, r)
+	e.advance(now, r, r.changed)
+	r.changed = false
+	e.lookLater(now, r, e.charge(now, r.lane.allowance))
+}
+
+func (e *Engine) lookLater(now clock.Time, r *round, work time.Duration) {
+	gap := max(min(time.Duration(r.openParts())*openSpacing, r.lane.deadline/25), e.restAfter(r.lane, work))
+	r.nextLook = min(r.replyBy, now.Add(max(gap, 1)))
+}
+
+func (r *round) openParts() (open int) {
 	for i := range r.groups {
-		g := &r.groups[i]
-		changed = e.readOpen(now, r, g) || changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
+		open += len(r.groups[i].open)
 	}
-	e.advance(now, r, changed)
-	r.nextLook = max(r.nextLook, min(r.replyBy, now.Add(e.restAfter(r.lane, e.charge(now, r.lane.allowance)))))
+	return open
+}
+
+// stale reports whether the evidence about the round's instant is no longer kept.
+func (r *round) stale(now clock.Time) bool { return now.Sub(r.instant) > evidence.Memory }
+
+// waiting reports whether anything that is worth waiting for is on its way.
+func (r *round) waiting(now clock.Time) bool {
+	for i := range r.groups {
+		t := &r.groups[i].total
+		// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
+		early := r.lane.deadline / 20
+		if t.doubtful == t.slow {
+			early = r.lane.deadline / 8
+		}
+		if givenUp := t.coming+t.unsolicited == 0 && r.replyBy.Sub(now) < min(early, 4*slack); t.waiting() && !givenUp {
+			return true
+		}
+	}
+	return false
 }
 
 // advance replies to the waiters whose outcome is known, and probes for the rest.
@@ -117,18 +177,7 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) {
 			e.tighten(now, r, &r.groups[i])
 		}
 	}
-	open, waiting := 0, false
-	for i := range r.groups {
-		t := &r.groups[i].total
-		// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
-		early := r.lane.deadline / 20
-		if t.doubtful == t.slow {
-			early = r.lane.deadline / 8
-		}
-		givenUp := t.coming+t.unsolicited == 0 && r.replyBy.Sub(now) < min(early, 4*slack)
-		open, waiting = open+len(r.groups[i].open), waiting || t.waiting() && !givenUp
-	}
-	if stale := now.Sub(r.instant) > evidence.Memory; len(r.waiters) > 0 && (!waiting || stale) {
+	if stale := r.stale(now); len(r.waiters) > 0 && (!r.waiting(now) || stale) {
 		if !stale && now > r.instant && e.blockersEased(now, r) {
 			e.advance(now, r, true)
 			return
@@ -136,7 +185,6 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) {
 		e.retry(now, r, stale)
 		e.settle(now, r, true)
 	}
-	r.nextLook = min(r.replyBy, now.Add(min(time.Duration(open)*openSpacing, r.lane.deadline/25)))
 }
 
 // blockersEased looks again, before refusing, at the sensors that the round gave up on while it waited for others.

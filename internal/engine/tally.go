@@ -81,7 +81,7 @@ type reading struct {
 }
 
 // tallyPart reads the evidence about some members of a part. The terms of the others join to settled.
-func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, settled float64, out *partTally) {
+func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, settled float64, out *partTally, into *filing) {
 	p, unread, a := &g.parts[what.part], what.members, r.lane.arithmetic
 	var s setting
 	s.set(e, now, r, p.bank)
@@ -118,7 +118,7 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, set
 	out.proven, out.expected = a.join(out.proven, plain), a.join(out.expected, plain)
 	out.plain = out.unsettled != 0 && !out.waiting() && out.blockers == 0
 	if needsVouch {
-		e.noteNeed(now, p.bank, s.view.Last, 1, s.deadline)
+		e.fileNeed(into, need{p.bank, 1, s.view.Last, s.deadline})
 	}
 }
 

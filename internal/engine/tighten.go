@@ -61,9 +61,7 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width() == g.planned {
 		return false
 	}
-	if now > r.instant {
-		e.readLoose(now, r, g)
-	}
+	e.readLoose(now, r, g) // Even in this step, another round may have sent probes.
 	for {
 		payer, target := r.strictest(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {

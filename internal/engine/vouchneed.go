@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/fetch"
 )
 
 const (
@@ -29,9 +31,39 @@ type vouchNeed struct {
 	deadline time.Duration
 }
 
-// noteNeed records that in a sample a question with this deadline wanted a vouch at least once in stride samples.
-func (e *Engine) noteNeed(now clock.Time, bank int32, sample int64, stride int, deadline time.Duration) {
-	n := &e.needs[bank]
+// need says that in a sample a question with this deadline wanted a vouch of a bank at least once in stride samples.
+type need struct {
+	bank, stride int32
+	sample       int64
+	deadline     time.Duration
+}
+
+// fileNeed keeps a need for noteNeeds, unless it is no news.
+func (e *Engine) fileNeed(into *filing, wanted need) {
+	n := &e.needs[wanted.bank]
+	if wanted.sample != n.sample || wanted.stride < int32(n.tightest) || n.deadline == 0 || wanted.deadline < n.deadline {
+		into.needs = append(into.needs, wanted)
+	}
+}
+
+// noteNeeds records the needs that reads have found.
+func (e *Engine) noteNeeds(now clock.Time) {
+	for _, s := range e.shards {
+		for batch := range slices.Chunk(s.needs, fetchBatch) {
+			for _, wanted := range batch {
+				fetch.Value(&e.needs[wanted.bank])
+				e.deadlines[wanted.bank].fetch(wanted.deadline)
+			}
+			for _, wanted := range batch {
+				e.noteNeed(now, wanted)
+			}
+		}
+		s.needs = s.needs[:0]
+	}
+}
+
+func (e *Engine) noteNeed(now clock.Time, wanted need) {
+	n, sample, deadline := &e.needs[wanted.bank], wanted.sample, wanted.deadline
 	if n.tightest == 0 || sample != n.sample && now > n.at {
 		if sample < n.sample && sample > n.sample-needMemory && n.tightest != 0 {
 			return // a round about an earlier instant
@@ -44,9 +76,9 @@ func (e *Engine) noteNeed(now clock.Time, bank int32, sample int64, stride int, 
 	}
 	if (n.deadline == 0 || deadline < n.deadline) && now.Sub(e.syncDue) > secondTries {
 		n.deadline = deadline
-		e.deadlines[bank].note(now, deadline)
+		e.deadlines[wanted.bank].note(now, deadline)
 	}
-	for ; int(n.tightest) > stride; n.tightest-- {
+	for ; int32(n.tightest) > wanted.stride; n.tightest-- {
 		n.use[n.tightest-2] += 1.0 / needMemory
 	}
 }
