@@ -54,7 +54,6 @@ func (e *Engine) censusOf(now clock.Time, question string, large bool) *census {
 // beginRound notes that a round of one of the count's lanes opens now.
 func (c *census) beginRound(now clock.Time, l *lane) {
 	c.used = now
-	c.deadlines.note(now, l.deadline)
 	if c.rolls != nil || !c.hot() {
 		return
 	}

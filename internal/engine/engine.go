@@ -69,6 +69,7 @@ type Engine struct {
 	syncDue  clock.Time
 	// upsets counts the frames that have taken evidence away.
 	upsets uint64
+	intake intake
 	outbox outbox
 
 	lanes    map[laneKey]*lane
@@ -145,13 +146,14 @@ func (e *Engine) Tick(now clock.Time) {
 	if now < e.nextStep {
 		return
 	}
+	e.takeInFrames(now)
 	e.nextStep = now.Add(stepEvery)
 	if now >= e.confirmBy {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
 	e.depart(now)
-	if e.load.busy > 0.25 {
+	if e.load.stint > slice {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.
 	}
 	e.beginStep(e.load.behind)

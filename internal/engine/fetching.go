@@ -5,7 +5,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
-	"halden.example/bracket/internal/wire"
 )
 
 // fetchBatch is how many parts, rounds or frames are fetched together. All that they need fits the nearest caches.
@@ -65,31 +64,72 @@ func (e *Engine) fetchLanes(lanes []*lane) {
 	}
 }
 
-// fetchFrames looks up the frames' stations, and fetches what accepting them reads.
-func (e *Engine) fetchFrames(frames []wire.Frame, stations []int32) []int32 {
-	for i := range frames {
-		station, known := e.Grid.stations[frames[i].Station]
-		if !known {
-			station = unknownStation
-		} else {
-			fetch.Value(&e.store.Inventory.Stations[station])
-			fetch.Value(&e.store.Stations[station])
-			fetch.Value(&e.links[station])
-			fetch.Value(&e.revisions[station])
-			fetch.Value(&e.store.Upsets[station])
-			fetch.Slice(frames[i].Reports)
-		}
-		stations = append(stations, station)
+// fetchArrivals looks up the frames' stations, and fetches what applying them reads.
+func (e *Engine) fetchArrivals(batch []int32) {
+	arrivals := e.intake.arrivals
+	for _, i := range batch {
+		fetch.Value(&arrivals[i])
 	}
-	return stations
+	for _, i := range batch {
+		fetch.Value(arrivals[i].Frame)
+	}
+	for _, i := range batch {
+		a := &arrivals[i]
+		fetch.Slice(a.Reports)
+		fetch.Slice(a.Promises)
+		fetch.Slice(a.Health)
+		fetch.Value(a.Vouch)
+		var known bool
+		if a.station, known = e.Grid.stations[a.Station]; !known {
+			a.station = unknownStation
+			continue
+		}
+		fetch.Value(&e.store.Inventory.Stations[a.station])
+		fetch.Value(&e.store.Stations[a.station])
+		fetch.Value(&e.links[a.station])
+		fetch.Value(&e.revisions[a.station])
+		fetch.Value(&e.store.Upsets[a.station])
+	}
+	for _, i := range batch {
+		if a := &arrivals[i]; a.station != unknownStation {
+			e.store.FetchFor(a.station, a.Frame)
+		}
+	}
 }
 
-func (e *Engine) fetchStation(station int32, f *wire.Frame) {
-	state := &e.store.Stations[station]
-	fetch.Slice(e.deadlines[state.FirstBank:state.EndBank])
-	fetch.Slice(e.store.Banks[state.FirstBank:state.EndBank])
-	fetch.Slice(e.needs[state.FirstBank:state.EndBank])
-	e.store.FetchFor(station, f)
+// fetchAnswers fetches what answering the frames reads.
+func (e *Engine) fetchAnswers(arrivals []arrival) {
+	fetch.Slice(arrivals)
+	for i := range arrivals {
+		if a := &arrivals[i]; a.accepted {
+			fetch.Value(&e.links[a.station])
+			fetch.Value(&e.store.Stations[a.station])
+			fetch.Value(&e.store.Inventory.Stations[a.station])
+			fetch.Slice(a.Reports)
+		}
+	}
+	for i := range arrivals {
+		a := &arrivals[i]
+		for j := 0; j < len(a.Reports) && a.accepted; j++ {
+			if a.Reports[j].Pushed {
+				e.fetchContact(e.store.Inventory.Stations[a.station].First + int32(a.Reports[j].Sensor))
+			}
+		}
+	}
+}
+
+// fetchLeases fetches what renewing the stations' leases reads.
+func (e *Engine) fetchLeases(stations []int32) {
+	for _, station := range stations {
+		fetch.Value(&e.store.Stations[station])
+		fetch.Value(&e.links[station])
+	}
+	for _, station := range stations {
+		bank := e.store.Stations[station].FirstBank
+		fetch.Value(&e.store.Banks[bank])
+		fetch.Value(&e.needs[bank])
+		fetch.Value(&e.deadlines[bank])
+	}
 }
 
 func (e *Engine) fetchContact(sensor int32) {

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -35,22 +34,6 @@ func (l *link) time(now clock.Time, trip time.Duration) {
 	l.roundTrip += (min(trip, 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
 }
 
-// Frames takes a field message that arrived at the given time. Its session must have been issued for this engine.
-func (e *Engine) Frames(now, arrived clock.Time, from Route, up *wire.Up) {
-	var room [fetchBatch]int32
-	for batch := range slices.Chunk(up.Frames, fetchBatch) {
-		for i, station := range e.fetchFrames(batch, room[:0]) {
-			f := &batch[i]
-			if order, ok := e.admit(now, station, up.Session, f); order != nil {
-				order.Station = f.Station
-				e.outbox.add(from, up.Session, *order)
-			} else if ok {
-				e.accept(now, arrived, station, from, up.Session, f)
-			}
-		}
-	}
-}
-
 // admit reports whether a frame is the station's next. If not, it may return an order that will put that right.
 func (e *Engine) admit(now clock.Time, station int32, session uint64, f *wire.Frame) (remedy *wire.Order, ok bool) {
 	if station == unknownStation {
@@ -73,39 +56,58 @@ func (e *Engine) admit(now clock.Time, station int32, session uint64, f *wire.Fr
 	case f.Snapshot && f.Digest != e.Grid.digests[station]:
 		return &wire.Order{Roster: e.Grid.roster(station)}, false
 	default:
-		e.fetchStation(station, f)
 		return nil, e.store.Fits(now, station, f)
 	}
 }
 
-func (e *Engine) accept(now, arrived clock.Time, station int32, from Route, session uint64, f *wire.Frame) {
-	l, first := &e.links[station], e.store.Inventory.Stations[station].First
-	upsets := e.store.Upsets[station]
-	vouchCost := e.store.Apply(arrived, station, f, func(sensor int32) {
-		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
-	})
-	e.revisions[station]++
-	e.upsets += uint64(e.store.Upsets[station] - upsets)
-	e.totals.frame(f, vouchCost)
-
-	if l.session == 0 {
-		e.unsynced, e.syncDue = e.unsynced-1, now.Add(syncGap)
+// apply changes only what belongs to the frame's station.
+func (e *Engine) apply(now clock.Time, a *arrival) {
+	station, f := a.station, a.Frame
+	if a.remedy, a.accepted = e.admit(now, station, a.session, f); !a.accepted {
+		return
 	}
-	l.session, l.seq, l.route = session, f.Seq, from
-	l.time(now, max(0, arrived.Sub(f.Echo)-f.Held))
+	l, own, upsets := &e.links[station], &e.store.Inventory.Stations[station], e.store.Upsets[station]
+	a.vouchCost = e.store.Apply(a.arrived, station, f, func(sensor int32) { a.brokeRate = append(a.brokeRate, sensor) })
+	a.first, a.upset = l.session == 0, e.store.Upsets[station] != upsets
+	e.revisions[station]++
+
+	l.session, l.seq, l.route = a.session, f.Seq, a.from
+	l.time(now, max(0, a.arrived.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
 	if f.Snapshot {
-		clear(e.probes[first:e.store.Inventory.Stations[station].End])
+		clear(e.probes[own.First:own.End])
 		e.inheritLease(now, station, f.VouchEvery)
 	}
-	order := e.orderFor(station)
-	order.Ack = f.Seq
 	for i := range f.Reports {
-		r := &f.Reports[i]
-		sensor := first + int32(r.Sensor)
-		e.probes[sensor].answeredBy(now, r)
+		sensor := own.First + int32(f.Reports[i].Sensor)
+		e.probes[sensor].answeredBy(now, &f.Reports[i])
 		e.newestProbes[e.store.Sensors[sensor].Bank].join(&e.probes[sensor])
-		if r.Pushed {
+	}
+}
+
+// answer does the rest: the order that goes back, and what is kept for the whole site.
+func (e *Engine) answer(now clock.Time, a *arrival) {
+	if a.remedy != nil {
+		a.remedy.Station = a.Station
+		e.outbox.add(a.from, a.session, *a.remedy)
+	}
+	if !a.accepted {
+		return
+	}
+	for _, sensor := range a.brokeRate {
+		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
+	}
+	if e.totals.frame(a.Frame, a.vouchCost); a.upset {
+		e.upsets++
+	}
+	if a.first {
+		e.unsynced, e.syncDue = e.unsynced-1, now.Add(syncGap)
+	}
+	order := e.orderFor(a.station)
+	order.Ack = a.Seq
+	for i := range a.Reports {
+		if r := &a.Reports[i]; r.Pushed {
+			sensor := e.store.Inventory.Stations[a.station].First + int32(r.Sensor)
 			e.totals.Pushes++
 			e.totals.SensorCost += e.store.Sensors[sensor].Cost
 			order.Commands = append(order.Commands, e.acknowledge(now, sensor, r))

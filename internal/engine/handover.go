@@ -25,6 +25,7 @@ func (e *Engine) Stations() int { return len(e.links) }
 
 // Dossier describes a station, counted from 0.
 func (e *Engine) Dossier(now clock.Time, station int32) Dossier {
+	e.takeInFrames(now)
 	l := &e.links[station]
 	d := Dossier{Station: e.store.Inventory.Stations[station].Name, Digest: e.Grid.digests[station]}
 	if l.session == 0 {

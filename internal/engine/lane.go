@@ -78,6 +78,9 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
+	if l.census != nil && e.deadlinesCount(now) {
+		l.census.deadlines.note(now, l.deadline)
+	}
 	return l
 }
 

@@ -50,6 +50,9 @@ func (box *outbox) add(route Route, session uint64, order wire.Order) {
 func (e *Engine) flush(now clock.Time) {
 	box := &e.outbox
 	for i, station := range box.stations {
+		if i%fetchBatch == 0 {
+			e.fetchLeases(box.stations[i:min(i+fetchBatch, len(box.stations))])
+		}
 		l := &e.links[station]
 		e.renewLease(now, station, &box.orders[i])
 		box.add(l.route, l.session, box.orders[i])

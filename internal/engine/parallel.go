@@ -5,8 +5,20 @@ import (
 	"sync/atomic"
 )
 
-// helpers is the most goroutines that share a job.
-const helpers = 4
+const (
+	// helpers is the most goroutines that share a job.
+	helpers = 4
+	// Waking the others costs more than it saves, unless the engine is busy for over sharedLoad of the time.
+	sharedLoad = 0.3
+)
+
+// goroutines is how many should share the routine work of a step.
+func (e *Engine) goroutines() int {
+	if e.load.busy > sharedLoad || e.load.behind {
+		return helpers
+	}
+	return 1
+}
 
 // inParallel does n tasks on the calling goroutine and on goroutines-1 others. It does not wait for one that is slow to start.
 func inParallel(goroutines, n int, task func(i int)) {

@@ -45,6 +45,7 @@ type SilentSensor struct {
 
 // Report takes time in proportion to the number of stations, and of sensors in trouble.
 func (e *Engine) Report(now clock.Time) Report {
+	e.takeInFrames(now)
 	inv := e.store.Inventory
 	report := Report{Totals: e.totals, StreamingCost: e.Grid.streamingCost, Stations: len(inv.Stations), Pending: e.pending}
 	for n, station := range inv.Stations {

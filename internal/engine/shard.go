@@ -7,12 +7,8 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-const (
-	// shardsPerKind is how many shards small questions are dealt into, and as many again for large ones.
-	shardsPerKind = 8
-	// An engine that is busy for more than sharedLoad of the time reads its shards on several goroutines.
-	sharedLoad = 0.3
-)
+// shardsPerKind is how many shards small questions are dealt into, and as many again for large ones.
+const shardsPerKind = 8
 
 // shard is some questions, with all their lanes. Reading evidence for a round changes only its own shard,
 // so shards can be read together, and the result is the same however many goroutines do it.
@@ -48,6 +44,9 @@ func newShards(a allowances) (shards [2 * shardsPerKind]*shard) {
 // readAhead reads the evidence for the rounds that are due, and for those that are about to open.
 // It leaves out the questions that may take long, which are read in their turn if there is time.
 func (e *Engine) readAhead(now clock.Time) {
+	if e.syncing(now) {
+		return
+	}
 	for _, r := range e.due {
 		if s := r.shard; now >= r.nextLook && r.light && s.allowance.free(now) {
 			s.rounds = append(s.rounds, r)
@@ -58,11 +57,7 @@ func (e *Engine) readAhead(now clock.Time) {
 			s.lanes = append(s.lanes, l)
 		}
 	}
-	goroutines := 1
-	if e.load.busy > sharedLoad {
-		goroutines = helpers
-	}
-	inParallel(goroutines, len(e.shards), func(i int) { e.readShard(now, e.shards[i]) })
+	inParallel(e.goroutines(), len(e.shards), func(i int) { e.readShard(now, e.shards[i]) })
 
 	var all time.Duration
 	for _, s := range e.shards {

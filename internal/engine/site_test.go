@@ -77,6 +77,7 @@ func (s *site) frame(station int) wire.Frame {
 
 func (s *site) hear(f wire.Frame) {
 	s.Frames(s.now, s.now, Route{}, &wire.Up{Session: 1, Frames: []wire.Frame{f}})
+	s.takeInFrames(s.now)
 }
 
 func (s *site) ask(text string, accuracy float64) {

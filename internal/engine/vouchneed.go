@@ -38,6 +38,8 @@ type need struct {
 	deadline     time.Duration
 }
 
+func (e *Engine) deadlinesCount(now clock.Time) bool { return now.Sub(e.syncDue) > secondTries }
+
 // fileNeed keeps a need for noteNeeds, unless it is no news.
 func (e *Engine) fileNeed(into *filing, wanted need) {
 	n := &e.needs[wanted.bank]
@@ -74,7 +76,7 @@ func (e *Engine) noteNeed(now clock.Time, wanted need) {
 		}
 		n.sample, n.tightest, n.at, n.deadline = sample, strides+1, now, 0
 	}
-	if (n.deadline == 0 || deadline < n.deadline) && now.Sub(e.syncDue) > secondTries {
+	if (n.deadline == 0 || deadline < n.deadline) && e.deadlinesCount(now) {
 		n.deadline = deadline
 		e.deadlines[wanted.bank].note(now, deadline)
 	}

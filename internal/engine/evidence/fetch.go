@@ -28,11 +28,11 @@ func (sensor *Sensor) Fetch() { fetch.Value(&sensor.state) }
 func (s *Store) FetchFor(station int32, f *wire.Frame) {
 	own := &s.Inventory.Stations[station]
 	sensors, sketches := s.Sensors[own.First:own.End], s.sketches[own.First:own.End]
+	fetch.Value(&s.Banks[s.Stations[station].FirstBank])
 	for i := range f.Reports {
 		if sensor := int(f.Reports[i].Sensor); sensor < len(sensors) {
 			fetch.Value(&sensors[sensor])
 			fetch.Value(&sketches[sensor])
-			fetch.Value(&s.Inventory.Sensors[int(own.First)+sensor].Cost)
 			fetch.Slice(f.Reports[i].Values)
 		}
 	}

@@ -6,8 +6,11 @@ package fetch
 
 import "unsafe"
 
-// Value asks the processor to bring what p points to into its cache, and does not wait.
+// Value asks the processor to bring what p points to into its cache, and does not wait. p may be nil.
 func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// String fetches the start of a string.
+func String(s string) { lines(unsafe.Pointer(unsafe.StringData(s)), 1) }
 
 // Slice fetches all the values.
 func Slice[T any](values []T) {
