@@ -39,6 +39,13 @@ A wrong turn: after tuning eight constants on `day` and the recordings, `water` 
 fault. A level that served both a count and an average got a fixed band, however steady its trend, and was probed again and again to
 narrow it. We fixed that, and moved the constants halfway back.
 
+## After losing the leader
+
+Real servers, the load of `day` alone, one run each. In the six seconds after a kill, probes cost 14,200, where 300 a second is usual, and
+pushes then stayed a quarter high. A new leader knows the profiles only of the sensors that have pushed, which are the restless ones. It made
+those few absorb the whole sum's excess, so its price was three to four times too high. They now bear only their share, and for three
+samples an acknowledgement leaves the sensor's terms alone. The same six seconds cost 3,500.
+
 ## Result
 
 | workload | before | after |

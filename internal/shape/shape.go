@@ -38,7 +38,7 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 	half := terms.Width / 2
 	promise := wire.Promise{Start: k, Lo: value - half, Hi: value + half, Shrink: terms.Shrink, PushUntil: wire.Forever}
 	if terms.Rule != wire.Priced {
-		return promise, terms.Rule != wire.NoPromise
+		return promise, terms.Rule == wire.Stream || terms.Rule == wire.Centred
 	}
 	if !Known(p) {
 		return promise, false

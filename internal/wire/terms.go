@@ -36,6 +36,8 @@ const (
 	Centred
 	// Priced promises the band that is cheapest for this sensor, given the prices in the terms.
 	Priced
+	// Unchanged has the sensor keep the terms that it holds.
+	Unchanged
 )
 
 // Terms tell a sensor how to choose its next promise. Prices are in contacts with that sensor per sample.

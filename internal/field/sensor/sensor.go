@@ -73,7 +73,9 @@ func (s *Sensor) Sample(k int64, v float64) (wire.Signal, *wire.Report) {
 
 // Obey takes a probe or an acknowledgement. It returns the probe's reply, unless that must wait for a sample.
 func (s *Sensor) Obey(c *wire.Command) *wire.Report {
-	s.terms = c.Terms
+	if c.Terms.Rule != wire.Unchanged {
+		s.terms = c.Terms
+	}
 	switch {
 	case !c.Probe:
 		s.consider(&c.Offer)

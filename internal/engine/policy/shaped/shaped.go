@@ -31,6 +31,8 @@ type Policy struct {
 	stale     []int32
 	nextSweep clock.Time
 	nextBank  int
+	// born is the first call of Renewals, and Never until then.
+	born clock.Time
 }
 
 // claim is a demand's part in one bank. It has a bit for each member's index modulo 64, so that most of the
@@ -47,7 +49,7 @@ type key struct {
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]claim, len(store.Banks))}
+	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]claim, len(store.Banks)), born: clock.Never}
 }
 
 // Asked notes a query.
@@ -128,9 +130,13 @@ func (p *Policy) serving(sensor int32, visit func(*demand)) {
 }
 
 // Terms sums up all that is asked of one sensor.
-func (p *Policy) Terms(now clock.Time, sensor int32, _ bool) wire.Terms {
+func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	state, cost := &p.store.Sensors[sensor], p.store.Inventory.Sensors[sensor].Cost
 	period := p.store.Banks[state.Bank].Period
+	// A new leader has yet to see the demand that the sensor's terms came from.
+	if pushed && now.Add(-often*period) < p.born {
+		return wire.Terms{Rule: wire.Unchanged}
+	}
 	terms := wire.Terms{Rule: wire.Priced}
 	var occasional *demand
 	standing := false
@@ -165,7 +171,7 @@ func (p *Policy) addTo(terms *wire.Terms, now clock.Time, d *demand, sensor int3
 
 // Renewals appoints a witness for each min or max that has none, and forgets old demand.
 func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
-	sensors, p.stale = p.stale, nil
+	sensors, p.stale, p.born = p.stale, nil, min(p.born, now)
 	p.unwitnessed = slices.DeleteFunc(p.unwitnessed, func(d *demand) bool {
 		if sensor, ok := p.bestWitness(now, d); ok {
 			sensors = append(sensors, sensor)

@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestEverNewLargeSetsAreSoonForgottenAndARecurringOneIsNot(t *testing.T) {
@@ -34,5 +35,22 @@ func TestEverNewLargeSetsAreSoonForgottenAndARecurringOneIsNot(t *testing.T) {
 	}
 	if recurring := p.demands[key{"recurring", query.Count}]; len(p.demands) > 300 || recurring.thresholds.born != 0 {
 		t.Errorf("%d demands are kept, and the recurring one dates from %v", len(p.demands), recurring.thresholds.born)
+	}
+}
+
+func TestNewLeaderLeavesTermsAloneUntilItCouldHaveSeenTheDemand(t *testing.T) {
+	inv, err := inventory.New([]inventory.Sensor{{
+		ID: "a", Station: "s", Quantity: "load", Limits: interval.Interval{Hi: 100}, Period: time.Second, MaxRate: math.Inf(1), Cost: 1,
+	}}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, soon, later := New(evidence.NewStore(inv)), clock.Time(time.Second), clock.Time(5*time.Second)
+	p.Renewals(0)
+	if pushed, probed := p.Terms(soon, 0, true), p.Terms(soon, 0, false); pushed.Rule != wire.Unchanged || probed.Rule != wire.Priced {
+		t.Errorf("at first a push gets %+v, and a probe carries %+v", pushed, probed)
+	}
+	if terms := p.Terms(later, 0, true); terms.Rule != wire.Priced || terms.PushFor != 0 {
+		t.Errorf("with nobody asking, a push still gets %+v", terms)
 	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// maxPanel bounds the sensors whose profiles a price is solved from.
 	maxPanel = 512
+	// A first price needs the profile of one member in fewestKnown.
+	fewestKnown = 32
 	// repriceGap, for each sensor of the site, keeps all the sums' prices together to a small share of the time.
 	repriceGap = 4 * time.Microsecond
 	// Promises start by aiming at firstFill of the accuracy. That moves by fillStep in a sample without probes,
@@ -96,10 +98,14 @@ func (p *Policy) reprice(now clock.Time, d *demand) {
 	}
 	d.price.due, d.price.width = now.Add(d.refreshGap(max(d.period/3, time.Duration(len(p.store.Sensors))*repriceGap))), d.width
 	panel, held, heldUnknown, known := p.panel(d)
-	if len(panel) == 0 || 8*known < len(d.members) && d.price.steady == 0 {
+	if len(panel) == 0 || fewestKnown*known < len(d.members) && d.price.steady == 0 {
 		return
 	}
-	budget := max(d.price.fill*d.width-heldUnknown, d.price.fill*d.width*float64(known)/float64(len(d.members))/2)
+	// Members that are known bear only their share of any excess. After a failover they are the few that push most.
+	budget := d.price.fill * d.width
+	if heldUnknown > 0 {
+		budget = max(budget-heldUnknown, budget*held/(held+heldUnknown))
+	}
 	target := budget * float64(len(panel)) / float64(known)
 	if d.price.steady == 0 {
 		d.price.steady = 0.1 * float64(known) / max(budget, math.SmallestNonzeroFloat32)
