@@ -76,6 +76,9 @@ func (e *engine) run() {
 			event(clock.Now())
 		}
 		took := e.take(first)
+		if len(e.inputs)+len(e.asks) == 0 {
+			e.askWait.Store(0) // or it would stay high for as long as it kept queries out
+		}
 		now := clock.Now()
 		if now >= nextWallClock {
 			e.node.SetWallClock(now, time.Now().UnixMilli())
@@ -86,9 +89,6 @@ func (e *engine) run() {
 		ticked = now
 		e.beat.Store(int64(now))
 
-		if took == 0 {
-			e.askWait.Store(0)
-		}
 		if recent += took; now >= windowEnd {
 			busy, recent, windowEnd = recent >= busyInputs, 0, now.Add(rateWindow)
 		}
