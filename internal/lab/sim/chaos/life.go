@@ -26,7 +26,9 @@ func newLife(s *server) (*life, error) {
 	w := s.world
 	l := &life{server: s, connections: map[uint64]*connection{}}
 	var err error
-	if l.node, err = node.New(node.Config{Self: s.number, Policy: w.Policy, Seed: w.random.Uint64(), Out: nodeOutputs{l}}); err != nil {
+	seed := w.random.Uint64()
+	config := node.Config{Self: s.number, Policy: w.Policy, Seed: seed, Stopwatch: newStopwatch(seed), Out: nodeOutputs{l}}
+	if l.node, err = node.New(config); err != nil {
 		return nil, err
 	}
 	l.loadGrid(w.catalog)
