@@ -9,7 +9,7 @@ import (
 )
 
 // Of one plan, probesAtOnce leave at once. A burst would delay the vouches that other queries await, so the rest of all
-// plans take turns. These are gapPerQuery apart for each query in hand, and at most probeGap.
+// plans take turns. These are gapPerQuery apart for each query in hand, and at most probeGap, or three times that in a full engine.
 const probesAtOnce, gapPerQuery, probeGap = 320, 200 * time.Nanosecond, 10 * time.Microsecond
 
 // departure is a probe of the samples from one on, and the time of its turn.
@@ -29,7 +29,8 @@ func (e *Engine) backlog(now clock.Time) time.Duration {
 
 // launch sends a plan's probes, or gives them turns.
 func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
-	turn, gap := now.Add(e.backlog(now)), min(probeGap, time.Duration(e.pending)*gapPerQuery)
+	gap := scaled(min(probeGap, time.Duration(e.pending)*gapPerQuery), 1+2*e.load.busy*e.load.busy)
+	turn := now.Add(e.backlog(now))
 	launched := 0
 	for batch := range slices.Chunk(chosen, fetchBatch) {
 		for _, c := range batch {

@@ -14,6 +14,8 @@ const (
 	slice = 5 * time.Millisecond
 	// An allowance saves up at most savings, which absorbs a stray delay. One that owes as much is exhausted.
 	savings = 100 * time.Millisecond
+	// Time that nobody used goes idleWorth times over to each allowance, so they bind only while the engine is nearly full.
+	idleWorth = 3
 	// selfRest keeps one lane, or one round, from using more than a small part of an allowance.
 	selfRest = 16
 	// loadMemory is the time over which the engine's load is averaged.
@@ -41,13 +43,15 @@ func newAllowances(now clock.Time) allowances {
 	return allowances{small: part(1), large: part(2), rare: part(4), glances: part(8)}
 }
 
+func (a *allowances) kinds() [4]*allowance { return [...]*allowance{a.small, a.large, a.rare, a.glances} }
+
 // beginStep leaves no time for large questions while inputs are waiting, since those are what their rounds would wait for.
 func (a *allowances) beginStep(behind bool) {
-	var spent time.Duration
-	if behind {
-		spent = slice
+	for _, kind := range a.kinds() {
+		if kind.stepWork = 0; behind && kind != a.small {
+			kind.stepWork = slice
+		}
 	}
-	a.small.stepWork, a.large.stepWork, a.rare.stepWork, a.glances.stepWork = 0, spent, spent, spent
 }
 
 func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt && a.stepWork < slice }
@@ -84,6 +88,9 @@ type load struct {
 // Worked says how long the caller has rested and worked since the last call, and whether inputs are still waiting.
 func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 	e.load.behind = behind
+	for _, a := range e.kinds() {
+		a.freeAt = a.freeAt.Add(-scaled(idle, idleWorth*a.rest))
+	}
 	if span := idle + busy; span > 0 {
 		weight, share := float64(span)/float64(span+loadMemory), float64(busy)/float64(span)
 		e.load.busy += weight * (share - e.load.busy)
