@@ -27,7 +27,7 @@ type group struct {
 	nearest      float64
 	nearestKnown bool
 
-	// planned is the expected width for which the last plan could do no more, or zero.
+	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
 	plans   int
 	// holdUntil is how long to wait for this round's probes before planning again.

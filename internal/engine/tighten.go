@@ -58,7 +58,7 @@ func (r *round) strictest(g *group, batches int) (strictest *waiter, target floa
 func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	batchTime := scaled(g.slowest, tailTrip) + slack
 	batches := max(1, min(int(r.replyBy.Sub(now)/batchTime)-1, maxBatches-g.plans))
-	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width() == g.planned {
+	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
 		return false
 	}
 	e.readLoose(now, r, g) // Even in this step, another round may have sent probes.
@@ -86,7 +86,7 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		if g.planned = 0; len(chosen) > 0 && (partial || payer.ask.Request.Accuracy.Percent || payer.question.Decision != nil) {
 			g.holdUntil = now.Add(batchTime)
 		} else {
-			g.planned = g.total.expected.Width()
+			g.planned = g.total.expected.Width() - target
 		}
 		return true
 	}
