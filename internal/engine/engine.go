@@ -120,7 +120,7 @@ func New(now clock.Time, config Config) *Engine {
 	e.shards = newShards(e.allowances)
 	e.policy, e.unsynced = config.Policy(e.store), len(e.links)
 	for i := range e.links {
-		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, leaseUntil: -clock.Never}
+		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, hopedUntil: -clock.Never, leaseUntil: -clock.Never}
 	}
 	return e
 }

@@ -50,7 +50,10 @@ func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
 		e.file(now, r, g, r.shard.unread, &g.filing)
 	}
 	r.shard.needs, g.needs = append(r.shard.needs, g.needs...), g.needs[:0]
-	g.sum(r.lane.arithmetic, rested)
+	unreachable := g.total.unreachable
+	if g.sum(r.lane.arithmetic, rested); g.total.unreachable < unreachable {
+		r.lane.nextRenewal = now // A sensor that is back may now be worth a probe.
+	}
 	e.findNearest(r, g)
 }
 

@@ -21,6 +21,8 @@ type link struct {
 	// owedSince is when the station was first asked for a reply that has not come, and replyDue is when that
 	// reply is overdue. Both are Never if it owes none.
 	owedSince, replyDue, solicitedAt clock.Time
+	// hopedUntil is how long to wait for a silent station that has been asked again after a pause.
+	hopedUntil clock.Time
 	// The station vouches unasked once in leaseEvery, until leaseUntil.
 	leaseUntil           clock.Time
 	leaseEvery, patience time.Duration

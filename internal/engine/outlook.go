@@ -93,6 +93,9 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 		if o.solicit = s.now >= retry && l.session != 0; s.now < retry {
 			o.changes = min(o.changes, retry)
 		}
+		if s.now < l.hopedUntil {
+			o.prospect, o.changes = doubtful, min(o.changes, l.hopedUntil)
+		}
 		return o
 	case state.SilentSince != clock.Never && (!last.inFlight || s.now >= s.probeDue(state, last)):
 		return s.silent(state.SilentSince)

@@ -193,10 +193,7 @@ func (e *Engine) blockersEased(now clock.Time, r *round) (eased bool) {
 		if g := &r.groups[i]; g.total.blockers > 0 {
 			before := g.total
 			e.readLoose(now, r, g)
-			if g.total.unreachable < before.unreachable {
-				r.lane.nextRenewal, eased = now, true // A sensor that is back may now be worth a probe.
-			}
-			eased = eased || g.total.blockers < before.blockers || g.total.waiting() && !before.waiting()
+			eased = eased || g.total.unreachable < before.unreachable || g.total.blockers < before.blockers || g.total.waiting() && !before.waiting()
 		}
 	}
 	return eased

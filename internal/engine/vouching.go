@@ -75,7 +75,11 @@ func (e *Engine) solicit(now clock.Time, station int32, began clock.Time) {
 	e.orderFor(station).VouchNow = true
 	e.totals.StationCost++
 	e.revisions[station]++
-	if l.solicitedAt = now; l.owedSince == clock.Never {
-		l.owedSince, l.replyDue = now, max(now, began.Add(l.patience)).Add(2*l.roundTrip+slack)
+	due := max(now, began.Add(l.patience)).Add(2*l.roundTrip + slack)
+	if l.owedSince == clock.Never {
+		l.owedSince, l.replyDue = now, due
+	} else if now.Sub(l.solicitedAt) > 2*solicitGap {
+		l.hopedUntil = due // A station with nothing to say may have been back for long.
 	}
+	l.solicitedAt = now
 }
