@@ -51,7 +51,7 @@ func (e *Engine) censusOf(now clock.Time, question string, large bool) *census {
 	return c
 }
 
-// beginRound notes that a round of one of the count's lanes opens now.
+// beginRound gives a count that has become hot its rolls.
 func (c *census) beginRound(now clock.Time, l *lane) {
 	c.used = now
 	if c.rolls != nil || !c.hot() {

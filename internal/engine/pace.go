@@ -43,7 +43,9 @@ func newAllowances(now clock.Time) allowances {
 	return allowances{small: part(1), large: part(2), rare: part(4), glances: part(8)}
 }
 
-func (a *allowances) kinds() [4]*allowance { return [...]*allowance{a.small, a.large, a.rare, a.glances} }
+func (a *allowances) kinds() [4]*allowance {
+	return [...]*allowance{a.small, a.large, a.rare, a.glances}
+}
 
 // beginStep leaves no time for large questions while inputs are waiting, since those are what their rounds would wait for.
 func (a *allowances) beginStep(behind bool) {
@@ -89,7 +91,7 @@ type load struct {
 func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 	e.load.behind = behind
 	for _, a := range e.kinds() {
-		a.freeAt = a.freeAt.Add(-scaled(idle, idleWorth*a.rest))
+		a.freeAt = max(-clock.Never, a.freeAt.Add(-scaled(idle, idleWorth*a.rest)))
 	}
 	if span := idle + busy; span > 0 {
 		weight, share := float64(span)/float64(span+loadMemory), float64(busy)/float64(span)

@@ -23,10 +23,11 @@ type site struct {
 	now, worked clock.Time
 	values      []float64
 	replies     []*api.Reply
+	orders      []wire.Order
 }
 
 func (s *site) Reply(_ Origin, r *api.Reply) { s.replies = append(s.replies, r) }
-func (s *site) Orders(Route, *wire.Down)     {}
+func (s *site) Orders(_ Route, d *wire.Down) { s.orders = append(s.orders, d.Orders...) }
 func (s *site) Confirm()                     { s.Confirmed(clock.Never) }
 func (s *site) Version() uint64              { return 1 }
 func (s *site) Alarm(_, _ string)            {}
@@ -80,9 +81,11 @@ func (s *site) hear(f wire.Frame) {
 	s.takeInFrames(s.now)
 }
 
-func (s *site) ask(text string, accuracy float64) {
-	request := api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: 200}
-	s.Ask(s.now, Origin{}, &Ask{Request: request, Left: 165 * time.Millisecond})
+func (s *site) ask(text string, accuracy float64) { s.askWithin(text, accuracy, 200*time.Millisecond) }
+
+func (s *site) askWithin(text string, accuracy float64, deadline time.Duration) {
+	request := api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: int(deadline.Milliseconds())}
+	s.Ask(s.now, Origin{}, &Ask{Request: request, Left: deadline - 35*time.Millisecond})
 }
 
 func (s *site) pass(d time.Duration) {
