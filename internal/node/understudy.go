@@ -49,7 +49,8 @@ type doubled struct {
 }
 
 func (n *Node) takeBriefing(now, arrived clock.Time, from int, b *Briefing) {
-	if b.Seq == 1 && b.ID > n.lastHandover && n.grid != nil && (n.lead != nil) == (from == n.self) {
+	welcome := from == n.self && n.lead != nil || from != n.self && n.lead == nil && b.ID > n.lastHandover
+	if b.Seq == 1 && welcome && n.grid != nil {
 		u := &understudy{
 			node: n, leader: from, id: b.ID, epoch: b.Epoch, overtakers: map[uint64]*Briefing{},
 			inherited: map[string]bool{}, inHand: map[engine.Origin]*doubled{}, stopAskedAt: clock.Never,

@@ -3,6 +3,7 @@ package server
 import (
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
@@ -27,10 +29,10 @@ func ordinaryMessage() *node.Message {
 	return m
 }
 
-func throughTheWire(tb testing.TB, m *node.Message) *node.Message {
+func throughTheWire[M any](tb testing.TB, m *M) *M {
 	tb.Helper()
 	data, err := msgpack.MarshalAsArray(m)
-	got := new(node.Message)
+	got := new(M)
 	if err == nil {
 		err = msgpack.UnmarshalAsArray(data, got)
 	}
@@ -50,6 +52,17 @@ func TestMessageSurvivesEncoding(t *testing.T) {
 	m.Downs = []node.RelayedDown{{Down: &wire.Down{Orders: []wire.Order{{Roster: &wire.Roster{Sensors: []wire.Spec{{MaxRate: math.Inf(1)}}}}}}}}
 	if got := throughTheWire(t, m); !reflect.DeepEqual(got, m) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestHandoverSurvivesEncoding(t *testing.T) {
+	briefing := &node.Briefing{Sent: -5, Asks: []node.RoutedAsk{{Ask: node.Ask{Request: totalLoad}}}, Sessions: &node.Sessions{Secret: math.MaxUint64}}
+	briefing.Dossiers = slices.Grow(briefing.Dossiers, 1)[:1]
+	briefing.Dossiers[0].Evidence = evidence.Extract{Vouched: -clock.Never, Sensors: []evidence.SensorExtract{
+		{Step: math.Inf(1), Promise: wire.Promise{Hi: math.Nextafter(1, 2)}, Profile: wire.Profile{Exits: [wire.Rungs]float32{3: 0.1}}},
+	}}
+	if h := (&node.Handover{Briefing: briefing}); !reflect.DeepEqual(throughTheWire(t, h), h) {
+		t.Errorf("got %+v", throughTheWire(t, h).Briefing)
 	}
 }
 
