@@ -12,9 +12,11 @@ type Dossier struct {
 	Station string
 	Digest  uint64
 	// The rest is empty if the station has sent no snapshot.
-	Session, Seq          uint64
-	Route                 Route
-	RoundTrip, VouchEvery time.Duration
+	Session, Seq uint64
+	Route        Route
+	RoundTrip    time.Duration
+	// These are the standing order for vouches, as in wire.Order.
+	VouchEvery, VouchFor, Patience time.Duration
 	// OwedFor is how long the station has owed a reply, if that is overdue.
 	OwedFor  time.Duration
 	Evidence evidence.Extract
@@ -32,8 +34,8 @@ func (e *Engine) Dossier(now clock.Time, station int32) Dossier {
 		return d
 	}
 	d.Session, d.Seq, d.Route, d.RoundTrip, d.Evidence = l.session, l.seq, l.route, l.roundTrip, e.store.Extract(now, station)
-	if now < l.leaseUntil {
-		d.VouchEvery = l.leaseEvery
+	if d.Patience = l.patience; now < l.leaseUntil {
+		d.VouchEvery, d.VouchFor = l.leaseEvery, l.leaseUntil.Sub(now)
 	}
 	if now >= l.replyDue {
 		d.OwedFor = now.Sub(l.owedSince)
@@ -60,6 +62,7 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	if l.owedSince, l.replyDue = clock.Never, clock.Never; d.OwedFor > 0 {
 		l.owedSince, l.replyDue = arrived.Add(-d.OwedFor), arrived
 	}
+	l.leaseUntil, l.leaseEvery, l.patience = notBefore.Add(d.VouchFor), d.VouchEvery, d.Patience
 	e.inheritLease(arrived, station, d.VouchEvery)
 	return true
 }
