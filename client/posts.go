@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
-
-	"halden.example/bracket/api"
 )
 
 // posts carries each query as a request of its own.
@@ -15,15 +15,20 @@ type posts struct {
 	server *server
 }
 
-func (p *posts) ask(request []byte, done func([]byte, error)) {
+// errOverdue ends a request whose query has returned. It says nothing about the server.
+var errOverdue = errors.New("the deadline has passed")
+
+func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(p.ctx, api.MaxDeadlineMs*time.Millisecond)
+		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
 		reply, err := p.caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
-		if err == nil {
-			p.server.heard.Add(1)
+		if err != nil {
+			done(nil, cmp.Or(context.Cause(ctx), err))
+			return
 		}
-		done(reply, err)
+		p.server.heard.Add(1)
+		done(reply, nil)
 	}()
 }
 

@@ -130,7 +130,7 @@ func (r *race) send(server int) bool {
 	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
 	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
-	r.pool.servers[server].ask(&request, func(reply *api.Reply, err error) { r.outcomes <- outcome{server, reply, err} })
+	r.pool.servers[server].ask(&request, r.deadline, func(reply *api.Reply, err error) { r.outcomes <- outcome{server, reply, err} })
 	return true
 }
 

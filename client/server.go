@@ -26,7 +26,7 @@ const (
 // carrier takes queries to one server, and adds to its count of what has been heard.
 type carrier interface {
 	// ask never waits. It calls done once, with a body that is good only during that call.
-	ask(request []byte, done func(reply []byte, err error))
+	ask(request []byte, deadline time.Time, done func(reply []byte, err error))
 	// check returns nil if the server says that it is ready.
 	check(ctx context.Context) error
 }
@@ -47,7 +47,7 @@ type server struct {
 }
 
 // ask never waits. The server's health has been brought up to date by the time that done is called.
-func (s *server) ask(request *api.Request, done func(*api.Reply, error)) {
+func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Reply, error)) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		done(nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
@@ -59,7 +59,7 @@ func (s *server) ask(request *api.Request, done func(*api.Reply, error)) {
 	}
 	s.owed.Add(1)
 	s.wake.raise()
-	s.carrier.ask(body, func(data []byte, err error) {
+	s.carrier.ask(body, deadline, func(data []byte, err error) {
 		var reply *api.Reply
 		if err == nil {
 			reply, err = decodeReply(data)
@@ -87,7 +87,7 @@ func (s *server) setHealth(h health) {
 func (s *server) fail(err error) {
 	h := down
 	switch {
-	case isMistake(err):
+	case isMistake(err), errors.Is(err, errOverdue):
 		return
 	case isUnready(err):
 		h = unready

@@ -49,7 +49,7 @@ type stream struct {
 	nextWrite time.Time // only Read uses it
 }
 
-func (c *streamer) ask(request []byte, done func([]byte, error)) { c.send(request, done) }
+func (c *streamer) ask(request []byte, _ time.Time, done func([]byte, error)) { c.send(request, done) }
 
 // check ends the stream if ctx ends with errLost, since TCP may be slow to recover even once the server is back.
 func (c *streamer) check(ctx context.Context) error {

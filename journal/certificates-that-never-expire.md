@@ -20,3 +20,16 @@ A test completes handshakes with the clock an hour back, an hour ahead, at 1970 
 name. It is in the certificate so that any server can check a frame with no replicated state, even while it has no
 leader. Go's TLS accepts a certificate message of 256 KiB. In the test 10,000 names of 13 characters complete a handshake,
 and 20,000 are refused at issue.
+
+## Revocation for clients
+
+At first clients read only the authority, so a stolen server key could collect tokens until the whole site was replaced.
+
+| option | why not, or why |
+| --- | --- |
+| A second file and a flag for it | Whoever forgets the flag leaks as before. |
+| Ask the other servers for the list before sending the token | A new client would wait for servers that may be down, within a 20 ms deadline. |
+| Short-lived server certificates | They need the wall clock, and an authority that is online. |
+| Put the list in `ca.pem` | Chosen. Every client already has that file, and Go and OpenSSL accept it with the list added. |
+
+A client is protected once it has its copy, as a server or a station is. Nothing was measured; a test of each client shows that a revoked server gets no token.

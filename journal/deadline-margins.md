@@ -22,3 +22,17 @@ At first only the server that took a query judged whether the engine was behind.
 thirds of the load passed unchecked, and a forwarded query did not lose the time that it waited at the leader. The first
 run at 30,000 queries a second showed it: the leader's engine was busy throughout, and the followers waited out every
 deadline. The leader now screens forwarded queries before they reach the engine.
+
+## Time that the server cannot see
+
+A margin for the way back is no use if the way there has already spent it. Three losses were found or foreseen.
+
+- **A backlog, a stall or a resent packet.** Each line of a stream carries the client's clock. The server keeps the least
+  difference from its own, and takes any more than that off the deadline. This came with the stream and was not measured apart.
+- **The table of descriptors.** An HTTP/1.1 caller opens hundreds of connections at a cold start, and had late replies in the first
+  0.4 s. In a loop of `dup` calls, those that made Linux double the table took 92, 40, 38, 25 and 15 ms. A server now grows it once, at its start.
+- **The client's own margin** had three special cases, for storms of reconnection that a stream does not have. It is now narrow
+  while a ready server owes the only reply, and wide otherwise.
+
+Still open: on a 4-core machine, a leader's two collections in the first half second of a cold start took 30 and 37 ms, which is
+more than the 25 ms that it keeps back.

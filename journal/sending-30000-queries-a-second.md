@@ -21,6 +21,42 @@ was 15 to 30, so only the large differences mean anything.
 **Choice.** The client and the servers speak HTTP/2, and the sender runs on at most 8 threads. A run is invalid if 1% of its
 queries leave more than 100 ms late, because a sender that falls behind applies less load than it reports.
 
-**Still open.** Against the mock the sender used about 8 cores at this rate, so it has no room. With three real servers on the same
-busy machine its p99 lag was 92 ms, and a fifth of the queries got no reply in time. At this rate, spread the load over
-several machines with `load --share`.
+**What that left.** Against the mock the sender used about 8 cores at this rate, so it has no room. With three real servers on the same
+busy machine its p99 lag was 92 ms, and a fifth of the queries got no reply in time.
+
+## A stream in place of requests
+
+**Problem.** With real servers, 15,000 a second was the highest valid rate, and `day`'s leader took 1.1 to 1.5 cores. A follower
+that did nothing but forward took 0.55. Profiles put most of that in HTTP/2 and in waking threads.
+
+| option | result |
+| --- | --- |
+| Tune HTTP/2 further | Not done. In a follower's profile at 6,700 requests a second, our handler was a fifth, and part of that was net/http's too. |
+| WebSocket | Not built. It adds a library and framing, and a line format is still needed inside it. |
+| One full-duplex request of tagged lines | Chosen. It needs only net/http, and curl can speak it. The client uses HTTP/1.1 for it; HTTP/2 was not measured. |
+
+Both ways remain, and `--no-stream` picks the old one. They ran alternately at `73f705b`, three times each, alone on a 32-core
+machine: `day`, seed 14, three servers, 45 s and 41 s.
+
+| | a request for each query | the stream |
+| --- | --- | --- |
+| 3,000/s: leader, cores | 1.16, 1.26, 1.23 | 0.88, 0.85, 0.88 |
+| 3,000/s: a follower, cores | 0.59 to 0.65 | 0.33 to 0.34 |
+| 30,000/s: late replies | 934,530, 11,571, 1,374 | 0, 0, 0 |
+| 30,000/s: leader, cores | 3.20, 3.17, 3.27 | 1.50, 1.44, 1.41 |
+
+The price is that a long reply holds up those behind it, so `explain` and `list` get a second stream, and that a proxy must not buffer.
+
+## The client stalled itself
+
+The rest is from cold starts of a few seconds, on 14 cores of a machine that other work shared.
+
+| what we saw | cause | what we did |
+| --- | --- | --- |
+| At 60,000/s, 159,243 of 300,000 replies late, with idle servers. | Every query selected on two shared channels: the context's, and one for changes of health. A quarter of the sender's time went to their locks. | Each query has a channel of its own. The bench also reuses its goroutines. |
+| Then 218, 0, 0, 145, 0 and 0 late. | The sender's collections, of 30 to 100 ms. | See below. |
+
+**Wrong guess.** That goroutines help the collector only when it is behind, so that collecting by hand with no goal for the heap
+would spare them. It gave 1,782, 906 and 672 late, and the trace still showed most of the marking done by the queries' goroutines.
+The sender now lets 4 GB of garbage gather instead. That gave 0, 0 and 0 late at 60,000/s, and 0, 8 and 0 at 100,000/s.
+The 8 were `no_server` refusals in the first quarter second, and were not traced.
