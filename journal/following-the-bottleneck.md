@@ -40,8 +40,7 @@ ours, answered under half.
 The run with 80 to 85% and all later ones had transparent huge pages on. We did not measure that apart from the other changes.
 Pinning the engine to a thread, to keep its cache, showed no gain and was taken out.
 
-What would lift the last limit is to tally a step's small rounds in parallel too, and to apply vouches on the goroutines
-that read them. The profile puts those at about 15% and 10% of the engine's time.
+[A million sensors](a-million-sensors.md) goes on from there.
 
 ## Other workloads
 
@@ -55,7 +54,7 @@ that read them. The profile puts those at about 15% and 10% of the engine's time
   tick, took a follower from 0.55 cores to 0.41. Then we made followers gather their inputs on a 1 ms tick as the leader
   does, and pinned the thread, and it rose to 0.6: at 1,000 queries/s ticks outnumber inputs. Only a busy follower gathers now.
 
-## What is still missed
+## What was still missed then
 
 - **A million sensors was never valid**, at any rate tried. At 3,000 queries/s the two runs answered 98.6% and 92.5% after the
   warm-up, with the leader killed in each, and refusals went on for 1.5 s and 3.7 s after the kill. A new leader needs about a

@@ -1,0 +1,66 @@
+# A million sensors
+
+## The problem
+
+With 1,000,000 sensors no run was valid at any rate. The leader's one goroutine was full, and [no one thing filled it](following-the-bottleneck.md).
+Figures here are from single runs of `day` at 30,000 queries/s, on AMD EPYC virtual machines whose speeds differ by half.
+
+Two tools did most of the work. One was `bracket replay`, patched to time the engine and to count its calls. The other was the
+same with virtual time advanced by the engine's real time, which shows overload on four cores. Neither patch is committed.
+
+## Less work
+
+| step | engine's time for one second of load, in replay | commit |
+| --- | --- | --- |
+| at first | 2.5 to 2.9 s | `b98026b` |
+| frames keep one sketch of each sensor; hot counts pass over a packed roll; other hot rounds copy no tallies | 2.1 to 2.3 s | |
+| prefetching batches of parts, rounds and frames | 1.4 to 1.6 s | `e0afe95` |
+
+We expected the first step to be most of the gain. It removed much work, and the profile was still one cache miss after another.
+So we measured the machine: following pointers through 4 to 64 MB took 180 to 190 ns a step, but independent reads of 16 MB or
+more took 11 ns each. That decided for prefetching. Go has no instruction for it, and a load kept alive with `runtime.KeepAlive`
+goes through an interface, so `fetch` has ten lines of assembly for amd64 and for arm64. Only the first was run.
+
+Huge pages were in the second row's build, and were taken out. They cut a dependent read in 512 MB from 354 to 242 ns, made
+no difference to independent ones, and made the memory seven times slower to touch the first time.
+
+Pushing each frame's changes to the questions over it was considered and not built. A hot count's rounds already share one
+settling of each station in each sample, so that would move the work without removing it.
+
+## Three ways to collapse
+
+Faster code did not make a valid run. Each of these was a stable state in which nearly every query was refused.
+
+| what we saw | cause | what we did |
+| --- | --- | --- |
+| 80 rounds and 8,000 glances a second. | Work was charged at nominal prices, with a markup learned from long steps. Glances cost several times their price, and the markup blamed the rounds. | Time the work with a stopwatch that the server passes in. That deleted twelve prices and the markup. |
+| No count ever became hot, so each read all its sensors. | Heat counted rounds, and a question that is held back has few. | Count queries. |
+| The cold start never ended. | A queued probe counted as sent. It became overdue in the queue, was planned again, and the new entry cancelled the old. This may be why an earlier cold start took 33 s. | A queued probe has the time of its turn, and one pass handles at most 65,536 sensors. |
+
+We had thought that nominal prices were needed for the simulation to be deterministic. It only needs a stopwatch of its own.
+
+The first two runs on separate machines still collapsed. In the first, inputs got under a tenth of the loop's time. Large rounds now
+wait while inputs do.
+
+## More cores
+
+Then a fast machine kept up only at times, and a slower one did not. A step now has two parts that four goroutines can share, when
+the loop is over 30% busy: applying frames, split by station, and reading evidence, split by question. Replies, plans and the policy
+stay on one, in a fixed order.
+
+| build | after the leader was killed |
+| --- | --- |
+| one goroutine | half or more refused for the 15 s that were left |
+| reads shared (`f29ef05`) | refusals for 6 s, then in bursts |
+| frames too (`63e7b80`), and a new leader's first second trimmed (`821b562`) | refusals for 0.9 s |
+
+The first two successors were the slowest of the five machines and the third was the fastest, so this overstates the gain.
+
+## What it did to `adhoc`
+
+Fixed shares of real time gave its new thresholds a quarter, and with the engine's time scaled by 1.5 its worst class fell to 88% good.
+Handing idle time to whoever wants it gave 99.4%.
+
+Most of the rest were queries that got a second instant with too little time left. A sensor on a sample boundary took up some of the
+accuracy, and no new plan followed, because the expected width of the others had not changed. Planning on the shortfall instead took
+the replay of seed 1 from 313 bad refusals to 59, and the worst class from 99.19% to 99.84%, for 0.1% more field cost.
