@@ -42,7 +42,7 @@ func Judge(run Run) *Result {
 		trials:   inOrderOfSending(run.Records),
 		faults:   newFaults(&run),
 		index:    newIndex(run.Inventory),
-		offences: &offences{warmUp: run.WarmUp},
+		offences: &offences{},
 	}
 	j.judgeAlone()
 	j.markFamiliar()

@@ -40,7 +40,6 @@ type Offence struct {
 
 // offences keeps the earliest few of each kind.
 type offences struct {
-	warmUp   time.Duration
 	mutex    sync.Mutex
 	earliest [chargeCount][]Offence
 }
@@ -51,9 +50,6 @@ func (o *offences) add(t *trial, c charge, format string, args ...any) {
 		return
 	}
 	t.guilty |= 1 << c
-	if c == badRefusal && t.Sent < o.warmUp {
-		return
-	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	kept := o.earliest[c]

@@ -177,7 +177,7 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 			}
 		}
 	}
-	if in.Reply.Status == api.Answer || in.excused {
+	if in.Reply.Status == api.Answer || in.excused || in.Sent < h.WarmUp {
 		return holdsAll, objection{}
 	}
 	for i, places := range h.outOfReach(h.faults.hindrance(in.trial)) {
