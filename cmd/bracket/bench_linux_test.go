@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,5 +91,9 @@ func TestLoadIsJudgedAgainstTheWorkloadItIsGiven(t *testing.T) {
 	}
 	if other, _ := reported(t, append([]string{"judge", saved, "--seed", "2"}, grid...)...); other.Wrong == 0 {
 		t.Error("the replies passed as true of another grid")
+	}
+	said, err := program(t, "judge", saved, "--clock-error", "1ms", "--skew", "3ms").CombinedOutput()
+	if err == nil || !strings.Contains(string(said), "at most twice") {
+		t.Errorf("a skew that the clocks cannot have gave %v: %s", err, said)
 	}
 }

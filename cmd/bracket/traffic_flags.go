@@ -70,6 +70,14 @@ type evidenceFlags struct {
 	Skew       time.Duration `help:"The most that two field machines' clocks differ." default:"0s"`
 }
 
+// Validate keeps the allowance for skew within what the clocks' error makes possible.
+func (f *evidenceFlags) Validate() error {
+	if f.Skew.Abs() > 2*f.ClockError.Abs() {
+		return errors.New("--skew can be at most twice --clock-error")
+	}
+	return nil
+}
+
 func (f *evidenceFlags) judgement(w *workload.Workload, queries []workload.Query, sender, senders int) (j bench.Judgement, err error) {
 	j = bench.Judgement{Workload: w, Records: f.Records, ClockError: f.ClockError.Abs(), Skew: f.Skew.Abs()}
 	_, j.Elsewhere = bench.Share(queries, sender, senders)
