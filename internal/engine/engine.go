@@ -141,7 +141,7 @@ func (e *Engine) Confirmed(asOf clock.Time) { e.confirmed = max(e.confirmed, asO
 // Busy reports whether there are queries in hand.
 func (e *Engine) Busy() bool { return e.pending > 0 }
 
-// Tick does what is due, and then flushes all output.
+// Tick takes a step, unless it has just taken one: it applies the frames, does what is due, and flushes all output.
 func (e *Engine) Tick(now clock.Time) {
 	if now < e.nextStep {
 		return

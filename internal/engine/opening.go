@@ -96,8 +96,8 @@ func (e *Engine) prepare(now clock.Time, l *lane) {
 		e.readAll(now, r, &r.groups[i])
 		watched += len(r.groups[i].open) + len(r.groups[i].loose)
 	}
-	l.prepared, l.light = r, watched <= manyParts && l.allowance != e.rare && l.heat.recurs
 	r.light = watched <= manyParts && l.allowance != e.rare
+	l.prepared, l.light = r, r.light && l.heat.recurs
 }
 
 func (e *Engine) open(now clock.Time, r *round, waiters []*waiter) {

@@ -80,7 +80,7 @@ func (e *Engine) charge(now clock.Time, a *allowance) time.Duration {
 
 // load is how hard the engine's goroutine has lately worked. It stays at nothing in virtual time.
 type load struct {
-	// busy is the share of the time, and stint the length of the stretch of work that a random moment falls in.
+	// busy is the share of the time, and stint the gap between the two steps that a random moment falls between.
 	busy  float64
 	stint time.Duration
 	// behind says that inputs are waiting.
@@ -96,7 +96,7 @@ func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 	if span := idle + busy; span > 0 {
 		weight, share := float64(span)/float64(span+loadMemory), float64(busy)/float64(span)
 		e.load.busy += weight * (share - e.load.busy)
-		e.load.stint += scaled(scaled(busy, share)-e.load.stint, weight)
+		e.load.stint += scaled(span-e.load.stint, weight)
 	}
 }
 

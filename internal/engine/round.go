@@ -220,9 +220,13 @@ func (e *Engine) retry(now clock.Time, r *round, stale bool) {
 func (e *Engine) settle(now clock.Time, r *round, final bool) {
 	var replier *replier
 	r.replyBy, r.unsent = clock.Never, false
+	if !r.rushed && slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.beyondHope(r) }) {
+		replier = e.newReplier(now, r)
+		replier.reread(e.readLoose) // Some blockers may be back.
+	}
 	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
 		expired := e.lastChance(now, w.replyBy, r.lane)
-		if over := expired || final || w.overdrawn; over || w.met(r) {
+		if over := expired || final || w.overdrawn || replier != nil && replier.fresh && w.beyondHope(r); over || w.met(r) {
 			if w.arrived > e.confirmed && now < w.replyBy {
 				r.unsent = true
 			} else {

@@ -51,4 +51,16 @@ func (w *waiter) met(r *round) bool {
 	return true
 }
 
+// beyondHope reports whether a count's refusal is certain, and already as tight as it need be.
+// Among thousands of stations one is always late, and waiting for it would only risk the deadline.
+func (w *waiter) beyondHope(r *round) bool {
+	t, accuracy := &r.groups[0].total, &w.ask.Request.Accuracy
+	hopeless := t.blockers - t.doubtful - t.spent
+	if hopeless < api.MaxBlockers || w.question.Aggregate != query.Count || w.question.Grouped || w.question.Decision != nil {
+		return false
+	}
+	known := t.known(r.lane.arithmetic)
+	return float64(hopeless) > accuracy.Allows(known.Hi, known.Hi) && known.Width()-float64(hopeless) <= accuracy.Allows(known.Lo, known.Hi)
+}
+
 func (w *waiter) detailed() bool { return w.ask.Request.Explain || w.ask.Request.List }
