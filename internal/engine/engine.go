@@ -87,8 +87,8 @@ type Engine struct {
 	load   load
 	// lapped is the stopwatch's reading at the last lap.
 	lapped clock.Time
-	// crowded says that the last step held some lane back.
-	crowded bool
+	// crowded says that the last step held some lane back, and pressed that this was not a rare one.
+	crowded, pressed bool
 
 	// confirmed is the latest time before which this server is known to have led.
 	confirmed clock.Time

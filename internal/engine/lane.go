@@ -31,7 +31,7 @@ type lane struct {
 	layouts  []*layout
 	parts    int
 	shard    *shard
-	// light says that its last round had few parts to watch, and that the next is expected soon.
+	// light says that its last round had few parts to watch.
 	light bool
 	// prepared is a round that has been read in this step, and has no waiters yet.
 	prepared  *round
@@ -59,7 +59,7 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 			layout := e.layoutOf(now, set)
 			l.layouts, l.parts, sensors = append(l.layouts, layout), l.parts+len(layout.parts), sensors+len(set.Members)
 		}
-		l.large = sensors > largeSensors
+		l.large, l.light = sensors > largeSensors, sensors <= largeSensors
 		if q.Aggregate == query.Count {
 			l.census = e.censusOf(now, q.Key, l.large)
 			l.shard = l.census.shard

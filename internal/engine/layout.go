@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/query"
 )
 
@@ -43,6 +44,9 @@ func (e *Engine) layoutOf(now clock.Time, set *query.Set) *layout {
 	if l == nil {
 		l = &layout{members: set.Members}
 		for i, sensor := range set.Members {
+			ahead := set.Members[min(i+fetchBatch/2, len(set.Members)-1)]
+			fetch.Value(&e.store.Sensors[ahead].Step)
+			fetch.Value(&e.store.Inventory.Sensors[ahead])
 			state := &e.store.Sensors[sensor]
 			if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
 				bank := &e.store.Banks[state.Bank]

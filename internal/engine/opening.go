@@ -28,14 +28,16 @@ func (e *Engine) openRounds(now clock.Time) {
 		}
 		slices.SortStableFunc(queued, func(a, b *lane) int { return cmp.Compare(a.openBy, b.openBy) })
 	}
-	e.crowded = false
+	pressed := e.pressed
+	e.crowded, e.pressed = false, false
 	var ready []*waiter
 	for _, l := range queued {
 		ready = ready[:0]
 		// While many probes are queued, a new large question would only add to them, and find its own too late.
-		backlog := l.allowance == e.rare && e.backlog(now) > l.deadline/5
-		if syncing := e.syncing(now); syncing || backlog || l.prepared == nil && !l.allowance.free(now) || l.allowance.exhausted(now) {
-			e.crowded = true
+		// If it has time to spare, it also waits for other questions that are held back.
+		yields := l.allowance == e.rare && (e.backlog(now) > l.deadline/5 || pressed && now.Sub(l.waiters[0].notBefore) < l.deadline/2-longestYield/2)
+		if syncing := e.syncing(now); syncing || yields || l.prepared == nil && !l.allowance.free(now) || l.allowance.exhausted(now) {
+			e.crowded, e.pressed = true, e.pressed || l.allowance != e.rare
 			e.shed(now, l, !syncing && e.glances.free(now))
 		} else {
 			e.prepare(now, l)
@@ -97,7 +99,7 @@ func (e *Engine) prepare(now clock.Time, l *lane) {
 		watched += len(r.groups[i].open) + len(r.groups[i].loose)
 	}
 	r.light = watched <= manyParts && l.allowance != e.rare
-	l.prepared, l.light = r, r.light && l.heat.recurs
+	l.prepared, l.light = r, r.light
 }
 
 func (e *Engine) open(now clock.Time, r *round, waiters []*waiter) {

@@ -10,7 +10,7 @@ import (
 const (
 	// A question over more than largeSensors sensors is large.
 	largeSensors = 4096
-	// slice is how long one kind of question may keep the others waiting, unless a single round takes longer.
+	// In a step, each kind of question may keep the others waiting for a few slices, or for one round if that takes longer.
 	slice = 5 * time.Millisecond
 	// An allowance saves up at most savings, which absorbs a stray delay. One that owes as much is exhausted.
 	savings = 100 * time.Millisecond
@@ -28,6 +28,7 @@ const (
 // and the frames that they await are applied meanwhile, so there is less to do when their turn comes.
 type allowance struct {
 	rest   float64
+	slice  time.Duration
 	freeAt clock.Time
 	// stepWork is what the present step has spent.
 	stepWork time.Duration
@@ -39,8 +40,10 @@ type allowance struct {
 type allowances struct{ small, large, rare, glances *allowance }
 
 func newAllowances(now clock.Time) allowances {
-	part := func(rest float64) *allowance { return &allowance{rest: rest, freeAt: now.Add(-savings)} }
-	return allowances{small: part(1), large: part(2), rare: part(4), glances: part(8)}
+	part := func(rest float64, slice time.Duration) *allowance {
+		return &allowance{rest: rest, slice: slice, freeAt: now.Add(-savings)}
+	}
+	return allowances{small: part(1, 4*slice), large: part(2, 2*slice), rare: part(4, slice), glances: part(8, slice)}
 }
 
 func (a *allowances) kinds() [4]*allowance {
@@ -51,12 +54,12 @@ func (a *allowances) kinds() [4]*allowance {
 func (a *allowances) beginStep(behind bool) {
 	for _, kind := range a.kinds() {
 		if kind.stepWork = 0; behind && kind != a.small {
-			kind.stepWork = slice
+			kind.stepWork = kind.slice
 		}
 	}
 }
 
-func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt && a.stepWork < slice }
+func (a *allowance) free(now clock.Time) bool { return now >= a.freeAt && a.stepWork < a.slice }
 
 func (a *allowance) exhausted(now clock.Time) bool { return a.freeAt.Sub(now) > savings }
 

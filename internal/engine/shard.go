@@ -82,7 +82,7 @@ func (e *Engine) readShard(now clock.Time, s *shard) {
 	}
 	e.fetchLanes(s.lanes)
 	for _, l := range s.lanes {
-		if !l.large || e.Stopwatch().Sub(began) < slice {
+		if e.Stopwatch().Sub(began) < slice {
 			e.prepare(now, l)
 		}
 	}

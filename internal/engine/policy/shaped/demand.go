@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/query"
 )
 
@@ -60,7 +61,8 @@ type episode struct {
 func newDemand(now clock.Time, k key, members []int32, store *evidence.Store) *demand {
 	d := &demand{key: k, members: members, period: math.MaxInt64, since: now, last: now, attachAt: now}
 	limits := store.Sensors[members[0]].Limits
-	for _, sensor := range members {
+	for i, sensor := range members {
+		fetch.Value(&store.Sensors[members[min(i+16, len(members)-1)]].Limits)
 		state := &store.Sensors[sensor]
 		if len(d.banks) == 0 || d.banks[len(d.banks)-1] != state.Bank {
 			d.banks, d.period = append(d.banks, state.Bank), min(d.period, store.Banks[state.Bank].Period)
