@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 )
@@ -153,15 +154,24 @@ func (b *builder) finish() *Inventory {
 		slices.SortFunc(order[first:], b.compareWithinStation)
 		v.Stations = append(v.Stations, Station{Name: name, First: int32(first), End: int32(len(order))})
 	}
-	v.Sensors = make([]Sensor, len(order))
-	for i, from := range order {
-		v.Sensors[i] = *b.sensor(from)
-	}
+	v.Sensors = copySensors(len(order), func(i int) *Sensor { return b.sensor(order[i]) })
 	for _, c := range append([]*Column{v.ids, v.stations, v.quantities}, v.labels...) {
 		c.reorder(order)
 	}
 	slices.SortFunc(v.labels, func(a, b *Column) int { return strings.Compare(a.name, b.name) })
 	return v
+}
+
+// copySensors pauses now and then. The runtime cannot interrupt a copy, so a garbage collection
+// would stall a server, heartbeats included, until the end of a long one.
+func copySensors(count int, from func(i int) *Sensor) []Sensor {
+	sensors := make([]Sensor, count)
+	for i := range sensors {
+		if sensors[i] = *from(i); i%blockSize == 0 {
+			runtime.Gosched()
+		}
+	}
+	return sensors
 }
 
 func (b *builder) compareWithinStation(i, j int32) int {

@@ -83,17 +83,15 @@ func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
 	if err := checkNote("the reason", reason); err != nil {
 		return nil, err
 	}
-	next := *v
-	next.Sensors = slices.Clone(v.Sensors)
+	next := v.clone()
 	next.Sensors[i].OutOfService = reason
-	return &next, nil
+	return next, nil
 }
 
 // WithMarksOf carries old's out-of-service marks over to the sensors that have none.
 // Otherwise applying an ordinary sensor list, or an older export, would put every broken sensor back in service.
 func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
-	next := *v
-	next.Sensors = slices.Clone(v.Sensors)
+	next := v.clone()
 	for j := range old.Sensors {
 		if s := &old.Sensors[j]; s.OutOfService != "" {
 			if i, ok := v.Find(s.ID); ok && v.Sensors[i].OutOfService == "" {
@@ -101,5 +99,12 @@ func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
 			}
 		}
 	}
+	return next
+}
+
+// clone returns an inventory whose sensors may be changed.
+func (v *Inventory) clone() *Inventory {
+	next := *v
+	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })
 	return &next
 }
