@@ -50,8 +50,8 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	if !known || d.Digest != e.Grid.digests[station] {
 		return false
 	}
-	if d.Session == 0 {
-		return true
+	if own := &e.store.Inventory.Stations[station]; d.Session == 0 || len(d.Evidence.Sensors) != int(own.End-own.First) {
+		return d.Session == 0
 	}
 	e.store.Inherit(notBefore, arrived, station, &d.Evidence)
 	e.revisions[station]++

@@ -78,7 +78,7 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 	}
 	l.deadline, l.used = max(l.deadline, deadline), now
-	if l.census != nil && e.deadlinesCount(now) {
+	if l.census != nil {
 		l.census.deadlines.note(now, l.deadline)
 	}
 	return l

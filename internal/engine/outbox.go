@@ -59,7 +59,7 @@ func (e *Engine) flush(now clock.Time) {
 		l.order = 0
 	}
 	for _, p := range box.parcels {
-		for batch := range wire.Batches(p.orders, (*wire.Order).Entries) {
+		for batch := range wire.Batches(p.orders) {
 			e.Out.Orders(p.route, &wire.Down{Session: p.session, Sent: now, Orders: batch})
 		}
 		delete(box.byRoute, p.address)

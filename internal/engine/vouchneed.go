@@ -15,8 +15,6 @@ const (
 	needMemory = 8
 	// A vouch that is asked for costs twice one that comes unasked, so a standing order pays if about half are used.
 	breakEven = 0.4
-	// For secondTries after the stations have greeted a new leader, queries come with what was left of their deadlines.
-	secondTries = 300 * time.Millisecond
 )
 
 // vouchNeed is how often questions have lately depended on a bank's vouches.
@@ -37,8 +35,6 @@ type need struct {
 	sample       int64
 	deadline     time.Duration
 }
-
-func (e *Engine) deadlinesCount(now clock.Time) bool { return now.Sub(e.syncDue) > secondTries }
 
 // fileNeed keeps a need for noteNeeds, unless it is no news.
 func (e *Engine) fileNeed(into *filing, wanted need) {
@@ -76,7 +72,7 @@ func (e *Engine) noteNeed(now clock.Time, wanted need) {
 		}
 		n.sample, n.tightest, n.at, n.deadline = sample, strides+1, now, 0
 	}
-	if (n.deadline == 0 || deadline < n.deadline) && e.deadlinesCount(now) {
+	if n.deadline == 0 || deadline < n.deadline {
 		n.deadline = deadline
 		e.deadlines[wanted.bank].note(now, deadline)
 	}

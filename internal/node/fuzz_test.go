@@ -5,11 +5,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
@@ -244,5 +246,16 @@ func TestProcessCannotDrawAwayTheOrdersOfAnothersSession(t *testing.T) {
 	l.Ask(l.now, 1, Ask{Request: api.Request{Query: `max(load{id="honest"})`, Accuracy: api.Within(0), DeadlineMs: 50}, Left: 40 * time.Millisecond})
 	if l.pass(41 * time.Millisecond); l.replies[1].Status != api.Answer {
 		t.Errorf("got %+v", l.replies[1])
+	}
+}
+
+func TestMalformedBriefingsChangeNothing(t *testing.T) {
+	l := newLeader(t)
+	dossier := l.engine().Dossier(l.now, 1)
+	dossier.Evidence.Sensors = slices.Repeat(dossier.Evidence.Sensors, 3)
+	l.Follow(l.now, 2)
+	l.FromHandover(l.now, l.now, 2, &Handover{Briefing: &Briefing{ID: 1, Seq: 1, Dossiers: []engine.Dossier{dossier}, Sessions: &Sessions{}}})
+	if l.lead != nil || len(l.understudy.inherited) > 0 {
+		t.Errorf("the follower took over, or inherited %v", l.understudy.inherited)
 	}
 }

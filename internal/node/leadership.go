@@ -26,8 +26,8 @@ type leadership struct {
 
 	// briefer is nil unless a handover from this engine is under way.
 	briefer *briefer
-	// inherited is the queries that the engine already had when it took over. Their servers will ask them again.
-	inherited map[engine.Origin]*doubled
+	// takenOver is the queries that the engine already had when it took over. Their servers will ask them again.
+	takenOver map[engine.Origin]bool
 	// An engine that has taken over believes itself confirmed. So it is provisional until it is, and its replies are withheld.
 	provisional bool
 	withheld    []addressed
@@ -93,7 +93,7 @@ func (l *leadership) tick(now clock.Time) {
 }
 
 func (l *leadership) ask(now clock.Time, from engine.Origin, ask *Ask) {
-	if l.inherited[from] != nil {
+	if l.takenOver[from] {
 		return
 	}
 	if l.briefer != nil {

@@ -220,6 +220,14 @@ func (n *Node) Tick(now clock.Time) {
 	n.flush()
 }
 
+// Worked says how long the caller has rested and worked since the last call, and whether inputs are still waiting.
+// A leader paces its rounds by that.
+func (n *Node) Worked(idle, busy time.Duration, behind bool) {
+	if e := n.engine(); e != nil {
+		e.Worked(idle, busy, behind)
+	}
+}
+
 // Busy reports whether there are queries in hand.
 func (n *Node) Busy() bool { return len(n.held) > 0 || n.engine() != nil && n.engine().Busy() }
 

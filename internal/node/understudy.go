@@ -98,7 +98,7 @@ func (u *understudy) apply(now, arrived clock.Time, b *Briefing) {
 			u.askToStop(now)
 		}
 	}
-	if b.Sessions != nil {
+	if b.Sessions != nil && u.stopAskedAt != clock.Never {
 		u.takeOver(now, *b.Sessions, shift)
 	}
 }
@@ -139,7 +139,7 @@ func (u *understudy) takeOver(now clock.Time, sessions Sessions, shift time.Dura
 	n.understudy, u.engine.Out = nil, l
 	sessions.Next = max(sessions.Next, l.epoch<<epochShift)
 	l.now, l.engine, l.sessions, l.shift, l.barriers = now, u.engine, sessions, shift, nil
-	l.inherited, l.provisional = u.inHand, true
+	l.takenOver, l.provisional = map[engine.Origin]bool{}, true
 	l.Confirm()
 	for _, r := range u.probes {
 		l.Orders(r.To, &r.Down)
@@ -154,6 +154,7 @@ func (u *understudy) takeOver(now clock.Time, sessions Sessions, shift time.Dura
 		l.summonAll(now)
 	}
 	for _, origin := range slices.SortedFunc(maps.Keys(u.inHand), compareOrigins) {
+		l.takenOver[origin] = true
 		switch d := u.inHand[origin]; {
 		case d.reply == nil:
 		case d.reply.Status != api.Answer && now < d.replyBy: // It may only have lacked a station that is new to it.

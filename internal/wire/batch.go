@@ -8,8 +8,7 @@ const BatchEntries = 2048
 // Entries is about how many sensors the frame speaks of.
 func (f *Frame) Entries() int { return 1 + len(f.Reports) + len(f.Promises) + len(f.Health) }
 
-// Entries is about how many sensors the order speaks of.
-func (o *Order) Entries() int {
+func (o *Order) entries() int {
 	if o.Roster != nil {
 		return 1 + len(o.Roster.Sensors)
 	}
@@ -17,12 +16,12 @@ func (o *Order) Entries() int {
 }
 
 // Batches splits orders into runs that each fit one message.
-func Batches[T any](items []T, entries func(*T) int) iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
+func Batches(orders []Order) iter.Seq[[]Order] {
+	return func(yield func([]Order) bool) {
 		first, size := 0, 0
-		for i := range items {
-			if size += entries(&items[i]); size >= BatchEntries || i == len(items)-1 {
-				if !yield(items[first : i+1 : i+1]) {
+		for i := range orders {
+			if size += orders[i].entries(); size >= BatchEntries || i == len(orders)-1 {
+				if !yield(orders[first : i+1 : i+1]) {
 					return
 				}
 				first, size = i+1, 0

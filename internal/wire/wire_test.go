@@ -51,9 +51,18 @@ func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
 }
 
 func TestBatchesKeepEveryItemInOrderAndStopOnceFull(t *testing.T) {
-	items := []int{1, BatchEntries - 2, 1, 3 * BatchEntries, 5, 6}
-	got := slices.Collect(Batches(items, func(entries *int) int { return *entries }))
-	if want := [][]int{items[:3], items[3:4], items[4:]}; !slices.EqualFunc(got, want, slices.Equal) {
-		t.Errorf("got %v, want %v", got, want)
+	var orders []Order
+	for _, entries := range []int{1, BatchEntries - 2, 1, 3 * BatchEntries, 5, 6} {
+		orders = append(orders, Order{Commands: make([]Command, entries-1)})
+	}
+	var sizes []int
+	for batch := range Batches(orders) {
+		if sizes = append(sizes, len(batch)); &batch[0] != &orders[0] {
+			t.Fatalf("batch %d is out of order", len(sizes))
+		}
+		orders = orders[len(batch):]
+	}
+	if want := []int{3, 1, 2}; !slices.Equal(sizes, want) {
+		t.Errorf("got batches of %v, want %v", sizes, want)
 	}
 }
