@@ -11,6 +11,8 @@ const (
 	// So a server that owes replies and sends none for this long is sent a health check.
 	// On a stream, the check also makes TCP notice a lost packet at once.
 	quietSpell = 10 * time.Millisecond
+	// checkEvery keeps a busy client aware of which server leads.
+	checkEvery = 100 * time.Millisecond
 	// A server is silent once that check has taken this much longer than three usual ones.
 	checkGrace = 20 * time.Millisecond
 	// After as much silence as this and two such waits, the connection is given up.
@@ -23,6 +25,7 @@ var (
 )
 
 func (s *server) monitor(ctx context.Context) {
+	var checked time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -32,8 +35,9 @@ func (s *server) monitor(ctx context.Context) {
 		for busy := true; busy && ctx.Err() == nil; busy = s.owed.Load() > 0 || s.races.present() {
 			heard := s.heard.Load()
 			time.Sleep(quietSpell)
-			if s.health() != ready || (s.owed.Load() > 0 && s.heard.Load() == heard) {
+			if s.health() != ready || (s.owed.Load() > 0 && s.heard.Load() == heard) || time.Since(checked) > checkEvery {
 				s.check(ctx)
+				checked = time.Now()
 			}
 		}
 	}

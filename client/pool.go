@@ -26,11 +26,12 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 	return p
 }
 
-// nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
+// nextTurn goes round the ready followers, so that a sick server's share does not all fall on its neighbour.
+// The leader is spared: it is the server that floods, and a follower refuses on time whatever the leader suffers.
 func (p *pool) nextTurn() (i int) {
 	for range p.servers {
 		i = int(p.turn.Add(1) % uint32(len(p.servers)))
-		if p.servers[i].health() == ready {
+		if s := p.servers[i]; s.health() == ready && !s.leading.Load() {
 			break
 		}
 	}

@@ -108,6 +108,23 @@ func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
 	}
 }
 
+func TestLeaderIsAskedOnlyWhenNoFollowerIsReady(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	c.brief.servers[1].checkTime = time.Minute
+	fakes[0].leading.Store(true)
+	c.Connect(t.Context())
+	for range 4 {
+		mustAnswer(t, c)
+	}
+	if got := fakes[0].queries.Load(); got > 0 {
+		t.Errorf("the leader was sent %d queries", got)
+	}
+	fakes[1].kill()
+	if got := mustAnswer(t, c).Version; got != 0 {
+		t.Errorf("answered by server %d", got)
+	}
+}
+
 func TestNoStreamFailsOverToo(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	fakes[0].kill()

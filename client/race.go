@@ -103,7 +103,7 @@ func (r *race) advance() health {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
 		h := s.health()
-		if h != ready {
+		if h != ready || s.leading.Load() { // Only a health check will tell when that changes.
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.

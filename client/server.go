@@ -37,6 +37,7 @@ type server struct {
 	url     string
 	carrier carrier
 	state   atomic.Int32
+	leading atomic.Bool           // as of the last health check
 	fault   atomic.Pointer[error] // why it last failed
 	owed    atomic.Int64          // queries sent and not yet finished
 	heard   atomic.Uint64         // rises whenever something arrives

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -54,7 +55,11 @@ func (c *streamer) ask(request []byte, _ time.Time, done func([]byte, error)) { 
 // check ends the stream if ctx ends with errLost, since TCP may be slow to recover even once the server is back.
 func (c *streamer) check(ctx context.Context) error {
 	result := make(chan error, 1)
-	s := c.send(nil, func(_ []byte, err error) { result <- err })
+	s := c.send(nil, func(body []byte, err error) {
+		var role struct{ Leading bool }
+		c.server.leading.Store(err == nil && json.Unmarshal(body, &role) == nil && role.Leading)
+		result <- err
+	})
 	select {
 	case err := <-result:
 		return err

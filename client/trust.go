@@ -114,10 +114,13 @@ func (c *guardedConn) objection() error {
 	return nil
 }
 
-func (c *guardedConn) Write(p []byte) (int, error) {
+func (c *guardedConn) Read(p []byte) (int, error)  { return c.guard(c.Conn.Read, p) }
+func (c *guardedConn) Write(p []byte) (int, error) { return c.guard(c.Conn.Write, p) }
+
+func (c *guardedConn) guard(transfer func([]byte) (int, error), p []byte) (int, error) {
 	if err := c.objection(); err != nil {
 		_ = c.Close()
 		return 0, err
 	}
-	return c.Conn.Write(p)
+	return transfer(p)
 }

@@ -29,6 +29,7 @@ A margin for the way back is no use if the way there has already spent it. Three
 
 - **A backlog, a stall or a resent packet.** Each line of a stream carries the client's clock. The server keeps the least
   difference from its own, and takes any more than that off the deadline. This came with the stream and was not measured apart.
+  The first version never forgot that least difference, so a client that had slept for 3 s was refused from then on. It now lasts a second.
 - **The table of descriptors.** An HTTP/1.1 caller opens hundreds of connections at a cold start, and had late replies in the first
   0.4 s. In a loop of `dup` calls, those that made Linux double the table took 92, 40, 38, 25 and 15 ms. A server now grows it once, at its start.
 - **The client's own margin** had three special cases, for storms of reconnection that a stream does not have. It is now narrow
@@ -36,3 +37,7 @@ A margin for the way back is no use if the way there has already spent it. Three
 
 Still open: on a 4-core machine, a leader's two collections in the first half second of a cold start took 30 and 37 ms, which is
 more than the 25 ms that it keeps back.
+
+So the Go client now asks followers, and the leader only when none is ready. In runs on 38 and 46 machines, 15 and 13 queries of a
+cold start got no reply in time, while plain pings to the leader's machine took up to 68 and 44 ms and those to followers stayed fast.
+A follower's own timer refuses on time whatever the leader suffers. A plain HTTP caller that picks the leader is still exposed.

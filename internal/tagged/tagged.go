@@ -37,7 +37,7 @@ func Parse(text []byte) (Line, error) {
 	tag, badTag := strconv.ParseUint(string(tagText), 10, 64)
 	number, badNumber := strconv.ParseUint(string(numberText), 10, 53)
 	if badTag != nil || badNumber != nil {
-		return Line{}, fmt.Errorf("a line must begin with two whole numbers, each followed by a space, not %.40q", text)
+		return Line{}, fmt.Errorf("a line must begin with two whole numbers, a tag and one below 2^53, not %.40q", text)
 	}
 	return Line{tag, int64(number), body}, nil
 }

@@ -25,12 +25,13 @@ type stuckEngine struct {
 	catalog *query.Catalog
 	leader  atomic.Int64
 	tickets chan uint64
+	asked   func(ticket uint64) // by default, it adds to tickets
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
 func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
 func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *registry.Token) bool {
-	e.tickets <- ticket
+	e.asked(ticket)
 	return true
 }
 
@@ -53,6 +54,7 @@ func (soloCluster) Status() cluster.Status { return cluster.Status{} }
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()
 	engine := &stuckEngine{tickets: make(chan uint64, 100)}
+	engine.asked = func(ticket uint64) { engine.tickets <- ticket }
 	engine.leader.Store(1)
 	state, err := registry.New(func(v *inventory.Inventory) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
 	if err != nil {

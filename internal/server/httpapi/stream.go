@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/tagged"
@@ -28,6 +30,8 @@ const (
 	writeEvery = 256
 	// keptBytes is the largest buffer that is kept between writes.
 	keptBytes = 128 << 10
+	// maxUnwritten keeps a client that reads slowly from holding the capacity that others need.
+	maxUnwritten = capacity / 8
 )
 
 // stream is one POST /v1/stream. One goroutine begins each line's query and another writes the responses,
@@ -36,10 +40,11 @@ type stream struct {
 	*Handler
 	w       http.ResponseWriter
 	control *http.ResponseController
-	// owed has a token for each line not yet answered. When it is full, as it is if the client does not read, reading stops.
-	owed      chan struct{}
-	responses *mailbox.Box[*response]
-	resolving errgroup.Group
+	// owed counts the lines not yet answered, and unwritten is the weight of the responses that are ready.
+	owed, unwritten atomic.Int64
+	written         chan struct{}
+	responses       *mailbox.Box[*response]
+	resolving       errgroup.Group
 }
 
 // response is to a query if it has a question. Otherwise it is an error, or with none says that the server is ready.
@@ -52,7 +57,7 @@ type response struct {
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w),
-		owed: make(chan struct{}, capacity), responses: mailbox.New[*response](),
+		written: make(chan struct{}, 1), responses: mailbox.New[*response](),
 	}
 	s.resolving.SetLimit(maxResolving)
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
@@ -81,6 +86,12 @@ func (s *stream) read(r *http.Request) error {
 	lines.Buffer(make([]byte, 16<<10), maxBodyBytes+tagged.MaxFraming)
 	var delays transit
 	for warned := false; r.Context().Err() == nil && lines.Scan(); {
+		for s.unwritten.Load() > maxUnwritten {
+			<-s.written
+		}
+		if len(lines.Bytes()) == 0 {
+			continue
+		}
 		line, err := tagged.Parse(lines.Bytes())
 		if err != nil {
 			return err
@@ -89,7 +100,7 @@ func (s *stream) read(r *http.Request) error {
 			warned = true
 			s.owe(tagged.Unasked, errDraining)
 		}
-		arrived := delays.undelayed(line.Number, time.Now())
+		arrived := time.Now().Add(-delays.delay(line.Number, clock.Now()))
 		if len(line.Body) == 0 {
 			s.owe(line.Tag, s.unready())
 		} else if err := s.take(r, line, arrived); err != nil {
@@ -112,13 +123,13 @@ func (s *stream) take(r *http.Request, line tagged.Line, arrived time.Time) erro
 	if err := decodeJSON(line.Body, request); err != nil {
 		return err
 	}
-	s.owed <- struct{}{}
+	s.owed.Add(1)
 	p := &response{tag: line.Tag}
-	p.inquiry = inquiry{who: who, arrived: arrived, settled: func() { s.responses.Put(p) }}
+	p.inquiry = inquiry{who: who, arrived: arrived, settled: func() { s.ready(p) }}
 	begin := func() error {
 		if err := s.begin(&p.inquiry, request); err != nil {
 			p.err = err
-			s.responses.Put(p)
+			s.ready(p)
 		}
 		return nil
 	}
@@ -131,14 +142,19 @@ func (s *stream) take(r *http.Request, line tagged.Line, arrived time.Time) erro
 }
 
 func (s *stream) owe(tag uint64, err error) {
-	s.owed <- struct{}{}
-	s.responses.Put(&response{tag: tag, err: err})
+	s.owed.Add(1)
+	s.ready(&response{tag: tag, err: err})
+}
+
+func (s *stream) ready(p *response) {
+	s.unwritten.Add(max(1, p.weight))
+	s.responses.Put(p)
 }
 
 // write returns once reading has ended and nothing is owed.
 func (s *stream) write(read <-chan struct{}) {
 	var out []byte
-	for read != nil || len(s.owed) > 0 {
+	for read != nil || s.owed.Load() > 0 {
 		select {
 		case <-read:
 			read = nil
@@ -154,7 +170,12 @@ func (s *stream) write(read <-chan struct{}) {
 				if p.question != nil {
 					s.finish(&p.inquiry)
 				}
-				<-s.owed
+				s.owed.Add(-1)
+				s.unwritten.Add(-max(1, p.weight))
+			}
+			select {
+			case s.written <- struct{}{}:
+			default:
 			}
 		}
 		if cap(out) > keptBytes {
@@ -167,6 +188,8 @@ func (s *stream) lineOf(p *response) tagged.Line {
 	body, err := []byte("{}"), p.err
 	if p.question != nil {
 		body, err = s.encode(&p.inquiry)
+	} else if s.Engine.Leader() == s.Self {
+		body = []byte(`{"leading":true}`)
 	}
 	if err != nil {
 		failure := outcomeOf(nil, err)

@@ -8,9 +8,11 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 // conversation is a stream whose request stays open.
@@ -51,7 +53,7 @@ func TestStreamRespondsToEachLineAsItCan(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		h, engine := newHandler(t, nil)
 		c := converse(t, h, http2, "1 0", "")
-		c.expect(t, "1 200 {}", "")
+		c.expect(t, "1 200 ", `{"leading":true}`)
 		fmt.Fprintln(c, `2 0 {"query":"sum(load)","accuracy":1,"deadline_ms":60000}`)
 		waiting := <-engine.tickets
 		fmt.Fprintln(c, `3 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":200}`)
@@ -110,20 +112,50 @@ func TestOpenStreamLosesARevokedToken(t *testing.T) {
 func TestTimeLostOnTheWayIsCounted(t *testing.T) {
 	const ms = time.Millisecond
 	var delays transit
-	origin := time.Now()
 	for _, c := range []struct{ sent, read, lost time.Duration }{
 		{sent: 1000 * ms, read: 9 * ms}, // the first, which waited for the connection
 		{sent: 1010 * ms, read: 11 * ms},
 		{sent: 1020 * ms, read: 71 * ms, lost: 50 * ms},
 		{sent: 1060 * ms, read: 71 * ms, lost: 10 * ms},
-		{sent: 1080 * ms, read: 81 * ms},
-		{sent: 201_080 * ms, read: 200_181 * ms}, // a clock that is 500 ppm slow
-		{sent: 0, read: 300_000 * ms},
-		{sent: 0, read: 400_000 * ms},
+		{sent: 1500 * ms, read: 531 * ms, lost: 30 * ms},
+		{sent: 1510 * ms, read: 3511 * ms},                 // the client slept for 3 s
+		{sent: 1520 * ms, read: 3821 * ms, lost: 300 * ms}, // and then for 0.3 s, which is soon forgotten
+		{sent: 1820 * ms, read: 4121 * ms, lost: 300 * ms},
+		{sent: 2320 * ms, read: 4621 * ms},
+		{sent: 0, read: 4700 * ms},
 	} {
-		now := origin.Add(c.read)
-		if lost := now.Sub(delays.undelayed(c.sent.Microseconds(), now)); lost.Round(ms) != c.lost {
+		if lost := delays.delay(c.sent.Microseconds(), clock.Time(c.read)); lost != c.lost {
 			t.Errorf("%+v: lost %v", c, lost)
 		}
 	}
+}
+
+// stuckWriter is a client that reads nothing until it is freed.
+type stuckWriter struct {
+	*httptest.ResponseRecorder
+	freed chan struct{}
+}
+
+func (w stuckWriter) Write(p []byte) (int, error) {
+	<-w.freed
+	return w.ResponseRecorder.Write(p)
+}
+
+func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	engine.asked = func(ticket uint64) { h.Settle(ticket, &api.Reply{Status: api.Answer}) }
+	synctest.Test(t, func(t *testing.T) {
+		w := stuckWriter{httptest.NewRecorder(), make(chan struct{})}
+		lines := strings.Repeat("1 0 "+goodQuery+"\n\n", capacity)
+		go h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(lines)))
+		synctest.Wait()
+		if held := h.admission.held.Load(); held > capacity/4 {
+			t.Errorf("it holds %d of %d", held, capacity)
+		}
+		close(w.freed)
+		synctest.Wait()
+		if got := strings.Count(w.Body.String(), `"answer"`); got != capacity {
+			t.Errorf("%d of %d were answered", got, capacity)
+		}
+	})
 }
