@@ -29,7 +29,7 @@ func (e *Engine) backlog(now clock.Time) time.Duration {
 
 // launch sends a plan's probes, or gives them turns.
 func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
-	gap := scaled(min(probeGap, time.Duration(e.pending)*gapPerQuery), 1+2*e.load.busy*e.load.busy)
+	gap := scaled(min(probeGap, time.Duration(e.pending)*gapPerQuery), 1+2*e.load.strain())
 	turn := now.Add(e.backlog(now))
 	launched := 0
 	for batch := range slices.Chunk(chosen, fetchBatch) {

@@ -90,6 +90,9 @@ type load struct {
 	behind bool
 }
 
+// strain is near zero until the engine is nearly full, and then rises to one.
+func (l *load) strain() float64 { return l.busy * l.busy * l.busy }
+
 // Worked says how long the caller has rested and worked since the last call, and whether inputs are still waiting.
 func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 	e.load.behind = behind
@@ -106,8 +109,8 @@ func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 // restAfter is how long a lane, or a round of it, should pause after some work. The busier the engine, the longer
 // the pause, so that more queries share each round well before any has to be refused.
 func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
-	longest, busy := min(l.deadline/12, longestYield), e.load.busy
-	return min(selfRest*work+scaled(longest, busy*busy*busy), longest)
+	longest := min(l.deadline/12, longestYield)
+	return min(selfRest*work+scaled(longest, e.load.strain()), longest)
 }
 
 // syncing reports whether stations are still greeting this engine. A round would be tallied in vain, and delay them.

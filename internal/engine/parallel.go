@@ -7,7 +7,7 @@ import (
 
 const (
 	// helpers is the most goroutines that share a job.
-	helpers = 4
+	helpers = 6
 	// Waking the others costs more than it saves, unless the engine is busy for over sharedLoad of the time.
 	sharedLoad = 0.3
 )

@@ -13,6 +13,8 @@ import (
 const (
 	// maxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
 	maxBatches = 3
+	// mostSpare is the share of a count's accuracy that a full engine leaves unused.
+	mostSpare = 0.4
 	// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
 	renewEvery = time.Second
 )
@@ -67,7 +69,7 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		if payer == nil || g.total.expected.Width() <= target {
 			return false
 		}
-		chosen, partial := e.choose(now, r, g, target, batches)
+		chosen, partial := e.choose(now, r, g, target-e.spare(r, payer, target), batches)
 		cost, dearest := costOf(chosen), 0.0
 		if !payer.account.spend(cost) {
 			payer.overdrawn, r.unsent = true, true
@@ -90,6 +92,15 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		}
 		return true
 	}
+}
+
+// spare is how much narrower than needed a busy engine makes a large count that recurs. Its next rounds would each
+// want a few more probes anyway, and every plan is a pass over all its unsettled sensors.
+func (e *Engine) spare(r *round, payer *waiter, target float64) float64 {
+	if r.lane.census == nil || r.lane.allowance != e.large || payer.account != nil {
+		return 0
+	}
+	return math.Floor(mostSpare * e.load.strain() * target)
 }
 
 // blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
