@@ -26,9 +26,33 @@ on its limit. A search of 30,000 whole-number cases found none, so the code stay
 
 ## Left as it was
 
-- **A new cluster after every disk is lost.** Field processes ignore its lower epochs until they are restarted. A cluster
-  identity in the greeting would let them switch, but a process cannot tell that the old cluster is gone. If it were not,
-  each would answer without the reports that the other had acknowledged. A restart is the operator's word that it is gone.
 - **Three parsers and three kinds of arithmetic**, in the server, the checker and the audit. They check each other.
 - **Two framings**, for peers and for the field. One reads large messages without copying, and the other reserves nothing
   for a length that it has not received.
+
+## A second reading
+
+The query stream, the handover, epochs learned from the field and the engine's caches were read in the same way. No way to a wrong,
+stale or backward reply was found.
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| One stream that was read slowly held all the capacity for queries | Its client sent about 15,000 lines a second and read 1 MB. From the 7th second, every query of another client was `overloaded` | Reading stops while an eighth of the capacity waits to be written |
+| Time that a client's clock had lost, as in a suspend, passed for delay for 1,000 times as long | After a gap of 3 s, every later query on the stream was `overloaded` | Delay is measured against the last second's lines |
+| A watch went on believing a server whose certificate was revoked | `bracket watch` printed answers while `bracket query` refused | Reads are guarded, as writes were |
+| A malformed briefing could panic the heir, or overwrite another station's evidence | By reading, and then a test | It is ignored |
+| `--skew` could loosen the bench's test of truth without limit | By reading | It is at most twice `--clock-error` |
+| A guard against retries with shortened deadlines had outlived them | By reading | Removed |
+
+These found nothing:
+
+| trial | result |
+| --- | --- |
+| Three servers of b98026b replaced in turn, under that release's field and client; 5,100 sensors, 30,109 queries | valid |
+| A build with the race detector, through two changes of inventory and six restarts | no race |
+| The same build, overloaded with about 50,000 sensors and 75,013 queries, through two drains | no race; nothing wrong, stale, backwards or dropped |
+| 6,000 more seeds of the random faults, from 500,000 | all passed |
+
+The field link kept version 1 although it gained the summons and `wire.Unchanged`. An older process ignores the first, and
+is greeted instead. It takes the second for a promise of no width, and so pushes more for a few samples. A new version
+would have shut every older process out during an upgrade.
