@@ -60,3 +60,13 @@ The rest is from cold starts of a few seconds, on 14 cores of a machine that oth
 would spare them. It gave 1,782, 906 and 672 late, and the trace still showed most of the marking done by the queries' goroutines.
 The sender now lets 4 GB of garbage gather instead. That gave 0, 0 and 0 late at 60,000/s, and 0, 8 and 0 at 100,000/s.
 The 8 were `no_server` refusals in the first quarter second, and were not traced.
+
+**What is left** is the one sender. At `4a7d113`, alone on 32 cores for 41 s, three runs each were late by these counts:
+
+| way | queries/s | late | when |
+| --- | --- | --- | --- |
+| requests | 20,000 | 127,244, 14, 0 | the host was contended in the first |
+| stream | 60,000 | 4,239, 6, 2,322 | the first and third from 36 s, which is about when the sender's 4 GB would fill |
+| stream | 120,000 | 2,863,990, 71,445, 145,670 | from the start; the host was contended in the first |
+
+The sender fell behind its own timetable in all of the late runs, while the leader used at most 2.7 cores.
