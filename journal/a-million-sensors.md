@@ -44,17 +44,37 @@ wait while inputs do.
 
 ## More cores
 
-Then a fast machine kept up only at times, and a slower one did not. A step now has two parts that four goroutines can share, when
+Then a fast machine kept up only at times, and a slower one did not. A step now has two parts that several goroutines can share, when
 the loop is over 30% busy: applying frames, split by station, and reading evidence, split by question. Replies, plans and the policy
 stay on one, in a fixed order.
 
 | build | after the leader was killed |
 | --- | --- |
-| one goroutine | half or more refused for the 15 s that were left |
+| one goroutine | 30% or more refused for the 15 s that were left |
 | reads shared (`f29ef05`) | refusals for 6 s, then in bursts |
 | frames too (`63e7b80`), and a new leader's first second trimmed (`821b562`) | refusals for 0.9 s |
 
 The first two successors were the slowest of the five machines and the third was the fastest, so this overstates the gain.
+
+## Whole runs
+
+These are `day` with seed 4 for 120 s, on five servers of 8 cores with TLS, and with the leader killed at 75 s. Only one machine could
+be had for the field, so a part of it ran beside the sender in the first row, and beside two followers in the others.
+
+| commit | queries/s | result | what we did next |
+| --- | --- | --- | --- |
+| `719b557` | 30,000 | 108 late at the kill; refusals for 1.25 s | Move the field off the sender's machine. |
+| `53f4826` | 30,000 | not valid: late replies in the cold start and at the kill; refusals for 1.25 s | The snapshots were in after 0.53 s, and small questions then got 5 ms in every 40 to 120. They now get 20, and new counts with time to spare wait. |
+| `8d05b09` | 30,000 | not valid: none late, but 8 classes failed, the worst at 95.6% | From 60 s on, a third of the large counts' rounds made a plan for a few probes each. A busy engine now leaves up to 40% of their accuracy spare. Six goroutines instead of four. |
+| `8d05b09` | 3,000 | valid; worst class 99.52% | |
+| `8cda18a`, before its rebase | 30,000 | valid; worst class 99.88% | |
+| `8cda18a` | 30,000 | not valid: worst class 99.89%, but 865 late at the kill. Those examined were the client's own refusals, on a machine that had lost 0.7 cores to its host earlier in the run. | |
+
+The last two changes went in together, and the leader's machine was also quieter (no stolen time, against 8%), so we cannot say what
+each was worth. Three of the eight failing classes came from one hold-up of about a quarter second, whose cause we did not find.
+Any such hold-up fails a class at this rate.
+
+One more run is left out of the table: its servers still had another seed's inventory on their disks, so every sum was refused.
 
 ## What it did to `adhoc`
 
@@ -64,3 +84,11 @@ Handing idle time to whoever wants it gave 99.4%.
 Most of the rest were queries that got a second instant with too little time left. A sensor on a sample boundary took up some of the
 accuracy, and no new plan followed, because the expected width of the others had not changed. Planning on the shortfall instead took
 the replay of seed 1 from 313 bad refusals to 59, and the worst class from 99.19% to 99.84%, for 0.1% more field cost.
+
+## Still missed
+
+- At the kill, the client's timers can fire late, since hundreds of its queries end together.
+- The cold start refuses most counts for 13 to 15 s, while 480,000 sensors get their first probe.
+- The engine's goroutine is 70 to 90% busy at this load. The slowest of the five machines did not keep up when it led, on earlier builds.
+- A first start from the 55 MB inventory, with every server given the file, once went through elections for 45 s, and a server reached 4.3 GB
+  in two such starts. We now collect garbage before making an engine's memory ready, and the two first starts since then peaked at 2.8 GB.
