@@ -69,10 +69,10 @@ be had for the field, so a part of it ran beside the sender in the first row, an
 | `8d05b09` | 3,000 | valid; worst class 99.52% | |
 | `8cda18a`, before its rebase | 30,000 | valid; worst class 99.88% | |
 | `8cda18a` | 30,000 | not valid: worst class 99.89%, but 865 late at the kill. Those examined were the client's own refusals, on a machine that had lost 0.7 cores to its host earlier in the run. | |
+| `8cda18a` | 30,000 | not valid: 223 late at the kill, and three classes at 94%. The sender missed the first 3 s of the warm-up. | |
 
 The last two changes went in together, and the leader's machine was also quieter (no stolen time, against 8%), so we cannot say what
-each was worth. Three of the eight failing classes came from one hold-up of about a quarter second, whose cause we did not find.
-Any such hold-up fails a class at this rate.
+each was worth. No run had a wrong, backward or dropped reply. Stale ones were looked for in the two valid runs, and there were none.
 
 One more run is left out of the table: its servers still had another seed's inventory on their disks, so every sum was refused.
 
@@ -88,6 +88,8 @@ the replay of seed 1 from 313 bad refusals to 59, and the worst class from 99.19
 ## Still missed
 
 - At the kill, the client's timers can fire late, since hundreds of its queries end together.
+- In two of the last four runs at 30,000 queries/s, a quarter second's queries were refused at 35 s, which fails three classes. Others had
+  such a gap at 17 or 18 s, in the warm-up. The times repeat, so it is probably ours and not the host's. We did not find the cause.
 - The cold start refuses most counts for 13 to 15 s, while 480,000 sensors get their first probe.
 - The engine's goroutine is 70 to 90% busy at this load. The slowest of the five machines did not keep up when it led, on earlier builds.
 - A first start from the 55 MB inventory, with every server given the file, once went through elections for 45 s, and a server reached 4.3 GB
