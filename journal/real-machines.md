@@ -1,54 +1,78 @@
 # Every run on separate machines
 
-All runs had 5 servers, TLS, the default policy and 3,000 queries/s. None was repeated on the same build to get a better
-result. The method is in [the docs](../docs/real-machines.md).
+All runs had 5 servers of 4 cores, TLS, the default policy and 3,000 queries/s, unless it says otherwise. None was repeated on the
+same build to get a better result. The method and the current figures are in [the docs](../docs/real-machines.md).
 
 ## Getting machines
 
-Of 20 machines asked for, 15 started, and a request for 5 more was refused. Of the next 100, 89 started. So the first
-two runs had 15 machines, and the next three had 104.
+The provider was nearly full throughout. Before the first release, 15 of 20 machines started, and then 89 of 100. Requests for
+1,000, 256, 16 and 7 were refused.
 
-A request for 1,000 machines was refused after three minutes, with the advice to ask later and for fewer. Ten minutes
-later a request for 256 was refused too. So there was no 1,000-machine run, and none of the builds after `8c03cf1`.
+Afterwards a request for 32 was refused, and one for 20 granted. Later requests to add to those got 7 of 9, none of 2,
+1 of 2, none of 80, and 26 of 40.
 
-## Run 1: faults, 15 machines, `971d5f7`. Failed.
+## Before the first release
 
-The audit counted 4 wrong, 11,813 late, 11,568 without a reply, 18 failing classes and 75 loose reachable parts, of 811,393.
+| run | machines | commit | result |
+| --- | --- | --- | --- |
+| faults | 15 | `971d5f7` | 4 judged wrong, 11,813 late and 11,568 without a reply, of 811,393. Most came from our plan, which cut off the recorders too. |
+| scale | 15 | `971d5f7` | 455 late. The cold start gave almost no answer for 14 s. |
+| one process a sensor, 9,600 | 104 | `8c03cf1` | 1,428 late, and two needless elections. A server took 1.2 to 1.5 GB. |
+| faults | 104 | `8c03cf1` | 397 late, 357 of them in the cold start. Parting the field from the leader cost over 3,000 refusals. |
+| scale | 104 | `8c03cf1` | 437 late. Killing the leader caused refusals for 906 ms. |
 
-**The plan was at fault for most of the late and missing replies.** Three partitions that were meant to part the field
-from two servers parted the recorders from them too.
+Apart from those four, no reply was wrong, stale, backwards or dropped.
 
-**The 4 wrong replies came from the clocks.** Offsets were corrected at the start, but the clocks then drifted by up to
-9 ms. By the end, one field machine was 5 to 8 ms ahead of the other five. In each of the four replies a sensor of that
-machine showed its new sample, while a sensor elsewhere, whose sample was due to change 0 to 2 ms earlier, still showed its
-old one. The window had been widened by 19 ms, which we had thought covered any clock error. It does not cover this: the
-checker looks for one instant on one time line.
+## Skew between field machines
 
-We could have let each sample's edge move by the clock error, but that weakens the check. We steered the clocks instead,
-from run 3 on. None of those runs had a wrong reply.
+In the first run the clocks drifted, until one field machine was 5 to 8 ms ahead of the other five. In each of the four replies a
+sensor of that machine showed its new sample, while a sensor elsewhere, due to change 0 to 2 ms earlier, still showed its old one.
+The window had been widened by 19 ms, which we had thought covered any clock error. It does not cover this: the checker looks for
+one instant on one time line, and the simulated field had several.
 
-The real findings were a field that is slow to leave a leader that it cannot reach, refusals whose reachable part is
-wider than the accuracy, and 7,026 `overloaded` refusals in the first 4 s.
+Steering the clocks made it rare, but left the checkers unsound. Letting every sample's edge move, for every reply, would
+have weakened them unseen. So both now test a reply strictly first, and only after a failure allow each sample to outlast its
+time by the measured skew. They count those replies. No run since has needed it.
 
-## Run 2: scale, 15 machines, `971d5f7`. Not valid.
+## Two kinds of caller
 
-112 field processes. One field machine of seven, 14% of the field, was cut off. No reply of 450,797 was wrong, stale,
-backwards or dropped; 455 were late. The cold start gave almost no answer for 14 s, and about 42,000 refusals, though all
-stations had synced within 10 s. During the cut, counts within 200 ms were 44% good at worst.
+Promise 2 is made for the client libraries, but the audit sends raw HTTP with no retry. Each fault run now sends half its queries
+each way. The audit alone would then have seen half of the repeats, called more queries new, and excused more refusals. So it
+is told of the other half.
 
-## Run 3: one process a sensor, 104 machines, `8c03cf1`. Not valid.
+## The runs since
 
-Its figures are in the docs. Field processes logged 7,671 lost links. Servers closed idle ones with "connection timed out";
-our guess, not tested, is a lost TCP keep-alive meeting the 4 s limit on unacknowledged data.
+No reply in any of them was wrong, stale, backwards or dropped. Late replies are those of the Go client, then the raw caller's.
 
-## Run 4: faults, 104 machines, `8c03cf1`. Failed.
+| run | machines | commit | late | refusals after losing the leader, ms | other findings |
+| --- | --- | --- | --- | --- | --- |
+| faults | 20 | `7801945` | 0, 38 | 452 to 637 | The field parted from the leader: 1,350 refusals, 12 classes failed. |
+| faults | 20 | `f97063f` | 1, 3 | 381 to 615 | 6 classes failed, from the same fault. |
+| scale | 20 | `221ec74` | 1 | 310 | All classes were good. |
+| cold start | 20 | `75bd28b` | 0 | | |
+| faults | 20 | `53b3a2e` | 0, 15 | 150 to 481 | 6 classes failed, as before. |
+| scale | 46 | `8f8899c` | 13 | 251 | 3 classes of counts were 96 to 98% good during the cut. |
+| one process a sensor, 3,800 | 46 | `be050f6` | 16 | | All classes were good. |
+| cold start, twice | 46 | `625bd7b` | 0, then 14 | | Both were meant to avoid the leader, and our script spoilt both: first the field started late, then another server led. |
+| scale, asking only followers | 46 | `d01fc08` | 0 | 306 | Valid. |
 
-No reply of 774,329 was wrong, stale, backwards or dropped. 397 were late: 357 in the first 4 s, 20 during partitions,
-12 under packet loss, and 8 around the first power loss. 19 classes failed and 51 reachable parts were loose. Parting the field from the leader cost
-over 3,000 refusals each time: a process waited 300 ms, asked the same server again, and then tried the others in turn.
+**Late in the cold start.** All but one of the Go client's late replies were `no_server` refusals in the first second. We guessed at
+garbage collection, and the leader did have collections of 37 and 30 ms then, against 6 ms usually. But on 46 machines even UDP
+pings to the leader's machine took 20 to 127 ms in that second, while the followers' stayed under 15 ms. Its tunnels were swamped by
+the first probes, and no timer in that machine can make up for that. A follower's can, so the Go client now asks the leader last.
+The other late reply came as the sender's own machine stalled for 36 ms, at the very end of a run.
 
-## Run 5: scale, 104 machines, `8c03cf1`. Not valid.
+**Late for the raw caller.** 49 of the 56 came under packet loss, in bursts on one connection. Three came from a leader that had just been
+flooded. Four had no fault near them, and we first blamed the virtual machine. The same moments showed in the pings of a later run, so
+the cause was in the load: each shared a connection with a 7.5 MB explanation.
 
-384 field processes. No reply of 450,797 was wrong, stale, backwards or dropped; 437 were late, mostly `no_server`
-refusals. With 5% of the field cut off, counts within 200 ms were 66% good at worst. Killing the leader
-cost 1,100 refusals, in a run of 906 ms.
+**Refusals after losing the leader.** The last 300 ms of each run of them were `overloaded`, while the new leader took its snapshots.
+It now takes those first, and the runs fell below 500 ms.
+
+**Counts during the cut** came back from the server's timer, at physical limits, because the leader left their refusals to the last
+moment. It now refuses as soon as that is certain and tight.
+
+## The soak
+
+At `221ec74`, on one machine of 4 cores, no promise was broken in 540,582 replies. Two classes of sums were 98.75 and 98.9% good.
+Both held the start of a cut of 151 sensors, within 10 s of a loss of the leader.
