@@ -10,7 +10,7 @@ import (
 
 const (
 	// A deadline counts for briefMemory after it was seen, or for longMemory once it has recurred over habitSpan.
-	// During a fault, second tries come with whatever was left of their deadlines, and must not set the pace for long.
+	// A caller that retries with a shortened deadline, and not with spent_ms, must not set the pace for long.
 	briefMemory, longMemory, habitSpan = time.Second, 15 * time.Second, 8 * time.Second
 	// There are two classes of deadline to each doubling from 16 ms. The last takes all the longest.
 	deadlineClasses = 14

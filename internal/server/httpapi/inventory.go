@@ -41,7 +41,7 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	begin(w, http.StatusOK, "text/csv; charset=utf-8")
+	writeHeader(w, http.StatusOK, "text/csv; charset=utf-8")
 	if state.Inventory.Write(w) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}

@@ -58,11 +58,11 @@ func writeJSON(w http.ResponseWriter, result any) { outcomeOf(result, nil).write
 
 func writeBody(w http.ResponseWriter, status int, body []byte) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	begin(w, status, "application/json")
+	writeHeader(w, status, "application/json")
 	_, _ = w.Write(body) // A failed write means that the client has gone.
 }
 
-func begin(w http.ResponseWriter, status int, contentType string) {
+func writeHeader(w http.ResponseWriter, status int, contentType string) {
 	describeContent(w, contentType)
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed connection.
 	w.WriteHeader(status)

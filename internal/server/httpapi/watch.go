@@ -45,7 +45,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	}
 	defer h.admission.leave(watchWeight)
 
-	begin(w, http.StatusOK, "text/event-stream")
+	writeHeader(w, http.StatusOK, "text/event-stream")
 	ctx, end := context.WithCancelCause(r.Context())
 	stream := &eventStream{w: w, end: end}
 	var beating sync.WaitGroup
