@@ -96,6 +96,9 @@ func (s *stream) read(r *http.Request) error {
 		if err != nil {
 			return err
 		}
+		if line.Tag == tagged.Unasked {
+			return errors.New("tags count from 1")
+		}
 		if !warned && s.draining.Load() {
 			warned = true
 			s.owe(tagged.Unasked, errDraining)

@@ -84,6 +84,7 @@ func TestBrokenLineEndsTheStream(t *testing.T) {
 	for line, mention := range map[string]string{
 		goodQuery:           "two whole numbers",
 		"1 -1 " + goodQuery: "two whole numbers",
+		"0 0 " + goodQuery:  "from 1",
 		"1 0 " + strings.Repeat(" ", maxBodyBytes+100): "65536",
 	} {
 		c := converse(t, h, false, line, "")
