@@ -1,37 +1,33 @@
 package client
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // audience is the races in progress, which must hear of any change of health. Each has a channel of its own,
 // because tens of thousands of goroutines that select on one channel spend their time on its lock.
+// Nor do they share a lock to leave by: a race that is out of time must not wait while all the others are told.
 type audience struct {
-	mu      sync.Mutex
-	members map[signal]struct{}
+	members sync.Map
+	size    atomic.Int64
 }
 
 func (a *audience) join(s signal) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.members[s] = struct{}{}
+	a.size.Add(1)
+	a.members.Store(s, nil)
 }
 
 func (a *audience) leave(s signal) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.members, s)
+	a.members.Delete(s)
+	a.size.Add(-1)
 }
 
-func (a *audience) present() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.members) > 0
-}
+func (a *audience) present() bool { return a.size.Load() > 0 }
 
 func (a *audience) tell() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for s := range a.members {
-		s.raise()
+	for s := range a.members.Range {
+		s.(signal).raise()
 	}
 }
 

@@ -16,7 +16,7 @@ type pool struct {
 }
 
 func newPool(urls []string, carry func(*server) carrier) *pool {
-	p := &pool{races: audience{members: map[signal]struct{}{}}}
+	p := new(pool)
 	for _, url := range urls {
 		s := &server{url: url, wake: newSignal(), races: &p.races}
 		s.carrier = carry(s)
