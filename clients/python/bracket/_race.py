@@ -77,7 +77,7 @@ class Race:
         return min(self._allowed / 4, 0.05)
 
     def _attempt(self, server: Server) -> None:
-        # The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
+        # The deadline stays as it was, since a short one makes stations vouch more often.
         request = self._request | {"deadline_ms": round(1000 * self._allowed)}
         left = max(0, self._left())
         if spent_ms := int(1000 * (self._allowed - left)):

@@ -14,7 +14,7 @@ class Trust:
         self._context = self._read()
 
     def context(self) -> ssl.SSLContext:
-        """Returns a new object once the file has changed. Connections made with an older one must not be used."""
+        """Returns a new object once the file has changed. Do not use connections made with an older one."""
         with contextlib.suppress(OSError):  # the file may be in the middle of being replaced
             if self._ca and os.stat(self._ca).st_ctime_ns != self._changed:
                 self._context = self._read()
