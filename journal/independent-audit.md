@@ -16,7 +16,7 @@ milliseconds, so the search is exact. No other method was tried.
 To see that it bites on real data, a clean recording of 30,109 replies was shifted by 100 ms. It then showed 725 wrong,
 197 stale and 252 dropped replies.
 
-## What it found
+## What the first runs found
 
 Thirteen runs gave 1.98 million replies, on one shared 32-core machine whose load average was 28 to 53. None was wrong,
 too wide, stale or backwards, and none dropped a sensor. The default policy was `adaptive`.
@@ -32,6 +32,51 @@ The machine was busier for the first `failover` run, so that row does not measur
 replies that were read were `overloaded` refusals at physical limits, given at the deadline while sensors were slow.
 Two more faults showed in both versions: a `reachable` part wider than the accuracy, and a `sampled_after` refusal at
 physical limits with no explanation.
+
+## After streams and hand-overs
+
+These runs had 100,000 sensors and 3,000 queries/s for 120 s. Everything ran on 10 cores of a shared 32-core machine.
+Each was run once, and every run is listed. All passed: no reply was wrong, too wide, late, stale or backwards, and none
+dropped a sensor. A server that a fault struck is excused from its deadlines, as [the audit's page](../audit/README.md) says.
+
+| commit | workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- | --- |
+| `389ee1d` | `day` 2, with `operations.sh` | 3 | 357,560 | 6 of 230,165 | 19 ms |
+| `389ee1d` | two failing at once, 12 | 5 | 326,234 | 3 of 141,024 | 190 ms; 4,353 ms |
+| `389ee1d` | `tail` 2 | 3 | 360,648 | 15 of 266,303 | |
+| `389ee1d` | `failover` 2, half of the queries | 3 | 166,306 | 0 of 76,244 | 183 ms; 4,373 ms |
+| `8568196` | `tail` 21 | 3 | 360,338 | 17 of 265,908 | |
+| `8568196` | `failover` 21 | 3 | 333,854 | 2 of 152,709 | 181 ms; 4,272 ms |
+| `8568196` | `failover` 22 | 5 | 339,512 | 3 of 176,151 | 180 ms; 4,251 ms |
+| `8568196` | two failing at once, 23 | 5 | 326,064 | 3 of 140,679 | 177 ms; 4,265 ms |
+| `8568196` | `day` 21, with `operations.sh` | 3 | 357,498 | 7 of 229,873 | 16 ms |
+| `8568196` | `failover` 23, half of the queries | 3 | 166,364 | 4 of 75,846 | 173 ms; 4,245 ms |
+
+A blackout kept every server down for 3,750 ms. In the rolling restarts, 2 of the other servers' 13,139 replies were not
+good at `389ee1d`, and none of 12,774 at `8568196`. The cold start of the latter run gave 122 `overloaded` refusals in its first second.
+`audit contract` passed all its tests: over TLS on both commits, and under `bracket up` at `8568196`.
+
+The recorder cannot use the Go client. So where it sent half of the queries, `bracket load` sent the rest on streams, and
+`bracket judge` checked them, which is not independent. Both halves were valid, with 180,324 and 179,907 replies and none
+late. Outside the blackout, their longest runs of refusals were 211 and 249 ms.
+
+### What the audit does not cover
+
+These were tried with a script on both commits, on three servers with 5,100 sensors, over TLS. Only the upgrade's replies
+were checked against the truth.
+
+| tried | result at `8568196` |
+| --- | --- |
+| A stream's health lines, bad lines, oversized line and revoked token | As documented. At `389ee1d`, tag 0 was answered as if it were a query's; `42d7730` refuses it. |
+| A query on a stream to a stopping leader | The `draining` line, and then its answer. |
+| A stream whose client reads nothing | The client saw the connection fail after 7.1 s, and after 2.2 s at `389ee1d`. The documents say 2 s. The cause was not traced. |
+| A 4 s query that must wait for new samples, with 3.7 s given as `spent_ms` or shown by `CLOCK` | Refused at once. With no time gone, it was answered. At `389ee1d` the query was too short to show a difference. |
+| SIGTERM to the leader three times, under the Python client | No refusal in 273 queries, and none late. |
+| Every disk emptied three times, with the field left running | The epoch went from 68 to 131, 132 and 133. No `version` seen was lower than before. |
+| A server's certificate revoked, and only the client given the new `ca.pem` | The command, an open watch and a running Python client refused it. So did curl, with `--crlfile`. |
+| Servers upgraded in turn from `b98026b` at 500 queries/s, with the old field and Go client | The audit passed on 14,931 replies. The old log, its token and a dry run of the old backup were accepted. |
+
+On a fresh clone of `8568196` with empty Go caches, the README's commands worked as written, and `make test` passed in 73 s.
 
 ## A wrong guess
 
