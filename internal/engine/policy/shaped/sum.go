@@ -27,13 +27,12 @@ const (
 	// plans then probe the widest again, and those get promises that fit.
 	blindFill = 2
 	// The price leans against the widths that sensors already hold: by this power of their excess, up to maxLean times.
-	correction, maxLean = 6, 2.5
+	correction, maxLean = 6, 2.0
 	// The excess is averaged over excessMemory samples, each taken as at most maxExcess. Restless sensors follow a price
 	// within a sample or two, and would overshoot one that chased every swing.
 	excessMemory, maxExcess = 6, 0.3
-	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples. A renewal costs only
-	// renewWaste of its contact, since it also centres the band and brings a better profile.
-	renewLean, renewHorizon, renewWaste = 1.1, 50, 0.7
+	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples.
+	renewLean, renewHorizon = 1.1, 50
 )
 
 // price is what a unit of width costs a sum, in field cost per second.
@@ -161,7 +160,7 @@ func (p *Policy) narrowStale(d *demand) {
 			continue
 		}
 		heldExits := min(option.Exits, shape.ExitRate(&state.Profile, held/2))
-		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > renewWaste*max(heldExits, 1/horizon) {
+		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > max(heldExits, 1/horizon) {
 			p.stale = append(p.stale, sensor)
 		}
 	}
