@@ -78,6 +78,22 @@ were checked against the truth.
 
 On a fresh clone of `8568196` with empty Go caches, the README's commands worked as written, and `make test` passed in 73 s.
 
+## After the change to a sum's price
+
+`1b767cc` changed two constants of the policy, so five of the runs were repeated on it, with 8 cores of a shared 32-core
+machine. Each was run once, and every run is listed. All passed, with no offence.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `failover` 21 | 3 | 333,469 | 5 of 152,413 | 180 ms; 4,265 ms |
+| `tail` 21 | 3 | 360,338 | 15 of 265,913 | |
+| two failing at once, 23 | 5 | 326,060 | 3 of 140,677 | 173 ms; 4,264 ms |
+| `day` 21, with `operations.sh` | 3 | 357,466 | 6 of 229,739 | 17 ms |
+| `failover` 22 | 5 | 339,663 | 3 of 176,052 | 180 ms; 4,220 ms |
+
+In the rolling restart, 1 of the other servers' 13,294 replies was not good. `audit contract` passed its 176 tests over TLS.
+The run with half of the queries on streams and the scripted trials were not repeated. The audit does not measure field cost.
+
 ## A wrong guess
 
 A fault of the `"leader"` names no server, so the checker takes the one that served worst. At first it counted
