@@ -9,7 +9,7 @@ The provider was nearly full throughout. Before the first release, 15 of 20 mach
 1,000, 256, 16 and 7 were refused.
 
 Afterwards a request for 32 was refused, and one for 20 granted. Later requests to add to those got 7 of 9, none of 2,
-1 of 2, none of 80, and 26 of 40.
+1 of 2, none of 80, and 26 of 40. An hour later, 794 of 929 started, in 20 minutes.
 
 ## Before the first release
 
@@ -55,14 +55,22 @@ No reply in any of them was wrong, stale, backwards or dropped. Late replies are
 | one process a sensor, 3,800 | 46 | `be050f6` | 16 | | All classes were good. |
 | cold start, twice | 46 | `625bd7b` | 0, then 14 | | Both were meant to avoid the leader, and our script spoilt both: first the field started late, then another server led. |
 | scale, asking only followers | 46 | `d01fc08` | 0 | 306 | Valid. |
+| faults | 46 | `8cda18a` | 89,218; not judged | 193 to 437 | Spoilt: our script left four servers unstarted for the first minute. |
+| restarting the leader | 46 | `e6bc94d` | 0, 5 | | Valid for the Go client, which now chose the followers itself. |
+| faults, with the recorder resending after 8 ms | 20 | `e06cc52` | 0, 1 | up to 406 | 6 classes failed, as before. |
+| faults | 20 | `8568196` | 0, 0 | 218 to 483 | 6 classes failed, as before. |
+| one process a sensor, 3,800 | 46 | `8568196` | 24 | | All at the sender that metered the field. |
+| scale | 840 | `8568196` | 25,025 | | 378 elections in 150 s; 3% answered. |
 
-**Late in the cold start.** All but one of the Go client's late replies were `no_server` refusals in the first second. We guessed at
+**Late in the cold start.** Up to `d01fc08`, all but one of the Go client's late replies were `no_server` refusals in the first second. We guessed at
 garbage collection, and the leader did have collections of 37 and 30 ms then, against 6 ms usually. But on 46 machines even UDP
 pings to the leader's machine took 20 to 127 ms in that second, while the followers' stayed under 15 ms. Its tunnels were swamped by
 the first probes, and no timer in that machine can make up for that. A follower's can, so the Go client now asks the leader last.
-The other late reply came as the sender's own machine stalled for 36 ms, at the very end of a run.
+The other late reply came as the sender's own machine stalled for 36 ms, at the very end of a run. It happened again in the
+next such run, to the same sender, which takes a last reading of every field process then. So in the largest run each field machine was to read its own, but
+our untried script for that gave only zeros.
 
-**Late for the raw caller.** 49 of the 56 came under packet loss, in bursts on one connection. Three came from a leader that had just been
+**Late for the raw caller.** In the first three fault runs, 49 of the 56 came under packet loss, in bursts on one connection. Three came from a leader that had just been
 flooded. Four had no fault near them, and we first blamed the virtual machine. The same moments showed in the pings of a later run, so
 the cause was in the load: each shared a connection with a 7.5 MB explanation.
 
@@ -72,7 +80,23 @@ It now takes those first, and the runs fell below 500 ms.
 **Counts during the cut** came back from the server's timer, at physical limits, because the leader left their refusals to the last
 moment. It now refuses as soon as that is certain and tight.
 
+## The run on 840 machines
+
+The warning was there on 46 machines: pings to the leader reached 127 ms in the cold start, against an election timeout of 130 ms. We
+treated that as a problem of late replies, and cured it in the client. We expected servers of 8 cores to give enough room. They did
+not, though their machines were only about half busy. We had rehearsed at nothing between 46 and 840, and there was no time for a second run.
+
+What we would try next, none of it built: lengthen the election timeout while leaders keep being deposed, and limit the orders
+that a leader has outstanding by the delay that it sees to its followers.
+
 ## The soak
 
 At `221ec74`, on one machine of 4 cores, no promise was broken in 540,582 replies. Two classes of sums were 98.75 and 98.9% good.
-Both held the start of a cut of 151 sensors, within 10 s of a loss of the leader.
+Both held the start of a cut of 151 sensors, within 10 s of a loss of the leader. A second soak, at `8cda18a`, was stopped after
+19 minutes to make room for the last. That one, at `8568196`, also broke no promise, and had two classes of sums just under 99%.
+
+## The field parted from the leader
+
+This is the one fault that still fails the rule for refusals. A field process waits 160 ms for acknowledgements before it seeks a
+relay, and a class allows about 100 ms of refusals. A shorter wait would make every slow uplink pay for seeks. Listing the fault
+as one of a server would excuse its first second, but the workload format has no such fault, so we left it unexcused.
