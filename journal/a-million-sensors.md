@@ -76,6 +76,15 @@ each was worth. No run had a wrong, backward or dropped reply. Stale ones were l
 
 One more run is left out of the table: its servers still had another seed's inventory on their disks, so every sum was refused.
 
+## The late replies at the kill
+
+A run at `e6bc94d` had 4 late replies, all sent just before the kill, and all ending within the same millisecond. So they had been waiting for
+something, not for their own timers. Each change of a server's health told every query in the client under one lock, which a query also needed in
+order to return. With a map that needs no such lock, the next run had none late at the kill, but one `no_server` refusal in the cold start.
+Three runs at `8568196` were then all valid. Four runs are too few to be sure that the lock was the cause.
+
+We suspected the leader's garbage collection of the gap at 35 s. Its marking took 20 to 50 ms, which is too short, and the gap did not return.
+
 ## What it did to `adhoc`
 
 Fixed shares of real time gave its new thresholds a quarter, and with the engine's time scaled by 1.5 its worst class fell to 88% good.
@@ -85,7 +94,7 @@ Most of the rest were queries that got a second instant with too little time lef
 accuracy, and no new plan followed, because the expected width of the others had not changed. Planning on the shortfall instead took
 the replay of seed 1 from 313 bad refusals to 59, and the worst class from 99.19% to 99.84%, for 0.1% more field cost.
 
-## Still missed
+## Still missed at `8cda18a`
 
 - At the kill, the client's timers can fire late, since hundreds of its queries end together.
 - In two of the last four runs at 30,000 queries/s, a quarter second's queries were refused at 35 s, which fails three classes. Others had

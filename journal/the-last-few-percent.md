@@ -26,7 +26,7 @@ aim is out of reach for promises of this kind, and what remains is control of th
 | --- | --- | --- |
 | Expect new thresholds on numbers as round as the earlier ones | temperature 579, 576 and 448 on seeds 1 to 3 fell to 506, 506 and 393; recordings 2,092 to 2,060 | kept |
 | Average the excess width over 6 samples before the price leans | load on the recordings 6,661 to 6,439; `day` unchanged | kept |
-| With that, lean further and renew sooner | `day` load 2,678 to about 2,615 | kept, in part |
+| With that, lean further and renew sooner | `day` load 2,678 to about 2,615 | dropped in the end |
 | Let a sensor that serves a count follow its trend | `water` 417 to 388 | kept |
 | Use a weak trend, shrunk towards zero, in place of none | idealised load 2,167 to 2,130, but `wind` 3,775 to 3,863 | dropped |
 | Check that a renewal would really narrow the band | no gain once bands could follow trends | dropped |
@@ -58,5 +58,18 @@ samples an acknowledgement leaves the sensor's terms alone. The same six seconds
 | `water`, `wind`, `utility` | 390, 930, 252 | 388, 929, 251 |
 | `datacentre` | 377 | 397 |
 
-`tail` and `datacentre` lost 4 and 5%. We kept the change because `day` is the usual load. The ideas that lost were a few lines each,
+`tail` and `datacentre` lost 4 and 5%, and we kept the change (`8568196`) because `day` is the usual load. That was a mistake: we had tried
+`datacentre` only at a tenth of its size. At full size, where each sensor is in two sums that both lean and renew, it cost 14% more on seed 1
+(4,934 to 5,627), and on seed 11 it lost to the best baseline, 3,929 to 3,757. Undoing one change at a time on seed 1:
+
+| undone | sensor cost |
+| --- | --- |
+| leaning up to 2.5 times instead of 2 | 5,209 |
+| renewing at 0.7 of a contact | 5,410 |
+| the first fill and its steps | 5,491 |
+| the profile's constants; following trends | 5,562; 5,604 |
+| averaging the excess | 5,749 |
+| the first two together (`1b767cc`, kept) | 5,018 |
+
+`day` hardly noticed: 3,269, 3,390 and 3,190 on seeds 21 to 23 became 3,282, 3,373 and 3,233. The other ideas that lost were a few lines each,
 and are not in the history.
