@@ -184,7 +184,8 @@ func (s *Store) Remark(inv *inventory.Inventory, changed func(station int32)) {
 		sensor := &s.Sensors[i]
 		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
 			bank := &s.Banks[sensor.Bank]
-			sensor.OutOfService = out
+			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
+			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
 			s.forgetSensor(int32(i))
 			s.summarize(bank)
 			s.Upsets[bank.Station]++
