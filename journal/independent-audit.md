@@ -94,6 +94,10 @@ machine. Each was run once, and every run is listed. All passed, with no offence
 In the rolling restart, 1 of the other servers' 13,294 replies was not good. `audit contract` passed its 176 tests over TLS.
 The run with half of the queries on streams and the scripted trials were not repeated. The audit does not measure field cost.
 
+`c7eab30` drops a sensor's promise when its out-of-service mark changes. The audit sets no marks, so it does not reach that line. Three runs were repeated
+on it, once each, side by side on 8 cores each, with 3 servers and seed 21. All passed, with no offence. Not good, of those judged: `failover` 7 of 152,731
+(no answer for at most 178 ms at a fault, 4,316 ms at the blackout), `tail` 18 of 265,914, and `day` with `operations.sh` 2 of 230,653 (13 ms; its recorders stalled twice).
+
 ## A wrong guess
 
 A fault of the `"leader"` names no server, so the checker takes the one that served worst. At first it counted
