@@ -52,3 +52,9 @@ What is left is queries that need a changed station, and cannot wait for its new
   when one began during a copy of the sensors. I inferred that from the collector's log and two stack dumps, and the pauses removed it.
 - A planted bug that set the field's clock back by 100 ms at a handover gave no wrong reply in 300 seeds, and was dropped.
   That part rests on its argument, not on the simulation.
+
+## A sensor put back in service
+
+`TestInventoryChangesThroughAFollower` began to fail on some runs, with the sensor blocking a query until its deadline. We first suspected the
+cached tallies, and then took passing runs for a cure. Run 24 at a time, it failed 37 times in 48. Changing a mark dropped the sensor's evidence but
+kept its promise, so a round waited for a vouch that the station had already sent. The mark now drops the promise too, and the round probes. It then passed 48 times in 48.
