@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/sim"
@@ -27,6 +30,7 @@ type simulateCommand struct {
 	Part         fieldPart `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
 	Listen       string    `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
 	Record       string    `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
+	Totals       string    `help:"File in which to note the running cost each second, for 'judge --totals'." type:"path" placeholder:"FILE"`
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
@@ -58,7 +62,16 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		defer func() { _ = controls.Close() }()
 		go func() { _ = controls.Serve(listener) }()
 	}
-	return process.Run(ctx)
+	tasks, ctx := errgroup.WithContext(ctx)
+	if c.Totals != "" {
+		file, err := os.Create(c.Totals)
+		if err != nil {
+			return fmt.Errorf("--totals: %w", err)
+		}
+		tasks.Go(func() error { return errors.Join(process.LogTotals(ctx, file), file.Close()) })
+	}
+	tasks.Go(func() error { return process.Run(ctx) })
+	return tasks.Wait()
 }
 
 func (c *simulateCommand) timeZero(ctx context.Context) (time.Time, error) {

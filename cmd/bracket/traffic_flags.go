@@ -66,6 +66,7 @@ func (f *trafficFlags) conclude(recording *bench.Recording, j bench.Judgement) e
 type evidenceFlags struct {
 	Faults     string        `help:"Faults that were injected from outside, in the form of faults.jsonl. They replace the workload's faults of servers." type:"path" placeholder:"FILE"`
 	Records    []string      `help:"Files from 'simulate --record', for the check of stale readings." type:"path" placeholder:"FILE"`
+	Totals     []string      `help:"Files from 'simulate --totals', one for each part of the field, for the costs." type:"path" placeholder:"FILE"`
 	ClockError time.Duration `help:"The most that the sender's clock differs from any field machine's." default:"0s"`
 	Skew       time.Duration `help:"The most that two field machines' clocks differ." default:"0s"`
 }
@@ -79,7 +80,7 @@ func (f *evidenceFlags) Validate() error {
 }
 
 func (f *evidenceFlags) judgement(w *workload.Workload, queries []workload.Query, sender, senders int) (j bench.Judgement, err error) {
-	j = bench.Judgement{Workload: w, Records: f.Records, ClockError: f.ClockError.Abs(), Skew: f.Skew.Abs()}
+	j = bench.Judgement{Workload: w, Records: f.Records, Totals: f.Totals, ClockError: f.ClockError.Abs(), Skew: f.Skew.Abs()}
 	_, j.Elsewhere = bench.Share(queries, sender, senders)
 	if f.Faults != "" {
 		j.Struck, err = workload.ReadFaults(f.Faults, w.Inventory)

@@ -71,9 +71,10 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 		Length:  last.Truncate(time.Second) + time.Second,
 	}
 	var count tally
-	var tasks sync.WaitGroup
-	tasks.Go(func() { r.Field = l.meter(ctx, r.Length) })
-	tasks.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
+	var onlookers, tasks sync.WaitGroup
+	replied := make(chan struct{})
+	onlookers.Go(func() { r.Field = l.meter(ctx, r.Length, replied) })
+	onlookers.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
 	send := func(i int) {
 		r.Records[i] = l.ask(ctx, l.Queries[i].Request)
 		r.Lags[i] = r.Records[i].Sent - l.Queries[i].At
@@ -95,6 +96,8 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	}
 	close(due)
 	tasks.Wait()
+	close(replied)
+	onlookers.Wait()
 	return r, context.Cause(ctx)
 }
 

@@ -1,62 +1,92 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
+	"os"
 	"sort"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"halden.example/bracket/internal/lab/launch"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/workload"
 )
 
-// pollsPerSecond is the most that all of a field's parts are asked together.
-const pollsPerSecond = 400
+const (
+	// pollsPerSecond is the most that all of a field's parts are asked together while queries are in flight.
+	pollsPerSecond  = 400
+	lastPollsAtOnce = 64
+)
 
 // Meter is readings of a field's running totals.
 type Meter struct {
 	// Every is the time between two readings of one part.
 	Every time.Duration
-	Parts [][]Reading
+	Parts [][]sim.Reading
 }
 
-// Reading is one part's totals at one time.
-type Reading struct {
-	At     time.Duration
-	Totals *sim.Totals
+// readMeter takes the files of `simulate --totals`. It ignores a last line that is cut short.
+func readMeter(paths []string) (Meter, error) {
+	m := Meter{Every: time.Second, Parts: make([][]sim.Reading, len(paths))}
+	for i, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return m, err
+		}
+		for line := range bytes.Lines(text[:bytes.LastIndexByte(text, '\n')+1]) {
+			var reading sim.Reading
+			if json.Unmarshal(line, &reading) != nil || reading.Totals == nil {
+				return m, fmt.Errorf("%s is not a file that `bracket simulate --totals` writes", path)
+			}
+			m.Parts[i] = append(m.Parts[i], reading)
+		}
+	}
+	return m, nil
 }
 
-// meter reads a small field at every whole second. It reads a large one less often, a share of it each second.
-func (l *Load) meter(ctx context.Context, length time.Duration) Meter {
+// meter reads a small field at every whole second. It reads a large one less often, a share of it each second,
+// and all of it at the end only once the last reply has come, because that stalls the sender.
+func (l *Load) meter(ctx context.Context, length time.Duration, replied <-chan struct{}) Meter {
 	turns := 1 + len(l.FieldParts)/pollsPerSecond
-	m := Meter{Every: time.Duration(turns) * time.Second, Parts: make([][]Reading, len(l.FieldParts))}
+	m := Meter{Every: time.Duration(turns) * time.Second, Parts: make([][]sim.Reading, len(l.FieldParts))}
+	poll := func(part int) {
+		now := time.Since(l.Zero)
+		if totals, err := launch.ReadTotals(ctx, l.FieldParts[part]); err == nil {
+			m.Parts[part] = append(m.Parts[part], sim.Reading{At: now, Totals: totals})
+		}
+	}
 	var polls sync.WaitGroup
-	for i, address := range l.FieldParts {
+	for part := range l.FieldParts {
 		var offset time.Duration
 		if turns > 1 {
-			offset = m.Every * time.Duration(i) / time.Duration(len(l.FieldParts))
+			offset = m.Every * time.Duration(part) / time.Duration(len(l.FieldParts))
 		}
 		polls.Go(func() {
-			for at := -offset; at < length+m.Every; at += m.Every {
-				// The last reading is not put off, because an idle field costs less.
-				if !l.sleepUntil(ctx, min(at, length)) {
-					return
-				}
-				now := time.Since(l.Zero)
-				if totals, err := launch.ReadTotals(ctx, address); err == nil {
-					m.Parts[i] = append(m.Parts[i], Reading{now, totals})
-				}
+			for at := -offset; at <= length && l.sleepUntil(ctx, at); at += m.Every {
+				poll(part)
 			}
 		})
 	}
 	polls.Wait()
+	<-replied
+	var last errgroup.Group
+	last.SetLimit(lastPollsAtOnce)
+	for part := range l.FieldParts {
+		last.Go(func() error { poll(part); return nil })
+	}
+	_ = last.Wait()
 	return m
 }
 
-// unread counts the parts whose readings do not reach the end of the run.
+// unread counts the parts whose readings do not reach from the warm-up to the end of the run.
 func (m Meter) unread(length time.Duration) (parts int) {
 	for _, readings := range m.Parts {
-		if len(readings) == 0 || readings[len(readings)-1].At < length-m.Every {
+		if len(readings) == 0 || readings[0].At > workload.WarmUp || readings[len(readings)-1].At < length-m.Every {
 			parts++
 		}
 	}

@@ -41,8 +41,8 @@ type Judgement struct {
 	// Struck are the faults that were injected into servers, or into the field from outside.
 	// They replace the workload's faults of servers.
 	Struck []workload.Fault
-	// Records are the files that the field's processes wrote.
-	Records          []string
+	// Records and Totals are the files that the field's processes wrote. Totals replace the recording's readings.
+	Records, Totals  []string
 	Elsewhere        []check.Record
 	ClockError, Skew time.Duration
 }
@@ -52,6 +52,12 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 	run, err := j.run(r)
 	if err != nil {
 		return nil, err
+	}
+	field := r.Field
+	if len(j.Totals) > 0 {
+		if field, err = readMeter(j.Totals); err != nil {
+			return nil, err
+		}
 	}
 	// A run with nothing after its warm-up is measured whole.
 	var from time.Duration
@@ -65,7 +71,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		MeasuredS:    (r.Length - from).Seconds(),
 		Acknowledged: len(run.Acks),
 		SendLag:      percentiles(slices.Clone(r.Lags)),
-		Costs:        costs(r.Field, from, r.Length),
+		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
 		Faults:       faultEffects(r.Records, run.Faults),
 	}
@@ -73,8 +79,8 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 	if report.SendLag.P99Ms > toleratedLagMs {
 		report.addFlaw("the sender could not keep up: 1%% of queries left more than %.0f ms after their time", report.SendLag.P99Ms)
 	}
-	if parts := r.Field.unread(r.Length); parts > 0 {
-		report.addFlaw("%d of the field's %d parts did not give their totals, so the costs are too low", parts, len(r.Field.Parts))
+	if parts := field.unread(r.Length); parts > 0 {
+		report.addFlaw("%d of the field's %d parts did not give their totals, so the costs are too low", parts, len(field.Parts))
 	}
 	return report, nil
 }

@@ -17,12 +17,12 @@ import (
 
 const ms = time.Millisecond
 
-func reading(atMs int, sensorCost float64) Reading {
-	return Reading{time.Duration(atMs) * ms, &sim.Totals{SensorCost: sensorCost, ByQuantity: map[string]float64{"load": sensorCost}}}
+func reading(atMs int, sensorCost float64) sim.Reading {
+	return sim.Reading{At: time.Duration(atMs) * ms, Totals: &sim.Totals{SensorCost: sensorCost, ByQuantity: map[string]float64{"load": sensorCost}}}
 }
 
 func TestCostsSpreadReadingsOverSecondsAndSurviveARestart(t *testing.T) {
-	m := Meter{Every: time.Second, Parts: [][]Reading{
+	m := Meter{Every: time.Second, Parts: [][]sim.Reading{
 		{reading(0, 7), reading(1000, 17), reading(2000, 117), reading(3000, 5), reading(4000, 15)},
 		{reading(0, 0), reading(4000, 4)},
 	}}
@@ -35,6 +35,26 @@ func TestCostsSpreadReadingsOverSecondsAndSurviveARestart(t *testing.T) {
 	}
 	if m.unread(4*time.Second) != 0 || m.unread(6*time.Second) != 2 {
 		t.Error("only a part whose readings stop early is unread")
+	}
+}
+
+func TestTotalsAreReadFromFilesUpToTheLastWholeLine(t *testing.T) {
+	read := func(text string) (Meter, error) {
+		path := filepath.Join(t.TempDir(), "totals")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return readMeter([]string{path, path})
+	}
+	m, err := read(`{"at_ns":0,"totals":{"sensor_cost":1}}` + "\n" + `{"at_ns":2000000000,"totals":{"sensor_cost":7}}` + "\n" + `{"at_ns":30`)
+	if got := costs(m, 0, 2*time.Second).SensorCost; err != nil || got != 6 {
+		t.Errorf("two parts that cost 3 a second gave %v, %v", got, err)
+	}
+	if m, _ := read(`{"at_ns":40000000000,"totals":{}}` + "\n"); m.unread(40*time.Second) != 2 {
+		t.Error("parts whose readings begin after the warm-up passed as whole")
+	}
+	if _, err := read("{}\n"); err == nil {
+		t.Error("another kind of file was accepted")
 	}
 }
 

@@ -1,5 +1,7 @@
 package sim
 
+import "time"
+
 // Totals is what a field has cost and carried since it started.
 type Totals struct {
 	SensorCost  float64 `json:"sensor_cost"`
@@ -20,6 +22,12 @@ type Totals struct {
 	Signals      uint64 `json:"signals"`
 	// Bytes is filled in by whoever owns the sockets.
 	Bytes uint64 `json:"bytes"`
+}
+
+// Reading is one part's totals at one time, counted from the workload's start.
+type Reading struct {
+	At     time.Duration `json:"at_ns"`
+	Totals *Totals       `json:"totals"`
 }
 
 // Add adds the totals of another part of the field.

@@ -24,12 +24,8 @@ func (p *Process) Handler(controls bool) http.Handler {
 }
 
 func (p *Process) serveTotals(w http.ResponseWriter, _ *http.Request) {
-	p.mu.Lock()
-	totals := p.field.Totals()
-	p.mu.Unlock()
-	totals.Bytes = p.links.Bytes()
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(totals) // Only a reader that has left can make this fail.
+	_ = json.NewEncoder(w).Encode(p.read().Totals) // Only a reader that has left can make this fail.
 }
 
 func (p *Process) serveCut(w http.ResponseWriter, r *http.Request) {

@@ -3,6 +3,7 @@ package live
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"math"
 	"net"
 	"net/http"
@@ -77,6 +78,13 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	if err := json.Unmarshal(call(false, http.MethodGet, "/field").Body.Bytes(), &totals); err != nil || totals.SensorCost < 15 || totals.Bytes == 0 {
 		t.Errorf("totals %+v, error %v", totals, err)
 	}
+	logged, log := io.Pipe()
+	go func() { _ = p.LogTotals(ctx, log) }()
+	var reading sim.Reading
+	if err := json.NewDecoder(logged).Decode(&reading); err != nil || reading.At < time.Second || reading.Totals.SensorCost < totals.SensorCost {
+		t.Errorf("the log begins with %+v, error %v", reading, err)
+	}
+	_ = logged.Close()
 	for target, want := range map[string]int{
 		"/cut?station=s&for_ms=10": http.StatusNoContent,
 		"/cut?station=t&for_ms=10": http.StatusNotFound,

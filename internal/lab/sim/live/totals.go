@@ -1,0 +1,34 @@
+package live
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/sim"
+)
+
+func (p *Process) read() sim.Reading {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	totals := p.field.Totals()
+	totals.Bytes = p.links.Bytes()
+	return sim.Reading{At: time.Duration(p.now()), Totals: &totals}
+}
+
+// LogTotals writes a reading as a line of JSON at each whole second of the workload, until ctx ends.
+func (p *Process) LogTotals(ctx context.Context, to io.Writer) error {
+	lines := json.NewEncoder(to)
+	for {
+		now := time.Duration(p.now())
+		next := max(0, (now + time.Second).Truncate(time.Second))
+		if !clock.Sleep(ctx, next-now) {
+			return nil
+		}
+		if err := lines.Encode(p.read()); err != nil {
+			return err
+		}
+	}
+}
