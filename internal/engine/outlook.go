@@ -192,7 +192,7 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 	o := outlook{prospect: vouching, expect: expect}
 	heardBy := s.view.Began.Add(max(scaled(state.Lag, signalTail)+slack, s.deadline/3))
 	if s.store.Stations[s.bank.Station].Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
-		due, coming := s.vouchDue(s.now, s.bank, &s.view)
+		due, coming := s.vouchDue(s.now, s.bank, &s.view, s.deadline)
 		if o.solicit = !coming; coming {
 			o.changes = due
 		} else {

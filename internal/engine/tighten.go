@@ -28,7 +28,7 @@ func (e *Engine) tighten(now clock.Time, r *round, g *group) {
 	}
 	for i := 0; i < len(g.open) && g.total.unsolicited > 0; i++ {
 		if p := &g.parts[g.open[i].part]; g.open[i].unsolicited > 0 {
-			e.solicit(now, p.station, e.store.View(p.bank, r.instant).Began)
+			e.solicit(now, r, p)
 			sent = true
 		}
 	}

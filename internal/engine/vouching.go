@@ -44,42 +44,49 @@ func (e *Engine) renewLease(now clock.Time, station int32, order *wire.Order) {
 	if every > 0 {
 		order.VouchEvery, order.VouchFor = every, 2*every+time.Second
 	}
-	// A vouch that waits for a missing signal must still leave time for the reply.
-	order.Patience = min(max(deadline*3/4-10*time.Millisecond, deadline/4), time.Second)
-	if deadline == 0 {
+	if order.Patience = patienceFor(deadline); deadline == 0 {
 		order.Patience = 100 * time.Millisecond
 	}
 	l.leaseUntil, l.leaseEvery, l.patience = now.Add(order.VouchFor), every, order.Patience
 }
 
-// vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
-func (e *Engine) vouchDue(now clock.Time, bank *evidence.Bank, view *evidence.View) (clock.Time, bool) {
-	l := &e.links[bank.Station]
-	if l.replyDue != clock.Never {
-		return l.replyDue, true
-	}
-	due := view.Began.Add(l.patience + l.roundTrip + slack)
-	coming := l.leaseEvery <= bank.Period && view.Began < l.leaseUntil || l.solicitedAt >= view.Began.Add(-view.Doubt)
-	if l.solicitedAt >= view.Began.Add(-view.Doubt) {
-		due = max(due, l.solicitedAt.Add(l.roundTrip+slack))
-	}
-	return due, coming && now < due
+// patienceFor is how long a vouch may wait for a missing signal, and still leave time for the reply.
+func patienceFor(deadline time.Duration) time.Duration {
+	return min(max(deadline*3/4-10*time.Millisecond, deadline/4), time.Second)
 }
 
-// solicit asks a station for a vouch. Its reply also shows that it is there, and how its sensors are.
-func (e *Engine) solicit(now clock.Time, station int32, began clock.Time) {
-	l := &e.links[station]
-	if l.session == 0 || l.owedSince != clock.Never && now.Sub(l.solicitedAt) < solicitGap {
+// vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
+func (e *Engine) vouchDue(now clock.Time, bank *evidence.Bank, view *evidence.View, deadline time.Duration) (due clock.Time, coming bool) {
+	l := &e.links[bank.Station]
+	asked := l.solicitedAt >= view.Began.Add(-view.Doubt)
+	if due = view.Began.Add(l.patience + l.roundTrip + slack); l.replyDue != clock.Never {
+		due, asked = l.replyDue, true
+	} else if asked {
+		due = max(due, l.solicitedAt.Add(l.roundTrip+slack))
+	}
+	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
+	if patience := patienceFor(deadline); patience < l.patience {
+		due = min(due, view.Began.Add(patience-l.roundTrip))
+	}
+	return due, now < due && (asked || l.leaseEvery <= bank.Period && view.Began < l.leaseUntil)
+}
+
+// solicit asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
+func (e *Engine) solicit(now clock.Time, r *round, p *part) {
+	l, patience := &e.links[p.station], patienceFor(r.lane.deadline)
+	if l.session == 0 || l.owedSince != clock.Never && now.Sub(l.solicitedAt) < solicitGap && l.patience <= patience {
 		return
 	}
-	e.orderFor(station).VouchNow = true
+	e.orderFor(p.station).VouchNow = true
+	e.deadlines[p.bank].note(now, r.lane.deadline)
 	e.totals.StationCost++
-	e.revisions[station]++
-	due := max(now, began.Add(l.patience)).Add(2*l.roundTrip + slack)
+	e.revisions[p.station]++
+	l.patience = min(l.patience, patience)
+	due := max(now, e.store.View(p.bank, r.instant).Began.Add(l.patience)).Add(2*l.roundTrip + slack)
 	if l.owedSince == clock.Never {
-		l.owedSince, l.replyDue = now, due
+		l.owedSince = now
 	} else if now.Sub(l.solicitedAt) > 2*solicitGap {
 		l.hopedUntil = due // A station with nothing to say may have been back for long.
 	}
-	l.solicitedAt = now
+	l.solicitedAt, l.replyDue = now, min(l.replyDue, due)
 }

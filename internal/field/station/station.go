@@ -177,6 +177,8 @@ func (s *station) snapshot(local, sampling clock.Time) *wire.Frame {
 	s.snapshotDue, s.snapshotSeq = false, s.sent
 	s.beat, s.waiting, s.asked = s.latestBoundary(sampling), true, false
 	frame.Vouch = s.vouch(sampling)
+	// A snapshot waits for nobody. The punctual sensors that it left behind must not wait for the late ones.
+	s.waiting = sampling < s.beat.Add(s.patience) && !s.punctualHeard()
 	s.tell(frame, sampling)
 	return frame
 }

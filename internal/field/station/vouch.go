@@ -72,7 +72,7 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 	}
 	if s.waiting {
 		limit := s.beat.Add(s.patience)
-		return sampling >= limit || s.allHeard(func(m *member) bool { return m.late }), limit
+		return sampling >= limit || s.punctualHeard(), limit
 	}
 	if s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
 		return true, sampling
@@ -96,6 +96,8 @@ func (s *station) allHeard(excused func(*member) bool) bool {
 	}
 	return true
 }
+
+func (s *station) punctualHeard() bool { return s.allHeard(func(m *member) bool { return m.late }) }
 
 func (m *member) missing(beat clock.Time) bool { return clock.StartOf(m.through+1, m.period) <= beat }
 

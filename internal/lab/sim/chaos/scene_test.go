@@ -42,7 +42,10 @@ type scene struct {
 	t *testing.T
 }
 
-func newScene(t *testing.T, meters ...meter) scene {
+// newScene gives each station a field process of its own.
+func newScene(t *testing.T, meters ...meter) scene { return sceneOf(t, len(meters), meters...) }
+
+func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 	var sensors []inventory.Sensor
 	for _, m := range meters {
 		sensors = append(sensors, inventory.Sensor{
@@ -55,7 +58,7 @@ func newScene(t *testing.T, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Seed: 1, Servers: 3, Policy: policy.Names()[0], Inventory: v, Processes: len(v.Stations),
+		Seed: 1, Servers: 3, Policy: policy.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
 	}
 	for _, m := range meters {
