@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -8,12 +9,13 @@ import (
 
 // Only a leader's Raft clock is ticked. Followers run these timers instead, because Raft's own are
 // drawn from a source that cannot be seeded, and spread over a whole second timeout.
+// They suit a quick network, and lag.go stretches them on a slow one.
 const (
 	heartbeatInterval = 15 * time.Millisecond
-	// quorumBeats is how often Raft itself checks that a leader has a quorum.
-	quorumBeats = 10
-	// leaderTimeout is the silence after which a follower gives up its leader, and a leader its quorum.
-	leaderTimeout = 130 * time.Millisecond
+	leastTimeout      = 130 * time.Millisecond
+	longestTimeout    = 6 * time.Second
+	// quorumBeats is how often Raft itself checks that a leader has a quorum: never sooner than the member does.
+	quorumBeats = int(longestTimeout / heartbeatInterval)
 	// Followers campaign in turn, once all have had time to give up on the leader.
 	firstTurn = 10 * time.Millisecond
 	turn      = 20 * time.Millisecond
@@ -45,25 +47,30 @@ func (m *Member) observeRaft() {
 }
 
 func (m *Member) touchLeader() {
-	m.leaderAt, m.freeAt = m.now, m.now.Add(patience)
-	m.founding, m.unlisted = nil, false
+	m.leaderAt, m.founding, m.unlisted = m.now, nil, false
 }
 
 func (m *Member) watchLeader() {
 	m.observeRaft()
 	switch s := m.seat; {
-	case m.lead != nil && m.now.Sub(m.lead.since) >= leaderTimeout && !m.hasQuorum(s.roster):
+	case m.lead != nil && m.now.Sub(m.lead.since) >= m.timeout() && !m.hasQuorum(s.roster):
 		m.resign()
 	case m.lead != nil:
 		m.touchLeader()
 	case s.leader != raft.None:
-		if m.now.Sub(m.leaderAt) >= leaderTimeout {
+		if m.now.Sub(m.leaderAt) >= m.timeout() {
 			m.Lost(serverOf(s.leader))
 		}
-	case m.now >= s.campaignAt && !m.draining:
+	case m.mayCampaign():
 		s.campaignAt = m.within(pollTimeout)
 		check(s.node.Campaign())
 	}
+}
+
+// mayCampaign spreads the servers out by their numbers on a slow network, where turns and drawn waits are too close.
+func (m *Member) mayCampaign() bool {
+	rank := 1 + slices.Index(m.seat.roster.servers(), m.config.Self)
+	return !m.draining && m.now >= m.seat.campaignAt.Add(time.Duration(rank)*m.slack())
 }
 
 // hasQuorum reports whether the leader hears a majority of a roster's voters.
@@ -80,7 +87,7 @@ func (m *Member) hasQuorum(r roster) bool {
 	return isMajority(heard, voters)
 }
 
-// resign runs Raft's clock on until its own check fails, which would take up to twice as long.
+// resign runs Raft's clock on until its own check fails, which would otherwise take far longer.
 func (m *Member) resign() {
 	for m.seat.node.BasicStatus().RaftState == raft.StateLeader {
 		m.seat.node.Tick()

@@ -49,7 +49,7 @@ func (m *Member) runFounding() {
 		latest, present := m.seekOf(guest)
 		first, seated := f.answers[guest]
 		elsewhere := latest.Group != m.seat.group && latest.Promised >= m.seat.generation
-		if !present || elsewhere || m.now > f.deadline {
+		if !present || elsewhere || m.now > f.deadline.Add(2*m.slack()) {
 			m.founding, m.freeAt = nil, m.within(patience)
 			return
 		}

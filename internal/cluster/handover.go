@@ -26,7 +26,7 @@ func (m *Member) runHandOver() {
 		return
 	}
 	// Between leaders the others may need this server's vote, so it stays for one election.
-	electing := m.lead == nil && !m.Ready() && m.now.Sub(m.leaderAt) < patience
+	electing := m.lead == nil && !m.Ready() && m.now.Sub(m.leaderAt) < patience+patientSlacks*m.slack()
 	if electing || m.lead != nil && (m.transferring() || m.successor() != raft.None) {
 		return
 	}
@@ -54,7 +54,7 @@ func (m *Member) successor() (best uint64) {
 
 func (m *Member) transferLeadership() {
 	if to := m.successor(); to != raft.None && !m.transferring() {
-		m.lead.followers[to].asked = true
+		m.lead.followers[to].asked, m.lead.askedAt = true, m.now
 		m.seat.node.TransferLeader(to)
 	}
 }

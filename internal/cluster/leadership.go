@@ -18,6 +18,7 @@ type leadership struct {
 	started   bool // Events has been told
 	beatAt    clock.Time
 	callAt    clock.Time
+	askedAt   clock.Time // when a successor was last asked to take over
 	followers map[uint64]*follower
 
 	token   uint64
@@ -46,14 +47,14 @@ func (l *leadership) follower(id uint64) *follower {
 
 // repeats reports whether the same entries were sent a moment ago. Raft probes a follower again on
 // every answer to a heartbeat, and Confirm makes those a thousand a second.
-func (f *follower) repeats(msg *raftpb.Message, now clock.Time) bool {
+func (f *follower) repeats(msg *raftpb.Message, now clock.Time, slack time.Duration) bool {
 	if len(msg.GetEntries()) == 0 {
 		return false
 	}
 	if msg.GetIndex() == f.sentAfter && now < f.resendAt {
 		return true
 	}
-	f.sentAfter, f.resendAt = msg.GetIndex(), now.Add(50*time.Millisecond)
+	f.sentAfter, f.resendAt = msg.GetIndex(), now.Add(50*time.Millisecond+slack)
 	return false
 }
 
@@ -61,7 +62,7 @@ func (m *Member) leading() bool { return m.lead != nil && m.lead.started }
 
 func (m *Member) reachable(id uint64) bool {
 	f := m.lead.followers[id]
-	return id == m.seat.id || f != nil && f.heardAt != 0 && m.now.Sub(f.heardAt) < leaderTimeout
+	return id == m.seat.id || f != nil && f.heardAt != 0 && m.now.Sub(f.heardAt) < m.timeout()
 }
 
 func (m *Member) hears(p place) bool { return m.reachable(p.Voter) || m.reachable(p.Learner) }
@@ -101,6 +102,9 @@ func (m *Member) runLeadership() {
 		m.settleProposals()
 		m.changeRoster()
 		m.callAbsent()
+	}
+	if m.transferring() && m.now.Sub(l.askedAt) >= m.timeout() {
+		m.seat.node.TransferLeader(m.seat.id) // That calls the transfer off.
 	}
 	if m.draining {
 		m.transferLeadership()

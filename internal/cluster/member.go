@@ -45,6 +45,7 @@ type Member struct {
 	seat *seat       // nil until there is a group to join
 	lead *leadership // nil unless the seat leads
 	search
+	lag lag
 
 	announced  int // the leader last named to Events
 	draining   bool
@@ -65,7 +66,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.Servers = maps.Clone(c.Servers)
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
-	m.seekers, m.met = map[int]seeker{}, map[int]string{}
+	m.seekers, m.met, m.lag.echoes = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)
@@ -89,6 +90,7 @@ func (m *Member) Tick(now clock.Time) {
 			m.runLeadership()
 			m.advance()
 		}
+		m.runPings()
 		m.runSearch()
 		m.runHandOver()
 	}
@@ -111,6 +113,12 @@ func (m *Member) Receive(now clock.Time, from int, msg []byte) {
 		handle(from, body, m.onWelcome)
 	case kindInvite:
 		handle(from, body, m.onInvite)
+	case kindPing:
+		m.config.Network.Send(from, append([]byte{byte(kindEcho)}, body...), false)
+	case kindEcho:
+		handle(from, body, m.onEcho)
+	case kindSlow:
+		handle(from, body, m.onSlow)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	seekMemory = 300 * time.Millisecond
 	// patience is how long a seat without a leader hopes for one before it would join another group.
 	patience = 600 * time.Millisecond
+	// patientSlacks is what an election adds to that on a slow network: two turns, a poll, a vote and a heartbeat.
+	patientSlacks = 4
 )
 
 // search is the state of a server that is looking for a leader.
@@ -38,7 +40,9 @@ type seeker struct {
 
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }
 
-func (m *Member) free() bool { return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() }
+func (m *Member) free() bool {
+	return m.now >= m.freeAt.Add(patientSlacks*m.slack()) && m.founding == nil && !m.hasLeader()
+}
 
 func (m *Member) knownRoster() roster {
 	if m.known == nil {
@@ -69,21 +73,25 @@ func (m *Member) addresses() map[int]string {
 
 func (m *Member) runSearch() {
 	if m.hasLeader() {
+		m.freeAt = m.now.Add(patience)
 		return
 	}
-	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory })
+	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory+m.slack() })
 	m.runFounding()
 	if m.now < m.seekAt {
 		return
 	}
 	m.seekAt = m.now.Add(seekInterval)
-	msg := encode(kindSeek, m.ownSeek())
+	m.broadcast(encode(kindSeek, m.ownSeek()))
+	m.sendInvites()
+}
+
+func (m *Member) broadcast(msg []byte) {
 	for _, server := range slices.Sorted(maps.Keys(m.addresses())) {
 		if server != m.config.Self {
 			m.config.Network.Send(server, msg, false)
 		}
 	}
-	m.sendInvites()
 }
 
 func (m *Member) ownSeek() seek {

@@ -179,7 +179,7 @@ func (m *Member) deliver(msg *raftpb.Message) {
 	case to == m.seat.id:
 		m.seat.step(msg)
 		return
-	case isLeaders(kind) && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now)):
+	case isLeaders(kind) && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now, m.slack())):
 		return
 	case kind == raftpb.MsgSnap:
 		m.sendSnapshot(to)

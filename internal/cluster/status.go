@@ -1,5 +1,7 @@
 package cluster
 
+import "time"
+
 // Status is one server's view of the cluster.
 type Status struct {
 	Self   int  `json:"self"`
@@ -12,6 +14,8 @@ type Status struct {
 	Commit     uint64         `json:"commit"`
 	Applied    uint64         `json:"applied"`
 	Members    []MemberStatus `json:"members"`
+	// Timeout is the silence after which a leader would now be given up.
+	Timeout time.Duration `json:"-"`
 }
 
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.
@@ -28,7 +32,7 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {
-	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Timeout: m.timeout()}
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()

@@ -25,7 +25,10 @@ type world struct {
 
 	loss, repeats float64
 	delay         time.Duration
-	cut           map[[2]int]bool // from, to
+	// held, if set, is how much longer a message takes now. Each link then keeps its order, as TCP does.
+	held        func(from, to *host) time.Duration
+	lastArrival map[[2]int]clock.Time
+	cut         map[[2]int]bool // from, to
 
 	leaders   map[uint64]int // by epoch
 	ledAt     clock.Time
@@ -59,7 +62,7 @@ type host struct {
 func newWorld(t testing.TB, seed uint64, servers int) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
-		cut: map[[2]int]bool{}, leaders: map[uint64]int{},
+		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{},
 	}
 	for range servers {
 		w.addHost()
@@ -275,6 +278,10 @@ func (h *host) Send(to int, msg []byte, _ bool) {
 			delay = w.upTo(3 * time.Second)
 		}
 		receiver := w.hosts[to-1]
+		if link := [2]int{h.server, to}; w.held != nil {
+			w.lastArrival[link] = max(w.lastArrival[link], w.now.Add(delay+w.held(h, receiver)))
+			delay = w.lastArrival[link].Sub(w.now)
+		}
 		w.after(delay, func() { receiver.do(func() { receiver.member.Receive(w.now, h.server, msg) }) })
 	}
 }

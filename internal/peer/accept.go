@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	greetingTimeout = 2 * time.Second
+	greetingTimeout = 2 * longestTrip // TLS takes one round trip, and the greeting another.
 	bufferBytes     = 64 << 10
 )
 

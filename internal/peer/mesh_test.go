@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -152,5 +153,22 @@ func TestTLSAdmitsOnlyServers(t *testing.T) {
 	}
 	if reach(caller(server.Dialing), b, patient) != "1:hello" {
 		t.Error("a server was not heard")
+	}
+}
+
+func TestSlowHandshakeStillConnects(t *testing.T) {
+	site := must(creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "server", Server: true, Hosts: []string{"127.0.0.1"}}))
+	server := must(creds.Open(t.Context(), site.Folder("server")))
+	slow := func() *tls.Config {
+		config := server.Dialing().Clone()
+		config.VerifyPeerCertificate = func([][]byte, [][]*x509.Certificate) error {
+			time.Sleep(time.Second)
+			return nil
+		}
+		return config
+	}
+	b := listen(t, Config{Self: 2, ServerTLS: server.Listening(creds.Servers)})
+	if reach(listen(t, Config{Self: 1, Peers: map[int]string{2: b.Addr()}, ClientTLS: slow}), b, patient) != "1:hello" {
+		t.Error("a server whose handshakes take a second was not heard")
 	}
 }

@@ -46,7 +46,7 @@ func (s *Stream) Send(to int, msg []byte) {
 	s.mu.Lock()
 	out := s.senders[to]
 	if out == nil {
-		out = &sender{stream: s, to: to, queue: make(chan []byte, queueMessages)}
+		out = &sender{stream: s, to: to, queue: make(chan []byte, queueMessages), dialed: make(chan dialed)}
 		s.senders[to] = out
 		s.mesh.start(out.run)
 	}

@@ -88,6 +88,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
 	gauge("leading", "1 if this server leads.", oneIf(field != nil))
 	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))
+	gauge("leader_timeout_seconds", "The silence after which a leader is given up. It rises while the servers' links are slow.", c.h.Cluster.Status().Timeout.Seconds())
 	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
 	gauge("sensors", "Sensors in the inventory.", float64(status.Sensors))
 	gauge("sensors_out_of_service", "Sensors marked out of service.", float64(status.OutOfService))

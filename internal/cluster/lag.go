@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	pingInterval = 50 * time.Millisecond
+	// quickTrip is the longest round trip for which the timers need no slack.
+	quickTrip = leastTimeout / 2
+	// margin leaves room for a burst that is worse than any so far.
+	margin      = 3
+	lagHalfLife = 30 * time.Second
+	// A spell of slow trips is over after shortestCalm without one, plus as long as it lasted, up to longestCalm.
+	shortestCalm, longestCalm = 5 * time.Second, 30 * time.Second
+)
+
+// lag is what a member knows of how slow the network has lately been.
+//
+// It is learned from the time that a ping takes to come back from a majority, and never from silence.
+// So a server that was paused or cut off teaches nothing, and the next is given up as soon as it was.
+type lag struct {
+	pingAt clock.Time
+	ledAt  clock.Time         // when it last pinged as the leader
+	echoes map[int]clock.Time // the latest ping that each server has sent back
+
+	latest                  time.Duration
+	worst                   time.Duration // as of slowAt
+	spellAt, slowAt, calmAt clock.Time
+}
+
+// worstTrip returns the worst trip of the present spell, faded by its age, or zero between spells.
+func (l *lag) worstTrip(now clock.Time) time.Duration {
+	if now >= l.calmAt {
+		return 0
+	}
+	return time.Duration(float64(l.worst) * math.Exp2(-float64(now.Sub(l.slowAt))/float64(lagHalfLife)))
+}
+
+func (l *lag) learn(now clock.Time, trip time.Duration) {
+	if now >= l.calmAt {
+		l.spellAt = now
+	}
+	l.worst, l.slowAt = max(l.worstTrip(now), trip), now
+	l.calmAt = now.Add(min(shortestCalm+now.Sub(l.spellAt), longestCalm))
+}
+
+// slack is what to add to a wait for an answer. It follows the latest trip, not the worst, because
+// asking again too soon costs little.
+func (m *Member) slack() time.Duration { return max(0, m.lag.latest-quickTrip) * 3 / 2 }
+
+// timeout is the silence after which a follower gives up its leader, and a leader its quorum.
+func (m *Member) timeout() time.Duration {
+	return min(leastTimeout+margin*max(0, m.lag.worstTrip(m.now)-quickTrip), longestTimeout)
+}
+
+func (m *Member) runPings() {
+	if m.now < m.lag.pingAt {
+		return
+	}
+	if m.lag.pingAt = m.now.Add(pingInterval); m.lead != nil {
+		m.lag.ledAt = m.now
+	}
+	m.broadcast(encode(kindPing, ping{m.now}))
+}
+
+func (m *Member) onEcho(from int, msg ping) {
+	if msg.Sent > m.now { // An earlier process sent it.
+		return
+	}
+	before := m.echoedByMajority()
+	m.lag.echoes[from] = max(m.lag.echoes[from], msg.Sent)
+	if m.echoedByMajority() == before {
+		return
+	}
+	if m.lag.latest = m.now.Sub(msg.Sent); m.lag.latest <= quickTrip {
+		return
+	}
+	m.lag.learn(m.now, m.lag.latest)
+	// What delayed one leader will delay the next. A follower's bad link is its own affair.
+	if msg.Sent <= m.lag.ledAt {
+		m.broadcast(encode(kindSlow, slow{m.lag.worst}))
+	}
+}
+
+func (m *Member) onSlow(_ int, msg slow) { m.lag.learn(m.now, msg.RoundTrip) }
+
+// echoedByMajority returns the latest ping that a majority of servers have had, counting this one.
+func (m *Member) echoedByMajority() clock.Time {
+	var sent []clock.Time
+	for server := range m.currentRoster() {
+		if server == m.config.Self {
+			sent = append(sent, m.now)
+		} else {
+			sent = append(sent, m.lag.echoes[server])
+		}
+	}
+	slices.Sort(sent)
+	return sent[(len(sent)-1)/2]
+}
