@@ -45,12 +45,13 @@ func Group(specs []wire.Spec, o Options) []*Device {
 		d.Sensors, d.limits = append(d.Sensors, i), append(d.limits, interval.Interval{Lo: spec.Min, Hi: spec.Max})
 	}
 	for k, d := range byKey {
+		first := namespaces{}
 		d.dial = func(ctx context.Context) (connection, error) {
 			switch where := k.where.(type) {
 			case source.Unit:
 				return dialModbus(where, pick[source.Register](sources, d.Sensors), d.wait)
 			case source.Endpoint:
-				return dialOPCUA(ctx, where, pick[source.Node](sources, d.Sensors), o.OPCUADir)
+				return dialOPCUA(ctx, where, pick[source.Node](sources, d.Sensors), o.OPCUADir, first)
 			}
 			return nil, k.where.(error)
 		}

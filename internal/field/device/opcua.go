@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -19,9 +20,14 @@ const nodesPerRead = 100
 type opcuaConnection struct {
 	client *opcua.Client
 	nodes  []source.Node
+	first  namespaces
 }
 
-func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Node, dir string) (connection, error) {
+// namespaces is the URI that each index stood for when it was first used. It outlasts a connection,
+// because a server that is reconfigured may number its namespaces anew.
+type namespaces map[uint16]string
+
+func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Node, dir string, first namespaces) (connection, error) {
 	options, err := opcuaSecurity(ctx, endpoint, dir)
 	if err != nil {
 		return nil, err
@@ -35,7 +41,22 @@ func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Nod
 	if err := client.Connect(ctx); err != nil {
 		return nil, fmt.Errorf("opening a session (the server must trust this station's certificate and user): %w", err)
 	}
-	return &opcuaConnection{client, nodes}, nil
+	return &opcuaConnection{client, nodes, first}, nil
+}
+
+// resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace.
+func (c *opcuaConnection) resolve(text string) (*ua.NodeID, error) {
+	uris := c.client.Namespaces()
+	id, err := ua.ParseExpandedNodeID(text, uris)
+	if err != nil {
+		return nil, err
+	}
+	if index := id.NodeID.Namespace(); !id.HasNamespaceURI() && int(index) < len(uris) {
+		if c.first[index] = cmp.Or(c.first[index], uris[index]); c.first[index] != uris[index] {
+			return nil, fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=", index, c.first[index], uris[index])
+		}
+	}
+	return ua.NewNodeIDFromExpandedNodeID(id), nil
 }
 
 func (c *opcuaConnection) read(ctx context.Context, deliver func(int, Reading)) error {
@@ -44,7 +65,7 @@ func (c *opcuaConnection) read(ctx context.Context, deliver func(int, Reading)) 
 		request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnNeither}
 		var points []int
 		for point := first; point < min(first+nodesPerRead, len(c.nodes)); point++ {
-			id, err := ua.ParseNodeID(c.nodes[point].ID)
+			id, err := c.resolve(c.nodes[point].ID)
 			if err != nil {
 				deliver(point, unknown(err))
 				continue

@@ -55,6 +55,18 @@ func TestOPCUAPlain(t *testing.T) {
 	})
 }
 
+func TestOPCUANamespaceThatChangesItsMeaningIsNotRead(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	server.Do("set load Double 12.5 0")
+	at := "opc.tcp://" + server.Address + "?security=none&node="
+	d := group(t, Options{Wait: patience}, at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")[0]
+	expect(t, d.Read(t.Context()), 12.5, 12.5, "urn:other not found")
+	server.Do("rename-namespace urn:other")
+	d.Close()
+	expect(t, d.Read(t.Context()), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
+}
+
 func TestOPCUAEncrypted(t *testing.T) {
 	t.Parallel()
 	server := devicetest.OPCUA(t, true)

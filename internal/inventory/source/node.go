@@ -28,7 +28,7 @@ type Node struct {
 }
 
 var (
-	nodeID      = regexp.MustCompile(`^(ns=\d{1,5};)?(i=\d{1,10}|[sgb]=.+)$`)
+	nodeID      = regexp.MustCompile(`^(ns=\d{1,5};|nsu=[^;]+;)?(i=\d{1,10}|[sgb]=.+)$`)
 	fingerprint = regexp.MustCompile(`^([0-9a-f]{64})?$`)
 	// A user's name is also the name of its password's file.
 	userName = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9._@-]*)?$`)
@@ -45,7 +45,7 @@ func parseNode(u *url.URL, o options) (Source, error) {
 	}}
 	switch e := n.Endpoint; {
 	case !nodeID.MatchString(n.ID):
-		return nil, fmt.Errorf("node %q is not a node id, such as ns=2;i=7 or ns=2;s=Load", n.ID)
+		return nil, fmt.Errorf("node %q is not a node id, such as ns=2;i=7 or nsu=urn:plant;s=Load", n.ID)
 	case !e.Plain && o["security"] != "":
 		return nil, fmt.Errorf("security %q: leave it out to sign and encrypt, or write none", o["security"])
 	case !fingerprint.MatchString(e.Fingerprint):

@@ -4,6 +4,7 @@ Its arguments say whether sessions are encrypted ("true" or "false"), and where 
 It prints its address and its certificate's SHA-256, then takes one order a line and confirms each:
 
     set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE
+    rename-namespace URI
 """
 
 import asyncio
@@ -55,6 +56,12 @@ async def main():
     async with server:
         print(f"127.0.0.1:{server.bserver.port} {fingerprint}")
         while line := await asyncio.to_thread(sys.stdin.readline):
+            if line.startswith("rename-namespace"):
+                uris = await server.get_namespace_array()
+                uris[namespace] = line.split()[1]
+                await server.nodes.namespace_array.write_value(uris)
+                print("done")
+                continue
             _, name, kind, value, status = line.split()
             variant = ua.Variant(json.loads(value), ua.VariantType[kind])
             if name not in variables:
