@@ -122,10 +122,12 @@ func TestChangeWithAServerDownIsUnconfirmed(t *testing.T) {
 	s := newSite(t, 3, false)
 	leader, down := s.status(1).Leader, s.follower()
 	s.stops[down]()
-	var changed httpapi.Changed
-	s.do(leader, "PUT /v1/out-of-service/a", `{"reason":"flooded"}`, &changed)
-	if !slices.Equal(changed.Unconfirmed, []int{down}) {
-		t.Errorf("got %+v with server %d down", changed, down)
+	for try := range 2 { // The second finds nothing to do, and must not pass for a confirmation.
+		var changed httpapi.Changed
+		s.do(leader, "PUT /v1/out-of-service/a", `{"reason":"flooded"}`, &changed)
+		if !slices.Equal(changed.Unconfirmed, []int{down}) {
+			t.Errorf("try %d got %+v with server %d down", try, changed, down)
+		}
 	}
 }
 

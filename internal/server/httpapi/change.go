@@ -34,13 +34,14 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 	if err != nil {
 		return Changed{}, err
 	}
-	changed := Changed{InventoryVersion: state.InventoryVersion}
 	if size > 0 {
 		slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", state.Revision)
-		patience := 2*time.Second + time.Duration(size>>20)*time.Second/2
-		if changed.Unconfirmed = h.confirm(ctx, state.Revision, patience); changed.Unconfirmed == nil {
-			return changed, h.awaitEveryDisk(ctx, patience)
-		}
+	}
+	// With nothing to do, this may be the repeat of a change that is still not on every disk.
+	patience := 2*time.Second + time.Duration(size>>20)*time.Second/2
+	changed := Changed{InventoryVersion: state.InventoryVersion, Unconfirmed: h.confirm(ctx, state.Revision, patience)}
+	if changed.Unconfirmed == nil {
+		return changed, h.awaitEveryDisk(ctx, patience)
 	}
 	return changed, nil
 }

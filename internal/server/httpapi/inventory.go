@@ -73,7 +73,7 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, csv []byte, 
 		return nil, mistake("bad_inventory", "%v", err)
 	}
 	result.Sensors = len(next.Sensors)
-	result.Changed, err = h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	prepare := func(state *registry.State) (*registry.Change, error) {
 		if ifVersion != -1 && uint64(ifVersion) != state.InventoryVersion {
 			return nil, conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, ifVersion)
 		}
@@ -98,7 +98,14 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, csv []byte, 
 			change.Inventory, err = next.MarshalBinary()
 		}
 		return &change, err
-	})
+	}
+	if result.DryRun {
+		state := h.Registry.State()
+		result.InventoryVersion = state.InventoryVersion
+		_, err = prepare(state)
+	} else {
+		result.Changed, err = h.change(ctx, call, prepare)
+	}
 	return &result, err
 }
 
