@@ -12,6 +12,9 @@ import (
 // epochShift puts the epoch above the counts in sessions and versions, so that both rise across leaders.
 const epochShift = 32
 
+// fieldPatience is long enough for a field process to connect to a server that has just started, and answer its greeting.
+const fieldPatience = time.Second
+
 // leadership is what a node holds while it leads. It is the engine's outputs.
 type leadership struct {
 	*Node
@@ -30,6 +33,9 @@ type leadership struct {
 	takenOver map[engine.Origin]bool
 	// An engine that has taken over believes itself confirmed. So it is provisional until it is, and its replies are withheld.
 	provisional bool
+	// Only the field can tell a new engine that the servers have lost their history, and that its versions are too low.
+	// So its answers are withheld too, until a field process has taken a session from it or unsureUntil has come.
+	unsureUntil clock.Time
 	withheld    []addressed
 }
 
@@ -58,7 +64,7 @@ func (n *Node) startEngine(now clock.Time) {
 	l.sessions = Sessions{Secret: mix(n.seed, l.epoch), Next: l.epoch << epochShift}
 	term := l.sessions.draw()
 	l.greetAll(now)
-	l.now, l.engine = now, n.newEngine(now, term, l)
+	l.now, l.engine, l.unsureUntil = now, n.newEngine(now, term, l), now.Add(fieldPatience)
 	n.askWaiting(now)
 }
 
@@ -70,24 +76,38 @@ func (n *Node) stepDown(now clock.Time) {
 // Confirmed says that a quorum confirmed this leadership after the token was issued.
 func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 	l := n.lead
-	for n.engine() != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
-		l.engine.Confirmed(l.barriers[0].made)
+	for l != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
+		if l.engine != nil {
+			l.engine.Confirmed(l.barriers[0].made)
+		}
 		if claimed := l.barriers[0].claimed; claimed != 0 {
 			l.out.Surpass(claimed)
 		}
-		l.barriers, l.provisional = l.barriers[1:], false
-		for _, w := range l.withheld {
-			if w.reply.Version != 0 {
-				w.reply.Version = l.Version()
-			}
-			l.Reply(w.to, w.reply)
+		if l.barriers = l.barriers[1:]; l.provisional {
+			l.provisional = false
+			l.release()
 		}
-		l.withheld = nil
+	}
+}
+
+// release sends the replies that need no longer be withheld.
+func (l *leadership) release() {
+	withheld := l.withheld
+	l.withheld = nil
+	for _, w := range withheld {
+		if w.reply.Version != 0 {
+			w.reply.Version = l.Version()
+		}
+		l.Reply(w.to, w.reply)
 	}
 }
 
 func (l *leadership) tick(now clock.Time) {
 	l.now = now
+	if l.unsureUntil != 0 && (len(l.routes) > 0 || now >= l.unsureUntil) {
+		l.unsureUntil = 0
+		l.release()
+	}
 	l.greetAbsent(now)
 	l.engine.Tick(now)
 }
@@ -103,7 +123,7 @@ func (l *leadership) ask(now clock.Time, from engine.Origin, ask *Ask) {
 }
 
 func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
-	if l.provisional {
+	if l.provisional || l.unsureUntil != 0 && r.Status == api.Answer {
 		l.withheld = append(l.withheld, addressed{to, r})
 		return
 	}

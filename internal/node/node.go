@@ -205,6 +205,8 @@ func (n *Node) takeUp(now, arrived clock.Time, from engine.Route, up *wire.Up) {
 		n.lead.fromField(now, arrived, from, up)
 	} else if u := n.understudy; u != nil && n.lead != nil {
 		u.early = append(u.early, RoutedUp{from, *up})
+	} else if claimed := up.Session >> epochShift; n.lead != nil && claimed >= n.lead.epoch {
+		n.lead.doubtEpoch(now, claimed) // A cluster that awaits its backup catches up with the field meanwhile.
 	}
 }
 
