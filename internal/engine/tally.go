@@ -20,6 +20,8 @@ type tally struct {
 	expected interval.Interval
 	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
 	atLimits float64
+	// straddled is the width that those of them have which are spent.
+	straddled float64
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
@@ -35,6 +37,7 @@ func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
 	t.atLimits += u.atLimits
+	t.straddled += u.straddled
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
@@ -136,7 +139,9 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 				t.slow++
 			}
 		case spent:
-			t.spent++
+			if t.spent++; !a.extreme {
+				t.straddled += term.Width()
+			}
 		default:
 		}
 		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {

@@ -57,6 +57,9 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed || t.spent == t.blockers) {
 		return allowed - taken
 	}
+	if t.straddled <= allowed {
+		return allowed - t.straddled // Spent sensors are within reach, so they are no excuse for a wider refusal.
+	}
 	return allowed
 }
 

@@ -110,3 +110,26 @@ func TestHostTriesEveryServerWhenAcknowledgementsStop(t *testing.T) {
 		t.Errorf("it sought servers %v", sought)
 	}
 }
+
+func TestSignalThatOvertakesAReportStillSpeaksOfItsPromise(t *testing.T) {
+	const reported = firstPromise + 2
+	for _, signalled := range []uint32{reported, 0} {
+		y := newYard()
+		y.Signal(y.now, 0, 1, wire.Signal{Sample: 1, Promise: signalled})
+		y.Report(y.now, 0, &wire.Report{Sensor: 1, Seq: 2, Values: []float64{1}, Promise: wire.Promise{Number: reported, Hi: 2}})
+		if f := y.vouch(firstPromise); f.Reports[0].Promise.Number != signalled || len(f.Vouch.Behind) > 0 {
+			t.Errorf("after a signal under promise %d the server is told %+v, with %+v", signalled, f.Reports, f.Vouch)
+		}
+	}
+}
+
+func TestLapseIsToldWhileTheVouchStillWaitsForAnotherSensor(t *testing.T) {
+	y := newYard()
+	y.order(wire.Order{VouchNow: true})
+	y.pass(10 * time.Millisecond)
+	y.Signal(y.now, 0, 0, wire.Signal{Sample: 1})
+	y.pass(60 * time.Millisecond)
+	if f := y.sent[0].Frames[0]; f.Vouch != nil || !slices.Equal(f.Promises, []wire.Standing{{Sensor: 0, Seq: 1}}) {
+		t.Errorf("the first frame is %+v", f)
+	}
+}

@@ -31,8 +31,8 @@ type member struct {
 	signals int
 	// odd is +1 or -1 if the last lag was oddly long or short.
 	odd int8
-	// early is a signal that overtook the report of its promise.
-	early wire.Signal
+	// newest is kept because it may have overtaken the report that it follows.
+	newest wire.Signal
 	// late is set while the sensor is not worth holding a vouch back for.
 	late bool
 
@@ -53,7 +53,7 @@ type member struct {
 }
 
 func newMember(period time.Duration, sampling clock.Time) member {
-	return member{period: period, heard: sampling.Sample(period), probedThrough: math.MinInt64}
+	return member{period: period, heard: sampling.Sample(period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64}
 }
 
 // learnLag notes that sample k was heard of at the given time.
@@ -80,9 +80,14 @@ func (m *member) signal(s wire.Signal, sampling clock.Time) {
 	if s.Promise != 0 && s.Promise == m.offer.Number {
 		m.promise, m.offer, m.promiseChanged = m.offer, wire.Promise{}, true
 	}
-	if s.Promise > 2*m.seq+1 {
-		m.early = s
+	if s.Sample > m.newest.Sample {
+		m.newest = s
 	}
+	m.follow(s)
+}
+
+// follow extends the promise by a signal, or ends it.
+func (m *member) follow(s wire.Signal) {
 	switch {
 	case !m.promise.Live():
 	case s.Promise == m.promise.Number:
@@ -102,13 +107,15 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 		r.Promise = wire.Promise{} // it was overtaken, and vouches will not speak for it
 		return
 	}
-	m.seq, m.promise, m.offer, m.promiseChanged = r.Seq, r.Promise, wire.Promise{}, false
+	m.seq, m.promise, m.offer = r.Seq, r.Promise, wire.Promise{}
 	m.through, m.told = r.Sample, r.Sample
-	if m.promise.Live() && m.early.Promise == m.promise.Number {
-		m.through = max(m.through, m.early.Sample)
-	}
+	m.follow(m.newest)
+	r.Promise, m.promiseChanged = m.promise, false
 	m.bad, m.rateBroken = math.IsNaN(r.Values[len(r.Values)-1]), r.RateBroken
 }
+
+// lapsed reports whether the server still expects vouches for a promise that has ended.
+func (m *member) lapsed() bool { return m.promiseChanged && !m.promise.Live() }
 
 // offered remembers an offer on its way to the sensor. A number must never name two promises, so a repeat is blanked.
 func (m *member) offered(offer *wire.Promise) {

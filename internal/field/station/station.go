@@ -70,8 +70,12 @@ func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
 	return kept
 }
 
-// heardFrom arranges to tell the server, soon, of a sensor that it has given up on and that is back.
+// heardFrom arranges to tell the server, soon, of a sensor that it has given up on and that is back,
+// or that it must probe while the vouch is still waiting for others.
 func (s *station) heardFrom(m *member, sampling clock.Time) {
+	if s.waiting && m.lapsed() {
+		s.speakBy = min(s.speakBy, s.beat.Add(s.patience/2))
+	}
 	if m.recovered(sampling) {
 		s.speakBy = min(s.speakBy, sampling.Add(noticeDelay))
 	}
@@ -115,7 +119,7 @@ func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clo
 	due, wake := s.vouchDue(sampling)
 	if due {
 		// A lapse is news even when it leaves nothing to vouch for.
-		mustSpeak = mustSpeak || s.asked || slices.ContainsFunc(s.members, func(m member) bool { return m.promiseChanged && !m.promise.Live() })
+		mustSpeak = mustSpeak || s.asked || slices.ContainsFunc(s.members, func(m member) bool { return m.lapsed() })
 		// A reply to VouchNow is owed until a beat reaches the newest sample.
 		s.asked = s.asked && s.beat < s.latestBoundary(sampling)
 		vouch, wake = s.vouch(sampling), sampling
