@@ -49,7 +49,13 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 		band = interval.Interval{Lo: promise.Lo, Hi: promise.Hi}
 	}
 	if len(terms.Marks) == 0 && len(terms.Extremes) == 0 {
-		return byWidth(promise, terms, p, value), true
+		if terms.Price > 0 {
+			return taking(Cheapest(p, terms.Price), promise, p, value), true
+		} else if half == 0 {
+			half = halfFor(p, calmRate/4)
+		}
+		promise.Lo, promise.Hi, promise.Slope = value-half, value+half, p.Trend
+		return promise, true
 	}
 	for i := range terms.Extremes {
 		e := &terms.Extremes[i]
@@ -82,7 +88,7 @@ func choose(terms *wire.Terms, p *wire.Profile, limits interval.Interval, k int6
 // that it takes in or slides across, and the range that it is likely to sweep.
 func unbound(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value float64) (_ wire.Promise, cost float64, swept interval.Interval) {
 	option := Cheapest(p, terms.Price)
-	promise = byWidth(promise, terms, p, value)
+	promise = taking(option, promise, p, value)
 	swept = interval.Interval{Lo: promise.Lo, Hi: promise.Hi}
 	inside := 1.0
 	if slide := promise.Slope * sweepLives / max(option.Exits, calmRate); slide != 0 {
@@ -98,24 +104,18 @@ func unbound(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value flo
 	return promise, cost, swept
 }
 
-// byWidth completes a promise when only its width matters, so that it is free to move, or to leave out a stray value.
-func byWidth(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value float64) wire.Promise {
-	half := terms.Width / 2
-	if terms.Price > 0 {
-		option := Cheapest(p, terms.Price)
-		if h := option.Haunt; h != nil {
-			if promise.Lo, promise.Hi = h.Lo, h.Hi; value < h.Lo || value > h.Hi {
-				promise.Start++
-			}
-			return promise
+// taking completes a promise when only its width matters, so that it is free to move, or to leave out a stray value.
+func taking(option Option, promise wire.Promise, p *wire.Profile, value float64) wire.Promise {
+	if h := option.Haunt; h != nil {
+		if promise.Lo, promise.Hi = h.Lo, h.Hi; value < h.Lo || value > h.Hi {
+			promise.Start++
 		}
-		half = option.Width / 2
-		// A wandering value takes time to get far, so its band can start narrow and end a little wider.
-		if half > 0 && option.Exits < rampBelow && ExitRate(p, 0.6*half) < rampSteep*option.Exits {
-			half, promise.Ramp = rampWidth*half, min(rampShare/option.Exits, 8)
-		}
-	} else if half == 0 {
-		half = halfFor(p, calmRate/4)
+		return promise
+	}
+	half := option.Width / 2
+	// A wandering value takes time to get far, so its band can start narrow and end a little wider.
+	if half > 0 && option.Exits < rampBelow && ExitRate(p, 0.6*half) < rampSteep*option.Exits {
+		half, promise.Ramp = rampWidth*half, min(rampShare/option.Exits, 8)
 	}
 	promise.Lo, promise.Hi, promise.Slope = value-half, value+half, p.Trend
 	return promise
