@@ -1,7 +1,5 @@
 package shaped
 
-import "slices"
-
 const carrierTurns = 10
 
 // carriers lists the sensors that should hold a promise although nobody asks about them. A vouch costs as much
@@ -9,13 +7,12 @@ const carrierTurns = 10
 func (p *Policy) carriers() (sensors []int32) {
 	rows := p.store.Inventory.Sensors
 	// Each call looks at a part of the site, so that none takes long.
-	for range (len(p.byBank) + carrierTurns - 1) / carrierTurns {
-		b := p.nextBank
-		p.nextBank = (b + 1) % len(p.byBank)
-		if !slices.ContainsFunc(p.byBank[b], func(c claim) bool { return c.standing }) {
+	for range (len(p.store.Banks) + carrierTurns - 1) / carrierTurns {
+		bank := &p.store.Banks[p.nextBank]
+		p.nextBank = (p.nextBank + 1) % len(p.store.Banks)
+		if !p.claims.anyStanding(bank.First, bank.End) {
 			continue
 		}
-		bank := &p.store.Banks[b]
 		cheapest, promised := bank.First, int32(-1)
 		for i := bank.First; i < bank.End; i++ {
 			if rows[i].Cost < rows[cheapest].Cost {

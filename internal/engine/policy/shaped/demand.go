@@ -30,10 +30,10 @@ const (
 // demand is the recent questions of one kind about one set of sensors.
 type demand struct {
 	key
-	members, banks []int32
-	period         time.Duration
-	attached       bool
-	attachAt       clock.Time
+	members  []int32
+	period   time.Duration
+	attached bool
+	attachAt clock.Time
 
 	// since is when the present run of questions began.
 	since, last clock.Time
@@ -64,23 +64,13 @@ func newDemand(now clock.Time, k key, members []int32, store *evidence.Store) *d
 	for i, sensor := range members {
 		fetch.Value(&store.Sensors[members[min(i+16, len(members)-1)]].Limits)
 		state := &store.Sensors[sensor]
-		if len(d.banks) == 0 || d.banks[len(d.banks)-1] != state.Bank {
-			d.banks, d.period = append(d.banks, state.Bank), min(d.period, store.Banks[state.Bank].Period)
-		}
+		d.period = min(d.period, store.Banks[state.Bank].Period)
 		limits, d.price.ranges = limits.Hull(state.Limits), d.price.ranges+state.Limits.Width()
 	}
 	d.thresholds.novelty = novelty{born: now, limits: limits, period: d.period}
 	d.price.fill = firstFill
 	d.price.due, d.cut.due, d.cut.usual = now, now, math.Inf(-1)
 	return d
-}
-
-func (d *demand) includes(sensor int32) bool {
-	if sensor < d.members[0] || sensor > d.members[len(d.members)-1] {
-		return false
-	}
-	_, found := slices.BinarySearch(d.members, sensor)
-	return found
 }
 
 func (d *demand) asked(now clock.Time, width float64, deadline time.Duration) {

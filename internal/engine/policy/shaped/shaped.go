@@ -12,19 +12,14 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-const (
-	// maxPerBank bounds the demands that one bank's sensors serve. The rarest give way.
-	maxPerBank = 48
-	// maxExtremes bounds the size of the terms.
-	maxExtremes = 4
-)
+// maxExtremes bounds the size of the terms.
+const maxExtremes = 4
 
 // Policy keeps no state that a new leader cannot learn again in a few samples.
 type Policy struct {
 	store   *evidence.Store
 	demands map[key]*demand
-	// byBank lists the demands that have members in each bank.
-	byBank [][]claim
+	claims  claims
 	// all is the demands in a fixed order, and unwitnessed the mins and maxes among them that lack a witness.
 	all, unwitnessed []*demand
 	// stale is the sensors whose promises are worth a contact to narrow.
@@ -35,13 +30,6 @@ type Policy struct {
 	born clock.Time
 }
 
-// claim is a demand's part in one bank. It has a bit for each member's index modulo 64, so that most of the
-// bank's sensors need not look at the demand at all.
-type claim struct {
-	*demand
-	maybe uint64
-}
-
 type key struct {
 	set  string
 	kind query.Aggregate
@@ -49,7 +37,7 @@ type key struct {
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, byBank: make([][]claim, len(store.Banks)), born: clock.Never}
+	return &Policy{store: store, demands: map[key]*demand{}, claims: newClaims(len(store.Sensors)), born: clock.Never}
 }
 
 // Asked notes a query.
@@ -88,45 +76,10 @@ func (p *Policy) demandFor(now clock.Time, q *query.Question, set *query.Set) *d
 		p.demands[k], p.all = d, append(p.all, d)
 	}
 	if !d.attached && now >= d.attachAt {
-		p.attach(now, d)
+		d.attachAt = now.Add(window * d.period)
+		p.claims.attach(d)
 	}
 	return d
-}
-
-func (p *Policy) attach(now clock.Time, d *demand) {
-	d.attached, d.attachAt = true, now.Add(window*d.period)
-	members := d.members
-	for _, bank := range d.banks {
-		list, c := p.byBank[bank], claim{demand: d}
-		for end := p.store.Banks[bank].End; len(members) > 0 && members[0] < end; members = members[1:] {
-			c.maybe |= 1 << (members[0] % 64)
-		}
-		if slices.Contains(list, c) {
-			continue
-		}
-		if len(list) < maxPerBank {
-			p.byBank[bank] = append(list, c)
-			continue
-		}
-		stalest := 0
-		for i, other := range list {
-			if other.last < list[stalest].last {
-				stalest = i
-			}
-		}
-		list[stalest].attached, list[stalest] = false, c
-	}
-}
-
-// serving calls visit with each demand that the sensor serves.
-func (p *Policy) serving(sensor int32, visit func(*demand)) {
-	bank := p.store.Sensors[sensor].Bank
-	narrow := p.store.Banks[bank].End-p.store.Banks[bank].First <= 64
-	for _, c := range p.byBank[bank] {
-		if c.maybe>>(sensor%64)&1 == 1 && (narrow || c.includes(sensor)) {
-			visit(c.demand)
-		}
-	}
 }
 
 // Terms sums up all that is asked of one sensor.
@@ -140,7 +93,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	terms := wire.Terms{Rule: wire.Priced}
 	var occasional *demand
 	standing := false
-	p.serving(sensor, func(d *demand) {
+	for d := range p.claims.on(sensor) {
 		d.review(now)
 		terms.PushFor = max(terms.PushFor, int64(d.lease(now, state)/period))
 		switch {
@@ -152,7 +105,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		case occasional == nil || d.last > occasional.last:
 			occasional = d
 		}
-	})
+	}
 	terms.Marks = merged(terms.Marks)
 	// A promise that causes no pushes is free to keep, so it may as well suit the question most likely to return.
 	if occasional != nil && !standing && terms.PushFor == 0 {
@@ -191,9 +144,7 @@ func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 				return false
 			}
 			delete(p.demands, d.key)
-			for _, bank := range d.banks {
-				p.byBank[bank] = slices.DeleteFunc(p.byBank[bank], func(c claim) bool { return c.demand == d })
-			}
+			p.claims.remove(d)
 			return true
 		})
 	}

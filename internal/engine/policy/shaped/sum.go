@@ -195,11 +195,11 @@ func (p *Policy) panel(d *demand) (panel []panelist, held, heldUnknown float64, 
 			continue
 		}
 		member := panelist{profile: &state.Profile, scale: p.perSample(sensor), limit: state.Limits.Width()}
-		p.serving(sensor, func(other *demand) {
+		for other := range p.claims.on(sensor) {
 			if other != d && other.kind == query.Sum && other.standing {
 				member.other += other.price.steady * member.scale
 			}
-		})
+		}
 		panel = append(panel, member)
 	}
 	return panel, held, heldUnknown, known
