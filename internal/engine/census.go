@@ -27,7 +27,7 @@ type roll struct {
 	until  []clock.Time
 	counts []uint8
 	newest clock.Time
-	// upsets is the engine's count of them when until was last checked.
+	// upsets is the store's count of all of them when until was last checked.
 	upsets uint64
 }
 
@@ -70,13 +70,13 @@ func (c *census) beginRound(now clock.Time, l *lane) {
 // callRoll counts the group's settled parts, and lists the others as unread.
 func (e *Engine) callRoll(r *round, g *group) (count int) {
 	roll := g.roll
-	if roll.upsets != e.upsets {
+	if upsets := e.store.AllUpsets.Load(); roll.upsets != upsets {
 		for i := range roll.parts {
 			if roll.parts[i].upsets != e.store.Upsets[g.parts[i].station] {
 				roll.until[i] = -clock.Never
 			}
 		}
-		roll.upsets = e.upsets
+		roll.upsets = upsets
 	}
 	roll.newest = r.instant
 	unread, counts, instant := r.shard.unread, roll.counts[:len(roll.until)], r.instant

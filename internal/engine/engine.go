@@ -67,10 +67,8 @@ type Engine struct {
 	// unsynced stations have sent no snapshot yet. The next is expected by syncDue.
 	unsynced int
 	syncDue  clock.Time
-	// upsets counts the frames that have taken evidence away.
-	upsets uint64
-	intake intake
-	outbox outbox
+	intake   intake
+	outbox   outbox
 
 	lanes    map[laneKey]*lane
 	layouts  map[string]*layout

@@ -88,7 +88,6 @@ func (e *Engine) fetchArrivals(batch []int32) {
 		fetch.Value(&e.store.Stations[a.station])
 		fetch.Value(&e.links[a.station])
 		fetch.Value(&e.revisions[a.station])
-		fetch.Value(&e.store.Upsets[a.station])
 	}
 	for _, i := range batch {
 		if a := &arrivals[i]; a.station != unknownStation {

@@ -68,9 +68,9 @@ func (e *Engine) apply(now clock.Time, a *arrival) {
 	if a.remedy, a.accepted = e.admit(now, station, a.session, f); !a.accepted {
 		return
 	}
-	l, own, upsets := &e.links[station], &e.store.Inventory.Stations[station], e.store.Upsets[station]
+	l, own := &e.links[station], &e.store.Inventory.Stations[station]
 	a.vouchCost = e.store.Apply(a.arrived, station, f, func(sensor int32) { a.brokeRate = append(a.brokeRate, sensor) })
-	a.first, a.upset = l.session == 0, e.store.Upsets[station] != upsets
+	a.first = l.session == 0
 	e.revisions[station]++
 
 	l.session, l.seq, l.route = a.session, f.Seq, a.from
@@ -99,9 +99,7 @@ func (e *Engine) answer(now clock.Time, a *arrival) {
 	for _, sensor := range a.brokeRate {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	}
-	if e.totals.frame(a.Frame, a.vouchCost); a.upset {
-		e.upsets++
-	}
+	e.totals.frame(a.Frame, a.vouchCost)
 	if a.first {
 		e.unsynced, e.syncDue = e.unsynced-1, now.Add(syncGap)
 	}

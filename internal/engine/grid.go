@@ -80,9 +80,11 @@ func (e *Engine) Remark(grid *Grid) bool {
 		return false
 	}
 	e.Grid = grid
-	e.upsets++
 	grid.stock.Store(nil)
-	e.store.Remark(grid.Catalog.Inventory(), func(station int32) { e.revisions[station]++ })
+	e.store.Remark(grid.Catalog.Inventory())
+	for station := range e.revisions {
+		e.revisions[station]++
+	}
 	// A question that skips such sensors may now name other members.
 	clear(e.lanes)
 	clear(e.layouts)

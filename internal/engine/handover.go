@@ -55,7 +55,6 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	}
 	e.store.Inherit(notBefore, arrived, station, &d.Evidence)
 	e.revisions[station]++
-	e.upsets++
 	e.unsynced, e.syncDue = e.unsynced-1, arrived.Add(syncGap)
 	l := &e.links[station]
 	l.session, l.seq, l.route, l.roundTrip, l.timedAt = d.Session, d.Seq, d.Route, d.RoundTrip, arrived

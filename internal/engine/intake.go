@@ -29,10 +29,10 @@ type arrival struct {
 
 	station int32
 	// remedy is for a frame that was not accepted. first says that it was the station's first.
-	remedy                 *wire.Order
-	accepted, first, upset bool
-	vouchCost              float64
-	brokeRate              []int32
+	remedy          *wire.Order
+	accepted, first bool
+	vouchCost       float64
+	brokeRate       []int32
 }
 
 var pileSeed = maphash.MakeSeed()

@@ -15,7 +15,7 @@ import (
 func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRate func(sensor int32)) (vouchCost float64) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
 	if f.Snapshot {
-		s.Upsets[station]++
+		s.upset(station)
 		s.forgetPromises(station)
 		if f.Incarnation != state.Incarnation {
 			s.forgetSamples(station)
@@ -27,7 +27,7 @@ func (s *Store) Apply(arrived clock.Time, station int32, f *wire.Frame, brokeRat
 	loseRate := func(sensor int32, broken bool) {
 		if step := &s.Sensors[sensor].Step; broken && !math.IsInf(*step, 1) {
 			*step = math.Inf(1)
-			s.Upsets[station]++
+			s.upset(station)
 			s.redraw(sensor)
 			brokeRate(sensor)
 		}
@@ -114,7 +114,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 		value := interval.Point(v)
 		if bad = !sensor.Limits.Contains(v); bad {
 			value = sensor.Limits
-			s.Upsets[s.Banks[sensor.Bank].Station]++
+			s.upset(s.Banks[sensor.Bank].Station)
 		}
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
 	}

@@ -70,5 +70,5 @@ func (s *Store) Inherit(notBefore, arrived clock.Time, station int32, x *Extract
 	for b := state.FirstBank; b < state.EndBank; b++ {
 		s.summarize(&s.Banks[b])
 	}
-	s.Upsets[station]++
+	s.upset(station)
 }

@@ -7,6 +7,7 @@ package evidence
 import (
 	"math"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -31,9 +32,11 @@ type Store struct {
 	Stations  []Station
 	// Upsets counts, for each station, the events that can take evidence away: snapshots, bad readings,
 	// broken rates and marks of service.
-	Upsets   []uint32
-	cells    []cell
-	sketches []sketch
+	Upsets []uint32
+	// AllUpsets is their sum. It is atomic because different stations' frames may be applied together.
+	AllUpsets atomic.Uint64
+	cells     []cell
+	sketches  []sketch
 }
 
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
@@ -177,8 +180,8 @@ func (s *Store) summarize(bank *Bank) {
 	}
 }
 
-// Remark takes an inventory that differs only in which sensors are out of service, and calls changed for their stations.
-func (s *Store) Remark(inv *inventory.Inventory, changed func(station int32)) {
+// Remark takes an inventory that differs only in which sensors are out of service.
+func (s *Store) Remark(inv *inventory.Inventory) {
 	s.Inventory = inv
 	for i := range s.Sensors {
 		sensor := &s.Sensors[i]
@@ -188,10 +191,14 @@ func (s *Store) Remark(inv *inventory.Inventory, changed func(station int32)) {
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
 			s.forgetSensor(int32(i))
 			s.summarize(bank)
-			s.Upsets[bank.Station]++
-			changed(bank.Station)
+			s.upset(bank.Station)
 		}
 	}
+}
+
+func (s *Store) upset(station int32) {
+	s.Upsets[station]++
+	s.AllUpsets.Add(1)
 }
 
 // row returns the cells in which the bank keeps sample k.
