@@ -50,8 +50,26 @@ What is left is queries that need a changed station, and cannot wait for its new
   a station may hold back a vouch, took it for silent after 25 ms, and probed whole feeders to make up for it.
 - I thought that the stalls while a file is read would show only with a million rows. Collections that usually take 5 ms took 100 to 150,
   when one began during a copy of the sensors. I inferred that from the collector's log and two stack dumps, and the pauses removed it.
-- A planted bug that set the field's clock back by 100 ms at a handover gave no wrong reply in 300 seeds, and was dropped.
-  That part rests on its argument, not on the simulation.
+- A planted bug that set the field's clock back by 100 ms at a handover gave no wrong reply in 300 seeds. I took that to mean that
+  the simulation could not test the shift. It can, by [checking the bounds themselves](#testing-the-clock-shift).
+
+## Testing the clock shift
+
+A clock that is a few milliseconds off gives a wrong reply only if a query falls just after a sample and does not wait. So the simulation now
+compares every engine's bounds on each station's clock with the truth, at every step. I made each mistake below by hand, and ran 300 seeds.
+
+| mistake | seeds that failed when only replies were judged | with the bounds checked |
+| --- | --- | --- |
+| the shift has the wrong sign, or is zero | 6, 2 | 91, 92 |
+| the shift is taken from the wrong end of its range | 0 | 81 |
+| briefed frames are shifted the wrong way, or not at all | 4, 4 | 20, 15 |
+| a dossier's time is shifted the wrong way, or not at all | 1, 1 | 85, 82 |
+| a dossier is taken to have arrived at once | 0 | 78 |
+| a dossier's doubt has the wrong sign, or is left out | 0, 0 | 131, 120 |
+| the new leader keeps the shift with the wrong sign, or drops it | 0, 0 | 0, 0 |
+| it passes the shift on to its own heir with the wrong sign, or drops it | 1, 1 | 0, 0 |
+
+The last four put echoes hours out, so frames are refused or tell nothing. They fail `TestRollingRestartRefusesNothingAndNeedsNoSnapshot`.
 
 ## A sensor put back in service
 

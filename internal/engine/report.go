@@ -43,6 +43,15 @@ type SilentSensor struct {
 	SilentMs        int64
 }
 
+// EachClock visits the bounds that the engine puts on the stations' sampling clocks.
+func (e *Engine) EachClock(now clock.Time, visit func(station int32, earliest, latest clock.Time)) {
+	for station := range int32(len(e.links)) {
+		if earliest, latest, known := e.store.SamplingClock(station, now); known {
+			visit(station, earliest, latest)
+		}
+	}
+}
+
 // Report takes time in proportion to the number of stations, and of sensors in trouble.
 func (e *Engine) Report(now clock.Time) Report {
 	e.takeInFrames(now)

@@ -81,6 +81,17 @@ func (n *Node) Briefing() bool {
 	return n.lead != nil && n.lead.briefer != nil && !n.lead.briefer.awaitsElection()
 }
 
+// EachClock visits the bounds that this server's engine, and its understudy, put on the stations' sampling clocks.
+// Bounds that miss by some milliseconds seldom give a wrong reply, so the simulation checks them directly.
+func (n *Node) EachClock(now clock.Time, visit func(station int32, earliest, latest clock.Time)) {
+	if e := n.engine(); e != nil {
+		e.EachClock(now, visit)
+	}
+	if n.understudy != nil {
+		n.understudy.engine.EachClock(now, visit)
+	}
+}
+
 // FromHandover takes a message of a handover, which arrived at the given time.
 func (n *Node) FromHandover(now, arrived clock.Time, from int, h *Handover) {
 	if h.Briefing != nil {

@@ -23,6 +23,13 @@ type View struct {
 	row []cell
 }
 
+// SamplingClock bounds a station's sampling clock at an instant, if that has been related to the leader's.
+func (s *Store) SamplingClock(station int32, instant clock.Time) (earliest, latest clock.Time, known bool) {
+	sampling := &s.Stations[station].sampling
+	earliest, latest = sampling.Theirs(instant)
+	return earliest, latest, sampling.Known()
+}
+
 // View returns a bank as it was at an instant.
 func (s *Store) View(bank int32, instant clock.Time) View {
 	b := &s.Banks[bank]

@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"time"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
@@ -8,6 +10,9 @@ import (
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
+
+// behindChance is the share of its steps in which a busy server has inputs waiting.
+const behindChance = 0.05
 
 // life is one start of a server's process. It joins the node to the cluster member, as the real server's loop does.
 type life struct {
@@ -27,7 +32,11 @@ func newLife(s *server) (*life, error) {
 	l := &life{server: s, connections: map[uint64]*connection{}}
 	var err error
 	seed := w.random.Uint64()
-	config := node.Config{Self: s.number, Policy: w.Policy, Seed: seed, Stopwatch: newStopwatch(seed), Out: nodeOutputs{l}}
+	config := node.Config{Self: s.number, Policy: w.Policy, Seed: seed, Out: nodeOutputs{l}}
+	// Goroutines would read a seeded stopwatch in no fixed order.
+	if w.Busy == 0 {
+		config.Stopwatch = newStopwatch(seed)
+	}
 	if l.node, err = node.New(config); err != nil {
 		return nil, err
 	}
@@ -78,7 +87,19 @@ func (l *life) tick(now clock.Time) {
 
 func (l *life) tickNode(now clock.Time) {
 	drain(&l.inbox, now)
+	if busy := time.Duration(l.world.Busy * float64(step)); busy > 0 {
+		l.node.Worked(step-busy, busy, l.world.chance(behindChance))
+	}
 	l.node.Tick(now)
+	l.node.EachClock(now, l.checkClock)
+}
+
+func (l *life) checkClock(station int32, earliest, latest clock.Time) {
+	w := l.world
+	sampling := w.now.Add(-w.Truth[w.Inventory.Stations[station].First].Phase)
+	if miss := max(earliest.Sub(sampling), sampling.Sub(latest)); miss > 0 {
+		w.breachf("server %d's bounds on the clock of station %d miss it by %v", l.number, station, miss)
+	}
 }
 
 func (l *life) tickMember(now clock.Time) {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -81,4 +82,18 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Errorf("%d seeds did not catch it", *seeds)
 		})
 	}
+}
+
+func TestHeirThatTakesTheFieldsClockToBeBehindIsCaught(t *testing.T) {
+	setBack := func(h *node.Handover) {
+		if h.Briefing != nil {
+			h.Briefing.Sent = h.Briefing.Sent.Add(-10 * time.Millisecond)
+		}
+	}
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		if _, err := Trial(seed, Seams{Handover: setBack}, nil); err != nil && strings.Contains(err.Error(), "bounds on the clock") {
+			return
+		}
+	}
+	t.Errorf("%d seeds did not catch it", *seeds)
 }

@@ -32,6 +32,8 @@ type Site struct {
 	Readings, Truth []workload.Series
 	// Processes is how many field processes share the stations.
 	Processes int
+	// Busy is the share of their time that servers believe they work. A busy engine shares its steps among goroutines.
+	Busy float64
 	// Trace, if set, is told of every fault, change of leader and reply.
 	Trace io.Writer
 	Seams Seams
