@@ -14,3 +14,53 @@ in a fixed turn. A closed connection skips the wait.
 - I thought that cutting a 60 MB proposal into 256 KiB entries, and applying it on another goroutine, would keep the heartbeats
   steady. The worst confirmation still took 259 ms. The suspect was a garbage collection waiting for one long copy, which cannot be
   interrupted. With the copies cut up too, the worst was 60 ms and 23 ms in two runs, on a busy machine. I did not trace it to be sure.
+
+## Following the network
+
+**Problem.** On [840 machines](real-machines.md#the-run-on-840-machines) a leader's links stalled for up to 1.6 s, and the fixed
+timeout gave 378 elections in 150 s. A longer fixed one would miss the 500 ms on every other network.
+
+| option | verdict |
+| --- | --- |
+| Back off after each election | Rejected on paper. Leaders that really fail a few seconds apart would each be noticed later. |
+| Learn from gaps between heartbeats that ended | Rejected on paper. A paused leader that wakes ends a gap too. |
+| Time pings to a majority, on a clock that stops with the process | Chosen. A pause or a lost message gives no slow trip, and only a delay does. |
+
+The timeout follows the worst trip of a spell, times a margin. These are simulated minutes on 3 and 5 servers, 100 seeds each,
+in which whoever leads is held up for 0.2 to 2 s, with lulls of up to 2 s. The fixed timeout had 65 elections on the first seed.
+
+| margin | median elections | most | seeds with an election after 20 s |
+| --- | --- | --- | --- |
+| 2 | 3 | 5 | 3 |
+| 3, chosen | 3 | 4 | 0 |
+| 4 | 3 | 4 | 0 |
+
+Five real servers ran for 30 s behind a proxy that held their bytes back. It could not delay TCP's own packets, so the mesh's
+limit of 3 s for an acknowledgement is untested. Two figures are two runs, before and after the second change below.
+
+| network | fixed timeout | now | timeout at the end, s |
+| --- | --- | --- | --- |
+| those bursts | 53 elections | 3, 3 | 3.6, 4.4 |
+| round trips of 300 ms | no leader | 1, 1 | 0.84 |
+| round trips of 1 s | no leader | 1, 1 | 2.9 |
+
+A quiet network lost nothing. On a small `failover` workload with faults 4 s apart, `f701e07` and `6575746` ran alternately on 4 cores.
+All six runs were valid.
+
+| longest run of refusals, ms | fixed timeout | following the network |
+| --- | --- | --- |
+| kill | 0, 0, 0 | 28, 0, 7 |
+| pause | 65, 68, 64 | 64, 63, 60 |
+| isolate | 110, 92, 203 | 73, 81, 74 |
+
+**The price** is a slow election on a slow network. In simulation a silent leader is replaced in 2.3 s at round trips of 300 ms,
+9.3 s at 1 s, and a median of 4.4 s amid the bursts. A leader whose whole process stalls again and again is still deposed each time.
+
+**Wrong guesses.**
+
+- I first stretched every wait by the worst trip, and fixed each wait when it began. One of 40 chaos seeds then had no leader 10 s after
+  it was healed. Only the timeout now remembers. The other waits follow the latest trip, and shrink while they run.
+- I thought that a paused server could never be needed for a majority's echo. With two of five servers on the old release, which sends
+  none, one pause raised the timeout to 5.6 s. A server that wakes now ignores the pings that waited for it.
+- At round trips of 1 s, two founders kept spoiling each other's attempts. The second heard that the first was no longer free just before
+  its invitation came. Invitations now go first, and the wait for missing servers grows with the trip.

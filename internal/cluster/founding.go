@@ -99,7 +99,7 @@ func (m *Member) considerFounding() {
 			guests[server], promised = other, max(promised, other.Promised)
 		}
 	}
-	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing {
+	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
 		return
 	}
 	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})

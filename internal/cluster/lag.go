@@ -24,9 +24,10 @@ const (
 // It is learned from the time that a ping takes to come back from a majority, and never from silence.
 // So a server that was paused or cut off teaches nothing, and the next is given up as soon as it was.
 type lag struct {
-	pingAt clock.Time
-	ledAt  clock.Time         // when it last pinged as the leader
-	echoes map[int]clock.Time // the latest ping that each server has sent back
+	pingAt  clock.Time
+	ledAt   clock.Time         // when it last pinged as the leader
+	awakeAt clock.Time         // when it will have read all that came while it was last paused
+	echoes  map[int]clock.Time // the latest ping that each server has sent back
 
 	latest                  time.Duration
 	worst                   time.Duration // as of slowAt
@@ -66,6 +67,13 @@ func (m *Member) runPings() {
 		m.lag.ledAt = m.now
 	}
 	m.broadcast(encode(kindPing, ping{m.now}))
+}
+
+// onPing leaves out pings that may have waited for this process, and not for the network.
+func (m *Member) onPing(from int, msg ping) {
+	if m.now >= m.lag.awakeAt {
+		m.config.Network.Send(from, encode(kindEcho, msg), false)
+	}
 }
 
 func (m *Member) onEcho(from int, msg ping) {

@@ -159,3 +159,18 @@ func TestSlowMinorityDoesNotSlowFailover(t *testing.T) {
 	old.kill()
 	w.expect("a new leader", 200*ms, func() bool { return w.leader() != nil })
 }
+
+// With one server down, or too old to send pings back, a single paused server can hold up the majority's echo.
+func TestPausedMajorityDoesNotSlowFailover(t *testing.T) {
+	w := settledWorld(t, 1, 3)
+	forEach(w, func(h *host) { h.paused = h != w.leader() })
+	w.run(2 * time.Second)
+	forEach(w, (*host).resume)
+	w.run(time.Second)
+	w.settle(time.Second)
+	forEach(w, func(h *host) {
+		if timeout := h.member.Status().Timeout; timeout != leastTimeout {
+			w.fail("server %d would wait %v for its leader", h.server, timeout)
+		}
+	})
+}

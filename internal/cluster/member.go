@@ -114,7 +114,7 @@ func (m *Member) Receive(now clock.Time, from int, msg []byte) {
 	case kindInvite:
 		handle(from, body, m.onInvite)
 	case kindPing:
-		m.config.Network.Send(from, append([]byte{byte(kindEcho)}, body...), false)
+		handle(from, body, m.onPing)
 	case kindEcho:
 		handle(from, body, m.onEcho)
 	case kindSlow:
@@ -127,6 +127,9 @@ func (m *Member) Err() error { return m.err }
 
 func (m *Member) setClock(now clock.Time) {
 	m.now = m.now.Add(min(now.Sub(m.caller), longestStep))
+	if now.Sub(m.caller) > quickTrip {
+		m.lag.awakeAt = m.now.Add(leastTimeout)
+	}
 	m.caller = now
 }
 

@@ -82,8 +82,8 @@ func (m *Member) runSearch() {
 		return
 	}
 	m.seekAt = m.now.Add(seekInterval)
+	m.sendInvites() // First, or a guest would hear that the founder is not free, and begin to found without it.
 	m.broadcast(encode(kindSeek, m.ownSeek()))
-	m.sendInvites()
 }
 
 func (m *Member) broadcast(msg []byte) {
