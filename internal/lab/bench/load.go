@@ -155,7 +155,7 @@ func (t *tally) add(r *check.Record) {
 	default:
 		t.refusals.Add(1)
 	}
-	if r.Received-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond {
+	if overdue(r) {
 		t.late.Add(1)
 	}
 }

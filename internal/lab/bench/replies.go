@@ -33,6 +33,13 @@ type DeadlineTimes struct {
 	Percentiles
 }
 
+// Second counts the queries that were sent in one second, and those answered in time or replied to late.
+type Second struct {
+	Queries int `json:"queries"`
+	Answers int `json:"answers"`
+	Late    int `json:"late"`
+}
+
 // FaultEffect is the refusals from the start of a server fault until its aftermath ends or the next one starts.
 type FaultEffect struct {
 	Kind workload.Kind `json:"kind"`
@@ -58,6 +65,28 @@ func percentiles(times []time.Duration) Percentiles {
 }
 
 func refused(r *check.Record) bool { return r.Reply != nil && r.Reply.Status != api.Answer }
+
+func bySecond(records []check.Record) (seconds []Second) {
+	for i := range records {
+		r := &records[i]
+		at := int(r.Sent / time.Second)
+		for len(seconds) <= at {
+			seconds = append(seconds, Second{})
+		}
+		seconds[at].Queries++
+		switch {
+		case overdue(r) || refused(r) && r.Reply.Reason == api.NoServer:
+			seconds[at].Late++
+		case r.Reply != nil && !refused(r):
+			seconds[at].Answers++
+		}
+	}
+	return seconds
+}
+
+func overdue(r *check.Record) bool {
+	return r.Received-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond
+}
 
 func (r *Report) addReplies(records []check.Record, from time.Duration) {
 	r.RefusalsByReason, r.LeastSpareMs = map[api.Reason]int{}, api.MaxDeadlineMs

@@ -27,6 +27,7 @@ type Report struct {
 	RefusalsByReason map[api.Reason]int `json:"refusals_by_reason"`
 	Percentiles
 	ByDeadline []DeadlineTimes `json:"by_deadline"`
+	Seconds    []Second        `json:"replies_by_second"`
 	// LeastSpareMs is how near any reply came to its deadline, the warm-up included. It is negative if one was late.
 	LeastSpareMs float64     `json:"least_spare_ms"`
 	SendLag      Percentiles `json:"send_lag"`
@@ -70,6 +71,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		Sensors:      len(run.Inventory.Sensors),
 		MeasuredS:    (r.Length - from).Seconds(),
 		Acknowledged: len(run.Acks),
+		Seconds:      bySecond(r.Records),
 		SendLag:      percentiles(slices.Clone(r.Lags)),
 		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
