@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 func mustRefuse(t *testing.T, c *Client, deadlineMs int) *RefusalError {
@@ -160,6 +161,19 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 	}
 	if got := mustRefuse(t, c, 10_000).Reply; got.High != 4 {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestOverloadIsNotPassedToAServerThatHasJustRefused(t *testing.T) {
+	c, fakes := cluster(t, 3)
+	for i, s := range c.brief.servers {
+		fakes[i].reply.Store(refusal(api.Overloaded, 9))
+		s.checkTime = time.Minute
+		s.fullUntil.Store(int64(clock.Now().Add(time.Hour)))
+	}
+	reason := mustRefuse(t, c, 10_000).Reply.Reason
+	if asked := fakes[0].queries.Load() + fakes[1].queries.Load() + fakes[2].queries.Load(); asked != 1 || reason != api.Overloaded {
+		t.Errorf("the query was sent %d times, and refused as %s", asked, reason)
 	}
 }
 

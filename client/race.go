@@ -99,6 +99,7 @@ func (r *race) lastLook() (*api.Reply, error) {
 // It returns the best health among those that now have it, or down.
 func (r *race) advance() health {
 	holder, choice, choiceHealth := down, -1, down
+	refusedForLoad := slices.Contains(r.standing, overloaded)
 	for offset := range r.standing {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
@@ -107,7 +108,7 @@ func (r *race) advance() health {
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.
-		willing := r.standing[i] == untried && r.best == nil || r.standing[i] != overloaded && h == ready
+		willing := r.standing[i] == untried && r.best == nil || h == ready && (!refusedForLoad || s.hasRoom() && r.standing[i] != overloaded)
 		if r.standing[i] == running {
 			holder = min(holder, h)
 		} else if willing && h < choiceHealth {

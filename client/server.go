@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 // health orders servers from best to worst.
@@ -22,6 +23,9 @@ const (
 	silent         // neither replies nor fails: paused, or cut off
 	down           // connections fail
 )
+
+// fullFor is how long an overloaded refusal is held against a server.
+const fullFor = time.Second
 
 // carrier takes queries to one server, and adds to its count of what has been heard.
 type carrier interface {
@@ -44,6 +48,8 @@ type server struct {
 	wake    signal                // starts the monitor, which sleeps while nobody uses the client
 	races   *audience
 
+	fullUntil atomic.Int64 // a clock.Time
+
 	checkTime time.Duration // smoothed; only the monitor uses it
 }
 
@@ -65,14 +71,23 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 		if err == nil {
 			reply, err = decodeReply(data)
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			s.fail(err)
-		} else if reply.Reason == api.NoQuorum {
+		case reply.Reason == api.NoQuorum:
 			s.setHealth(unready)
+		case reply.Reason == api.Overloaded:
+			s.fullUntil.Store(int64(clock.Now().Add(fullFor)))
 		}
 		s.owed.Add(-1)
 		done(reply, err)
 	})
+}
+
+// hasRoom reports whether to try a query that another server was too busy for.
+// If all such queries were tried everywhere, an overload would be multiplied by the number of servers.
+func (s *server) hasRoom() bool {
+	return !s.leading.Load() && clock.Now() >= clock.Time(s.fullUntil.Load())
 }
 
 func (s *server) health() health { return health(s.state.Load()) }

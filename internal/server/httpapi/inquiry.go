@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -30,6 +31,14 @@ type unsettled struct {
 	sync.Mutex
 	byTicket   map[uint64]*inquiry
 	lastTicket uint64
+}
+
+// crowded reports whether there are more than the cores could refuse in time, if all were given up at once.
+func (u *unsettled) crowded() bool {
+	const perCore = 4096
+	u.Lock()
+	defer u.Unlock()
+	return len(u.byTicket) > perCore*runtime.GOMAXPROCS(0)
 }
 
 func (h *Handler) check(request *api.Request) (*query.Question, error) {
@@ -95,7 +104,7 @@ func (h *Handler) finish(q *inquiry) {
 	took := now.Sub(q.arrived)
 	h.metrics.replied(q.reply, took, took > q.times.Deadline)
 	if q.reply.Status == api.Refusal {
-		h.Refusals.Record(now, q.who.Name, q.reply)
+		h.Refusals.Record(now, q.who.Name, q.reply, 1)
 	}
 }
 

@@ -1,12 +1,11 @@
 package httpapi
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,13 +27,15 @@ const (
 	maxResolving = 256
 	// writeEvery bounds how many responses wait for one write, and so how long the first of them waits.
 	writeEvery = 256
+	// writeGap lets responses gather. Otherwise thousands that give up together would each take a system call.
+	writeGap = 500 * time.Microsecond
 	// keptBytes is the largest buffer that is kept between writes.
 	keptBytes = 128 << 10
 	// maxUnwritten keeps a client that reads slowly from holding the capacity that others need.
 	maxUnwritten = capacity / 8
 )
 
-// stream is one POST /v1/stream. One goroutine begins each line's query and another writes the responses,
+// stream is one POST /v1/stream. One goroutine reads, one begins each line's query and a third writes the responses,
 // so that queries share their system calls and wake-ups.
 type stream struct {
 	*Handler
@@ -45,19 +46,26 @@ type stream struct {
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 	resolving       errgroup.Group
+
+	backlog *backlog
+	stock   stock
+	delays  transit
+	warned  bool
 }
 
-// response is to a query if it has a question. Otherwise it is an error, or with none says that the server is ready.
+// response is to a query if it has a question, or is the finished lines for some that were shed.
+// Otherwise it is an error, or with none says that the server is ready.
 type response struct {
 	inquiry
-	tag uint64
-	err error
+	tag  uint64
+	shed []byte
+	err  error
 }
 
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w),
-		written: make(chan struct{}, 1), responses: mailbox.New[*response](),
+		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(),
 	}
 	s.resolving.SetLimit(maxResolving)
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
@@ -82,50 +90,72 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 
 // read returns an error if the client broke the format.
 func (s *stream) read(r *http.Request) error {
-	lines := bufio.NewScanner(patientReader{r.Body, s.control})
-	lines.Buffer(make([]byte, 16<<10), maxBodyBytes+tagged.MaxFraming)
-	var delays transit
-	for warned := false; r.Context().Err() == nil && lines.Scan(); {
+	body := &patientReader{body: r.Body, control: s.control}
+	go s.backlog.fill(body)
+	defer func() {
+		body.stop()
+		for range s.backlog.chunks { // The body must not be read once the handler has returned.
+		}
+	}()
+	for c := range s.backlog.chunks {
 		for s.unwritten.Load() > maxUnwritten {
 			<-s.written
 		}
-		if len(lines.Bytes()) == 0 {
+		if r.Context().Err() != nil {
+			return nil
+		}
+		shedding := s.backlog.mustShed(c, clock.Now(), s.unsettled.crowded())
+		if err := s.takeChunk(r, c, shedding); err != nil {
+			return err
+		}
+		if !shedding && len(s.backlog.chunks) > 0 {
+			runtime.Gosched() // When cores are short, the queries in hand come before new ones.
+		}
+	}
+	return s.backlog.err
+}
+
+// takeChunk checks the token anew, since it may have been changed or revoked.
+func (s *stream) takeChunk(r *http.Request, c chunk, shedding bool) error {
+	if !s.warned && s.draining.Load() {
+		s.warned = true
+		s.owe(tagged.Unasked, errDraining)
+	}
+	who, denied := s.authorize(r, registry.Reader)
+	read := time.Now().Add(c.read.Sub(clock.Now()))
+	var shed shedLines
+	defer s.oweShed(&shed, who)
+	for text := range bytes.Lines(c.lines) {
+		if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
 			continue
 		}
-		line, err := tagged.Parse(lines.Bytes())
+		line, err := tagged.Parse(text)
 		if err != nil {
 			return err
 		}
 		if line.Tag == tagged.Unasked {
 			return errors.New("tags count from 1")
 		}
-		if !warned && s.draining.Load() {
-			warned = true
-			s.owe(tagged.Unasked, errDraining)
-		}
-		arrived := time.Now().Add(-delays.delay(line.Number, clock.Now()))
-		if len(line.Body) == 0 {
+		arrived := read.Add(-s.delays.delay(line.Number, c.read))
+		switch {
+		case len(line.Body) == 0:
 			s.owe(line.Tag, s.unready())
-		} else if err := s.take(r, line, arrived); err != nil {
-			s.owe(line.Tag, err)
+		case denied != nil:
+			s.owe(line.Tag, denied)
+		case !shedding || !s.shed(&shed, line):
+			s.take(line, who, arrived)
 		}
-	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("a line's request is larger than %d bytes", maxBodyBytes)
 	}
 	return nil
 }
 
-// take checks the token anew for each query, since it may have been changed or revoked.
-func (s *stream) take(r *http.Request, line tagged.Line, arrived time.Time) error {
-	who, err := s.authorize(r, registry.Reader)
-	if err != nil {
-		return err
-	}
+func (s *stream) take(line tagged.Line, who *registry.Token, arrived time.Time) {
 	request := new(api.Request)
 	if err := decodeJSON(line.Body, request); err != nil {
-		return err
+		s.owe(line.Tag, err)
+		return
 	}
+	s.backlog.shortest = min(s.backlog.shortest, request.DeadlineMs)
 	s.owed.Add(1)
 	p := &response{tag: line.Tag}
 	p.inquiry = inquiry{who: who, arrived: arrived, settled: func() { s.ready(p) }}
@@ -138,10 +168,10 @@ func (s *stream) take(r *http.Request, line tagged.Line, arrived time.Time) erro
 	}
 	// A new selector can take milliseconds, which the lines behind it must not wait for.
 	if s.Engine.Catalog().Remembers(request.Query, request.SkipOutOfService) {
-		return begin()
+		_ = begin()
+	} else {
+		s.resolving.Go(begin)
 	}
-	s.resolving.Go(begin)
-	return nil
 }
 
 func (s *stream) owe(tag uint64, err error) {
@@ -166,7 +196,7 @@ func (s *stream) write(read <-chan struct{}) {
 		for batch := range slices.Chunk(s.responses.Take(), writeEvery) {
 			out = out[:0]
 			for _, p := range batch {
-				out = s.lineOf(p).Append(out)
+				out = s.appendResponse(out, p)
 			}
 			s.send(out)
 			for _, p := range batch {
@@ -184,21 +214,25 @@ func (s *stream) write(read <-chan struct{}) {
 		if cap(out) > keptBytes {
 			out = nil
 		}
+		time.Sleep(writeGap)
 	}
 }
 
-func (s *stream) lineOf(p *response) tagged.Line {
+func (s *stream) appendResponse(out []byte, p *response) []byte {
 	body, err := []byte("{}"), p.err
-	if p.question != nil {
+	switch {
+	case p.shed != nil:
+		return append(out, p.shed...)
+	case p.question != nil:
 		body, err = s.encode(&p.inquiry)
-	} else if s.Engine.Leader() == s.Self {
+	case s.Engine.Leader() == s.Self:
 		body = []byte(`{"leading":true}`)
 	}
 	if err != nil {
 		failure := outcomeOf(nil, err)
-		return tagged.Line{Tag: p.tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}
+		return tagged.Line{Tag: p.tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}.Append(out)
 	}
-	return tagged.Line{Tag: p.tag, Number: http.StatusOK, Body: body}
+	return tagged.Line{Tag: p.tag, Number: http.StatusOK, Body: body}.Append(out)
 }
 
 // send leaves failures to net/http, which then ends the request's context.
@@ -209,13 +243,23 @@ func (s *stream) send(lines []byte) {
 	_ = s.control.SetWriteDeadline(time.Time{})
 }
 
-// patientReader gives each read the idle timeout.
+// patientReader gives each read the idle timeout, until it is stopped.
 type patientReader struct {
 	body    io.Reader
 	control *http.ResponseController
+	stopped atomic.Bool
 }
 
-func (r patientReader) Read(p []byte) (int, error) {
+func (r *patientReader) Read(p []byte) (int, error) {
 	_ = r.control.SetReadDeadline(time.Now().Add(IdleTimeout)) // Read reports a closed connection.
+	if r.stopped.Load() {
+		return 0, io.EOF
+	}
 	return r.body.Read(p)
+}
+
+// stop also ends a read that is waiting.
+func (r *patientReader) stop() {
+	r.stopped.Store(true)
+	_ = r.control.SetReadDeadline(time.Now())
 }

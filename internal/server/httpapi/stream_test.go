@@ -142,6 +142,69 @@ func (w stuckWriter) Write(p []byte) (int, error) {
 	return w.ResponseRecorder.Write(p)
 }
 
+// flood sends lines at once to a server that takes a millisecond over each query, and counts the replies.
+func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took time.Duration) {
+	t.Helper()
+	h, engine := newHandler(t, nil)
+	engine.asked = func(ticket uint64) {
+		time.Sleep(time.Millisecond)
+		h.Settle(ticket, &api.Reply{Status: api.Answer})
+	}
+	if _, err := engine.catalog.Resolve("sum(load)", false); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		w, began := httptest.NewRecorder(), time.Now()
+		line := fmt.Sprintf(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":%d}`+"\n", deadlineMs)
+		body := strings.Repeat(line, lines) + `2 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":60000}`
+		h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(body)))
+		said := w.Body.String()
+		answers, took = strings.Count(said, `1 200 {"status":"answer"`), time.Since(began)
+		refusals = strings.Count(said, `1 200 {"status":"refusal","reason":"overloaded","low":0,"high":30,`)
+		if !strings.Contains(said, "2 400 ") {
+			t.Error("the mistake was not reported")
+		}
+	})
+	if logged, err := h.Refusals.Since(time.Time{}); err != nil || logged.Refusals != refusals || h.Busy() {
+		t.Errorf("of %d refusals, the log has %+v, %v; busy %v", refusals, logged, err, h.Busy())
+	}
+	return answers, refusals, took
+}
+
+func TestFloodIsShedBeforeItIsLate(t *testing.T) {
+	const lines = 50_000
+	if answers, refusals, took := flood(t, lines, 1000); answers == 0 || answers+refusals != lines || took > time.Second {
+		t.Errorf("%d answers and %d refusals in %v", answers, refusals, took)
+	}
+}
+
+func TestBurstThatFitsItsDeadlinesIsAnswered(t *testing.T) {
+	const lines = 5000
+	if answers, _, _ := flood(t, lines, 60_000); answers != lines {
+		t.Errorf("%d of %d were answered", answers, lines)
+	}
+}
+
+func TestCrowdedServerShedsOnlyAStreamThatHasFlooded(t *testing.T) {
+	b := newBacklog()
+	for _, step := range []struct {
+		atMs, waitedMs int
+		crowded, shed  bool
+	}{
+		{atMs: 1000, crowded: true},
+		{atMs: 10_000, waitedMs: 9000, shed: true},
+		{atMs: 10_100},
+		{atMs: 10_900, crowded: true, shed: true},
+		{atMs: 11_800, crowded: true, shed: true},
+		{atMs: 12_900, crowded: true},
+	} {
+		now := clock.Time(time.Duration(step.atMs) * time.Millisecond)
+		if b.mustShed(chunk{waitingSince: now.Add(-time.Duration(step.waitedMs) * time.Millisecond)}, now, step.crowded) != step.shed {
+			t.Errorf("%+v is not what happened", step)
+		}
+	}
+}
+
 func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 	h, engine := newHandler(t, nil)
 	engine.asked = func(ticket uint64) { h.Settle(ticket, &api.Reply{Status: api.Answer}) }
@@ -154,7 +217,7 @@ func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 			t.Errorf("it holds %d of %d", held, capacity)
 		}
 		close(w.freed)
-		synctest.Wait()
+		time.Sleep(time.Second)
 		if got := strings.Count(w.Body.String(), `"answer"`); got != capacity {
 			t.Errorf("%d of %d were answered", got, capacity)
 		}

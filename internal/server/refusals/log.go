@@ -43,11 +43,11 @@ func Open(dir string) *Log {
 	}}
 }
 
-// Record counts one refusal.
-func (l *Log) Record(at time.Time, client string, reply *api.Reply) {
+// Record counts n refusals that were alike.
+func (l *Log) Record(at time.Time, client string, reply *api.Reply, n int) {
 	l.counting.Lock()
 	defer l.counting.Unlock()
-	l.unsaved.record(at.UnixMilli(), client, reply)
+	l.unsaved.record(at.UnixMilli(), client, reply, n)
 }
 
 // Run saves the counts now and then, and once more when ctx ends.

@@ -26,7 +26,7 @@ func stop(ctx context.Context, l *Log) {
 func TestLogSurvivesRestartAndRanksRepairs(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
 	l := Open(dir)
-	l.Record(now.Add(-20*time.Hour), "old", blockedBy("long-repaired"))
+	l.Record(now.Add(-20*time.Hour), "old", blockedBy("long-repaired"), 1)
 	stop(t.Context(), l)
 	if _, err := l.file.Write([]byte("\n" + `{"refusals":9,"cau`)); err != nil { // A crash tore this line.
 		t.Fatal(err)
@@ -34,13 +34,13 @@ func TestLogSurvivesRestartAndRanksRepairs(t *testing.T) {
 
 	l = Open(dir)
 	for range 3 {
-		l.Record(now, "scada", blockedBy("north", "south"))
+		l.Record(now, "scada", blockedBy("north", "south"), 1)
 	}
-	l.Record(now, "shed", blockedBy("east"))
+	l.Record(now, "shed", blockedBy("east"), 1)
 	stop(t.Context(), l)
 
 	l = Open(dir)
-	l.Record(now, "shed", &api.Reply{Status: api.Refusal, Reason: api.NoQuorum})
+	l.Record(now, "shed", &api.Reply{Status: api.Refusal, Reason: api.NoQuorum}, 1)
 	got, err := l.Since(now.Add(-12 * time.Hour))
 	if err != nil {
 		t.Fatal(err)

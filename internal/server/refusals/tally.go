@@ -38,17 +38,17 @@ type Tally struct {
 	causes, stations, clients counts
 }
 
-func (t *Tally) record(atMs int64, client string, reply *api.Reply) {
+func (t *Tally) record(atMs int64, client string, reply *api.Reply, n int) {
 	t.span(atMs, atMs)
-	t.refusals++
-	t.causes.add(Count{Name: string(reply.Reason), Refusals: 1})
-	t.clients.add(Count{Name: client, Refusals: 1})
+	t.refusals += n
+	t.causes.add(Count{Name: string(reply.Reason), Refusals: n})
+	t.clients.add(Count{Name: client, Refusals: n})
 	alone := 0
 	if len(reply.BlockedStations) == 1 {
-		alone = 1
+		alone = n
 	}
 	for _, blocked := range reply.BlockedStations {
-		t.stations.add(Count{Name: blocked.Station, Refusals: 1, Alone: alone})
+		t.stations.add(Count{Name: blocked.Station, Refusals: n, Alone: alone})
 	}
 }
 

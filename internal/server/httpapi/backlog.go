@@ -1,0 +1,87 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/tagged"
+)
+
+const (
+	chunkBytes, backlogChunks = 16 << 10, 64
+	// leastPatience is as long as a busy machine may keep any goroutine waiting.
+	leastPatience = 20 * time.Millisecond
+	// floodMemory is how long a flood lasts after the last chunk that was shed.
+	floodMemory = time.Second
+)
+
+// backlog is the lines of a stream that have been read and not yet taken up.
+// Left in the socket, they would wait where nobody can see for how long.
+type backlog struct {
+	chunks chan chunk
+	// err is set before chunks is closed, if the client broke the format.
+	err error
+	// shortest is the shortest deadline, in milliseconds, since the backlog was last empty.
+	shortest  int
+	floodEnds clock.Time
+}
+
+// chunk is the whole lines of one read.
+type chunk struct {
+	lines []byte
+	// While the backlog is full, lines may have been in the socket ever since it filled.
+	read, waitingSince clock.Time
+}
+
+func newBacklog() *backlog {
+	return &backlog{chunks: make(chan chunk, backlogChunks), shortest: api.MaxDeadlineMs}
+}
+
+// fill returns when the body ends, or fails.
+func (b *backlog) fill(body io.Reader) {
+	defer close(b.chunks)
+	reads := bufio.NewScanner(body)
+	reads.Buffer(make([]byte, chunkBytes), maxBodyBytes+tagged.MaxFraming)
+	reads.Split(wholeLines)
+	var c chunk
+	for full := false; reads.Scan(); b.chunks <- c {
+		if c.lines, c.read = bytes.Clone(reads.Bytes()), clock.Now(); !full {
+			c.waitingSince = c.read
+		}
+		full = len(b.chunks) >= backlogChunks/2
+	}
+	if errors.Is(reads.Err(), bufio.ErrTooLong) {
+		b.err = fmt.Errorf("a line's request is larger than %d bytes", maxBodyBytes)
+	}
+}
+
+func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
+	end := bytes.LastIndexByte(data, '\n') + 1
+	if atEOF {
+		end = len(data)
+	}
+	if end == 0 {
+		return 0, nil, nil
+	}
+	return end, data[:end], nil
+}
+
+// mustShed reports whether to refuse the chunk just taken. A flood begins when answering would keep the lines behind
+// waiting too long. From then on a crowded server sheds too, and so keeps enough time to reply to the queries in hand.
+func (b *backlog) mustShed(c chunk, now clock.Time, crowded bool) bool {
+	if len(b.chunks) == 0 {
+		b.shortest = api.MaxDeadlineMs
+	}
+	overdue := now.Sub(c.waitingSince) > max(leastPatience, time.Duration(b.shortest)*time.Millisecond/8)
+	shed := overdue || crowded && now < b.floodEnds
+	if shed {
+		b.floodEnds = now.Add(floodMemory)
+	}
+	return shed
+}
