@@ -15,7 +15,7 @@ const (
 	pingAfter = time.Second
 )
 
-var dialer = &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon}
+var dialer = &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}
 
 // callTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
 func callTransport(trust *trust) *http.Transport {

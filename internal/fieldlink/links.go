@@ -86,7 +86,7 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 
 // connect returns when the connection has failed.
 func (l *Links) connect(ctx context.Context, server int, addr string) error {
-	dialer := net.Dialer{Timeout: dialTimeout, Control: socket.ResendSoon}
+	dialer := net.Dialer{Timeout: dialTimeout, Control: socket.ResendInCrowds.Control}
 	tcp, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return err

@@ -50,7 +50,7 @@ type Mesh struct {
 // Listen opens the mesh's port. Peers are dialled when there is something to send them.
 func Listen(c Config) (*Mesh, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := socket.Listen(ctx, c.Listen)
+	listener, err := socket.Listen(ctx, c.Listen, socket.ResendSoon)
 	if err != nil {
 		cancel()
 		return nil, fmt.Errorf("listen for peers: %w", err)

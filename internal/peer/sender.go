@@ -158,7 +158,7 @@ func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
 		return nil, errors.New("its address is unknown")
 	}
 	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(socket.ResendSoon(network, address, raw), socket.GiveUpWhenUnheard(raw, longestTrip))
+		return errors.Join(socket.ResendSoon.Control(network, address, raw), socket.GiveUpWhenUnheard(raw, longestTrip))
 	}}
 	if m.config.ClientTLS == nil {
 		return dialer.DialContext(ctx, "tcp", address)

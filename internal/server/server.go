@@ -108,22 +108,22 @@ func Run(stop context.Context, c Config) error {
 
 // listen opens the three ports, which close when ctx ends.
 func (s *server) listen(ctx context.Context, c *Config, guards security) (err error) {
-	open := func(flag, address string) (net.Listener, error) {
-		listener, err := socket.Listen(ctx, address)
+	open := func(flag, address string, resend socket.Resend) (net.Listener, error) {
+		listener, err := socket.Listen(ctx, address, resend)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", flag, err)
 		}
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
 		return listener, nil
 	}
-	if s.httpListener, err = open("--http", c.HTTP); err != nil {
+	if s.httpListener, err = open("--http", c.HTTP, socket.ResendSoon); err != nil {
 		return err
 	}
 	s.httpListener = netutil.LimitListener(s.httpListener, maxClientConnections)
 	if guards.clients != nil {
 		s.httpListener = tls.NewListener(s.httpListener, guards.clients)
 	}
-	if s.fieldListener, err = open("--field", c.Field); err != nil {
+	if s.fieldListener, err = open("--field", c.Field, socket.ResendInCrowds); err != nil {
 		return err
 	}
 	s.mesh, err = peer.Listen(peer.Config{

@@ -7,12 +7,23 @@ import (
 	"net"
 	"strings"
 	"syscall"
+	"time"
 )
 
-// Listen opens a TCP port that is ready for a burst of connections, which resend soon.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
+// Resend is the least time that TCP waits to resend a packet. Its own 200 ms is a whole deadline.
+type Resend time.Duration
+
+const (
+	// ResendSoon is the shortest that a kernel with 250 ticks a second accepts.
+	ResendSoon = Resend(8 * time.Millisecond)
+	// ResendInCrowds is for links that come in thousands. If they all resent at every brief delay, they would make it last.
+	ResendInCrowds = Resend(50 * time.Millisecond)
+)
+
+// Listen opens a TCP port that is ready for a burst of connections.
+func Listen(ctx context.Context, address string, resend Resend) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(reserveDescriptors(raw), ResendSoon(network, address, raw))
+		return errors.Join(reserveDescriptors(raw), resend.Control(network, address, raw))
 	}}
 	config.SetMultipathTCP(false) // Go's default for listeners, and such a socket refuses the option.
 	return config.Listen(ctx, "tcp", address)

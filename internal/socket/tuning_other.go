@@ -4,7 +4,7 @@ package socket
 
 import "syscall"
 
-// ResendSoon needs a Linux socket option.
-func ResendSoon(_, _ string, _ syscall.RawConn) error { return nil }
+// Control needs a Linux socket option.
+func (Resend) Control(_, _ string, _ syscall.RawConn) error { return nil }
 
 func reserveDescriptors(syscall.RawConn) error { return nil }
