@@ -19,18 +19,23 @@ type departure struct {
 	from   int64
 }
 
-// backlog is how long a new turn is away.
-func (e *Engine) backlog(now clock.Time) time.Duration {
+// lastTurn is the latest turn that has been given, or now.
+func (e *Engine) lastTurn(now clock.Time) clock.Time {
 	if len(e.departures) == 0 {
-		return 0
+		return now
 	}
-	return max(0, e.departures[len(e.departures)-1].at.Sub(now))
+	return max(now, e.departures[len(e.departures)-1].at)
+}
+
+// backlog is how long a new probe would wait.
+func (e *Engine) backlog(now clock.Time) time.Duration {
+	return max(e.lastTurn(now).Sub(now), e.throttle.timeFor(len(e.departures)))
 }
 
 // launch sends a plan's probes, or gives them turns.
 func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
 	gap := scaled(min(probeGap, time.Duration(e.pending)*gapPerQuery), 1+2*e.load.strain())
-	turn := now.Add(e.backlog(now))
+	turn := e.lastTurn(now)
 	launched := 0
 	for batch := range slices.Chunk(chosen, fetchBatch) {
 		for _, c := range batch {
@@ -47,10 +52,10 @@ func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
 	}
 }
 
-// depart sends the probes whose turn has come, apart from any that a report or a snapshot has made needless.
+// depart sends the probes whose turn has come, as far as the throttle allows, apart from any that a report or a snapshot has made needless.
 func (e *Engine) depart(now clock.Time) {
-	due := 0
-	for due < len(e.departures) && e.departures[due].at <= now {
+	due, allowed := 0, min(len(e.departures), e.throttle.room(now))
+	for due < allowed && e.departures[due].at <= now {
 		due++
 	}
 	for batch := range slices.Chunk(e.departures[:due], fetchBatch) {
@@ -58,7 +63,7 @@ func (e *Engine) depart(now clock.Time) {
 			e.fetchContact(p.sensor)
 		}
 		for _, p := range batch {
-			if last := &e.probes[p.sensor]; last.inFlight && last.sentAt == p.at {
+			if e.probes[p.sensor].waiting {
 				e.sendProbe(now, p)
 			}
 		}

@@ -13,17 +13,24 @@ func (s *site) obey(probes map[int32]int) {
 	orders := s.orders
 	s.orders = nil
 	for _, o := range orders {
-		station := s.Grid.stations[o.Station]
-		f := s.frame(int(station))
 		for _, c := range o.Commands {
-			sensor := station*perStation + int32(c.Sensor)
-			probes[sensor]++
-			f.Reports = append(f.Reports, wire.Report{Sensor: c.Sensor, Seq: s.store.Sensors[sensor].Seq + 1, Values: s.values[sensor : sensor+1]})
+			probes[s.Grid.stations[o.Station]*perStation+int32(c.Sensor)]++
 		}
-		if len(f.Reports) > 0 || o.VouchNow {
+		if f := s.replyTo(o); len(f.Reports) > 0 || o.VouchNow {
 			s.hear(f)
 		}
 	}
+}
+
+// replyTo is the frame that answers an order's probes.
+func (s *site) replyTo(o wire.Order) wire.Frame {
+	station := s.Grid.stations[o.Station]
+	f := s.frame(int(station))
+	for _, c := range o.Commands {
+		sensor := station*perStation + int32(c.Sensor)
+		f.Reports = append(f.Reports, wire.Report{Sensor: c.Sensor, Seq: s.store.Sensors[sensor].Seq + 1, Values: s.values[sensor : sensor+1]})
+	}
+	return f
 }
 
 func TestAPlanTooLargeForOnePassIsSpreadOutAndProbesEachSensorOnce(t *testing.T) {

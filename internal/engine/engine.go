@@ -97,6 +97,7 @@ type Engine struct {
 	totals                 Totals
 
 	departures []departure
+	throttle   throttle
 
 	readings   []reading
 	due        []*round
@@ -115,7 +116,7 @@ func New(now clock.Time, config Config) *Engine {
 		allowances: newAllowances(now), syncDue: now.Add(firstSync),
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
-	e.shards = newShards(e.allowances)
+	e.shards, e.throttle = newShards(e.allowances), newThrottle(now, len(e.probes))
 	e.policy, e.unsynced = config.Policy(e.store), len(e.links)
 	for i := range e.links {
 		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, hopedUntil: -clock.Never, leaseUntil: -clock.Never}
@@ -150,6 +151,7 @@ func (e *Engine) Tick(now clock.Time) {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
+	e.throttle.adjust(now)
 	e.depart(now)
 	if e.load.stint > slice {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.

@@ -8,16 +8,21 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// unknownStation stands for one that the inventory does not name.
-const unknownStation = -1
+const (
+	// unknownStation stands for one that the inventory does not name.
+	unknownStation = -1
+	// A delay is put down to a slower path, and no longer to queues, once it has lasted slowerPath times its own length.
+	slowerPath = 200
+)
 
 // link is the leader's conversation with one station.
 type link struct {
 	// session is zero until the station's first snapshot.
 	session, seq uint64
 	route        Route
-	roundTrip    time.Duration
-	timedAt      clock.Time
+	// quickest is about the shortest round trip of late, and so what one takes without queues.
+	roundTrip, quickest time.Duration
+	timedAt             clock.Time
 	// owedSince is when the station was first asked for a reply that has not come, and replyDue is when that
 	// reply is overdue. Both are Never if it owes none.
 	owedSince, replyDue, solicitedAt clock.Time
@@ -30,10 +35,15 @@ type link struct {
 	order int32
 }
 
-// time learns a round trip. One slow trip may be a stray, but one quick trip proves that the link can be quick.
-func (l *link) time(now clock.Time, trip time.Duration) {
+// time learns a round trip, and returns how much of it was spent in queues.
+// One slow trip may be a stray, but one quick trip proves that the link can be quick.
+func (l *link) time(now clock.Time, trip time.Duration) (queued time.Duration) {
+	if l.quickest = min(trip, l.quickest+now.Sub(l.timedAt)/slowerPath); l.session == 0 {
+		l.quickest = trip
+	}
 	l.timedAt, l.roundTrip = now, min(l.roundTrip, 4*trip+slack)
 	l.roundTrip += (min(trip, 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
+	return trip - l.quickest
 }
 
 // admit reports whether a frame is the station's next. If not, it may return an order that will put that right.
@@ -73,8 +83,8 @@ func (e *Engine) apply(now clock.Time, a *arrival) {
 	a.first = l.session == 0
 	e.revisions[station]++
 
+	a.queued = l.time(now, max(0, a.arrived.Sub(f.Echo)-f.Held))
 	l.session, l.seq, l.route = a.session, f.Seq, a.from
-	l.time(now, max(0, a.arrived.Sub(f.Echo)-f.Held))
 	l.owedSince, l.replyDue = clock.Never, clock.Never
 	if f.Snapshot {
 		clear(e.probes[own.First:own.End])
@@ -100,8 +110,8 @@ func (e *Engine) answer(now clock.Time, a *arrival) {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	}
 	e.totals.frame(a.Frame, a.vouchCost)
-	if a.first {
-		e.unsynced, e.syncDue = e.unsynced-1, now.Add(syncGap)
+	if e.throttle.timed(a.queued); a.first {
+		e.synced(now)
 	}
 	order := e.orderFor(a.station)
 	order.Ack = a.Seq

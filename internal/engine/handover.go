@@ -55,9 +55,10 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	}
 	e.store.Inherit(notBefore, arrived, station, &d.Evidence)
 	e.revisions[station]++
-	e.unsynced, e.syncDue = e.unsynced-1, arrived.Add(syncGap)
+	e.synced(arrived)
 	l := &e.links[station]
 	l.session, l.seq, l.route, l.roundTrip, l.timedAt = d.Session, d.Seq, d.Route, d.RoundTrip, arrived
+	l.quickest = d.RoundTrip
 	if l.owedSince, l.replyDue = clock.Never, clock.Never; d.OwedFor > 0 {
 		l.owedSince, l.replyDue = arrived.Add(-d.OwedFor), arrived
 	}

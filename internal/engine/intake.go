@@ -3,6 +3,7 @@ package engine
 import (
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
@@ -32,6 +33,7 @@ type arrival struct {
 	remedy          *wire.Order
 	accepted, first bool
 	vouchCost       float64
+	queued          time.Duration
 	brokeRate       []int32
 }
 

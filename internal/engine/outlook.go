@@ -151,7 +151,7 @@ func (s *setting) silent(since clock.Time) outlook {
 
 // probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.
 func (s *setting) probeDue(state *evidence.Sensor, last *probe) clock.Time {
-	return last.sentAt.Add(max(scaled(s.roundTrip(state, s.bank.Station), overdueTrip)+slack, s.deadline/3))
+	return last.leaves(s.now).Add(max(scaled(s.roundTrip(state, s.bank.Station), overdueTrip)+s.grace(), s.deadline/3))
 }
 
 func (s *setting) awaitingProbe(state *evidence.Sensor, last *probe, retry clock.Time) outlook {
@@ -166,7 +166,7 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, last *probe, retry clock
 		o.changes = last.sentAt.Add(-s.deadline)
 		return o
 	case lucky > s.deadline:
-		return s.slow(last.sentAt.Add(lucky), due)
+		return s.slow(last.leaves(s.now).Add(lucky), due)
 	default:
 		return outlook{prospect: probing, changes: min(due, l.replyDue)}
 	}

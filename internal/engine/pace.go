@@ -13,6 +13,8 @@ const (
 	loadMemory = 100 * time.Millisecond
 	// syncGap is the longest pause in the snapshots with which stations greet a new engine, and firstSync the longest wait for the first.
 	syncGap, firstSync = 30 * time.Millisecond, 200 * time.Millisecond
+	// Snapshots count as pouring in while all would have come within slowestSync.
+	slowestSync = 3 * time.Second
 )
 
 // load is how hard the engine's goroutine has lately worked. It stays at nothing in virtual time.
@@ -45,6 +47,12 @@ func (e *Engine) Worked(idle, busy time.Duration, behind bool) {
 func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 	longest := min(l.deadline/12, longestYield)
 	return min(selfRest*work+scaled(longest, e.load.strain()), longest)
+}
+
+// synced notes a station's first snapshot.
+func (e *Engine) synced(now clock.Time) {
+	e.unsynced--
+	e.syncDue = min(now.Add(syncGap), max(now, e.syncDue).Add(slowestSync/time.Duration(len(e.links))))
 }
 
 // syncing reports whether stations are still greeting this engine. A round would be tallied in vain, and delay them.

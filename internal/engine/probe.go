@@ -19,11 +19,18 @@ const (
 
 // probe is the latest probe of one sensor. It is free to every query whose instant it covers, and no query can cancel it.
 type probe struct {
-	// sentAt is in the future while the probe waits for its turn.
-	sentAt   clock.Time
-	through  int64
-	sent     bool
-	inFlight bool
+	// While a probe is waiting, sentAt is the earliest that it may leave.
+	sentAt                  clock.Time
+	through                 int64
+	sent, inFlight, waiting bool
+}
+
+// leaves is when the probe left, or the earliest that it still can.
+func (p *probe) leaves(now clock.Time) clock.Time {
+	if p.waiting {
+		return max(now, p.sentAt)
+	}
+	return p.sentAt
 }
 
 // covers reports whether the probe's reply speaks about an instant.
@@ -42,7 +49,7 @@ func (p *probe) join(q *probe) {
 
 func (p *probe) answeredBy(now clock.Time, r *wire.Report) {
 	if p.inFlight && r.Sample >= p.through {
-		p.inFlight, p.through, p.sentAt = false, r.Sample, min(p.sentAt, now)
+		p.inFlight, p.waiting, p.through, p.sentAt = false, false, r.Sample, min(p.sentAt, now)
 	}
 }
 
@@ -62,19 +69,29 @@ func (e *Engine) probe(now, instant, leaves clock.Time, sensor int32) {
 	if last := &e.probes[sensor]; current.Doubt < smallDoubt || last.sent && last.through >= through {
 		through = current.Last
 	}
-	e.probes[sensor] = probe{sentAt: leaves, through: through, sent: true, inFlight: true}
+	atOnce, queued := leaves <= now && e.throttle.allows(now), e.probes[sensor].waiting
+	switch {
+	case atOnce:
+	case queued: // The throttle has held it past an earlier sample. It keeps its place.
+		leaves = e.probes[sensor].leaves(now)
+	default:
+		leaves = max(leaves, e.lastTurn(now))
+	}
+	e.probes[sensor] = probe{sentAt: leaves, through: through, sent: true, inFlight: true, waiting: true}
 	e.newestProbes[bank].join(&e.probes[sensor])
 	e.revisions[station]++
-	if p := (departure{sensor, leaves, e.store.View(bank, instant).First}); leaves > now {
-		e.departures = append(e.departures, p)
-	} else {
+	if p := (departure{sensor, leaves, e.store.View(bank, instant).First}); atOnce {
 		e.sendProbe(now, p)
+	} else if !queued {
+		e.departures = append(e.departures, p)
 	}
 }
 
 func (e *Engine) sendProbe(now clock.Time, p departure) {
 	sensor := p.sensor
 	station := e.store.Banks[e.store.Sensors[sensor].Bank].Station
+	e.probes[sensor].sentAt, e.probes[sensor].waiting = now, false
+	e.throttle.spend(now)
 	order := e.orderFor(station)
 	order.Commands = append(order.Commands, wire.Command{
 		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),
@@ -94,7 +111,7 @@ func (e *Engine) renew(now clock.Time, sensor int32) {
 	if knownSilent || state.OutOfService || now >= e.links[bank.Station].replyDue {
 		return
 	}
-	if !last.sent || now.Sub(last.sentAt) > probeBackoff+scaled(e.roundTrip(state, bank.Station), overdueTrip) {
+	if !last.sent || now.Sub(last.leaves(now)) > probeBackoff+scaled(e.roundTrip(state, bank.Station), overdueTrip) {
 		e.probe(now, now, now, sensor)
 	}
 }

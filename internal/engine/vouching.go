@@ -59,10 +59,10 @@ func patienceFor(deadline time.Duration) time.Duration {
 func (e *Engine) vouchDue(now clock.Time, bank *evidence.Bank, view *evidence.View, deadline time.Duration) (due clock.Time, coming bool) {
 	l := &e.links[bank.Station]
 	asked := l.solicitedAt >= view.Began.Add(-view.Doubt)
-	if due = view.Began.Add(l.patience + l.roundTrip + slack); l.replyDue != clock.Never {
+	if due = view.Began.Add(l.patience + l.roundTrip + e.grace()); l.replyDue != clock.Never {
 		due, asked = l.replyDue, true
 	} else if asked {
-		due = max(due, l.solicitedAt.Add(l.roundTrip+slack))
+		due = max(due, l.solicitedAt.Add(l.roundTrip+e.grace()))
 	}
 	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
 	if patience := patienceFor(deadline); patience < l.patience {
@@ -82,7 +82,7 @@ func (e *Engine) solicit(now clock.Time, r *round, p *part) {
 	e.totals.StationCost++
 	e.revisions[p.station]++
 	l.patience = min(l.patience, patience)
-	due := max(now, e.store.View(p.bank, r.instant).Began.Add(l.patience)).Add(2*l.roundTrip + slack)
+	due := max(now, e.store.View(p.bank, r.instant).Began.Add(l.patience)).Add(2*l.roundTrip + e.grace())
 	if l.owedSince == clock.Never {
 		l.owedSince = now
 	} else if now.Sub(l.solicitedAt) > 2*solicitGap {

@@ -1,0 +1,90 @@
+package engine
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// The network is congested if most round trips of one throttleStep took queueLimit longer than their links need.
+	throttleStep, queueLimit = 25 * time.Millisecond, 15 * time.Millisecond
+	// Rates are in probes a second for each sensor of the site. A site counts as at least leastSite sensors.
+	firstRate, leastRate, leastSite = 0.4, 0.1, 50_000
+	// In one step the rate may fall to slowDown times itself, or rise by speedUp, to at most headroom times what is used.
+	slowDown, speedUp, headroom = 0.8, 1.08, 1.5
+	// overdraft is how far ahead of the rate the probes that leave at once may get, and catchUp how far behind the others.
+	overdraft, catchUp = 20 * time.Millisecond, 40 * time.Millisecond
+)
+
+// throttle keeps probes from filling the leader's network, which heartbeats, vouches and replies share.
+// Probes that came back late would only be made up for with more.
+type throttle struct {
+	// rate is the probes allowed in a second, least its floor, and used those lately sent.
+	rate, least, used float64
+	// free is when the probes sent so far would all have left at that rate.
+	free      clock.Time
+	congested bool
+	// delay is the time that a round trip has lately spent in queues, while they last.
+	delay time.Duration
+
+	// The rest is counted since the step began.
+	began               clock.Time
+	sent, trips, slowed int
+	queued              time.Duration
+}
+
+func newThrottle(now clock.Time, sensors int) throttle {
+	size := float64(max(sensors, leastSite))
+	return throttle{rate: firstRate * size, least: leastRate * size, free: now, began: now}
+}
+
+// allows reports whether a probe may leave at once.
+func (t *throttle) allows(now clock.Time) bool { return t.free <= now.Add(overdraft) }
+
+// room is how many of the probes that wait may leave now.
+func (t *throttle) room(now clock.Time) int {
+	return int(min(now.Sub(t.free), catchUp).Seconds() * t.rate)
+}
+
+func (t *throttle) timeFor(probes int) time.Duration {
+	return scaled(time.Second, float64(probes)/t.rate)
+}
+
+func (t *throttle) spend(now clock.Time) {
+	t.free = max(t.free, now.Add(-catchUp)).Add(t.timeFor(1))
+	t.sent++
+}
+
+// timed takes the time that one round trip spent in queues.
+func (t *throttle) timed(queued time.Duration) {
+	t.queued += min(queued, time.Second)
+	if t.trips++; queued > queueLimit {
+		t.slowed++
+	}
+}
+
+func (t *throttle) adjust(now clock.Time) {
+	span := now.Sub(t.began)
+	if span < throttleStep {
+		return
+	}
+	t.used += (float64(t.sent)/span.Seconds() - t.used) / 4
+	t.delay = t.delay * 3 / 4
+	if t.congested = 2*t.slowed > t.trips; t.congested {
+		t.delay = max(t.delay, t.queued/time.Duration(t.trips))
+	}
+	switch {
+	case !t.congested:
+		t.rate = max(t.rate, min(speedUp*t.rate, headroom*t.used))
+	case t.used > t.least: // Otherwise the probes are not to blame.
+		t.rate = max(t.least, min(slowDown*t.rate, t.used))
+	}
+	t.began, t.sent, t.trips, t.slowed, t.queued = now, 0, 0, 0, 0
+}
+
+// grace is how late a reply from the field may be before it is asked for again, or made up for.
+func (e *Engine) grace() time.Duration { return slack + 2*e.throttle.delay }
+
+// Congested reports whether the field's messages are standing in queues.
+func (e *Engine) Congested() bool { return e.throttle.congested }
