@@ -108,7 +108,7 @@ func (l *leadership) tick(now clock.Time) {
 		l.unsureUntil = 0
 		l.release()
 	}
-	l.greetAbsent(now)
+	l.call(now)
 	l.engine.Tick(now)
 }
 
