@@ -2,6 +2,7 @@ package station
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -35,10 +36,8 @@ type Config struct {
 }
 
 const (
-	// firstSeek asks the present server. By the next seek an election would be over, whose winner greets the host unasked.
-	firstSeek = 160 * time.Millisecond
-	// All the other servers are tried after nextSeek, and then one at a time, lastSeek apart.
-	nextSeek = 80 * time.Millisecond
+	// A host that runs out of patience asks its own server, and if that brings no reply all the others.
+	// From then on it asks one at a time, lastSeek apart.
 	lastSeek = 800 * time.Millisecond
 	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
 	idleSeek = 3 * time.Second
@@ -61,7 +60,7 @@ type Host struct {
 	// ungreeted is set while a station that has just started waits for a session of its own.
 	ungreeted bool
 	seekAt    clock.Time
-	seekGap   time.Duration
+	waits     waits
 	seeks     int
 	heardAt   clock.Time
 	// A host that is moving, because it was summoned, is silent until seekAt.
@@ -73,7 +72,7 @@ func NewHost(config Config) *Host {
 	h := &Host{
 		Config: config, byName: make(map[string]int, len(config.Stations)),
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
-		ungreeted: true, seekAt: clock.Never, seekGap: firstSeek,
+		ungreeted: true, seekAt: clock.Never, waits: newWaits(len(config.Stations)),
 	}
 	for i, name := range config.Stations {
 		h.stations, h.due = append(h.stations, newStation(name)), append(h.due, clock.Never)
@@ -132,18 +131,25 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 		return
 	case down.Session > h.session:
 		h.session, h.key, h.ungreeted = down.Session, down.Key, false
+		h.waits.slowest = max(h.waits.slowest, unknownWait) // The leader is busy with every host.
 		h.startOver(now, server, down)
 	case server != h.server && h.seeks > 0:
 		h.startOver(now, server, down)
 	}
-	if server == h.server && !h.ungreeted && !h.moving {
-		h.seekAt, h.seekGap, h.seeks, h.heardAt = clock.Never, firstSeek, 0, now
+	if server == h.server && !h.ungreeted && !h.moving && answers(down) {
+		h.seekAt, h.seeks, h.heardAt = clock.Never, 0, now
+		h.waits.end(now, len(down.Orders) > 0)
 	}
 	for i := range down.Orders {
 		if index, ok := h.byName[down.Orders[i].Station]; ok && h.stations[index].incarnation != 0 {
 			h.order(now, index, down, &down.Orders[i])
 		}
 	}
+}
+
+// answers reports whether a message shows that the host is heard. Probes may still come when nothing gets back.
+func answers(down *wire.Down) bool {
+	return len(down.Orders) == 0 || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Resync || o.Roster != nil })
 }
 
 // startOver has every station send a snapshot by this server, since frames and orders may have been lost.
@@ -200,6 +206,7 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	}
 	if len(frames) > 0 {
 		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: frames})
+		h.waits.begin(now)
 	}
 	if now >= h.seekAt {
 		h.seek(now)
@@ -243,16 +250,16 @@ func (h *Host) seek(now clock.Time) {
 		h.sendSeek((h.server + h.seeks) % h.Servers)
 		h.seeks++
 	}
-	if !h.ungreeted {
-		h.seekGap = nextSeek
-	}
-	if h.seeks > h.Servers {
-		h.seekGap = lastSeek
-	}
 	h.seekLater(now)
 }
 
 // seekLater adds jitter, so that hosts which lost a server together do not return together.
 func (h *Host) seekLater(now clock.Time) {
-	h.seekAt = now.Add(h.seekGap + time.Duration(h.random.Int64N(int64(h.seekGap/4))))
+	gap := h.waits.patience()
+	if h.seeks > h.Servers {
+		gap = lastSeek
+	} else if h.seeks > 0 && !h.ungreeted {
+		gap = h.waits.reply()
+	}
+	h.seekAt = now.Add(gap + time.Duration(h.random.Int64N(int64(gap/4))))
 }

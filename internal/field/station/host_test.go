@@ -133,3 +133,26 @@ func TestLapseIsToldWhileTheVouchStillWaitsForAnotherSensor(t *testing.T) {
 		t.Errorf("the first frame is %+v", f)
 	}
 }
+
+// converse has the station report every 100 ms, with each frame acknowledged after the given time.
+func (y *yard) converse(lasting, ackAfter time.Duration) (seeks int) {
+	y.sent, y.servers = nil, nil
+	for end := y.now.Add(lasting); y.now < end; y.pass(100 * time.Millisecond) {
+		y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Values: []float64{1}})
+		y.pass(ackAfter)
+		y.order(wire.Order{Ack: y.stations[0].sent})
+	}
+	return len(slices.DeleteFunc(y.sent, func(up *wire.Up) bool { return !up.Seek }))
+}
+
+func TestHostLearnsNotToSeekOnASlowLinkAndForgetsOnceItIsQuick(t *testing.T) {
+	y := newYard()
+	y.converse(3*time.Second, 600*time.Millisecond)
+	if seeks := y.converse(20*time.Second, 600*time.Millisecond); seeks > 0 {
+		t.Errorf("%d seeks on a link that had been as slow before", seeks)
+	}
+	y.converse(30*time.Second, 2*time.Millisecond)
+	if seeks := y.converse(time.Millisecond, 350*time.Millisecond); seeks < 3 {
+		t.Errorf("%d seeks in a long silence of a quick link", seeks)
+	}
+}
