@@ -30,7 +30,7 @@ type group struct {
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
 	plans   int
-	// holdUntil is how long to wait for this round's probes before planning again.
+	// holdUntil is how long to wait for the evidence on its way before planning again.
 	holdUntil clock.Time
 }
 

@@ -116,7 +116,7 @@ func (e *Engine) attend(now clock.Time, r *round) {
 func (e *Engine) takeIn(now clock.Time, r *round) {
 	for i := 0; i < len(r.groups) && r.readAt != now; i++ {
 		g := &r.groups[i]
-		r.changed = e.readOpen(now, r, g) || r.changed || g.planned == 0 && g.plans > 0 && now >= g.holdUntil && g.holdUntil > r.instant
+		r.changed = e.readOpen(now, r, g) || r.changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant
 	}
 	r.readAt = now
 }

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/plan"
 	"halden.example/bracket/internal/interval"
 )
 
@@ -58,7 +59,7 @@ func (r *round) strictest(g *group, batches int) (strictest *waiter, target floa
 }
 
 func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
-	batchTime := scaled(g.slowest, tailTrip) + slack
+	batchTime := batchTimeOf(g.slowest)
 	batches := max(1, min(int(r.replyBy.Sub(now)/batchTime)-1, maxBatches-g.plans))
 	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
 		return false
@@ -70,6 +71,10 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			return false
 		}
 		chosen, partial := e.choose(now, r, g, target-e.spare(r, payer, target), batches)
+		if until := e.putOffUntil(r, g, chosen); now < until {
+			g.planned, g.holdUntil = 0, until
+			return false
+		}
 		cost, dearest := costOf(chosen), 0.0
 		if !payer.account.spend(cost) {
 			payer.overdrawn, r.unsent = true, true
@@ -93,6 +98,23 @@ func (e *Engine) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		return true
 	}
 }
+
+// putOffUntil is how long probes for a count or a sum that has blockers can wait for the evidence on its way. As a fault
+// spreads, that brings more blockers, and all that was spent to make up for the first ones would be wasted.
+func (e *Engine) putOffUntil(r *round, g *group, chosen []plan.Candidate) clock.Time {
+	if g.total.atLimits == 0 || g.total.coming == 0 || len(chosen) == 0 {
+		return r.instant
+	}
+	slowest := g.slowest
+	for _, c := range chosen {
+		state := &e.store.Sensors[c.Sensor]
+		slowest = max(slowest, e.roundTrip(state, e.store.Banks[state.Bank].Station))
+	}
+	return r.replyBy.Add(-2 * batchTimeOf(slowest))
+}
+
+// batchTimeOf is how long to allow for a batch of probes.
+func batchTimeOf(slowest time.Duration) time.Duration { return scaled(slowest, tailTrip) + slack }
 
 // spare is how much narrower than needed a busy engine makes a large count that recurs. Its next rounds would each
 // want a few more probes anyway, and every plan is a pass over all its unsettled sensors.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 // wandering is 120 meters in ten stations, each of which moves by about 0.2 a second.
@@ -74,5 +75,22 @@ func TestEndlessAccuracyDoesNotSpoilThePromisesOfOthers(t *testing.T) {
 	}
 	if loose, endless := cost(100), cost(1e308); endless > 1.1*loose {
 		t.Errorf("the sum cost %g after a loose question, and %g after an endless one", loose, endless)
+	}
+}
+
+func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *testing.T) {
+	s := wandering(t)
+	ask := func() *api.Reply {
+		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000})
+	}
+	for ; s.Now() < 20*time.Second; s.wait(0.1) {
+		ask()
+	}
+	// The first is known to be silent by the time that the second misses a signal, which holds up its station's vouch.
+	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}, At: 20500 * time.Millisecond, For: time.Minute})
+	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m60"}, At: 22500 * time.Millisecond, For: time.Minute})
+	s.RunUntil(23050 * time.Millisecond)
+	if reply := ask(); reply.Status != api.Refusal || len(reply.Blockers) != 2 || reply.Probed > 0 {
+		t.Errorf("got %s with blockers %v, after %d probes", reply.Status, reply.Blockers, reply.Probed)
 	}
 }
