@@ -64,3 +64,6 @@ All six runs were valid.
   none, one pause raised the timeout to 5.6 s. A server that wakes now ignores the pings that waited for it.
 - At round trips of 1 s, two founders kept spoiling each other's attempts. The second heard that the first was no longer free just before
   its invitation came. Invitations now go first, and the wait for missing servers grows with the trip.
+
+One of 4,000 chaos seeds (3185) then failed through a fault of the test. A slow disk held a requested removal up until after the test
+had looked for servers to readmit. The test now also demands that such changes end, within the same 10 s.

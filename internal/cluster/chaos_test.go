@@ -195,11 +195,13 @@ func (c *chaos) heal() {
 		h.start()
 		h.resume()
 	}
-	c.expect("a leader", 10*time.Second, func() bool {
+	// A removal that a slow disk has held up must be through, or its server would not be readmitted below.
+	c.expect("a leader with no change of servers in hand", 10*time.Second, func() bool {
 		leader := c.leader()
-		return leader != nil && leader.answered > 20
+		return leader != nil && leader.answered > 20 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing
 	})
-	for try := 0; try < 10 && !c.until(time.Second, c.settled); try++ {
+	whole := func() bool { return c.settled() && len(c.leader().member.seat.roster) == len(c.hosts) }
+	for try := 0; try < 10 && !c.until(time.Second, whole); try++ {
 		for _, h := range c.hosts {
 			if h.following == 0 {
 				c.readmit(h)
