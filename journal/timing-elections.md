@@ -64,6 +64,8 @@ All six runs were valid.
   none, one pause raised the timeout to 5.6 s. A server that wakes now ignores the pings that waited for it.
 - At round trips of 1 s, two founders kept spoiling each other's attempts. The second heard that the first was no longer free just before
   its invitation came. Invitations now go first, and the wait for missing servers grows with the trip.
+- I put Raft's own check of the quorum off to 6 s, believing that the member's asked the same. But it left out the old seats, which count while
+  a vote moves. A leader stuck there held on for up to 12 s, and about 1 in 700 seeds of the whole system's simulation showed it.
 
 One of 4,000 chaos seeds (3185) then failed through a fault of the test. A slow disk held a requested removal up until after the test
 had looked for servers to readmit. The test now also demands that such changes end, within the same 10 s.

@@ -53,7 +53,7 @@ func (m *Member) touchLeader() {
 func (m *Member) watchLeader() {
 	m.observeRaft()
 	switch s := m.seat; {
-	case m.lead != nil && m.now.Sub(m.lead.since) >= m.timeout() && !m.hasQuorum(s.roster):
+	case m.lead != nil && m.now.Sub(m.lead.since) >= m.timeout() && !m.hasQuorum():
 		m.resign()
 	case m.lead != nil:
 		m.touchLeader()
@@ -73,18 +73,20 @@ func (m *Member) mayCampaign() bool {
 	return !m.draining && m.now >= m.seat.campaignAt.Add(time.Duration(rank)*m.slack())
 }
 
-// hasQuorum reports whether the leader hears a majority of a roster's voters.
-func (m *Member) hasQuorum(r roster) bool {
-	voters, heard := 0, 0
-	for _, p := range r {
-		if p.Voter != 0 {
-			voters++
-			if m.reachable(p.Voter) {
-				heard++
-			}
+// hasQuorum asks what Raft's own check would. While a vote moves between seats, the seats as they were count too.
+func (m *Member) hasQuorum() bool {
+	s := m.seat
+	return m.hearsMajority(s.conf.GetVoters()) && (!s.joint() || m.hearsMajority(s.conf.GetVotersOutgoing()))
+}
+
+func (m *Member) hearsMajority(seats []uint64) bool {
+	heard := 0
+	for _, id := range seats {
+		if m.reachable(id) {
+			heard++
 		}
 	}
-	return isMajority(heard, voters)
+	return isMajority(heard, len(seats))
 }
 
 // resign runs Raft's clock on until its own check fails, which would otherwise take far longer.

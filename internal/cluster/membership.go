@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -43,7 +44,8 @@ func (m *Member) RemoveServer(server int, done func(error)) {
 		}
 		r = maps.Clone(r)
 		delete(r, server)
-		if !m.hasQuorum(r) {
+		left := slices.DeleteFunc(slices.Clone(m.seat.conf.GetVoters()), func(id uint64) bool { return id == p.Voter })
+		if !m.hearsMajority(left) {
 			return nil, nil, errors.New("the servers that would be left have no working majority")
 		}
 		if server == m.config.Self {

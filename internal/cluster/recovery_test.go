@@ -156,3 +156,17 @@ func TestLogStaysShort(t *testing.T) {
 		w.fail("a log has kept too many of 5,000 entries")
 	}
 }
+
+// While a vote moves to a restarted server's new seat, a quorum also needs a majority of the seats as they were.
+func TestLeaderResignsWhenAVoteIsStuckOnItsWay(t *testing.T) {
+	w := settledWorld(t, 1, 3)
+	leader, restarted := w.leader(), w.follower()
+	third := w.hosts[restarted.server%len(w.hosts)]
+	restarted.kill()
+	restarted.start()
+	w.expect("a vote on its way", time.Second, leader.member.seat.joint)
+	third.kill()
+	third.start()
+	w.expect("a resignation", 200*ms, func() bool { return leader.epoch == 0 })
+	w.settle(time.Second)
+}

@@ -100,7 +100,7 @@ func (m *Member) onRaft(from int, body []byte) {
 		s.step(msg)
 	}
 	m.observeRaft()
-	if m.lead != nil {
+	if m.lead != nil && (msg.GetType() == raftpb.MsgHeartbeatResp || msg.GetType() == raftpb.MsgAppResp) {
 		m.lead.follower(msg.GetFrom()).heardAt = m.now
 	} else if m.seat == s && msg.GetFrom() == s.leader {
 		m.touchLeader()
