@@ -95,13 +95,27 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 	roundTrip(t, hub, events, links, 7)
 }
 
-func TestNewerVersionIsRefusedByName(t *testing.T) {
-	ours, theirs := net.Pipe()
-	go func() { _, _ = io.Copy(io.Discard, theirs) }()
-	go func() { _, _ = io.WriteString(theirs, magic+"\x09") }()
-	defer func() { _ = theirs.Close() }()
-	if err := greet(t.Context(), ours); err == nil || !strings.Contains(err.Error(), "version 9") {
-		t.Fatalf("got %v", err)
+func TestServerSpeaksAnOlderVersionAndAnyOtherMismatchIsRefusedByName(t *testing.T) {
+	for name, c := range map[string]struct {
+		exchange      func(net.Conn) error
+		theirs, sends byte
+		refusal       string
+	}{
+		"an older caller": {asServer, 1, 1, ""},
+		"a newer caller":  {asServer, 9, version, "version 9"},
+		"an older server": {asCaller, 1, version, "version 1"},
+	} {
+		ours, theirs := net.Pipe()
+		sent := make(chan []byte)
+		go func() { data, _ := io.ReadAll(theirs); sent <- data }()
+		go func() { _, _ = theirs.Write(append([]byte(magic), c.theirs)) }()
+		if err := greet(t.Context(), ours, c.exchange); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		_ = ours.Close()
+		if got := string(<-sent); got != magic+string(c.sends) {
+			t.Errorf("%s was sent %q", name, got)
+		}
 	}
 }
 

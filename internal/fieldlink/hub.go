@@ -124,12 +124,12 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (net.Conn, Allow, erro
 		return nil, nil, err
 	}
 	if h.guard == nil {
-		return socket, func([]wire.Frame) error { return nil }, greet(ctx, socket)
+		return socket, func([]wire.Frame) error { return nil }, greet(ctx, socket, asServer)
 	}
 	patient := takeTurns(socket, h.turns)
 	defer patient.finish()
 	secured := tls.Server(patient, h.guard.TLS)
-	if err := greet(ctx, secured); err != nil {
+	if err := greet(ctx, secured, asServer); err != nil {
 		return nil, nil, err
 	}
 	allow := h.guard.Rights(secured.ConnectionState())

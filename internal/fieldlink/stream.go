@@ -1,13 +1,14 @@
 // Package fieldlink carries wire.Up and wire.Down between field processes and servers, over TCP or mutual TLS.
 //
-// Each side first sends the preamble: "BRKF" and one byte of version. Every message after it is a
-// big-endian 32-bit length and that many bytes of MessagePack. Messages may be lost, but never reordered.
+// The caller sends the preamble, "BRKF" and one byte of version, and the server answers with one. Every message
+// after that is a big-endian 32-bit length and that many bytes of MessagePack. Messages may be lost, but never reordered.
 // There are no keep-alive messages, because every exchange on a station's link has a cost.
 package fieldlink
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,8 +25,9 @@ import (
 )
 
 const (
-	magic   = "BRKF"
-	version = 1
+	magic = "BRKF"
+	// Version 2 added patterns to promises. A server speaks every version from oldestVersion on.
+	oldestVersion, version = 1, 2
 
 	// maxMessage leaves room for the snapshots or rosters of several hundred thousand sensors.
 	maxMessage = 64 << 20
@@ -85,26 +87,54 @@ func giveUpWhenUnheard(conn net.Conn) error {
 	return socket.GiveUpWhenUnheard(raw, unheardLimit)
 }
 
-// greet exchanges preambles. On a TLS connection it also completes the handshake.
-func greet(ctx context.Context, conn net.Conn) error {
+// greet runs one side's exchange of preambles. On a TLS connection that also completes the handshake.
+func greet(ctx context.Context, conn net.Conn, exchange func(net.Conn) error) error {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := conn.SetDeadline(time.Now().Add(greetTimeout)); err != nil {
 		return err
 	}
+	if err := exchange(conn); err != nil {
+		return err
+	}
+	return conn.SetDeadline(time.Time{})
+}
+
+func asCaller(conn net.Conn) error {
 	if _, err := conn.Write(append([]byte(magic), version)); err != nil {
 		return err
 	}
-	var theirs [len(magic) + 1]byte
-	if _, err := io.ReadFull(conn, theirs[:]); err != nil {
+	theirs, err := readPreamble(conn)
+	if err != nil {
 		return err
 	}
-	if string(theirs[:len(magic)]) != magic {
-		return errors.New("the other side is not a Bracket field link, or only one side uses TLS")
+	return agree(theirs, version)
+}
+
+// asServer answers in the caller's version if it can, since servers are upgraded first.
+// It answers a caller that it refuses too, so that both can say why.
+func asServer(conn net.Conn) error {
+	theirs, err := readPreamble(conn)
+	ours := min(max(theirs, oldestVersion), version)
+	_, errWrite := conn.Write(append([]byte(magic), ours))
+	return cmp.Or(err, agree(theirs, ours), errWrite)
+}
+
+func readPreamble(conn net.Conn) (theirs byte, err error) {
+	var preamble [len(magic) + 1]byte
+	if _, err := io.ReadFull(conn, preamble[:]); err != nil {
+		return 0, err
 	}
-	if got := theirs[len(magic)]; got != version {
-		return fmt.Errorf("the other side speaks field link version %d and this build speaks %d: upgrade the older one", got, version)
+	if string(preamble[:len(magic)]) != magic {
+		return 0, errors.New("the other side is not a Bracket field link, or only one side uses TLS")
 	}
-	return conn.SetDeadline(time.Time{})
+	return preamble[len(magic)], nil
+}
+
+func agree(theirs, ours byte) error {
+	if theirs != ours {
+		return fmt.Errorf("the other side speaks field link version %d and this build speaks %d: upgrade the older one", theirs, ours)
+	}
+	return nil
 }
 
 // send never blocks: a message that finds the queue full is lost.

@@ -14,6 +14,7 @@ const courierQueue = 4096
 
 // courier carries one type of message between servers, and keeps the encoding off the sender's goroutine.
 // Fields are encoded by position, so a stream's name carries a version, which rises when anything in its type changes.
+// Only a new last field that is safe to lose may be added without that, since older servers skip it.
 type courier[M any] struct {
 	stream *peer.Stream
 	queue  chan outgoing[M]

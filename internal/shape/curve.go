@@ -82,8 +82,8 @@ func Cheapest(p *wire.Profile, price float64) Option {
 	}
 	for i := range p.Haunts {
 		h := &p.Haunts[i]
-		if cost := float64(h.Exits) + (h.Hi-h.Lo)*price; cost < least && h.Exits != 0 {
-			best, least = Option{h.Hi - h.Lo, float64(h.Exits), h}, cost
+		if cost := float64(h.Exits) + h.Width()*price; cost < least && h.Exits != 0 {
+			best, least = Option{h.Width(), float64(h.Exits), h}, cost
 		}
 	}
 	return best

@@ -33,6 +33,9 @@ func learnHaunts(p *wire.Profile, samples []float64) {
 			}
 		}
 	}
+	if haunt, ok := dither(samples); ok && haunt.Exits < p.Still {
+		found = append(found, haunt)
+	}
 	copy(p.Haunts[:], best(found, len(p.Haunts)))
 }
 
@@ -79,7 +82,7 @@ func narrowest(sorted, recent []float64, outside int, restless float64) (wire.Ha
 // best keeps at most limit haunts, none both wider and more often left than another.
 func best(found []wire.Haunt, limit int) []wire.Haunt {
 	slices.SortStableFunc(found, func(a, b wire.Haunt) int {
-		if wa, wb := a.Hi-a.Lo, b.Hi-b.Lo; wa != wb {
+		if wa, wb := a.Width(), b.Width(); wa != wb {
 			return cmp.Compare(wa, wb)
 		}
 		return cmp.Compare(a.Exits, b.Exits)

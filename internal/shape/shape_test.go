@@ -76,6 +76,18 @@ func TestDitheringSignalGetsABandAroundBothLevelsAndNoMore(t *testing.T) {
 	}
 }
 
+func TestSignalThatDithersInARhythmPromisesEachSampleExactly(t *testing.T) {
+	for _, rhythm := range [][]float64{{50, 51}, {50, 50, 53}, {51, 51, 50, 50}} {
+		at := func(k int) float64 { return rhythm[k%len(rhythm)] }
+		promise := promiseAfter(t, history(at), wire.Terms{Price: 0.05})
+		for age := range wire.PatternBits {
+			if band := promise.At(int64(age)); band != interval.Point(at(History-1+age)) {
+				t.Fatalf("%v: at age %d the band is %v", rhythm, age, band)
+			}
+		}
+	}
+}
+
 func TestBandFollowsASteadyTrend(t *testing.T) {
 	samples := history(func(k int) float64 { return 10 + 0.5*float64(k) })
 	promise := promiseAfter(t, samples, wire.Terms{Price: 0.05})

@@ -611,13 +611,14 @@ func (z *Frame) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Haunt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Haunt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendFloat64(o, z.Lo)
 	o = msgp.AppendFloat64(o, z.Hi)
 	o = msgp.AppendFloat32(o, z.Exits)
+	o = msgp.AppendUint32(o, uint32(z.Pattern))
 	return
 }
 
@@ -629,32 +630,58 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lo")
-		return
-	}
-	z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hi")
-		return
-	}
-	z.Exits, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Exits")
-		return
+	for zb0001 > 0 {
+		z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hi")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Exits, bts, err = msgp.ReadFloat32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pattern")
+				return
+			}
+			z.Pattern = Pattern(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Haunt) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size
+func (z *Haunt) Msgsize() (s int) {
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.Uint32Size
 	return
 }
 
@@ -944,6 +971,34 @@ func (z *Order) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Pattern) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pattern) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Pattern(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Pattern) Msgsize() (s int) {
+	s = msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -958,11 +1013,11 @@ func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0002 := range z.Haunts {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendFloat64(o, z.Haunts[za0002].Lo)
-		o = msgp.AppendFloat64(o, z.Haunts[za0002].Hi)
-		o = msgp.AppendFloat32(o, z.Haunts[za0002].Exits)
+		o, err = z.Haunts[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Haunts", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1027,29 +1082,9 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for za0002 := range z.Haunts {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Haunts[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Haunts", za0002)
-			return
-		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		z.Haunts[za0002].Lo, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Haunts", za0002, "Lo")
-			return
-		}
-		z.Haunts[za0002].Hi, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Haunts", za0002, "Hi")
-			return
-		}
-		z.Haunts[za0002].Exits, bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Haunts", za0002, "Exits")
 			return
 		}
 	}
@@ -1059,23 +1094,10 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Profile) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Float32Size)) + msgp.ArrayHeaderSize + (3 * (13 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Promise) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendUint32(o, z.Number)
-	o = msgp.AppendInt64(o, z.Start)
-	o = msgp.AppendFloat64(o, z.Lo)
-	o = msgp.AppendFloat64(o, z.Hi)
-	o = msgp.AppendFloat64(o, z.Slope)
-	o = msgp.AppendFloat64(o, z.Shrink)
-	o = msgp.AppendFloat64(o, z.Ramp)
-	o = msgp.AppendInt64(o, z.PushUntil)
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Float32Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Haunts {
+		s += z.Haunts[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1087,49 +1109,90 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	z.Start, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lo")
-		return
-	}
-	z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hi")
-		return
-	}
-	z.Slope, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Slope")
-		return
-	}
-	z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shrink")
-		return
-	}
-	z.Ramp, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ramp")
-		return
-	}
-	z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PushUntil")
-		return
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hi")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Slope, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slope")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shrink")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ramp, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ramp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PushUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pattern")
+				return
+			}
+			z.Pattern = Pattern(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1137,7 +1200,7 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Promise) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size
 	return
 }
 

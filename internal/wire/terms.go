@@ -1,6 +1,7 @@
 package wire
 
-//msgp:tuple Profile Haunt Terms Mark Extreme
+//msgp:tuple Profile Terms Mark Extreme
+//msgp:vartuple Haunt
 
 // Rungs is how many half-widths a Profile describes.
 const Rungs = 24
@@ -21,6 +22,16 @@ type Profile struct {
 type Haunt struct {
 	Lo, Hi float64
 	Exits  float32
+	// Pattern is for a signal that is expected only at the two ends. It begins with the latest sample.
+	Pattern Pattern
+}
+
+// Width is how wide a promise to keep to the haunt would be.
+func (h *Haunt) Width() float64 {
+	if h.Pattern != 0 {
+		return 0
+	}
+	return h.Hi - h.Lo
 }
 
 // Rule is the way in which a sensor chooses its next promise.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"halden.example/bracket/internal/interval"
 )
 
@@ -15,11 +17,14 @@ func TestBandFollowsItsSchedule(t *testing.T) {
 		age     int64
 		lo, hi  float64
 	}{
-		"still":                     {Promise{}, 1000, 10, 20},
-		"sloping":                   {Promise{Slope: -0.5}, 4, 8, 18},
-		"shrunk to half":            {Promise{Shrink: 0.25}, 4, 12.5, 17.5},
-		"a ramp starts at a fifth":  {Promise{Ramp: 4}, 0, 14, 16},
-		"a ramp is halfway at Ramp": {Promise{Ramp: 4}, 4, 12, 18},
+		"still":                      {Promise{}, 1000, 10, 20},
+		"sloping":                    {Promise{Slope: -0.5}, 4, 8, 18},
+		"shrunk to half":             {Promise{Shrink: 0.25}, 4, 12.5, 17.5},
+		"a ramp starts at a fifth":   {Promise{Ramp: 4}, 0, 14, 16},
+		"a ramp is halfway at Ramp":  {Promise{Ramp: 4}, 4, 12, 18},
+		"a pattern's clear bit":      {Promise{Pattern: 0b101}, 1, 10, 10},
+		"a pattern's set bit":        {Promise{Pattern: 0b101}, 2, 20, 20},
+		"a pattern's last bit holds": {Promise{Pattern: 1 << (PatternBits - 1)}, 1000, 20, 20},
 	} {
 		c.promise.Start, c.promise.Lo, c.promise.Hi = -7, 10, 20
 		if got := c.promise.At(c.age - 7); got != (interval.Interval{Lo: c.lo, Hi: c.hi}) {
@@ -47,6 +52,26 @@ func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
 	}
 	if sound < 1000 {
 		t.Errorf("only %d promises were sound", sound)
+	}
+}
+
+func TestPatternOnABandThatMovesIsUnsound(t *testing.T) {
+	for _, p := range []Promise{{Slope: 1}, {Shrink: 1}, {Ramp: 1}} {
+		if p.Pattern = 1; p.Sound() {
+			t.Errorf("%+v is sound", p)
+		}
+	}
+}
+
+func TestPromiseKeepsTheFirstVersionsFieldsUnlessItHasAPattern(t *testing.T) {
+	for pattern, want := range map[Pattern]uint32{0: 8, 0b110: 9} {
+		sent := Promise{Number: 1, Start: 2, Lo: 3, Hi: 4, Slope: 5, Shrink: 6, Ramp: 7, PushUntil: 8, Pattern: pattern}
+		data, _ := sent.MarshalMsg(nil)
+		var got Promise
+		rest, err := got.UnmarshalMsg(data)
+		if fields, _, _ := msgp.ReadArrayHeaderBytes(data); err != nil || len(rest) > 0 || got != sent || fields != want {
+			t.Errorf("%+v took %d fields, and came back as %+v: %v", sent, fields, got, err)
+		}
 	}
 }
 

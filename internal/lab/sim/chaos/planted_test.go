@@ -35,6 +35,16 @@ func trustSilence(up *wire.Up, _ func(*wire.Down)) time.Duration {
 	return 0
 }
 
+// readPatternsLate has each pattern begin one sample after its promise.
+func readPatternsLate(up *wire.Up, _ func(*wire.Down)) time.Duration {
+	for _, frame := range up.Frames {
+		for i := range frame.Reports {
+			frame.Reports[i].Promise.Pattern <<= 1
+		}
+	}
+	return 0
+}
+
 // numberBlind takes every signal to be about the promise in the sensor's last report.
 type numberBlind struct {
 	sim.Host
@@ -69,6 +79,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"skipping the read barrier", Seams{Confirm: func() bool { return true }}, func(r *check.Result) int { return r.Backwards }},
 		{"an heir that misses frames", Seams{Handover: briefCarelessly}, func(r *check.Result) int { return r.Stale }},
 		{"trusting silence", Seams{Up: trustSilence}, wrong},
+		{"reading patterns a sample late", Seams{Up: readPatternsLate}, wrong},
 		{"ignoring the promise number in a signal", Seams{Host: func(h sim.Host) sim.Host { return numberBlind{h, map[[2]int]uint32{}} }}, wrong},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

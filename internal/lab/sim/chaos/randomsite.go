@@ -69,7 +69,7 @@ func (d dice) site(healthy, end time.Duration) (Site, error) {
 // policy gives the default half of all trials.
 func (d dice) policy() string { return oneOf(d, policy.Names()[0], oneOf(d, policy.Names()...)) }
 
-// values draws a series that rests, wanders, runs at exactly its declared rate, or jumps.
+// values draws a series that rests, wanders, runs at exactly its declared rate, jumps or dithers.
 func (d dice) values(sensor *inventory.Sensor, samples int) []float64 {
 	limits := sensor.Limits
 	most := sensor.MaxRate * sensor.Period.Seconds()
@@ -89,6 +89,9 @@ func (d dice) values(sensor *inventory.Sensor, samples int) []float64 {
 			value = math.Round(value) // Whole numbers land exactly on thresholds.
 		}
 		values[k] = value
+		if whole && wander < 1 && k%3 == 0 {
+			values[k] = min(value+10, limits.Hi) // a meter that dithers in a rhythm
+		}
 	}
 	return values
 }
