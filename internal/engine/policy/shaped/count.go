@@ -125,7 +125,8 @@ func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.S
 	near := sensor.Latest
 	low, _ := t.find(near.Lo)
 	high, _ := t.find(near.Hi)
-	t.foresee(terms, now, near, period)
+	foreseen, price := t.foresee(now, near, period)
+	terms.Marks, terms.Price = merged(terms.Marks, foreseen), terms.Price+price
 	level := math.Log(cost) / math.Log(costRatio)
 	priceOf := func(i int) float64 { return min(1, t.price(now, &t.seen[i], level)*period.Seconds()) }
 	if high-low > maxMarks {
@@ -140,25 +141,29 @@ func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.S
 	for total, limit := 0.0, min(len(t.seen), high+sideMarks); high < limit && total < 2; high++ {
 		total += priceOf(high)
 	}
-	terms.Marks = slices.Grow(terms.Marks, high-low)
+	marks := make([]wire.Mark, 0, high-low)
 	for i := low; i < high; i++ {
-		terms.Marks = append(terms.Marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
+		marks = append(marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
 	}
+	terms.Marks = merged(terms.Marks, marks)
 }
 
-// merged puts marks in order, and joins those at one place.
-func merged(marks []wire.Mark) []wire.Mark {
-	if len(marks) == 0 {
-		return nil
+// merged takes two lists of marks that are in order, and joins the marks at one place.
+func merged(a, b []wire.Mark) []wire.Mark {
+	if len(a) == 0 {
+		return b
 	}
-	slices.SortFunc(marks, func(a, b wire.Mark) int { return cmp.Compare(a.At, b.At) })
-	out := marks[:1]
-	for _, mark := range marks[1:] {
-		if last := &out[len(out)-1]; last.At == mark.At {
-			last.Rate += mark.Rate * (1 - last.Rate)
-		} else {
-			out = append(out, mark)
+	out := make([]wire.Mark, 0, len(a)+len(b))
+	for _, mark := range b {
+		for ; len(a) > 0 && a[0].At <= mark.At; a = a[1:] {
+			if a[0].At < mark.At {
+				out = append(out, a[0])
+			} else {
+				mark.Rate += a[0].Rate * (1 - mark.Rate)
+			}
 		}
+		out = append(out, mark)
 	}
+	out = append(out, a...)
 	return out[:min(len(out), 8*maxMarks)]
 }

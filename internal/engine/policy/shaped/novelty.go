@@ -106,17 +106,17 @@ func (n *novelty) usualGrain() (grain, float64) {
 
 // foresee prices new thresholds for a sensor that was last known to be in near. A band that ends on a round number
 // will not straddle it, so their part of the price is put on those numbers, and the rest on width.
-func (t *thresholds) foresee(terms *wire.Terms, now clock.Time, near interval.Interval, period time.Duration) {
-	price := t.density(now, near.Mid()) * period.Seconds()
+func (t *thresholds) foresee(now clock.Time, near interval.Interval, period time.Duration) (marks []wire.Mark, price float64) {
+	price = t.density(now, near.Mid()) * period.Seconds()
 	if g, chance := t.usualGrain(); chance > 0 && g.count(near.Width()) < maxRounds {
 		first, rate := math.Floor(g.count(near.Lo))-sideRounds, float32(min(1, chance*price*g.times(1)))
 		for k := range int(g.count(near.Width())) + 2*(sideRounds+1) {
 			at := query.Comparison{Operator: t.operator, Limit: g.times(first + float64(k))}.Cut()
 			if _, seen := t.find(at); !seen {
-				terms.Marks = append(terms.Marks, wire.Mark{At: at, Rate: rate})
+				marks = append(marks, wire.Mark{At: at, Rate: rate})
 			}
 		}
 		price *= 1 - chance
 	}
-	terms.Price += price
+	return marks, price
 }

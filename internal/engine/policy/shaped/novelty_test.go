@@ -25,14 +25,13 @@ func TestNewThresholdsAreExpectedOnTheRoundNumbersThatPeopleUse(t *testing.T) {
 		for _, limit := range c.asked {
 			known.asked(0, query.Comparison{Operator: c.operator, Limit: limit})
 		}
-		var terms wire.Terms
-		known.foresee(&terms, 0, interval.Point(85.4), time.Second)
+		marks, price := known.foresee(0, interval.Point(85.4), time.Second)
 		marked := func(limit float64) bool {
 			cut := query.Comparison{Operator: c.operator, Limit: limit}.Cut()
-			return slices.ContainsFunc(terms.Marks, func(m wire.Mark) bool { return m.At == cut && m.Rate > 0 })
+			return slices.ContainsFunc(marks, func(m wire.Mark) bool { return m.At == cut && m.Rate > 0 })
 		}
-		if !marked(c.next) || marked(c.finer) || terms.Price <= 0 {
-			t.Errorf("%s: got %+v", name, terms)
+		if !marked(c.next) || marked(c.finer) || price <= 0 {
+			t.Errorf("%s: got %+v and a price of %g", name, marks, price)
 		}
 	}
 }

@@ -106,7 +106,6 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 			occasional = d
 		}
 	}
-	terms.Marks = merged(terms.Marks)
 	// A promise that causes no pushes is free to keep, so it may as well suit the question most likely to return.
 	if occasional != nil && !standing && terms.PushFor == 0 {
 		p.addTo(&terms, now, occasional, sensor)
