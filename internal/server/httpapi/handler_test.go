@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
@@ -65,6 +67,29 @@ func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 		t.Fatal(err)
 	}
 	return h, engine
+}
+
+func TestStarvedServerGivesUpSooner(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	for starved, want := range map[bool]time.Duration{false: 175 * time.Millisecond, true: 135 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			h.unsettled.starvedUntil = clock.Now()
+			began, settled := time.Now(), make(chan struct{})
+			q := &inquiry{who: local, arrived: began, settled: func() { close(settled) }}
+			if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
+				t.Fatal(err)
+			}
+			if starved {
+				h.unsettled.Lock()
+				q.lookAt = q.lookAt.Add(-2 * lateTimer)
+				h.unsettled.Unlock()
+			}
+			<-settled
+			if took := time.Since(began).Round(time.Millisecond); took != want {
+				t.Errorf("starved %v: gave up after %v, want %v", starved, took, want)
+			}
+		})
+	}
 }
 
 // exchange sends "METHOD /path" over a real socket, with headers given as name, value, name, value.

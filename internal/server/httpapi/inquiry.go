@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/timetable"
@@ -23,14 +24,16 @@ type inquiry struct {
 	weight   int64 // zero unless admitted
 	ticket   uint64
 	giveUp   *time.Timer
+	lookAt   clock.Time
 	reply    *api.Reply
 }
 
 // unsettled holds the inquiries that wait for the engine.
 type unsettled struct {
 	sync.Mutex
-	byTicket   map[uint64]*inquiry
-	lastTicket uint64
+	byTicket     map[uint64]*inquiry
+	lastTicket   uint64
+	starvedUntil clock.Time
 }
 
 // crowded reports whether there are more than the cores could refuse in time, if all were given up at once.
@@ -63,7 +66,7 @@ func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
 	h.unsettled.Lock()
 	h.unsettled.lastTicket++
 	q.weight, q.ticket = weight, h.unsettled.lastTicket
-	q.giveUp = time.AfterFunc(q.times.GiveUp-spent, func() { h.Settle(q.ticket, nil) })
+	h.lookIn(q, max(0, q.times.GiveUpStarved-spent))
 	h.unsettled.byTicket[q.ticket] = q
 	h.unsettled.Unlock()
 	if !h.Engine.Ask(q.ticket, request, q.times.Engine-spent, q.who) {

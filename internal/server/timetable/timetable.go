@@ -20,6 +20,8 @@ type Timetable struct {
 	// The engine is asked to reply by Engine. At GiveUp the server refuses from physical limits instead.
 	// The time from there until Deadline is for the way back to the client.
 	Engine, GiveUp, Deadline time.Duration
+	// GiveUpStarved replaces GiveUp while the server is short of CPU.
+	GiveUpStarved time.Duration
 	// Work is what the reply's size adds to the way back.
 	Work time.Duration
 }
@@ -32,7 +34,8 @@ func For(request *api.Request, question *query.Question) Timetable {
 	// so that any sensor whose round trip fits the deadline with that much to spare can still be probed.
 	wayBack := min(max(allowed/8, 5*time.Millisecond), 30*time.Millisecond) + min(allowed/2, work)
 	slack := min(max(allowed/20, 2*time.Millisecond), 10*time.Millisecond) + min(allowed/10, work/4)
-	return Timetable{Engine: allowed - wayBack - slack, GiveUp: allowed - wayBack, Deadline: allowed, Work: work}
+	giveUp := allowed - wayBack
+	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work}
 }
 
 func replyWork(request *api.Request, question *query.Question) time.Duration {

@@ -1,0 +1,39 @@
+package httpapi
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// A timer that fires lateTimer after its time shows that the cores are all busy. That is remembered for starvedFor.
+	lateTimer, starvedFor = 5 * time.Millisecond, 100 * time.Millisecond
+	lookEvery             = 10 * time.Millisecond
+)
+
+// lookIn sets q's timer. The caller holds the lock of unsettled.
+func (h *Handler) lookIn(q *inquiry, wait time.Duration) {
+	q.lookAt = clock.Now().Add(wait)
+	q.giveUp = time.AfterFunc(wait, func() {
+		if !h.lookAgain(q) {
+			h.Settle(q.ticket, nil)
+		}
+	})
+}
+
+// lookAgain reports whether q can wait any longer for the engine. A server whose cores are all busy gives up sooner,
+// because each step of its reply will wait for one.
+func (h *Handler) lookAgain(q *inquiry) bool {
+	h.unsettled.Lock()
+	defer h.unsettled.Unlock()
+	now, left := clock.Now(), q.times.GiveUp-time.Since(q.arrived)
+	if now.Sub(q.lookAt) > lateTimer {
+		h.unsettled.starvedUntil = now.Add(starvedFor)
+	}
+	if left <= 0 || now < h.unsettled.starvedUntil || h.unsettled.byTicket[q.ticket] == nil {
+		return false
+	}
+	h.lookIn(q, min(left, lookEvery))
+	return true
+}
