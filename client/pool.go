@@ -27,11 +27,10 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 }
 
 // nextTurn goes round the ready followers, so that a sick server's share does not all fall on its neighbour.
-// The leader is spared: it is the server that floods, and a follower refuses on time whatever the leader suffers.
 func (p *pool) nextTurn() (i int) {
 	for range p.servers {
 		i = int(p.turn.Add(1) % uint32(len(p.servers)))
-		if s := p.servers[i]; s.health() == ready && !s.leading.Load() {
+		if p.servers[i].rank() == highest {
 			break
 		}
 	}

@@ -126,6 +126,17 @@ func TestLeaderIsAskedOnlyWhenNoFollowerIsReady(t *testing.T) {
 	}
 }
 
+func TestQueryLeavesAServerThatTurnsOutToLead(t *testing.T) {
+	c, fakes := cluster(t, 2)
+	c.brief.servers[0].checkTime = time.Minute
+	c.Connect(t.Context())
+	fakes[0].leading.Store(true)
+	fakes[0].delay.Store(int64(2 * time.Second))
+	if got := mustAnswer(t, c).Version; got != 1 || fakes[0].queries.Load() != 1 {
+		t.Errorf("answered by server %d, and the leader had %d queries", got, fakes[0].queries.Load())
+	}
+}
+
 func TestNoStreamFailsOverToo(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	fakes[0].kill()

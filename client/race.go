@@ -95,30 +95,31 @@ func (r *race) lastLook() (*api.Reply, error) {
 	return r.best, nil
 }
 
-// advance sends the query to a server that is healthier than any that has it, if there is one.
+// advance sends the query to a server that ranks above any that has it, if there is one.
 // It returns the best health among those that now have it, or down.
 func (r *race) advance() health {
-	holder, choice, choiceHealth := down, -1, down
+	holder, choice, choiceRank := lowest, -1, lowest
 	refusedForLoad := slices.Contains(r.standing, overloaded)
 	for offset := range r.standing {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
-		h := s.health()
-		if h != ready || s.leading.Load() { // Only a health check will tell when that changes.
+		rank := s.rank()
+		h := rank.health()
+		if rank != highest { // Only a health check will tell when that changes.
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.
 		willing := r.standing[i] == untried && r.best == nil || h == ready && (!refusedForLoad || s.hasRoom() && r.standing[i] != overloaded)
 		if r.standing[i] == running {
-			holder = min(holder, h)
-		} else if willing && h < choiceHealth {
-			choice, choiceHealth = i, h
+			holder = min(holder, rank)
+		} else if willing && rank < choiceRank {
+			choice, choiceRank = i, rank
 		}
 	}
-	if choiceHealth >= holder || !r.send(choice) {
-		return holder
+	if choiceRank >= holder || !r.send(choice) {
+		return holder.health()
 	}
-	return choiceHealth
+	return choiceRank.health()
 }
 
 // send reports false if a refusal is in hand, and it is too late for another server to do better.

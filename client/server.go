@@ -24,6 +24,14 @@ const (
 	down           // connections fail
 )
 
+// rank orders servers by health, and then puts a follower before the leader. It is the leader that floods,
+// and a follower refuses on time whatever the leader suffers.
+type rank int32
+
+const highest, lowest = 2 * rank(ready), 2 * rank(down)
+
+func (r rank) health() health { return health(r / 2) }
+
 // fullFor is how long an overloaded refusal is held against a server.
 const fullFor = time.Second
 
@@ -91,6 +99,19 @@ func (s *server) hasRoom() bool {
 }
 
 func (s *server) health() health { return health(s.state.Load()) }
+
+func (s *server) rank() rank {
+	if s.leading.Load() {
+		return 2*rank(s.health()) + 1
+	}
+	return 2 * rank(s.health())
+}
+
+func (s *server) setLeading(leading bool) {
+	if s.leading.Swap(leading) != leading {
+		s.races.tell()
+	}
+}
 
 func (s *server) setHealth(h health) {
 	if s.health() != h {

@@ -57,7 +57,7 @@ func (c *streamer) check(ctx context.Context) error {
 	result := make(chan error, 1)
 	s := c.send(nil, func(body []byte, err error) {
 		var role struct{ Leading bool }
-		c.server.leading.Store(err == nil && json.Unmarshal(body, &role) == nil && role.Leading)
+		c.server.setLeading(err == nil && json.Unmarshal(body, &role) == nil && role.Leading)
 		result <- err
 	})
 	select {
