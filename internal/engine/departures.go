@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -54,10 +55,7 @@ func (e *Engine) launch(now, instant clock.Time, chosen []plan.Candidate) {
 
 // depart sends the probes whose turn has come, as far as the throttle allows, apart from any that a report or a snapshot has made needless.
 func (e *Engine) depart(now clock.Time) {
-	due, allowed := 0, min(len(e.departures), e.throttle.room(now))
-	for due < allowed && e.departures[due].at <= now {
-		due++
-	}
+	due := e.throttle.admit(now, sort.Search(len(e.departures), func(i int) bool { return e.departures[i].at > now }))
 	for batch := range slices.Chunk(e.departures[:due], fetchBatch) {
 		for _, p := range batch {
 			e.fetchContact(p.sensor)

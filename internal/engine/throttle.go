@@ -11,8 +11,8 @@ const (
 	throttleStep, queueLimit = 25 * time.Millisecond, 15 * time.Millisecond
 	// Rates are in probes a second for each sensor of the site. A site counts as at least leastSite sensors.
 	firstRate, leastRate, leastSite = 0.4, 0.1, 50_000
-	// In one step the rate may fall to slowDown times itself, or rise by speedUp, to at most headroom times what is used.
-	slowDown, speedUp, headroom = 0.8, 1.08, 1.5
+	// In one step the rate falls to at most slowDown times itself, or, if it has held probes back, rises by speedUp.
+	slowDown, speedUp = 0.8, 1.08
 	// overdraft is how far ahead of the rate the probes that leave at once may get, and catchUp how far behind the others.
 	overdraft, catchUp = 20 * time.Millisecond, 40 * time.Millisecond
 )
@@ -31,6 +31,7 @@ type throttle struct {
 	// The rest is counted since the step began.
 	began               clock.Time
 	sent, trips, slowed int
+	held                bool
 	queued              time.Duration
 }
 
@@ -42,9 +43,11 @@ func newThrottle(now clock.Time, sensors int) throttle {
 // allows reports whether a probe may leave at once.
 func (t *throttle) allows(now clock.Time) bool { return t.free <= now.Add(overdraft) }
 
-// room is how many of the probes that wait may leave now.
-func (t *throttle) room(now clock.Time) int {
-	return int(min(now.Sub(t.free), catchUp).Seconds() * t.rate)
+// admit is how many of the probes that are due may leave now.
+func (t *throttle) admit(now clock.Time, due int) int {
+	room := max(0, int(min(now.Sub(t.free), catchUp).Seconds()*t.rate))
+	t.held = t.held || room < due
+	return min(room, due)
 }
 
 func (t *throttle) timeFor(probes int) time.Duration {
@@ -70,17 +73,18 @@ func (t *throttle) adjust(now clock.Time) {
 		return
 	}
 	t.used += (float64(t.sent)/span.Seconds() - t.used) / 4
+	lasts := t.congested // One step alone may be a process that stalled.
 	t.delay = t.delay * 3 / 4
 	if t.congested = 2*t.slowed > t.trips; t.congested {
 		t.delay = max(t.delay, t.queued/time.Duration(t.trips))
 	}
 	switch {
-	case !t.congested:
-		t.rate = max(t.rate, min(speedUp*t.rate, headroom*t.used))
-	case t.used > t.least: // Otherwise the probes are not to blame.
+	case !t.congested && t.held:
+		t.rate *= speedUp
+	case t.congested && lasts && t.used > t.least: // With fewer, the probes are not to blame.
 		t.rate = max(t.least, min(slowDown*t.rate, t.used))
 	}
-	t.began, t.sent, t.trips, t.slowed, t.queued = now, 0, 0, 0, 0
+	t.began, t.sent, t.trips, t.slowed, t.queued, t.held = now, 0, 0, 0, 0, false
 }
 
 // grace is how late a reply from the field may be before it is asked for again, or made up for.
