@@ -20,7 +20,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	return h.ask(r.Context(), arrived, &request, who, func(reply []byte) {
-		writeBody(w, http.StatusOK, append(reply, '\n'))
+		writeReply(w, r, append(reply, '\n'))
 	})
 }
 

@@ -1,0 +1,22 @@
+package httpapi
+
+import (
+	"net/http"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/klauspost/compress/gzip"
+)
+
+// largeReply is long enough to hold up the other replies that share its connection or its network.
+const largeReply = 256 << 10
+
+var compressing, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed)) // It fails only on a bad option.
+
+// writeReply compresses a large reply for a client that accepts that.
+func writeReply(w http.ResponseWriter, r *http.Request, body []byte) {
+	if len(body) < largeReply {
+		writeBody(w, http.StatusOK, body)
+		return
+	}
+	compressing(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeBody(w, http.StatusOK, body) }))(w, r)
+}
