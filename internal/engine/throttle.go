@@ -10,9 +10,9 @@ const (
 	// The network is congested if most round trips of one throttleStep took queueLimit longer than their links need.
 	throttleStep, queueLimit = 25 * time.Millisecond, 15 * time.Millisecond
 	// Rates are in probes a second for each sensor of the site. A site counts as at least leastSite sensors.
-	firstRate, leastRate, leastSite = 0.4, 0.1, 50_000
+	firstRate, leastRate, leastSite = 0.25, 0.1, 50_000
 	// In one step the rate falls to at most slowDown times itself, or, if it has held probes back, rises by speedUp.
-	slowDown, speedUp = 0.8, 1.08
+	slowDown, speedUp = 0.8, 1.06
 	// overdraft is how far ahead of the rate the probes that leave at once may get, and catchUp how far behind the others.
 	overdraft, catchUp = 20 * time.Millisecond, 40 * time.Millisecond
 )
