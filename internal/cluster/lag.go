@@ -15,14 +15,16 @@ const (
 	// margin leaves room for a burst that is worse than any so far.
 	margin      = 3
 	lagHalfLife = 30 * time.Second
+	// longestLull is how soon after one slow trip another must begin, for the two to show a slow network.
+	longestLull = 3 * time.Second
 	// A spell of slow trips is over after shortestCalm without one, plus as long as it lasted, up to longestCalm.
 	shortestCalm, longestCalm = 5 * time.Second, 30 * time.Second
 )
 
 // lag is what a member knows of how slow the network has lately been.
 //
-// It is learned from the time that a ping takes to come back from a majority, and never from silence.
-// So a server that was paused or cut off teaches nothing, and the next is given up as soon as it was.
+// It is learned from the time that a leader's pings take to come back from a majority, and never from silence.
+// A pause teaches nothing. Nor does a partition, which holds one batch of pings up: a delay must show twice.
 type lag struct {
 	pingAt  clock.Time
 	ledAt   clock.Time         // when it last pinged as the leader
@@ -30,8 +32,14 @@ type lag struct {
 	echoes  map[int]clock.Time // the latest ping that each server has sent back
 
 	latest                  time.Duration
+	recent                  []slowTrip    // of any leader
 	worst                   time.Duration // as of slowAt
 	spellAt, slowAt, calmAt clock.Time
+}
+
+type slowTrip struct {
+	endedAt clock.Time
+	took    time.Duration
 }
 
 // worstTrip returns the worst trip of the present spell, faded by its age, or zero between spells.
@@ -42,11 +50,22 @@ func (l *lag) worstTrip(now clock.Time) time.Duration {
 	return time.Duration(float64(l.worst) * math.Exp2(-float64(now.Sub(l.slowAt))/float64(lagHalfLife)))
 }
 
+// learn believes a trip as far as a recent one bears it out, which must have ended before this one began.
 func (l *lag) learn(now clock.Time, trip time.Duration) {
+	l.recent = slices.DeleteFunc(l.recent, func(t slowTrip) bool { return now.Sub(t.endedAt) > longestLull+longestTimeout })
+	var borneOut time.Duration
+	for _, earlier := range l.recent {
+		if lull := now.Sub(earlier.endedAt) - trip; lull >= 0 && lull <= longestLull {
+			borneOut = max(borneOut, min(trip, earlier.took))
+		}
+	}
+	if l.recent = append(l.recent, slowTrip{now, trip}); borneOut == 0 {
+		return
+	}
 	if now >= l.calmAt {
 		l.spellAt = now
 	}
-	l.worst, l.slowAt = max(l.worstTrip(now), trip), now
+	l.worst, l.slowAt = max(l.worstTrip(now), borneOut), now
 	l.calmAt = now.Add(min(shortestCalm+now.Sub(l.spellAt), longestCalm))
 }
 
@@ -56,7 +75,8 @@ func (m *Member) slack() time.Duration { return max(0, m.lag.latest-quickTrip) *
 
 // timeout is the silence after which a follower gives up its leader, and a leader its quorum.
 func (m *Member) timeout() time.Duration {
-	return min(leastTimeout+margin*max(0, m.lag.worstTrip(m.now)-quickTrip), longestTimeout)
+	trip := max(m.lag.latest, m.lag.worstTrip(m.now))
+	return min(leastTimeout+margin*max(0, trip-quickTrip), longestTimeout)
 }
 
 func (m *Member) runPings() {
@@ -85,13 +105,10 @@ func (m *Member) onEcho(from int, msg ping) {
 	if m.echoedByMajority() == before {
 		return
 	}
-	if m.lag.latest = m.now.Sub(msg.Sent); m.lag.latest <= quickTrip {
-		return
-	}
-	m.lag.learn(m.now, m.lag.latest)
 	// What delayed one leader will delay the next. A follower's bad link is its own affair.
-	if msg.Sent <= m.lag.ledAt {
-		m.broadcast(encode(kindSlow, slow{m.lag.worst}))
+	if m.lag.latest = m.now.Sub(msg.Sent); m.lag.latest > quickTrip && msg.Sent <= m.lag.ledAt {
+		m.lag.learn(m.now, m.lag.latest)
+		m.broadcast(encode(kindSlow, slow{m.lag.latest}))
 	}
 }
 

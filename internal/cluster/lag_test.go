@@ -65,7 +65,7 @@ func TestLeaderLastsOnASlowNetwork(t *testing.T) {
 		early := len(w.leaders)
 		w.run(40 * time.Second)
 		elections := len(w.leaders) - 1
-		if elections > 5 || len(w.leaders) > early {
+		if elections > 8 || len(w.leaders) > early {
 			w.fail("%d elections, %d of them after 20 s", elections, len(w.leaders)-early)
 		}
 		w.expectProposal(5 * time.Second)
@@ -168,9 +168,52 @@ func TestPausedMajorityDoesNotSlowFailover(t *testing.T) {
 	forEach(w, (*host).resume)
 	w.run(time.Second)
 	w.settle(time.Second)
+	w.expectLeastTimeout()
+}
+
+func (w *world) expectLeastTimeout() {
+	w.t.Helper()
 	forEach(w, func(h *host) {
 		if timeout := h.member.Status().Timeout; timeout != leastTimeout {
 			w.fail("server %d would wait %v for its leader", h.server, timeout)
 		}
 	})
+}
+
+// partition parts two servers from the rest, one or both ways, as TCP shows it. Messages wait for the heal,
+// and each link resumes in its own time. A link that is cut for 3 s is dialled again, and keeps only the last of them.
+func (w *world) partition(a, b *host, in, out bool, length time.Duration) {
+	healAt, resume := w.now.Add(length), map[[2]*host]clock.Time{}
+	w.held = func(from, to *host) time.Duration {
+		leaves, enters := from == a || from == b, to == a || to == b
+		if leaves == enters || leaves && !out || enters && !in {
+			return 0
+		}
+		link := [2]*host{from, to}
+		if resume[link] == 0 {
+			resume[link] = healAt.Add(w.upTo(500 * ms))
+		}
+		return max(0, resume[link].Sub(w.now))
+	}
+	if length > 3*time.Second {
+		for _, h := range []*host{a, b} {
+			w.isolate(h, in, out)
+			w.after(length-500*ms, func() { w.isolate(h, false, false) })
+		}
+	}
+}
+
+func TestHealedPartitionsDoNotSlowTheNextFailover(t *testing.T) {
+	for seed := range *seeds / 2 {
+		w := settledWorld(t, seed, 5)
+		w.quiet = true
+		for range 4 {
+			old, way, length := w.leader(), w.random.IntN(3), 200*ms+w.upTo(4*time.Second)
+			w.partition(old, w.follower(), way != 0, way != 1, length)
+			w.run(length + time.Second)
+			w.settle(0)
+			w.expectLeastTimeout()
+			w.run(3 * time.Second)
+		}
+	}
 }

@@ -58,7 +58,7 @@ type ping struct {
 	Sent clock.Time `json:"sent"`
 }
 
-// slow tells every server how long a leader's round trips to a majority have lately taken.
+// slow tells every server how long a leader's round trip to a majority has just taken.
 type slow struct {
 	RoundTrip time.Duration `json:"round_trip_ns"`
 }
