@@ -24,9 +24,9 @@ timeout gave 378 elections in 150 s. A longer fixed one would miss the 500 ms on
 | --- | --- |
 | Back off after each election | Rejected on paper. Leaders that really fail a few seconds apart would each be noticed later. |
 | Learn from gaps between heartbeats that ended | Rejected on paper. A paused leader that wakes ends a gap too. |
-| Time pings to a majority, on a clock that stops with the process | Chosen. A pause or a lost message gives no slow trip, and only a delay does. |
+| Time pings to a majority, on a clock that stops with the process | Chosen. A pause or a lost message gives no slow trip. |
 
-The timeout follows the worst trip of a spell, times a margin. These are simulated minutes on 3 and 5 servers, 100 seeds each,
+At first (`6575746`) the timeout followed the worst single trip of a spell, times a margin. These are simulated minutes on 3 and 5 servers, 100 seeds each,
 in which whoever leads is held up for 0.2 to 2 s, with lulls of up to 2 s. The fixed timeout had 65 elections on the first seed.
 
 | margin | median elections | most | seeds with an election after 20 s |
@@ -38,7 +38,7 @@ in which whoever leads is held up for 0.2 to 2 s, with lulls of up to 2 s. The f
 Five real servers ran for 30 s behind a proxy that held their bytes back. It could not delay TCP's own packets, so the mesh's
 limit of 3 s for an acknowledgement is untested. Two figures are two runs, before and after the second change below.
 
-| network | fixed timeout | now | timeout at the end, s |
+| network | fixed timeout | following single trips | timeout at the end, s |
 | --- | --- | --- | --- |
 | those bursts | 53 elections | 3, 3 | 3.6, 4.4 |
 | round trips of 300 ms | no leader | 1, 1 | 0.84 |
@@ -53,8 +53,13 @@ All six runs were valid.
 | pause | 65, 68, 64 | 64, 63, 60 |
 | isolate | 110, 92, 203 | 73, 81, 74 |
 
+**One slow trip is not enough.** My simulated partitions dropped messages, and real ones hold them. On 20 machines (`842ac47`), servers that had been
+cut off got their pings back late at the heal, and the next loss of a leader cost 1.1 to 1.3 s. Since `261aa62` only a leader's trips are
+remembered, and only when a second begins within 3 s of the first one's end. A test that holds messages up showed a timeout of 6 s before, and
+130 ms after. It costs about two more elections: a median of 5 in those bursts and at most 7, over 60 seeds, so that test's limit went from 5 to 8.
+
 **The price** is a slow election on a slow network. In simulation a silent leader is replaced in 2.3 s at round trips of 300 ms,
-9.3 s at 1 s, and a median of 4.4 s amid the bursts. A leader whose whole process stalls again and again is still deposed each time.
+9.3 s at 1 s, and about 4 s amid the bursts. A leader whose whole process stalls again and again is still deposed each time.
 
 **Wrong guesses.**
 
