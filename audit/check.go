@@ -41,6 +41,7 @@ type audit struct {
 	unrecorded                []*exchange // sent by another program; they only make queries familiar
 	serverFaults, fieldFaults []*fault
 	acks                      map[*sensor][]ack
+	marks                     map[*sensor]spell
 	clockError                float64 // milliseconds
 	skew                      int64   // milliseconds
 
@@ -50,7 +51,7 @@ type audit struct {
 }
 
 func newAudit(g *grid, clockError float64) *audit {
-	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, offences: map[offence][]string{}}
+	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, marks: map[*sensor]spell{}, offences: map[offence][]string{}}
 }
 
 // convict notes an offence, with the exchange that shows it if there is one.
@@ -74,8 +75,9 @@ func (a *audit) run() {
 	slices.SortStableFunc(a.exchanges, bySending)
 	a.findLeaders()
 	a.checkDeadlines()
-	replies := filter(a.exchanges, func(e *exchange) bool { return e.reply != nil && a.checkShape(e) })
+	replies := filter(a.exchanges, func(e *exchange) bool { return e.reply != nil && a.checkSkipped(e) && a.checkShape(e) })
 	a.countKinds(replies)
+	a.countMarks(replies)
 	a.checkTruth(replies)
 	a.checkOrder(replies)
 	a.checkAcknowledged(replies)

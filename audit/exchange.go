@@ -17,6 +17,8 @@ type request struct {
 	Explain      bool   `json:"explain,omitempty"`
 	List         bool   `json:"list,omitempty"`
 	SampledAfter string `json:"sampled_after,omitempty"`
+
+	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
 }
 
 // allowedWidth is the widest that an answer v may be.
@@ -67,6 +69,7 @@ type reply struct {
 	ID        string        `json:"id"`
 	Version   uint64        `json:"version"`
 	Blockers  []string      `json:"blockers"`
+	Skipped   []string      `json:"skipped"`
 	Reachable *result       `json:"reachable"`
 	Groups    []result      `json:"groups"`
 	Certain   []string      `json:"certain"`
@@ -80,7 +83,7 @@ func (r *reply) fromEvidence() bool {
 }
 
 // An exchange is one line of a recording. Times are milliseconds from time zero on the recorder's clock.
-// A line with no request is a stall: the recorder itself did not run from Sent to Received.
+// A line with no request and no mark is a stall: the recorder itself did not run from Sent to Received.
 type exchange struct {
 	Server   int             `json:"server,omitempty"`
 	Sent     float64         `json:"sent"`
@@ -90,6 +93,7 @@ type exchange struct {
 	Status   int             `json:"http,omitempty"`
 	Body     json.RawMessage `json:"body,omitempty"`
 	Failure  string          `json:"failure,omitempty"`
+	Mark     *mark           `json:"mark,omitempty"`
 
 	recorder int
 	question *question
@@ -109,6 +113,9 @@ func (e *exchange) String() string {
 // add takes one line of the given recorder's recording.
 func (a *audit) add(recorder int, e *exchange) (err error) {
 	e.recorder = recorder
+	if e.Mark != nil {
+		return a.addMark(e.Mark)
+	}
 	if e.Request == nil {
 		a.stalls = append(a.stalls, e)
 		return nil

@@ -8,6 +8,9 @@ import (
 // recoveryMs is how long a server that was down may take to serve again.
 const recoveryMs = 10_000
 
+// outOfService is the kind of fault that a recorder's mark becomes.
+const outOfService = "out_of_service"
+
 type fault struct {
 	At       float64  `json:"at_ms"`
 	For      float64  `json:"for_ms"`
@@ -22,7 +25,9 @@ type fault struct {
 
 func (f *fault) end() float64 { return f.At + f.For }
 
-func (f *fault) silences() bool { return f.Kind == "cut" || f.Kind == "restart" }
+func (f *fault) silences() bool {
+	return f.Kind == "cut" || f.Kind == "restart" || f.Kind == outOfService
+}
 
 func (f *fault) strikes(server int) bool { return f.Kind == "blackout" || f.victim == server }
 
@@ -34,7 +39,7 @@ func (a *audit) addFault(f *fault) error {
 		}
 		a.serverFaults = append(a.serverFaults, f)
 		return nil
-	case "slow", "cut", "restart", "clock":
+	case "slow", "cut", "restart", "clock", outOfService:
 		a.fieldFaults = append(a.fieldFaults, f)
 	default:
 		return fmt.Errorf("unknown kind of fault %q", f.Kind)

@@ -44,6 +44,7 @@ func recordCommand(args []string) error {
 	parts := flags.Int("parts", 1, "send every Nth query")
 	flags.Float64Var(&r.explainShare, "explain", 0.02, "share of queries that ask for an explanation")
 	flags.Float64Var(&r.richShare, "rich", 0.03, "share of queries that may be turned into a richer kind")
+	flags.IntVar(&r.marks, "marks", 0, "sensors to take out of service and put back, one every 4 s; for one recorder only")
 	if err := errors.Join(flags.Parse(args), r.connect()); err != nil {
 		return err
 	}
@@ -91,6 +92,10 @@ func (r *recorder) send(plan []*exchange) {
 	var calls, watcher sync.WaitGroup
 	done := make(chan struct{})
 	watcher.Go(func() { r.watchForStalls(done) })
+	if r.marks > 0 {
+		ids := sensorsToMark(plan, r.marks, r.random)
+		watcher.Go(func() { r.setMarks(ids, done) })
+	}
 	began := r.now()
 	for i, e := range plan {
 		plan[i] = nil

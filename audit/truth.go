@@ -59,6 +59,9 @@ func (a *audit) required(s *sensor, t int64, silences []*fault) span {
 		if !slices.Contains(silences, f) {
 			continue
 		}
+		if f.Kind == outOfService {
+			return s.limits
+		}
 		lastHeard, now := s.sampleAt(int64(f.At)), s.sampleAt(t)
 		if now <= lastHeard {
 			continue

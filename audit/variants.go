@@ -8,10 +8,14 @@ import (
 // smallSet is the most sensors of which the recorder asks for details often.
 const smallSet = 1000
 
+// skipShare is the share of small queries that skip sensors that are out of service, in a run with marks.
+const skipShare = 0.2
+
 // A varier turns a share of a workload's queries into the richer kinds.
 type varier struct {
 	random                  *rand.Rand
 	explainShare, richShare float64
+	marks                   int
 }
 
 // vary may change e's request. earlier is the latest reply to the same text, if there is one.
@@ -20,6 +24,10 @@ func (v *varier) vary(e *exchange, earlier *exchange) {
 	small := len(q.members) <= smallSet
 	// An explanation of a large set takes megabytes, so it is rare and has a long deadline.
 	r.Explain = v.random.Float64() < v.explainShare && (small || r.DeadlineMs >= 500 && v.random.IntN(len(q.members)) < smallSet/4)
+	if v.marks > 0 && small && len(q.members) > v.marks && q.by == "" && v.random.Float64() < skipShare {
+		r.SkipOutOfService = true
+		return
+	}
 	if earlier == nil || q.by != "" || q.decision.operator != "" || v.random.Float64() >= v.richShare {
 		return
 	}
