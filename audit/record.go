@@ -28,14 +28,21 @@ type plannedQuery struct {
 type recorder struct {
 	site
 	varier
-	zero    time.Time // holds a monotonic reading, so a stepped wall clock does not move it
+	zero    time.Time        // holds a monotonic reading, so a stepped wall clock does not move it
+	streams map[lane]*stream // empty if each query is a request
 	lines   chan *exchange
 	earlier sync.Map // query text to its latest answered exchange
 }
 
+// A lane is a server's stream for short replies, or the one for long replies that would hold those up.
+type lane struct {
+	server int
+	long   bool
+}
+
 func recordCommand(args []string) error {
 	flags := flag.NewFlagSet("record", flag.ExitOnError)
-	r := &recorder{lines: make(chan *exchange, 1<<16)}
+	r := &recorder{lines: make(chan *exchange, 1<<16), streams: map[lane]*stream{}}
 	r.addFlags(flags)
 	workload := flags.String("workload", "", "folder with sensors.csv and queries.jsonl")
 	startAt := flags.Int64("start-at", 0, "the workload's time zero, in Unix milliseconds")
@@ -45,11 +52,17 @@ func recordCommand(args []string) error {
 	flags.Float64Var(&r.explainShare, "explain", 0.02, "share of queries that ask for an explanation")
 	flags.Float64Var(&r.richShare, "rich", 0.03, "share of queries that may be turned into a richer kind")
 	flags.IntVar(&r.marks, "marks", 0, "sensors to take out of service and put back, one every 4 s; for one recorder only")
+	streamed := flags.Bool("stream", false, "send the queries on streams; with -http1, each has its own connection")
 	if err := errors.Join(flags.Parse(args), r.connect()); err != nil {
 		return err
 	}
 	if *workload == "" || *startAt == 0 || *out == "" || *part < 1 || *part > *parts {
 		return errors.New("-workload, -start-at and -out are required, and -part is from 1 to -parts")
+	}
+	for server := 1; *streamed && server <= len(r.urls); server++ {
+		for _, long := range []bool{false, true} {
+			r.streams[lane{server, long}] = &stream{site: &r.site, server: server}
+		}
 	}
 	r.zero = time.Now().Add(time.Until(time.UnixMilli(*startAt)))
 	r.random = rand.New(rand.NewPCG(1, uint64(*part)))
@@ -128,7 +141,7 @@ func (r *recorder) ask(e *exchange) {
 	if e.Request.SampledAfter == "now" {
 		e.Since = e.Sent
 	}
-	status, got, err := r.call(e.Server, http.MethodPost, "/v1/query", body, time.Duration(e.Request.DeadlineMs)*time.Millisecond+patienceBeyondDeadline)
+	status, got, err := r.carry(e, body)
 	e.Received = r.now()
 	switch {
 	case err != nil:
@@ -138,6 +151,14 @@ func (r *recorder) ask(e *exchange) {
 	default:
 		e.Status, e.Body = status, got
 	}
+}
+
+func (r *recorder) carry(e *exchange, body []byte) (int, []byte, error) {
+	patience := time.Duration(e.Request.DeadlineMs)*time.Millisecond + patienceBeyondDeadline
+	if s := r.streams[lane{e.Server, e.Request.Explain || e.Request.List}]; s != nil {
+		return s.call(body, time.Since(r.zero), patience)
+	}
+	return r.call(e.Server, http.MethodPost, "/v1/query", body, patience)
 }
 
 // watchForStalls notes when this process was kept from running, which would make any server look late.

@@ -62,18 +62,22 @@ func (s *site) connect() error {
 func (s *site) call(server int, method, path string, body []byte, patience time.Duration) (int, []byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	r, err := http.NewRequestWithContext(ctx, method, s.urls[server-1]+path, bytes.NewReader(body))
-	if err != nil {
-		return 0, nil, err
-	}
-	if s.token != "" {
-		r.Header.Set("Authorization", "Bearer "+s.token)
-	}
-	response, err := s.client.Do(r)
+	response, err := s.send(ctx, server, method, path, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err
 	}
 	defer response.Body.Close()
 	got, err := io.ReadAll(response.Body)
 	return response.StatusCode, got, err
+}
+
+func (s *site) send(ctx context.Context, server int, method, path string, body io.Reader) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, method, s.urls[server-1]+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if s.token != "" {
+		r.Header.Set("Authorization", "Bearer "+s.token)
+	}
+	return s.client.Do(r)
 }
