@@ -39,7 +39,8 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	}
 	issued := l.sessions.issued(up)
 	// A process asks every server at once, and its frames will show which it has taken.
-	asksRelay := up.Seek && from.Server != l.self
+	// But an idle one sends none, so a seek by its present relay must be able to bring a new link.
+	asksRelay := up.Seek && from.Server != l.self && from.Server != l.routes[up.Session].Server
 	if issued && !asksRelay {
 		if len(l.routes) >= maxRoutes {
 			clear(l.routes)
@@ -47,7 +48,7 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 		l.routes[up.Session] = from
 	}
 	switch {
-	case asksRelay && issued && l.engine.Congested() && l.routes[up.Session] != from:
+	case asksRelay && issued && l.engine.Congested():
 		// Its acknowledgements are probably only late. A move would add snapshots, and spread the queues to the followers.
 	case up.Seek && issued:
 		l.send(from, &wire.Down{Session: up.Session, Sent: now})

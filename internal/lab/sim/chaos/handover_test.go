@@ -105,3 +105,13 @@ func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleFieldIsFoundAgainAfterItsLinkToItsRelayIsReplaced(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "s", reads: steady(40)})
+	p := s.processes[0]
+	s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+	s.wait(10)
+	s.reconnectEverything()
+	s.wait(5)
+	s.keepAsking("sum(load)", 4, s.Now().Seconds()+1, api.Answer)
+}
