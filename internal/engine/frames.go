@@ -11,8 +11,8 @@ import (
 const (
 	// unknownStation stands for one that the inventory does not name.
 	unknownStation = -1
-	// A delay is put down to a slower path, and no longer to queues, once it has lasted slowerPath times its own length.
-	slowerPath = 200
+	// usualMemory is how long a delay takes to become usual for a link.
+	usualMemory = 8 * time.Second
 )
 
 // link is the leader's conversation with one station.
@@ -20,9 +20,9 @@ type link struct {
 	// session is zero until the station's first snapshot.
 	session, seq uint64
 	route        Route
-	// quickest is about the shortest round trip of late, and so what one takes without queues.
-	roundTrip, quickest time.Duration
-	timedAt             clock.Time
+	// roundTrip follows the latest trips, and usual the last several seconds.
+	roundTrip, usual time.Duration
+	timedAt          clock.Time
 	// owedSince is when the station was first asked for a reply that has not come, and replyDue is when that
 	// reply is overdue. Both are Never if it owes none.
 	owedSince, replyDue, solicitedAt clock.Time
@@ -35,15 +35,17 @@ type link struct {
 	order int32
 }
 
-// time learns a round trip, and returns how much of it was spent in queues.
+// time learns a round trip, and returns how much longer it took than usual.
 // One slow trip may be a stray, but one quick trip proves that the link can be quick.
 func (l *link) time(now clock.Time, trip time.Duration) (queued time.Duration) {
-	if l.quickest = min(trip, l.quickest+now.Sub(l.timedAt)/slowerPath); l.session == 0 {
-		l.quickest = trip
+	if l.session == 0 {
+		l.usual = trip
 	}
+	queued = max(0, trip-l.usual)
+	l.usual += scaled(trip-l.usual, float64(min(now.Sub(l.timedAt), time.Second))/float64(usualMemory))
 	l.timedAt, l.roundTrip = now, min(l.roundTrip, 4*trip+slack)
 	l.roundTrip += (min(trip, 2*l.roundTrip+20*time.Millisecond) - l.roundTrip) / 4
-	return trip - l.quickest
+	return queued
 }
 
 // admit reports whether a frame is the station's next. If not, it may return an order that will put that right.

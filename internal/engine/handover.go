@@ -58,7 +58,7 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	e.synced(arrived)
 	l := &e.links[station]
 	l.session, l.seq, l.route, l.roundTrip, l.timedAt = d.Session, d.Seq, d.Route, d.RoundTrip, arrived
-	l.quickest = d.RoundTrip
+	l.usual = d.RoundTrip
 	if l.owedSince, l.replyDue = clock.Never, clock.Never; d.OwedFor > 0 {
 		l.owedSince, l.replyDue = arrived.Add(-d.OwedFor), arrived
 	}

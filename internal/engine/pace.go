@@ -58,8 +58,8 @@ func (e *Engine) synced(now clock.Time) {
 // syncing reports whether stations are still greeting this engine. A round would be tallied in vain, and delay them.
 func (e *Engine) syncing(now clock.Time) bool { return e.unsynced > 0 && now < e.syncDue }
 
-// lastChance reports whether a reply must be made in this step. While steps are long,
+// lastChance reports whether a reply must be made in this step. While steps are long or the network is congested,
 // one made in the next would leave too late, and give way to its server's refusal from the limits.
 func (e *Engine) lastChance(now, replyBy clock.Time, l *lane) bool {
-	return now.Add(min(e.load.stint, l.deadline/5)) >= replyBy
+	return now.Add(min(e.load.stint+e.throttle.delay, l.deadline/5)) >= replyBy
 }

@@ -91,7 +91,7 @@ func (e *Engine) sendProbe(now clock.Time, p departure) {
 	sensor := p.sensor
 	station := e.store.Banks[e.store.Sensors[sensor].Bank].Station
 	e.probes[sensor].sentAt, e.probes[sensor].waiting = now, false
-	e.throttle.spend(now)
+	e.throttle.spend()
 	order := e.orderFor(station)
 	order.Commands = append(order.Commands, wire.Command{
 		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),

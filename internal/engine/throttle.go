@@ -7,24 +7,24 @@ import (
 )
 
 const (
-	// The network is congested if most round trips of one throttleStep took queueLimit longer than their links need.
+	// The network is congested if two thirds of the round trips in one throttleStep took queueLimit longer than usual.
 	throttleStep, queueLimit = 25 * time.Millisecond, 15 * time.Millisecond
 	// Rates are in probes a second for each sensor of the site. A site counts as at least leastSite sensors.
 	firstRate, leastRate, leastSite = 0.25, 0.1, 50_000
 	// In one step the rate falls to at most slowDown times itself, or, if it has held probes back, rises by speedUp.
 	slowDown, speedUp = 0.8, 1.06
-	// overdraft is how far ahead of the rate the probes that leave at once may get, and catchUp how far behind the others.
-	overdraft, catchUp = 20 * time.Millisecond, 40 * time.Millisecond
+	// overdraft is how far ahead of the rate the probes that leave at once may get.
+	overdraft = 20 * time.Millisecond
 )
 
 // throttle keeps probes from filling the leader's network, which heartbeats, vouches and replies share.
 // Probes that came back late would only be made up for with more.
 type throttle struct {
-	// rate is the probes allowed in a second, least its floor, and used those lately sent.
+	// rate is the probes allowed in a second, least its floor, and used about the most that were sent in the last 200 ms.
 	rate, least, used float64
 	// free is when the probes sent so far would all have left at that rate.
-	free      clock.Time
-	congested bool
+	free, admitted clock.Time
+	congested      bool
 	// delay is the time that a round trip has lately spent in queues, while they last.
 	delay time.Duration
 
@@ -45,7 +45,8 @@ func (t *throttle) allows(now clock.Time) bool { return t.free <= now.Add(overdr
 
 // admit is how many of the probes that are due may leave now.
 func (t *throttle) admit(now clock.Time, due int) int {
-	room := max(0, int(min(now.Sub(t.free), catchUp).Seconds()*t.rate))
+	t.free, t.admitted = max(t.free, t.admitted), now // Turns that went unused are not saved up for a burst.
+	room := max(0, int(now.Sub(t.free).Seconds()*t.rate))
 	t.held = t.held || room < due
 	return min(room, due)
 }
@@ -54,8 +55,8 @@ func (t *throttle) timeFor(probes int) time.Duration {
 	return scaled(time.Second, float64(probes)/t.rate)
 }
 
-func (t *throttle) spend(now clock.Time) {
-	t.free = max(t.free, now.Add(-catchUp)).Add(t.timeFor(1))
+func (t *throttle) spend() {
+	t.free = t.free.Add(t.timeFor(1))
 	t.sent++
 }
 
@@ -72,17 +73,17 @@ func (t *throttle) adjust(now clock.Time) {
 	if span < throttleStep {
 		return
 	}
-	t.used += (float64(t.sent)/span.Seconds() - t.used) / 4
+	t.used = max(float64(t.sent)/span.Seconds(), t.used*7/8)
 	lasts := t.congested // One step alone may be a process that stalled.
 	t.delay = t.delay * 3 / 4
-	if t.congested = 2*t.slowed > t.trips; t.congested {
+	if t.congested = 3*t.slowed > 2*t.trips; t.congested {
 		t.delay = max(t.delay, t.queued/time.Duration(t.trips))
 	}
 	switch {
 	case !t.congested && t.held:
 		t.rate *= speedUp
 	case t.congested && lasts && t.used > t.least: // With fewer, the probes are not to blame.
-		t.rate = max(t.least, min(slowDown*t.rate, t.used))
+		t.rate = max(t.least, slowDown*min(t.rate, t.used))
 	}
 	t.began, t.sent, t.trips, t.slowed, t.queued, t.held = now, 0, 0, 0, 0, false
 }

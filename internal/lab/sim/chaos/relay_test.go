@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
@@ -22,6 +25,27 @@ func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 		s.sever([]route{cut})
 		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots != len(meters) {
 			t.Errorf("with %v cut there were %d snapshots, and refusals at %v", cut, *snapshots, refused)
+		}
+	}
+}
+
+func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
+	var meters []meter
+	for i := range 300 {
+		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), phase: time.Duration(i) * time.Second / 300, reads: func(second int) float64 { return float64(second * (7 + i) % 11) }})
+	}
+	s := sceneOf(t, 30, meters...)
+	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return s.upTo(300 * time.Millisecond) }
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(600), DeadlineMs: 1500}
+	for s.Now() < 20*time.Second {
+		s.request(request)
+	}
+	for _, p := range s.processes[:5] {
+		s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+	}
+	for s.Now() < 30*time.Second {
+		if reply := s.request(request); reply.Status != api.Answer {
+			t.Fatalf("at %v: refused as %s", s.Now(), reply.Reason)
 		}
 	}
 }

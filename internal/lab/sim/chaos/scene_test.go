@@ -13,12 +13,13 @@ import (
 	"halden.example/bracket/internal/lab/workload"
 )
 
-// meter is a sensor of load from 0 to 100, which samples once a second on the second.
+// meter is a sensor of load from 0 to 100, which samples once a second, phase after the second.
 type meter struct {
 	id, station string
 	// reads gives the reading at each second, and truth the true value if that differs.
 	reads, truth func(second int) float64
 	outOfService string
+	phase        time.Duration
 }
 
 func steady(value float64) func(int) float64 { return func(int) float64 { return value } }
@@ -66,6 +67,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 			m.truth = m.reads
 		}
 		i, _ := v.Find(m.id)
+		site.Readings[i].Phase, site.Truth[i].Phase = m.phase, m.phase
 		for second := range sceneSeconds {
 			site.Readings[i].Values = append(site.Readings[i].Values, m.reads(second))
 			site.Truth[i].Values = append(site.Truth[i].Values, m.truth(second))
