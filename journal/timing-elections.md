@@ -56,7 +56,9 @@ All six runs were valid.
 **One slow trip is not enough.** My simulated partitions dropped messages, and real ones hold them. On 20 machines (`842ac47`), servers that had been
 cut off got their pings back late at the heal, and the next loss of a leader cost 1.1 to 1.3 s. Since `261aa62` only a leader's trips are
 remembered, and only when a second begins within 3 s of the first one's end. A test that holds messages up showed a timeout of 6 s before, and
-130 ms after. It costs about two more elections: a median of 5 in those bursts and at most 7, over 60 seeds, so that test's limit went from 5 to 8.
+130 ms after. It cost about two more elections: a median of 5 in those bursts and at most 7, over 60 seeds. That commit raised the test's limit
+from 5 to 8, which the audit rightly refused. The limit is 5 again, and the system was mended: slow trips of two different leaders bear each other out even
+if they overlap, as a partition delays only one. The median is 3 and the most 5.
 
 **The price** is a slow election on a slow network. In simulation a silent leader is replaced in 2.3 s at round trips of 300 ms,
 9.3 s at 1 s, and about 4 s amid the bursts. A leader whose whole process stalls again and again is still deposed each time.

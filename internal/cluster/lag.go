@@ -38,6 +38,7 @@ type lag struct {
 }
 
 type slowTrip struct {
+	leader  int
 	endedAt clock.Time
 	took    time.Duration
 }
@@ -50,16 +51,16 @@ func (l *lag) worstTrip(now clock.Time) time.Duration {
 	return time.Duration(float64(l.worst) * math.Exp2(-float64(now.Sub(l.slowAt))/float64(lagHalfLife)))
 }
 
-// learn believes a trip as far as a recent one bears it out, which must have ended before this one began.
-func (l *lag) learn(now clock.Time, trip time.Duration) {
+// learn believes a trip as far as a recent one bears it out, which must be another leader's, or have ended before this one began.
+func (l *lag) learn(now clock.Time, leader int, trip time.Duration) {
 	l.recent = slices.DeleteFunc(l.recent, func(t slowTrip) bool { return now.Sub(t.endedAt) > longestLull+longestTimeout })
 	var borneOut time.Duration
 	for _, earlier := range l.recent {
-		if lull := now.Sub(earlier.endedAt) - trip; lull >= 0 && lull <= longestLull {
+		if lull := now.Sub(earlier.endedAt) - trip; (lull >= 0 || earlier.leader != leader) && lull <= longestLull {
 			borneOut = max(borneOut, min(trip, earlier.took))
 		}
 	}
-	if l.recent = append(l.recent, slowTrip{now, trip}); borneOut == 0 {
+	if l.recent = append(l.recent, slowTrip{leader, now, trip}); borneOut == 0 {
 		return
 	}
 	if now >= l.calmAt {
@@ -107,12 +108,12 @@ func (m *Member) onEcho(from int, msg ping) {
 	}
 	// What delayed one leader will delay the next. A follower's bad link is its own affair.
 	if m.lag.latest = m.now.Sub(msg.Sent); m.lag.latest > quickTrip && msg.Sent <= m.lag.ledAt {
-		m.lag.learn(m.now, m.lag.latest)
+		m.lag.learn(m.now, m.config.Self, m.lag.latest)
 		m.broadcast(encode(kindSlow, slow{m.lag.latest}))
 	}
 }
 
-func (m *Member) onSlow(_ int, msg slow) { m.lag.learn(m.now, msg.RoundTrip) }
+func (m *Member) onSlow(from int, msg slow) { m.lag.learn(m.now, from, msg.RoundTrip) }
 
 // echoedByMajority returns the latest ping that a majority of servers have had, counting this one.
 func (m *Member) echoedByMajority() clock.Time {

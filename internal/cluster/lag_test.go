@@ -65,7 +65,7 @@ func TestLeaderLastsOnASlowNetwork(t *testing.T) {
 		early := len(w.leaders)
 		w.run(40 * time.Second)
 		elections := len(w.leaders) - 1
-		if elections > 8 || len(w.leaders) > early {
+		if elections > 5 || len(w.leaders) > early {
 			w.fail("%d elections, %d of them after 20 s", elections, len(w.leaders)-early)
 		}
 		w.expectProposal(5 * time.Second)
