@@ -86,8 +86,7 @@ The warning was there on 46 machines: pings to the leader reached 127 ms in the 
 treated that as a problem of late replies, and cured it in the client. We expected servers of 8 cores to give enough room. They did
 not, though their machines were only about half busy. We had rehearsed at nothing between 46 and 840, and there was no time for a second run.
 
-What we would try next, none of it built: lengthen the election timeout while leaders keep being deposed, and limit the orders
-that a leader has outstanding by the delay that it sees to its followers.
+[The cause was found later](thousands-of-field-links.md), on 100 machines.
 
 ## The soak
 
@@ -97,6 +96,6 @@ Both held the start of a cut of 151 sensors, within 10 s of a loss of the leader
 
 ## The field parted from the leader
 
-This is the one fault that still fails the rule for refusals. A field process waits 160 ms for acknowledgements before it seeks a
+This was the one fault that still failed the rule for refusals, until [seeks were timed by the link](thousands-of-field-links.md). A field process waited 160 ms before it sought a
 relay, and a class allows about 100 ms of refusals. A shorter wait would make every slow uplink pay for seeks. Listing the fault
 as one of a server would excuse its first second, but the workload format has no such fault, so we left it unexcused.

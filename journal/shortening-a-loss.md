@@ -44,4 +44,4 @@ Idle seeks were 900 a second of a field cost of 21,000. I left them, because the
 
 A process asks its own server after 160 ms without an acknowledgement, and all the others 80 ms later. Queries of 200 ms are refused
 for about 300 ms, which is enough to fail their class. Much shorter times would fire at every stall of the leader, and move the whole
-field to relays when it is busiest. That was not tried.
+field to relays when it is busiest. That was [tried later](thousands-of-field-links.md#a-field-that-is-parted-from-its-leader).

@@ -1,0 +1,69 @@
+# Thousands of field links
+
+**Problem.** On 840 machines no leader lasted once the load began. The servers' pings took up to 1.6 s, and we did not know why. We
+reproduced it on 100 machines, with 24 or 36 field processes on each, so that the leader had about as many links.
+
+Every row is one run of `day`, seed 4, for 40 to 46 s, with five servers of 8 cores. Builds with a knob were not committed. The runs
+used four different sets of machines, so only neighbouring rows with the same letter compare well.
+
+| set | processes | build | late, of about 138,000 | refusals after a kill, ms | what we learned |
+| --- | --- | --- | --- | --- | --- |
+| a | 2,208 | `f701e07`, with elections held off | 652, 297 | | After the cold start all was calm: p99 106 ms. The leader's tunnel used half of its one core then, and all of it in the first 2.5 s. |
+| a | 2,208 | and a field process waits 1 s before it seeks | 0 | 1,148 | The late replies came from the field moving to relays, which flooded the followers too. |
+| b | 3,312 | a throttle, greetings 40 µs apart, seeks after about 40 ms | 0, 4 | 1,107, 1,272 | The quick seeks were 24,000 messages in the second of the kill. |
+| b | 3,312 | small processes seek later | 0 | 1,769 | Late vouches were asked for again, which made them later. |
+| c | 3,312 | overdue times follow the queues; greetings 80 µs apart | 0 | 1,382 to 2,195 | Both ends were resending more packets than they sent. |
+| c | 3,312 | and TCP resends after 50 ms, not 8 | 1 | 548 to 616 | That was most of it. |
+| c | 3,312 | 28 ms, and greetings 60 µs apart | 0 | 720 to 1,334 | |
+| c | 3,312 | 50 ms, with 1% of packets lost for 28 s and no kill | 4 | | The worst class was still 99.9% good. |
+
+The last few late replies had all been sent in the first 0.1 s, to the leader, by a client that had connected before there was one.
+The client now gives such a query to a follower too.
+
+## The cause
+
+We had lowered TCP's wait to resend to 8 ms on every socket, just before the large run, to [survive lost packets](losing-packets.md).
+That is right for a few busy links. With thousands, a delay of 100 ms at the leader has each waiting packet sent four more times, into
+the same queue. A cold start or a round of greetings lit that fire, and an election moved it to the next leader.
+
+## What was built
+
+| change | why |
+| --- | --- |
+| Field links resend after 50 ms. | See above. |
+| A throttle on all probes, driven by the field's round trips. | A fixed 100,000 a second was three times what this network carried. |
+| Overdue times grow with the queues, and refusals leave that much sooner. | Asking again only lengthened the queue. |
+| Greetings leave in turn. | The machine's queue holds 1,000 packets. |
+| No move to a relay while the queues last. | The followers must stay clear, since their timers keep the deadlines. |
+| [The election timeout follows the delay](timing-elections.md). | A guard. No run here had a needless election once the rest was in. |
+
+Not built: spreading the field over the followers for good, with each batching for the leader. It would quadruple the packets that
+the cluster can take. But it would put the floods on the machines that keep the deadlines, and make every follower's loss a loss of evidence.
+
+## The throttle's own faults
+
+- **One stall looked like a jam.** On `adhoc`, one late step cut the rate from 223,000 to 40,000, and short bursts never raised it again.
+  It now takes two steps in a row, and rises whenever it has held a probe back.
+- **It saved up.** On 270 machines (`cd8f074`), a new threshold sent 2,200 probes at once, and delayed the leader's network by 60 ms. Many
+  queries were waiting for slow sensors just then, and their refusals missed the followers' timers. Three classes were 98.4 to 98.9% good, and the run
+  was not valid. Unused turns now lapse.
+- **It measured against each link's quickest trip.** So a link with 300 ms of jitter was always congested, and in simulation kept a
+  parted process off its relay for 52 s. It now measures against the link's mean.
+
+Its price is a slower cold start: about 2,000 refusals in a replay of `day`, against 71.
+
+## A field that is parted from its leader
+
+A process used to wait a fixed 160 ms, and then 80 more, before it asked for a relay. Six classes failed each time that this fault was tried.
+It now waits by its own link's acknowledgements. On 20 machines the fault refused 32 and 53 queries instead of about 180, and no class failed.
+
+The simulation showed one more flaw. With only the way up cut, probes kept arriving, and each one reset the wait. Now only an acknowledgement does.
+
+A process with one station still needs about 0.3 s, after its next frame. It speaks once a second, so it could not notice much sooner.
+
+## Wrong guesses
+
+- That vouches come in one burst each second, and fill the tunnel. Stations sample at different phases, and the calm state was never the trouble.
+- That the wait to resend did not matter: a first test with 200 ms changed nothing. We had set it after connecting, and Linux had already
+  based its estimate on 8 ms. Set before connecting, it was the largest gain of all.
+- That quicker seeks would be harmless once the probes were throttled.
