@@ -12,6 +12,14 @@ import (
 // maxRoutes bounds what ended sessions leave behind. A route that is dropped returns with its process's next message.
 const maxRoutes = 1 << 20
 
+// idleAfter is longer than one burst of seeks, and shorter than the gap between an idle process's seeks.
+const idleAfter = time.Second
+
+type usedRoute struct {
+	engine.Route
+	at clock.Time
+}
+
 // fieldSide is a leader's dealings with field processes.
 type fieldSide struct {
 	sessions Sessions
@@ -19,7 +27,7 @@ type fieldSide struct {
 	// an earlier leader made in the same session, so that clock carries on from the earlier leader's, and never goes back.
 	shift time.Duration
 	// routes holds the way by which each session's process last spoke.
-	routes map[uint64]engine.Route
+	routes map[uint64]usedRoute
 	calling
 }
 
@@ -39,16 +47,17 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	}
 	issued := l.sessions.issued(up)
 	// A process asks every server at once, and its frames will show which it has taken.
-	// But an idle one sends none, so a seek by its present relay must be able to bring a new link.
-	asksRelay := up.Seek && from.Server != l.self && from.Server != l.routes[up.Session].Server
-	if issued && !asksRelay {
+	// But an idle one sends none. Its first seek after a silence goes by the server that it uses.
+	asksRelay := up.Seek && from.Server != l.self
+	last, known := l.routes[up.Session]
+	if issued && (!asksRelay || !l.engine.Congested() && (!known || now.Sub(last.at) > idleAfter)) {
 		if len(l.routes) >= maxRoutes {
 			clear(l.routes)
 		}
-		l.routes[up.Session] = from
+		l.routes[up.Session] = usedRoute{from, now}
 	}
 	switch {
-	case asksRelay && issued && l.engine.Congested():
+	case asksRelay && issued && l.engine.Congested() && last.Route != from:
 		// Its acknowledgements are probably only late. A move would add snapshots, and spread the queues to the followers.
 	case up.Seek && issued:
 		l.send(from, &wire.Down{Session: up.Session, Sent: now})
@@ -71,7 +80,7 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 
 func (l *leadership) Orders(to engine.Route, down *wire.Down) {
 	if latest, ok := l.routes[down.Session]; ok {
-		to = latest
+		to = latest.Route
 	}
 	l.send(to, down)
 }
