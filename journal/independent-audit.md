@@ -98,6 +98,25 @@ The run with half of the queries on streams and the scripted trials were not rep
 on it, once each, side by side on 8 cores each, with 3 servers and seed 21. All passed, with no offence. Not good, of those judged: `failover` 7 of 152,731
 (no answer for at most 178 ms at a fault, 4,316 ms at the blackout), `tail` 18 of 265,914, and `day` with `operations.sh` 2 of 230,653 (13 ms; its recorders stalled twice).
 
+## After the changes to elections and relays
+
+The recorder can now set out-of-service marks, and ask on streams. Its 20-machine runs repeat the faults, workload and seed of `8568196`.
+No reply in any run below was wrong, too wide, stale or backwards, or dropped a sensor.
+
+| commit | run | result |
+| --- | --- | --- |
+| `842ac47` | 20 machines | **Failed.** After a partition had healed, the next loss of a leader stopped answers for 1.1 to 1.3 s, five times. The Go client had 147 late replies and 16 failing classes, and the raw caller 3 and 34. |
+| `d442487` | 20 machines | **Failed.** None was late, and answers stopped for at most 327 ms. But a one-way parting of the field from the leader caused refusals for 1.9 s. Nine classes failed at each sender, the worst with 83%. |
+| `d54d3c4` | `failover` 1, with marks | **Failed**, with 77 late replies and 8 classes. The recorder stalled 90 times, on 6 cores that other work also used. |
+| `d54d3c4` | `day` 1, with marks | **Failed**, with 237 late replies and 10 classes, on the same busy cores. |
+| `d54d3c4` | a small `failover`, with marks, on streams | Passed, with 30,109 queries. |
+
+The busy cores spoil the size of the two failures with marks, but nearly every burst of refusals in the `day` run sat on a mark. A profile showed why:
+for one mark, each server built all that a new inventory needs, in about 80 ms of CPU.
+
+Every change to an existing test since `f701e07` was read. One was a loosening: `261aa62` raised a limit on elections from 5 to 8.
+`2ea9d9f` put it back, and mended the system instead.
+
 ## A wrong guess
 
 A fault of the `"leader"` names no server, so the checker takes the one that served worst. At first it counted
