@@ -23,6 +23,8 @@ const (
 	recency = 0.99
 	// trendScore is how many standard errors from zero a trend must be.
 	trendScore = 3.5
+	// A trend that is too weak to show, or the error in one that does, is taken as hiddenDrift mean steps over the root of their number.
+	hiddenDrift = 0.7
 	// longLag is the span, in samples, over which drift and a pull back to the mean show.
 	longLag = 8
 	// overshoot is how far, in steps, a random walk that is sampled now and then is past a limit when it is caught.
@@ -61,12 +63,15 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	p := wire.Profile{Trend: trend, Least: typical / 2}
 	p.Ratio = math.Pow(max(2*spread.Width(), 150*typical)/p.Least, 1.0/(wire.Rungs-1))
 
+	jump := jumpSteps * typical
+	drift := hiddenDrift * meanStep(steps[:n], weights[:n], jump, prior) / math.Sqrt(total+1)
 	ceiling := (moved + 0.5) / (total + 0.5)
 	p.Still = float32(ceiling)
 	half := p.Least
-	jump := jumpSteps * typical
 	for i := range p.Exits {
 		rate := (walkRate(steps[:n], weights[:n], half, jump) + priorSamples*stepRate(prior/half)) / (total + priorSamples)
+		// Wandering out of a band takes the square of its width, so it is drift that ends the wide ones.
+		rate += drift / (half + drift)
 		if n >= 2*longLag && rate < 0.7/longLag {
 			long := walkRate(strides[longLag-1:n], weights[longLag-1:n], half, 2*jump) / longLag / (total * float64(n-longLag+1) / float64(n))
 			if long > oddStrides*rate || rate > oddStrides*long {
@@ -82,6 +87,17 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	}
 	learnHaunts(&p, samples)
 	return p
+}
+
+// meanStep leaves out the jumps.
+func meanStep(steps, weights []float64, jump, prior float64) float64 {
+	sum, total := priorSamples*prior, priorSamples
+	for i, step := range steps {
+		if step <= jump {
+			sum, total = sum+weights[i]*step, total+weights[i]
+		}
+	}
+	return sum / total
 }
 
 // stepRate is how much one step of x half-widths adds to the rate of exits of a random walk.
