@@ -70,8 +70,6 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	half := p.Least
 	for i := range p.Exits {
 		rate := (walkRate(steps[:n], weights[:n], half, jump) + priorSamples*stepRate(prior/half)) / (total + priorSamples)
-		// Wandering out of a band takes the square of its width, so it is drift that ends the wide ones.
-		rate += drift / (half + drift)
 		if n >= 2*longLag && rate < 0.7/longLag {
 			long := walkRate(strides[longLag-1:n], weights[longLag-1:n], half, 2*jump) / longLag / (total * float64(n-longLag+1) / float64(n))
 			if long > oddStrides*rate || rate > oddStrides*long {
@@ -81,7 +79,8 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 		if replayed, expected := replayedExits(level[:n+1], weights[:n], half), rate*total; math.Abs(replayed-expected) > oddReplay*math.Sqrt(expected) {
 			rate = (replayed + priorExits) / (total + priorExits/rate)
 		}
-		ceiling = min(ceiling, rate)
+		// Wandering out of a band takes the square of its width, so it is drift that ends the wide ones.
+		ceiling = min(ceiling, max(rate, drift/(half+drift)))
 		p.Exits[i] = float32(ceiling)
 		half *= p.Ratio
 	}
