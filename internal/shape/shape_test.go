@@ -51,6 +51,14 @@ func TestDearerWidthOrACalmerSignalGetsANarrowerBand(t *testing.T) {
 	}
 }
 
+func TestNoBandIsThoughtToOutlastADriftTooWeakToSee(t *testing.T) {
+	const step, half = 0.04, 2.0
+	profile := Learn(walk(step), percent)
+	if rate, wandering := ExitRate(&profile, half), step*step/(half*half); profile.Trend != 0 || rate < 2*wandering {
+		t.Errorf("with a trend of %g the rate of exits is %g, and wandering alone gives %g", profile.Trend, rate, wandering)
+	}
+}
+
 func TestBandEndsExactlyAtThresholdsThatAreOftenAsked(t *testing.T) {
 	samples := walk(0.3)
 	below, above := samples[History-1]-2, samples[History-1]+3
