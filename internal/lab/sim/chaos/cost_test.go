@@ -90,7 +90,12 @@ func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *te
 	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}, At: 20500 * time.Millisecond, For: time.Minute})
 	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m60"}, At: 22500 * time.Millisecond, For: time.Minute})
 	s.RunUntil(23050 * time.Millisecond)
-	if reply := ask(); reply.Status != api.Refusal || len(reply.Blockers) != 2 || reply.Probed > 0 {
-		t.Errorf("got %s with blockers %v, after %d probes", reply.Status, reply.Blockers, reply.Probed)
+	reply := ask()
+	if reply.Status != api.Refusal || len(reply.Blockers) != 2 {
+		t.Fatalf("got %s with blockers %v", reply.Status, reply.Blockers)
+	}
+	// A refusal must bring the others to within the accuracy, which may take a probe, but not a whole band further.
+	if width := reply.Reachable.High - reply.Reachable.Low; reply.Probed > 0 && width < 149 {
+		t.Errorf("%d probes narrowed the others to %g", reply.Probed, width)
 	}
 }
