@@ -71,5 +71,6 @@ samples an acknowledgement leaves the sensor's terms alone. The same six seconds
 | averaging the excess | 5,749 |
 | the first two together (`1b767cc`, kept) | 5,018 |
 
+We blamed the overlap, but the cause was [a list that was too short](where-the-cost-goes.md#sums-that-pushed-each-other-out).
 `day` hardly noticed: 3,269, 3,390 and 3,190 on seeds 21 to 23 became 3,282, 3,373 and 3,233. The other ideas that lost were a few lines each,
 and are not in the history.
