@@ -61,7 +61,7 @@ its width and drifting out only its width, so for wide bands the profile was far
 | | `day` 11, 12, 13 | recordings 13 | `water` | `wind` | `datacentre` | `adhoc` |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 3,164, 3,363, 3,537 | 8,204 | 4,750 | 10,459 | 2,961 | 36,016 |
-| the drift's exits added to the rest (`ADDED`) | 3,131, 3,308, 3,523 | 7,843 | 4,635 | 10,418 | 3,092 | 36,570 |
+| the drift's exits added to the rest (`1f5d210`) | 3,131, 3,308, 3,523 | 7,843 | 4,635 | 10,418 | 3,092 | 36,570 |
 | as a floor under them (kept) | 3,142, 3,331, 3,530 | 7,906 | 4,591 | 10,444 | 2,966 | 36,003 |
 
 We chose between the two after seeing these seeds, so we also ran the recordings' seed 12: 7,994 to 7,702. `tail` moved by +2.5, +6.1, -2.2 and -3.1%
