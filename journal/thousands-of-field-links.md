@@ -34,7 +34,6 @@ the same queue. A cold start or a round of greetings lit that fire, and an elect
 | A throttle on all probes, driven by the field's round trips. | A fixed 100,000 a second was three times what this network carried. |
 | Overdue times grow with the queues, and refusals leave that much sooner. | Asking again only lengthened the queue. |
 | Greetings leave in turn. | The machine's queue holds 1,000 packets. |
-| No move to a relay while the queues last. | The followers must stay clear, since their timers keep the deadlines. |
 | [The election timeout follows the delay](timing-elections.md). | A guard. No run here had a needless election once the rest was in. |
 
 Not built: spreading the field over the followers for good, with each batching for the leader. It would quadruple the packets that
@@ -58,6 +57,10 @@ A process used to wait a fixed 160 ms, and then 80 more, before it asked for a r
 It now waits by its own link's acknowledgements. On 20 machines the fault refused 32 and 53 queries instead of about 180, and no class failed.
 
 The simulation showed one more flaw. With only the way up cut, probes kept arriving, and each one reset the wait. Now only an acknowledgement does.
+
+At first the leader also ignored seeks through a follower while its network was congested, to keep the followers clear (`8b3fbe2`). In one of four
+such faults on 20 machines, the first processes' snapshots probably looked like congestion. The others then waited 1.9 s for their next tries, and
+nine classes failed. We took the guard out. With the probes throttled, a jam no longer outlasts a small process's patience.
 
 A process with one station still needs about 0.3 s, after its next frame. It speaks once a second, so it could not notice much sooner.
 

@@ -90,6 +90,3 @@ func (t *throttle) adjust(now clock.Time) {
 
 // grace is how late a reply from the field may be before it is asked for again, or made up for.
 func (e *Engine) grace() time.Duration { return slack + 2*e.throttle.delay }
-
-// Congested reports whether the field's messages are standing in queues.
-func (e *Engine) Congested() bool { return e.throttle.congested }

@@ -50,15 +50,13 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	// But an idle one sends none. Its first seek after a silence goes by the server that it uses.
 	asksRelay := up.Seek && from.Server != l.self
 	last, known := l.routes[up.Session]
-	if issued && (!asksRelay || !l.engine.Congested() && (!known || now.Sub(last.at) > idleAfter)) {
+	if issued && (!asksRelay || !known || now.Sub(last.at) > idleAfter) {
 		if len(l.routes) >= maxRoutes {
 			clear(l.routes)
 		}
 		l.routes[up.Session] = usedRoute{from, now}
 	}
 	switch {
-	case asksRelay && issued && l.engine.Congested() && last.Route != from:
-		// Its acknowledgements are probably only late. A move would add snapshots, and spread the queues to the followers.
 	case up.Seek && issued:
 		l.send(from, &wire.Down{Session: up.Session, Sent: now})
 	case up.Seek && up.Session >= l.sessions.Next:

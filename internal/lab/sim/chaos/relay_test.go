@@ -49,3 +49,30 @@ func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
+	var meters []meter
+	for i := range 300 {
+		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), phase: time.Duration(i) * time.Second / 300, reads: steady(20)})
+	}
+	s := sceneOf(t, 6, meters...)
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(50), DeadlineMs: 500}
+	for s.Now() < 20*time.Second {
+		s.request(request)
+	}
+	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 20 * time.Millisecond }
+	s.wait(0.1)
+	for _, p := range s.processes {
+		s.sever([]route{{s.leader(), p.machine}})
+	}
+	snapshots, hold := 0, s.Seams.Up
+	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
+		if len(up.Frames) > 0 && up.Frames[0].Snapshot {
+			snapshots += len(up.Frames)
+		}
+		return hold(up, reply)
+	}
+	if s.wait(0.3); snapshots != len(meters) {
+		t.Errorf("%d stations had moved to a relay", snapshots)
+	}
+}
