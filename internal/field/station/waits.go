@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A host seeks after leastPatience plus twice its slowest recent acknowledgement, and after mostPatience at the latest.
+	// A host seeks after leastPatience plus its slowest recent acknowledgement, and after mostPatience at the latest.
 	leastPatience, mostPatience = 30 * time.Millisecond, 800 * time.Millisecond
 	// lonePatience is added for a host of one station, and less the more it has. Small hosts come in thousands,
 	// and speak too seldom to notice a loss early.
@@ -40,12 +40,12 @@ func (w *waits) end(now clock.Time, acknowledges bool) {
 		fading := min(max(0, now.Sub(w.learnedAt)), time.Second)
 		faded := time.Duration(float64(w.slowest) * math.Exp2(-float64(fading)/float64(waitHalfLife)))
 		// One outage is no sign that it has become much slower.
-		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), w.patience(), mostPatience/2)), now
+		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), w.patience())), now
 	}
 	w.since = clock.Never
 }
 
-func (w *waits) patience() time.Duration { return min(w.least+2*w.slowest, mostPatience) }
+func (w *waits) patience() time.Duration { return min(w.least+w.slowest, mostPatience) }
 
 // reply is how long the answer to a seek may take.
 func (w *waits) reply() time.Duration { return w.slowest + leastPatience/2 }
