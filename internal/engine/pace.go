@@ -11,10 +11,6 @@ const (
 	selfRest = 16
 	// loadMemory is the time over which the engine's load is averaged.
 	loadMemory = 100 * time.Millisecond
-	// syncGap is the longest pause in the snapshots with which stations greet a new engine, and firstSync the longest wait for the first.
-	syncGap, firstSync = 30 * time.Millisecond, 200 * time.Millisecond
-	// Snapshots count as pouring in while all would have come within slowestSync.
-	slowestSync = 3 * time.Second
 )
 
 // load is how hard the engine's goroutine has lately worked. It stays at nothing in virtual time.
@@ -48,15 +44,6 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 	longest := min(l.deadline/12, longestYield)
 	return min(selfRest*work+scaled(longest, e.load.strain()), longest)
 }
-
-// synced notes a station's first snapshot.
-func (e *Engine) synced(now clock.Time) {
-	e.unsynced--
-	e.syncDue = min(now.Add(syncGap), max(now, e.syncDue).Add(slowestSync/time.Duration(len(e.links))))
-}
-
-// syncing reports whether stations are still greeting this engine. A round would be tallied in vain, and delay them.
-func (e *Engine) syncing(now clock.Time) bool { return e.unsynced > 0 && now < e.syncDue }
 
 // lastChance reports whether a reply must be made in this step. While steps are long or the network is congested,
 // one made in the next would leave too late, and give way to its server's refusal from the limits.

@@ -3,25 +3,16 @@ package peer
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"halden.example/bracket/internal/socket"
 )
 
 const (
-	queueMessages = 8192
-	queueBytes    = 64 << 20
-	redialDelay   = 20 * time.Millisecond
-	// dialPatience is shorter than the second that the kernel waits to repeat a lost SYN.
-	dialPatience = 500 * time.Millisecond
-	// longestTrip is the round trip beyond which a link counts as cut.
-	longestTrip       = 3 * time.Second
+	queueMessages     = 8192
+	queueBytes        = 64 << 20
+	redialDelay       = 20 * time.Millisecond
 	complaintInterval = 30 * time.Second
 )
 
@@ -32,11 +23,6 @@ type sender struct {
 	queue  chan []byte
 	queued atomic.Int64 // bytes
 	dialed chan dialed
-}
-
-type dialed struct {
-	conn net.Conn
-	err  error
 }
 
 func (s *sender) enqueue(msg []byte) {
@@ -111,32 +97,6 @@ func (s *sender) converse(msg []byte) error {
 	return nil
 }
 
-// connect dials, and takes the first dial to end, which may be from an earlier call.
-// So a slow link connects, and one that was cut is still tried afresh every dialPatience.
-func (s *sender) connect() (net.Conn, error) {
-	mesh := s.stream.mesh
-	mesh.start(func() {
-		ctx, cancel := context.WithTimeout(mesh.ctx, 2*longestTrip)
-		defer cancel()
-		conn, err := mesh.dial(ctx, s.to)
-		select {
-		case s.dialed <- dialed{conn, err}:
-		case <-ctx.Done():
-			if err == nil {
-				_ = conn.Close()
-			}
-		}
-	})
-	select {
-	case d := <-s.dialed:
-		return d.conn, d.err
-	case <-time.After(dialPatience):
-		return nil, fmt.Errorf("no answer in %v", dialPatience)
-	case <-mesh.ctx.Done():
-		return nil, mesh.ctx.Err()
-	}
-}
-
 func (s *sender) greet(conn net.Conn, w *bufio.Writer) error {
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout))
 	if err := writeGreeting(w, greeting{From: s.stream.mesh.config.Self, To: s.to, Stream: s.stream.name}); err != nil {
@@ -150,18 +110,4 @@ func (s *sender) greet(conn net.Conn, w *bufio.Writer) error {
 		return fmt.Errorf("refused: %s", refusal)
 	}
 	return conn.SetDeadline(time.Time{})
-}
-
-func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
-	address := m.address(server)
-	if address == "" {
-		return nil, errors.New("its address is unknown")
-	}
-	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
-		return errors.Join(socket.ResendSoon.Control(network, address, raw), socket.GiveUpWhenUnheard(raw, longestTrip))
-	}}
-	if m.config.ClientTLS == nil {
-		return dialer.DialContext(ctx, "tcp", address)
-	}
-	return (&tls.Dialer{NetDialer: dialer, Config: m.config.ClientTLS()}).DialContext(ctx, "tcp", address)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
@@ -84,4 +86,25 @@ func (b *backlog) mustShed(c chunk, now clock.Time, crowded bool) bool {
 		b.floodEnds = now.Add(floodMemory)
 	}
 	return shed
+}
+
+// patientReader gives each read the idle timeout, until it is stopped.
+type patientReader struct {
+	body    io.Reader
+	control *http.ResponseController
+	stopped atomic.Bool
+}
+
+func (r *patientReader) Read(p []byte) (int, error) {
+	_ = r.control.SetReadDeadline(time.Now().Add(IdleTimeout)) // Read reports a closed connection.
+	if r.stopped.Load() {
+		return 0, io.EOF
+	}
+	return r.body.Read(p)
+}
+
+// stop also ends a read that is waiting.
+func (r *patientReader) stop() {
+	r.stopped.Store(true)
+	_ = r.control.SetReadDeadline(time.Now())
 }

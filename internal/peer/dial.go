@@ -1,0 +1,65 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"halden.example/bracket/internal/socket"
+)
+
+const (
+	// dialPatience is shorter than the second that the kernel waits to repeat a lost SYN.
+	dialPatience = 500 * time.Millisecond
+	// longestTrip is the round trip beyond which a link counts as cut.
+	longestTrip = 3 * time.Second
+)
+
+type dialed struct {
+	conn net.Conn
+	err  error
+}
+
+// connect dials, and takes the first dial to end, which may be from an earlier call.
+// So a slow link connects, and one that was cut is still tried afresh every dialPatience.
+func (s *sender) connect() (net.Conn, error) {
+	mesh := s.stream.mesh
+	mesh.start(func() {
+		ctx, cancel := context.WithTimeout(mesh.ctx, 2*longestTrip)
+		defer cancel()
+		conn, err := mesh.dial(ctx, s.to)
+		select {
+		case s.dialed <- dialed{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = conn.Close()
+			}
+		}
+	})
+	select {
+	case d := <-s.dialed:
+		return d.conn, d.err
+	case <-time.After(dialPatience):
+		return nil, fmt.Errorf("no answer in %v", dialPatience)
+	case <-mesh.ctx.Done():
+		return nil, mesh.ctx.Err()
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
+	address := m.address(server)
+	if address == "" {
+		return nil, errors.New("its address is unknown")
+	}
+	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
+		return errors.Join(socket.ResendSoon.Control(network, address, raw), socket.GiveUpWhenUnheard(raw, longestTrip))
+	}}
+	if m.config.ClientTLS == nil {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	return (&tls.Dialer{NetDialer: dialer, Config: m.config.ClientTLS()}).DialContext(ctx, "tcp", address)
+}

@@ -1,0 +1,97 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/tagged"
+)
+
+const (
+	// writeEvery bounds how many responses wait for one write, and so how long the first of them waits.
+	writeEvery = 256
+	// writeGap lets responses gather. Otherwise thousands that give up together would each take a system call.
+	writeGap = 500 * time.Microsecond
+	// keptBytes is the largest buffer that is kept between writes.
+	keptBytes = 128 << 10
+)
+
+// response is to a query if it has a question, or is the finished lines for some that were shed.
+// Otherwise it is an error, or with none says that the server is ready.
+type response struct {
+	inquiry
+	tag  uint64
+	shed []byte
+	err  error
+}
+
+func (s *stream) owe(tag uint64, err error) {
+	s.owed.Add(1)
+	s.ready(&response{tag: tag, err: err})
+}
+
+func (s *stream) ready(p *response) {
+	s.unwritten.Add(max(1, p.weight))
+	s.responses.Put(p)
+}
+
+// write returns once reading has ended and nothing is owed.
+func (s *stream) write(read <-chan struct{}) {
+	var out []byte
+	for read != nil || s.owed.Load() > 0 {
+		select {
+		case <-read:
+			read = nil
+		case <-s.responses.Ready():
+		}
+		for batch := range slices.Chunk(s.responses.Take(), writeEvery) {
+			out = out[:0]
+			for _, p := range batch {
+				out = s.appendResponse(out, p)
+			}
+			s.send(out)
+			for _, p := range batch {
+				if p.question != nil {
+					s.finish(&p.inquiry)
+				}
+				s.owed.Add(-1)
+				s.unwritten.Add(-max(1, p.weight))
+			}
+			select {
+			case s.written <- struct{}{}:
+			default:
+			}
+		}
+		if cap(out) > keptBytes {
+			out = nil
+		}
+		time.Sleep(writeGap)
+	}
+}
+
+func (s *stream) appendResponse(out []byte, p *response) []byte {
+	body, err := []byte("{}"), p.err
+	switch {
+	case p.shed != nil:
+		return append(out, p.shed...)
+	case p.question != nil:
+		body, err = s.encode(&p.inquiry)
+	case s.Engine.Leader() == s.Self:
+		body = []byte(`{"leading":true}`)
+	}
+	if err != nil {
+		failure := outcomeOf(nil, err)
+		return tagged.Line{Tag: p.tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}.Append(out)
+	}
+	return tagged.Line{Tag: p.tag, Number: http.StatusOK, Body: body}.Append(out)
+}
+
+// send leaves failures to net/http, which then ends the request's context.
+func (s *stream) send(lines []byte) {
+	_ = s.control.SetWriteDeadline(time.Now().Add(stuckReaderTimeout))
+	_, _ = s.w.Write(lines)
+	_ = s.control.Flush()
+	_ = s.control.SetWriteDeadline(time.Time{})
+}
