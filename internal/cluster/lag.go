@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -48,7 +47,7 @@ func (l *lag) worstTrip(now clock.Time) time.Duration {
 	if now >= l.calmAt {
 		return 0
 	}
-	return time.Duration(float64(l.worst) * math.Exp2(-float64(now.Sub(l.slowAt))/float64(lagHalfLife)))
+	return clock.Faded(l.worst, now.Sub(l.slowAt), lagHalfLife)
 }
 
 // learn believes a trip as far as a recent one bears it out, which must be another leader's, or have ended before this one began.

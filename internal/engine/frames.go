@@ -46,7 +46,7 @@ func (e *Engine) apply(now clock.Time, a *arrival) {
 	a.first = l.session == 0
 	e.revisions[station]++
 
-	a.queued = l.time(now, max(0, a.arrived.Sub(f.Echo)-f.Held))
+	a.queued = l.learnTrip(now, max(0, a.arrived.Sub(f.Echo)-f.Held))
 	l.session, l.seq, l.route = a.session, f.Seq, a.from
 	l.owedSince, l.replyDue = clock.Never, clock.Never
 	if f.Snapshot {

@@ -29,9 +29,9 @@ type link struct {
 	order int32
 }
 
-// time learns a round trip, and returns how much longer it took than usual.
+// learnTrip returns how much longer a round trip took than usual.
 // One slow trip may be a stray, but one quick trip proves that the link can be quick.
-func (l *link) time(now clock.Time, trip time.Duration) (queued time.Duration) {
+func (l *link) learnTrip(now clock.Time, trip time.Duration) (queued time.Duration) {
 	if l.session == 0 {
 		l.usual = trip
 	}

@@ -45,8 +45,10 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 	return min(selfRest*work+scaled(longest, e.load.strain()), longest)
 }
 
-// lastChance reports whether a reply must be made in this step. While steps are long or the network is congested,
-// one made in the next would leave too late, and give way to its server's refusal from the limits.
+// replyDelay is what long steps and a congested network add to a reply that is left for the next step.
+func (e *Engine) replyDelay() time.Duration { return e.load.stint + e.throttle.delay }
+
+// lastChance reports whether a reply must be made in this step, or give way to its server's refusal from the limits.
 func (e *Engine) lastChance(now, replyBy clock.Time, l *lane) bool {
-	return now.Add(min(e.load.stint+e.throttle.delay, l.deadline/5)) >= replyBy
+	return now.Add(min(e.replyDelay(), l.deadline/5)) >= replyBy
 }

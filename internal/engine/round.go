@@ -70,7 +70,7 @@ func (r *round) recycle() bool {
 }
 
 func (e *Engine) isDue(now clock.Time, r *round) bool {
-	return now >= r.nextLook || r.unsent || now.Add(e.load.stint+e.throttle.delay) >= r.replyBy
+	return now >= r.nextLook || r.unsent || now.Add(e.replyDelay()) >= r.replyBy
 }
 
 // findDue lists the rounds that may need attention in this step.

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -37,8 +36,7 @@ func (w *waits) begin(now clock.Time) { w.since = min(w.since, now) }
 func (w *waits) end(now clock.Time, acknowledges bool) {
 	if acknowledges && w.since != clock.Never {
 		// A long silence is no sign that the link has become quicker.
-		fading := min(max(0, now.Sub(w.learnedAt)), time.Second)
-		faded := time.Duration(float64(w.slowest) * math.Exp2(-float64(fading)/float64(waitHalfLife)))
+		faded := clock.Faded(w.slowest, min(max(0, now.Sub(w.learnedAt)), time.Second), waitHalfLife)
 		// One outage is no sign that it has become much slower.
 		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), w.patience())), now
 	}
