@@ -77,7 +77,8 @@ func join(pieces ...[]byte) []byte {
 	joined := make([]byte, 0, size)
 	for _, piece := range pieces {
 		for part := range slices.Chunk(piece, partBytes) {
-			if joined = append(joined, part...); len(part) == partBytes {
+			joined = append(joined, part...)
+			if len(part) == partBytes {
 				runtime.Gosched()
 			}
 		}
@@ -94,7 +95,8 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})
 		}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			if m.applyChange(entry); m.seat != s {
+			m.applyChange(entry)
+			if m.seat != s {
 				return
 			}
 		}

@@ -164,7 +164,8 @@ func (m *Member) found(f *founding) {
 		} else if f.roster[server].Voter != 0 {
 			p.Voter, gap = m.drawSeat(server), epochGapMissing
 		}
-		if first.Roster[server] = p; p.Voter != 0 {
+		first.Roster[server] = p
+		if p.Voter != 0 {
 			conf.Voters = append(conf.Voters, p.Voter)
 		}
 	}

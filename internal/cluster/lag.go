@@ -59,7 +59,8 @@ func (l *lag) learn(now clock.Time, leader int, trip time.Duration) {
 			borneOut = max(borneOut, min(trip, earlier.took))
 		}
 	}
-	if l.recent = append(l.recent, slowTrip{leader, now, trip}); borneOut == 0 {
+	l.recent = append(l.recent, slowTrip{leader, now, trip})
+	if borneOut == 0 {
 		return
 	}
 	if now >= l.calmAt {
@@ -83,7 +84,8 @@ func (m *Member) runPings() {
 	if m.now < m.lag.pingAt {
 		return
 	}
-	if m.lag.pingAt = m.now.Add(pingInterval); m.lead != nil {
+	m.lag.pingAt = m.now.Add(pingInterval)
+	if m.lead != nil {
 		m.lag.ledAt = m.now
 	}
 	m.broadcast(encode(kindPing, ping{m.now}))

@@ -47,7 +47,8 @@ func (a *allowances) kinds() [4]*allowance {
 // beginStep leaves no time for large questions while inputs are waiting, since those are what their rounds would wait for.
 func (a *allowances) beginStep(behind bool) {
 	for _, kind := range a.kinds() {
-		if kind.stepWork = 0; behind && kind != a.small {
+		kind.stepWork = 0
+		if behind && kind != a.small {
 			kind.stepWork = kind.slice
 		}
 	}

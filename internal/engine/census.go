@@ -105,7 +105,8 @@ func (roll *roll) enter(index int32, settled *settledPart) {
 // settleParts finds what is settled of some parts of a count, from its roll or else from the sensors' sketches.
 func (e *Engine) settleParts(r *round, g *group, batch []int32, out *[fetchBatch]settledPart, into *filing) {
 	for _, index := range batch {
-		if fetch.Value(&g.parts[index]); g.roll != nil {
+		fetch.Value(&g.parts[index])
+		if g.roll != nil {
 			fetch.Value(&g.roll.parts[index])
 		}
 	}
@@ -132,7 +133,8 @@ func (e *Engine) settleParts(r *round, g *group, batch []int32, out *[fetchBatch
 func (e *Engine) settleBySketch(r *round, g *group, p *part, into *filing) (out settledPart) {
 	upsets := e.store.Upsets[p.station]
 	view := e.store.View(p.bank, r.instant)
-	if out = (settledPart{from: r.instant, until: r.instant, upsets: upsets}); !view.Known {
+	out = (settledPart{from: r.instant, until: r.instant, upsets: upsets})
+	if !view.Known {
 		out.unsettled = p.everyone()
 		return out
 	}

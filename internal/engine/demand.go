@@ -32,7 +32,8 @@ func (e *Engine) noteDemand(now clock.Time, r *round, g *group, w *waiter) {
 			width /= 2
 		}
 	}
-	if width *= a.scale(g); g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
+	width *= a.scale(g)
+	if g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
 		width = g.total.room(a, width)
 	}
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them

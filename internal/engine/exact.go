@@ -14,7 +14,8 @@ const exactBits = 2300
 // A plain sum can be far from that, where large values cancel. It is slow, so it is found only if some waiter needs it.
 func (e *Engine) findNearest(r *round, g *group) {
 	a := r.lane.arithmetic
-	if g.nearestKnown = false; !g.exactly() || a.extreme || a.question.Aggregate == query.Count {
+	g.nearestKnown = false
+	if !g.exactly() || a.extreme || a.question.Aggregate == query.Count {
 		return
 	}
 	if proven := g.proven(a); !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.meets(proven) }) {

@@ -28,7 +28,8 @@ func (e *Engine) fetchReadings(r *round, g *group, readings []reading, states bo
 		probed := e.newestProbes[p.bank].covers(&view, r.instant)
 		for rest := reading.members; rest != 0; rest &= rest - 1 {
 			sensor := g.members[int(p.first)+bits.TrailingZeros32(rest)]
-			if view.Fetch(sensor); unvouched || probed || states {
+			view.Fetch(sensor)
+			if unvouched || probed || states {
 				fetch.Value(&e.probes[sensor])
 			}
 			if unvouched || bank.Troubled || states {

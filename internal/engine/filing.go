@@ -51,7 +51,8 @@ func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
 	}
 	r.shard.needs, g.needs = append(r.shard.needs, g.needs...), g.needs[:0]
 	unreachable := g.total.unreachable
-	if g.sum(r.lane.arithmetic, rested); g.total.unreachable < unreachable {
+	g.sum(r.lane.arithmetic, rested)
+	if g.total.unreachable < unreachable {
 		r.lane.nextRenewal = now // A sensor that is back may now be worth a probe.
 	}
 	e.findNearest(r, g)
@@ -116,7 +117,8 @@ func (e *Engine) fileJoined(now clock.Time, r *round, g *group, batch []int32, i
 	var room [fetchBatch]reading
 	a, readings := r.lane.arithmetic, room[:0]
 	for _, index := range batch {
-		if fetch.Value(&g.parts[index]); g.kept != nil {
+		fetch.Value(&g.parts[index])
+		if g.kept != nil {
 			fetch.Value(&g.kept[index])
 		}
 	}
@@ -131,7 +133,8 @@ func (e *Engine) fileJoined(now clock.Time, r *round, g *group, batch []int32, i
 	for _, reading := range readings {
 		var t partTally
 		e.tallyPart(now, r, g, reading, a.none().Lo, &t, into)
-		if into.add(a, reading.part, &t); g.keptFor(r, reading.part) != nil {
+		into.add(a, reading.part, &t)
+		if g.keptFor(r, reading.part) != nil {
 			g.kept[reading.part] = t
 		}
 	}

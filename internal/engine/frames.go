@@ -73,7 +73,8 @@ func (e *Engine) answer(now clock.Time, a *arrival) {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	}
 	e.totals.frame(a.Frame, a.vouchCost)
-	if e.throttle.timed(a.queued); a.first {
+	e.throttle.timed(a.queued)
+	if a.first {
 		e.synced(now)
 	}
 	order := e.orderFor(a.station)
@@ -99,7 +100,8 @@ func (e *Engine) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.
 		return ack
 	}
 	if offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); ok {
-		if offer.Number = r.Promise.Number; offer != r.Promise {
+		offer.Number = r.Promise.Number
+		if offer != r.Promise {
 			offer.Number = 2*r.Seq + 1
 			ack.Offer = offer
 			state.Offered(offer)

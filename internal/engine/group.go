@@ -82,7 +82,8 @@ func (e *Engine) readLoose(now clock.Time, r *round, g *group) {
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (e *Engine) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 	r.shard.unread = r.shard.unread[:0]
-	if g.open = e.withoutChanged(now, r, g.open); len(r.shard.unread) == 0 {
+	g.open = e.withoutChanged(now, r, g.open)
+	if len(r.shard.unread) == 0 {
 		return false
 	}
 	e.fileUnread(now, r, g, len(g.loose))

@@ -34,7 +34,8 @@ func (e *Engine) Dossier(now clock.Time, station int32) Dossier {
 		return d
 	}
 	d.Session, d.Seq, d.Route, d.RoundTrip, d.Evidence = l.session, l.seq, l.route, l.roundTrip, e.store.Extract(now, station)
-	if d.Patience = l.patience; now < l.leaseUntil {
+	d.Patience = l.patience
+	if now < l.leaseUntil {
 		d.VouchEvery, d.VouchFor = l.leaseEvery, l.leaseUntil.Sub(now)
 	}
 	if now >= l.replyDue {
@@ -59,7 +60,8 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	l := &e.links[station]
 	l.session, l.seq, l.route, l.roundTrip, l.timedAt = d.Session, d.Seq, d.Route, d.RoundTrip, arrived
 	l.usual = d.RoundTrip
-	if l.owedSince, l.replyDue = clock.Never, clock.Never; d.OwedFor > 0 {
+	l.owedSince, l.replyDue = clock.Never, clock.Never
+	if d.OwedFor > 0 {
 		l.owedSince, l.replyDue = arrived.Add(-d.OwedFor), arrived
 	}
 	l.leaseUntil, l.leaseEvery, l.patience = notBefore.Add(d.VouchFor), d.VouchEvery, d.Patience

@@ -68,12 +68,14 @@ func (e *Engine) laneOf(now clock.Time, q *query.Question, deadline time.Duratio
 		}
 		e.lanes[key] = l
 	}
-	if l.heat.warm(now); l.census != nil {
+	l.heat.warm(now)
+	if l.census != nil {
 		l.census.warm(now)
 	}
 	if l.large {
 		// A burst of new questions can take thousands of probes each, and must not hold up those that recur.
-		if l.allowance = e.rare; l.heat.recurs || l.census != nil && l.census.recurs {
+		l.allowance = e.rare
+		if l.heat.recurs || l.census != nil && l.census.recurs {
 			l.allowance = e.large
 		}
 	}

@@ -123,7 +123,8 @@ func (e *Engine) open(now clock.Time, r *round, waiters []*waiter) {
 	gap := min(max(time.Duration(l.parts)*partSpacing, time.Duration(r.openParts())*awaitSpacing), l.deadline/12)
 	e.advance(now, r, true)
 	l.nextRound = now.Add(max(gap, e.restAfter(l, e.charge(now, l.allowance))))
-	if e.lookLater(now, r, 0); !r.recycle() {
+	e.lookLater(now, r, 0)
+	if !r.recycle() {
 		e.rounds = append(e.rounds, r)
 	}
 }

@@ -90,7 +90,8 @@ func (s *setting) outlook(sensor int32, have interval.Interval, basis evidence.B
 	case s.now >= l.replyDue:
 		o := s.silent(l.owedSince)
 		retry := l.solicitedAt.Add(solicitGap)
-		if o.solicit = s.now >= retry && l.session != 0; s.now < retry {
+		o.solicit = s.now >= retry && l.session != 0
+		if s.now < retry {
 			o.changes = min(o.changes, retry)
 		}
 		if s.now < l.hopedUntil {
@@ -193,7 +194,8 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 	heardBy := s.view.Began.Add(max(scaled(state.Lag, signalTail)+slack, s.deadline/3))
 	if s.store.Stations[s.bank.Station].Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
 		due, coming := s.vouchDue(s.now, s.bank, &s.view, s.deadline)
-		if o.solicit = !coming; coming {
+		o.solicit = !coming
+		if coming {
 			o.changes = due
 		} else {
 			o.changes = s.now.Add(slack)

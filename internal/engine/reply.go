@@ -134,7 +134,8 @@ func (p *replier) refuse(reply *api.Reply, reason api.Reason) {
 		reply.Verdict = api.Unknown
 	}
 	for i := range reply.Groups {
-		if reply.Groups[i].Status = api.Refusal; reply.Groups[i].Verdict != "" {
+		reply.Groups[i].Status = api.Refusal
+		if reply.Groups[i].Verdict != "" {
 			reply.Groups[i].Verdict = api.Unknown
 		}
 	}

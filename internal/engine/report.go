@@ -71,7 +71,8 @@ func (e *Engine) Report(now clock.Time) Report {
 			if silent < evidence.Overdue {
 				continue
 			}
-			if report.Unreachable++; len(report.Silent) < maxListed {
+			report.Unreachable++
+			if len(report.Silent) < maxListed {
 				report.Silent = append(report.Silent, SilentSensor{inv.Sensors[i].ID, station.Name, silent.Milliseconds()})
 			}
 		}

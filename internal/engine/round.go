@@ -123,7 +123,8 @@ func (e *Engine) takeIn(now clock.Time, r *round) {
 
 // glimpse is as much of a look as changes only the round's shard. Most often that is all of it.
 func (e *Engine) glimpse(now clock.Time, r *round) {
-	if e.takeIn(now, r); !r.changed && r.waiting(now) && !r.stale(now) {
+	e.takeIn(now, r)
+	if !r.changed && r.waiting(now) && !r.stale(now) {
 		e.lookLater(now, r, 0)
 	}
 }

@@ -70,7 +70,8 @@ func (e *Engine) readAhead(now clock.Time) {
 }
 
 func (e *Engine) readShard(now clock.Time, s *shard) {
-	if s.worked = 0; len(s.rounds)+len(s.lanes) == 0 {
+	s.worked = 0
+	if len(s.rounds)+len(s.lanes) == 0 {
 		return
 	}
 	began := e.Stopwatch()

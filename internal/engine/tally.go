@@ -107,9 +107,11 @@ func (e *Engine) tallyPart(now clock.Time, r *round, g *group, what reading, set
 			needsVouch = needsVouch || basis == evidence.Vouched || basis == evidence.Missing && e.store.Sensors[sensor].Promise.Live()
 		}
 		if term.Lo != term.Hi {
-			if out.unsettled |= unread & -unread; !s.surelyIdle(sensor, basis) {
+			out.unsettled |= unread & -unread
+			if !s.surelyIdle(sensor, basis) {
 				o := s.outlook(sensor, have, basis)
-				if out.include(a, now, term, &o); o.blocks() && !a.extreme {
+				out.include(a, now, term, &o)
+				if o.blocks() && !a.extreme {
 					out.atLimits += a.term(e.store.Sensors[sensor].Limits).Width()
 				}
 				continue
@@ -135,11 +137,13 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		t.blockers++
 		switch o.prospect {
 		case doubtful:
-			if t.doubtful++; o.why == api.WhyTooSlow {
+			t.doubtful++
+			if o.why == api.WhyTooSlow {
 				t.slow++
 			}
 		case spent:
-			if t.spent++; !a.extreme {
+			t.spent++
+			if !a.extreme {
 				t.straddled += term.Width()
 			}
 		default:
@@ -153,7 +157,8 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		t.coming++
 	}
 	expected := a.expected(term, o)
-	if t.expected = a.join(t.expected, expected); expected == term {
+	t.expected = a.join(t.expected, expected)
+	if expected == term {
 		t.proven = a.join(t.proven, term)
 	} else {
 		t.awaited = a.join(t.awaited, term)

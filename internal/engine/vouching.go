@@ -44,7 +44,8 @@ func (e *Engine) renewLease(now clock.Time, station int32, order *wire.Order) {
 	if every > 0 {
 		order.VouchEvery, order.VouchFor = every, 2*every+time.Second
 	}
-	if order.Patience = patienceFor(deadline); deadline == 0 {
+	order.Patience = patienceFor(deadline)
+	if deadline == 0 {
 		order.Patience = 100 * time.Millisecond
 	}
 	l.leaseUntil, l.leaseEvery, l.patience = now.Add(order.VouchFor), every, order.Patience
@@ -59,7 +60,8 @@ func patienceFor(deadline time.Duration) time.Duration {
 func (e *Engine) vouchDue(now clock.Time, bank *evidence.Bank, view *evidence.View, deadline time.Duration) (due clock.Time, coming bool) {
 	l := &e.links[bank.Station]
 	asked := l.solicitedAt >= view.Began.Add(-view.Doubt)
-	if due = view.Began.Add(l.patience + l.roundTrip + e.grace()); l.replyDue != clock.Never {
+	due = view.Began.Add(l.patience + l.roundTrip + e.grace())
+	if l.replyDue != clock.Never {
 		due, asked = l.replyDue, true
 	} else if asked {
 		due = max(due, l.solicitedAt.Add(l.roundTrip+e.grace()))

@@ -103,13 +103,15 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 		}
 		greeting <- struct{}{}
 		end := func(cause error) {
-			if _ = socket.Close(); ctx.Err() == nil && !hungUp(cause) {
+			_ = socket.Close()
+			if ctx.Err() == nil && !hungUp(cause) {
 				h.complain.Do(func() { slog.Warn("closed a field link", "from", socket.RemoteAddr(), "cause", cause) })
 			}
 		}
 		links.Go(func() {
 			conn, allow, err := h.admit(ctx, socket)
-			if <-greeting; err != nil {
+			<-greeting
+			if err != nil {
 				end(err)
 				return
 			}

@@ -44,7 +44,8 @@ var errMalformed = errors.New("malformed field message")
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func recycle(b *bytes.Buffer) {
-	if b.Reset(); b.Cap() <= keptBuffer {
+	b.Reset()
+	if b.Cap() <= keptBuffer {
 		buffers.Put(b)
 	}
 }
@@ -147,7 +148,8 @@ func (s *stream) write(messages []msgp.Marshaler) error {
 		if err != nil {
 			return err
 		}
-		if batch.Write(encoded); batch.Len() < keptBuffer/4 && i < len(messages)-1 {
+		batch.Write(encoded)
+		if batch.Len() < keptBuffer/4 && i < len(messages)-1 {
 			continue
 		}
 		if err := s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {

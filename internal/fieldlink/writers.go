@@ -20,7 +20,8 @@ type writers struct {
 func (w *writers) schedule(s *stream) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.ready = append(w.ready, s); w.spare > 0 {
+	w.ready = append(w.ready, s)
+	if w.spare > 0 {
 		w.spare--
 		go w.work()
 	}
@@ -29,7 +30,8 @@ func (w *writers) schedule(s *stream) {
 func (w *writers) work() {
 	for s := w.next(); s != nil; s = w.next() {
 		relief := time.AfterFunc(stallAfter, w.work)
-		if s.flush(); !relief.Stop() {
+		s.flush()
+		if !relief.Stop() {
 			return
 		}
 	}

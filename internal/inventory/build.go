@@ -167,7 +167,8 @@ func (b *builder) finish() *Inventory {
 func copySensors(count int, from func(i int) *Sensor) []Sensor {
 	sensors := make([]Sensor, count)
 	for i := range sensors {
-		if sensors[i] = *from(i); i%blockSize == 0 {
+		sensors[i] = *from(i)
+		if i%blockSize == 0 {
 			runtime.Gosched()
 		}
 	}

@@ -59,7 +59,8 @@ func (b *briefer) awaitsElection() bool {
 
 func (b *briefer) tick(now clock.Time) {
 	if b.heir != b.lead.self && now.Sub(min(b.heardAt, b.deposedAt)) > handoverSilence {
-		if b.lead.briefer = nil; b.deposedAt != clock.Never {
+		b.lead.briefer = nil
+		if b.deposedAt != clock.Never {
 			b.lead.stepDown(now)
 		}
 		return
@@ -139,7 +140,8 @@ func (b *briefer) takeProgress(now, arrived clock.Time, p *Progress) {
 	}
 	b.next.Sessions = new(l.sessions)
 	b.send(now)
-	if l.briefer, l.engine = nil, nil; b.heir != l.self {
+	l.briefer, l.engine = nil, nil
+	if b.heir != l.self {
 		l.leader = b.heir
 		l.stepDown(now)
 	}

@@ -83,7 +83,8 @@ func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
 		if claimed := l.barriers[0].claimed; claimed != 0 {
 			l.out.Surpass(claimed)
 		}
-		if l.barriers = l.barriers[1:]; l.provisional {
+		l.barriers = l.barriers[1:]
+		if l.provisional {
 			l.provisional = false
 			l.release()
 		}

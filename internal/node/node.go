@@ -127,7 +127,8 @@ func (n *Node) Follow(now clock.Time, leader int) {
 	if leader == 0 && n.leader != 0 {
 		n.leaderless = now
 	}
-	if n.leader = leader; n.lead != nil {
+	n.leader = leader
+	if n.lead != nil {
 		// The engine of a leader that is handing over serves the field until its heir asks it to stop.
 		if b := n.lead.briefer; b != nil && b.awaitsElection() && (leader == 0 || leader == b.heir) {
 			b.deposedAt = min(b.deposedAt, now)

@@ -94,7 +94,8 @@ func (u *understudy) apply(now, arrived clock.Time, b *Briefing) {
 		delete(u.inHand, origin)
 	}
 	if b.Rehearsed {
-		if u.rehearsed = true; u.leader == u.node.self {
+		u.rehearsed = true
+		if u.leader == u.node.self {
 			u.askToStop(now)
 		}
 	}
@@ -116,7 +117,8 @@ func (u *understudy) askToStop(now clock.Time) {
 func (u *understudy) tick(now clock.Time) {
 	n, stopping := u.node, u.stopAskedAt != clock.Never
 	if now.Sub(u.heardAt) > handoverSilence || now.Sub(u.stopAskedAt) > stopPatience {
-		if n.understudy = nil; stopping {
+		n.understudy = nil
+		if stopping {
 			n.startEngine(now)
 		}
 		return

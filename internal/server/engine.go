@@ -89,7 +89,8 @@ func (e *engine) run() {
 		ticked = now
 		e.beat.Store(int64(now))
 
-		if recent += took; now >= windowEnd {
+		recent += took
+		if now >= windowEnd {
 			busy, recent, windowEnd = recent >= busyInputs, 0, now.Add(rateWindow)
 		}
 		wanted := idleTickEvery

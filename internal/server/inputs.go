@@ -40,7 +40,8 @@ func (e *engine) Lead(epoch uint64) {
 func (e *engine) Follow(leader int) {
 	led := e.leader.Swap(int64(leader)) == int64(e.self)
 	e.events.Put(func(now clock.Time) {
-		if e.node.Follow(now, leader); led && e.grid.Load() != nil {
+		e.node.Follow(now, leader)
+		if led && e.grid.Load() != nil {
 			go stock(e.grid.Load())
 		}
 	})

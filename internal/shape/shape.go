@@ -107,7 +107,8 @@ func unbound(promise wire.Promise, terms *wire.Terms, p *wire.Profile, value flo
 // taking completes a promise when only its width matters, so that it is free to move, or to leave out a stray value.
 func taking(option Option, promise wire.Promise, p *wire.Profile, value float64) wire.Promise {
 	if h := option.Haunt; h != nil {
-		if promise.Lo, promise.Hi, promise.Pattern = h.Lo, h.Hi, h.Pattern; !promise.At(promise.Start).Contains(value) {
+		promise.Lo, promise.Hi, promise.Pattern = h.Lo, h.Hi, h.Pattern
+		if !promise.At(promise.Start).Contains(value) {
 			promise.Start++
 		}
 		return promise

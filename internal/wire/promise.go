@@ -88,7 +88,8 @@ func (p *Promise) MarshalMsg(out []byte) ([]byte, error) {
 	for _, v := range [...]float64{p.Lo, p.Hi, p.Slope, p.Shrink, p.Ramp} {
 		out = msgp.AppendFloat64(out, v)
 	}
-	if out = msgp.AppendInt64(out, p.PushUntil); p.Pattern != 0 {
+	out = msgp.AppendInt64(out, p.PushUntil)
+	if p.Pattern != 0 {
 		out = msgp.AppendUint32(out, uint32(p.Pattern))
 	}
 	return out, nil

@@ -145,7 +145,8 @@ func (s *Store) layOutCells() {
 	for i := range s.Banks {
 		bank := &s.Banks[i]
 		first, begun := next[bank.rowMask]
-		if bank.rowGap = widths[bank.rowMask]; !begun {
+		bank.rowGap = widths[bank.rowMask]
+		if !begun {
 			first, cells = cells, cells+int(bank.rowMask+1)*bank.rowGap
 		}
 		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)

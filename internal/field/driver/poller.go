@@ -53,7 +53,8 @@ func (p *poller) logChange(readings []device.Reading) {
 		if r.Err == nil {
 			continue
 		}
-		if failing = append(failing, p.channels[i].id); cause == nil {
+		failing = append(failing, p.channels[i].id)
+		if cause == nil {
 			cause = r.Err
 		}
 	}

@@ -154,7 +154,8 @@ func (h *Host) startOver(now clock.Time, server int, down *wire.Down) {
 	h.server = server
 	for i := range h.stations {
 		s, _ := h.hear(now, i, down)
-		if s.snapshotDue = true; s.incarnation == 0 && !h.ungreeted {
+		s.snapshotDue = true
+		if s.incarnation == 0 && !h.ungreeted {
 			s.incarnation = h.session
 		}
 	}

@@ -87,7 +87,8 @@ func (s *sweep) advance(now time.Duration) {
 		}
 		for i, series := range c.series {
 			limits := c.track.limits[c.first+i]
-			if values[i] = limits.clamp(series.At(k)); lingering != k {
+			values[i] = limits.clamp(series.At(k))
+			if lingering != k {
 				values[i] = s.pick(values[i], limits.clamp(series.At(lingering)))
 			}
 		}

@@ -147,7 +147,8 @@ func (t table) accumulate() {
 		sum := 0.0
 		for j := range row {
 			sum += row[j]
-			if row[j] = sum; i > 0 {
+			row[j] = sum
+			if i > 0 {
 				row[j] += t[i-1][j]
 			}
 		}

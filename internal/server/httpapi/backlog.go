@@ -53,7 +53,8 @@ func (b *backlog) fill(body io.Reader) {
 	reads.Split(wholeLines)
 	var c chunk
 	for full := false; reads.Scan(); b.chunks <- c {
-		if c.lines, c.read = bytes.Clone(reads.Bytes()), clock.Now(); !full {
+		c.lines, c.read = bytes.Clone(reads.Bytes()), clock.Now()
+		if !full {
 			c.waitingSince = c.read
 		}
 		full = len(b.chunks) >= backlogChunks/2

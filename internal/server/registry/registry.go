@@ -114,7 +114,8 @@ func (r *Registry) Snapshot() []byte {
 }
 
 func (r *Registry) publish(next State, err error) {
-	if r.encoded = nil; err != nil {
+	r.encoded = nil
+	if err != nil {
 		r.fail(fmt.Errorf("replicated state: %w", err))
 		return
 	}

@@ -131,7 +131,8 @@ func (f *filters) register(now clock.Time) (standing []*standingSum, covered []i
 	}
 	for _, i := range covered {
 		m := &f.members[i]
-		if m.shrink(now, f.shrinkRate); m.width < 0 {
+		m.shrink(now, f.shrinkRate)
+		if m.width < 0 {
 			m.width = m.evenShare()
 		}
 	}

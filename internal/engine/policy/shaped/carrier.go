@@ -19,7 +19,8 @@ func (p *Policy) carriers() (sensors []int32) {
 				cheapest = i
 			}
 			if p.store.Sensors[i].Promise.Live() && (promised < 0 || rows[i].Cost < rows[promised].Cost) {
-				if promised = i; rows[i].Cost == 1 {
+				promised = i
+				if rows[i].Cost == 1 {
 					break
 				}
 			}

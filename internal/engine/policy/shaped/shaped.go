@@ -139,7 +139,8 @@ func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 			weight += d.weight(len(p.store.Sensors))
 		}
 		p.all = slices.DeleteFunc(p.all, func(d *demand) bool {
-			if d.review(now); !d.forgotten(now, weight) {
+			d.review(now)
+			if !d.forgotten(now, weight) {
 				return false
 			}
 			delete(p.demands, d.key)

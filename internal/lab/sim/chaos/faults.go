@@ -110,7 +110,8 @@ func (w *World) editedCatalog() *query.Catalog {
 	sensors := slices.Clone(w.Inventory.Sensors)
 	for range w.random.IntN(3) {
 		edited := &sensors[w.random.IntN(len(sensors))]
-		if edited.Cost++; w.chance(0.5) {
+		edited.Cost++
+		if w.chance(0.5) {
 			edited.MaxRate *= 2
 		}
 	}
