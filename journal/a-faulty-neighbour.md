@@ -31,6 +31,20 @@ recordings fell from 42 to 14 and on `tail` from 23 to 15. On `adhoc` they rose 
 I did not build a longer memory for deadlines. It would leave the first short query to a station exposed, and it would let one hasty
 caller make every slow sensor pay for a second vouch.
 
+## In real time
+
+Each run took 30 minutes, with two to four of them sharing four cores. No reply was wrong, stale or backward.
+
+| build | seed | bad refusals | lowest class | result |
+| --- | --- | --- | --- | --- |
+| `9ed3c46` | 21 | 16 | 99.78% | not valid: 3 late |
+| `9ed3c46` | 41 | 21 | 99.46% | valid |
+| `894b504` | 42 and 43 | 9 and 9 | 99.94 and 99.85% | valid |
+| `842ac47` | 21 and 44 | 8 and 14 | 99.93% for both | valid |
+
+The three late ones were counts of 2,400 sensors, in the four minutes when four soaks shared the cores. I take them for explained replies that
+lacked CPU, but did not prove it. A 2-minute run with 45 cuts of stations, alone on four cores, had 36 ms to spare.
+
 ## What is left
 
 Of the 206, 177 were a little too wide when time ran out. In those that I read, one probe was still out. Probes are chosen to fit if they take
@@ -53,5 +67,8 @@ blockers are often among the vouches that the round is still waiting for.
 | the same, timed by the chosen sensors' present round trips if those are longer | 31,756, 34,642, 30,916 | 11,099, 11,628, 11,052 |
 
 I kept the last, because the second could wait until a sensor that had turned slow no longer fitted. A 200 ms query has no time to wait, and still makes up at once.
+
+In real time on 8 shared cores, at `754d9a0`, seed 1's worst second was 36,130, against 39,315 with the wait taken out, and seed 2's was 31,950.
+Only the first of those runs was valid. The engine fell behind in the others, as it did in three runs on 4 cores.
 
 I did not build a guess at the coming blockers from the share of the site that has just fallen silent. It would refuse queries that can be answered.

@@ -23,6 +23,7 @@ would correct, where that same state kept the traffic away.
 | --- | --- |
 | An idle field process missed a greeting, and never looked for the new leader. | A process that hears nothing for 3 s seeks the leader. |
 | An idle process talked through a follower that then died. | The same, and orders follow the route of the session's last message. |
+| Only frames could change a relayed route, so an idle process was lost when its relay restarted. | Its first seek after a silence sets the route. |
 | A link timed during a bad spell looked too slow to probe, so it was never timed again. | It is timed again after 2 s of idleness. |
 | A restarted station never corrected the lag that it had reported before. | An unknown lag stands for the declared one. |
 | The push that told of a bad sensor's recovery was lost, and the query was refused while the probe was in flight. | That probe is waited for. |
