@@ -4,8 +4,8 @@
 # Each list of cores in SERVERS and SENDERS is one process. LEAD_S is the time that they get to read the workload.
 set -euo pipefail
 workload=$1 out=$2 bracket=${BRACKET:-bracket} port=${PORT:-7400} parts=4
-read -ra servers <<<"$SERVERS"
-read -ra senders <<<"$SENDERS"
+read -ra servers <<<"${SERVERS:?}"
+read -ra senders <<<"${SENDERS:?}"
 addresses() { seq -s, -f '127.0.0.1:%.0f' $((port + $1 + 1)) $((port + $1 + ${#servers[@]})); }
 files() { seq -s, -f "$out/field-%.0f.$1" $parts; }
 peers=$(addresses 40 | tr , '\n' | nl -w1 -s= | paste -sd,)

@@ -10,7 +10,26 @@ const (
 	// A timer that fires lateTimer after its time shows that the cores are all busy. That is remembered for starvedFor.
 	lateTimer, starvedFor = 5 * time.Millisecond, 100 * time.Millisecond
 	lookEvery             = 10 * time.Millisecond
+	// replySteps is how many times a reply may wait for a core on its way out.
+	replySteps = 3
 )
+
+// lag is the worst lateness of a timer in the last starvedFor.
+type lag struct {
+	worst time.Duration
+	until clock.Time
+}
+
+// note returns the worst, or zero if no timer has been late.
+func (l *lag) note(now clock.Time, late time.Duration) time.Duration {
+	if now >= l.until {
+		l.worst = 0
+	}
+	if late > max(lateTimer, l.worst) {
+		l.worst, l.until = late, now.Add(starvedFor)
+	}
+	return l.worst
+}
 
 // lookIn sets q's timer. The caller holds the lock of unsettled.
 func (h *Handler) lookIn(q *inquiry, wait time.Duration) {
@@ -28,10 +47,7 @@ func (h *Handler) lookAgain(q *inquiry) bool {
 	h.unsettled.Lock()
 	defer h.unsettled.Unlock()
 	now, left := clock.Now(), q.times.GiveUp-time.Since(q.arrived)
-	if now.Sub(q.lookAt) > lateTimer {
-		h.unsettled.starvedUntil = now.Add(starvedFor)
-	}
-	if left <= 0 || now < h.unsettled.starvedUntil || h.unsettled.byTicket[q.ticket] == nil {
+	if left -= replySteps * h.unsettled.lag.note(now, now.Sub(q.lookAt)); left <= 0 || h.unsettled.byTicket[q.ticket] == nil {
 		return false
 	}
 	h.lookIn(q, min(left, lookEvery))

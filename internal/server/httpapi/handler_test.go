@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
@@ -71,22 +70,21 @@ func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 
 func TestStarvedServerGivesUpSooner(t *testing.T) {
 	h, _ := newHandler(t, nil)
-	for starved, want := range map[bool]time.Duration{false: 175 * time.Millisecond, true: 135 * time.Millisecond} {
+	const ms = time.Millisecond
+	for late, want := range map[time.Duration]time.Duration{4 * ms: 175 * ms, 6 * ms: 157 * ms, 30 * ms: 135 * ms} {
 		synctest.Test(t, func(t *testing.T) {
-			h.unsettled.starvedUntil = clock.Now()
+			h.unsettled.lag = lag{}
 			began, settled := time.Now(), make(chan struct{})
 			q := &inquiry{who: local, arrived: began, settled: func() { close(settled) }}
 			if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
 				t.Fatal(err)
 			}
-			if starved {
-				h.unsettled.Lock()
-				q.lookAt = q.lookAt.Add(-2 * lateTimer)
-				h.unsettled.Unlock()
-			}
+			h.unsettled.Lock()
+			q.lookAt = q.lookAt.Add(-late)
+			h.unsettled.Unlock()
 			<-settled
 			if took := time.Since(began).Round(time.Millisecond); took != want {
-				t.Errorf("starved %v: gave up after %v, want %v", starved, took, want)
+				t.Errorf("with a timer %v late, it gave up after %v, want %v", late, took, want)
 			}
 		})
 	}

@@ -31,9 +31,9 @@ type inquiry struct {
 // unsettled holds the inquiries that wait for the engine.
 type unsettled struct {
 	sync.Mutex
-	byTicket     map[uint64]*inquiry
-	lastTicket   uint64
-	starvedUntil clock.Time
+	byTicket   map[uint64]*inquiry
+	lastTicket uint64
+	lag        lag
 }
 
 // crowded reports whether there are more than the cores could refuse in time, if all were given up at once.

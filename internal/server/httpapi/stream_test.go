@@ -218,6 +218,7 @@ func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 		}
 		close(w.freed)
 		time.Sleep(time.Second)
+		synctest.Wait()
 		if got := strings.Count(w.Body.String(), `"answer"`); got != capacity {
 			t.Errorf("%d of %d were answered", got, capacity)
 		}

@@ -20,7 +20,7 @@ type Timetable struct {
 	// The engine is asked to reply by Engine. At GiveUp the server refuses from physical limits instead.
 	// The time from there until Deadline is for the way back to the client.
 	Engine, GiveUp, Deadline time.Duration
-	// GiveUpStarved replaces GiveUp while the server is short of CPU.
+	// GiveUpStarved is the earliest that a server short of CPU gives up.
 	GiveUpStarved time.Duration
 	// Work is what the reply's size adds to the way back.
 	Work time.Duration
