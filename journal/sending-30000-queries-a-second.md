@@ -70,3 +70,41 @@ The 8 were `no_server` refusals in the first quarter second, and were not traced
 | stream | 120,000 | 2,863,990, 71,445, 145,670 | from the start; the host was contended in the first |
 
 The sender fell behind its own timetable in all of the late runs, while the leader used at most 2.7 cores.
+
+## Beyond the highest rate
+
+**Problem.** With several senders, one server on one core answered 115,000 queries in a second and then collapsed: at 120,000, a sixth of
+the replies were late. A refusal cost nearly as much as an answer, since most of both is JSON, so lines piled up unseen in the socket.
+
+The options ran once each on a machine with a load of about 20, against a throwaway sender of ready-made lines: 400,000 a second
+to one server on two cores. Only the last was committed (`96fee4b`).
+
+| option | answers a second | late, of 2.4 million |
+| --- | --- | --- |
+| as it was | 66,000, then 9,000, 1,000 and none | over a million, and the rest had no reply |
+| read ahead, and refuse old lines from a stock of finished refusals | 69,000 to 126,000 | 5,654 |
+| the same, yielding the core every 3 ms | 29,000 to 91,000 | 571 |
+| the same, yielding after each chunk | 21,000 to 89,000 | 0 |
+| also counting a chunk's refusals as one | 68,000 to 98,000 | 22 |
+| also holding a flood to 3,000 or 5,000 queries a core | 49,000 to 82,000, or 95,000 to 111,000 | 152, or 0 |
+
+The last mattered with three one-core servers, where the leader is the limit: at 500,000 a second, 21,253 late became 14 or 166. We took 4,096.
+
+**The cold start.** With all cores busy, the server's own refusal took longer than the 17 ms between its timer and the client's.
+These are late replies in the first 2 s, on a quiet machine with two cores a server. A dash is a run whose count was lost.
+
+| option | 1 server, 30,000/s | 3 servers, 120,000/s | 5 servers, 30,000 requests/s |
+| --- | --- | --- | --- |
+| as it was | 10, 409, 278 | 516, 537, 1,210 | 635, -, 506 |
+| give up 40 ms sooner after a late timer (`3116295`) | 0, -, 0 | 4, 1, 0 | 553, 879, 204 |
+| that, and the engine's helpers leave a core free | 0, 0, 0 | 30, 696, 450 | -, 104, 965 |
+
+`ef5b868` made it three times the lateness instead, so that one hiccup does not loosen many refusals. That was not measured in the same way.
+
+**Wrong guesses.** That more threads than cores would let the kernel run the timers in time: 0 to 1,102 late on a busy machine, no better than without.
+That a write for each refusal was the cause on followers: letting them gather for 0.5 ms stayed, but did not cure it.
+
+**What is left.** The probe throttle (`a3b0863`) came between these runs and the [published ones](../docs/performance.md#query-rate). In the first 2 s at
+30,000 a second on eight cores, the commit before it had 0 and 0 late, and it had 37 and 67, with four times the refusals.
+For plain requests, a profile put a fifth of the server in our handler, and most of the rest in HTTP/2 and the engine. Nothing there was changed.
+Before the throttle, three and five servers of four cores took 30,000 requests a second for 10 s with 1 and 24 late, all in the first second.
