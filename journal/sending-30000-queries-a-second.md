@@ -73,7 +73,7 @@ The sender fell behind its own timetable in all of the late runs, while the lead
 
 ## Beyond the highest rate
 
-**Problem.** With several senders, one server on one core answered 115,000 queries in a second and then collapsed: at 120,000, a sixth of
+**Problem.** With several senders, one server on one core answered 115,000 queries in a second and then collapsed: after 3 s at 120,000, a sixth of
 the replies were late. A refusal cost nearly as much as an answer, since most of both is JSON, so lines piled up unseen in the socket.
 
 The options ran once each on a machine with a load of about 20, against a throwaway sender of ready-made lines: 400,000 a second
