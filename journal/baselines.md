@@ -77,7 +77,7 @@ gives 684 instead of 685 in 30 s.
 
 ## Every setting tried
 
-The engine changed between the two commits.
+The engine changed between the two commits. 68fe5a4 is not in the published history.
 
 ### day
 
