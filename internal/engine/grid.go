@@ -73,6 +73,21 @@ func (g *Grid) hash(inv *inventory.Inventory) uint64 {
 	return h.Sum64()
 }
 
+// Marked is a quick NewGrid for an inventory that was marked from this grid's, and otherwise nil. It takes over the stock.
+func (g *Grid) Marked(catalog *query.Catalog) *Grid {
+	if !catalog.Inventory().MarkedFrom(g.Catalog.Inventory()) {
+		return nil
+	}
+	next := &Grid{Catalog: catalog, digests: g.digests, stations: g.stations, streamingCost: g.streamingCost, fingerprint: g.fingerprint}
+	g.stocking.Lock()
+	defer g.stocking.Unlock()
+	if stocked := g.stock.Swap(nil); stocked != nil {
+		stocked.store.Remark(catalog.Inventory())
+		next.stock.Store(stocked)
+	}
+	return next
+}
+
 // Remark moves to a grid that differs only in which sensors are out of service, and otherwise reports false.
 // Stations notice nothing, and the rounds under way go on.
 func (e *Engine) Remark(grid *Grid) bool {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -59,5 +60,34 @@ func TestAMarkKeepsTheOtherSensorsEvidence(t *testing.T) {
 	}
 	if s.Remark(NewGrid(query.NewCatalog(edited))) {
 		t.Fatal("evidence outlived a change of limits")
+	}
+}
+
+func TestMarkedGridKeepsItsStockAndStartsAnEngineAsANewGridWould(t *testing.T) {
+	grid := newSite(t, 3).Grid
+	grid.Stock()
+	stocked := grid.stock.Load()
+	for _, mark := range [][2]string{{"t0000005", "repair"}, {"t0000020", "flood"}, {"t0000005", ""}} {
+		marked, err := grid.Catalog.Inventory().WithOutOfService(mark[0], mark[1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		grid = grid.Marked(query.NewCatalog(marked))
+	}
+	fresh := NewGrid(grid.Catalog)
+	if !reflect.DeepEqual(grid.digests, fresh.digests) || grid.fingerprint != fresh.fingerprint || grid.streamingCost != fresh.streamingCost {
+		t.Error("the grid differs from a new one")
+	}
+	got, want := grid.emptyBooks(), fresh.emptyBooks()
+	if got != stocked {
+		t.Error("the books were made again")
+	}
+	clear(got.store.Upsets) // Only changes in these counts matter.
+	got.store.AllUpsets.Store(0)
+	if !reflect.DeepEqual(got, want) {
+		t.Error("the books differ from new ones")
+	}
+	if grid.Marked(newSite(t, 3).Grid.Catalog) != nil {
+		t.Error("another inventory was taken for a mark")
 	}
 }

@@ -102,7 +102,10 @@ func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
 	return next
 }
 
-// clone returns an inventory whose sensors may be changed.
+// MarkedFrom reports whether v was made from old, or both from a third, by changing nothing but out-of-service marks.
+func (v *Inventory) MarkedFrom(old *Inventory) bool { return v.ids == old.ids }
+
+// clone returns an inventory that shares this one's columns, so only its marks may be changed.
 func (v *Inventory) clone() *Inventory {
 	next := *v
 	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })

@@ -15,12 +15,26 @@ import (
 // adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
 func (e *engine) adopt(v *inventory.Inventory) {
 	catalog := query.NewCatalog(v)
-	grid := node.Prepare(catalog)
-	stock(grid)
-	e.grid.Store(grid)
+	grid := e.prepare(catalog)
 	e.feed(func(now clock.Time) { e.node.SetGrid(now, grid) })
 	e.awaitBriefing(e.ctx)
 	e.catalog.Store(catalog)
+}
+
+// prepare spares a mark of service the cost of a new inventory, which would hold up the queries on every server at once.
+func (e *engine) prepare(catalog *query.Catalog) (grid *node.Grid) {
+	if last := e.grid.Load(); last != nil {
+		grid = last.Marked(catalog)
+	}
+	if grid == nil {
+		grid = node.Prepare(catalog)
+		stock(grid)
+	}
+	e.grid.Store(grid)
+	if e.Leader() != e.self {
+		grid.Stock() // An engine that has just ended may have used the last one's.
+	}
+	return grid
 }
 
 // stock collects garbage first. On a large site an engine's books are most of the heap, and the new ones can then
