@@ -48,8 +48,9 @@ the cluster can take. But it would put the floods on the machines that keep the 
   was not valid. Unused turns now lapse.
 - **It measured against each link's quickest trip.** So a link with 300 ms of jitter was always congested, and in simulation kept a
   parted process off its relay for 52 s. It now measures against the link's mean.
-
-Its price is a slower cold start: about 2,000 refusals in a replay of `day`, against 71.
+- **It slowed sites that never needed it.** A cold start refused about 2,000 queries in a replay of `day`, against 71. On one machine the README's first
+  query was refused, and a cold start at 30,000 queries/s had 37 and 67 late replies, against none. It now applies only beyond 32 field processes.
+  Fewer links batch their messages, and TCP slows each of them by itself.
 
 ## A field that is parted from its leader
 

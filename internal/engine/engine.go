@@ -54,6 +54,8 @@ type Config struct {
 	// Term names this engine in reply IDs, and differs from that of every other.
 	Term uint64
 	Out  Outputs
+	// Links is how many field processes are connected.
+	Links func() int
 	// Stopwatch times the engine's own work, to share it out. Without one, work takes no time.
 	// It must be safe for concurrent use if Worked is ever called.
 	Stopwatch func() clock.Time
@@ -151,7 +153,7 @@ func (e *Engine) Tick(now clock.Time) {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
-	e.throttle.adjust(now)
+	e.throttle.adjust(now, e.Links())
 	e.depart(now)
 	if e.load.stint > slice {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.

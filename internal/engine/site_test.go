@@ -58,7 +58,7 @@ func newSite(t testing.TB, stations int) *site {
 		t.Fatal(err)
 	}
 	s, random := &site{now: clock.Time(samplePeriod / 10)}, rand.New(rand.NewPCG(1, 1))
-	s.Engine = New(s.now, Config{Grid: NewGrid(query.NewCatalog(inv)), Policy: maker, Term: 1, Out: s, Stopwatch: s.stopwatch})
+	s.Engine = New(s.now, Config{Grid: NewGrid(query.NewCatalog(inv)), Policy: maker, Term: 1, Out: s, Stopwatch: s.stopwatch, Links: func() int { return 1 }})
 	for n := range stations {
 		f := s.frame(n)
 		f.Snapshot, f.Digest, f.Incarnation, f.Vouch = true, s.Grid.digests[n], 1, &wire.Vouch{}

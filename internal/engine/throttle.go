@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// Up to fewLinks connections need no throttle. Each is busy enough to batch its messages, and for TCP to slow it.
+	fewLinks = 32
 	// The network is congested if two thirds of the round trips in one throttleStep took queueLimit longer than usual.
 	throttleStep, queueLimit = 25 * time.Millisecond, 15 * time.Millisecond
 	// Rates are in probes a second for each sensor of the site. A site counts as at least leastSite sensors.
@@ -20,6 +22,7 @@ const (
 // throttle keeps probes from filling the leader's network, which heartbeats, vouches and replies share.
 // Probes that came back late would only be made up for with more.
 type throttle struct {
+	on bool
 	// rate is the probes allowed in a second, least its floor, and used about the most that were sent in the last 200 ms.
 	rate, least, used float64
 	// free is when the probes sent so far would all have left at that rate.
@@ -41,17 +44,23 @@ func newThrottle(now clock.Time, sensors int) throttle {
 }
 
 // allows reports whether a probe may leave at once.
-func (t *throttle) allows(now clock.Time) bool { return t.free <= now.Add(overdraft) }
+func (t *throttle) allows(now clock.Time) bool { return !t.on || t.free <= now.Add(overdraft) }
 
 // admit is how many of the probes that are due may leave now.
 func (t *throttle) admit(now clock.Time, due int) int {
 	t.free, t.admitted = max(t.free, t.admitted), now // Turns that went unused are not saved up for a burst.
+	if !t.on {
+		return due
+	}
 	room := max(0, int(now.Sub(t.free).Seconds()*t.rate))
 	t.held = t.held || room < due
 	return min(room, due)
 }
 
 func (t *throttle) timeFor(probes int) time.Duration {
+	if !t.on {
+		return 0
+	}
 	return scaled(time.Second, float64(probes)/t.rate)
 }
 
@@ -68,7 +77,8 @@ func (t *throttle) timed(queued time.Duration) {
 	}
 }
 
-func (t *throttle) adjust(now clock.Time) {
+func (t *throttle) adjust(now clock.Time, links int) {
+	t.on = links > fewLinks
 	span := now.Sub(t.began)
 	if span < throttleStep {
 		return
@@ -76,7 +86,7 @@ func (t *throttle) adjust(now clock.Time) {
 	t.used = max(float64(t.sent)/span.Seconds(), t.used*7/8)
 	lasts := t.congested // One step alone may be a process that stalled.
 	t.delay = t.delay * 3 / 4
-	if t.congested = 3*t.slowed > 2*t.trips; t.congested {
+	if t.congested = t.on && 3*t.slowed > 2*t.trips; t.congested {
 		t.delay = max(t.delay, t.queued/time.Duration(t.trips))
 	}
 	switch {

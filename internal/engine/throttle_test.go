@@ -42,12 +42,20 @@ func TestProbesFillAQuickNetworkAndDoNotPileUpInASlowOne(t *testing.T) {
 	for _, perSecond := range []int{8_000, 20_000, 100_000} {
 		s := newSite(t, stations)
 		began := s.now
-		s.policy = poll(s.store)
+		s.policy, s.Links = poll(s.store), func() int { return stations }
 		s.askWithin("sum(temperature)", 0, time.Minute)
 		longest, took := s.throughQueue(perSecond), s.now.Sub(began)
 		least := stations * perStation * time.Second / time.Duration(perSecond)
 		if s.replies[0].Status != api.Answer || s.totals.Probes != stations*perStation || longest > 200*time.Millisecond || took > 2*least {
 			t.Errorf("at %d a second, %d probes waited up to %v, and after %v gave %s", perSecond, s.totals.Probes, longest, took, s.replies[0].Status)
 		}
+	}
+}
+
+func TestFirstLargeQuestionOnAFewLinksIsAnsweredInHalfASecond(t *testing.T) {
+	s := newSite(t, 4000)
+	s.askWithin("sum(temperature)", 0, 500*time.Millisecond)
+	if s.throughQueue(1_000_000); s.replies[0].Status != api.Answer {
+		t.Errorf("got %+v", s.replies[0])
 	}
 }
