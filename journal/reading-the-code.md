@@ -56,3 +56,34 @@ These found nothing:
 The field link kept version 1 although it gained the summons and `wire.Unchanged`. An older process ignores the first, and
 is greeted instead. It takes the second for a promise of no width, and so pushes more for a few samples. A new version
 would have shut every older process out during an upgrade.
+
+## A third reading
+
+The election timers, the throttle, paced greetings, adaptive seeks, patterns, shedding and the driver for time-series databases were
+read as they were written. No way to a wrong, stale or backward reply was found. Two ways to needless refusals were.
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| Jitter passed for congestion, and the leader ignored seeks through followers while that lasted | 300 stations in 30 processes, uplinks delayed by 0 to 300 ms, one process parted from the leader: 143 refusals over 52 s. With 0 to 100 ms, none; with 120, 37 | dfe5d45 and 0d2a4de |
+| The throttle held back an idle site's first large question | The README's first query was refused as `too_slow` on a fresh `bracket up`, twice in two tries. f701e07 answered it. No test asked it of the full grid | 8c274d3, for up to 32 field processes. A larger site still refuses it once |
+
+The first took three tries to show. Stations that all sample on the second leave most steps with no round trip to judge by, and one
+parted process may already be on a relay.
+
+| trial | result |
+| --- | --- |
+| Three servers of f701e07 replaced in turn, the leader first or last, and then the field; 10,000 sensors with recorded signals, an old and a new client. Two runs each with cd8f074 and 8c274d3, 311,744 queries in all | Nothing wrong, late, stale, backwards or dropped. No run was valid: the restarts of the field were not declared as faults, and only their stretches failed |
+| d442487 with the race detector, overloaded, through every fault of servers; 419,109 queries | No race; nothing wrong, stale, backwards or dropped; 20,232 late |
+| `deadcode -test ./...` | Nothing outside generated code |
+| A search for repeated runs of six lines | Imports, tables, generated code, and a few lines of set-up in commands and tests |
+| 70 other savings of a small inventory | 40 read the same, 20 were refused with their cause, and 10 differed as their text did |
+| A label spelled with a composed accent in one row and a separate one in another | Two values, so a selector finds one sensor of the two. Not mended; the inventory's page now says so |
+
+A mark of service made every server derive its grid again, collect garbage and make new books. They are now carried over (1ae2f8b). On an idle
+`bracket up` a mark took 62, 62 and 61 ms of each server's CPU, and now takes 22, 24 and 18. It was not timed under load.
+
+Six files had a second job, and were split. The half-life formula and the delay of a reply were each written twice. In 63 places
+a change of state stood in the header of an `if` whose condition did not use it, and now has a line of its own.
+
+`internal/engine` is still one package of over 40 files. Its rounds, lanes and probes share one set of arrays, and a package for each
+would have to export nearly all of them.
