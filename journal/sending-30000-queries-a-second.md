@@ -108,3 +108,14 @@ That a write for each refusal was the cause on followers: letting them gather fo
 30,000 a second on eight cores, the commit before it had 0 and 0 late, and it had 37 and 67, with four times the refusals.
 For plain requests, a profile put a fifth of the server in our handler, and most of the rest in HTTP/2 and the engine. Nothing there was changed.
 Before the throttle, three and five servers of four cores took 30,000 requests a second for 10 s with 1 and 24 late, all in the first second.
+
+## Earlier figures
+
+[Later runs](../docs/performance.md#query-rate) replaced these. The first are from seed 24.
+
+At 30,000 queries/s, for 50 s, alone on 32 cores, alternating with the first release (`b98026b`):
+
+| workload | first release | `8568196` | field cost | against 3,000 queries/s | p99 of 200 ms queries | leader, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `day` | 0 of 3 valid; the client collapsed | 3 of 3 valid | 8,380, 8,393, 8,376 | 1.19 | 105 to 107 ms | 1.2 to 1.3 |
+| `storm` | the same | 3 of 3 valid | 4,653, 4,622, 4,657 | 1.05 | 90 to 94 ms | 0.7 to 0.8 |
