@@ -47,7 +47,11 @@ func Read(r io.Reader) (*Inventory, error) {
 	if err := t.numbers.settle(); err != nil {
 		return nil, err
 	}
-	return t.builder.finish(), nil
+	v := t.builder.finish()
+	if err := checkAccents(v); err != nil {
+		return nil, err
+	}
+	return v, nil
 }
 
 // ReadFile is Read, with the file's name in any error.
