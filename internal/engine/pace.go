@@ -46,7 +46,7 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 }
 
 // replyDelay is what long steps and a congested network add to a reply that is left for the next step.
-func (e *Engine) replyDelay() time.Duration { return e.load.stint + e.throttle.delay }
+func (e *Engine) replyDelay() time.Duration { return e.load.stint + e.throttle.likelyDelay() }
 
 // lastChance reports whether a reply must be made in this step, or give way to its server's refusal from the limits.
 func (e *Engine) lastChance(now, replyBy clock.Time, l *lane) bool {

@@ -124,7 +124,7 @@ func (e *Engine) takeIn(now clock.Time, r *round) {
 // glimpse is as much of a look as changes only the round's shard. Most often that is all of it.
 func (e *Engine) glimpse(now clock.Time, r *round) {
 	e.takeIn(now, r)
-	if !r.changed && r.waiting(now) && !r.stale(now) {
+	if !r.changed && e.waiting(now, r) && !r.stale(now) {
 		e.lookLater(now, r, 0)
 	}
 }
@@ -153,7 +153,8 @@ func (r *round) openParts() (open int) {
 func (r *round) stale(now clock.Time) bool { return now.Sub(r.instant) > evidence.Memory }
 
 // waiting reports whether anything that is worth waiting for is on its way.
-func (r *round) waiting(now clock.Time) bool {
+func (e *Engine) waiting(now clock.Time, r *round) bool {
+	left := r.replyBy.Sub(now) - min(e.throttle.likelyDelay(), r.lane.deadline/10)
 	for i := range r.groups {
 		t := &r.groups[i].total
 		// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
@@ -161,7 +162,7 @@ func (r *round) waiting(now clock.Time) bool {
 		if t.doubtful == t.slow {
 			early = r.lane.deadline / 8
 		}
-		if givenUp := t.coming+t.unsolicited == 0 && r.replyBy.Sub(now) < min(early, 4*slack); t.waiting() && !givenUp {
+		if givenUp := t.coming+t.unsolicited == 0 && left < min(early, 4*slack); t.waiting() && !givenUp {
 			return true
 		}
 	}
@@ -178,7 +179,7 @@ func (e *Engine) advance(now clock.Time, r *round, changed bool) {
 			e.tighten(now, r, &r.groups[i])
 		}
 	}
-	if stale := r.stale(now); len(r.waiters) > 0 && (!r.waiting(now) || stale) {
+	if stale := r.stale(now); len(r.waiters) > 0 && (!e.waiting(now, r) || stale) {
 		if !stale && now > r.instant && e.blockersEased(now, r) {
 			e.advance(now, r, true)
 			return

@@ -98,5 +98,13 @@ func (t *throttle) adjust(now clock.Time, links int) {
 	t.began, t.sent, t.trips, t.slowed, t.queued, t.held = now, 0, 0, 0, 0, false
 }
 
+// likelyDelay is how long a reply may stand in queues. Many probes make a short queue likely before any round trip shows it.
+func (t *throttle) likelyDelay() time.Duration {
+	if t.on && t.used > t.least/2 {
+		return max(t.delay, overdraft)
+	}
+	return t.delay
+}
+
 // grace is how late a reply from the field may be before it is asked for again, or made up for.
 func (e *Engine) grace() time.Duration { return slack + 2*e.throttle.delay }

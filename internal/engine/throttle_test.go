@@ -59,3 +59,16 @@ func TestFirstLargeQuestionOnAFewLinksIsAnsweredInHalfASecond(t *testing.T) {
 		t.Errorf("got %+v", s.replies[0])
 	}
 }
+
+func TestRefusalLeavesSoonerWhileManyLinksAreProbed(t *testing.T) {
+	refusedAfter := func(links int) time.Duration {
+		s := newSite(t, 4000)
+		s.Links = func() int { return links }
+		began := s.now
+		s.answer("sum(temperature)", 0) // No probe is answered.
+		return s.now.Sub(began)
+	}
+	if few, many := refusedAfter(1), refusedAfter(4000); many > few-overdraft/2 {
+		t.Errorf("refused after %v with one link, and %v with thousands", few, many)
+	}
+}
