@@ -115,7 +115,32 @@ The busy cores spoil the size of the two failures with marks, but nearly every b
 for one mark, each server built all that a new inventory needs, in about 80 ms of CPU.
 
 Every change to an existing test since `f701e07` was read. One was a loosening: `261aa62` raised a limit on elections from 5 to 8.
-`2ea9d9f` put it back, and mended the system instead.
+`2ea9d9f` put it back, and mended the system instead. `93f6b08` replaced an assertion that forbade a probe which the contract requires.
+With the fix that it guards undone, the new one fails too.
+
+## The last check, at `42a9317`
+
+By then `261aa62` had mended the elections, `0d2a4de` the relays, and `1ae2f8b` the cost of a mark. Each run was made once, and every run is listed.
+
+**On 20 machines** the Go client's half was valid. The audit failed the raw caller's half for 31 late replies, 30 of them under packet loss, and found
+nothing else. No server can hasten a caller's own resend. We changed neither the checker nor that machine's settings, and did not run it again.
+[The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault. The relays' failure had shown in only one of four partings,
+so the two that passed here prove little. `TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed` plays its likely cause.
+
+**On one machine** all seven runs passed, with no offence. Each had 8 cores of its own, 100,000 sensors and 3,000 queries/s for 120 s.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `tail` 21 | 3 | 360,338 | 21 of 265,908 | |
+| `failover` 21 | 3 | 333,391 | 10 of 152,393 | 180 ms; 4,298 ms |
+| `failover` 22 | 5 | 338,900 | 2 of 176,047 | 196 ms; 4,379 ms |
+| two failing at once, 23 | 5 | 325,622 | 6 of 140,548 | 182 ms; 4,220 ms |
+| `day` 21, with `operations.sh` | 3 | 357,478 | 2 of 229,825 | 17 ms |
+| `failover` 23, with `-stream -http1` | 3 | 332,879 | 3 of 152,092 | 188 ms; 4,222 ms |
+| `failover` 21, with `-marks 30` | 3 | 333,516 | 1 of 152,800 | 184 ms; 4,315 ms |
+
+In the rolling restart, all 12,888 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS. With marks, 28 sensors went
+out of service, and 643 replies skipped one. The scripted trials, such as the upgrade from an older build, were not repeated.
 
 ## A wrong guess
 
