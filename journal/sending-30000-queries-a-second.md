@@ -104,10 +104,15 @@ These are late replies in the first 2 s, on a quiet machine with two cores a ser
 **Wrong guesses.** That more threads than cores would let the kernel run the timers in time: 0 to 1,102 late on a busy machine, no better than without.
 That a write for each refusal was the cause on followers: letting them gather for 0.5 ms stayed, but did not cure it.
 
-**What is left.** The probe throttle (`a3b0863`) came between these runs and the [published ones](../docs/performance.md#query-rate). In the first 2 s at
+**What is left.** The probe throttle (`a3b0863`) came between these runs and [those at `d54d3c4`](#earlier-figures). In the first 2 s at
 30,000 a second on eight cores, the commit before it had 0 and 0 late, and it had 37 and 67, with four times the refusals.
 For plain requests, a profile put a fifth of the server in our handler, and most of the rest in HTTP/2 and the engine. Nothing there was changed.
 Before the throttle, three and five servers of four cores took 30,000 requests a second for 10 s with 1 and 24 late, all in the first second.
+
+**Wrong guess.** That the throttle was why no rate at `d54d3c4` was valid three times in three. At `42a9317` it is off for a site like this one,
+and no sender began late, yet one server still had late replies in the first second at every rate tried from 15,000 a second up.
+It took the surge's first seconds, at 30,000, with none. The one late reply that we read was sent at 1.5 ms, and the client gave it up as `no_server` at 153 ms.
+The host was contended at about the time of that run, the one at 15,000.
 
 ## Earlier figures
 
@@ -119,3 +124,44 @@ At 30,000 queries/s, for 50 s, alone on 32 cores, alternating with the first rel
 | --- | --- | --- | --- | --- | --- | --- |
 | `day` | 0 of 3 valid; the client collapsed | 3 of 3 valid | 8,380, 8,393, 8,376 | 1.19 | 105 to 107 ms | 1.2 to 1.3 |
 | `storm` | the same | 3 of 3 valid | 4,653, 4,622, 4,657 | 1.05 | 90 to 94 ms | 0.7 to 0.8 |
+
+The next are from [`pinned.sh`](../docs/benchmarking.md#the-highest-rate) on a quiet 32-core machine: `day`, seed 31, for 35 or 40 s, with **two cores for each
+server** and up to five senders. Commit `d54d3c4`. **No rate here was valid three times in three.** The servers keep up with most, but a few replies are late,
+many of them in the first second. Smaller runs shared the machine in twos and threes. A star marks a run in which a sender began late and left out part of the warm-up.
+
+| servers | queries/s | late replies in each run, of 1 to 4 million | worst class | leader, cores | MB |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 45,000 | 41, 1, 100 | 100% | 1.2 to 1.3 | 397 |
+| 1 | 60,000 | 528\*, **0**, **0** | 99.8% | 1.3 to 1.4 | 398 |
+| 1 | 90,000 | 2,922\*, 368\*, 21\* | 98.3%, which fails | 1.4 to 1.6 | 391 |
+| 3 | 60,000 | 163, **0**\*, 502, 288, 467 | 100% | 1.0 to 1.2 | 387 |
+| 3 | 90,000 and 120,000 | 22\* and 12\* | 100% | 1.1 and 1.3 | 360 |
+| 5 | 90,000 | **0**\*, **0**\*, 51\*, 166\*, 22, 32 | 100% | 1.1 to 1.3 | 416 |
+| 5 | 120,000 | 160\* | 100% | 1.4 | 382 |
+| 5, with four cores each and a `POST /v1/query` for each query | 30,000 | 452, 347, 704 | 99.3, 99.2, 97.8% | 2.2 to 2.3 | 420 |
+| 1 of `first-whole-version` | 3,000 | **0**, **0**, 2 | 99.8% | | |
+| 1 of `first-whole-version` | 10,000 | 3,955, 7,066, 12,114 | 96 to 99% | | |
+| 3 of `first-whole-version` | 10,000 | 45,048, 46,352, 54,184 | 0% | | |
+
+Runs in bold were valid.
+
+**Beyond the highest rate.** One server on two cores got 30,000 queries/s, then 120,000 and 240,000 for 4 s each, then 30,000 again (commit `0d2a4de`, three runs).
+
+| queries/s | answers in each second | late replies, of about 480,000 and 960,000 | the rest |
+| --- | --- | --- | --- |
+| 120,000 | 69,000 to 103,000 | 15, 0, 1,089 | refused in time |
+| 240,000 | 80,000 to 99,000 | 0, 4, 0 | refused in time |
+| 30,000 again | 29,000 to 30,000, from the first second | 0, 0, 0 | |
+
+The server held at most 385 MB. The 1,089 were in the first second of the surge.
+
+Against the first whole version: `day`, seed 24, alone on a 32-core machine. The two commits ran alternately, three times each, and all six runs were valid.
+
+| | `first-whole-version` | `1b767cc` |
+| --- | --- | --- |
+| sensor cost | 7,052, 7,118, 7,090 | 3,449, 3,473, 3,475 |
+| field cost | 15,193, 11,046, 11,022 | 7,386, 7,409, 7,413 |
+| p99 of 200 ms queries, ms | 109, 110, 112 | 105, 106, 105 |
+| leader, cores | 2.19, 2.31, 2.35 | 0.83, 0.85, 0.86 |
+| a follower, cores | 1.22 to 1.28 | 0.37 to 0.39 |
+| leader, MB | 293 to 303 | 274 to 287 |
