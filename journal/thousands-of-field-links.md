@@ -34,7 +34,7 @@ the same queue. A cold start or a round of greetings lit that fire, and an elect
 | A throttle on all probes, driven by the field's round trips. | A fixed 100,000 a second was three times what this network carried. |
 | Overdue times grow with the queues, and refusals leave that much sooner. | Asking again only lengthened the queue. |
 | Greetings leave in turn. | The machine's queue holds 1,000 packets. |
-| [The election timeout follows the delay](timing-elections.md). | A guard. No run here had a needless election once the rest was in. |
+| [The election timeout follows the delay](timing-elections.md). | A guard. It acts only once a delay has recurred. |
 
 Not built: spreading the field over the followers for good, with each batching for the leader. It would quadruple the packets that
 the cluster can take. But it would put the floods on the machines that keep the deadlines, and make every follower's loss a loss of evidence.
@@ -51,6 +51,20 @@ the cluster can take. But it would put the floods on the machines that keep the 
 - **It slowed sites that never needed it.** A cold start refused about 2,000 queries in a replay of `day`, against 71. On one machine the README's first
   query was refused, and a cold start at 30,000 queries/s had 37 and 67 late replies, against none. It now applies only beyond 32 field processes.
   Fewer links batch their messages, and TCP slows each of them by itself.
+
+## On hundreds of machines
+
+Each is one run of 150 s, with 5% of the field slowed, the leader killed, and 5% cut off. None had a wrong or late reply.
+
+| machines | processes | commit | refusals after the kill, ms | the worst class, and why |
+| --- | --- | --- | --- | --- |
+| 270 | 3,406 | `cd8f074` | 913 | 98.4%: the burst of 2,200 probes, above. |
+| 400 | 3,528 | `8c274d3` | 995 | 97.1%. As the slow spell began, the probes that made up for it delayed the leader by 20 to 47 ms. Its refusals left only 10 ms before the followers' timers. |
+| 400 | 3,528 | `42a9317` | 2,060 | 91.5%. Refusals now leave 20 ms sooner while the throttle is busy, and the slow spell had no `overloaded` refusal. But the leader after the kill was deposed too. |
+| 100 | 1,472 | `42a9317` | 792 | 99.7%: valid. |
+
+Greetings are the one flood that is still sent blind. The next thing to try is to send each only as an earlier one is answered, and to give a new leader a longer
+timeout while it greets. We did not repeat the run on about 1,000 machines, as the machine time for that was spent.
 
 ## A field that is parted from its leader
 
