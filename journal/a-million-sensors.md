@@ -103,3 +103,21 @@ the replay of seed 1 from 313 bad refusals to 59, and the worst class from 99.19
 - The engine's goroutine is 70 to 90% busy at this load. The slowest of the five machines did not keep up when it led, on earlier builds.
 - A first start from the 55 MB inventory, with every server given the file, once went through elections for 45 s, and a server reached 4.3 GB
   in two such starts. We now collect garbage before making an engine's memory ready, and the two first starts since then peaked at 2.8 GB.
+
+## On other machines
+
+The three valid runs were at `8568196`, on seed 4, which we had tuned on. Field cost was 63,073 to 63,536. Later we ran the same test on two fresh sets of machines,
+with the field on machines of its own. No reply was wrong, and no run was valid.
+
+| set | seed | commit | late | worst class | refusals after the kill, ms | the sender's longest stall, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| a | 4 | `3288b73` | 24 | 99.5% | 1,315 | 77; it also began 3.6 s late |
+| a | 4 | `3288b73` | 929 | 97.8% | 1,060 | 304; it also began late |
+| a | 4 | `f701e07` | 722 | 99.6% | 1,141 | 189 |
+| a | 4 | `a3c1c0f` | 43 | 98.7% | 1,390 | 44 |
+| b | 21 | `42a9317` | 12 | 99.8% | 1,135 | 148 |
+| b | 21 | `42a9317` | 892 | 99.4% | 1,119 | 448 |
+
+In set a the first leader's host took 0.3 to 0.9 of a core from it, and the newer builds still throttled their probes on a site of 12 processes.
+The release that had passed failed there too. Several stalls came 54 to 67 s into the run. We suspect the sender's first collection of its garbage, and did not prove it.
+The next step is to send from several machines, so that the test measures the servers.
