@@ -40,7 +40,8 @@ ours, answered under half.
 The run with 80 to 85% and all later ones had transparent huge pages on. We did not measure that apart from the other changes.
 Pinning the engine to a thread, to keep its cache, showed no gain and was taken out.
 
-[A million sensors](a-million-sensors.md) goes on from there.
+[A million sensors](a-million-sensors.md) goes on from there. With thousands of field processes the bottleneck is instead
+[the leader's network](thousands-of-field-links.md).
 
 ## Other workloads
 

@@ -99,3 +99,7 @@ Both held the start of a cut of 151 sensors, within 10 s of a loss of the leader
 This was the one fault that still failed the rule for refusals, until [seeks were timed by the link](thousands-of-field-links.md). A field process waited 160 ms before it sought a
 relay, and a class allows about 100 ms of refusals. A shorter wait would make every slow uplink pay for seeks. Listing the fault
 as one of a server would excuse its first second, but the workload format has no such fault, so we left it unexcused.
+
+## Later runs
+
+Those on 100 to 400 machines are in [thousands of field links](thousands-of-field-links.md), and those on 20 in [the audit's journal](independent-audit.md).

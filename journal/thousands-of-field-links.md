@@ -63,6 +63,9 @@ Each is one run of 150 s, with 5% of the field slowed, the leader killed, and 5%
 | 400 | 3,528 | `42a9317` | 2,060 | 91.5%. Refusals now leave 20 ms sooner while the throttle is busy, and the slow spell had no `overloaded` refusal. But the leader after the kill was deposed too. |
 | 100 | 1,472 | `42a9317` | 792 | 99.7%: valid. |
 
+A run with one process for each sensor was spoilt first by our own mistake: it had 92,000 sensors instead of 9,200, and the field machines ran out of memory.
+The second is in [the docs](../docs/real-machines.md#one-process-for-each-sensor).
+
 Greetings are the one flood that is still sent blind. The next thing to try is to send each only as an earlier one is answered, and to give a new leader a longer
 timeout while it greets. We did not repeat the run on about 1,000 machines, as the machine time for that was spent.
 
