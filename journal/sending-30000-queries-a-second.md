@@ -165,3 +165,22 @@ Against the first whole version: `day`, seed 24, alone on a 32-core machine. The
 | leader, cores | 2.19, 2.31, 2.35 | 0.83, 0.85, 0.86 |
 | a follower, cores | 1.22 to 1.28 | 0.37 to 0.39 |
 | leader, MB | 293 to 303 | 274 to 287 |
+
+## The headline on a second machine
+
+The docs have a later comparison, on another machine, where the same code took more CPU.
+
+`day`, seed 24, alone on a 32-core machine. The first two commits ran alternately, three times each. The present code ran afterwards, on a like machine.
+
+| | `first-whole-version` | `25337f8` | `42a9317` |
+| --- | --- | --- | --- |
+| valid | no, yes, yes | yes, yes, yes | yes, yes, yes |
+| sensor cost | 7,184, 7,115, 7,075 | 3,522, 3,504, 3,513 | 3,492, 3,495, 3,523 |
+| field cost | 14,196, 11,044, 11,003 | 7,479, 7,461, 7,470 | 7,447, 7,452, 7,480 |
+| p99 of 200 ms queries, ms | 122, 110, 111 | 106, 105, 106 | 105, 105, 106 |
+| leader, cores | 2.36, 2.16, 2.31 | 0.90, 0.90, 0.93 | 0.90, 0.88, 0.88 |
+| a follower, cores | 1.21 to 1.29 | 0.47 to 0.48 | 0.47 |
+| leader, MB | 286 to 301 | 287 to 294 | 292 to 302 |
+
+The invalid run had 11 late replies and a class that was 98.6% good. The machine's host was contended during it.
+The median reply takes 52 ms, most of it waiting for the slowest sensor's signal.
