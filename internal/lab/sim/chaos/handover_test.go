@@ -90,15 +90,9 @@ func TestFieldThatIsPartedFromTheLeaderMovesToARelay(t *testing.T) {
 func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
 	for _, earlierBlackouts := range []int{0, 3} {
 		s := restless(t)
-		for range earlierBlackouts {
-			s.strike(0.1, workload.Fault{Kind: workload.Blackout})
-			s.wait(3)
-		}
+		s.blackouts(earlierBlackouts)
 		before := s.keepAsking("sum(load)", 10, s.Now().Seconds()+10, api.Answer)
-		for server := range s.Servers {
-			s.strike(0.1, workload.Fault{Kind: workload.Wipe, Server: server + 1})
-		}
-		clear(s.leaders) // The first epoch is used again.
+		s.loseEveryDisk()
 		s.wait(2)
 		if after := s.ask("sum(load)", 10); after.Status != api.Answer || after.Version <= before.Version {
 			t.Errorf("after %d blackouts and version %d: %+v", earlierBlackouts, before.Version, after)

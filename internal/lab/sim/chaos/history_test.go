@@ -9,18 +9,27 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// The physical limits answer so loose a question, so the new leader needs nothing from the field for it.
-func TestNoAnswerComesBeforeTheFieldCanTellOfLostHistory(t *testing.T) {
-	s := restless(t)
-	for range 3 {
+// blackouts raises the epoch well above the first.
+func (s scene) blackouts(times int) {
+	for range times {
 		s.strike(0.1, workload.Fault{Kind: workload.Blackout})
 		s.wait(3)
 	}
-	before := s.keepAsking("sum(load)", 1000, s.Now().Seconds()+1, api.Answer)
+}
+
+func (s scene) loseEveryDisk() {
 	for server := range s.Servers {
 		s.strike(0.1, workload.Fault{Kind: workload.Wipe, Server: server + 1})
 	}
 	clear(s.leaders) // The first epoch is used again.
+}
+
+// The physical limits answer so loose a question, so the new leader needs nothing from the field for it.
+func TestNoAnswerComesBeforeTheFieldCanTellOfLostHistory(t *testing.T) {
+	s := restless(t)
+	s.blackouts(3)
+	before := s.keepAsking("sum(load)", 1000, s.Now().Seconds()+1, api.Answer)
+	s.loseEveryDisk()
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 400 * time.Millisecond }
 	var tickets []uint64
 	for range 1000 {
