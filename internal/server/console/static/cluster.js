@@ -7,7 +7,7 @@ import { Plot, WINDOW_MS } from "./plot.js";
 const SMOOTHING = 5;
 
 const canvas = findAs("#cost", HTMLCanvasElement);
-/** @type {{at: number, epoch: number, field: Field}[]} the latest totals from one leader */
+/** @type {{at: number, epoch: number, field: Field}[]} the latest totals, since they last started again */
 let readings = [];
 /** @type {{at: number, cost: number}[]} NaN where nothing is known */
 let costs = [];
@@ -41,8 +41,8 @@ function showConnection(status) {
 /** @param {Status | undefined} status */
 function showCost(status) {
   const at = performance.now();
-  readings = readings.filter(({ epoch }) => epoch === status?.epoch).slice(-SMOOTHING);
   const field = status?.field;
+  readings = field && continues(status.epoch, field) ? readings.slice(-SMOOTHING) : [];
   const first = readings[0];
   if (field) {
     readings.push({ at, epoch: status.epoch, field });
@@ -61,6 +61,16 @@ function showCost(status) {
     "Vouches per second": figure(rate("vouches")),
   });
   costs = [...costs.filter((point) => at - point.at < WINDOW_MS), { at, cost }];
+}
+
+/**
+ * The totals start again with a new leader, and some time after a new inventory, which only their fall shows.
+ * @param {number} epoch
+ * @param {Field} field
+ */
+function continues(epoch, field) {
+  const last = readings.at(-1);
+  return last?.epoch === epoch && field.sensor_cost >= last.field.sensor_cost && field.station_cost >= last.field.station_cost;
 }
 
 /** @param {Field | undefined} field */

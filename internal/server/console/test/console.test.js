@@ -63,6 +63,20 @@ test("the cluster view compares field cost with streaming", async () => {
   await shows("#servers", "leader");
 });
 
+test("no rate is taken across totals that started again", async () => {
+  const status = await (await page.request.get(`${home}/v1/status`)).json();
+  let [cost, step] = [1e9, 1e6];
+  await page.route("**/v1/status", (route) => {
+    cost += step;
+    return route.fulfill({ json: { ...status, field: { ...status.field, sensor_cost: cost } } });
+  });
+  await page.goto(`${home}/#cluster`);
+  await page.reload();
+  await shows("#totals", /Field cost per second\d/);
+  step = -step; // A new inventory lowers the totals and keeps the epoch.
+  await shows("#totals", "Field cost per second–");
+});
+
 test("a token is asked for, and then sent", async () => {
   await page.route("**/v1/**", (route) => route.request().headers().authorization === "Bearer right"
     ? route.continue()
