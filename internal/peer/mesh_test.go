@@ -13,14 +13,8 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/lab/testtool"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 type end struct {
 	*Mesh
@@ -30,7 +24,7 @@ type end struct {
 
 func listen(t *testing.T, c Config) *end {
 	c.Listen, c.Log = "127.0.0.1:0", slog.New(slog.DiscardHandler)
-	e := &end{Mesh: must(Listen(c)), got: make(chan string, 1<<16)}
+	e := &end{Mesh: testtool.MustGet(Listen(c)), got: make(chan string, 1<<16)}
 	e.stream = e.Stream("test", func(from int, msg []byte) { e.got <- fmt.Sprintf("%d:%s", from, msg) })
 	t.Cleanup(e.Close)
 	return e
@@ -120,7 +114,7 @@ func TestWrongCallersAreToldWhy(t *testing.T) {
 	_, b := pair(t)
 	greet := func(text string) string {
 		var frame bytes.Buffer
-		must(0, writeFrame(&frame, []byte(text)))
+		testtool.Must(t, writeFrame(&frame, []byte(text)))
 		return magic + "\x01" + frame.String()
 	}
 	for opening, want := range map[string]string{
@@ -130,9 +124,9 @@ func TestWrongCallersAreToldWhy(t *testing.T) {
 		greet(`{"to": 3, "stream": "test"}`):   "not server 3",
 		greet(`{"to": 2, "stream": "absent"}`): "not open",
 	} {
-		conn := must(net.Dial("tcp", b.Addr()))
-		must(conn.Write([]byte(opening)))
-		if got := string(must(readFrame(conn, maxGreeting))); !strings.Contains(got, want) {
+		conn := testtool.MustGet(net.Dial("tcp", b.Addr()))
+		testtool.MustGet(conn.Write([]byte(opening)))
+		if got := string(testtool.MustGet(readFrame(conn, maxGreeting))); !strings.Contains(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 		conn.Close()
@@ -140,10 +134,10 @@ func TestWrongCallersAreToldWhy(t *testing.T) {
 }
 
 func TestTLSAdmitsOnlyServers(t *testing.T) {
-	site := must(creds.Create(filepath.Join(t.TempDir(), "site"),
+	site := testtool.MustGet(creds.Create(filepath.Join(t.TempDir(), "site"),
 		creds.Party{Name: "server", Server: true, Hosts: []string{"127.0.0.1"}},
 		creds.Party{Name: "field", Stations: []string{"s1"}}))
-	server, field := must(creds.Open(t.Context(), site.Folder("server"))), must(creds.Open(t.Context(), site.Folder("field")))
+	server, field := testtool.MustGet(creds.Open(t.Context(), site.Folder("server"))), testtool.MustGet(creds.Open(t.Context(), site.Folder("field")))
 	b := listen(t, Config{Self: 2, ServerTLS: server.Listening(creds.Servers), Watch: server.CloseWhenRevoked})
 	caller := func(dialing func() *tls.Config) *end {
 		return listen(t, Config{Self: 1, Peers: map[int]string{2: b.Addr()}, ClientTLS: dialing})
@@ -157,8 +151,8 @@ func TestTLSAdmitsOnlyServers(t *testing.T) {
 }
 
 func TestSlowHandshakeStillConnects(t *testing.T) {
-	site := must(creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "server", Server: true, Hosts: []string{"127.0.0.1"}}))
-	server := must(creds.Open(t.Context(), site.Folder("server")))
+	site := testtool.MustGet(creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "server", Server: true, Hosts: []string{"127.0.0.1"}}))
+	server := testtool.MustGet(creds.Open(t.Context(), site.Folder("server")))
 	slow := func() *tls.Config {
 		config := server.Dialing().Clone()
 		config.VerifyPeerCertificate = func([][]byte, [][]*x509.Certificate) error {

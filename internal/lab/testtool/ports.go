@@ -6,18 +6,20 @@ import (
 	"testing"
 )
 
+// claimOffset is the one port of a hundred that Bracket leaves unused. Holding it claims the rest, even across processes.
+const claimOffset = 98
+
 // Ports returns the first of a hundred ports on loopback that no other test is using, as `bracket up --port` needs.
 // They lie below the range from which the kernel numbers outgoing connections.
 func Ports(tb testing.TB) int {
 	tb.Helper()
 	for base := 20000; base < 32000; base += 100 {
-		// Bracket leaves this one port unused, so holding it claims the rest, even across processes.
-		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+98))
+		claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+claimOffset))
 		if err != nil {
 			continue
 		}
 		tb.Cleanup(func() { claim.Close() })
-		if allFree(base) {
+		if AllFree(base) {
 			return base
 		}
 	}
@@ -25,12 +27,13 @@ func Ports(tb testing.TB) int {
 	return 0
 }
 
-func allFree(base int) bool {
+// AllFree reports whether nothing listens on a hundred ports from Ports.
+func AllFree(base int) bool {
 	for port := base; port < base+100; port++ {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
 		if err == nil {
 			listener.Close()
-		} else if port != base+98 {
+		} else if port != base+claimOffset {
 			return false
 		}
 	}

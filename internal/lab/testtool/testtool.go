@@ -1,40 +1,33 @@
-// Package testtool finds the ports and outside programs that some tests need.
-//
-// Where a program is missing the test is skipped, so that the tests pass with Go alone. With CI=true it fails instead.
+// Package testtool is what the tests of several packages share: ports, outside programs, and waiting.
 package testtool
 
 import (
-	"os"
-	"os/exec"
 	"testing"
+	"time"
 )
 
-// Program returns the path of a program on PATH.
-func Program(tb testing.TB, name string) string {
+// Must ends the test at an error.
+func Must(tb testing.TB, err error) {
 	tb.Helper()
-	path, err := exec.LookPath(name)
 	if err != nil {
-		missing(tb, name)
+		tb.Fatal(err)
 	}
-	return path
 }
 
-// Python returns an interpreter that can import that module: the one on PATH, or else the system's.
-func Python(tb testing.TB, module string) string {
+// MustGet returns the value of a call that a test does not expect to fail.
+func MustGet[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Eventually waits until something holds, for long enough that only a fault, and no slow machine, ends the test.
+func Eventually(tb testing.TB, what string, holds func() bool) {
 	tb.Helper()
-	for _, python := range []string{"python3", "/usr/bin/python3"} {
-		if exec.CommandContext(tb.Context(), python, "-c", "import "+module).Run() == nil {
-			return python
+	for giveUp := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			tb.Fatalf("gave up waiting until %s", what)
 		}
 	}
-	missing(tb, "the Python module "+module)
-	return ""
-}
-
-func missing(tb testing.TB, what string) {
-	tb.Helper()
-	if os.Getenv("CI") == "true" {
-		tb.Fatalf("%s is not installed, and CI=true", what)
-	}
-	tb.Skipf("%s is not installed; .ci/run shows where to get it", what)
 }

@@ -9,18 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/query"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestBuiltinGridHasTheAdvertisedSizes(t *testing.T) {
-	v := must(Builtin(1, Options{})).Inventory
+	v := testtool.MustGet(Builtin(1, Options{})).Inventory
 	count := map[string]int{}
 	for i, s := range v.Sensors {
 		count[s.Quantity]++
@@ -36,8 +30,8 @@ func TestBuiltinGridHasTheAdvertisedSizes(t *testing.T) {
 func TestGeneratedValuesKeepMovingWithinLimitsAndRates(t *testing.T) {
 	const year = 365 * 24 * 3600
 	for _, name := range Names() {
-		w := must(Generate(name, 2, Options{Scale: 0.005}))
-		for i, series := range must(w.Truth(nil)) {
+		w := testtool.MustGet(Generate(name, 2, Options{Scale: 0.005}))
+		for i, series := range testtool.MustGet(w.Truth(nil)) {
 			sensor := w.Inventory.Sensors[i]
 			moved := false
 			for k := int64(year); k < year+2000; k++ {
@@ -57,18 +51,18 @@ func TestGeneratedValuesKeepMovingWithinLimitsAndRates(t *testing.T) {
 func TestWrittenWorkloadReadsBack(t *testing.T) {
 	options := Options{Scale: 0.03, Duration: 200 * time.Second, QPS: 100}
 	dir := t.TempDir()
-	if err := must(Generate("soak", 3, options)).Write(dir); err != nil {
+	if err := testtool.MustGet(Generate("soak", 3, options)).Write(dir); err != nil {
 		t.Fatal(err)
 	}
-	made, read := must(Generate("soak", 3, options)), must(Open(dir))
-	if !reflect.DeepEqual(must(made.Queries()), must(read.Queries())) {
+	made, read := testtool.MustGet(Generate("soak", 3, options)), testtool.MustGet(Open(dir))
+	if !reflect.DeepEqual(testtool.MustGet(made.Queries()), testtool.MustGet(read.Queries())) {
 		t.Error("the queries differ")
 	}
-	if faults := must(read.Faults()); len(faults) == 0 || !reflect.DeepEqual(must(made.Faults()), faults) {
+	if faults := testtool.MustGet(read.Faults()); len(faults) == 0 || !reflect.DeepEqual(testtool.MustGet(made.Faults()), faults) {
 		t.Error("the faults differ")
 	}
 	even := func(station int) bool { return station%2 == 0 }
-	want, got, kept := must(made.Truth(nil)), must(read.Truth(even)), keptSensors(read.Inventory, even)
+	want, got, kept := testtool.MustGet(made.Truth(nil)), testtool.MustGet(read.Truth(even)), keptSensors(read.Inventory, even)
 	for i := range want {
 		if !kept[i] && got[i].Values != nil {
 			t.Fatalf("sensor %d was loaded though its station was not kept", i)
@@ -104,7 +98,7 @@ func TestBrokenFilesNameTheCause(t *testing.T) {
 			}
 		}
 		// Writing loads every part.
-		if err := must(Open(dir)).Write(t.TempDir()); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := testtool.MustGet(Open(dir)).Write(t.TempDir()); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s holding %q gave %v, want %q", c.file, c.content, err, c.want)
 		}
 	}
@@ -113,9 +107,9 @@ func TestBrokenFilesNameTheCause(t *testing.T) {
 func TestGeneratedQueriesAreAllValid(t *testing.T) {
 	for _, name := range Names() {
 		for _, scale := range []float64{0.001, 0.1} {
-			w := must(Generate(name, 4, Options{Scale: scale, Duration: time.Second}))
+			w := testtool.MustGet(Generate(name, 4, Options{Scale: scale, Duration: time.Second}))
 			catalog := query.NewCatalog(w.Inventory)
-			for _, q := range must(w.Queries()) {
+			for _, q := range testtool.MustGet(w.Queries()) {
 				if _, err := catalog.Check(&q.Request); err != nil {
 					t.Fatalf("%s at scale %g: %s: %v", name, scale, q.Query, err)
 				}
