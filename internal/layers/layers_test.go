@@ -1,12 +1,10 @@
-// Package layers tests the direction of imports, and that the docs name folders which exist.
+// Package layers tests the direction of imports, and that what the docs name exists.
 package layers
 
 import (
 	"go/build"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,22 +90,6 @@ func TestCheckerSharesNoArithmeticWithTheServer(t *testing.T) {
 		for _, path := range paths {
 			if under(name, "internal/lab/check") && under(strings.TrimPrefix(path, "./"), decisions...) {
 				t.Errorf("%s imports %s", name, path)
-			}
-		}
-	}
-}
-
-func TestDocsNameOnlyPathsThatExist(t *testing.T) {
-	pages, _ := filepath.Glob(root + "docs/*.md")
-	top, _ := filepath.Glob(root + "*.md")
-	for _, page := range append(pages, top...) {
-		text, err := os.ReadFile(page)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, path := range regexp.MustCompile(`\binternal(/[\w-]+)+(\.go)?`).FindAllString(string(text), -1) {
-			if _, err := os.Stat(root + path); err != nil {
-				t.Errorf("%s names %s, which does not exist", filepath.Base(page), path)
 			}
 		}
 	}
