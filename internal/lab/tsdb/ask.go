@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -35,13 +34,25 @@ func (d *database) value(ctx context.Context, query string) (float64, error) {
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return 0, err
 	}
-	if len(reply.Data.Result) == 0 {
+	switch results := reply.Data.Result; len(results) {
+	case 0:
 		return 0, errNoValue
+	case 1:
+		return results[0].Value[1].Float64()
+	default:
+		return 0, fmt.Errorf("the reply has %d values, and groups are not compared", len(results))
 	}
-	return strconv.ParseFloat(string(reply.Data.Result[0].Value[1]), 64)
 }
 
-// askAll sends each query at its time. It takes a value as the middle of the widest answer that the query allows.
+// answerAround takes a value as the middle of an answer that is about as wide as the accuracy allows.
+func answerAround(value float64, accuracy api.Accuracy, sensors int) *api.Reply {
+	half := accuracy.Allows(value, value) / 2
+	// A percentage is of the end nearest to zero. A little under half leaves room for rounding.
+	reach := 0.4999 * accuracy.Allows(value-half, value+half)
+	return &api.Reply{Status: api.Answer, Low: value - reach, High: value + reach, Sensors: sensors}
+}
+
+// askAll sends each query at its time.
 func (d *database) askAll(ctx context.Context, queries []workload.Query, size func(query string) int) []check.Record {
 	records := make([]check.Record, len(queries))
 	var calls sync.WaitGroup
@@ -57,8 +68,7 @@ func (d *database) askAll(ctx context.Context, queries []workload.Query, size fu
 				r.Failure = err.Error()
 				return
 			}
-			reach := 0.4999 * q.Accuracy.Allows(value, value)
-			r.Reply = &api.Reply{Status: api.Answer, Low: value - reach, High: value + reach, Sensors: sensors}
+			r.Reply = answerAround(value, q.Accuracy, sensors)
 		})
 	}
 	calls.Wait()

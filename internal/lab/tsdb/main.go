@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"strings"
 	"time"
 
@@ -44,12 +45,7 @@ func compare(dir, url string, pid, every int, skip string) error {
 	if err := errors.Join(errTruth, errQueries, errProcess); err != nil {
 		return err
 	}
-	var queries []workload.Query
-	for i, q := range all {
-		if i%every == 0 && q.At >= workload.WarmUp && !strings.HasPrefix(q.Query, skip+"(") {
-			queries = append(queries, q)
-		}
-	}
+	queries := pick(all, every, skip)
 	if len(queries) == 0 {
 		return errors.New("no query is left to ask")
 	}
@@ -76,6 +72,16 @@ func compare(dir, url string, pid, every int, skip string) error {
 	}
 	seconds := (end - workload.WarmUp).Seconds()
 	fmt.Printf("%.0f queries/s; %.2f cores, %d MB\n", float64(len(queries))/seconds, (after.CPUTime()-before.CPUTime())/seconds, after.ResidentMemory()/1e6)
-	report(run, ages)
+	report(os.Stdout, run, ages)
 	return nil
+}
+
+// pick leaves out decisions too. They have no accuracy to judge a value by.
+func pick(all []workload.Query, every int, skip string) (picked []workload.Query) {
+	for i, q := range all {
+		if i%every == 0 && q.At >= workload.WarmUp && q.Accuracy.Given && !strings.HasPrefix(q.Query, skip+"(") {
+			picked = append(picked, q)
+		}
+	}
+	return picked
 }
