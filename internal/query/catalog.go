@@ -1,6 +1,8 @@
 package query
 
 import (
+	"time"
+
 	"golang.org/x/sync/singleflight"
 
 	"halden.example/bracket/internal/inventory"
@@ -69,4 +71,15 @@ func (c *Catalog) selected(s *selector) *entry {
 		return e, nil
 	})
 	return shared.(*entry)
+}
+
+// LongestPeriod is how long it takes for all of a question's sensors to take a new sample.
+func (c *Catalog) LongestPeriod(q *Question) (longest time.Duration) {
+	sensors := c.Inventory().Sensors
+	for _, set := range q.Sets {
+		for _, sensor := range set.Members {
+			longest = max(longest, sensors[sensor].Period)
+		}
+	}
+	return longest
 }

@@ -3,7 +3,6 @@ package query
 import (
 	"math"
 	"regexp"
-	"time"
 
 	"halden.example/bracket/api"
 )
@@ -32,15 +31,4 @@ func (c *Catalog) Check(r *api.Request) (*Question, error) {
 		return nil, mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
 	}
 	return q, nil
-}
-
-// LongestPeriod is how long it takes for all of a question's sensors to take a new sample.
-func (c *Catalog) LongestPeriod(q *Question) (longest time.Duration) {
-	sensors := c.Inventory().Sensors
-	for _, set := range q.Sets {
-		for _, sensor := range set.Members {
-			longest = max(longest, sensors[sensor].Period)
-		}
-	}
-	return longest
 }

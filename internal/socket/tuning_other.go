@@ -2,9 +2,15 @@
 
 package socket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Control needs a Linux socket option.
 func (Resend) Control(_, _ string, _ syscall.RawConn) error { return nil }
 
 func reserveDescriptors(syscall.RawConn) error { return nil }
+
+// GiveUpWhenUnheard needs a Linux socket option. Elsewhere write timeouts and TCP keep-alive end a dead link.
+func GiveUpWhenUnheard(syscall.RawConn, time.Duration) error { return nil }

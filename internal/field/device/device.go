@@ -49,10 +49,10 @@ type Device struct {
 	dial   func(ctx context.Context) (connection, error)
 
 	// turn is held while the fields below are in use, which can be for longer than Read waits.
-	turn       chan struct{}
-	conn       connection
-	dialErr    error
-	dialFailed time.Time
+	turn     chan struct{}
+	conn     connection
+	dialErr  error
+	dialedAt time.Time
 }
 
 // Read returns one reading for each of Sensors, asked for after the call began. It returns within the
@@ -123,13 +123,13 @@ func (d *Device) exchange(ctx context.Context, deliver func(int, Reading)) (err 
 }
 
 func (d *Device) connect(ctx context.Context) error {
-	if d.dialErr != nil && time.Since(d.dialFailed) < redialAfter {
+	if d.dialErr != nil && time.Since(d.dialedAt) < redialAfter {
 		return d.dialErr
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectWithin)
 	defer cancel()
 	d.conn, d.dialErr = d.dial(ctx)
-	d.dialFailed = time.Now()
+	d.dialedAt = time.Now()
 	return d.dialErr
 }
 

@@ -190,33 +190,6 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 	return holdsAll, objection{}
 }
 
-// justifies reports whether a refusal is good, given the yardstick.
-func (in *inquiry) justifies(yardstick, refusal span) bool {
-	if decision := in.question.decision; decision.operator != "" {
-		return decision.verdict(yardstick.low, yardstick.high) == string(api.Unknown)
-	}
-	accuracy := in.Request.Accuracy
-	farthest := max(-yardstick.low, yardstick.high)
-	slack := span{farthest, farthest}.allowed(accuracy) + refusal.rounding()
-	return yardstick.width() > yardstick.allowed(accuracy) && refusal.width() <= yardstick.width()+slack
-}
-
-func (h hearing) outOfReach(c circumstances) [][]int32 {
-	places, known := h.unknown[c]
-	if !known {
-		places = make([][]int32, len(h.tracks))
-		for i, t := range h.tracks {
-			for place, sensor := range t.sensors {
-				if h.faults.outOfReach(c, sensor) {
-					places[i] = append(places[i], int32(place))
-				}
-			}
-		}
-		h.unknown[c] = places
-	}
-	return places
-}
-
 func (h hearing) convict(in *inquiry) {
 	switch f := in.found; in.best {
 	case nothingHolds:

@@ -3,14 +3,12 @@
 package launch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -145,30 +143,6 @@ func (s *System) start(ctx context.Context) error {
 func Zero(unixMs int64) time.Time {
 	now := time.Now()
 	return now.Add(time.UnixMilli(unixMs).Sub(now))
-}
-
-// prepareData writes the only file that servers read. It returns the file if an earlier run left a different one.
-func (s *System) prepareData() (replaced []byte, err error) {
-	if s.config.Data == "" {
-		s.config.Data, err = os.MkdirTemp("", "bracket-")
-		s.temporary = err == nil
-	} else {
-		err = os.MkdirAll(s.config.Data, 0o700)
-	}
-	var file bytes.Buffer
-	if err := errors.Join(err, s.config.Inventory.Write(&file)); err != nil {
-		return nil, err
-	}
-	if old, err := os.ReadFile(s.inventoryPath()); err == nil && !bytes.Equal(old, file.Bytes()) {
-		replaced = file.Bytes()
-	}
-	return replaced, os.WriteFile(s.inventoryPath(), file.Bytes(), 0o600)
-}
-
-func (s *System) inventoryPath() string { return s.path("served-%s", workload.SensorsFile) }
-
-func (s *System) path(format string, args ...any) string {
-	return filepath.Join(s.config.Data, fmt.Sprintf(format, args...))
 }
 
 func (s *System) await(ctx context.Context, what string, ready func(context.Context) bool) error {

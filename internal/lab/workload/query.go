@@ -16,6 +16,15 @@ type Query struct {
 	api.Request
 }
 
+// End returns when the last deadline passes.
+func End(queries []Query) time.Duration {
+	var end time.Duration
+	for i := range queries {
+		end = max(end, queries[i].At+time.Duration(queries[i].DeadlineMs)*time.Millisecond)
+	}
+	return end
+}
+
 type queryLine struct {
 	AtMs   float64 `json:"at_ms"`
 	Client string  `json:"client"`

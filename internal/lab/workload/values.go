@@ -85,3 +85,16 @@ func cutID(line []byte) (id string, cells []byte, err error) {
 	}
 	return record[0], bytes.TrimPrefix(line[end:], comma), nil
 }
+
+// keptSensors turns a choice of stations into a flag for each sensor.
+func keptSensors(v *inventory.Inventory, keep func(station int) bool) []bool {
+	kept := make([]bool, len(v.Sensors))
+	for i, station := range v.Stations {
+		if keep == nil || keep(i) {
+			for s := station.First; s < station.End; s++ {
+				kept[s] = true
+			}
+		}
+	}
+	return kept
+}

@@ -23,16 +23,3 @@ type Workload struct {
 	// Faults returns what breaks in time order.
 	Faults func() ([]Fault, error)
 }
-
-// keptSensors turns a choice of stations into a flag for each sensor.
-func keptSensors(v *inventory.Inventory, keep func(station int) bool) []bool {
-	kept := make([]bool, len(v.Sensors))
-	for i, station := range v.Stations {
-		if keep == nil || keep(i) {
-			for s := station.First; s < station.End; s++ {
-				kept[s] = true
-			}
-		}
-	}
-	return kept
-}

@@ -28,15 +28,6 @@ func (w *Workload) Write(dir string) error {
 	)
 }
 
-// End returns when the last deadline passes.
-func End(queries []Query) time.Duration {
-	var end time.Duration
-	for i := range queries {
-		end = max(end, queries[i].At+time.Duration(queries[i].DeadlineMs)*time.Millisecond)
-	}
-	return end
-}
-
 func writeFile(path string, write func(io.Writer) error) error {
 	file, err := os.Create(path)
 	if err != nil {

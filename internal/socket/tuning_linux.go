@@ -8,6 +8,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Control is for dialers and listeners. On a slow or jittery link TCP still waits as long as its measurements say.
+func (r Resend) Control(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		// Linux before 6.15 refuses, and the connection works as it would have.
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(time.Duration(r).Microseconds()))
+	})
+}
+
 // GiveUpWhenUnheard has the kernel drop a connection whose data goes unacknowledged for that long. Otherwise TCP
 // backs off through a partition, and the link stays mute for up to as long again after it heals.
 func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
