@@ -2,8 +2,10 @@ package launch
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 
@@ -26,6 +28,16 @@ func (s *System) prepareData() (replaced []byte, err error) {
 		replaced = file.Bytes()
 	}
 	return replaced, os.WriteFile(s.inventoryPath(), file.Bytes(), 0o600)
+}
+
+// replaceInventory names the version that it replaces, to say that edits made in an earlier run may be undone.
+func (s *System) replaceInventory(ctx context.Context, file []byte) error {
+	status, err := decodeStatus(s.client.Call(ctx, http.MethodGet, "/v1/status", nil))
+	if err != nil {
+		return err
+	}
+	_, err = s.client.Call(ctx, http.MethodPut, fmt.Sprint("/v1/inventory?if_version=", status.InventoryVersion), file)
+	return err
 }
 
 func (s *System) inventoryPath() string { return s.path("served-%s", workload.SensorsFile) }

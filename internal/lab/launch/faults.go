@@ -3,7 +3,6 @@ package launch
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -129,9 +128,8 @@ func (s *System) leader() int {
 }
 
 func (v *server) leads(ctx context.Context) bool {
-	var status struct{ Leader int }
-	body, err := v.call(ctx, http.MethodGet, "/v1/status")
-	return err == nil && json.Unmarshal(body, &status) == nil && status.Leader == v.number
+	status, err := decodeStatus(v.call(ctx, http.MethodGet, "/v1/status"))
+	return err == nil && status.Leader == v.number
 }
 
 // sleepUntil reports false if the system was stopped meanwhile.

@@ -115,7 +115,7 @@ func (s *System) start(ctx context.Context) error {
 		return err
 	}
 	if replaced != nil {
-		if _, err := s.client.Call(ctx, http.MethodPut, "/v1/inventory", replaced); err != nil {
+		if err := s.replaceInventory(ctx, replaced); err != nil {
 			return fmt.Errorf("replace the inventory of an earlier run in %s: %w", s.config.Data, err)
 		}
 	}

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 const callTimeout = 500 * time.Millisecond
@@ -125,6 +127,13 @@ func (v *server) call(ctx context.Context, method, path string) ([]byte, error) 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return v.system.client.CallServer(ctx, v.number-1, method, path, nil)
+}
+
+func decodeStatus(body []byte, err error) (status httpapi.Status, _ error) {
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	return status, err
 }
 
 func (s *System) serversReady(ctx context.Context) bool {
