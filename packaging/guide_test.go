@@ -15,7 +15,7 @@ import (
 func guideBlocks(t *testing.T) (blocks []string) {
 	t.Helper()
 	page, err := os.ReadFile("../docs/site-guide.md")
-	must(t, err)
+	testtool.Must(t, err)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		blocks = append(blocks, match[1])
 	}
@@ -67,7 +67,7 @@ func TestSiteGuide(t *testing.T) {
 	for _, reply := range replies {
 		var low, high float64
 		_, err := fmt.Sscan(reply[1]+" "+reply[2], &low, &high)
-		must(t, err)
+		testtool.Must(t, err)
 		if low > 331.5 || high < 331.5 || high-low > 1 {
 			t.Errorf("the meter holds 331.5 kW in all, but: %s", reply[0])
 		}

@@ -20,13 +20,6 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 )
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // shell runs a script in the checkout with bash, and returns what it printed. It ends the script's background jobs.
 func shell(t *testing.T, script string, env ...string) string {
 	t.Helper()
@@ -59,11 +52,11 @@ func wantOutput(t *testing.T, out string, parts ...string) {
 func testInstalled(t *testing.T, program string) {
 	t.Helper()
 	binary, err := elf.Open(program)
-	must(t, err)
+	testtool.Must(t, err)
 	if slices.ContainsFunc(binary.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_INTERP }) {
 		t.Error("the binary is not static")
 	}
-	must(t, binary.Close())
+	testtool.Must(t, binary.Close())
 	out := shell(t, `cd "$HOME"
 		bracket version
 		bracket up --port "$PORT" &

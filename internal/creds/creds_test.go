@@ -12,14 +12,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"halden.example/bracket/internal/lab/testtool"
+)
 
 func newSite(t *testing.T) *Site {
 	t.Helper()
@@ -27,14 +22,14 @@ func newSite(t *testing.T) *Site {
 		Party{Name: "server-1", Server: true, Hosts: []string{"one.example", "127.0.0.1"}},
 		Party{Name: "server-2", Server: true},
 		Party{Name: "north", Stations: []string{"n/2 é?#", "n1"}})
-	must(t, err)
+	testtool.Must(t, err)
 	return site
 }
 
 func open(t *testing.T, site *Site, name string) *Identity {
 	t.Helper()
 	identity, err := Open(t.Context(), site.Folder(name))
-	must(t, err)
+	testtool.Must(t, err)
 	return identity
 }
 
@@ -42,14 +37,14 @@ func open(t *testing.T, site *Site, name string) *Identity {
 func connect(t *testing.T, listening, dialing *tls.Config) (*tls.Conn, error) {
 	t.Helper()
 	near, far := net.Pipe()
-	t.Cleanup(func() { must(t, errors.Join(near.Close(), far.Close())) })
+	t.Cleanup(func() { testtool.Must(t, errors.Join(near.Close(), far.Close())) })
 	dialed := make(chan error, 1)
 	go func() {
 		dialed <- tls.Client(far, dialing).HandshakeContext(t.Context())
 		_, _ = io.Copy(io.Discard, far)
 	}()
 	// A pipe has no buffer, so an end that refuses midway can block on its alert.
-	must(t, errors.Join(near.SetWriteDeadline(time.Now().Add(time.Minute)), far.SetWriteDeadline(time.Now().Add(time.Minute))))
+	testtool.Must(t, errors.Join(near.SetWriteDeadline(time.Now().Add(time.Minute)), far.SetWriteDeadline(time.Now().Add(time.Minute))))
 	conn := tls.Server(near, listening)
 	return conn, errors.Join(conn.HandshakeContext(t.Context()), <-dialed)
 }
@@ -67,13 +62,13 @@ func TestEachPartyKeepsToItsRole(t *testing.T) {
 		one, two, north := open(t, site, "server-1"), open(t, site, "server-2"), open(t, site, "north")
 
 		conn, err := connect(t, one.Listening(Stations), north.Dialing())
-		must(t, err)
+		testtool.Must(t, err)
 		p := PartyOf(conn.ConnectionState())
 		if p.Server || !p.SpeaksFor("n1") || !p.SpeaksFor("n/2 é?#") || p.SpeaksFor("n2") {
 			t.Errorf("north appears as %+v", p)
 		}
 		_, err = connect(t, one.Listening(Servers), two.Dialing())
-		must(t, err)
+		testtool.Must(t, err)
 
 		_, err = connect(t, one.Listening(Servers), north.Dialing())
 		wantError(t, err, "cannot act as a server")
@@ -86,7 +81,7 @@ func TestEachPartyKeepsToItsRole(t *testing.T) {
 
 		client := &tls.Config{RootCAs: one.Dialing().RootCAs, ServerName: "one.example"}
 		_, err = connect(t, one.Listening(Clients), client)
-		must(t, err)
+		testtool.Must(t, err)
 		_, err = connect(t, one.Listening(Stations), client)
 		wantError(t, err, "didn't provide a certificate")
 		client.MaxVersion = tls.VersionTLS12
@@ -100,7 +95,7 @@ func TestWallClockChangesNothing(t *testing.T) {
 	for _, now := range []time.Time{time.Now().Add(-time.Hour), time.Now().Add(time.Hour), time.Unix(0, 0), time.Now().AddDate(100, 0, 0)} {
 		dialing := open(t, site, "north").Dialing()
 		listening, err := open(t, site, "server-1").Listening(Stations).GetConfigForClient(nil)
-		must(t, err)
+		testtool.Must(t, err)
 		dialing.Time = func() time.Time { return now }
 		listening.Time = dialing.Time
 		if _, err := connect(t, listening, dialing); err != nil {
@@ -115,22 +110,22 @@ func TestReplaceAndRevokeNeedNoRestart(t *testing.T) {
 		server, north := open(t, site, "server-1"), open(t, site, "north")
 		listening, old := server.Listening(Stations), north.Dialing()
 		conn, err := connect(t, listening, old)
-		must(t, err)
+		testtool.Must(t, err)
 		go server.CloseWhenRevoked(t.Context(), conn)
 
-		must(t, site.Replace("north"))
+		testtool.Must(t, site.Replace("north"))
 		_, err = conn.Read(make([]byte, 1))
 		wantError(t, err, "closed")
 		time.Sleep(2 * reloadEvery)
 		_, err = connect(t, listening, old)
 		wantError(t, err, "north is revoked")
 		conn, err = connect(t, listening, north.Dialing())
-		must(t, err)
+		testtool.Must(t, err)
 		if !PartyOf(conn.ConnectionState()).SpeaksFor("n1") {
 			t.Error("the replacement lost its stations")
 		}
 
-		must(t, site.Revoke("server-1"))
+		testtool.Must(t, site.Revoke("server-1"))
 		time.Sleep(2 * reloadEvery)
 		_, err = connect(t, listening, north.Dialing())
 		wantError(t, err, "server-1 is revoked")
@@ -141,9 +136,9 @@ func TestDamagedRevocationListKeepsTheLastOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		site := newSite(t)
 		north := open(t, site, "north").Dialing()
-		must(t, site.Revoke("north"))
+		testtool.Must(t, site.Revoke("north"))
 		server := open(t, site, "server-1")
-		must(t, os.Rename(filepath.Join(newSite(t).Folder("north"), revokedFile), filepath.Join(site.Folder("server-1"), revokedFile)))
+		testtool.Must(t, os.Rename(filepath.Join(newSite(t).Folder("north"), revokedFile), filepath.Join(site.Folder("server-1"), revokedFile)))
 		time.Sleep(2 * reloadEvery)
 		_, err := connect(t, server.Listening(Stations), north)
 		wantError(t, err, "revoked")
@@ -158,20 +153,20 @@ func TestAdminToken(t *testing.T) {
 		server := open(t, site, "server-2")
 		token := func() string {
 			text, err := os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile))
-			must(t, err)
+			testtool.Must(t, err)
 			return strings.TrimSpace(string(text))
 		}
 		first := token()
 		if !server.IsAdminToken(first) || server.IsAdminToken("") || open(t, site, "north").IsAdminToken(first) {
 			t.Fatal("only a server should know the token, and no other")
 		}
-		must(t, site.Replace(AdminFolder))
+		testtool.Must(t, site.Replace(AdminFolder))
 		second := token()
 		time.Sleep(2 * reloadEvery)
 		if server.IsAdminToken(first) || !server.IsAdminToken(second) {
 			t.Fatal("the token was not replaced")
 		}
-		must(t, site.Revoke(AdminFolder))
+		testtool.Must(t, site.Revoke(AdminFolder))
 		time.Sleep(2 * reloadEvery)
 		if server.IsAdminToken(second) || server.IsAdminToken("") {
 			t.Fatal("the token was not revoked")
@@ -186,9 +181,9 @@ func TestTenThousandStationsInOneCertificate(t *testing.T) {
 		stations[i] = fmt.Sprintf("station-%05d", i)
 	}
 	wantError(t, site.Issue(Party{Name: "all", Stations: stations}), "do not fit")
-	must(t, site.Issue(Party{Name: "half", Stations: stations[:10000]}))
+	testtool.Must(t, site.Issue(Party{Name: "half", Stations: stations[:10000]}))
 	conn, err := connect(t, open(t, site, "server-1").Listening(Stations), open(t, site, "half").Dialing())
-	must(t, err)
+	testtool.Must(t, err)
 	if got := len(PartyOf(conn.ConnectionState()).Stations); got != 10000 {
 		t.Errorf("the certificate names %d stations", got)
 	}
@@ -207,7 +202,7 @@ func TestMistakesAreNamed(t *testing.T) {
 }
 
 func TestRequireLoopback(t *testing.T) {
-	must(t, RequireLoopback("127.0.0.1:1", "localhost:1", "[::1]:1"))
+	testtool.Must(t, RequireLoopback("127.0.0.1:1", "localhost:1", "[::1]:1"))
 	for _, address := range []string{":1", "0.0.0.0:1", "192.0.2.1:1", "localhost.example:1"} {
 		wantError(t, RequireLoopback(address), "needs --credentials")
 	}
