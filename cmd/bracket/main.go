@@ -4,47 +4,48 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"halden.example/bracket/cmd/bracket/internal/ask"
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/cmd/bracket/internal/lab"
+	"halden.example/bracket/cmd/bracket/internal/operate"
+	"halden.example/bracket/cmd/bracket/internal/site"
 )
 
-var commands []kong.Option
-
-// register adds a subcommand, so that each lives wholly in its own file.
-func register(name, help string, command any) {
-	commands = append(commands, kong.DynamicCommand(name, help, "", command))
+type commands struct {
+	Ask     ask.Commands     `embed:"" group:"Asking questions:"`
+	Operate operate.Commands `embed:"" group:"Operating a cluster:"`
+	Site    site.Commands    `embed:"" group:"Running a site's machines:"`
+	Lab     lab.Commands     `embed:"" group:"Simulating and measuring:"`
+	Version versionCommand   `cmd:"" help:"Print the version of this program."`
 }
 
-// exitStatus ends the program with that status and no message.
-type exitStatus int
+func main() { os.Exit(int(run(os.Args[1:]))) }
 
-func (s exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(s)) }
-
-func main() { os.Exit(run(os.Args[1:])) }
-
-func run(args []string) int {
+func run(args []string) cli.ExitStatus {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&struct{}{}, append(commands,
+	parser := kong.Must(&commands{},
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
-		kong.BindTo(ctx, (*context.Context)(nil)))...)
+		kong.BindTo(ctx, (*context.Context)(nil)))
 	parsed, err := parser.Parse(args)
 	if err != nil {
 		parser.Errorf("%s", err)
-		return 2
+		return cli.Misused
 	}
 	err = parsed.Run()
-	if status, ok := errors.AsType[exitStatus](err); ok {
-		return int(status)
+	if status, ok := errors.AsType[cli.ExitStatus](err); ok {
+		return status
 	}
 	if err != nil {
 		parser.Errorf("%s", err)
-		return 1
+		return cli.Failed
 	}
 	return 0
 }

@@ -34,7 +34,7 @@ func TestAnOperatorsDay(t *testing.T) {
 		out, _ := command.CombinedOutput()
 		return strings.Join(strings.Fields(string(out)), " "), command.ProcessState.ExitCode()
 	}
-	eventually(t, "the server leads", func() bool { _, status := operate("status"); return status == 0 })
+	testtool.Eventually(t, "the server leads", func() bool { _, status := operate("status"); return status == 0 })
 
 	for _, step := range []struct {
 		line   string

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"testing"
-	"time"
 )
 
 // asProgram makes the test binary act as bracket, for a test and for the processes that it starts in turn.
@@ -29,29 +26,4 @@ func program(t *testing.T, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(t.Context(), self, args...)
 	cmd.Env = append(os.Environ(), asProgram+"=1", "TMPDIR="+t.TempDir())
 	return cmd
-}
-
-// allFree reports whether nothing listens on a block from testtool.Ports, but for the port that claims it.
-func allFree(base int) bool {
-	for port := base; port < base+100; port++ {
-		if port == base+98 {
-			continue
-		}
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
-		if err != nil {
-			return false
-		}
-		listener.Close()
-	}
-	return true
-}
-
-// eventually waits long enough for the slowest machine.
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for giveUp := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
 }

@@ -36,7 +36,7 @@ func startUp(t *testing.T, port int, args ...string) (cmd *exec.Cmd, data string
 	}
 	t.Cleanup(func() {
 		_ = cmd.Wait()
-		eventually(t, "every process has ended", func() bool { return allFree(port) })
+		testtool.Eventually(t, "every process has ended", func() bool { return testtool.AllFree(port) })
 	})
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if rest, found := strings.CutPrefix(lines.Text(), "  logs"); found {
@@ -85,7 +85,7 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 			return err == nil && reply.Status == status && reply.Reason == reason
 		}
 	}
-	eventually(t, "a query is answered", replies(api.Answer, ""))
+	testtool.Eventually(t, "a query is answered", replies(api.Answer, ""))
 	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.SensorCost == 0 {
 		t.Errorf("an answer cost nothing: %+v, %v", totals, err)
 	}
@@ -106,8 +106,8 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 			t.Errorf("%+v: status %d", c, got)
 		}
 	}
-	eventually(t, "the cut station blocks an answer", replies(api.Refusal, api.Unreachable))
-	eventually(t, "the killed server is back", func() bool {
+	testtool.Eventually(t, "the cut station blocks an answer", replies(api.Refusal, api.Unreachable))
+	testtool.Eventually(t, "the killed server is back", func() bool {
 		_, err := c.CallServer(t.Context(), 0, http.MethodGet, "/readyz", nil)
 		return err == nil
 	})
@@ -118,7 +118,7 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 	if err := up.Wait(); err != nil {
 		t.Error(err)
 	}
-	if _, err := os.Stat(data); !os.IsNotExist(err) || !allFree(port) {
+	if _, err := os.Stat(data); !os.IsNotExist(err) || !testtool.AllFree(port) {
 		t.Errorf("up left its data or a process behind: %v", err)
 	}
 }
@@ -139,11 +139,11 @@ func TestKilledUpLeavesNoProcessEvenIfOneIsPaused(t *testing.T) {
 		}
 		return false
 	}
-	eventually(t, "a server is paused", paused)
+	testtool.Eventually(t, "a server is paused", paused)
 	if err := up.Process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "every port is free", func() bool { return allFree(port) })
+	testtool.Eventually(t, "every port is free", func() bool { return testtool.AllFree(port) })
 }
 
 func TestUpNamesATakenPort(t *testing.T) {

@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 )
 
-func init() { register("version", "Print the version of this program.", &versionCommand{}) }
-
 type versionCommand struct{}
 
 // Run prints what the go command stamped on the binary: a release tag, or else the commit's time and hash.

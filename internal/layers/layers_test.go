@@ -15,7 +15,7 @@ const module, root = "halden.example/bracket/", "../../"
 // Each name stands for that package and all below it.
 var (
 	// harness knows the truth or the faults, or starts what does.
-	harness = []string{"internal/lab", "internal/field/device/devicetest"}
+	harness = []string{"internal/lab", "internal/field/device/devicetest", "cmd/bracket/internal/lab"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
 		"internal/interval", "internal/query", "internal/shape",
@@ -33,7 +33,7 @@ func under(path string, roots ...string) bool {
 func imports(t *testing.T) map[string][]string {
 	t.Helper()
 	all := map[string][]string{}
-	for _, top := range []string{"api", "client", "internal"} {
+	for _, top := range []string{"api", "client", "cmd/bracket/internal", "internal"} {
 		err := filepath.WalkDir(root+top, func(dir string, entry fs.DirEntry, err error) error {
 			if err != nil || !entry.IsDir() {
 				return err

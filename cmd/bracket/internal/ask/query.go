@@ -1,0 +1,73 @@
+package ask
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/client"
+	"halden.example/bracket/cmd/bracket/internal/cli"
+)
+
+// questionFlags is what query and watch share.
+type questionFlags struct {
+	Query            string        `arg:"" help:"Such as 'sum(load{feeder=\"17\"})', or a decision such as 'max(temperature) > 110'."`
+	Accuracy         api.Accuracy  `placeholder:"WIDTH" help:"Widest interval that counts as an answer: 400 or 2%. A decision needs none."`
+	Deadline         time.Duration `default:"1s" help:"Time allowed for a reply, from 20ms to 60s."`
+	List             bool          `help:"Name the sensors that certainly or possibly pass a count's comparison, or hold the min or max."`
+	SkipOutOfService bool          `help:"Leave out sensors that are out of service."`
+	JSON             bool          `name:"json" help:"Print replies as JSON."`
+}
+
+func (f *questionFlags) request() api.Request {
+	return api.Request{
+		Query: f.Query, Accuracy: f.Accuracy, DeadlineMs: int(f.Deadline.Milliseconds()),
+		List: f.List, SkipOutOfService: f.SkipOutOfService,
+	}
+}
+
+type queryCommand struct {
+	questionFlags
+	Explain      bool   `help:"Show each sensor's interval, and why it was or was not probed."`
+	SampledAfter string `placeholder:"now|ID" help:"Use only samples taken after now, or after the reply with this id."`
+	cli.ConnectionFlags
+}
+
+func (q *queryCommand) Run(ctx context.Context) error {
+	cluster, err := q.Connect()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	request := q.request()
+	request.Explain, request.SampledAfter = q.Explain, q.SampledAfter
+	reply, err := withRefusal(cluster.Query(ctx, request))
+	if err != nil {
+		return err
+	}
+	if q.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(reply)
+	} else {
+		_, err = fmt.Print(describeReply(reply))
+	}
+	if err == nil && reply.Status != api.Answer {
+		return cli.FellShort
+	}
+	return err
+}
+
+// withRefusal turns a refusal back into a reply to print, and says on standard error why no server replied.
+func withRefusal(answer *api.Reply, err error) (*api.Reply, error) {
+	refusal, ok := errors.AsType[*client.RefusalError](err)
+	if !ok {
+		return answer, err
+	}
+	if refusal.Cause != nil {
+		fmt.Fprintln(os.Stderr, refusal.Cause)
+	}
+	return refusal.Reply, nil
+}

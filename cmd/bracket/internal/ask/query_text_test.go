@@ -1,0 +1,45 @@
+package ask
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/api"
+)
+
+func TestPrintedIntervalHoldsTheRealOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		low := random.NormFloat64() * 1e4
+		high := low + random.ExpFloat64()*[]float64{1e-9, 0.01, 1, 1e5}[random.IntN(4)]
+		text := intervalText(low, high, "")
+		from, to, found := strings.Cut(text, " to ")
+		if !found {
+			to = from
+		}
+		shownLow, _ := strconv.ParseFloat(from, 64)
+		shownHigh, _ := strconv.ParseFloat(to, 64)
+		if shownLow > low || shownHigh < high {
+			t.Fatalf("[%v, %v] was printed as %s", low, high, text)
+		}
+	}
+}
+
+func TestDescribeReply(t *testing.T) {
+	for want, reply := range map[string]*api.Reply{
+		"answer: 15010.2 to 15388.9 kW\n":         {Status: api.Answer, Low: 15010.2345, High: 15388.8123, Unit: "kW"},
+		"yes: 7\n":                                {Status: api.Answer, Verdict: api.Yes, Low: 7, High: 7},
+		"REFUSED (no_server): nothing is known\n": api.NoServerReply(),
+		"s\uFFFD[2J  6.1s        a b\n": {
+			Status: api.Refusal, Reason: api.Unreachable,
+			BlockedStations: []api.BlockedStation{{Station: "s\x1b[2J", Sensors: []string{"a", "b"}, SilentMs: 6100}},
+		},
+		"17     REFUSED  0 to 9": {Status: api.Refusal, Groups: []api.Group{{Value: "17", Status: api.Refusal, High: 9}}},
+	} {
+		if got := describeReply(reply); !strings.Contains(strings.Join(strings.Fields(got), " "), strings.Join(strings.Fields(want), " ")) {
+			t.Errorf("want %q in:\n%s", want, got)
+		}
+	}
+}

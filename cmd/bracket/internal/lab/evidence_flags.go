@@ -1,0 +1,35 @@
+package lab
+
+import (
+	"errors"
+	"time"
+
+	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// evidenceFlags tell what happened on other machines. They are read once the run has ended.
+type evidenceFlags struct {
+	Faults     string        `help:"Faults that were injected from outside, in the form of faults.jsonl. They replace the workload's faults of servers." type:"path" placeholder:"FILE"`
+	Records    []string      `help:"Files from 'simulate --record', for the check of stale readings." type:"path" placeholder:"FILE"`
+	Totals     []string      `help:"Files from 'simulate --totals', one for each part of the field, for the costs." type:"path" placeholder:"FILE"`
+	ClockError time.Duration `help:"The most that the sender's clock differs from any field machine's." default:"0s"`
+	Skew       time.Duration `help:"The most that two field machines' clocks differ." default:"0s"`
+}
+
+// Validate keeps the allowance for skew within what the clocks' error makes possible.
+func (f *evidenceFlags) Validate() error {
+	if f.Skew.Abs() > 2*f.ClockError.Abs() {
+		return errors.New("--skew can be at most twice --clock-error")
+	}
+	return nil
+}
+
+func (f *evidenceFlags) judgement(w *workload.Workload, queries []workload.Query, sender, senders int) (j bench.Judgement, err error) {
+	j = bench.Judgement{Workload: w, Records: f.Records, Totals: f.Totals, ClockError: f.ClockError.Abs(), Skew: f.Skew.Abs()}
+	_, j.Elsewhere = bench.Share(queries, sender, senders)
+	if f.Faults != "" {
+		j.Struck, err = workload.ReadFaults(f.Faults, w.Inventory)
+	}
+	return j, err
+}

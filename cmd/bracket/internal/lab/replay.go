@@ -1,0 +1,52 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/lab/sim/replay"
+)
+
+type replayCommand struct {
+	gridFlags
+	Policy       string        `help:"Policy to run instead of the default." placeholder:"NAME"`
+	Until        time.Duration `help:"Leave out the queries from this time on, such as 60s."`
+	ExplainEvery int           `help:"Have one reply in N explained, so that stale readings can be found." placeholder:"N"`
+	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
+	CPUProfile   string        `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
+}
+
+func (c *replayCommand) Run(ctx context.Context) (err error) {
+	w, err := c.choose(0, c.Until)
+	if err != nil {
+		return err
+	}
+	if c.CPUProfile != "" {
+		profile, createErr := os.Create(c.CPUProfile)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = errors.Join(err, profile.Close()) }()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	result, err := replay.Run(ctx, w, replay.Options{
+		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
+	})
+	if err != nil {
+		return err
+	}
+	if err := result.Print(os.Stdout); err != nil {
+		return err
+	}
+	if c.Check && !result.Verdict.Valid {
+		return cli.Failed
+	}
+	return nil
+}

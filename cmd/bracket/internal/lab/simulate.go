@@ -1,0 +1,106 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/sim/live"
+)
+
+type simulateCommand struct {
+	gridFlags
+	cli.UplinkFlags
+	StartAt      int64  `help:"The workload's time zero; by default, now. Give every part the same." placeholder:"UNIX_MS" xor:"start"`
+	StartOnStdin bool   `help:"Once loaded, read the time zero from standard input, as one line of Unix milliseconds." xor:"start"`
+	Part         part   `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
+	Listen       string `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
+	Record       string `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
+	Totals       string `help:"File in which to note the running cost each second, for 'judge --totals'." type:"path" placeholder:"FILE"`
+}
+
+func (c *simulateCommand) Run(ctx context.Context) error {
+	identity, err := c.Identity(ctx)
+	if err != nil {
+		return err
+	}
+	config, err := c.load()
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // Loading leaves much garbage, and many parts may share a machine.
+	fmt.Println("ready")
+	start, err := c.timeZero(ctx)
+	if err != nil {
+		return err
+	}
+	process, err := live.New(config, c.Dial(ctx, identity), start, c.Record)
+	if err != nil {
+		return err
+	}
+	if c.Listen != "" {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
+		if err != nil {
+			return err
+		}
+		onLoopback := creds.RequireLoopback(c.Listen) == nil
+		controls := &http.Server{Handler: process.Handler(onLoopback), ReadHeaderTimeout: 5 * time.Second}
+		defer func() { _ = controls.Close() }()
+		go func() { _ = controls.Serve(listener) }()
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	if c.Totals != "" {
+		file, err := os.Create(c.Totals)
+		if err != nil {
+			return fmt.Errorf("--totals: %w", err)
+		}
+		tasks.Go(func() error { return errors.Join(process.LogTotals(ctx, file), file.Close()) })
+	}
+	tasks.Go(func() error { return process.Run(ctx) })
+	return tasks.Wait()
+}
+
+func (c *simulateCommand) timeZero(ctx context.Context) (time.Time, error) {
+	if !c.StartOnStdin {
+		return time.UnixMilli(cmp.Or(c.StartAt, time.Now().UnixMilli())), nil
+	}
+	var ms int64
+	read := make(chan error, 1)
+	go func() {
+		_, err := fmt.Scanln(&ms)
+		read <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return time.Time{}, ctx.Err()
+	case err := <-read:
+		if err != nil {
+			return time.Time{}, fmt.Errorf("reading the time zero from standard input: %w", err)
+		}
+		return time.UnixMilli(ms), nil
+	}
+}
+
+func (c *simulateCommand) load() (sim.Config, error) {
+	w, err := c.choose(0, 0)
+	if err != nil {
+		return sim.Config{}, err
+	}
+	truth, errTruth := w.Truth(c.Part.hosts)
+	faults, errFaults := w.Faults()
+	return sim.Config{
+		Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: c.Part.hosts,
+		Servers: len(c.Server), Seed: c.Seed<<32 + uint64(c.Part.index),
+	}, errors.Join(errTruth, errFaults)
+}

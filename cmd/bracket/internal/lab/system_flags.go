@@ -1,0 +1,42 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"halden.example/bracket/internal/lab/launch"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// systemFlags describe the processes that up and bench start.
+type systemFlags struct {
+	Servers int    `help:"Number of servers." default:"3"`
+	Data    string `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
+	Policy  string `help:"How servers shape promises. By default, the servers' own default." placeholder:"NAME"`
+	Port    int    `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`
+	StartAt int64  `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
+}
+
+func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Workload, record bool) (*launch.System, error) {
+	faults, errFaults := w.Faults()
+	program, errProgram := os.Executable()
+	if err := errors.Join(errFaults, errProgram); err != nil {
+		return nil, err
+	}
+	config := launch.Config{
+		Program: program, Inventory: w.Inventory, Faults: faults,
+		WorkloadFlags: []string{"--seed", fmt.Sprint(grid.Seed), "--scale", fmt.Sprint(grid.Scale)},
+		Servers:       f.Servers, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
+	}
+	if grid.Workload != "" {
+		config.WorkloadFlags = append(config.WorkloadFlags, "--workload", grid.Workload)
+	}
+	if f.StartAt != 0 {
+		config.Zero = time.UnixMilli(f.StartAt)
+	}
+	fmt.Fprintf(os.Stderr, "Starting %d servers, and %d sensors in %d stations.\n", f.Servers, len(w.Inventory.Sensors), len(w.Inventory.Stations))
+	return launch.Start(ctx, config)
+}

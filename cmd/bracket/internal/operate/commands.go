@@ -1,0 +1,14 @@
+// Package operate is the commands that inspect or change a running cluster.
+package operate
+
+// Commands are in the order of the help.
+type Commands struct {
+	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if no server leads."`
+	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station and client, and which repair would help most."`
+	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
+	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, or put it back."`
+	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
+	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
+	Backup    backupCommand    `cmd:"" help:"Save the inventory and the tokens to a file."`
+	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's. A new cluster also takes its tokens."`
+}

@@ -1,0 +1,85 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+type inventoryCommand struct {
+	Apply  inventoryApplyCommand  `cmd:"" help:"Make the inventory match a CSV file, in one step. Sensors that the file lacks are retired."`
+	Export inventoryExportCommand `cmd:"" help:"Print the inventory as CSV."`
+}
+
+// replaceFlags is embedded by the commands that replace the whole inventory.
+type replaceFlags struct {
+	cli.ConnectionFlags
+	File      string `arg:"" type:"existingfile"`
+	DryRun    bool   `help:"Show what would change, and change nothing."`
+	IfVersion *uint  `placeholder:"N" help:"Refuse unless the inventory is still at this version, so that nobody's later change is undone."`
+	JSON      bool   `name:"json" help:"Print JSON, with every change."`
+}
+
+func (f *replaceFlags) replace(ctx context.Context, path string) error {
+	body, err := os.ReadFile(f.File)
+	if err != nil {
+		return err
+	}
+	path += fmt.Sprint("?dry_run=", f.DryRun)
+	if f.IfVersion != nil {
+		path += fmt.Sprint("&if_version=", *f.IfVersion)
+	}
+	var applied httpapi.Applied
+	if err := f.CallJSON(ctx, http.MethodPut, path, body, &applied); err != nil {
+		return fmt.Errorf("%s: %w", f.File, err)
+	}
+	if !f.JSON {
+		printApplied(&applied)
+	} else if err := cli.PrintJSON(applied); err != nil {
+		return err
+	}
+	return confirmed(applied.Changed)
+}
+
+func printApplied(a *httpapi.Applied) {
+	if a.DryRun {
+		fmt.Printf("Dry run against version %d, nothing was changed: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
+	} else {
+		fmt.Printf("Inventory version %d: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
+	}
+	if a.TokensKept {
+		fmt.Println("The cluster keeps its own tokens. Only one that has never had any takes the backup's.")
+	}
+	cli.PrintTable("CHANGE\tSENSOR\tDETAIL", slices.Concat(
+		cli.RowsOf(a.Changes.Added, cli.ShownRows, func(id string) []any { return []any{"added", id} }),
+		cli.RowsOf(a.Changes.Edited, cli.ShownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),
+		cli.RowsOf(a.Changes.Moved, cli.ShownRows, func(m inventory.Move) []any { return []any{"moved", m.ID, "from " + m.From + " to " + m.To} }),
+		cli.RowsOf(a.Changes.Retired, cli.ShownRows, func(id string) []any { return []any{"retired", id} })))
+}
+
+type inventoryApplyCommand struct{ replaceFlags }
+
+func (c *inventoryApplyCommand) Run(ctx context.Context) error {
+	return c.replace(ctx, "/v1/inventory")
+}
+
+type inventoryExportCommand struct {
+	cli.ConnectionFlags
+	staleFlag
+}
+
+func (c *inventoryExportCommand) Run(ctx context.Context) error {
+	csv, err := c.Call(ctx, http.MethodGet, "/v1/inventory"+c.query(), nil)
+	if err != nil {
+		return err
+	}
+	_, err = os.Stdout.Write(csv)
+	return err
+}

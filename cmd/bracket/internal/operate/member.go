@@ -1,0 +1,42 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+type memberCommand struct {
+	Add    memberAddCommand    `cmd:"" aliases:"replace" help:"Add a server, or give a known one a new address. It votes once it has caught up."`
+	Remove memberRemoveCommand `cmd:"" help:"Take a server out of the cluster for good."`
+}
+
+type memberAddCommand struct {
+	cli.ConnectionFlags
+	Number  int    `arg:"" help:"Its --id."`
+	Address string `arg:"" help:"Its HOST:PORT in --peers."`
+}
+
+func (c *memberAddCommand) Run(ctx context.Context) error {
+	err := c.CallJSON(ctx, http.MethodPut, fmt.Sprint("/v1/servers/", c.Number), httpapi.NewServer{Address: c.Address}, new(struct{}))
+	if err == nil {
+		fmt.Printf("Server %d is a member, at %s. `bracket status` shows it as a follower once it has caught up.\n", c.Number, c.Address)
+	}
+	return err
+}
+
+type memberRemoveCommand struct {
+	cli.ConnectionFlags
+	Number int `arg:"" help:"Its --id."`
+}
+
+func (c *memberRemoveCommand) Run(ctx context.Context) error {
+	err := c.CallJSON(ctx, http.MethodDelete, fmt.Sprint("/v1/servers/", c.Number), nil, new(struct{}))
+	if err == nil {
+		fmt.Printf("Server %d is no longer a member. Stop it, and revoke its credentials.\n", c.Number)
+	}
+	return err
+}

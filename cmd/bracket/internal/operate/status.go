@@ -1,0 +1,54 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+type statusCommand struct {
+	cli.ConnectionFlags
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	var status httpapi.Status
+	err := c.CallJSON(ctx, http.MethodGet, "/v1/status", nil, &status)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = cli.PrintJSON(status)
+	} else {
+		printStatus(&status)
+	}
+	if err == nil && status.Leader == 0 {
+		return cli.FellShort
+	}
+	return err
+}
+
+func printStatus(s *httpapi.Status) {
+	fmt.Printf("Inventory version %d: %d sensors, %d out of service.\n", s.InventoryVersion, s.Sensors, s.OutOfService)
+	if s.Field == nil {
+		fmt.Printf("NO LEADER is known to server %d, which is %s. It refuses queries until it reaches a majority.\n", s.Server, s.Phase)
+		cli.PrintTable("SERVER\tADDRESS", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any { return []any{m.Server, m.Address} }))
+		return
+	}
+	fmt.Printf("Server %d leads, in epoch %d, with policy %s.\n", s.Leader, s.Epoch, s.Policy)
+	fmt.Printf("%d of %d stations are in step, and %d sensors are unreachable.\n", s.Field.StationsSynced, s.Field.Stations, s.Field.Unreachable)
+	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
+		state := "UNREACHABLE"
+		if m.Reachable {
+			state = "up"
+		}
+		return []any{m.Server, m.Address, m.Role, m.Lag, state}
+	}))
+	cli.PrintTable("UNREACHABLE SENSOR\tSTATION\tSILENT FOR", cli.RowsOf(s.Field.UnreachableSensors, cli.ShownRows, func(u httpapi.SilentSensor) []any {
+		return []any{u.Sensor, u.Station, (time.Duration(u.SilentMs) * time.Millisecond).Round(time.Second)}
+	}))
+}

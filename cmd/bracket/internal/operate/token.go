@@ -1,0 +1,68 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
+)
+
+type tokenCommand struct {
+	Add    tokenAddCommand    `cmd:"" help:"Make a token and print it. It cannot be shown again."`
+	Revoke tokenRevokeCommand `cmd:"" help:"End a token, and its open watches."`
+	List   tokenListCommand   `cmd:"" help:"List the tokens that 'token add' made."`
+}
+
+type tokenAddCommand struct {
+	cli.ConnectionFlags
+	Name     string            `arg:"" help:"Who it is for. The refusal log shows this name."`
+	Role     registry.Role     `enum:"reader,admin" default:"reader" help:"reader or admin."`
+	Priority registry.Priority `enum:"low,normal,high" default:"normal" help:"low, normal or high. Under overload, low is refused first."`
+	Budget   float64           `placeholder:"COST" help:"The field cost per second that its probes may spend. Without it there is no limit."`
+}
+
+func (c *tokenAddCommand) Run(ctx context.Context) error {
+	var issued httpapi.IssuedToken
+	wanted := httpapi.NewToken{Name: c.Name, Role: c.Role, Priority: c.Priority, Budget: c.Budget}
+	if err := c.CallJSON(ctx, http.MethodPost, "/v1/tokens", wanted, &issued); err != nil {
+		return err
+	}
+	fmt.Println(issued.Secret)
+	return confirmed(issued.Changed)
+}
+
+type tokenRevokeCommand struct {
+	cli.ConnectionFlags
+	Name string `arg:""`
+}
+
+func (c *tokenRevokeCommand) Run(ctx context.Context) error {
+	var changed httpapi.Changed
+	if err := c.CallJSON(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(c.Name), nil, &changed); err != nil {
+		return err
+	}
+	fmt.Printf("Revoked %s.\n", c.Name)
+	return confirmed(changed)
+}
+
+type tokenListCommand struct{ cli.ConnectionFlags }
+
+func (c *tokenListCommand) Run(ctx context.Context) error {
+	var list httpapi.TokenList
+	if err := c.CallJSON(ctx, http.MethodGet, "/v1/tokens", nil, &list); err != nil {
+		return err
+	}
+	fmt.Printf("Tokens besides the site administrator's: %d.\n", len(list.Tokens))
+	cli.PrintTable("NAME\tROLE\tPRIORITY\tBUDGET", cli.RowsOf(list.Tokens, len(list.Tokens), func(t registry.Token) []any {
+		budget := "no limit"
+		if t.Budget > 0 {
+			budget = fmt.Sprint(t.Budget, "/s")
+		}
+		return []any{t.Name, t.Role, t.Priority, budget}
+	}))
+	return nil
+}

@@ -1,0 +1,10 @@
+// Package site is the commands that set up and run a real site's machines.
+package site
+
+// Commands are in the order of the help.
+type Commands struct {
+	Credentials credentialsCommand `cmd:"" help:"Create, replace and revoke a site's certificates and first token."`
+	Server      serverCommand      `cmd:"" help:"Run one server."`
+	Station     stationCommand     `cmd:"" help:"Run one field process that reads real devices."`
+	Check       checkCommand       `cmd:"" help:"Read each source of an inventory once, and print what it gave."`
+}

@@ -1,0 +1,62 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/driver"
+)
+
+// deviceFlags is embedded by the commands that read real devices.
+type deviceFlags struct {
+	OPCUADir string `name:"opcua-dir" env:"BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine's OPC UA certificate and passwords are kept."`
+}
+
+type stationCommand struct {
+	cli.UplinkFlags
+	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
+	deviceFlags
+}
+
+func (c *stationCommand) Run(ctx context.Context) error {
+	identity, err := c.openCredentials(ctx)
+	if err != nil {
+		return err
+	}
+	stations := slices.Compact(slices.Sorted(slices.Values(c.Station)))
+	if len(stations) == 0 {
+		return errors.New("name the stations to host with --station, or give a field process's --credentials")
+	}
+	slog.Info("station process started", "stations", len(stations), "servers", c.Server)
+	driver.Run(ctx, driver.Config{
+		Stations: stations,
+		Servers:  len(c.Server),
+		Links:    c.Dial(ctx, identity),
+		Devices:  device.Options{OPCUADir: c.OPCUADir},
+	})
+	return nil
+}
+
+// openCredentials also settles which stations are hosted.
+func (c *stationCommand) openCredentials(ctx context.Context) (*creds.Identity, error) {
+	identity, err := c.Identity(ctx)
+	if identity == nil {
+		return nil, err
+	}
+	party := identity.Party()
+	if len(c.Station) == 0 {
+		c.Station = party.Stations
+	}
+	for _, name := range c.Station {
+		if !party.SpeaksFor(name) {
+			return nil, fmt.Errorf("the credentials of %s do not name station %q", party.Name, name)
+		}
+	}
+	return identity, nil
+}

@@ -1,0 +1,59 @@
+package site
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+const yardInventory = `id,station,quantity,min,max
+a,north-1,load,0,1
+b,north-2,load,0,1
+c,south-1,load,0,1
+`
+
+func writeYardInventory(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "sensors.csv")
+	if err := os.WriteFile(path, []byte(yardInventory), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestStationHostsOnlyWhatItsCredentialsName(t *testing.T) {
+	site := filepath.Join(t.TempDir(), "site")
+	create := credentialsInit{siteArgument{site}, partyFlags{Field: []string{"north=north-*,spare"}, Inventory: writeYardInventory(t)}}
+	testtool.Must(t, create.Run())
+	station := stationCommand{UplinkFlags: cli.UplinkFlags{Credentials: filepath.Join(site, "north")}}
+	if _, err := station.openCredentials(t.Context()); err != nil || !slices.Equal(station.Station, []string{"north-1", "north-2", "spare"}) {
+		t.Errorf("it hosts %v, %v", station.Station, err)
+	}
+	station.Station = []string{"south-1"}
+	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "south-1") {
+		t.Errorf("another's station gave %v", err)
+	}
+}
+
+func TestStationRefusesPlainLinksOffLoopback(t *testing.T) {
+	station := stationCommand{UplinkFlags: cli.UplinkFlags{Server: []string{"127.0.0.1:7420", "two.example:7420"}}}
+	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "needs --credentials") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCheckFailsUnlessEverySensorGivesAValue(t *testing.T) {
+	check := checkCommand{File: writeYardInventory(t), Wait: time.Minute}
+	for want, stations := range map[string][]string{"3 of 3": nil, "1 of 1": {"south-1"}, "no station": {"west"}} {
+		check.Station = stations
+		if err := check.Run(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("stations %v gave %v, want %q", stations, err, want)
+		}
+	}
+}
