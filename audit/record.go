@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,7 @@ type plannedQuery struct {
 type recorder struct {
 	site
 	varier
+	lossy   lossySpell
 	zero    time.Time        // holds a monotonic reading, so a stepped wall clock does not move it
 	streams map[lane]*stream // empty if each query is a request
 	lines   chan *exchange
@@ -53,11 +55,16 @@ func recordCommand(args []string) error {
 	flags.Float64Var(&r.richShare, "rich", 0.03, "share of queries that may be turned into a richer kind")
 	flags.IntVar(&r.marks, "marks", 0, "sensors to take out of service and put back, one every 4 s; for one recorder only")
 	streamed := flags.Bool("stream", false, "send the queries on streams; with -http1, each has its own connection")
+	flags.Float64Var(&r.lossy.from, "lossy-from", 0, "milliseconds from time zero; from then, resend a lost packet after 8 ms, and not the kernel's 200")
+	flags.Float64Var(&r.lossy.until, "lossy-until", 0, "the end of -lossy-from; not with -stream")
 	if err := errors.Join(flags.Parse(args), r.connect()); err != nil {
 		return err
 	}
 	if *workload == "" || *startAt == 0 || *out == "" || *part < 1 || *part > *parts {
 		return errors.New("-workload, -start-at and -out are required, and -part is from 1 to -parts")
+	}
+	if *streamed && r.lossy.until != 0 {
+		return errors.New("-lossy-until does not apply to streams")
 	}
 	for server := 1; *streamed && server <= len(r.urls); server++ {
 		for _, long := range []bool{false, true} {
@@ -76,6 +83,19 @@ func recordCommand(args []string) error {
 	}
 	go r.send(plan)
 	return errors.Join(r.write(file), file.Close())
+}
+
+func (r *recorder) connect() error {
+	r.lossy.site = r.site
+	r.lossy.dialer = resendingSoon
+	return cmp.Or(r.site.connect(), r.lossy.connect())
+}
+
+func (r *recorder) siteAt(sent float64) *site {
+	if r.lossy.covers(sent) {
+		return &r.lossy.site
+	}
+	return &r.site
 }
 
 // readPlan gives this recorder's queries, with Sent as the time to send each.
@@ -158,7 +178,7 @@ func (r *recorder) carry(e *exchange, body []byte) (int, []byte, error) {
 	if s := r.streams[lane{e.Server, e.Request.Explain || e.Request.List}]; s != nil {
 		return s.call(body, time.Since(r.zero), patience)
 	}
-	return r.call(e.Server, http.MethodPost, "/v1/query", body, patience)
+	return r.siteAt(e.Sent).call(e.Server, http.MethodPost, "/v1/query", body, patience)
 }
 
 // watchForStalls notes when this process was kept from running, which would make any server look late.

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -18,6 +19,7 @@ import (
 type site struct {
 	addresses, ca, token string
 	http1                bool
+	dialer               net.Dialer
 
 	urls   []string
 	client *http.Client
@@ -30,7 +32,7 @@ func (s *site) addFlags(flags *flag.FlagSet) {
 }
 
 func (s *site) connect() error {
-	transport := &http.Transport{Protocols: new(http.Protocols), MaxIdleConnsPerHost: 2000}
+	transport := &http.Transport{Protocols: new(http.Protocols), MaxIdleConnsPerHost: 2000, DialContext: s.dialer.DialContext}
 	transport.Protocols.SetHTTP1(s.http1)
 	transport.Protocols.SetHTTP2(!s.http1)
 	transport.Protocols.SetUnencryptedHTTP2(!s.http1)

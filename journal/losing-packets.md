@@ -20,3 +20,36 @@ Sending every query to two servers would also hide a loss. It was not built: it 
 
 **What a server cannot mend** is a lost request, which the caller's kernel resends. The audit's plain HTTP/2 caller had 922 late
 replies at first, 700 with the servers' option, and none with the `sysctl` on its own side too. Kernels before 6.15 lack the option.
+
+## Could any server pass the audit under loss?
+
+On 20 machines the audit's raw caller had 30 late replies, in three bursts, during 16 s of 1% loss. We guessed at its own kernel, and then tested the guess.
+
+`audit record` sent that run's share (`day` 21, every other query, 1,500 a second over five TLS connections) for 120 s to a mock server. The mock replied
+at once, with the time at which each request had arrived, and resent after 8 ms. Between their two network namespaces, a program delayed each packet
+by 0.6 ms and dropped 1% each way. Each row is one run of 180,169 queries on Linux 6.18, and every run is listed.
+
+| the caller resends after | the mock | congestion control | late | bursts | late requests that reached the mock after their deadline |
+| --- | --- | --- | --- | --- | --- |
+| 200 ms | replies at once | CUBIC | 112 | 12 | 104 |
+| 200 ms | replies at once | BBR | 31 | 9 | 29 |
+| 200 ms | also pings every 2 ms, so that the caller always has a later packet and a fresh acknowledgement | CUBIC | 48 | 18 | 43 |
+| 200 ms | the same | BBR | 34 | 16 | 29 |
+| 200 ms | the same, and none of its packets is lost | CUBIC | 101 | 16 | 96 |
+| 8 ms, by `sysctl` | replies at once | CUBIC, then BBR | 0, 0 | | |
+| 8 ms for 60 s, by changing open sockets, which we then set back | replies at once | CUBIC, then BBR | 0, 0 | | |
+| 8 ms for 60 s, by `-lossy-from`, then 200 ms | replies at once | CUBIC | 0, then 12 | 3 | 11 |
+
+We read one burst in captures of both ends. A request's packet was lost, and so was the prompt resend. The caller then sent nothing on that connection for 208 ms.
+In the first five runs the kernel counted 10 to 22 timeouts, a few more than there were bursts.
+
+**So the test was wrong.** A request that arrives after its deadline cannot be answered in time, and neither pings nor a perfect way back prevented that.
+
+**The replacement** changes one thing. From just before the loss until just after it, the recorder does what [the docs](../docs/http-api.md#lost-packets) tell
+a caller on a lossy link to do. It still asks one server, once. The checker is unchanged, so loss excuses nothing and one late reply fails the run.
+
+| option | why not |
+| --- | --- |
+| Excuse late replies during the loss | It would also excuse a server that was slow then. |
+| The `sysctl` for the whole run | It could hide packets that an overloaded server's machine drops at other times, as in a cold start. |
+| Change the open sockets, and change them back | Built first. Linux never raises an open connection's wait again: the second minute of those two runs had no late reply. So the spell has its own connections. |
