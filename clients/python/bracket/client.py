@@ -1,6 +1,7 @@
 """The client's public calls."""
 
 import itertools
+import json
 import os
 import random
 import time
@@ -31,6 +32,8 @@ class Client:
         if not servers:
             raise ValueError("no server address was given")
         token, ca = token or os.environ.get("BRACKET_TOKEN"), ca or os.environ.get("BRACKET_CA")
+        if token and not (token.isascii() and token.strip().isprintable()):
+            raise ValueError("the token holds a character that no token has")
         addresses = servers.split(",") if isinstance(servers, str) else servers
         self._servers = [Server(address.strip(), token, ca) for address in addresses]
         self._turn = itertools.count(random.randrange(len(self._servers)))
@@ -62,6 +65,10 @@ class Client:
             "sampled_after": sampled_after,
         }
         request = {"query": query} | {name: value for name, value in options.items() if value is not None}
+        try:
+            json.dumps(request)
+        except TypeError as error:  # later, it would pass for a failure of each server
+            raise RequestError("wrong_type", f"{error}: give a float or a str") from None
         first = next(self._turn) % len(self._servers)
         return Race(self._servers[first:] + self._servers[:first], request, deadline_ms / 1000).run()
 

@@ -5,6 +5,8 @@ import shutil
 import threading
 import time
 import unittest
+from decimal import Decimal
+from typing import Any
 from unittest import mock
 
 from bracket import Answer, Client, Group, Interval, Refusal, RefusedGroup, RequestError
@@ -114,6 +116,12 @@ class ClientTest(unittest.TestCase):
         self.fakes[0].status, self.fakes[0].reply = 400, {"code": "no_match", "error": "no such feeder"}
         self.assertRaisesRegex(RequestError, "no such feeder", self.answer)
         self.assertRaisesRegex(RequestError, "deadline_ms", self.refusal, 5)
+
+    @never_silent
+    def test_what_cannot_be_sent_is_no_fault_of_a_server(self) -> None:
+        exact: Any = Decimal(1)
+        self.assertRaisesRegex(RequestError, "Decimal", self.client.query, "sum(load)", accuracy=exact)
+        self.assertRaisesRegex(ValueError, "token", Client, self.fakes[0].address, token="“secret”")
 
     @never_silent
     def test_watch_yields_refusals_too(self) -> None:
