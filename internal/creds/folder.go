@@ -7,7 +7,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,40 +29,70 @@ const (
 
 // folder is the checked content of a party's folder at one moment.
 type folder struct {
+	authority   *x509.Certificate
 	roots       *x509.CertPool
 	certificate tls.Certificate
 	revoked     map[string]bool
 	tokenHash   string
 }
 
-func readFolder(dir string) (*folder, error) {
+// reread returns f with whatever in dir is sound, so that one damaged file holds up no revocation.
+func (f folder) reread(dir string) (*folder, error) {
+	keyErr := f.takeKey(dir)
+	if f.authority == nil {
+		return nil, keyErr
+	}
+	err := errors.Join(keyErr, f.takeRevoked(dir), f.takeTokenHash(dir))
+	return &f, err
+}
+
+func (f *folder) takeKey(dir string) error {
 	authority, err := readCertificate(filepath.Join(dir, AuthorityFile))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	f := &folder{roots: x509.NewCertPool(), revoked: map[string]bool{}}
-	f.roots.AddCert(authority)
-	if f.certificate, err = readIdentity(dir); err != nil {
-		return nil, err
-	}
-	if err := f.certificate.Leaf.CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("%s is not from the authority in %s: %w", filepath.Join(dir, identityFile), AuthorityFile, err)
-	}
-	list, err := readRevoked(dir, authority)
+	certificate, err := readIdentity(dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, entry := range list.RevokedCertificateEntries {
-		f.revoked[entry.SerialNumber.String()] = true
+	if err := certificate.Leaf.CheckSignatureFrom(authority); err != nil {
+		return fmt.Errorf("%s is not from the authority in %s: %w", filepath.Join(dir, identityFile), AuthorityFile, err)
 	}
-	if isServer(f.certificate.Leaf) {
-		hash, err := os.ReadFile(filepath.Join(dir, tokenHashFile))
-		if err != nil {
-			return nil, err
+	if !authority.Equal(f.authority) {
+		// A new authority's list must come with it.
+		if _, err := readRevoked(dir, authority); err != nil {
+			return err
 		}
+	}
+	f.authority, f.certificate, f.roots = authority, certificate, x509.NewCertPool()
+	f.roots.AddCert(authority)
+	return nil
+}
+
+// takeRevoked only adds, so an older list lets nobody back in.
+func (f *folder) takeRevoked(dir string) error {
+	list, err := readRevoked(dir, f.authority)
+	if err != nil {
+		return err
+	}
+	revoked := map[string]bool{}
+	maps.Copy(revoked, f.revoked)
+	for _, entry := range list.RevokedCertificateEntries {
+		revoked[entry.SerialNumber.String()] = true
+	}
+	f.revoked = revoked
+	return nil
+}
+
+func (f *folder) takeTokenHash(dir string) error {
+	if !isServer(f.certificate.Leaf) {
+		return nil
+	}
+	hash, err := os.ReadFile(filepath.Join(dir, tokenHashFile))
+	if err == nil {
 		f.tokenHash = strings.TrimSpace(string(hash))
 	}
-	return f, nil
+	return err
 }
 
 func readIdentity(dir string) (tls.Certificate, error) {

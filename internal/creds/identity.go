@@ -40,6 +40,7 @@ type Identity struct {
 // Open reads a party's folder, and rereads it until ctx ends. No later call waits for the disk.
 func Open(ctx context.Context, dir string) (*Identity, error) {
 	i := &Identity{dir: dir}
+	i.current.Store(new(folder))
 	if err := i.reload(); err != nil {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
@@ -48,10 +49,8 @@ func Open(ctx context.Context, dir string) (*Identity, error) {
 }
 
 func (i *Identity) reload() error {
-	f, err := readFolder(i.dir)
-	if err == nil {
-		i.current.Store(f)
-	}
+	f, err := i.current.Load().reread(i.dir)
+	i.current.Store(f)
 	return err
 }
 
@@ -60,7 +59,7 @@ func (i *Identity) follow(ctx context.Context) {
 	for clock.Sleep(ctx, reloadEvery) {
 		err := i.reload()
 		if err != nil && !failing {
-			slog.Warn("keeping the previous credentials", "error", err)
+			slog.Warn("keeping the previous copy of a credentials file", "error", err)
 		}
 		failing = err != nil
 	}

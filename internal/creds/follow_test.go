@@ -1,0 +1,39 @@
+package creds
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOlderListOrDamagedKeyLetsNobodyBackIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newSite(t)
+		dir := site.Folder("server-1")
+		server, north := open(t, site, "server-1"), open(t, site, "north").Dialing()
+		oldList, listErr := os.ReadFile(filepath.Join(dir, revokedFile))
+		key, keyErr := os.ReadFile(filepath.Join(dir, identityFile))
+		token, tokenErr := os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile))
+		if err := errors.Join(listErr, keyErr, tokenErr); err != nil {
+			t.Fatal(err)
+		}
+		staysOut := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * reloadEvery)
+			_, err = connect(t, server.Listening(Stations), north)
+			wantError(t, err, "north is revoked")
+			if server.IsAdminToken(strings.TrimSpace(string(token))) {
+				t.Error("the revoked token works")
+			}
+		}
+		staysOut(errors.Join(site.Revoke("north"), site.Revoke(AdminFolder), WriteFile(dir, identityFile, key[:len(key)/2])))
+		staysOut(errors.Join(WriteFile(dir, identityFile, key), WriteFile(dir, revokedFile, oldList)))
+	})
+}
