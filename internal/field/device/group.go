@@ -15,7 +15,7 @@ var errNoSource = errors.New("the inventory gives no source")
 
 // Options are what a station knows of its devices beyond the inventory.
 type Options struct {
-	// OPCUADir holds the station's OPC UA certificate and passwords.
+	// OPCUADir holds the station's OPC UA certificate and passwords, and what its servers' namespace indexes mean.
 	OPCUADir string
 	// Wait is how long a read may take. Zero means WaitFor the sensor's period.
 	Wait time.Duration
@@ -45,13 +45,12 @@ func Group(specs []wire.Spec, o Options) []*Device {
 		d.Sensors, d.limits = append(d.Sensors, i), append(d.limits, interval.Interval{Lo: spec.Min, Hi: spec.Max})
 	}
 	for k, d := range byKey {
-		first := namespaces{}
 		d.dial = func(ctx context.Context) (connection, error) {
 			switch where := k.where.(type) {
 			case source.Unit:
 				return dialModbus(where, pick[source.Register](sources, d.Sensors), d.wait)
 			case source.Endpoint:
-				return dialOPCUA(ctx, where, pick[source.Node](sources, d.Sensors), o.OPCUADir, first)
+				return dialOPCUA(ctx, where, pick[source.Node](sources, d.Sensors), o.OPCUADir)
 			}
 			return nil, k.where.(error)
 		}

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -20,14 +19,10 @@ const nodesPerRead = 100
 type opcuaConnection struct {
 	client *opcua.Client
 	nodes  []source.Node
-	first  namespaces
+	first  *namespaces
 }
 
-// namespaces is the URI that each index stood for when it was first used. It outlasts a connection,
-// because a server that is reconfigured may number its namespaces anew.
-type namespaces map[uint16]string
-
-func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Node, dir string, first namespaces) (connection, error) {
+func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Node, dir string) (connection, error) {
 	options, err := opcuaSecurity(ctx, endpoint, dir)
 	if err != nil {
 		return nil, err
@@ -41,7 +36,7 @@ func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Nod
 	if err := client.Connect(ctx); err != nil {
 		return nil, fmt.Errorf("opening a session (the server must trust this station's certificate and user): %w", err)
 	}
-	return &opcuaConnection{client, nodes, first}, nil
+	return &opcuaConnection{client, nodes, namespacesOf(endpoint.URL, dir)}, nil
 }
 
 // resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace.
@@ -52,8 +47,8 @@ func (c *opcuaConnection) resolve(text string) (*ua.NodeID, error) {
 		return nil, err
 	}
 	if index := id.NodeID.Namespace(); !id.HasNamespaceURI() && int(index) < len(uris) {
-		if c.first[index] = cmp.Or(c.first[index], uris[index]); c.first[index] != uris[index] {
-			return nil, fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=", index, c.first[index], uris[index])
+		if err := c.first.check(index, uris[index]); err != nil {
+			return nil, err
 		}
 	}
 	return ua.NewNodeIDFromExpandedNodeID(id), nil

@@ -60,11 +60,23 @@ func TestOPCUANamespaceThatChangesItsMeaningIsNotRead(t *testing.T) {
 	server := devicetest.OPCUA(t, false)
 	server.Do("set load Double 12.5 0")
 	at := "opc.tcp://" + server.Address + "?security=none&node="
-	d := group(t, Options{Wait: patience}, at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")[0]
+	dir := t.TempDir()
+	start := func() *Device {
+		return group(t, Options{Wait: patience, OPCUADir: dir}, at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")[0]
+	}
+	d := start()
 	expect(t, d.Read(t.Context()), 12.5, 12.5, "urn:other not found")
 	server.Do("rename-namespace urn:other")
 	d.Close()
-	expect(t, d.Read(t.Context()), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
+	for _, station := range []*Device{d, start()} {
+		expect(t, station.Read(t.Context()), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
+	}
+	if err := os.RemoveAll(dir); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, d.Read(t.Context()), 12.5, "not found", 12.5)
+	dir = os.DevNull
+	expect(t, start().Read(t.Context()), "cannot remember", "not found", 12.5)
 }
 
 func TestOPCUAEncrypted(t *testing.T) {
