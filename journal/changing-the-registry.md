@@ -6,7 +6,7 @@ Three things can lose an operator's change without a word. Each has its own guar
   also names the revision that it was made from, and is ignored at any other. That covers a proposal which timed out and
   commits later.
 - **Two whole files.** Queueing them would be orderly, but the second would undo the first. The second is refused
-  instead. For edits that do not overlap in time there is `--if-version`.
+  instead. Edits that do not overlap in time have [a guard of their own](safe-defaults.md).
 - **An export that is older than a mark.** The first rule let a file with an `out_of_service` column set the marks. Then
   export, someone else's `sensor out`, and apply put a broken sensor back in service. Now a file never clears a mark.
 

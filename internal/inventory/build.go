@@ -145,7 +145,7 @@ func (b *builder) joinQuantity(s *Sensor) error {
 }
 
 func (b *builder) finish() *Inventory {
-	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels}
+	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(lazyDigest)}
 	b.stations.index()
 	order := make([]int32, 0, len(b.places))
 	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {

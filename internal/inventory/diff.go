@@ -3,6 +3,7 @@ package inventory
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Changes is what applying one inventory over another does. A sensor can be both edited and moved.
@@ -19,6 +20,25 @@ type Edit struct {
 	Columns []string `json:"columns"`
 }
 
+// MarkOf is the edit that taking a sensor out of service, or putting it back, makes.
+func MarkOf(id string) Edit { return Edit{ID: id, Columns: []string{fieldOutOfService}} }
+
+// Undoes reports whether e overwrites an earlier edit of the same sensor. One with no columns is of the whole row.
+func (e Edit) Undoes(earlier Edit) bool {
+	if len(e.Columns) == 0 {
+		// Retiring a sensor that is out of service is the usual end of it.
+		return !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
+	}
+	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool { return slices.Contains(earlier.Columns, name) })
+}
+
+func (e Edit) String() string {
+	if len(e.Columns) == 0 {
+		return fmt.Sprintf("the row of sensor %q", e.ID)
+	}
+	return fmt.Sprintf("%s of sensor %q", strings.Join(e.Columns, ", "), e.ID)
+}
+
 // Move is a change of station.
 type Move struct {
 	ID   string `json:"id"`
@@ -29,6 +49,26 @@ type Move struct {
 // Empty reports whether no sensor changes.
 func (c Changes) Empty() bool {
 	return len(c.Added)+len(c.Edited)+len(c.Moved)+len(c.Retired) == 0
+}
+
+// Cells has one Edit for each sensor that changes, with no columns if it is added or retired.
+func (c Changes) Cells() []Edit {
+	cells := slices.Clone(c.Edited)
+	edited := make(map[string]int, len(cells))
+	for i, edit := range cells {
+		edited[edit.ID] = i
+	}
+	for _, move := range c.Moved {
+		if i, ok := edited[move.ID]; ok {
+			cells[i].Columns = append(slices.Clip(cells[i].Columns), fieldStation)
+		} else {
+			cells = append(cells, Edit{ID: move.ID, Columns: []string{fieldStation}})
+		}
+	}
+	for _, id := range slices.Concat(c.Added, c.Retired) {
+		cells = append(cells, Edit{ID: id})
+	}
+	return cells
 }
 
 func (c Changes) String() string {

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -24,6 +25,9 @@ type header struct {
 	separator rune
 	// names has the plain name of each column, or "" for one with no heading.
 	names []string
+	// stamp is the index of an export's stamp, or -1. Once its digest is taken, that column counts as having no heading.
+	stamp        int
+	exportedFrom Digest
 }
 
 // findHeader consumes lines up to and including the first that names every required column.
@@ -40,7 +44,8 @@ func findHeader(in *bufio.Reader) (header, error) {
 		for _, separator := range ",;\t" {
 			h := splitHeader(string(text), line, separator)
 			if len(h.missing()) == 0 {
-				return h, h.check()
+				err := cmp.Or(h.takeStamp(), h.check())
+				return h, err
 			}
 			if len(h.missing()) < len(closest.missing()) {
 				closest = h
@@ -60,7 +65,7 @@ func findHeader(in *bufio.Reader) (header, error) {
 }
 
 func splitHeader(text string, line int, separator rune) header {
-	h := header{line: line, separator: separator}
+	h := header{line: line, separator: separator, stamp: -1}
 	headings, err := h.rows(strings.NewReader(text)).Read()
 	if err != nil {
 		return h // a title need not be valid CSV
@@ -95,6 +100,18 @@ var lookalikes = map[string]string{
 	"period": fieldPeriod, "period_s": fieldPeriod, "period_sec": fieldPeriod, "periodms": fieldPeriod,
 	"latency": fieldLatency, "latency_s": fieldLatency, "latencyms": fieldLatency,
 	"maxrate": fieldMaxRate, "units": fieldUnit, "outofservice": fieldOutOfService,
+}
+
+func (h *header) takeStamp() error {
+	for i, name := range h.names {
+		if digest, ok := stampIn(name); ok {
+			if h.stamp >= 0 {
+				return atLine(h.line, fmt.Errorf("there are two %s columns; keep that of the older export", stampPrefix))
+			}
+			h.stamp, h.exportedFrom, h.names[i] = i, digest, ""
+		}
+	}
+	return nil
 }
 
 func (h header) check() error {

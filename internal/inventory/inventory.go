@@ -15,6 +15,9 @@ type Inventory struct {
 	ids, stations, quantities *Column
 	// labels is sorted by name.
 	labels []*Column
+
+	unmarked     *lazyDigest
+	exportedFrom Digest
 }
 
 // Find returns the index of the sensor with this ID.

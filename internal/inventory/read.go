@@ -48,6 +48,7 @@ func Read(r io.Reader) (*Inventory, error) {
 		return nil, err
 	}
 	v := t.builder.finish()
+	v.exportedFrom = h.exportedFrom
 	if err := checkAccents(v); err != nil {
 		return nil, err
 	}
@@ -75,7 +76,9 @@ type table struct {
 	// names has no trailing columns without a heading.
 	names []string
 	// fields has one entry for each name: nil for a label.
-	fields  []*field
+	fields []*field
+	// stamp is the index of an export's stamp, or -1.
+	stamp   int
 	builder *builder
 	numbers numberReader
 
@@ -84,7 +87,7 @@ type table struct {
 }
 
 func newTable(h header) (*table, error) {
-	t := &table{names: h.names, numbers: numberReader{commaSeparated: h.separator == ','}}
+	t := &table{names: h.names, stamp: h.stamp, numbers: numberReader{commaSeparated: h.separator == ','}}
 	for t.names[len(t.names)-1] == "" {
 		t.names = t.names[:len(t.names)-1]
 	}
@@ -127,10 +130,13 @@ func (t *table) addRow(line int, cells []string) error {
 
 func (t *table) addCell(column int, cell string) error {
 	if column >= len(t.names) || t.names[column] == "" {
-		if cell != "" {
-			return fmt.Errorf("column %d holds %.40q but has no heading; name the column, or quote a cell that contains the separator", column+1, cell)
+		switch {
+		case cell == "":
+			return nil
+		case column == t.stamp:
+			return fmt.Errorf("column %d holds %.40q, but the %s column must stay empty; quote a cell that contains the separator", column+1, cell, stampPrefix)
 		}
-		return nil
+		return fmt.Errorf("column %d holds %.40q but has no heading; name the column, or quote a cell that contains the separator", column+1, cell)
 	}
 	switch f := t.fields[column]; {
 	case f == nil:

@@ -2,28 +2,43 @@ package inventory
 
 import (
 	"encoding/csv"
+	"fmt"
 	"io"
+	"slices"
 )
 
-// Write exports CSV that Read gives back whole, and whose text a spreadsheet shows as text.
-func (v *Inventory) Write(w io.Writer) error {
+// Write gives CSV that Read gives back whole, and whose text a spreadsheet shows as text.
+func (v *Inventory) Write(w io.Writer) error { return v.write(w) }
+
+// Export is Write for a copy that may be edited and come back: it also says which inventory it was made from.
+func (v *Inventory) Export(w io.Writer) error {
+	return v.write(w, fmt.Sprintf("%s%016x", stampPrefix, v.Digest()))
+}
+
+func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {
 	var row []string
 	for _, f := range fields {
 		row = append(row, f.name)
 	}
-	row = append(row, v.LabelNames()...)
+	// A server that knows no stamps stores one as an empty label.
+	labels := slices.DeleteFunc(slices.Clone(v.labels), func(c *Column) bool { return stampHeading.MatchString(c.name) })
+	for _, c := range labels {
+		row = append(row, c.name)
+	}
 	out := csv.NewWriter(w)
-	if err := out.Write(row); err != nil {
+	if err := out.Write(append(row, emptyColumns...)); err != nil {
 		return err
 	}
+	blanks := make([]string, len(emptyColumns))
 	for i := range v.Sensors {
 		row = row[:0]
 		for _, f := range fields {
 			row = append(row, f.format(&v.Sensors[i]))
 		}
-		for _, c := range v.labels {
+		for _, c := range labels {
 			row = append(row, guard(c.Of(int32(i))))
 		}
+		row = append(row, blanks...)
 		if err := out.Write(row); err != nil {
 			return err
 		}

@@ -145,7 +145,7 @@ func TestBackupRestoresToAnotherCluster(t *testing.T) {
 	}
 
 	fresh := newSite(t, 1, true)
-	fresh.do(1, "PUT /v1/backup", backup, nil)
+	fresh.do(1, "PUT /v1/backup?trust_tokens=scada", backup, nil)
 	// The restart also shows that --inventory does not undo later changes.
 	fresh.stops[1]()
 	fresh.start(1)

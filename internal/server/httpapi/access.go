@@ -49,7 +49,7 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 	if !h.Cluster.Ready() {
 		return nil, unavailable("this server does not know the token, but it has not caught up with the others")
 	}
-	return nil, fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
+	return nil, errBadToken
 }
 
 // fromAnotherOrigin covers GET too, unlike http.CrossOriginProtection, because a watch spends field cost.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
 )
 
@@ -50,5 +52,71 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err := registry.CheckTokens(saved.Tokens); err != nil {
 		return nil, mistake("bad_backup", "%v", err)
 	}
-	return h.replaceInventory(ctx, call, []byte(saved.Inventory), &saved)
+	r, trusted := replacement{ifVersion: anyVersion}, ""
+	accepted := r.parameters()
+	accepted["trust_tokens"] = &trusted
+	if err := accepted.read(call.Parameters); err != nil {
+		return nil, err
+	}
+	wanted, err := saved.tokensNamed(trusted)
+	if err != nil {
+		return nil, err
+	}
+	return h.replaceInventory(ctx, call, &r, []byte(saved.Inventory), func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+		change, err := r.toInventory(state, file, call.Caller)
+		if err != nil {
+			return nil, err
+		}
+		if r.Changes.Empty() {
+			change.Edit = nil
+		}
+		if err := r.restoreTokens(state, saved.Tokens, wanted, change); err != nil || trusted == "" {
+			return change, err
+		}
+		// Whoever comes back for a token may not mean to turn the inventory back as well.
+		return change, r.refuseLoss(state, state.History.CheckKeptBy(r.Changes.Cells()), "Add new tokens instead")
+	})
+}
+
+// tokensNamed takes names separated by commas, or * for all.
+func (b *backup) tokensNamed(names string) (map[string]bool, error) {
+	wanted := map[string]bool{}
+	for _, token := range b.Tokens {
+		wanted[token.Name] = names == "*"
+	}
+	if names == "" || names == "*" {
+		return wanted, nil
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		if _, saved := wanted[name]; !saved {
+			return nil, mistake("bad_token", "the backup has no token named %.70q", name)
+		}
+		wanted[name] = true
+	}
+	return wanted, nil
+}
+
+// restoreTokens adds only those that are wanted, since a backup cannot say which have been revoked after it.
+func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, wanted map[string]bool, change *registry.Change) error {
+	tokens := slices.Clone(state.Tokens)
+	for _, token := range saved {
+		switch {
+		case state.Holds(token.Hash):
+		case wanted[token.Name]:
+			tokens, r.TokensRestored = append(tokens, token), append(r.TokensRestored, token.Name)
+		default:
+			r.TokensLeftOut = append(r.TokensLeftOut, token.Name)
+		}
+	}
+	if r.TokensKept = r.TokensRestored == nil; r.TokensKept {
+		return nil
+	}
+	if !state.NoneRevoked {
+		return conflict("%q may be among the tokens that this cluster has revoked; nothing was changed, so add a new token instead", r.TokensRestored[0])
+	}
+	if err := registry.CheckTokens(tokens); err != nil {
+		return conflict("%v; nothing was changed", err)
+	}
+	change.SetTokens, change.Tokens = true, tokens
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 var (
 	errDraining    = fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
+	errBadToken    = fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
 	errNoInventory = unavailable("this server has not received the inventory yet")
 )
 

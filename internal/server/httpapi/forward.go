@@ -28,6 +28,9 @@ type Call struct {
 	// Name is the last part of the path, Parameters the URL's query, and Caller the token's name.
 	Name, Parameters, Caller string
 	Body                     []byte
+	// Token is zero unless the caller's token is in the registry. The leader checks it again, since the first server
+	// may be behind, and a body may take long to arrive.
+	Token registry.Hash
 }
 
 // operation returns what goes into the response as JSON.
@@ -50,6 +53,9 @@ func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operati
 		if h.Engine.Leader() != h.Self {
 			return nil, errNoLeader
 		}
+		if call.Token != (registry.Hash{}) && !h.Registry.State().Holds(call.Token) {
+			return nil, errBadToken
+		}
 		return perform(ctx, call)
 	}
 	h.route(pattern, registry.Admin, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
@@ -57,7 +63,7 @@ func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operati
 		if err != nil {
 			return err
 		}
-		h.atLeader(r.Context(), &Call{pattern, r.PathValue("name"), r.URL.RawQuery, who.Name, body}).write(w)
+		h.atLeader(r.Context(), &Call{pattern, r.PathValue("name"), r.URL.RawQuery, who.Name, body, who.Hash}).write(w)
 		return nil
 	})
 }

@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -11,16 +11,6 @@ import (
 )
 
 const applyInventoryRoute = "PUT /v1/inventory"
-
-// Applied is the result of applying an inventory or restoring a backup.
-type Applied struct {
-	Changed
-	DryRun  bool              `json:"dry_run"`
-	Sensors int               `json:"sensors"`
-	Changes inventory.Changes `json:"changes"`
-	// TokensKept says that a backup's tokens were not used.
-	TokensKept bool `json:"tokens_kept,omitempty"`
-}
 
 // OutOfService is the body of PUT /v1/out-of-service/{id}.
 type OutOfService struct {
@@ -42,71 +32,32 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 		return err
 	}
 	writeHeader(w, http.StatusOK, "text/csv; charset=utf-8")
-	if state.Inventory.Write(w) != nil {
+	if state.Inventory.Export(w) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}
 	return nil
 }
 
 func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
-	return h.replaceInventory(ctx, call, call.Body, nil)
-}
-
-// replaceInventory swaps the whole inventory in one step. From a backup it also takes the tokens and the
-// out-of-service marks. Otherwise the marks that are in force stay.
-func (h *Handler) replaceInventory(ctx context.Context, call *Call, csv []byte, from *backup) (*Applied, error) {
-	var result Applied
-	ifVersion := -1
-	if err := (parameters{"dry_run": &result.DryRun, "if_version": &ifVersion}).read(call.Parameters); err != nil {
+	r := replacement{ifVersion: anyVersion}
+	if err := r.parameters().read(call.Parameters); err != nil {
 		return nil, err
 	}
-	// Two whole files sent together cannot both be meant: the later would silently undo the earlier.
-	// A starting server's --inventory applies only to a cluster that has none, and must not turn an operator away.
-	if ifVersion != 0 {
-		if !h.replacing.TryLock() {
-			return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
+	return h.replaceInventory(ctx, call, &r, call.Body, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+		change, err := r.toInventory(state, file.WithMarksOf(state.Inventory), call.Caller)
+		if err != nil || change.Edit == nil {
+			return change, err
 		}
-		defer h.replacing.Unlock()
-	}
-	next, err := inventory.Read(bytes.NewReader(csv))
-	if err != nil {
-		return nil, mistake("bad_inventory", "%v", err)
-	}
-	result.Sensors = len(next.Sensors)
-	prepare := func(state *registry.State) (*registry.Change, error) {
-		if ifVersion != -1 && uint64(ifVersion) != state.InventoryVersion {
-			return nil, conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, ifVersion)
+		change.Edit.OwnFile = file.ExportedFrom() == 0
+		unseen, err := state.Unseen(file, call.Caller)
+		if r.Changes.Empty() {
+			if !change.Edit.OwnFile || len(unseen) == 0 {
+				change.Edit = nil
+			}
+			return change, nil
 		}
-		if result.Sensors == 0 && len(state.Inventory.Sensors) > 0 {
-			return nil, mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
-		}
-		var change registry.Change
-		if from != nil {
-			// A cluster that has had tokens keeps its own, or the backup would bring back those revoked since.
-			result.TokensKept = len(state.Tokens) > 0 || state.Revision > state.InventoryVersion
-			change.SetTokens, change.Tokens = !result.TokensKept && len(from.Tokens) > 0, from.Tokens
-		} else {
-			next = next.WithMarksOf(state.Inventory)
-		}
-		result.Changes = inventory.Diff(state.Inventory, next)
-		sensorsChange := !result.Changes.Empty() || state.InventoryVersion == 0
-		if result.DryRun || (!sensorsChange && !change.SetTokens) {
-			return nil, nil
-		}
-		var err error
-		if sensorsChange {
-			change.Inventory, err = next.MarshalBinary()
-		}
-		return &change, err
-	}
-	if result.DryRun {
-		state := h.Registry.State()
-		result.InventoryVersion = state.InventoryVersion
-		_, err = prepare(state)
-	} else {
-		result.Changed, err = h.change(ctx, call, prepare)
-	}
-	return &result, err
+		return change, r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells())), "Make your edit in a new export")
+	})
 }
 
 func (h *Handler) takeOut(ctx context.Context, call *Call) (any, error) {
@@ -136,6 +87,7 @@ func (h *Handler) mark(ctx context.Context, call *Call, reason string) (Changed,
 		if _, err := state.Inventory.WithOutOfService(call.Name, reason); err != nil {
 			return nil, mistake("bad_reason", "%v", err)
 		}
-		return &registry.Change{Mark: &registry.Mark{Sensor: call.Name, Reason: reason}}, nil
+		edit := state.NewEdit(call.Caller, []inventory.Edit{inventory.MarkOf(call.Name)})
+		return &registry.Change{Mark: &registry.Mark{Sensor: call.Name, Reason: reason}, Edit: edit}, nil
 	})
 }

@@ -62,11 +62,20 @@ func (h *Handler) revokeToken(ctx context.Context, call *Call) (any, error) {
 	if call.Name == registry.SiteAdmin {
 		return nil, mistake("bad_token", "the token %q belongs to the site's credentials: use `bracket credentials revoke`", call.Name)
 	}
-	return h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	var found bool
+	changed, err := h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		tokens := slices.DeleteFunc(slices.Clone(state.Tokens), func(t registry.Token) bool { return t.Name == call.Name })
-		if len(tokens) == len(state.Tokens) {
-			return nil, fail(http.StatusNotFound, "not_found", "there is no token named %.70q", call.Name)
+		if found = len(tokens) < len(state.Tokens); !found {
+			return nil, nil
 		}
 		return &registry.Change{SetTokens: true, Tokens: tokens}, nil
 	})
+	switch {
+	case err != nil || found:
+		return changed, err
+	case changed.Unconfirmed != nil:
+		return nil, fail(http.StatusNotFound, "not_found",
+			"there is no token named %.70q; if it was revoked, that is not confirmed while servers %v are away", call.Name, changed.Unconfirmed)
+	}
+	return nil, fail(http.StatusNotFound, "not_found", "there is no token named %.70q", call.Name)
 }

@@ -12,7 +12,8 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// format is the first byte of every change and snapshot.
+// format is the first byte of every change and snapshot. Gob skips fields that it does not know, so one may be added
+// within a format if the inventory and the tokens come out the same without it.
 const format = 1
 
 // State is the registry at one revision. It is immutable.
@@ -22,7 +23,10 @@ type State struct {
 	// LastChange is the Change.ID that made this revision.
 	LastChange uint64
 	Inventory  *inventory.Inventory
+	History    History
 	Tokens     []Token
+	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
+	NoneRevoked bool
 
 	byHash map[Hash]*Token
 }
@@ -33,6 +37,9 @@ func (s *State) Authenticate(secret string) (*Token, bool) {
 	return token, ok
 }
 
+// Holds reports whether the token with this hash is still good.
+func (s *State) Holds(hash Hash) bool { return s.byHash[hash] != nil }
+
 // Change is one step from a revision to the next. It is ignored unless it finds the revision that it was made from,
 // so a proposal that commits late cannot undo a newer one.
 type Change struct {
@@ -41,6 +48,9 @@ type Change struct {
 	Inventory []byte
 	// Mark takes one sensor out of service, or puts it back.
 	Mark *Mark
+	// Edit joins the history. It comes alone when a file changes nothing but shows that its author has caught up.
+	// A new inventory or mark without one ends the history, which must have no gap.
+	Edit *Edit
 	// SetTokens says that Tokens replaces the list, even if it is empty.
 	SetTokens bool
 	Tokens    []Token
@@ -56,6 +66,8 @@ type snapshot struct {
 	Revision, InventoryVersion, LastChange uint64
 	Inventory                              []byte
 	Tokens                                 []Token
+	History                                History
+	NoneRevoked                            bool
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -76,7 +88,7 @@ func New(adopt func(*inventory.Inventory), fail func(error)) (*Registry, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{initial: &State{Inventory: empty}, adopt: adopt, fail: fail}
+	r := &Registry{initial: &State{Inventory: empty, NoneRevoked: true}, adopt: adopt, fail: fail}
 	r.state.Store(r.initial)
 	return r, nil
 }
@@ -104,7 +116,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -140,6 +152,8 @@ func (s *State) after(data []byte) (State, error) {
 	next.LastChange = c.ID
 	if c.SetTokens {
 		next.Tokens = c.Tokens
+		// No change both adds and revokes.
+		next.NoneRevoked = s.NoneRevoked && len(c.Tokens) >= len(s.Tokens)
 	}
 	switch {
 	case len(c.Inventory) > 0:
@@ -148,6 +162,12 @@ func (s *State) after(data []byte) (State, error) {
 	case c.Mark != nil:
 		next.InventoryVersion++
 		next.Inventory, err = s.Inventory.WithOutOfService(c.Mark.Sensor, c.Mark.Reason)
+	}
+	if c.Edit != nil {
+		c.Edit.Version = next.InventoryVersion
+		next.History = s.History.with(*c.Edit)
+	} else if next.InventoryVersion != s.InventoryVersion {
+		next.History = nil
 	}
 	return next, err
 }
@@ -158,7 +178,11 @@ func restore(data []byte) (State, error) {
 		return State{}, err
 	}
 	sensors, err := inventory.Unmarshal(s.Inventory)
-	return State{Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, Tokens: s.Tokens}, err
+	return State{
+		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
+		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
+		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
+	}, err
 }
 
 func encode(value any) ([]byte, error) {

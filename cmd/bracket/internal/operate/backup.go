@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 // staleFlag is embedded by the commands that save the replicated state.
@@ -35,6 +38,25 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-type restoreCommand struct{ replaceFlags }
+type restoreCommand struct {
+	replaceFlags
+	TrustTokens []string `placeholder:"NAME" help:"Bring back these of the backup's tokens, or '*' for all. Name only those that have not been revoked or replaced since."`
+}
 
-func (c *restoreCommand) Run(ctx context.Context) error { return c.replace(ctx, "/v1/backup") }
+func (c *restoreCommand) Run(ctx context.Context) error {
+	parameters := url.Values{}
+	if len(c.TrustTokens) > 0 {
+		parameters.Set("trust_tokens", strings.Join(c.TrustTokens, ","))
+	}
+	return c.replace(ctx, "/v1/backup", parameters)
+}
+
+func printTokens(a *httpapi.Applied) {
+	if len(a.TokensRestored) > 0 {
+		fmt.Printf("Tokens brought back: %s.\n", strings.Join(a.TokensRestored, ", "))
+	}
+	if len(a.TokensLeftOut) > 0 {
+		fmt.Printf("Tokens left out, since they may have been revoked after the backup: %s.\n", strings.Join(a.TokensLeftOut, ", "))
+		fmt.Println("Their clients are locked out. Restore again with --trust-tokens for those that are still good, or add new tokens.")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -14,7 +15,7 @@ import (
 )
 
 type inventoryCommand struct {
-	Apply  inventoryApplyCommand  `cmd:"" help:"Make the inventory match a CSV file, in one step. Sensors that the file lacks are retired."`
+	Apply  inventoryApplyCommand  `cmd:"" help:"Make the inventory match a CSV file, in one step. Sensors that the file lacks are retired. A file that would undo an edit that it has not seen is refused."`
 	Export inventoryExportCommand `cmd:"" help:"Print the inventory as CSV."`
 }
 
@@ -23,21 +24,21 @@ type replaceFlags struct {
 	cli.ConnectionFlags
 	File      string `arg:"" type:"existingfile"`
 	DryRun    bool   `help:"Show what would change, and change nothing."`
-	IfVersion *uint  `placeholder:"N" help:"Refuse unless the inventory is still at this version, so that nobody's later change is undone."`
+	IfVersion *uint  `placeholder:"N" help:"Overwrite any edit up to this version, and refuse unless the inventory is still at it."`
 	JSON      bool   `name:"json" help:"Print JSON, with every change."`
 }
 
-func (f *replaceFlags) replace(ctx context.Context, path string) error {
+func (f *replaceFlags) replace(ctx context.Context, path string, parameters url.Values) error {
 	body, err := os.ReadFile(f.File)
 	if err != nil {
 		return err
 	}
-	path += fmt.Sprint("?dry_run=", f.DryRun)
+	parameters.Set("dry_run", fmt.Sprint(f.DryRun))
 	if f.IfVersion != nil {
-		path += fmt.Sprint("&if_version=", *f.IfVersion)
+		parameters.Set("if_version", fmt.Sprint(*f.IfVersion))
 	}
 	var applied httpapi.Applied
-	if err := f.CallJSON(ctx, http.MethodPut, path, body, &applied); err != nil {
+	if err := f.CallJSON(ctx, http.MethodPut, path+"?"+parameters.Encode(), body, &applied); err != nil {
 		return fmt.Errorf("%s: %w", f.File, err)
 	}
 	if !f.JSON {
@@ -54,9 +55,7 @@ func printApplied(a *httpapi.Applied) {
 	} else {
 		fmt.Printf("Inventory version %d: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
 	}
-	if a.TokensKept {
-		fmt.Println("The cluster keeps its own tokens. Only one that has never had any takes the backup's.")
-	}
+	printTokens(a)
 	cli.PrintTable("CHANGE\tSENSOR\tDETAIL", slices.Concat(
 		cli.RowsOf(a.Changes.Added, cli.ShownRows, func(id string) []any { return []any{"added", id} }),
 		cli.RowsOf(a.Changes.Edited, cli.ShownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),
@@ -67,7 +66,7 @@ func printApplied(a *httpapi.Applied) {
 type inventoryApplyCommand struct{ replaceFlags }
 
 func (c *inventoryApplyCommand) Run(ctx context.Context) error {
-	return c.replace(ctx, "/v1/inventory")
+	return c.replace(ctx, "/v1/inventory", url.Values{})
 }
 
 type inventoryExportCommand struct {

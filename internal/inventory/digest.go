@@ -1,0 +1,103 @@
+package inventory
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"math"
+	"regexp"
+	"strconv"
+	"sync"
+)
+
+// Digest tells inventories apart by their content, marks included. Unlike a version, it means the same in every cluster.
+// Exports and the replicated log hold digests, so the way that they are computed is a stored format.
+type Digest uint64
+
+// stampPrefix begins the heading of an export's last column, which is empty and names the inventory exported.
+// A heading survives sorting, filtering and deleting rows, and a program that expects its header on line 1.
+const stampPrefix = "exported_from_"
+
+var stampHeading = regexp.MustCompile(`^` + stampPrefix + `([0-9a-f]{16})$`)
+
+func stampIn(heading string) (Digest, bool) {
+	match := stampHeading.FindStringSubmatch(heading)
+	if match == nil {
+		return 0, false
+	}
+	digest, err := strconv.ParseUint(match[1], 16, 64)
+	return Digest(digest), err == nil
+}
+
+// ExportedFrom is the digest that Export left in the file that v was read from, or zero.
+func (v *Inventory) ExportedFrom() Digest { return v.exportedFrom }
+
+// lazyDigest is the slow part of a digest, which copies that differ only in their marks share.
+type lazyDigest struct {
+	once   sync.Once
+	digest Digest
+}
+
+// Digest covers every cell that is not empty.
+func (v *Inventory) Digest() Digest {
+	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks() })
+	d := digester{sum: sha256.New()}
+	d.number(uint64(v.unmarked.digest))
+	for i := range v.Sensors {
+		if s := &v.Sensors[i]; s.OutOfService != "" {
+			d.text(s.ID)
+			d.text(s.OutOfService)
+		}
+	}
+	return d.digest()
+}
+
+func (v *Inventory) digestWithoutMarks() Digest {
+	d := digester{sum: sha256.New()}
+	for i := range v.Sensors {
+		for _, f := range fields {
+			switch s := &v.Sensors[i]; {
+			case f.name == fieldOutOfService:
+			case f.text != nil:
+				d.text(*f.text(s))
+			case f.number != nil:
+				d.number(math.Float64bits(*f.number(s)))
+			default:
+				d.number(uint64(*f.duration(s)))
+			}
+		}
+		for _, c := range v.labels {
+			if value := c.Of(int32(i)); value != "" {
+				d.text(c.name)
+				d.text(value)
+			}
+		}
+		d.text("") // No label has this name, so it ends the row.
+		if i%blockSize == 0 {
+			d.flush()
+		}
+	}
+	return d.digest()
+}
+
+type digester struct {
+	sum     hash.Hash
+	pending []byte
+}
+
+func (d *digester) number(n uint64) { d.pending = binary.AppendUvarint(d.pending, n) }
+
+func (d *digester) text(s string) {
+	d.number(uint64(len(s)))
+	d.pending = append(d.pending, s...)
+}
+
+func (d *digester) flush() {
+	d.sum.Write(d.pending)
+	d.pending = d.pending[:0]
+}
+
+func (d *digester) digest() Digest {
+	d.flush()
+	return Digest(binary.BigEndian.Uint64(d.sum.Sum(nil)))
+}

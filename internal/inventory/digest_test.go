@@ -1,0 +1,59 @@
+package inventory
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestStampSurvivesASpreadsheet(t *testing.T) {
+	v := mustRead(t, "id,quantity,min,max,feeder\na,load,0,10,17\n")
+	var out strings.Builder
+	if err := v.Export(&out); err != nil {
+		t.Fatal(err)
+	}
+	export := out.String()
+	for form, text := range map[string]string{
+		"as written":         export,
+		"semicolons":         "\ufeffSensors\r\n" + strings.NewReplacer(",", ";", "\n", "\r\n").Replace(export),
+		"capitals":           strings.Replace(export, stampPrefix, "Exported From ", 1),
+		"no last comma":      strings.Replace(export, ",\n", "\n", 1),
+		"a column beyond it": strings.ReplaceAll(export, "\n", ",\n"),
+	} {
+		if back := mustRead(t, text); back.ExportedFrom() != v.Digest() || back.Digest() != v.Digest() || len(back.LabelNames()) != 1 {
+			t.Errorf("%s: stamp %x, digest %x and labels %v, from digest %x", form, back.ExportedFrom(), back.Digest(), back.LabelNames(), v.Digest())
+		}
+	}
+	for cause, text := range map[string]string{
+		"line 2: column 14":     strings.Replace(export, "17,", "17,18", 1),
+		"line 1: there are two": strings.Replace(export, "\n", ","+stampPrefix+"0123456789abcdef\n", 1),
+	} {
+		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want %q", err, cause)
+		}
+	}
+}
+
+func TestStampStoredAsALabelIsNotExportedAgain(t *testing.T) {
+	v, err := New(mustRead(t, clean).Sensors[:1], map[string][]string{stampPrefix + "0123456789abcdef": {""}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := exported(t, v); strings.Contains(got, stampPrefix) {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestEveryColumnCountsInTheDigest(t *testing.T) {
+	const header = "id,station,quantity,unit,min,max,period_ms,max_rate,cost,latency_ms,source,out_of_service,feeder\n"
+	const row = "a1,s1,q1,u1,1,100,100,1,1,1,modbus://h1/holding/0?type=int16,r1,1"
+	seen := map[Digest]bool{mustRead(t, header+row).Digest(): true}
+	for column := range strings.Count(header, ",") + 1 {
+		cells := strings.Split(row, ",")
+		cells[column] = strings.Replace(cells[column], "1", "2", 1)
+		digest := mustRead(t, header+strings.Join(cells, ",")).Digest()
+		if seen[digest] {
+			t.Errorf("column %d does not count", column+1)
+		}
+		seen[digest] = true
+	}
+}

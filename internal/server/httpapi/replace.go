@@ -1,0 +1,92 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/registry"
+)
+
+const anyVersion = -1
+
+// Applied is the result of applying an inventory or restoring a backup.
+type Applied struct {
+	Changed
+	DryRun  bool              `json:"dry_run"`
+	Sensors int               `json:"sensors"`
+	Changes inventory.Changes `json:"changes"`
+	// TokensKept says that a restore left the cluster's tokens as they were.
+	TokensKept bool `json:"tokens_kept,omitempty"`
+	// TokensRestored and TokensLeftOut name the backup's tokens that the cluster did not have.
+	TokensRestored []string `json:"tokens_restored,omitempty"`
+	TokensLeftOut  []string `json:"tokens_left_out,omitempty"`
+}
+
+// replacement is one request to swap the whole inventory, and its result.
+type replacement struct {
+	Applied
+	ifVersion int
+}
+
+func (r *replacement) parameters() parameters {
+	return parameters{"dry_run": &r.DryRun, "if_version": &r.ifVersion}
+}
+
+// toInventory is the change that puts next in force. It holds no inventory if that is so already.
+func (r *replacement) toInventory(state *registry.State, next *inventory.Inventory, by string) (change *registry.Change, err error) {
+	r.Changes = inventory.Diff(state.Inventory, next)
+	change = &registry.Change{Edit: state.NewEdit(by, r.Changes.Cells())}
+	if !r.DryRun && (!r.Changes.Empty() || state.InventoryVersion == 0) {
+		change.Inventory, err = next.MarshalBinary()
+	}
+	return change, err
+}
+
+// refuseLoss allows one only to a caller who names the present version, and so has seen all that led to it.
+func (r *replacement) refuseLoss(state *registry.State, loss error, advice string) error {
+	if loss == nil || r.ifVersion != anyVersion {
+		return nil
+	}
+	return conflict("%v. Nothing was changed. %s, or overwrite with --if-version %d (if_version=%[3]d)", loss, advice, state.InventoryVersion)
+}
+
+// replaceInventory reads a file, and makes in one step the change that plan finds for it.
+func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replacement, csv []byte,
+	plan func(state *registry.State, file *inventory.Inventory) (*registry.Change, error),
+) (*Applied, error) {
+	// Two whole files sent together cannot both be meant: the later would silently undo the earlier.
+	// A starting server's --inventory applies only to a cluster that has none, and must not turn an operator away.
+	if r.ifVersion != 0 {
+		if !h.replacing.TryLock() {
+			return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
+		}
+		defer h.replacing.Unlock()
+	}
+	file, err := inventory.Read(bytes.NewReader(csv))
+	if err != nil {
+		return nil, mistake("bad_inventory", "%v", err)
+	}
+	r.Sensors = len(file.Sensors)
+	prepare := func(state *registry.State) (*registry.Change, error) {
+		if r.ifVersion != anyVersion && uint64(r.ifVersion) != state.InventoryVersion {
+			return nil, conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
+		}
+		if r.Sensors == 0 && len(state.Inventory.Sensors) > 0 {
+			return nil, mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
+		}
+		change, err := plan(state, file)
+		if err != nil || (change.Inventory == nil && change.Edit == nil && !change.SetTokens) {
+			return nil, err
+		}
+		return change, nil
+	}
+	if r.DryRun {
+		state := h.Registry.State()
+		r.InventoryVersion = state.InventoryVersion
+		_, err = prepare(state)
+	} else {
+		r.Changed, err = h.change(ctx, call, prepare)
+	}
+	return &r.Applied, err
+}
