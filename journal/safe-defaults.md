@@ -40,6 +40,7 @@ Refusing the whole restore until then would also have kept the inventory from th
 | --- | --- | --- |
 | A station that restarts takes an `ns=` index as it then is | It read another variable as a good value | The index's meaning is kept on disk. Refusing `ns=` would have broken most sources |
 | A process keeps what it had if a file is damaged | It then ignored every revocation, in any file | Each file is taken apart from the others, and the list only grows |
+| A server with a damaged disk starts empty | With no other server, it read `--inventory` again and answered a sum over three of four sensors | It stays unready until a restore or an apply |
 | Revoking ends a token | Only the first server checked it, before a body that may take minutes | The leader checks again |
 
 ## Warnings that stand

@@ -1,20 +1,25 @@
 package inventory
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
 
-func TestOneLabelValueWithItsAccentStoredInTwoWaysIsRefused(t *testing.T) {
-	read := func(first, second string) error {
-		_, err := Read(strings.NewReader("id,station,quantity,unit,min,max,region\na,s,load,kW,0,9," + first + "\nb,s,load,kW,0,9," + second + "\n"))
-		return err
-	}
-	const composed, separate = "S\u00fcd", "Su\u0308d"
-	if err := read(composed, separate); err == nil || !strings.Contains(err.Error(), "sensors a and b both have region") {
-		t.Errorf("with both ways: %v", err)
-	}
-	if err := read(separate, separate); err != nil {
-		t.Errorf("with one way: %v", err)
+func TestOneValueWithItsAccentsStoredInTwoWaysIsRefused(t *testing.T) {
+	const composed, separate, partly = "Vi\u1ec7t", "Vie\u0323\u0302t", "Vi\u00ea\u0323t"
+	for column, header := range map[string]string{"region": "quantity,region", "station": "quantity,station", "quantity": "region,quantity"} {
+		read := func(first, second string) error {
+			_, err := Read(strings.NewReader(fmt.Sprintf("id,min,max,%s\na,0,9,x,%s\nb,0,9,x,%s\n", header, first, second)))
+			return err
+		}
+		for _, first := range []string{composed, partly} {
+			if err := read(first, separate); err == nil || !strings.Contains(err.Error(), "sensors a and b both have "+column) {
+				t.Errorf("%s in both ways: %v", column, err)
+			}
+		}
+		if err := read(separate, separate); err != nil {
+			t.Errorf("%s in one way: %v", column, err)
+		}
 	}
 }

@@ -18,6 +18,18 @@ import (
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.
 func Read(r io.Reader) (*Inventory, error) {
+	v, err := ReadSaved(r)
+	if err == nil {
+		err = checkAccents(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// ReadSaved is Read for an inventory that was once in force, and so must open even if a new file like it would be refused.
+func ReadSaved(r io.Reader) (*Inventory, error) {
 	in := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxHeaderBytes)
 	h, err := findHeader(in)
 	if err != nil {
@@ -49,9 +61,6 @@ func Read(r io.Reader) (*Inventory, error) {
 	}
 	v := t.builder.finish()
 	v.exportedFrom = h.exportedFrom
-	if err := checkAccents(v); err != nil {
-		return nil, err
-	}
 	return v, nil
 }
 

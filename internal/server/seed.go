@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"os"
 	"time"
 )
@@ -14,7 +16,12 @@ const (
 )
 
 // seed gives a new cluster the inventory named by --inventory. A cluster that has had one never reads the file.
-func (s *server) seed(ctx context.Context, path string) error {
+func (s *server) seed(ctx context.Context, path, raftDir string) error {
+	// The cluster had an inventory on that disk, and answers from the first one would drop the sensors added since.
+	if damaged, _ := fs.Glob(os.DirFS(raftDir), "*.corrupt"); damaged != nil {
+		slog.Warn("--inventory is not read after a damaged disk: if no other server has the inventory, restore or apply one", "damaged", damaged[0])
+		return nil
+	}
 	lastTry := time.Now()
 	for ctx.Err() == nil && s.registry.State().InventoryVersion == 0 {
 		time.Sleep(seedPoll)

@@ -51,6 +51,8 @@ type Config struct {
 	Sandbox     *url.URL
 }
 
+func (c *Config) raftDir() string { return filepath.Join(c.Data, "raft") }
+
 func (c *Config) peerListen() string { return cmp.Or(c.PeerListen, c.Peers[c.ID]) }
 
 // server holds the parts, and is the node's Outputs.
@@ -149,7 +151,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.hub = fieldlink.NewHub(e, guards.field)
 	s.relay, s.handovers = newRelay(s.mesh, e), newHandovers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
-		Self: c.ID, Servers: c.Peers, Dir: filepath.Join(c.Data, "raft"), Mesh: s.mesh, Events: e, State: s.registry,
+		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry,
 	})
 	if err != nil {
 		return err
@@ -200,7 +202,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	vital(func() error { return s.cluster.Run(ctx) })
 	vital(func() error { return s.web.Serve(s.httpListener) })
 	if c.Inventory != "" {
-		vital(func() error { return s.seed(ctx, c.Inventory) })
+		vital(func() error { return s.seed(ctx, c.Inventory, c.raftDir()) })
 	}
 	return parts
 }

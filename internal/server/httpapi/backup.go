@@ -52,7 +52,8 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err := registry.CheckTokens(saved.Tokens); err != nil {
 		return nil, mistake("bad_backup", "%v", err)
 	}
-	r, trusted := replacement{ifVersion: anyVersion}, ""
+	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: inventory.ReadSaved}
+	var trusted string
 	accepted := r.parameters()
 	accepted["trust_tokens"] = &trusted
 	if err := accepted.read(call.Parameters); err != nil {
@@ -62,7 +63,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.replaceInventory(ctx, call, &r, []byte(saved.Inventory), func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := r.toInventory(state, file, call.Caller)
 		if err != nil {
 			return nil, err

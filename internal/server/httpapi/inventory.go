@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -39,11 +40,11 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 }
 
 func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
-	r := replacement{ifVersion: anyVersion}
+	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body), read: inventory.Read}
 	if err := r.parameters().read(call.Parameters); err != nil {
 		return nil, err
 	}
-	return h.replaceInventory(ctx, call, &r, call.Body, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := r.toInventory(state, file.WithMarksOf(state.Inventory), call.Caller)
 		if err != nil || change.Edit == nil {
 			return change, err

@@ -1,8 +1,8 @@
 package httpapi
 
 import (
-	"bytes"
 	"context"
+	"io"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
@@ -27,6 +27,8 @@ type Applied struct {
 type replacement struct {
 	Applied
 	ifVersion int
+	csv       io.Reader
+	read      func(io.Reader) (*inventory.Inventory, error)
 }
 
 func (r *replacement) parameters() parameters {
@@ -52,7 +54,7 @@ func (r *replacement) refuseLoss(state *registry.State, loss error, advice strin
 }
 
 // replaceInventory reads a file, and makes in one step the change that plan finds for it.
-func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replacement, csv []byte,
+func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replacement,
 	plan func(state *registry.State, file *inventory.Inventory) (*registry.Change, error),
 ) (*Applied, error) {
 	// Two whole files sent together cannot both be meant: the later would silently undo the earlier.
@@ -63,7 +65,7 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 		}
 		defer h.replacing.Unlock()
 	}
-	file, err := inventory.Read(bytes.NewReader(csv))
+	file, err := r.read(r.csv)
 	if err != nil {
 		return nil, mistake("bad_inventory", "%v", err)
 	}
