@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/pacer"
 	"halden.example/bracket/internal/engine/plan"
 	"halden.example/bracket/internal/engine/policy"
 	"halden.example/bracket/internal/wire"
@@ -98,8 +99,7 @@ type Engine struct {
 	wallClockOffsetMs      int64
 	totals                 Totals
 
-	departures []departure
-	throttle   throttle
+	pacer pacer.Pacer
 
 	readings   []reading
 	due        []*round
@@ -118,7 +118,7 @@ func New(now clock.Time, config Config) *Engine {
 		allowances: newAllowances(now), syncDue: now.Add(firstSync),
 		confirmedAt: -clock.Never, confirmBy: clock.Never, confirmed: -clock.Never, nextStep: now, chores: now,
 	}
-	e.shards, e.throttle = newShards(e.allowances), newThrottle(now, len(e.probes))
+	e.shards, e.pacer = newShards(e.allowances), pacer.New(now, len(e.probes))
 	e.policy, e.unsynced = config.Policy(e.store), len(e.links)
 	for i := range e.links {
 		e.links[i] = link{owedSince: now, replyDue: now, solicitedAt: -clock.Never, hopedUntil: -clock.Never, leaseUntil: -clock.Never}
@@ -153,7 +153,7 @@ func (e *Engine) Tick(now clock.Time) {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
-	e.throttle.adjust(now, e.Links())
+	e.pacer.Adjust(now, e.Links())
 	e.depart(now)
 	if e.load.stint > slice {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.

@@ -73,7 +73,7 @@ func (e *Engine) answer(now clock.Time, a *arrival) {
 		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
 	}
 	e.totals.frame(a.Frame, a.vouchCost)
-	e.throttle.timed(a.queued)
+	e.pacer.Timed(a.queued)
 	if a.first {
 		e.synced(now)
 	}

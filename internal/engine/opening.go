@@ -35,7 +35,7 @@ func (e *Engine) openRounds(now clock.Time) {
 		ready = ready[:0]
 		// While many probes are queued, a new large question would only add to them, and find its own too late.
 		// If it has time to spare, it also waits for other questions that are held back.
-		yields := l.allowance == e.rare && (e.backlog(now) > l.deadline/5 || pressed && now.Sub(l.waiters[0].notBefore) < l.deadline/2-longestYield/2)
+		yields := l.allowance == e.rare && (e.pacer.Backlog(now) > l.deadline/5 || pressed && now.Sub(l.waiters[0].notBefore) < l.deadline/2-longestYield/2)
 		if syncing := e.syncing(now); syncing || yields || l.prepared == nil && !l.allowance.free(now) || l.allowance.exhausted(now) {
 			e.crowded, e.pressed = true, e.pressed || l.allowance != e.rare
 			e.shed(now, l, !syncing && e.glances.free(now))

@@ -13,6 +13,8 @@ const (
 	loadMemory = 100 * time.Millisecond
 )
 
+func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
+
 // load is how hard the engine's goroutine has lately worked. It stays at nothing in virtual time.
 type load struct {
 	// busy is the share of the time, and stint the gap between the two steps that a random moment falls between.
@@ -46,7 +48,7 @@ func (e *Engine) restAfter(l *lane, work time.Duration) time.Duration {
 }
 
 // replyDelay is what long steps and a congested network add to a reply that is left for the next step.
-func (e *Engine) replyDelay() time.Duration { return e.load.stint + e.throttle.likelyDelay() }
+func (e *Engine) replyDelay() time.Duration { return e.load.stint + e.pacer.LikelyDelay() }
 
 // lastChance reports whether a reply must be made in this step, or give way to its server's refusal from the limits.
 func (e *Engine) lastChance(now, replyBy clock.Time, l *lane) bool {

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
+	"halden.example/bracket/internal/engine/pacer"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -58,10 +59,11 @@ func (e *Engine) roundTrip(sensor *evidence.Sensor, station int32) time.Duration
 	return 2*sensor.Lag + e.links[station].roundTrip
 }
 
-func scaled(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }
+// grace is how late a reply from the field may be before it is asked for again, or made up for.
+func (e *Engine) grace() time.Duration { return slack + 2*e.pacer.Delay() }
 
-// probe asks a sensor for its samples from the instant on. The probe leaves at the given time, and counts as under way from now.
-func (e *Engine) probe(now, instant, leaves clock.Time, sensor int32) {
+// probe asks a sensor for its samples from the instant on. The probe leaves no sooner than its turn, and counts as under way from now.
+func (e *Engine) probe(now, instant, turn clock.Time, sensor int32) {
 	bank := e.store.Sensors[sensor].Bank
 	station, current := e.store.Banks[bank].Station, e.store.View(bank, now)
 	through := current.First
@@ -69,33 +71,32 @@ func (e *Engine) probe(now, instant, leaves clock.Time, sensor int32) {
 	if last := &e.probes[sensor]; current.Doubt < smallDoubt || last.sent && last.through >= through {
 		through = current.Last
 	}
-	atOnce, queued := leaves <= now && e.throttle.allows(now), e.probes[sensor].waiting
+	d := pacer.Departure{Sensor: sensor, Turn: turn, From: e.store.View(bank, instant).First}
+	atOnce := e.pacer.Clears(now, turn)
 	switch {
 	case atOnce:
-	case queued: // The throttle has held it past an earlier sample. It keeps its place.
-		leaves = e.probes[sensor].leaves(now)
+	case e.probes[sensor].waiting: // The pacer has held it past an earlier sample. It keeps its place.
+		turn = e.probes[sensor].leaves(now)
 	default:
-		leaves = max(leaves, e.lastTurn(now))
+		turn = e.pacer.Enqueue(now, d)
 	}
-	e.probes[sensor] = probe{sentAt: leaves, through: through, sent: true, inFlight: true, waiting: true}
+	e.probes[sensor] = probe{sentAt: turn, through: through, sent: true, inFlight: true, waiting: true}
 	e.newestProbes[bank].join(&e.probes[sensor])
 	e.revisions[station]++
-	if p := (departure{sensor, leaves, e.store.View(bank, instant).First}); atOnce {
-		e.sendProbe(now, p)
-	} else if !queued {
-		e.departures = append(e.departures, p)
+	if atOnce {
+		e.sendProbe(now, d)
 	}
 }
 
-func (e *Engine) sendProbe(now clock.Time, p departure) {
-	sensor := p.sensor
+func (e *Engine) sendProbe(now clock.Time, d pacer.Departure) {
+	sensor := d.Sensor
 	station := e.store.Banks[e.store.Sensors[sensor].Bank].Station
 	e.probes[sensor].sentAt, e.probes[sensor].waiting = now, false
-	e.throttle.spend()
+	e.pacer.Sent()
 	order := e.orderFor(station)
 	order.Commands = append(order.Commands, wire.Command{
 		Sensor: uint16(sensor - e.store.Inventory.Stations[station].First),
-		Probe:  true, From: p.from, Through: e.probes[sensor].through,
+		Probe:  true, From: d.From, Through: e.probes[sensor].through,
 		Terms: e.policy.Terms(now, sensor, false),
 	})
 	e.totals.Probes++

@@ -154,7 +154,7 @@ func (r *round) stale(now clock.Time) bool { return now.Sub(r.instant) > evidenc
 
 // waiting reports whether anything that is worth waiting for is on its way.
 func (e *Engine) waiting(now clock.Time, r *round) bool {
-	left := r.replyBy.Sub(now) - min(e.throttle.likelyDelay(), r.lane.deadline/10)
+	left := r.replyBy.Sub(now) - min(e.pacer.LikelyDelay(), r.lane.deadline/10)
 	for i := range r.groups {
 		t := &r.groups[i].total
 		// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.

@@ -68,7 +68,7 @@ func TestRefusalLeavesSoonerWhileManyLinksAreProbed(t *testing.T) {
 		s.answer("sum(temperature)", 0) // No probe is answered.
 		return s.now.Sub(began)
 	}
-	if few, many := refusedAfter(1), refusedAfter(4000); many > few-overdraft/2 {
+	if few, many := refusedAfter(1), refusedAfter(4000); many > few-10*time.Millisecond {
 		t.Errorf("refused after %v with one link, and %v with thousands", few, many)
 	}
 }
