@@ -19,7 +19,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	run := func(name string, sources []string) {
 		b.Run(name, func(b *testing.B) {
-			d := group(b, Options{Wait: patience, OPCUADir: b.TempDir()}, sources...)[0]
+			d := group(b, Options{Wait: patience}, sources...)[0]
 			d.Read(b.Context())
 			for b.Loop() {
 				if err := d.Read(b.Context())[99].Err; err != nil {

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ func group(t testing.TB, o Options, sources ...string) []*Device {
 	for i, s := range sources {
 		specs[i] = wire.Spec{Min: -1e18, Max: 1e18, Period: time.Second, Source: s}
 	}
+	o.OPCUADir = cmp.Or(o.OPCUADir, t.TempDir())
 	devices := Group(specs, o)
 	for _, d := range devices {
 		t.Cleanup(d.Close)

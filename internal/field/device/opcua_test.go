@@ -17,7 +17,7 @@ func TestOPCUAPlain(t *testing.T) {
 	server := devicetest.OPCUA(t, false)
 	at := "opc.tcp://" + server.Address + "?security=none&node=ns=2;"
 	read := func(t *testing.T, sources ...string) []Reading {
-		return group(t, Options{Wait: patience, OPCUADir: t.TempDir()}, sources...)[0].Read(t.Context())
+		return group(t, Options{Wait: patience}, sources...)[0].Read(t.Context())
 	}
 
 	t.Run("only numbers are values", func(t *testing.T) {

@@ -39,10 +39,11 @@ func (l *leader) Send(_ int, up *wire.Up) {
 func startStation(t *testing.T) *leader {
 	l := &leader{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
 	ctx, stop := context.WithCancel(t.Context())
+	devices := device.Options{OPCUADir: t.TempDir(), Wait: 4 * time.Second}
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		Run(ctx, Config{Stations: []string{"yard"}, Servers: 1, Links: l, Devices: device.Options{Wait: 4 * time.Second}})
+		Run(ctx, Config{Stations: []string{"yard"}, Servers: 1, Links: l, Devices: devices})
 	}()
 	t.Cleanup(func() { stop(); <-stopped })
 	return l
