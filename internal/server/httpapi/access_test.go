@@ -6,16 +6,25 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
 )
+
+const oneSensor = "id,quantity,min,max\nc,load,0,1\n"
 
 func TestChangeBegunBeforeItsTokenWasRevokedIsNotMade(t *testing.T) {
 	h, _ := newHandler(t, nil)
-	h.IsSiteAdmin = func(secret string) bool { return secret == "first" }
-	begun := make(chan struct{}, 4)
+	var firstRevoked atomic.Bool
+	h.IsSiteAdmin = func(secret string) bool { return secret == "first" && !firstRevoked.Load() }
+	begun := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
-			r.Body = announcingBody{r.Body, begun}
+			r.Body = announcingBody{r.Body, sync.OnceFunc(func() { begun <- struct{}{} })}
 		}
 		h.ServeHTTP(w, r)
 	}))
@@ -38,28 +47,54 @@ func TestChangeBegunBeforeItsTokenWasRevokedIsNotMade(t *testing.T) {
 	var issued IssuedToken
 	send("POST", "/v1/tokens", "first", strings.NewReader(`{"name":"leaver","role":"admin"}`), &issued)
 
-	body, upload := io.Pipe()
-	status := make(chan int)
-	go func() { status <- send("PUT", "/v1/inventory", issued.Secret, body, new(any)) }()
-	<-begun
-	send("DELETE", "/v1/tokens/leaver", "first", nil, new(any))
-	_, err := io.WriteString(upload, "id,quantity,min,max\nc,load,0,1\n")
-	upload.CloseWithError(err)
-	if got := <-status; got != http.StatusUnauthorized || h.Registry.State().InventoryVersion != 1 {
-		t.Errorf("got status %d, and version %d", got, h.Registry.State().InventoryVersion)
+	upload := func(token string, revoke func()) {
+		t.Helper()
+		body, rest := io.Pipe()
+		status := make(chan int)
+		go func() { status <- send("PUT", "/v1/inventory", token, body, new(any)) }()
+		<-begun
+		revoke()
+		_, err := io.WriteString(rest, oneSensor)
+		rest.CloseWithError(err)
+		if got := <-status; got != http.StatusUnauthorized || h.Registry.State().InventoryVersion != 1 {
+			t.Errorf("got status %d, and version %d", got, h.Registry.State().InventoryVersion)
+		}
 	}
+	upload(issued.Secret, func() { send("DELETE", "/v1/tokens/leaver", "first", nil, new(any)) })
+	upload("first", func() { firstRevoked.Store(true) })
+}
+
+func TestChangeThatWaitsBehindTheRevocationOfItsTokenIsNotMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, _ := newHandler(t, nil)
+		setTokens := func(tokens ...registry.Token) {
+			change := registry.Change{Base: h.Registry.State().Revision, SetTokens: true, Tokens: tokens}
+			h.Registry.Apply(testtool.MustGet(change.Encode()))
+		}
+		_, hash := registry.NewSecret()
+		setTokens(registry.Token{Name: "leaver", Role: registry.Admin, Hash: hash})
+
+		h.changing <- struct{}{}
+		outcome := make(chan *Outcome)
+		go func() {
+			outcome <- h.Perform(t.Context(), &Call{Operation: applyInventoryRoute, Token: hash, Body: []byte(oneSensor)})
+		}()
+		synctest.Wait()
+		setTokens()
+		<-h.changing
+		if got := <-outcome; got.Status != http.StatusUnauthorized || h.Registry.State().InventoryVersion != 1 {
+			t.Errorf("got status %d, and version %d", got.Status, h.Registry.State().InventoryVersion)
+		}
+	})
 }
 
 // announcingBody tells when a handler, having accepted the token, starts to read.
 type announcingBody struct {
 	io.ReadCloser
-	begun chan struct{}
+	announce func()
 }
 
 func (b announcingBody) Read(p []byte) (int, error) {
-	select {
-	case b.begun <- struct{}{}:
-	default:
-	}
+	b.announce()
 	return b.ReadCloser.Read(p)
 }

@@ -30,7 +30,7 @@ type Changed struct {
 
 // change makes one step in the registry. prepare sees the latest state, and returns nil if there is nothing to do.
 func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (Changed, error) {
-	state, size, err := h.commit(ctx, prepare)
+	state, size, err := h.commit(ctx, call, prepare)
 	if err != nil {
 		return Changed{}, err
 	}
@@ -57,7 +57,7 @@ func (h *Handler) awaitEveryDisk(ctx context.Context, patience time.Duration) er
 }
 
 // commit returns the state after the change, and the size of the change in bytes.
-func (h *Handler) commit(ctx context.Context, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
+func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
 	select {
 	case h.changing <- struct{}{}:
 		defer func() { <-h.changing }()
@@ -65,6 +65,9 @@ func (h *Handler) commit(ctx context.Context, prepare func(*registry.State) (*re
 		return nil, 0, unavailable("other changes took too long, so this one was not made")
 	}
 	before := h.Registry.State()
+	if call.revokedIn(before) {
+		return nil, 0, errBadToken
+	}
 	change, err := prepare(before)
 	if err != nil || change == nil {
 		return before, 0, err

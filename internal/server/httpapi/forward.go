@@ -29,8 +29,12 @@ type Call struct {
 	Name, Parameters, Caller string
 	Body                     []byte
 	// Token is zero unless the caller's token is in the registry. The leader checks it again, since the first server
-	// may be behind, and a body may take long to arrive.
+	// may be behind, and a change may wait for its turn.
 	Token registry.Hash
+}
+
+func (c *Call) revokedIn(state *registry.State) bool {
+	return c.Token != (registry.Hash{}) && !state.Holds(c.Token)
 }
 
 // operation returns what goes into the response as JSON.
@@ -53,7 +57,7 @@ func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operati
 		if h.Engine.Leader() != h.Self {
 			return nil, errNoLeader
 		}
-		if call.Token != (registry.Hash{}) && !h.Registry.State().Holds(call.Token) {
+		if call.revokedIn(h.Registry.State()) {
 			return nil, errBadToken
 		}
 		return perform(ctx, call)
@@ -61,6 +65,10 @@ func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operati
 	h.route(pattern, registry.Admin, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 		body, err := readBody(w, r, bodyLimit)
 		if err != nil {
+			return err
+		}
+		// A body may take minutes, and the leader cannot check the first administrator's token.
+		if _, err := h.authorize(r, registry.Admin); err != nil {
 			return err
 		}
 		h.atLeader(r.Context(), &Call{pattern, r.PathValue("name"), r.URL.RawQuery, who.Name, body, who.Hash}).write(w)
