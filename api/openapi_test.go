@@ -13,6 +13,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/uptest"
 )
 
@@ -69,9 +70,7 @@ func describe(t *testing.T, url string) *described {
 	t.Helper()
 	_, data := send(t, newRequest(t, url, "GET /openapi.json", ""))
 	document, err := openapi3.NewLoader().LoadFromData([]byte(data))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	document.Servers = nil
 	d := &described{url: url, untried: map[string]bool{}}
 	if d.router, err = legacy.NewRouter(document); err != nil { // This validates the document.
@@ -128,9 +127,7 @@ func newRequest(t *testing.T, url, line, body string) *http.Request {
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, method, url+path, strings.NewReader(body))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	request.Header.Set("Content-Type", "text/csv")
 	if strings.HasPrefix(body, "{") {
 		request.Header.Set("Content-Type", "application/json")
@@ -144,18 +141,14 @@ func newRequest(t *testing.T, url, line, body string) *http.Request {
 func send(t *testing.T, request *http.Request) (*openapi3filter.ResponseValidationInput, string) {
 	t.Helper()
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	defer response.Body.Close()
 	var body io.Reader = response.Body
 	if response.Header.Get("Content-Type") == "text/event-stream" {
 		body = io.LimitReader(body, 500)
 	}
 	data, err := io.ReadAll(body)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	output := &openapi3filter.ResponseValidationInput{Status: response.StatusCode, Header: response.Header}
 	return output.SetBodyBytes(data), string(data)
 }

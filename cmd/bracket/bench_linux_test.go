@@ -17,14 +17,10 @@ import (
 func tinyWorkload(t *testing.T, length time.Duration, faults ...workload.Fault) (dir string) {
 	t.Helper()
 	w, err := workload.Builtin(1, workload.Options{Scale: tinyScale, QPS: 100, Duration: length})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	w.Faults = func() ([]workload.Fault, error) { return faults, nil }
 	dir = t.TempDir()
-	if err := w.Write(dir); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, w.Write(dir))
 	return dir
 }
 

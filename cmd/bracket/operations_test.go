@@ -20,14 +20,10 @@ func TestAnOperatorsDay(t *testing.T) {
 		"second.csv": "a,south,load,0,20\nc,north,load,0,10\n",
 		"broken.csv": "a,north,load,0,10\na,north,load,0,10\n",
 	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte("id,station,quantity,min,max\n"+rows), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, os.WriteFile(filepath.Join(dir, name), []byte("id,station,quantity,min,max\n"+rows), 0o600))
 	}
 	server := program(t, "server", "--data", dir, "--http", address(0), "--field", address(20), "--peers", "1="+address(40))
-	if err := server.Start(); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, server.Start())
 	operate := func(line string) (string, int) {
 		command := program(t, append(strings.Fields(line), "--server", address(0))...)
 		command.Dir = dir

@@ -28,12 +28,8 @@ func startUp(t *testing.T, port int, args ...string) (cmd *exec.Cmd, data string
 	cmd = program(t, append([]string{"up", "--port", fmt.Sprint(port), "--scale", fmt.Sprint(tinyScale)}, args...)...)
 	cmd.Stderr = t.Output()
 	output, err := cmd.StdoutPipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
+	testtool.Must(t, cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Wait()
 		testtool.Eventually(t, "every process has ended", func() bool { return testtool.AllFree(port) })
@@ -50,33 +46,25 @@ func startUp(t *testing.T, port int, args ...string) (cmd *exec.Cmd, data string
 func post(t *testing.T, url, host, origin string) int {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	request.Host = host
 	if origin != "" {
 		request.Header.Set("Origin", origin)
 	}
 	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	response.Body.Close()
 	return response.StatusCode
 }
 
 func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 	w, err := workload.Builtin(1, workload.Options{Scale: tinyScale})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	port := testtool.Ports(t)
 	up, data := startUp(t, port)
 	address := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
 	c, err := client.New(client.Config{Servers: []string{address(0), address(1), address(2)}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	defer c.Close()
 	sensor := w.Inventory.Sensors[0]
 	replies := func(status api.Status, reason api.Reason) func() bool {
@@ -112,9 +100,7 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 		return err == nil
 	})
 
-	if err := up.Process.Signal(syscall.SIGTERM); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, up.Process.Signal(syscall.SIGTERM))
 	if err := up.Wait(); err != nil {
 		t.Error(err)
 	}
@@ -140,18 +126,14 @@ func TestKilledUpLeavesNoProcessEvenIfOneIsPaused(t *testing.T) {
 		return false
 	}
 	testtool.Eventually(t, "a server is paused", paused)
-	if err := up.Process.Kill(); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, up.Process.Kill())
 	testtool.Eventually(t, "every port is free", func() bool { return testtool.AllFree(port) })
 }
 
 func TestUpNamesATakenPort(t *testing.T) {
 	port := testtool.Ports(t)
 	taken, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+41))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	defer taken.Close()
 	output, err := program(t, "up", "--scale", fmt.Sprint(tinyScale), "--port", fmt.Sprint(port)).CombinedOutput()
 	if err == nil || !strings.Contains(string(output), taken.Addr().String()) || !strings.Contains(string(output), "--port") {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestOlderListOrDamagedKeyLetsNobodyBackIn(t *testing.T) {
@@ -18,14 +20,10 @@ func TestOlderListOrDamagedKeyLetsNobodyBackIn(t *testing.T) {
 		oldList, listErr := os.ReadFile(filepath.Join(dir, revokedFile))
 		key, keyErr := os.ReadFile(filepath.Join(dir, identityFile))
 		token, tokenErr := os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile))
-		if err := errors.Join(listErr, keyErr, tokenErr); err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, errors.Join(listErr, keyErr, tokenErr))
 		staysOut := func(err error) {
 			t.Helper()
-			if err != nil {
-				t.Fatal(err)
-			}
+			testtool.Must(t, err)
 			time.Sleep(2 * reloadEvery)
 			_, err = connect(t, server.Listening(Stations), north)
 			wantError(t, err, "north is revoked")

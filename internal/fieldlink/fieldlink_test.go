@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -37,9 +38,7 @@ func (r recorder) expect(t *testing.T, want string) {
 func serve(t *testing.T, addr string) (hub *Hub, events recorder, bound string, stop func()) {
 	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	events = make(recorder, 100)
 	hub = NewHub(events, nil)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -82,9 +81,7 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 	events.expect(t, "up 1")
 	for i, bad := range []string{"\x00\x00\x00\x03abc", "\xff\xff\xff\xff", "\x00\x00\x00\x05\x93\x01\xc2\x90!"} {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 		if _, err := io.WriteString(conn, magic+"\x01"+bad); err != nil {
 			t.Fatal(err)
 		}

@@ -3,14 +3,14 @@ package inventory
 import (
 	"strings"
 	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestStampSurvivesASpreadsheet(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max,feeder\na,load,0,10,17\n")
 	var out strings.Builder
-	if err := v.Export(&out); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, v.Export(&out))
 	export := out.String()
 	for form, text := range map[string]string{
 		"as written":         export,
@@ -35,9 +35,7 @@ func TestStampSurvivesASpreadsheet(t *testing.T) {
 
 func TestStampStoredAsALabelIsNotExportedAgain(t *testing.T) {
 	v, err := New(mustRead(t, clean).Sensors[:1], map[string][]string{stampPrefix + "0123456789abcdef": {""}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	if got := exported(t, v); strings.Contains(got, stampPrefix) {
 		t.Errorf("got %s", got)
 	}

@@ -5,18 +5,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func checkRoundTrips(t *testing.T, v *Inventory) {
 	t.Helper()
 	data, err := v.MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	restored, err := Unmarshal(data)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	for form, back := range map[string]*Inventory{"binary": restored, "CSV": mustRead(t, exported(t, v))} {
 		if !slices.Equal(v.Sensors, back.Sensors) || !slices.Equal(v.LabelNames(), back.LabelNames()) || !Diff(v, back).Empty() {
 			t.Errorf("the %s form changed\n%s to\n%s", form, exported(t, v), exported(t, back))
@@ -26,9 +24,7 @@ func checkRoundTrips(t *testing.T, v *Inventory) {
 
 func TestEmptyInventoryRoundTrips(t *testing.T) {
 	v, err := New(nil, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	checkRoundTrips(t, v)
 }
 
@@ -38,9 +34,7 @@ func TestExportKeepsTextAsText(t *testing.T) {
 		"123456789012": "'123456789012", "17": "17", "'tis": "'tis", "a,\"b\"\nc": "\"a,\"\"b\"\"\nc\"", "a;=b": "a;=b",
 	} {
 		v, err := New(mustRead(t, clean).Sensors[:1], map[string][]string{"note": {text}})
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 		if v, err = v.WithOutOfService("l2", text); err != nil {
 			t.Fatal(err)
 		}
@@ -53,9 +47,7 @@ func TestExportKeepsTextAsText(t *testing.T) {
 
 func TestUnmarshalRefusesNewerAndDamagedData(t *testing.T) {
 	data, err := mustRead(t, clean).MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	for end := range data {
 		if _, err := Unmarshal(data[:end]); err == nil {
 			t.Fatalf("accepted the first %d of %d bytes", end, len(data))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 const clean = `id,station,quantity,unit,min,max,period_ms,max_rate,cost,latency_ms,feeder,region
@@ -23,18 +24,14 @@ l2,dock,load,kW,0,2.25,200,,1.5,12,18,south
 func mustRead(t testing.TB, text string) *Inventory {
 	t.Helper()
 	v, err := Read(strings.NewReader(text))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	return v
 }
 
 func exported(t testing.TB, v *Inventory) string {
 	t.Helper()
 	var out bytes.Buffer
-	if err := v.Write(&out); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, v.Write(&out))
 	return out.String()
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 const module, root = "halden.example/bracket/", "../../"
@@ -51,9 +53,7 @@ func imports(t *testing.T) map[string][]string {
 			}
 			return err
 		})
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 	}
 	if len(all["internal/lab/check"]) == 0 || len(all["internal/query"]) == 0 {
 		t.Fatal("the module's packages were not found")

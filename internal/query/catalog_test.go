@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 const site = `id,station,quantity,unit,min,max,feeder,region,out_of_service
@@ -27,9 +28,7 @@ f,pier,air flow,m3/s,0,9,"say ""x""",south,
 func siteCatalog(t testing.TB) *Catalog {
 	t.Helper()
 	v, err := inventory.Read(strings.NewReader(site))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	return NewCatalog(v)
 }
 
@@ -44,9 +43,7 @@ func gridCatalog(t testing.TB, size int, limits func(i int) interval.Interval) *
 		feeders[i] = fmt.Sprint(i / 300)
 	}
 	v, err := inventory.New(sensors, map[string][]string{"feeder": feeders})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	return NewCatalog(v)
 }
 
@@ -130,9 +127,7 @@ func TestSkippingOutOfService(t *testing.T) {
 	c := siteCatalog(t)
 	whole := mustResolve(t, c, `sum(load) by (feeder)`)
 	q, err := c.Resolve(`sum(load) by (feeder)`, true)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	if members(c, q) != "d|a|c" || q.Key == whole.Key || q.Sets[2].Key == whole.Sets[2].Key {
 		t.Errorf("got %s with key %s", members(c, q), q.Key)
 	}

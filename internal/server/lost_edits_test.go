@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/client"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
@@ -30,7 +31,7 @@ func (s *site) export() (csv string) {
 
 func (o operator) applies(csv string) {
 	o.t.Helper()
-	must(o.t, o.callServer(o.client, 1, "PUT /v1/inventory", csv, nil))
+	testtool.Must(o.t, o.callServer(o.client, 1, "PUT /v1/inventory", csv, nil))
 }
 
 func (o operator) isRefused(csv, because string) {
@@ -131,7 +132,7 @@ func TestOwnFileUndoesNoEditOfOthers(t *testing.T) {
 	// An export is apart from the own file even under the same token.
 	alice.applies(withMax(s.export(), "c", 20))
 	alice.isRefused(sensorsCSV, "--if-version 7")
-	must(t, s.callServer(alice.client, 1, "PUT /v1/inventory?if_version=7", sensorsCSV, nil))
+	testtool.Must(t, s.callServer(alice.client, 1, "PUT /v1/inventory?if_version=7", sensorsCSV, nil))
 	if got := s.export(); strings.Count(got, ",0,10,") != 3 {
 		t.Errorf("got\n%s", got)
 	}

@@ -50,21 +50,21 @@ func TestPrometheusScrapesWhatTheRulesNeed(t *testing.T) {
 	var issued httpapi.IssuedToken
 	s.do(1, "POST /v1/tokens", `{"name":"prometheus"}`, &issued)
 	rules, err := filepath.Abs(alertRules)
-	must(t, err)
+	testtool.Must(t, err)
 	config, address := filepath.Join(s.dir, "prometheus.yml"), freeAddresses(t, 1)[0]
 	authority := filepath.Join(s.authority.Folder(creds.AdminFolder), creds.AuthorityFile)
-	must(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, rules, authority, issued.Secret, s.configs[1].HTTP), 0o600))
+	testtool.Must(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, rules, authority, issued.Secret, s.configs[1].HTTP), 0o600))
 	prometheus := exec.CommandContext(t.Context(), program,
 		"--config.file", config, "--storage.tsdb.path", filepath.Join(s.dir, "tsdb"), "--web.listen-address", address)
-	must(t, prometheus.Start())
+	testtool.Must(t, prometheus.Start())
 	t.Cleanup(func() { _ = prometheus.Wait() }) // It is killed when the test ends.
 
 	text, err := os.ReadFile(rules)
-	must(t, err)
+	testtool.Must(t, err)
 	// No field is running, so that alert must be on its way.
 	wanted := append(regexp.MustCompile(`bracket_\w+`).FindAllString(string(text), -1), `ALERTS{alertname="BracketStationsMissing"}`)
 	for _, series := range wanted {
-		eventually(t, "Prometheus has "+series, func() bool { return hasSeries(address, series) })
+		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(address, series) })
 	}
 }
 

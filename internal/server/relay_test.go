@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -36,9 +37,7 @@ func throughTheWire[M any](tb testing.TB, m *M) *M {
 	if err == nil {
 		err = msgpack.UnmarshalAsArray(data, got)
 	}
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testtool.Must(tb, err)
 	return got
 }
 
@@ -68,7 +67,7 @@ func TestHandoverSurvivesEncoding(t *testing.T) {
 
 func TestStrainedLeaderRefusesLowPriorityFirst(t *testing.T) {
 	sensors, err := inventory.Read(strings.NewReader(sensorsCSV))
-	must(t, err)
+	testtool.Must(t, err)
 	r := &relay{engine: newEngine(t.Context(), 1), courier: &courier[node.Message]{queue: make(chan outgoing[node.Message], 1)}}
 	r.engine.catalog.Store(query.NewCatalog(sensors))
 	r.engine.beat.Store(int64(clock.Now().Add(-20 * time.Second)))

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/wire"
 )
@@ -49,7 +50,7 @@ func TestTokensOpenAndCloseTheDoor(t *testing.T) {
 				}
 			}
 		}
-		must(t, s.callServer(reader, n, "GET /metrics", "", nil))
+		testtool.Must(t, s.callServer(reader, n, "GET /metrics", "", nil))
 		for _, line := range []string{"PUT /v1/inventory", "POST /v1/tokens", "GET /v1/backup", "DELETE /v1/servers/1", "GET /debug/pprof/"} {
 			if err := s.callServer(reader, n, line, "", nil); codeOf(err) != "forbidden" {
 				t.Errorf("%s as a reader: %v", line, err)
@@ -91,7 +92,7 @@ func greeting(t *testing.T, links *fieldlink.Links, after uint64) uint64 {
 
 func TestStationSpeaksOnlyForItself(t *testing.T) {
 	s := newSite(t, 1, true)
-	must(t, s.authority.Issue(creds.Party{Name: "north-only", Stations: []string{"north"}}))
+	testtool.Must(t, s.authority.Issue(creds.Party{Name: "north-only", Stations: []string{"north"}}))
 	links := s.dialField("north-only")
 	session := greeting(t, links, 0)
 	links.Send(0, &wire.Up{Session: session, Frames: []wire.Frame{{Station: "south", Seq: 1, Snapshot: true}}})
@@ -102,8 +103,8 @@ func TestRevokedStationLosesItsLiveLink(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, true)
 	s.startField()
-	must(t, s.authority.Revoke("field"))
+	testtool.Must(t, s.authority.Revoke("field"))
 	hasty := totalLoad
 	hasty.DeadlineMs = 500
-	eventually(t, "the field is shut out", func() bool { return s.ask(1, hasty).High >= 30 })
+	testtool.Eventually(t, "the field is shut out", func() bool { return s.ask(1, hasty).High >= 30 })
 }

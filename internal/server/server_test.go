@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
@@ -150,7 +151,7 @@ func TestBackupRestoresToAnotherCluster(t *testing.T) {
 	fresh.stops[1]()
 	fresh.start(1)
 	fresh.awaitReady(1)
-	must(t, fresh.callServer(fresh.connect(issued.Secret), 1, "GET /v1/inventory", "", &after))
+	testtool.Must(t, fresh.callServer(fresh.connect(issued.Secret), 1, "GET /v1/inventory", "", &after))
 	if after != before {
 		t.Errorf("restored\n%s\nfrom\n%s", after, before)
 	}
@@ -197,7 +198,7 @@ func TestRefusalsOfAllServersSurviveARestart(t *testing.T) {
 func TestBrokenFirstInventoryStopsTheServer(t *testing.T) {
 	dir, free := t.TempDir(), freeAddresses(t, 3)
 	seed := filepath.Join(dir, "sensors.csv")
-	must(t, os.WriteFile(seed, []byte("id,quantity,min,max\na,load,5,1\n"), 0o600))
+	testtool.Must(t, os.WriteFile(seed, []byte("id,quantity,min,max\na,load,5,1\n"), 0o600))
 	err := Run(t.Context(), Config{ID: 1, HTTP: free[0], Field: free[1], Peers: map[int]string{1: free[2]}, Data: dir, Inventory: seed})
 	if err == nil || !strings.Contains(err.Error(), "sensors.csv") || !strings.Contains(err.Error(), "line 2") {
 		t.Errorf("got %v", err)

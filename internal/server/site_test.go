@@ -51,31 +51,15 @@ func freeAddresses(t *testing.T, n int) (addresses []string) {
 	return addresses
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for giveUp := time.Now().Add(30 * time.Second); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
 func newSite(t *testing.T, servers int, secured bool) *site {
 	t.Helper()
 	s := &site{t: t, dir: t.TempDir(), configs: map[int]Config{}, stops: map[int]func(){}}
 	seed := filepath.Join(s.dir, "sensors.csv")
-	must(t, os.WriteFile(seed, []byte(sensorsCSV), 0o600))
+	testtool.Must(t, os.WriteFile(seed, []byte(sensorsCSV), 0o600))
 	if secured {
 		var err error
 		s.authority, err = creds.Create(filepath.Join(s.dir, "credentials"), creds.Party{Name: "field", Stations: []string{"north", "south"}})
-		must(t, err)
+		testtool.Must(t, err)
 	}
 	free, peers := freeAddresses(t, 3*servers), map[int]string{}
 	for n := 1; n <= servers; n++ {
@@ -83,7 +67,7 @@ func newSite(t *testing.T, servers int, secured bool) *site {
 		c := Config{ID: n, HTTP: free[3*n-3], Field: free[3*n-2], Peers: peers, Data: filepath.Join(s.dir, name), Inventory: seed}
 		peers[n] = free[3*n-1]
 		if secured {
-			must(t, s.authority.Issue(creds.Party{Name: name, Server: true, Hosts: []string{"127.0.0.1"}}))
+			testtool.Must(t, s.authority.Issue(creds.Party{Name: name, Server: true, Hosts: []string{"127.0.0.1"}}))
 			c.Credentials = s.authority.Folder(name)
 		}
 		s.configs[n] = c
@@ -95,7 +79,7 @@ func newSite(t *testing.T, servers int, secured bool) *site {
 	if secured {
 		var err error
 		token, err = os.ReadFile(filepath.Join(s.authority.Folder(creds.AdminFolder), creds.TokenFile))
-		must(t, err)
+		testtool.Must(t, err)
 	}
 	s.admin = s.connect(strings.TrimSpace(string(token)))
 	for n := range s.configs {
@@ -119,7 +103,7 @@ func (s *site) start(n int) {
 
 func (s *site) awaitReady(n int) {
 	s.t.Helper()
-	eventually(s.t, fmt.Sprint("server ", n, " is ready"), func() bool { return s.callServer(s.admin, n, "GET /readyz", "", nil) == nil })
+	testtool.Eventually(s.t, fmt.Sprint("server ", n, " is ready"), func() bool { return s.callServer(s.admin, n, "GET /readyz", "", nil) == nil })
 }
 
 func (s *site) connect(token string) *client.Client {
@@ -132,7 +116,7 @@ func (s *site) connect(token string) *client.Client {
 		config.CAFile = filepath.Join(s.authority.Folder(creds.AdminFolder), creds.AuthorityFile)
 	}
 	c, err := client.New(config)
-	must(s.t, err)
+	testtool.Must(s.t, err)
 	s.t.Cleanup(c.Close)
 	return c
 }
@@ -171,7 +155,7 @@ func (s *site) dialField(party string) *fieldlink.Links {
 	var secure func() *tls.Config
 	if s.authority != nil {
 		identity, err := creds.Open(s.t.Context(), s.authority.Folder(party))
-		must(s.t, err)
+		testtool.Must(s.t, err)
 		secure = identity.Dialing
 	}
 	var addresses []string
@@ -185,10 +169,10 @@ func (s *site) dialField(party string) *fieldlink.Links {
 func (s *site) startField() {
 	s.t.Helper()
 	sensors, err := inventory.Read(strings.NewReader(sensorsCSV))
-	must(s.t, err)
+	testtool.Must(s.t, err)
 	truth := []workload.Series{{Values: []float64{1}}, {Values: []float64{2}}, {Values: []float64{3}}}
 	process, err := live.New(sim.Config{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}, s.dialField("field"), time.Now(), "")
-	must(s.t, err)
+	testtool.Must(s.t, err)
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := process.Run(s.t.Context()); err != nil {
@@ -196,7 +180,7 @@ func (s *site) startField() {
 		}
 	})
 	s.t.Cleanup(running.Wait)
-	eventually(s.t, "the field answers", func() bool { return s.ask(1, totalLoad).Status == api.Answer })
+	testtool.Eventually(s.t, "the field answers", func() bool { return s.ask(1, totalLoad).Status == api.Answer })
 }
 
 var totalLoad = api.Request{Query: "sum(load)", Accuracy: api.Within(0.5), DeadlineMs: 2000}
@@ -204,7 +188,7 @@ var totalLoad = api.Request{Query: "sum(load)", Accuracy: api.Within(0.5), Deadl
 func (s *site) ask(n int, request api.Request) *api.Reply {
 	s.t.Helper()
 	body, err := json.Marshal(request)
-	must(s.t, err)
+	testtool.Must(s.t, err)
 	reply := new(api.Reply)
 	s.do(n, "POST /v1/query", string(body), reply)
 	return reply

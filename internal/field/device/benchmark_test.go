@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 // BenchmarkRead reads 100 sensors of one device over loopback. Most of the time is the Python server's.
@@ -22,9 +23,7 @@ func BenchmarkRead(b *testing.B) {
 			d := group(b, Options{Wait: patience}, sources...)[0]
 			d.Read(b.Context())
 			for b.Loop() {
-				if err := d.Read(b.Context())[99].Err; err != nil {
-					b.Fatal(err)
-				}
+				testtool.Must(b, d.Read(b.Context())[99].Err)
 			}
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -132,9 +133,7 @@ type slowLink struct {
 func newSlowLink(t *testing.T, server string) *slowLink {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	l := &slowLink{address: listener.Addr().String()}
 	go func() {

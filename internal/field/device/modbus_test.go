@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestModbusTypesInAllFourOrders(t *testing.T) {
@@ -57,9 +58,7 @@ func TestModbusRequestsAreFewAndLegal(t *testing.T) {
 			address++
 		}
 		parsed, err := source.Parse(fmt.Sprintf("modbus://meter/holding/%d?type=float32", 2*address))
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 		registers = append(registers, parsed.(source.Register))
 	}
 	got := ""

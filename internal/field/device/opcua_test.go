@@ -10,6 +10,7 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestOPCUAPlain(t *testing.T) {
@@ -71,9 +72,7 @@ func TestOPCUANamespaceThatChangesItsMeaningIsNotRead(t *testing.T) {
 	for _, station := range []*Device{d, start()} {
 		expect(t, station.Read(t.Context()), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
 	}
-	if err := os.RemoveAll(dir); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, os.RemoveAll(dir))
 	expect(t, d.Read(t.Context()), 12.5, "not found", 12.5)
 	dir = os.DevNull
 	expect(t, start().Read(t.Context()), "cannot remember", "not found", 12.5)
@@ -95,9 +94,7 @@ func TestOPCUAEncrypted(t *testing.T) {
 
 	expect(t, read(pinned+"&user=reader"), "reader.password")
 	for password, want := range map[string]any{"sesame\n": 12.5, "wrong": "BadUserAccessDenied"} {
-		if err := os.WriteFile(filepath.Join(dir, "reader.password"), []byte(password), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, os.WriteFile(filepath.Join(dir, "reader.password"), []byte(password), 0o600))
 		expect(t, read(pinned+"&user=reader"), want)
 	}
 }

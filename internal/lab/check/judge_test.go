@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -24,9 +25,7 @@ c,s3,load,kW,0,100,1000,1,100,west
 func smallRun(t *testing.T, records ...Record) Run {
 	t.Helper()
 	v, err := inventory.Read(strings.NewReader(threeSensors))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	truth := []workload.Series{{}, {Phase: 500 * ms}, {Values: []float64{30}}}
 	for k := range 50 {
 		truth[0].Values = append(truth[0].Values, float64(10+k))

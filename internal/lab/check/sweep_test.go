@@ -8,19 +8,16 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 )
 
 func builtinRun(tb testing.TB, o workload.Options) (Run, *workload.Workload) {
 	tb.Helper()
 	w, err := workload.Builtin(1, o)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testtool.Must(tb, err)
 	truth, err := w.Truth(nil)
-	if err != nil {
-		tb.Fatal(err)
-	}
+	testtool.Must(tb, err)
 	return Run{Inventory: w.Inventory, Truth: truth}, w
 }
 
@@ -60,9 +57,7 @@ func TestSweepAgreesWithNaiveSearch(t *testing.T) {
 			text = fmt.Sprintf("count(temperature %s %d)", []string{">", ">=", "<", "<="}[random.IntN(4)], 60+random.IntN(40))
 		}
 		q, err := parse(text)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 		sentMs, tookMs := random.IntN(25_000), random.IntN(40)
 		claim, n := naive(&run, q, time.Duration(sentMs+random.IntN(200)-80)*ms)
 		r := asked(sentMs, text, 1, claim-1e-4, claim+1e-4, taking(tookMs), sensors(n))
@@ -86,9 +81,7 @@ func TestSweepAgreesWithNaiveSearch(t *testing.T) {
 func BenchmarkJudge(b *testing.B) {
 	run, w := builtinRun(b, workload.Options{Scale: 10, QPS: 30_000})
 	queries, err := w.Queries()
-	if err != nil {
-		b.Fatal(err)
-	}
+	testtool.Must(b, err)
 	size := Sizer(run.Inventory)
 	replies := map[string]*api.Reply{}
 	for i, q := range queries {

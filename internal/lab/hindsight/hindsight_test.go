@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -36,9 +37,7 @@ func (c *tiny) workload(t *testing.T) *workload.Workload {
 		series = append(series, workload.Series{Values: append(make([]float64, workload.WarmUp/time.Second), values[:]...)})
 	}
 	v, err := inventory.New(sensors, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	var queries []workload.Query
 	for second := range seconds {
 		request := api.Request{Query: c.text, Accuracy: api.Within(c.accuracy), DeadlineMs: 1000}
@@ -130,9 +129,7 @@ func TestBoundIsBelowAndNearExhaustiveSearch(t *testing.T) {
 				}
 			}
 			bounds, err := Solve(t.Context(), c.workload(t), 200)
-			if err != nil {
-				t.Fatal(err)
-			}
+			testtool.Must(t, err)
 			best := c.exhaustive()
 			if bounds[0].AtLeast > best+1e-3 {
 				t.Fatalf("%+v: the bound %v is above the least cost %v", c, bounds[0].AtLeast, best)

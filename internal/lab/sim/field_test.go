@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/wire"
 )
@@ -69,9 +70,7 @@ func TestFieldPlaysDelaysAndFaults(t *testing.T) {
 		ID: "a", Station: "s", Quantity: "q", Limits: interval.Interval{Hi: 1000},
 		Period: period, MaxRate: math.Inf(1), Cost: 3, Latency: 40 * time.Millisecond,
 	}}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	series := workload.Series{Phase: phase}
 	for k := range 1000 {
 		series.Values = append(series.Values, float64(k))
@@ -121,9 +120,7 @@ func TestFieldPlaysDelaysAndFaults(t *testing.T) {
 
 func BenchmarkFieldSecondOf100000Signals(b *testing.B) {
 	w, err := workload.Builtin(1, workload.Options{})
-	if err != nil {
-		b.Fatal(err)
-	}
+	testtool.Must(b, err)
 	truth, _ := w.Truth(nil)
 	leader := &streamer{inventory: w.Inventory}
 	f := NewField(0, Config{Inventory: w.Inventory, Truth: truth, Servers: 1, Uplink: leader})

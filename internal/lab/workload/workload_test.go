@@ -51,9 +51,7 @@ func TestGeneratedValuesKeepMovingWithinLimitsAndRates(t *testing.T) {
 func TestWrittenWorkloadReadsBack(t *testing.T) {
 	options := Options{Scale: 0.03, Duration: 200 * time.Second, QPS: 100}
 	dir := t.TempDir()
-	if err := testtool.MustGet(Generate("soak", 3, options)).Write(dir); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, testtool.MustGet(Generate("soak", 3, options)).Write(dir))
 	made, read := testtool.MustGet(Generate("soak", 3, options)), testtool.MustGet(Open(dir))
 	if !reflect.DeepEqual(testtool.MustGet(made.Queries()), testtool.MustGet(read.Queries())) {
 		t.Error("the queries differ")
@@ -93,9 +91,7 @@ func TestBrokenFilesNameTheCause(t *testing.T) {
 		files := map[string]string{SensorsFile: "id,station,quantity,min,max\na,s,q,0,9\nb,s,q,0,9\n", valuesFile: "a,0,1\nb,0,2", queriesFile: ""}
 		files[c.file] = c.content
 		for name, content := range files {
-			if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
-				t.Fatal(err)
-			}
+			testtool.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
 		}
 		// Writing loads every part.
 		if err := testtool.MustGet(Open(dir)).Write(t.TempDir()); err == nil || !strings.Contains(err.Error(), c.want) {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestOnlyALargeReplyIsCompressedAndOnlyForAClientThatAcceptsIt(t *testing.T) {
@@ -18,9 +20,7 @@ func TestOnlyALargeReplyIsCompressedAndOnlyForAClientThatAcceptsIt(t *testing.T)
 		defer server.Close()
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, nil)
 		response, err := (&http.Transport{DisableCompression: !c.accepts}).RoundTrip(request)
-		if err != nil {
-			t.Fatal(err)
-		}
+		testtool.Must(t, err)
 		got, err := io.ReadAll(response.Body)
 		if _ = response.Body.Close(); err != nil || !bytes.Equal(got, body) || response.Uncompressed != c.want {
 			t.Errorf("%+v: got %d bytes, compressed %v, error %v", c, len(got), response.Uncompressed, err)

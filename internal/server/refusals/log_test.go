@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func blockedBy(stations ...string) *api.Reply {
@@ -42,9 +43,7 @@ func TestLogSurvivesRestartAndRanksRepairs(t *testing.T) {
 	l = Open(dir)
 	l.Record(now, "shed", &api.Reply{Status: api.Refusal, Reason: api.NoQuorum}, 1)
 	got, err := l.Since(now.Add(-12 * time.Hour))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	if got.Refusals != 5 ||
 		!slices.Equal(got.Stations, []Count{{"east", 1, 1}, {"north", 3, 0}, {"south", 3, 0}}) ||
 		!slices.Equal(got.Causes, []Count{{"unreachable", 4, 0}, {"no_quorum", 1, 0}}) ||

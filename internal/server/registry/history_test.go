@@ -7,14 +7,13 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func openThirdRelease(t *testing.T) *Registry {
 	t.Helper()
 	data, err := os.ReadFile("testdata/third-release.snapshot")
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	r := open(t, func(err error) { t.Fatal(err) })
 	r.Restore(data)
 	return r
@@ -23,9 +22,7 @@ func openThirdRelease(t *testing.T) *Registry {
 func TestSnapshotWithoutHistoryOpensWhole(t *testing.T) {
 	s := openThirdRelease(t).State()
 	var csv strings.Builder
-	if err := s.Inventory.Export(&csv); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, s.Inventory.Export(&csv))
 	// This also pins the digest, which exports and logs keep.
 	if want := ",feeder,exported_from_d54213dfbdde1f8b\na,default,load,,0,10,1000,,1,50,,flooded,17,\n"; !strings.HasSuffix(csv.String(), want) {
 		t.Errorf("got\n%s", &csv)

@@ -5,35 +5,28 @@ import (
 	"testing"
 
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 )
 
 func open(t *testing.T, fail func(error)) *Registry {
 	t.Helper()
 	r, err := New(func(*inventory.Inventory) {}, fail)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	return r
 }
 
 func apply(t *testing.T, r *Registry, c *Change) {
 	t.Helper()
 	data, err := c.Encode()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	r.Apply(data)
 }
 
 func TestSnapshotKeepsEverything(t *testing.T) {
 	sensors, err := inventory.Read(strings.NewReader("id,quantity,min,max\na,load,0,10\n"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	binary, err := sensors.MarshalBinary()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	secret, hash := NewSecret()
 	fail := func(err error) { t.Fatal(err) }
 	r := open(t, fail)

@@ -21,9 +21,7 @@ c,south-1,load,0,1
 func writeYardInventory(t *testing.T) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "sensors.csv")
-	if err := os.WriteFile(path, []byte(yardInventory), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, os.WriteFile(path, []byte(yardInventory), 0o600))
 	return path
 }
 

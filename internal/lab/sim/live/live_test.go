@@ -17,6 +17,7 @@ import (
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/record"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/wire"
 )
@@ -41,33 +42,22 @@ func (l *leader) FromField(link uint64, up *wire.Up) {
 	}
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	listener, l := must(net.Listen("tcp", "127.0.0.1:0")), &leader{}
+	listener, l := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0")), &leader{}
 	l.hub = fieldlink.NewHub(l, nil)
 	go l.hub.Serve(ctx, listener)
 
-	v := must(inventory.New([]inventory.Sensor{{
+	v := testtool.MustGet(inventory.New([]inventory.Sensor{{
 		ID: "a", Station: "s", Quantity: "q", Limits: interval.Interval{Hi: 9}, Period: period, MaxRate: math.Inf(1), Cost: 3,
 	}}, nil))
 	path := filepath.Join(t.TempDir(), "record")
-	p := must(New(sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1},
+	p := testtool.MustGet(New(sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1},
 		fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil), time.Now(), path))
 	ended := make(chan error)
 	go func() { ended <- p.Run(ctx) }()
-	for giveUp := time.Now().Add(time.Minute); len(must(record.Read(path))) < 5; time.Sleep(period) {
-		if time.Now().After(giveUp) {
-			t.Fatal("no reports were recorded")
-		}
-	}
+	testtool.Eventually(t, "five reports are recorded", func() bool { return len(testtool.MustGet(record.Read(path))) >= 5 })
 
 	call := func(controls bool, method, target string) *httptest.ResponseRecorder {
 		response := httptest.NewRecorder()
@@ -98,10 +88,8 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 		}
 	}
 	stop()
-	if err := <-ended; err != nil {
-		t.Fatal(err)
-	}
-	if first := must(record.Read(path))[0]; first.Incarnation != 1 || first.Seq != 1 || first.Acked < first.Sent {
+	testtool.Must(t, <-ended)
+	if first := testtool.MustGet(record.Read(path))[0]; first.Incarnation != 1 || first.Seq != 1 || first.Acked < first.Sent {
 		t.Errorf("the first report is %+v", first)
 	}
 }

@@ -5,23 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 )
 
 func replayed(t *testing.T, policy string) (*Result, string) {
 	t.Helper()
 	w, err := workload.Builtin(1, workload.Options{Scale: 0.02, Duration: 40 * time.Second, QPS: 200})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	result, err := Run(t.Context(), w, Options{Policy: policy, ExplainEvery: 20})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	var text strings.Builder
-	if err := result.Print(&text); err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, result.Print(&text))
 	return result, text.String()
 }
 

@@ -6,20 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/query"
 )
 
 func TestScriptsAskAboutLimitsTenToThirtyPercentAway(t *testing.T) {
 	w, err := workload.Builtin(1, workload.Options{Scale: 0.05, Duration: 5 * time.Second, QPS: 1000})
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	truth, _ := w.Truth(nil)
 	queries, err := Of(w, 1).Queries()
-	if err != nil {
-		t.Fatal(err)
-	}
+	testtool.Must(t, err)
 	catalog, middle := query.NewCatalog(w.Inventory), workload.End(queries)/2
 	for _, q := range queries {
 		question, err := catalog.Check(&q.Request)
