@@ -3,6 +3,9 @@
 import contextlib
 import os
 import ssl
+from pathlib import Path
+
+LIST_BEGINS = b"-----BEGIN X509 CRL"
 
 
 class Trust:
@@ -11,19 +14,29 @@ class Trust:
     def __init__(self, ca: str | None) -> None:
         self._ca = ca
         self._changed = 0
-        self._context = self._read()
+        self._text = b""
+        if ca:
+            self._read(ca)
+        else:
+            self._context = ssl.create_default_context()
 
     def context(self) -> ssl.SSLContext:
         """Returns a new object once the file has changed. Do not use connections made with an older one."""
         with contextlib.suppress(OSError):  # the file may be in the middle of being replaced
             if self._ca and os.stat(self._ca).st_ctime_ns != self._changed:
-                self._context = self._read()
+                self._read(self._ca)
         return self._context
 
-    def _read(self) -> ssl.SSLContext:
-        changed = os.stat(self._ca).st_ctime_ns if self._ca else 0
-        context = ssl.create_default_context(cafile=self._ca)
-        if self._ca and context.cert_store_stats()["crl"]:
-            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+    def _read(self, ca: str) -> None:
+        changed, text = os.stat(ca).st_ctime_ns, Path(ca).read_bytes()
+        if not self._revokes_less(text):
+            context = ssl.create_default_context(cafile=ca)
+            if context.cert_store_stats()["crl"]:
+                context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+            self._context, self._text = context, text
         self._changed = changed
-        return context
+
+    def _revokes_less(self, text: bytes) -> bool:
+        """An authority's list only grows, so a shorter one is old or half copied."""
+        authority, has_list, _ = self._text.partition(LIST_BEGINS)
+        return bool(has_list) and text.startswith(authority) and len(text) < len(self._text)

@@ -1,11 +1,11 @@
 import itertools
 import math
 import os
-import shutil
 import threading
 import time
 import unittest
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -104,11 +104,15 @@ class ClientTest(unittest.TestCase):
         site = os.environ["REVOKED_SITE"]
         stolen = Fake(7, f"{site}/before/identity.pem")
         self.addCleanup(stolen.kill)
-        self.client = Client(stolen.address, token="secret", ca=f"{site}/before/ca.pem")
+        ca = Path(site, "before/ca.pem")
+        self.client = Client(stolen.address, token="secret", ca=str(ca))
         self.addCleanup(self.client.close)
         self.assertEqual(self.answer().version, 7)
-        shutil.copy(f"{site}/admin/ca.pem", f"{site}/before/ca.pem")
-        self.assertIn("revoked", self.refusal(1000).cause)
+        older, newer = ca.read_bytes(), Path(site, "admin/ca.pem").read_bytes()
+        half_copied = newer[: newer.index(b"-----BEGIN X509 CRL")]
+        for text in (newer, older, half_copied):
+            ca.write_bytes(text)
+            self.assertIn("revoked", self.refusal(1000).cause)
         self.assertEqual(len(stolen.requests), 1)
 
     @never_silent
