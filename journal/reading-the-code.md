@@ -87,3 +87,29 @@ a change of state stood in the header of an `if` whose condition did not use it,
 
 `internal/engine` is still one package of over 40 files. Its rounds, lanes and probes share one set of arrays, and a package for each
 would have to export nearly all of them.
+
+## A fourth reading
+
+This one was for design, and then for the [safe defaults](safe-defaults.md). It did not cover the engine's arithmetic again.
+
+| what was found | what was done |
+| --- | --- |
+| One package of 39 files held every command | A package for each audience: `ask`, `operate`, `site` and `lab`. The test of imports now sees that only `lab` uses the harness |
+| Seven packages of tests had their own `must`, and others their own waiting and ports | `internal/lab/testtool`. The audit keeps its own, since it shares no code |
+| The checker's yardstick lay in two other files, and the launcher's data folder among its start and stop | Each has a file |
+| The docs' test followed only paths under `internal` | It also checks scripts, names of tests and links |
+| The driver for time-series databases had no test, and counted every value at a relative accuracy as wrong | Mended, and tested against Prometheus. The published comparison asked none |
+| The console showed a negative field cost after a new inventory | It starts again when the totals fall |
+| A change went through if its token was revoked while it waited for its turn, or if that was the first administrator's | Both are refused |
+| The Python client forgot revocations when given an older `ca.pem` | It keeps them |
+| Two OPC UA tests wrote into the source tree, and their files were committed | They get a temporary folder, and `.ci/run` fails if a test leaves a file |
+| `.ci/run` failed on a new machine, since Debian only recommends a module that pymodbus imports | It is installed by name |
+
+| trial | result |
+| --- | --- |
+| Three servers of 2da445c replaced in turn, over TLS, with an edit at each step | The inventory, its mark and the tokens came through. An older leader stores an export's stamp as an empty label, so an older server's next export has a stale stamp. A newer leader refuses that file, and loses nothing |
+| A backup by 2da445c, restored into a new cluster | The same export, apart from the stamp |
+| 71 other savings of an export that had missed an edit | None of the 70 that reached the server was accepted |
+| 71 of an edited export | 32 read the same, 21 were refused with their cause, and 18 differed as their text did |
+| `deadcode -test ./...` | Nothing outside generated code |
+| A search for repeated runs of six lines | 53 pairs: imports, declarations, tables, generated code and the set-up of tests |

@@ -41,15 +41,18 @@ Refusing the whole restore until then would also have kept the inventory from th
 | A station that restarts takes an `ns=` index as it then is | It read another variable as a good value | The index's meaning is kept on disk. Refusing `ns=` would have broken most sources |
 | A process keeps what it had if a file is damaged | It then ignored every revocation, in any file | Each file is taken apart from the others, and the list only grows |
 | A server with a damaged disk starts empty | With no other server, it read `--inventory` again and answered a sum over three of four sensors | It stays unready until a restore or an apply |
-| Revoking ends a token | Only the first server checked it, before a body that may take minutes | The leader checks again |
+| Revoking ends a token | Only the first server checked it, before a body that may take minutes | It checks again after the body, and the leader checks the very state that it changes |
+| Clients follow `ca.pem` | The Python client took an older or half-copied file as it was, and sent its token to a revoked server | It ignores a shorter list from the same authority |
 
 ## Warnings that stand
 
 | warning | why |
 | --- | --- |
 | Declared limits and rates must hold; a wrong register or scale can give a plausible number | Nothing else knows the truth. A reading outside the limits is already unknown. |
-| `17` and `017`, or `North` and `north`, are different label values | Sites use both on purpose, and `GET /v1/catalog` lists them. |
+| `17` and `017`, or `North` and `north`, are different label values | A site may mean both, and `GET /v1/catalog` lists them. |
 | A file that lacks a sensor retires it; a restore undoes later edits | That is what they are for, and both list what they changed. |
 | A machine accepts old credentials until it has its copy; other programs ignore the revocation list | The authority is offline by design. |
+| An older `admin-token.sha256` brings its token back | The file does not say how old it is. Refusing earlier hashes would, after one wrong copy, refuse the right one. |
+| An empty disk with `--inventory` starts a new cluster | That is what the flag is for. The steps for recovery leave it out. |
 | An unconfirmed change can be lost | Its command says so and exits with status 3. |
 | `--allow-stale`, `security=none`, `skip_out_of_service`, `http://` and `--token` | None is a default. |
