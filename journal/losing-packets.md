@@ -53,3 +53,12 @@ a caller on a lossy link to do. It still asks one server, once. The checker is u
 | Excuse late replies during the loss | It would also excuse a server that was slow then. |
 | The `sysctl` for the whole run | It could hide packets that an overloaded server's machine drops at other times, as in a cold start. |
 | Change the open sockets, and change them back | Built first. Linux never raises an open connection's wait again: the second minute of those two runs had no late reply. So the spell has its own connections. |
+
+**Does it still catch a server at fault?** A separate review of the change tried that at `dea6c7a`, with three real servers, `utility` at scale 0.05, and 75,105 queries
+in 50 s. They crossed between two network namespaces over HTTP/2 without TLS, with 0.6 ms of delay and, for 39 s, 1% loss each way. Each row is one run, and there were no others.
+
+| the caller resends after | the servers resend after | late |
+| --- | --- | --- |
+| 200 ms | 8 ms, as they do | 10: fails |
+| 8 ms | 8 ms | 0: passes |
+| 8 ms | 200 ms, by a planted change | 9: fails |
