@@ -66,8 +66,39 @@ Each is one run of 150 s, with 5% of the field slowed, the leader killed, and 5%
 A run with one process for each sensor was spoilt first by our own mistake: it had 92,000 sensors instead of 9,200, and the field machines ran out of memory.
 The second is in [the docs](../docs/real-machines.md#one-process-for-each-sensor).
 
-Greetings are the one flood that is still sent blind. The next thing to try is to send each only as an earlier one is answered, and to give a new leader a longer
-timeout while it greets. We did not repeat the run on about 1,000 machines, as the machine time for that was spent.
+We did not repeat the run on about 1,000 machines, as the machine time for that was spent.
+
+## Pacing the greetings
+
+On 400 machines, greetings still left at a fixed pace, and the leader that sent them was deposed. We reproduced that on one machine. Three servers each had a network
+namespace, with a token bucket that passed a set number of packets a second each way and queued about 1,000. The field was 3,500 links in two processes, with
+`lone` (seed 4, 3,924 sensors) at 500 queries/s. That needs about 8,000 packets a second when calm. The leader was killed at 16 s.
+
+| option | why not, or what it gave |
+| --- | --- |
+| A slower fixed pace | Every quick network would pay for the slowest. |
+| Send a greeting as an earlier one is answered | Not built. A distant field would be greeted slowly, although nothing is queued. |
+| 64 or 128 greetings for each confirmation by a quorum | 334 and 482 queries unanswered, against 646, in one run each at 20,000 packets. But distant servers would slow it in the same way. |
+| Wait while a confirmation is overdue, compared with the quickest | Chosen. It stands in the same queues as the heartbeats, and distance cancels out. |
+
+The builds ran in turn, three times each, on 8 cores that other work sometimes shared. No reply was wrong.
+
+| packets/s | burst, and how overdue | extra elections | unanswered after the kill | longest run of refusals, s | late or `no_server` |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 256, fixed pace | 1, 1, 2 | 1,027, 909, 1,210 | 2.7, 2.7, 3.6 | 14, 14, 77 |
+| 20,000 | 64, 10 ms | 0 | 239, 396, 366 | 0.9, 1.1, 1.1 | 12, 16, 29 |
+| 20,000 | **32, 5 ms** | 0 | 206, 209, 218 | 0.7, 0.8, 0.8 | 9, 4, 4 |
+| 14,000 | 256, fixed pace | 1, 1, 0 | 2,221, 1,623, 1,461 | 5.0, 3.9, 3.2 | 535, 122, 122 |
+| 14,000 | 64, 10 ms | 0 | 934, 1,612, 842 | 2.2, 3.6, 2.1 | 42, 8, 4 |
+| 14,000 | **32, 5 ms** | 0 | 682, 1,006, 793 | 1.6, 2.3, 1.9 | 18, 0, 40 |
+| 14,000 | 32, 2 ms | 0 | 513, 681, 854 | 1.4, 1.7, 2.1 | 13, 54, 3 |
+
+So nearly all of these runs were still not valid. In the one that we read, the last column was `no_server` refusals in the first second of load, which is too much for so narrow a network.
+2 ms was a little better than 5, but it is no more than one step of the engine, so ordinary jitter would hold greetings up. With bursts of 16, servers 20 ms apart greeted more slowly in simulation.
+
+**A mistake on the way.** At first any overdue confirmation held the greetings. On an uneven network a stream of queries always has one, and greeting never ended. Only those sent behind greetings count.
+
+This has not run on hundreds of machines.
 
 ## A field that is parted from its leader
 

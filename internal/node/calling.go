@@ -12,7 +12,10 @@ import (
 const (
 	// Thousands of messages at once overflow the machine's queue, and a link that has been idle is slow to resend.
 	// So calls are callGap apart, or up to callsAtOnce together after a pause.
-	callGap, callsAtOnce = 80 * time.Microsecond, 256
+	callGap, callsAtOnce = 80 * time.Microsecond, 32
+	// Even that pace can fill the leader's network. Calls wait while a confirmation is more than queueLimit overdue,
+	// since it stands in the same queues as they and the heartbeats do.
+	queueLimit = 5 * time.Millisecond
 	// summonsPatience is how long a field process has to answer a summons, before it is greeted instead.
 	summonsPatience = 100 * time.Millisecond
 	// greetingTime is how long a greeting may take to arrive.
@@ -21,9 +24,10 @@ const (
 
 // calling is a leader's progress in greeting or summoning every link.
 type calling struct {
-	uncalled []uint64
-	calledAt clock.Time
-	// absent is nil while greeting. Otherwise it holds the links that have not answered their summons.
+	uncalled  []uint64
+	calledAt  clock.Time
+	summoning bool
+	// absent holds the links that have yet to answer a summons.
 	absent map[uint64]struct{}
 }
 
@@ -31,29 +35,40 @@ type calling struct {
 func (l *leadership) greetAll(now clock.Time) {
 	l.sessions.First = l.sessions.Next
 	clear(l.routes)
-	l.callAll(now, l.links, nil)
+	l.callAll(now, calling{uncalled: sortedKeys(l.links)})
 }
 
 // summonAll has every field process bring its session to this server.
-func (l *leadership) summonAll(now clock.Time) { l.callAll(now, l.links, maps.Clone(l.links)) }
+func (l *leadership) summonAll(now clock.Time) {
+	l.callAll(now, calling{uncalled: sortedKeys(l.links), summoning: true, absent: maps.Clone(l.links)})
+}
 
-func (l *leadership) callAll(now clock.Time, links, absent map[uint64]struct{}) {
-	l.calling = calling{uncalled: sortedKeys(links), calledAt: -clock.Never, absent: absent}
+func (l *leadership) callAll(now clock.Time, c calling) {
+	l.calling, l.calledAt = c, -clock.Never
 	l.call(now)
 }
 
 // call goes on to the links whose turn has come.
 func (l *leadership) call(now clock.Time) {
+	if len(l.uncalled) == 0 {
+		if len(l.absent) > 0 && now.Sub(l.calledAt) >= summonsPatience {
+			l.callAll(now, calling{uncalled: sortedKeys(l.absent)})
+		}
+		return
+	}
+	if l.barriers.callsQueued(now) > queueLimit {
+		return
+	}
 	for ; len(l.uncalled) > 0 && l.calledAt < now; l.uncalled = l.uncalled[1:] {
 		l.calledAt = max(l.calledAt, now.Add(-callsAtOnce*callGap)).Add(callGap)
-		if l.absent == nil {
-			l.greet(now, engine.Route{Server: l.self, Link: l.uncalled[0]})
-		} else {
+		if l.summoning {
 			l.out.ToField(l.uncalled[0], &wire.Down{Session: wire.Summons})
+		} else {
+			l.greet(now, engine.Route{Server: l.self, Link: l.uncalled[0]})
 		}
 	}
-	if len(l.absent) > 0 && now.Sub(l.calledAt) >= summonsPatience {
-		l.callAll(now, l.absent, nil)
+	if len(l.uncalled) > 0 {
+		l.raise(barrier{made: now, behindCalls: true})
 	}
 }
 

@@ -10,28 +10,40 @@ import (
 type greeter struct {
 	*leader
 	greeted map[uint64]int
+	// token is the latest request for confirmation.
+	token uint64
 }
 
-func (g greeter) ToField(link uint64, down *wire.Down) {
+func (g *greeter) Confirm(token uint64) { g.token = token }
+
+func (g *greeter) ToField(link uint64, down *wire.Down) {
 	if down.Key != 0 {
 		g.greeted[link]++
 	}
 }
 
-func TestNewLeaderGreetsThousandsOfLinksInTurnAndEachOnce(t *testing.T) {
-	const links = 3000
-	g := greeter{newLeader(t), map[uint64]int{}}
+const links = 3000
+
+func newGreeter(t *testing.T) *greeter {
+	g := &greeter{leader: newLeader(t), greeted: map[uint64]int{}}
 	g.Follow(g.now, 0)
 	g.out = g
 	for link := range uint64(links) {
 		g.LinkUp(g.now, 1+link)
 	}
 	g.Lead(g.now, epoch+1)
+	return g
+}
+
+// expectRestIn300ms confirms each request 2 ms after it was made.
+func (g *greeter) expectRestIn300ms(t *testing.T) {
+	t.Helper()
 	for step, before := 0, 0; step < 150; step++ {
 		if len(g.greeted)-before > links/10 {
 			t.Fatalf("step %d greeted %d links", step, len(g.greeted)-before)
 		}
 		before, g.now = len(g.greeted), g.now.Add(2*time.Millisecond)
+		g.Confirmed(g.now, epoch+1, g.token)
 		g.Tick(g.now)
 	}
 	for link := range uint64(links) {
@@ -39,4 +51,17 @@ func TestNewLeaderGreetsThousandsOfLinksInTurnAndEachOnce(t *testing.T) {
 			t.Fatalf("link %d was greeted %d times", 1+link, g.greeted[1+link])
 		}
 	}
+}
+
+func TestNewLeaderGreetsThousandsOfLinksInTurnAndEachOnce(t *testing.T) {
+	newGreeter(t).expectRestIn300ms(t)
+}
+
+func TestGreetingsWaitForAnOverdueConfirmation(t *testing.T) {
+	g := newGreeter(t)
+	g.pass(time.Second)
+	if len(g.greeted) == 0 || len(g.greeted) > links/10 {
+		t.Fatalf("%d links were greeted with nothing confirmed", len(g.greeted))
+	}
+	g.expectRestIn300ms(t)
 }

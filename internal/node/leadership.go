@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -24,7 +23,7 @@ type leadership struct {
 	now       clock.Time
 	// engine is nil until there is an inventory, and while the last leader's engine has yet to stop.
 	engine   *engine.Engine
-	barriers []barrier
+	barriers barriers
 	fieldSide
 
 	// briefer is nil unless a handover from this engine is under way.
@@ -37,14 +36,6 @@ type leadership struct {
 	// So its answers are withheld too, until a field process has taken a session from it or unsureUntil has come.
 	unsureUntil clock.Time
 	withheld    []addressed
-}
-
-// barrier is a request for confirmation. It serves every query that had arrived when it was made.
-type barrier struct {
-	token uint64
-	made  clock.Time
-	// claimed, unless zero, is an epoch that a field process had seen before the request, and that is not behind this one.
-	claimed uint64
 }
 
 type addressed struct {
@@ -71,24 +62,6 @@ func (n *Node) startEngine(now clock.Time) {
 func (n *Node) stepDown(now clock.Time) {
 	n.lead = nil
 	n.redispatch(now)
-}
-
-// Confirmed says that a quorum confirmed this leadership after the token was issued.
-func (n *Node) Confirmed(_ clock.Time, epoch, token uint64) {
-	l := n.lead
-	for l != nil && l.epoch == epoch && len(l.barriers) > 0 && l.barriers[0].token <= token {
-		if l.engine != nil {
-			l.engine.Confirmed(l.barriers[0].made)
-		}
-		if claimed := l.barriers[0].claimed; claimed != 0 {
-			l.out.Surpass(claimed)
-		}
-		l.barriers = l.barriers[1:]
-		if l.provisional {
-			l.provisional = false
-			l.release()
-		}
-	}
 }
 
 // release sends the replies that need no longer be withheld.
@@ -137,23 +110,6 @@ func (l *leadership) Reply(to engine.Origin, r *api.Reply) {
 	}
 	m := l.message(to.Server)
 	m.Replies = append(m.Replies, Returned{to.Ticket, r})
-}
-
-func (l *leadership) Confirm() { l.raise(barrier{made: l.now}) }
-
-func (l *leadership) raise(b barrier) {
-	l.tokens++
-	b.token = l.tokens
-	l.barriers = append(l.barriers, b)
-	l.out.Confirm(b.token)
-}
-
-// doubtEpoch is for a session that this leader has not reached. Usually a newer leader gave it, and this one is never
-// confirmed again. If it is, the session dates from before the servers lost their disks.
-func (l *leadership) doubtEpoch(now clock.Time, claimed uint64) {
-	if !slices.ContainsFunc(l.barriers, func(b barrier) bool { return b.claimed != 0 }) {
-		l.raise(barrier{made: now, claimed: claimed})
-	}
 }
 
 // Version counts seconds on from the Unix time at which the epoch began. So it also rises if an epoch is used

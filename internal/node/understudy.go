@@ -140,7 +140,7 @@ func (u *understudy) takeOver(now clock.Time, sessions Sessions, shift time.Dura
 	n, l := u.node, u.node.lead
 	n.understudy, u.engine.Out = nil, l
 	sessions.Next = max(sessions.Next, l.epoch<<epochShift)
-	l.now, l.engine, l.sessions, l.shift, l.barriers = now, u.engine, sessions, shift, nil
+	l.now, l.engine, l.sessions, l.shift, l.barriers.open = now, u.engine, sessions, shift, nil
 	l.takenOver, l.provisional = map[engine.Origin]bool{}, true
 	l.Confirm()
 	for _, r := range u.probes {

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,10 +11,7 @@ import (
 
 // restless has a meter on each of three stations, which moves every second.
 func restless(t *testing.T) scene {
-	var meters []meter
-	for i := range 3 {
-		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), reads: func(second int) float64 { return float64(second * (7 + i) % 50) }})
-	}
+	meters := loneMeters(3, 0, jumping(50))
 	return newScene(t, meters...)
 }
 

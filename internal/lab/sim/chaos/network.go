@@ -10,6 +10,10 @@ type Weather struct {
 	Loss, Repeat float64
 	// Stray is the share of messages that take up to strayDelay longer.
 	Stray float64
+	// Passage is how long a message occupies a server's network, on its way in or out. Others queue behind it.
+	Passage time.Duration
+	// Reach is added to every message between the field and a server, and Span to every one between servers.
+	Reach, Span time.Duration
 	// SensorLoss is the share of signals and reports that never reach their station.
 	SensorLoss float64
 	// Sync is the longest that a disk takes to make a write durable.
@@ -34,8 +38,24 @@ func (w *World) carry(r route, arrive func()) {
 		if w.chance(w.Weather.Stray) {
 			delay += w.upTo(strayDelay)
 		}
-		w.after(delay, arrive)
+		if r.from > 0 && r.to > 0 {
+			delay += w.Weather.Span
+		} else {
+			delay += w.Weather.Reach
+		}
+		w.pass(r.from, func() { w.after(delay, func() { w.pass(r.to, arrive) }) })
 	}
+}
+
+// pass calls next once a message has been through a machine's own network.
+func (w *World) pass(machine int, next func()) {
+	if machine < 0 || w.Weather.Passage == 0 {
+		next()
+		return
+	}
+	s := w.servers[machine-1]
+	s.networkFreeAt = max(s.networkFreeAt, w.Now()) + w.Weather.Passage
+	w.at(s.networkFreeAt, next)
 }
 
 func (w *World) chance(p float64) bool { return p > 0 && w.random.Float64() < p }

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,10 +9,7 @@ import (
 )
 
 func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
-	var meters []meter
-	for i := range 100 {
-		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), reads: func(second int) float64 { return float64(second * (7 + i) % 50) }})
-	}
+	meters := loneMeters(100, 0, jumping(50))
 	for _, outwards := range []bool{false, true} {
 		s := sceneOf(t, 1, meters...)
 		s.pester(1, 30)
@@ -30,10 +26,7 @@ func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 }
 
 func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
-	var meters []meter
-	for i := range 300 {
-		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), phase: time.Duration(i) * time.Second / 300, reads: func(second int) float64 { return float64(second * (7 + i) % 11) }})
-	}
+	meters := loneMeters(300, time.Second, jumping(11))
 	s := sceneOf(t, 30, meters...)
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return s.upTo(300 * time.Millisecond) }
 	request := api.Request{Query: "sum(load)", Accuracy: api.Within(600), DeadlineMs: 1500}
@@ -51,10 +44,7 @@ func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
 }
 
 func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
-	var meters []meter
-	for i := range 300 {
-		meters = append(meters, meter{id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), phase: time.Duration(i) * time.Second / 300, reads: steady(20)})
-	}
+	meters := loneMeters(300, time.Second, twenty)
 	s := sceneOf(t, 6, meters...)
 	request := api.Request{Query: "sum(load)", Accuracy: api.Within(50), DeadlineMs: 500}
 	for s.Now() < 20*time.Second {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -32,6 +33,24 @@ func turns(before float64, at int, after float64) func(int) float64 {
 		}
 		return after
 	}
+}
+
+// loneMeters are each at a station of their own. Their samples are spread over the first part of each second.
+func loneMeters(n int, spread time.Duration, reads func(i, second int) float64) (meters []meter) {
+	for i := range n {
+		meters = append(meters, meter{
+			id: fmt.Sprint("m", i), station: fmt.Sprint("s", i), phase: time.Duration(i) * spread / time.Duration(n),
+			reads: func(second int) float64 { return reads(i, second) },
+		})
+	}
+	return meters
+}
+
+func twenty(_, _ int) float64 { return 20 }
+
+// jumping readings change every second, and stay below the bound.
+func jumping(bound int) func(i, second int) float64 {
+	return func(i, second int) float64 { return float64(second * (7 + i) % bound) }
 }
 
 const sceneSeconds = 200

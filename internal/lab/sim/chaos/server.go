@@ -20,6 +20,8 @@ type server struct {
 	killed, paused int
 	// syncedAt is when the write in progress becomes durable, or zero if there is none.
 	syncedAt time.Duration
+	// networkFreeAt is when the last message that has queued here is through.
+	networkFreeAt time.Duration
 }
 
 func newServer(w *World, number int) *server {
