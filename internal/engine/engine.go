@@ -153,7 +153,7 @@ func (e *Engine) Tick(now clock.Time) {
 		e.confirmedAt, e.confirmBy = now, clock.Never
 		e.Out.Confirm()
 	}
-	e.pacer.Adjust(now, e.Links())
+	e.pacer.Adjust(now, e.Links(), e.pending)
 	e.depart(now)
 	if e.load.stint > slice {
 		e.flush(now) // After a long step the time on an acknowledgement would be old, and the clocks' doubt that much wider.

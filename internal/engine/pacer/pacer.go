@@ -45,9 +45,10 @@ type Turns struct {
 
 // Plan begins a plan's turns. The engine's strain is from 0 to 1.
 func (p *Pacer) Plan(now clock.Time, queries int, strain float64) Turns {
-	gap := min(widestGap, time.Duration(queries)*gapPerQuery)
-	return Turns{now: now, last: p.lastTurn(now), gap: time.Duration(float64(gap) * (1 + 2*strain))}
+	return Turns{now: now, last: p.lastTurn(now), gap: time.Duration(float64(turnGap(queries)) * (1 + 2*strain))}
 }
+
+func turnGap(queries int) time.Duration { return min(widestGap, time.Duration(queries)*gapPerQuery) }
 
 // Next is the next probe's turn.
 func (t *Turns) Next() clock.Time {

@@ -7,13 +7,12 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-const site, manyLinks = 100_000, 1000
+const site, manyLinks, manyQueries = 100_000, 1000, 1000
 
-// planned has the probes of one plan queued, but for those that left at once.
-func planned(links, probes int) (p Pacer, left int) {
-	p = New(0, site)
-	p.Adjust(0, links)
-	for turns := p.Plan(0, 1000, 0); probes > 0; probes-- {
+// plan queues the probes of one plan, but for those that leave at once.
+func plan(p *Pacer, links, queries, probes int) (left int) {
+	p.Adjust(0, links, queries)
+	for turns := p.Plan(0, queries, 0); probes > 0; probes-- {
 		if turn := turns.Next(); p.Clears(0, turn) {
 			p.Sent()
 			left++
@@ -21,15 +20,15 @@ func planned(links, probes int) (p Pacer, left int) {
 			p.Enqueue(0, Departure{Turn: turn})
 		}
 	}
-	return p, left
+	return left
 }
 
-// run sends what is due until the end, while every round trip is queued for so long.
+// run sends what is due until the end, while many queries wait and every round trip is queued for so long.
 func run(p *Pacer, links int, from, until, queued time.Duration) (left int) {
 	for now := clock.Time(from); now < clock.Time(until); {
 		now = now.Add(time.Millisecond)
 		p.Timed(queued)
-		p.Adjust(now, links)
+		p.Adjust(now, links, manyQueries)
 		for range p.Due(now) {
 			p.Sent()
 			left++
@@ -38,15 +37,30 @@ func run(p *Pacer, links int, from, until, queued time.Duration) (left int) {
 	return left
 }
 
-func TestFewLinksGetEachProbeAtItsTurn(t *testing.T) {
-	p, left := planned(fewLinks, site)
-	if later := run(&p, fewLinks, 0, 100*time.Millisecond, time.Second); left != 320 || later != 10_000 {
+func about(got, want int) bool { return 100*got > 98*want && 100*got < 102*want }
+
+func TestFewLinksKeepTheirPaceThroughSlowRoundTrips(t *testing.T) {
+	p := New(0, site)
+	left := plan(&p, fewLinks, manyQueries, site)
+	if later := run(&p, fewLinks, 0, 100*time.Millisecond, time.Second); left != 320 || !about(left+later, 10_000) {
 		t.Errorf("%d left at once and %d in the next 100 ms", left, later)
 	}
 }
 
+func TestColdStartIsPacedAlthoughItsFirstPlansHadTheEngineToThemselves(t *testing.T) {
+	p := New(0, site)
+	left := plan(&p, fewLinks, 1, site/2)
+	for range 150 {
+		left += plan(&p, fewLinks, manyQueries, 300)
+	}
+	if later := run(&p, fewLinks, 0, 200*time.Millisecond, 0); !about(left, 2300) || !about(left+later, 20_300) {
+		t.Errorf("%d left at once and %d in the next 200 ms; want 20,000 in all", left, later)
+	}
+}
+
 func TestJamSlowsProbesThatAlreadyHaveTurns(t *testing.T) {
-	p, _ := planned(manyLinks, site)
+	p := New(0, site)
+	plan(&p, manyLinks, manyQueries, site)
 	run(&p, manyLinks, 0, 500*time.Millisecond, 50*time.Millisecond)
 	jammed := run(&p, manyLinks, 500*time.Millisecond, time.Second, 50*time.Millisecond)
 	if jammed < 4900 || jammed > 5500 || p.Delay() != 50*time.Millisecond {

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// Up to fewLinks connections need no limit. Each is busy enough to batch its messages, and for TCP to slow it.
-	fewLinks = 32
+	// Up to fewLinks connections need no limit to be learned. Each is busy enough to batch its messages, and for TCP to slow it.
+	// All their probes together keep to the pace of one plan's turns, for each pacedSite sensors.
+	fewLinks  = 32
+	pacedSite = 100_000
 
 	// The network is congested if two thirds of the round trips in one step took queueLimit longer than usual.
 	step       = 25 * time.Millisecond
@@ -29,11 +31,14 @@ const (
 	unseenQueue = 20 * time.Millisecond
 )
 
-// rate learns from the field's round trips how many probes the leader's network carries.
+// rate limits all probes together. With many links it learns from their round trips what the leader's network carries.
 type rate struct {
-	limited bool
-	// limit is the probes allowed in a second, least its floor, and used about the most that were sent in the last 200 ms.
-	limit, least, used float64
+	sensors   int
+	manyLinks bool
+	// limit is the probes allowed in a second, and used about the most that were sent in the last 200 ms.
+	limit, used float64
+	// learned is the limit for many links, and least its floor.
+	learned, least float64
 	// free is when the probes sent so far would all have left at the limit.
 	free, admitted clock.Time
 	congested      bool
@@ -48,26 +53,22 @@ type rate struct {
 
 func newRate(now clock.Time, sensors int) rate {
 	size := float64(max(sensors, leastSite))
-	return rate{limit: firstRate * size, least: leastRate * size, free: now, began: now}
+	r := rate{sensors: sensors, learned: firstRate * size, least: leastRate * size, free: now, began: now}
+	r.Adjust(now, 0, 0)
+	return r
 }
 
-func (r *rate) allows(now clock.Time) bool { return !r.limited || r.free <= now.Add(overdraft) }
+func (r *rate) allows(now clock.Time) bool { return r.free <= now.Add(overdraft) }
 
 // admit is how many of the probes that are due may leave now.
 func (r *rate) admit(now clock.Time, due int) int {
 	r.free, r.admitted = max(r.free, r.admitted), now // Time that went unused is not saved up for a burst.
-	if !r.limited {
-		return due
-	}
 	room := max(0, int(now.Sub(r.free).Seconds()*r.limit))
-	r.held = r.held || room < due
+	r.held = r.held || r.manyLinks && room < due
 	return min(room, due)
 }
 
 func (r *rate) timeFor(probes int) time.Duration {
-	if !r.limited {
-		return 0
-	}
 	return time.Duration(float64(time.Second) * (float64(probes) / r.limit))
 }
 
@@ -85,9 +86,18 @@ func (r *rate) Timed(queued time.Duration) {
 	}
 }
 
-// Adjust moves the limit, at most once in a step. It is told how many field processes are connected.
-func (r *rate) Adjust(now clock.Time, links int) {
-	r.limited = links > fewLinks
+// Adjust moves the limit, given the field processes that are connected and the queries in hand.
+// The first plans of a cold start are made with few queries in hand, so their turns alone would flood the network.
+func (r *rate) Adjust(now clock.Time, links, queries int) {
+	r.manyLinks = links > fewLinks
+	r.learn(now)
+	if r.limit = r.learned; !r.manyLinks {
+		r.limit = max(1, float64(r.sensors)/pacedSite) / turnGap(max(1, queries)).Seconds()
+	}
+}
+
+// learn acts at most once in a step.
+func (r *rate) learn(now clock.Time) {
 	span := now.Sub(r.began)
 	if span < step {
 		return
@@ -95,14 +105,14 @@ func (r *rate) Adjust(now clock.Time, links int) {
 	r.used = max(float64(r.sent)/span.Seconds(), r.used*7/8)
 	lasts := r.congested // One step alone may be a process that stalled.
 	r.delay = r.delay * 3 / 4
-	if r.congested = r.limited && 3*r.slowed > 2*r.trips; r.congested {
+	if r.congested = r.manyLinks && 3*r.slowed > 2*r.trips; r.congested {
 		r.delay = max(r.delay, r.queued/time.Duration(r.trips))
 	}
 	switch {
 	case !r.congested && r.held:
-		r.limit *= speedUp
+		r.learned *= speedUp
 	case r.congested && lasts && r.used > r.least: // With fewer, the probes are not to blame.
-		r.limit = max(r.least, slowDown*min(r.limit, r.used))
+		r.learned = max(r.least, slowDown*min(r.learned, r.used))
 	}
 	r.began, r.sent, r.trips, r.slowed, r.queued, r.held = now, 0, 0, 0, 0, false
 }
@@ -112,7 +122,7 @@ func (r *rate) Delay() time.Duration { return r.delay }
 
 // LikelyDelay is how long a reply may stand in queues.
 func (r *rate) LikelyDelay() time.Duration {
-	if r.limited && r.used > r.least/2 {
+	if r.manyLinks && r.used > r.least/2 {
 		return max(r.delay, unseenQueue)
 	}
 	return r.delay
