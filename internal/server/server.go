@@ -175,6 +175,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
 		Handler:           s.handler,
+		ConnContext:       httpapi.TimeOpening,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       httpapi.IdleTimeout,
 		MaxHeaderBytes:    64 << 10,

@@ -121,7 +121,10 @@ func New(c Config) *Handler {
 	return h
 }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	openingOf(r.Context()).end()
+	h.mux.ServeHTTP(w, r)
+}
 
 // Drain makes the server unready and sends its watchers elsewhere. Queries are still answered.
 func (h *Handler) Drain() { h.draining.Store(true) }

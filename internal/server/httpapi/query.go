@@ -19,6 +19,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	if err := decodeJSON(body, &request); err != nil {
 		return err
 	}
+	arrived = openingOf(r.Context()).backdate(arrived, request.DeadlineMs)
 	return h.ask(r.Context(), arrived, &request, who, func(reply []byte) {
 		writeReply(w, r, append(reply, '\n'))
 	})

@@ -41,13 +41,14 @@ type stream struct {
 
 	backlog *backlog
 	stock   stock
+	opening *opening
 	delays  transit
 	warned  bool
 }
 
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
-		Handler: h, w: w, control: http.NewResponseController(w),
+		Handler: h, w: w, control: http.NewResponseController(w), opening: openingOf(r.Context()),
 		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(),
 	}
 	s.resolving.SetLimit(maxResolving)
@@ -141,7 +142,7 @@ func (s *stream) take(line tagged.Line, who *registry.Token, arrived time.Time) 
 	s.backlog.shortest = min(s.backlog.shortest, request.DeadlineMs)
 	s.owed.Add(1)
 	p := &response{tag: line.Tag}
-	p.inquiry = inquiry{who: who, arrived: arrived, settled: func() { s.ready(p) }}
+	p.inquiry = inquiry{who: who, arrived: s.opening.backdate(arrived, request.DeadlineMs), settled: func() { s.ready(p) }}
 	begin := func() error {
 		if err := s.begin(&p.inquiry, request); err != nil {
 			p.err = err

@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// longestOpening is the most that is put down to a handshake. A caller that takes longer has connected ahead of need.
+const longestOpening = 100 * time.Millisecond
+
+// opening is the time from accepting a connection until its first request. A caller that connects for a query
+// spends that out of the deadline, and so do its other queries that wait for the same connection.
+type opening struct {
+	accepted time.Time
+	ended    sync.Once
+	took     time.Duration
+}
+
+type openingKey struct{}
+
+// TimeOpening is an http.Server's ConnContext.
+func TimeOpening(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, openingKey{}, &opening{accepted: time.Now()})
+}
+
+func openingOf(ctx context.Context) *opening {
+	if o, timed := ctx.Value(openingKey{}).(*opening); timed {
+		return o
+	}
+	return new(opening)
+}
+
+// end is called for every request, and the first counts.
+func (o *opening) end() { o.ended.Do(func() { o.took = time.Since(o.accepted) }) }
+
+// backdate returns when a query is taken to have arrived. Those that waited for the connection come together, so one
+// that is as long again behind the first did not. It is a guess, and so never takes over a quarter of the deadline.
+func (o *opening) backdate(arrived time.Time, deadlineMs int) time.Time {
+	waited := arrived.Sub(o.accepted)
+	if waited < 0 || waited > 2*o.took || o.took > longestOpening {
+		return arrived
+	}
+	return arrived.Add(-min(waited, time.Duration(deadlineMs)*time.Millisecond/4))
+}
