@@ -121,3 +121,26 @@ with the field on machines of its own. No reply was wrong, and no run was valid.
 In set a the first leader's host took 0.3 to 0.9 of a core from it, and the newer builds still throttled their probes on a site of 12 processes.
 The release that had passed failed there too. Several stalls came 54 to 67 s into the run. We suspect the sender's first collection of its garbage, and did not prove it.
 The next step is to send from several machines, so that the test measures the servers.
+
+## On one quiet machine
+
+`bracket bench --servers 5` ran the same workload and kill alone on 32 cores, without TLS. The third release (`2da445c`) and `9dae6cc` ran alternately.
+
+| | `2da445c` | `9dae6cc` |
+| --- | --- | --- |
+| valid | no, no, no | no, no, yes |
+| the least to spare, ms | -368, -19, -8 | -26, -31, 2 |
+| the sender's longest stall, ms | 464, 26, 100 | 102, 111, 89 |
+| refusals after the kill, ms | 956, 879, 700 | 709, 791, 768 |
+| the first leader's peak, MB | 5,055, 4,907, 4,992 | 5,310, 5,203, 3,708 |
+
+**The 5 GB was not the load.** It came before the first query. Every server had `--inventory`, and after 5 s each follower sent the leader its own copy of the file.
+The leader read them all at once, and the collector set its next goal at twice that. It now reads one at a time. Five idle servers started alternately, three times each way:
+
+| | before | after |
+| --- | --- | --- |
+| the largest server, MB | 3,918, 3,367, 3,946 | 2,568, 2,541, 2,018 |
+| until all were ready, s | 8, 11, 20 | 7, 7, 13 |
+| elections | 1, 2, 5 | 1, 1, 3 |
+
+In one traced run, all the late replies that we read ended within 4 ms of each other, at about the time of a 33 ms collection in the leader. That is a second suspect, beside the sender.

@@ -74,9 +74,10 @@ type Handler struct {
 
 	// changing is held from reading the registry until the change made from it is applied.
 	changing chan struct{}
-	// replacing is held while a whole inventory is on its way in.
-	replacing sync.Mutex
-	catalog   atomic.Pointer[Catalog]
+	// replacing is held while a whole inventory is on its way in. A first one holds seeding instead, so that a starting
+	// server's --inventory turns no operator away, and the leader does not read every server's copy at once.
+	replacing, seeding sync.Mutex
+	catalog            atomic.Pointer[Catalog]
 }
 
 // New returns a handler.

@@ -58,13 +58,14 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 	plan func(state *registry.State, file *inventory.Inventory) (*registry.Change, error),
 ) (*Applied, error) {
 	// Two whole files sent together cannot both be meant: the later would silently undo the earlier.
-	// A starting server's --inventory applies only to a cluster that has none, and must not turn an operator away.
-	if r.ifVersion != 0 {
-		if !h.replacing.TryLock() {
-			return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
-		}
-		defer h.replacing.Unlock()
+	turn := &h.replacing
+	if r.ifVersion == 0 {
+		turn = &h.seeding
 	}
+	if !turn.TryLock() {
+		return nil, conflict("another inventory is being applied; nothing was changed, so look at the result and try again")
+	}
+	defer turn.Unlock()
 	file, err := r.read(r.csv)
 	if err != nil {
 		return nil, mistake("bad_inventory", "%v", err)

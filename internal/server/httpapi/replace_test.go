@@ -1,0 +1,39 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/registry"
+)
+
+func TestOneFileOfEachKindIsReadAtATime(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	const first = 0
+	// isRead sends a file, and runs meanwhile if the server goes on to read it.
+	isRead := func(ifVersion int, meanwhile func()) (read bool) {
+		r := replacement{ifVersion: ifVersion, csv: strings.NewReader(oneSensor), read: func(csv io.Reader) (*inventory.Inventory, error) {
+			read = true
+			meanwhile()
+			return inventory.Read(csv)
+		}}
+		_, err := h.replaceInventory(t.Context(), &Call{}, &r, func(*registry.State, *inventory.Inventory) (*registry.Change, error) {
+			return &registry.Change{}, nil
+		})
+		if status := outcomeOf(nil, err).Status; !read && status != http.StatusConflict {
+			t.Errorf("a file that was not read got status %d", status)
+		}
+		return read
+	}
+	for _, earlier := range []int{first, anyVersion} {
+		for _, later := range []int{first, anyVersion} {
+			var both bool
+			if !isRead(earlier, func() { both = isRead(later, func() {}) }) || both == (earlier == later) {
+				t.Errorf("with if_version %d and then %d, both read: %v", earlier, later, both)
+			}
+		}
+	}
+}
