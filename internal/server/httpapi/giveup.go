@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"runtime"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -12,6 +13,8 @@ const (
 	lookEvery             = 10 * time.Millisecond
 	// replySteps is how many times a reply may wait for a core on its way out.
 	replySteps = 3
+	// With over busyPerCore queries in hand for each core, a stall is likely before any timer has been late.
+	busyPerCore = 2048
 )
 
 // lag is the worst lateness of a timer in the last starvedFor.
@@ -46,6 +49,9 @@ func (h *Handler) lookIn(q *inquiry, wait time.Duration) {
 func (h *Handler) lookAgain(q *inquiry) bool {
 	h.unsettled.Lock()
 	defer h.unsettled.Unlock()
+	if len(h.unsettled.byTicket) > busyPerCore*runtime.GOMAXPROCS(0) {
+		return false
+	}
 	now, left := clock.Now(), q.times.GiveUp-time.Since(q.arrived)
 	if left -= replySteps * h.unsettled.lag.note(now, now.Sub(q.lookAt)); left <= 0 || h.unsettled.byTicket[q.ticket] == nil {
 		return false

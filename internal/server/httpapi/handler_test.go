@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,6 +86,27 @@ func TestStarvedServerGivesUpSooner(t *testing.T) {
 			<-settled
 			if took := time.Since(began).Round(time.Millisecond); took != want {
 				t.Errorf("with a timer %v late, it gave up after %v, want %v", late, took, want)
+			}
+		})
+	}
+}
+
+func TestServerWithThousandsInHandGivesUpSooner(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	h, engine := newHandler(t, nil)
+	engine.asked = func(uint64) {}
+	for inHand, want := range map[int]time.Duration{2000: 175 * time.Millisecond, 2100: 135 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			began, settled := time.Now(), make(chan time.Duration, inHand)
+			for range inHand {
+				q := &inquiry{who: local, arrived: began, settled: func() { settled <- time.Since(began).Round(time.Millisecond) }}
+				if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(time.Second)
+			if first := <-settled; first != want {
+				t.Errorf("with %d in hand, it first gave up after %v, want %v", inHand, first, want)
 			}
 		})
 	}
