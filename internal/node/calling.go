@@ -11,11 +11,11 @@ import (
 
 const (
 	// Thousands of messages at once overflow the machine's queue, and a link that has been idle is slow to resend.
-	// So calls are callGap apart, or up to callsAtOnce together after a pause.
-	callGap, callsAtOnce = 80 * time.Microsecond, 32
+	// So calls are callGap apart, apart from firstCalls after a pause. A long step makes up for at most mostCalls.
+	callGap, firstCalls, mostCalls = 80 * time.Microsecond, 32, 256
 	// Even that pace can fill the leader's network. Calls wait while a confirmation is more than queueLimit overdue,
 	// since it stands in the same queues as they and the heartbeats do.
-	queueLimit = 5 * time.Millisecond
+	queueLimit = 3 * time.Millisecond
 	// summonsPatience is how long a field process has to answer a summons, before it is greeted instead.
 	summonsPatience = 100 * time.Millisecond
 	// greetingTime is how long a greeting may take to arrive.
@@ -24,9 +24,10 @@ const (
 
 // calling is a leader's progress in greeting or summoning every link.
 type calling struct {
-	uncalled  []uint64
-	calledAt  clock.Time
-	summoning bool
+	uncalled []uint64
+	// calledAt is the last turn that has been used or has lapsed, and lookedAt the last step that had calls to make.
+	calledAt, lookedAt clock.Time
+	summoning          bool
 	// absent holds the links that have yet to answer a summons.
 	absent map[uint64]struct{}
 }
@@ -44,9 +45,12 @@ func (l *leadership) summonAll(now clock.Time) {
 }
 
 func (l *leadership) callAll(now clock.Time, c calling) {
-	l.calling, l.calledAt = c, -clock.Never
+	l.calling, l.lookedAt = c, now
+	l.pauseCalls(now)
 	l.call(now)
 }
+
+func (c *calling) pauseCalls(now clock.Time) { c.calledAt = now.Add(-firstCalls * callGap) }
 
 // call goes on to the links whose turn has come.
 func (l *leadership) call(now clock.Time) {
@@ -56,11 +60,14 @@ func (l *leadership) call(now clock.Time) {
 		}
 		return
 	}
-	if l.barriers.callsQueued(now) > queueLimit {
+	// A confirmation that came during this step has yet to be seen.
+	queued := l.barriers.callsQueued(l.lookedAt)
+	if l.lookedAt = now; queued > queueLimit {
+		l.pauseCalls(now)
 		return
 	}
 	for ; len(l.uncalled) > 0 && l.calledAt < now; l.uncalled = l.uncalled[1:] {
-		l.calledAt = max(l.calledAt, now.Add(-callsAtOnce*callGap)).Add(callGap)
+		l.calledAt = max(l.calledAt, now.Add(-mostCalls*callGap)).Add(callGap)
 		if l.summoning {
 			l.out.ToField(l.uncalled[0], &wire.Down{Session: wire.Summons})
 		} else {

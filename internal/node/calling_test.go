@@ -65,3 +65,17 @@ func TestGreetingsWaitForAnOverdueConfirmation(t *testing.T) {
 	}
 	g.expectRestIn300ms(t)
 }
+
+func TestLongStepsDoNotSlowTheGreetings(t *testing.T) {
+	g := newGreeter(t)
+	for range 30 {
+		// A step sees only the confirmations that came before it began, so not one for the step just before.
+		seen := g.token
+		g.now = g.now.Add(10 * time.Millisecond)
+		g.Tick(g.now)
+		g.Confirmed(g.now, epoch+1, seen)
+	}
+	if len(g.greeted) != links {
+		t.Fatalf("%d links were greeted in 300 ms", len(g.greeted))
+	}
+}
