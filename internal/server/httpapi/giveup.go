@@ -13,7 +13,7 @@ const (
 	lookEvery             = 10 * time.Millisecond
 	// replySteps is how many times a reply may wait for a core on its way out.
 	replySteps = 3
-	// With over busyPerCore queries in hand for each core, a stall is likely before any timer has been late.
+	// busyPerCore is as many queries in hand as a core can be trusted with.
 	busyPerCore = 2048
 )
 
@@ -49,13 +49,17 @@ func (h *Handler) lookIn(q *inquiry, wait time.Duration) {
 func (h *Handler) lookAgain(q *inquiry) bool {
 	h.unsettled.Lock()
 	defer h.unsettled.Unlock()
-	if len(h.unsettled.byTicket) > busyPerCore*runtime.GOMAXPROCS(0) {
-		return false
-	}
 	now, left := clock.Now(), q.times.GiveUp-time.Since(q.arrived)
-	if left -= replySteps * h.unsettled.lag.note(now, now.Sub(q.lookAt)); left <= 0 || h.unsettled.byTicket[q.ticket] == nil {
+	left -= replySteps * h.unsettled.lag.note(now, now.Sub(q.lookAt))
+	if left <= 0 || h.unsettled.byTicket[q.ticket] == nil || h.expectsStall() {
 		return false
 	}
 	h.lookIn(q, min(left, lookEvery))
 	return true
+}
+
+// expectsStall reports whether the cores may all be taken before a late timer shows it. A server that knows no leader
+// may be about to lead, and then gets every station's snapshot at once. The caller holds the lock of unsettled.
+func (h *Handler) expectsStall() bool {
+	return h.Engine.Leader() == 0 || len(h.unsettled.byTicket) > busyPerCore*runtime.GOMAXPROCS(0)
 }

@@ -91,22 +91,25 @@ func TestStarvedServerGivesUpSooner(t *testing.T) {
 	}
 }
 
-func TestServerWithThousandsInHandGivesUpSooner(t *testing.T) {
+func TestServerThatExpectsAStallGivesUpSooner(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	h, engine := newHandler(t, nil)
 	engine.asked = func(uint64) {}
-	for inHand, want := range map[int]time.Duration{2000: 175 * time.Millisecond, 2100: 135 * time.Millisecond} {
+	type state struct{ leader, inHand int64 }
+	const ms = time.Millisecond
+	for s, want := range map[state]time.Duration{{1, 2000}: 175 * ms, {1, 2100}: 135 * ms, {0, 1}: 135 * ms} {
+		engine.leader.Store(s.leader)
 		synctest.Test(t, func(t *testing.T) {
-			began, settled := time.Now(), make(chan time.Duration, inHand)
-			for range inHand {
-				q := &inquiry{who: local, arrived: began, settled: func() { settled <- time.Since(began).Round(time.Millisecond) }}
+			began, settled := time.Now(), make(chan time.Duration, s.inHand)
+			for range s.inHand {
+				q := &inquiry{who: local, arrived: began, settled: func() { settled <- time.Since(began).Round(ms) }}
 				if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
 					t.Fatal(err)
 				}
 			}
 			time.Sleep(time.Second)
 			if first := <-settled; first != want {
-				t.Errorf("with %d in hand, it first gave up after %v, want %v", inHand, first, want)
+				t.Errorf("with %+v, it first gave up after %v, want %v", s, first, want)
 			}
 		})
 	}
