@@ -40,4 +40,4 @@ more than the 25 ms that it keeps back.
 
 So the Go client now asks followers, and the leader only when none is ready. In runs on 38 and 46 machines, 15 and 13 queries of a
 cold start got no reply in time, while plain pings to the leader's machine took up to 68 and 44 ms and those to followers stayed fast.
-A follower's own timer refuses on time whatever the leader suffers. A plain HTTP caller that picks the leader is still exposed.
+A follower's own timer refuses on time whatever the leader suffers. A plain HTTP caller that picks the leader is still exposed. [The cold start](the-cold-start.md) takes this up.

@@ -11,7 +11,7 @@ import (
 
 const (
 	// Thousands of messages at once overflow the machine's queue, and a link that has been idle is slow to resend.
-	// So calls are callGap apart, apart from firstCalls after a pause. A long step makes up for at most mostCalls.
+	// So calls are callGap apart. A pause saves up firstCalls of their turns, and a long step at most mostCalls.
 	callGap, firstCalls, mostCalls = 80 * time.Microsecond, 32, 256
 	// Even that pace can fill the leader's network. Calls wait while a confirmation is more than queueLimit overdue,
 	// since it stands in the same queues as they and the heartbeats do.
