@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/lab/testtool"
 )
@@ -30,7 +31,7 @@ func TestAnOperatorsDay(t *testing.T) {
 		out, _ := command.CombinedOutput()
 		return strings.Join(strings.Fields(string(out)), " "), command.ProcessState.ExitCode()
 	}
-	testtool.Eventually(t, "the server leads", func() bool { _, status := operate("status"); return status == 0 })
+	testtool.Within(t, time.Minute, "the server leads", func() bool { _, status := operate("status"); return status == 0 })
 
 	for _, step := range []struct {
 		line   string

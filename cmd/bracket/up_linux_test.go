@@ -32,7 +32,7 @@ func startUp(t *testing.T, port int, args ...string) (cmd *exec.Cmd, data string
 	testtool.Must(t, cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Wait()
-		testtool.Eventually(t, "every process has ended", func() bool { return testtool.AllFree(port) })
+		testtool.Within(t, time.Minute, "every process has ended", func() bool { return testtool.AllFree(port) })
 	})
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if rest, found := strings.CutPrefix(lines.Text(), "  logs"); found {
@@ -73,7 +73,7 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 			return err == nil && reply.Status == status && reply.Reason == reason
 		}
 	}
-	testtool.Eventually(t, "a query is answered", replies(api.Answer, ""))
+	testtool.Within(t, time.Minute, "a query is answered", replies(api.Answer, ""))
 	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.SensorCost == 0 {
 		t.Errorf("an answer cost nothing: %+v, %v", totals, err)
 	}
@@ -94,8 +94,8 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 			t.Errorf("%+v: status %d", c, got)
 		}
 	}
-	testtool.Eventually(t, "the cut station blocks an answer", replies(api.Refusal, api.Unreachable))
-	testtool.Eventually(t, "the killed server is back", func() bool {
+	testtool.Within(t, time.Minute, "the cut station blocks an answer", replies(api.Refusal, api.Unreachable))
+	testtool.Within(t, time.Minute, "the killed server is back", func() bool {
 		_, err := c.CallServer(t.Context(), 0, http.MethodGet, "/readyz", nil)
 		return err == nil
 	})
@@ -125,9 +125,9 @@ func TestKilledUpLeavesNoProcessEvenIfOneIsPaused(t *testing.T) {
 		}
 		return false
 	}
-	testtool.Eventually(t, "a server is paused", paused)
+	testtool.Within(t, time.Minute, "a server is paused", paused)
 	testtool.Must(t, up.Process.Kill())
-	testtool.Eventually(t, "every port is free", func() bool { return testtool.AllFree(port) })
+	testtool.Within(t, time.Minute, "every port is free", func() bool { return testtool.AllFree(port) })
 }
 
 func TestUpNamesATakenPort(t *testing.T) {

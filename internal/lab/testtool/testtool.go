@@ -25,7 +25,13 @@ func MustGet[T any](value T, err error) T {
 // Eventually waits until something holds, for long enough that only a fault, and no slow machine, ends the test.
 func Eventually(tb testing.TB, what string, holds func() bool) {
 	tb.Helper()
-	for giveUp := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+	Within(tb, 30*time.Second, what, holds)
+}
+
+// Within is Eventually with another limit.
+func Within(tb testing.TB, limit time.Duration, what string, holds func() bool) {
+	tb.Helper()
+	for giveUp := time.Now().Add(limit); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(giveUp) {
 			tb.Fatalf("gave up waiting until %s", what)
 		}

@@ -57,7 +57,7 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 		fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil), time.Now(), path))
 	ended := make(chan error)
 	go func() { ended <- p.Run(ctx) }()
-	testtool.Eventually(t, "five reports are recorded", func() bool { return len(testtool.MustGet(record.Read(path))) >= 5 })
+	testtool.Within(t, time.Minute, "five reports are recorded", func() bool { return len(testtool.MustGet(record.Read(path))) >= 5 })
 
 	call := func(controls bool, method, target string) *httptest.ResponseRecorder {
 		response := httptest.NewRecorder()
