@@ -70,7 +70,8 @@ func (e *Engine) vouchDue(now clock.Time, bank *evidence.Bank, view *evidence.Vi
 	if patience := patienceFor(deadline); patience < l.patience {
 		due = min(due, view.Began.Add(patience-l.roundTrip))
 	}
-	return due, now < due && (asked || l.leaseEvery <= bank.Period && view.Began < l.leaseUntil)
+	leased := l.leaseEvery > 0 && l.leaseEvery <= bank.Period && view.Began < l.leaseUntil
+	return due, now < due && (asked || leased)
 }
 
 // solicit asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
