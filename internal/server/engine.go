@@ -43,6 +43,8 @@ type engine struct {
 	leader  atomic.Int64
 	// askWait is how long the latest query stood in the queue, and beat when the loop last came round.
 	askWait, beat atomic.Int64
+	// caughtUp is when the queries that came during the loop's last stall will have been read.
+	caughtUp atomic.Int64
 }
 
 func newEngine(ctx context.Context, self int) *engine {
@@ -87,7 +89,7 @@ func (e *engine) run() {
 		e.node.Worked(idle, now.Sub(ticked)-idle, now.Sub(rested)-idle >= takeFor)
 		e.node.Tick(now)
 		ticked = now
-		e.beat.Store(int64(now))
+		e.cameRound(now)
 
 		recent += took
 		if now >= windowEnd {

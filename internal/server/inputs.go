@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory"
@@ -11,6 +12,9 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/wire"
 )
+
+// longestRelay is how long a field message may have waited here, and still be worth passing on to the leader.
+const longestRelay = 250 * time.Millisecond
 
 // adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
 func (e *engine) adopt(v *inventory.Inventory) {
@@ -71,7 +75,12 @@ func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.Li
 func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
 func (e *engine) FromField(link uint64, up *wire.Up) {
 	arrived := clock.Now()
-	e.feed(func(now clock.Time) { e.node.FromField(now, arrived, link, up) })
+	e.feed(func(now clock.Time) {
+		// The process has long since gone another way. Relayed now, an old seek would end its new session.
+		if e.Leader() == e.self || e.Strain() < longestRelay {
+			e.node.FromField(now, arrived, link, up)
+		}
+	})
 }
 
 // Catalog, Leader and Field belong to httpapi.Engine.

@@ -56,6 +56,13 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	t.Logf("%d seeds: %d answers and %d refusals were judged", *seeds, answers, refusals)
 }
 
+// In this seed a station with no standing order is sent acknowledgements in nearly every sample.
+func TestOrderWithoutALeaseIsNotTakenForOne(t *testing.T) {
+	if _, err := survive(9637, Seams{}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder
