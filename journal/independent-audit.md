@@ -118,7 +118,7 @@ Every change to an existing test since `f701e07` was read. One was a loosening: 
 `2ea9d9f` put it back, and mended the system instead. `93f6b08` replaced an assertion that forbade a probe which the contract requires.
 With the fix that it guards undone, the new one fails too.
 
-## The last check, at `42a9317`
+## The third release, at `42a9317`
 
 By then `261aa62` had mended the elections, `0d2a4de` the relays, and `1ae2f8b` the cost of a mark. Each run was made once, and every run is listed.
 
@@ -141,6 +141,81 @@ so the two that passed here prove little. `TestProcessesReachTheirRelayAlthoughT
 
 In the rolling restart, all 12,888 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS. With marks, 28 sensors went
 out of service, and 643 replies skipped one. The scripted trials, such as the upgrade from an older build, were not repeated.
+
+## Towards the fourth release
+
+The scripts of the earlier runs were not kept, so they were written again from the docs, and the faults' order and times may differ. Followers campaign in the order of their
+numbers, so the second server struck is now always the leader's would-be successor. The recorder [resends soon while packets are being lost](losing-packets.md#could-any-server-pass-the-audit-under-loss).
+
+No reply in any run below was wrong, too wide, stale or backwards, or dropped a sensor.
+
+| commit | run | result |
+| --- | --- | --- |
+| `dea6c7a` | a trial of the 20 machines' scripts, in network namespaces on 8 cores, with no loss, disk cap or clock step | **Failed**, with 4 replies late while the recorder stalled. The Go client's half was valid. An earlier start was abandoned, as our certificates named the wrong stations. |
+| `dea6c7a` | two failing at once, 23 | Passed. |
+| `dbc556b` | 20 machines, after [the cold start was mended](the-cold-start.md) | Both senders passed, with none late. The Go client's worst class was 99.19% good. One raw reply had 3.2 ms to spare, from a server that was being elected; the rest had 19.9 ms or more. |
+| `29f5cd6` | the seven runs on one machine | **One failed**: with marks, two classes were 98.1 and 98.8% good. The rest passed. |
+
+In the run on 20 machines the plan slipped by 1.5 s, so the recorder resent soon from 4 s before the loss, and not the 3 s allowed. In a second 16 s of loss, two recorders with
+the kernel's usual wait had 0 and 32 late replies. The latter had another just before that loss, as its machine stalled.
+
+At `29f5cd6`, these replies were not good, in the order of the table above: 111, 36, 2, 2, 4, 7 and 108. Other work filled the machine's other 16 cores during most of those runs.
+
+### A server that wakes
+
+The failing classes lost their replies in the quarter of a second after the paused leader woke. About 3,800 requests had waited in its sockets, and it took them for new.
+It took 3 to 4 cores, where the run as a whole had 8 and needed over 4, and the other servers refused. We blamed those requests, but they were the smaller part:
+it also relayed the field's old seeks, so every station sent a snapshot again. `12acabb` mends both.
+
+We first suspected this release's earlier giving up. A workload of five pauses with marks showed that the fault was older, and that `42a9317` had passed by luck:
+
+| commit | refusals by the other two servers at each waking | failing classes |
+| --- | --- | --- |
+| `2da445c` | 0, 74, 140, 0, 42 | 4, and 4 late replies |
+| `29f5cd6` | 0, 75, 1, 10, 20 | 2 |
+| `29f5cd6`, while its CPU was read | 71, 40, 64, 0, 2 | 3 |
+
+## The last check, at `12acabb`
+
+Each run was made once, and every run is listed. No reply was wrong, too wide, stale or backwards, or dropped a sensor.
+
+**On one machine** all seven runs passed, with no offence. Each had 8 cores, 100,000 sensors and 3,000 queries/s for 120 s. Other work ran on the machine's other 16 cores.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `tail` 21 | 3 | 360,338 | 168 of 265,933 | |
+| `failover` 21 | 3 | 332,331 | 1 of 152,568 | 198 ms; 4,398 ms |
+| `failover` 22 | 5 | 338,193 | 1 of 176,046 | 218 ms; 4,463 ms |
+| `failover` 23, with a second server killed at each fault | 5 | 323,630 | 0 of 140,497 | 219 ms; 4,595 ms |
+| `day` 21, with `operations.sh` | 3 | 357,033 | 3 of 229,741 | 14 ms |
+| `failover` 23, with `-stream -http1` | 3 | 332,196 | 2 of 152,142 | 190 ms; 4,343 ms |
+| `failover` 21, with `-marks 30` | 3 | 332,326 | 2 of 152,665 | 205 ms; 4,500 ms |
+
+In the rolling restart, all 13,153 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS, and 177 under `bracket up`.
+
+`tail` had eight times as many bad refusals as at `42a9317`, so we then ran it on `2da445c` and `12acabb` side by side, while the whole machine was busier still. **Both failed** the rule
+for refusals, with 895 and 834 not good, in 13 and 10 classes. That shows no difference between them, and that this workload needs a quiet machine.
+
+**On 20 machines it failed**, at both senders. [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+
+| failure | what we saw |
+| --- | --- |
+| The Go client's counts within 200 ms, from 60 s, were 98.82% good | 45 queries were refused around 67 s, most as `overloaded`, 5 s after two servers had returned. The leader's machine had the longest pings, and 23 delayed ones against 4 to 11. Its answers took 79 ms on average in those 10 s, and 54 to 62 in six other stretches. No profile was taken. |
+| 158 replies were late while the recorder stalled, from 49.3 s | Two servers had just returned. While a server is silent, Go's HTTP client dials once for each waiting request, and the handshakes then come together. The recorder's machine opened 13,052 connections in the run, and the other sender's 544. The Go client had no refusal in that second. |
+
+The second is probably the recorder's own fault, and a limit on its connections should mend it. That would not touch the first, and to try other machines with the
+same servers would only be to draw again. So we changed nothing, and did not repeat the run. In the second spell of loss, the recorders with the usual wait had 10 and 0 late replies, and one more before it.
+
+### Tried as a user
+
+These ran at `dea6c7a` and again at `12acabb`, over TLS. Only the upgrade's replies were checked against the truth.
+
+| tried | result |
+| --- | --- |
+| Two editors apply one export: a cell, a row added or retired, a mark, a new label, the stamp removed, both at once, and after a blackout | No edit was undone. |
+| A restore after a revocation, and after every disk was emptied | Only the tokens named in `--trust-tokens` came back. A cluster that had revoked one refused it. |
+| A lone server's log overwritten, cut short, emptied or altered | It stayed unready until a restore. With the log deleted it took `--inventory` for a new cluster's, so the docs now say to leave that flag out in a recovery. |
+| Servers upgraded in turn from `2da445c` at 1,000 queries/s, with its field process and Go client | The audit passed, and the old client's half was valid. The inventory, a mark, a token and a revocation were kept, and the old release read the data again. |
 
 ## A wrong guess
 
