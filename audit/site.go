@@ -15,6 +15,10 @@ import (
 	"time"
 )
 
+// mostTLSConnections is far more than one server's queries need. With no limit, each query for a silent server dials it,
+// and when it returns, hundreds of handshakes stall the recorder.
+const mostTLSConnections = 8
+
 // A site is the servers under test, called with plain HTTP requests: no retries and no failover.
 type site struct {
 	addresses, ca, token string
@@ -47,6 +51,9 @@ func (s *site) connect() error {
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
 			return fmt.Errorf("%s holds no certificate", s.ca)
+		}
+		if !s.http1 {
+			transport.MaxConnsPerHost = mostTLSConnections
 		}
 		scheme, s.token = "https://", os.Getenv("BRACKET_TOKEN")
 	}

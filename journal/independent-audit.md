@@ -203,8 +203,21 @@ for refusals, with 895 and 834 not good, in 13 and 10 classes. That shows no dif
 | The Go client's counts within 200 ms, from 60 s, were 98.82% good | 45 queries were refused around 67 s, most as `overloaded`, 5 s after two servers had returned. The leader's machine had the longest pings, and 23 delayed ones against 4 to 11. Its answers took 79 ms on average in those 10 s, and 54 to 62 in six other stretches. No profile was taken. |
 | 158 replies were late while the recorder stalled, from 49.3 s | Two servers had just returned. While a server is silent, Go's HTTP client dials once for each waiting request, and the handshakes then come together. The recorder's machine opened 13,052 connections in the run, and the other sender's 544. The Go client had no refusal in that second. |
 
-The second is probably the recorder's own fault, and a limit on its connections should mend it. That would not touch the first, and to try other machines with the
-same servers would only be to draw again. So we changed nothing, and did not repeat the run. In the second spell of loss, the recorders with the usual wait had 10 and 0 late replies, and one more before it.
+The second was [the recorder's own fault](#a-recorder-that-stalled-itself). Mending it does not touch the first, and to try other machines with the
+same servers would only be to draw again. So we did not repeat the run. In the second spell of loss, the recorders with the usual wait had 10 and 0 late replies, and one more before it.
+
+### A recorder that stalled itself
+
+On two cores, the recorder sent 1,500 queries/s for 32 s to five mock servers, which replied over TLS after 100 ms. Three times, two of them went silent for 4.8 s.
+The two recorders ran side by side three times, and every run is listed.
+
+| connections to a server | dials | longest stall, ms | late, of about 28,500 replies of the three healthy mocks | replies of the other two |
+| --- | --- | --- | --- | --- |
+| no limit | 10,528, 9,401, 9,248 | 1,017, 515, 600 | 2,489, 2,071, 1,247 | 13,375, 14,047, 14,280 |
+| at most 8 | 67, 78, 71 | under 10, 17, 27 | 0, 0, 0 | 13,848, 13,905, 13,745 |
+
+So it failed servers that were never late. It now keeps to 8, for HTTP/2 over TLS only. A query's time still runs from before any wait for a connection, and the checker is unchanged.
+A returning server no longer meets that flood of handshakes, which no promise covers. The runs with pauses use no TLS, so they still fill a paused server's sockets.
 
 ### Tried as a user
 
