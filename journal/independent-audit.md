@@ -203,8 +203,8 @@ for refusals, with 895 and 834 not good, in 13 and 10 classes. That shows no dif
 | The Go client's counts within 200 ms, from 60 s, were 98.82% good | 45 queries were refused around 67 s, most as `overloaded`, 5 s after two servers had returned. The leader's machine had the longest pings, and 23 delayed ones against 4 to 11. Its answers took 79 ms on average in those 10 s, and 54 to 62 in six other stretches. No profile was taken. |
 | 158 replies were late while the recorder stalled, from 49.3 s | Two servers had just returned. While a server is silent, Go's HTTP client dials once for each waiting request, and the handshakes then come together. The recorder's machine opened 13,052 connections in the run, and the other sender's 544. The Go client had no refusal in that second. |
 
-The second was [the recorder's own fault](#a-recorder-that-stalled-itself). Mending it does not touch the first, and to try other machines with the
-same servers would only be to draw again. So we did not repeat the run. In the second spell of loss, the recorders with the usual wait had 10 and 0 late replies, and one more before it.
+The second was very probably [the recorder's own fault](#a-recorder-that-stalled-itself). Its flood ended 4.5 s before the first failure, and may or may not have had a part in that.
+Mending the recorder is no ground for another run of the same servers, so the run stands as failed. In the second spell of loss, the recorders with the usual wait had 10 and 0 late replies, and one more before it.
 
 ### A recorder that stalled itself
 
@@ -218,6 +218,7 @@ The two recorders ran side by side three times, and every run is listed.
 
 So it failed servers that were never late. It now keeps to 8, for HTTP/2 over TLS only. A query's time still runs from before any wait for a connection, and the checker is unchanged.
 A returning server no longer meets that flood of handshakes, which no promise covers. The runs with pauses use no TLS, so they still fill a paused server's sockets.
+A separate review of the change agreed that it is as strict on what is promised.
 
 ### Tried as a user
 
