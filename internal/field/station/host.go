@@ -40,6 +40,8 @@ const (
 	idleSeek = 3 * time.Second
 	// movePause lets the frames that went by the old server arrive before any that go by the new one.
 	movePause = 10 * time.Millisecond
+	// A host gathers frames for up to gatherFor while its last ones are unanswered, so a slow leader gets fewer packets.
+	gatherFor = 10 * time.Millisecond
 )
 
 // Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
@@ -60,6 +62,8 @@ type Host struct {
 	waits     waits
 	seeks     int
 	heardAt   clock.Time
+	// Frames are gathered until sendAt.
+	sendAt clock.Time
 	// A host that is moving, because it was summoned, is silent until seekAt.
 	moving bool
 }
@@ -69,7 +73,7 @@ func NewHost(config Config) *Host {
 	h := &Host{
 		Config: config, byName: make(map[string]int, len(config.Stations)),
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
-		ungreeted: true, seekAt: clock.Never, waits: newWaits(len(config.Stations)),
+		ungreeted: true, seekAt: clock.Never, sendAt: -clock.Never, waits: newWaits(len(config.Stations)),
 	}
 	for i, name := range config.Stations {
 		h.stations, h.due = append(h.stations, newStation(name)), append(h.due, clock.Never)
@@ -134,7 +138,7 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 		h.startOver(now, server, down)
 	}
 	if server == h.server && !h.ungreeted && !h.moving && answers(down) {
-		h.seekAt, h.seeks, h.heardAt = clock.Never, 0, now
+		h.seekAt, h.seeks, h.heardAt, h.sendAt = clock.Never, 0, now, now
 		h.waits.end(now, len(down.Orders) > 0)
 	}
 	for i := range down.Orders {
@@ -151,7 +155,7 @@ func answers(down *wire.Down) bool {
 
 // startOver has every station send a snapshot by this server, since frames and orders may have been lost.
 func (h *Host) startOver(now clock.Time, server int, down *wire.Down) {
-	h.server = server
+	h.server, h.sendAt = server, now
 	for i := range h.stations {
 		s, _ := h.hear(now, i, down)
 		s.snapshotDue = true
@@ -195,7 +199,7 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	var frames []wire.Frame
 	entries := 0
 	for i := range h.due {
-		if h.due[i] <= now && entries < wire.BatchEntries {
+		if max(h.due[i], h.sendAt) <= now && entries < wire.BatchEntries {
 			if frame := h.look(now, i); frame != nil {
 				frames, entries = append(frames, *frame), entries+frame.Entries()
 			}
@@ -205,7 +209,11 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	if len(frames) > 0 {
 		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: frames})
 		h.waits.begin(now)
+		if entries < wire.BatchEntries {
+			h.sendAt = now.Add(gatherFor)
+		}
 	}
+	next = max(next, h.sendAt)
 	if now >= h.seekAt {
 		h.seek(now)
 	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted || now.Sub(h.heardAt) >= idleSeek) {
