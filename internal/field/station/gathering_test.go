@@ -9,7 +9,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-func TestHostGathersFramesUntilItIsAnsweredOrHasWaitedEnough(t *testing.T) {
+func TestHostGathersFramesOnlyForASlowLeaderAndNotForLong(t *testing.T) {
 	log := reportLog{}
 	h := NewHost(Config{Stations: []string{"s"}, Servers: 1, Driver: log, Uplink: log})
 	roster := &wire.Roster{Digest: 1, Sensors: []wire.Spec{{ID: "a", Max: 9, Period: time.Second}}}
@@ -23,12 +23,21 @@ func TestHostGathersFramesUntilItIsAnsweredOrHasWaitedEnough(t *testing.T) {
 		return next
 	}
 	const ms = clock.Time(time.Millisecond)
+	acknowledge := func(now clock.Time) {
+		h.Receive(now, 0, &wire.Down{Session: 1, Orders: []wire.Order{{Station: "s", Ack: 1}}})
+	}
 	report(0, 1, 1)
-	report(ms, 2, 1)
-	h.Receive(2*ms, 0, &wire.Down{Session: 1})
-	report(2*ms, 3, 1, 2, 3)
-	if next := report(3*ms, 4, 1, 2, 3); next != 12*ms {
+	acknowledge(2 * ms)
+	report(2*ms, 2, 1, 2)
+	report(3*ms, 3, 1, 2, 3)
+
+	acknowledge(10 * ms)
+	report(10*ms, 4, 1, 2, 3, 4)
+	report(11*ms, 5, 1, 2, 3, 4)
+	acknowledge(18 * ms)
+	report(18*ms, 6, 1, 2, 3, 4, 5, 6)
+	if next := report(19*ms, 7, 1, 2, 3, 4, 5, 6); next != 28*ms {
 		t.Fatalf("the held report is next looked at after %v", time.Duration(next))
 	}
-	report(12*ms, 5, 1, 2, 3, 4, 5)
+	report(28*ms, 8, 1, 2, 3, 4, 5, 6, 7, 8)
 }

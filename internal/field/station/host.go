@@ -40,8 +40,9 @@ const (
 	idleSeek = 3 * time.Second
 	// movePause lets the frames that went by the old server arrive before any that go by the new one.
 	movePause = 10 * time.Millisecond
-	// A host gathers frames for up to gatherFor while its last ones are unanswered, so a slow leader gets fewer packets.
-	gatherFor = 10 * time.Millisecond
+	// If the last answer took over quickAnswer, a host gathers frames until the next, for up to gatherFor.
+	// So a slow leader gets fewer packets.
+	quickAnswer, gatherFor = 5 * time.Millisecond, 10 * time.Millisecond
 )
 
 // Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
@@ -209,7 +210,7 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	if len(frames) > 0 {
 		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: frames})
 		h.waits.begin(now)
-		if entries < wire.BatchEntries {
+		if entries < wire.BatchEntries && h.waits.latest > quickAnswer {
 			h.sendAt = now.Add(gatherFor)
 		}
 	}

@@ -37,7 +37,7 @@ func TestNewLeaderNeverGetsAReportOlderThanTheLastLeaders(t *testing.T) {
 	h.Tick(0)
 	report(2)
 	report(4)
-	h.Tick(clock.Time(gatherFor))
+	h.Tick(0)
 	if len(log[1]) != 1 || len(log[2]) != 1 || log[2][0] != 4 {
 		t.Errorf("the sessions got reports %v, want 3 and then only 4", log)
 	}

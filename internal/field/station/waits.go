@@ -19,8 +19,8 @@ const (
 // waits learns how long a host's frames take to be acknowledged. So a quick link is given up in time
 // for a short deadline, and a slow or uneven one does not pay for seeks.
 type waits struct {
-	least, slowest time.Duration
-	learnedAt      clock.Time
+	least, slowest, latest time.Duration
+	learnedAt              clock.Time
 	// since is when the first unanswered frame left, or Never.
 	since clock.Time
 }
@@ -39,6 +39,7 @@ func (w *waits) end(now clock.Time, acknowledges bool) {
 		faded := clock.Faded(w.slowest, min(max(0, now.Sub(w.learnedAt)), time.Second), waitHalfLife)
 		// One outage is no sign that it has become much slower.
 		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), w.patience())), now
+		w.latest = now.Sub(w.since)
 	}
 	w.since = clock.Never
 }
