@@ -98,6 +98,18 @@ So nearly all of these runs were still not valid. In the one that we read, the l
 
 **A mistake on the way.** At first any overdue confirmation held the greetings. On an uneven network a stream of queries always has one, and greeting never ended. Only those sent behind greetings count.
 
+**That slowed a planned hand-over.** A reader saw that 32 calls a step is too few for a busy leader, which also took a confirmation that it had not yet read for an overdue one.
+The table above is of that build, `9dae6cc`. Since `5ddc6b5` a long step may send 256, and a confirmation is overdue after 3 ms as of the step before. These are the queries left unanswered:
+
+| the leader gets | packets/s | fixed pace | `9dae6cc` | `5ddc6b5` |
+| --- | --- | --- | --- | --- |
+| SIGTERM | 200,000 | 6, 24, 6, 82, 26, 59 | 80, 80, 92 | 27, 12, 27, 11, 35, 32 |
+| SIGTERM | 20,000 | 865, 931, 381, 615, 553 | 215 | 234, 274, 201 |
+| SIGKILL | 20,000 | above | above | 219, 218, 225, 225 |
+| SIGKILL | 14,000 | above | above | 726, 1,013, 899 |
+
+Neither paced build had an extra election in any run. A limit of 5 ms gave about the same, but let an 86 ms queue build in simulation, where the test allows 80.
+
 This has not run on hundreds of machines.
 
 ## A field that is parted from its leader

@@ -38,3 +38,7 @@ the tests' output had been read.
 **Outcome.** Before `shaped` was added, seeds 1 to 20,000 all passed at commit c4c718d, with 2,862,163 answers and 2,683,293 refusals judged.
 Earlier full runs had 9, 3 and 5 failing seeds, apart from the one with the panic. They all passed again at cf340ee,
 once field frames had been taken off the Raft log.
+
+**A vouch that nobody asked for.** Between releases we had run only the first few thousand seeds. A full run at `29f5cd6` failed seed 9637, as did the third release.
+An order with no lease counted as a lease for the sample in which it was sent, so a question waited a third of its deadline for a vouch, twice, and was refused.
+It needs a station that is sent acknowledgements often and is asked about seldom. All 20,000 seeds passed at `12acabb`.
