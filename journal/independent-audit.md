@@ -124,7 +124,7 @@ By then `261aa62` had mended the elections, `0d2a4de` the relays, and `1ae2f8b` 
 
 **On 20 machines** the Go client's half was valid. The audit failed the raw caller's half for 31 late replies, 30 of them under packet loss, and found
 nothing else. No server can hasten a caller's own resend. We changed neither the checker nor that machine's settings, and did not run it again.
-[The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault. The relays' failure had shown in only one of four partings,
+The relays' failure had shown in only one of four partings,
 so the two that passed here prove little. `TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed` plays its likely cause.
 
 **On one machine** all seven runs passed, with no offence. Each had 8 cores of its own, 100,000 sensors and 3,000 queries/s for 120 s.
@@ -165,7 +165,7 @@ At `29f5cd6`, these replies were not good, in the order of the table above: 111,
 
 The failing classes lost their replies in the quarter of a second after the paused leader woke. About 3,800 requests had waited in its sockets, and it took them for new.
 It took 3 to 4 cores, where the run as a whole had 8 and needed over 4, and the other servers refused. We blamed those requests, but they were the smaller part:
-it also relayed the field's old seeks, so every station sent a snapshot again. `12acabb` mends both.
+it also relayed the field's old seeks, so every station sent a snapshot again. `12acabb` [mends both](waking-from-a-pause.md).
 
 We first suspected this release's earlier giving up. A workload of five pauses with marks showed that the fault was older, and that `42a9317` had passed by luck:
 
@@ -175,7 +175,7 @@ We first suspected this release's earlier giving up. A workload of five pauses w
 | `29f5cd6` | 0, 75, 1, 10, 20 | 2 |
 | `29f5cd6`, while its CPU was read | 71, 40, 64, 0, 2 | 3 |
 
-## The last check, at `12acabb`
+## The check at `12acabb`
 
 Each run was made once, and every run is listed. No reply was wrong, too wide, stale or backwards, or dropped a sensor.
 
@@ -196,7 +196,7 @@ In the rolling restart, all 13,153 judged replies of the other servers were good
 `tail` had eight times as many bad refusals as at `42a9317`, so we then ran it on `2da445c` and `12acabb` side by side, while the whole machine was busier still. **Both failed** the rule
 for refusals, with 895 and 834 not good, in 13 and 10 classes. That shows no difference between them, and that this workload needs a quiet machine.
 
-**On 20 machines it failed**, at both senders. [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+**On 20 machines it failed**, at both senders, though the Go client had no late reply. Losing the leader caused refusals for 212 to 555 ms, against 176 to 303 at `dbc556b`.
 
 | failure | what we saw |
 | --- | --- |
@@ -230,6 +230,35 @@ These ran at `dea6c7a` and again at `12acabb`, over TLS. Only the upgrade's repl
 | A restore after a revocation, and after every disk was emptied | Only the tokens named in `--trust-tokens` came back. A cluster that had revoked one refused it. |
 | A lone server's log overwritten, cut short, emptied or altered | It stayed unready until a restore. With the log deleted it took `--inventory` for a new cluster's, so the docs now say to leave that flag out in a recovery. |
 | Servers upgraded in turn from `2da445c` at 1,000 queries/s, with its field process and Go client | The audit passed, and the old client's half was valid. The inventory, a mark, a token and a revocation were kept, and the old release read the data again. |
+
+## The last check, at `5530891`
+
+By then field processes [gathered their frames for a slow leader](a-slow-leader.md), and the recorder was mended. Each run was made once, and every run is listed.
+No reply was wrong, too wide, stale or backwards, or dropped a sensor.
+
+**On 20 machines it failed again**, for two other causes, both with thin margins before. [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+
+| failure | here | before |
+| --- | --- | --- |
+| The field parted from the leader both ways | 62 refusals at the Go client. Its worst class had 36 bad replies where 28 are allowed, and the raw caller's two had 31 and 26, for 22 and 25. | 37 at `dbc556b` and 21 at `12acabb`. The worst class was 99.08% good at `42a9317`. |
+| A server that is being elected | 4 raw replies were 2 to 12 ms late. Seven more, at three elections, had under 4 ms to spare. | One had 3.2 ms to spare at `dbc556b`. |
+
+Neither failure of `12acabb` came back. The machines and the recorder were different too, so that cannot be credited to the gathering alone. Nor do we know whether gathering slowed the move to a relay.
+The plan slipped again, so the recorder resent soon from 3.1 s before the loss. The machine time was then spent, and neither cause has been mended.
+
+**On one machine** all seven runs passed, with no offence. They ran up to three at a time, on 8 cores each.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `tail` 21 | 3 | 360,338 | 246 of 265,949 | |
+| `failover` 21 | 3 | 331,609 | 2 of 152,700 | 213 ms; 4,585 ms |
+| `failover` 22 | 5 | 336,944 | 1 of 176,017 | 212 ms; 4,716 ms |
+| `failover` 23, with a second server killed at each fault | 5 | 323,291 | 2 of 140,453 | 237 ms; 4,536 ms |
+| `day` 21, with `operations.sh` | 3 | 356,959 | 3 of 229,987 | 14 ms |
+| `failover` 23, with `-stream -http1` | 3 | 331,727 | 2 of 152,174 | 201 ms; 4,430 ms |
+| `failover` 21, with `-marks 30` | 3 | 331,190 | 1 of 152,540 | 200 ms; 4,732 ms |
+
+In the rolling restart, all 12,710 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS, and 177 under `bracket up`. The trials as a user were not repeated.
 
 ## A wrong guess
 
