@@ -184,3 +184,10 @@ The docs have a later comparison, on another machine, where the same code took m
 
 The invalid run had 11 late replies and a class that was 98.6% good. The machine's host was contended during it.
 The median reply takes 52 ms, most of it waiting for the slowest sensor's signal.
+
+The same comparison was made twice more before the docs' one, alternately and alone on 32 cores. These are the field costs, and a star marks a run that was not valid.
+
+| later commit | `first-whole-version` | that commit |
+| --- | --- | --- |
+| `29f5cd6` | 28,621*, 11,041, 11,050 | 7,441, 7,421, 7,451 |
+| `12acabb` | 13,333, 11,040, 11,024 | 7,448, 7,431, 7,411 |

@@ -91,3 +91,15 @@ Taking the confirmations' delay off its deadline, as it arrives, is the next thi
 - **That it was garbage collection.** The leader does collect twice in the first half second. With `GOGC=400`, 5 of 8 starts were still late, as were 5 of 8 without.
 - **That the client gave up on a busy server too soon.** We saw that in one start. In the others that we examined, it had waited until 8 or 10 ms before the deadline.
 - **That the sender stalled on fresh pages.** It never sent over 6 ms behind at 45,000 a second, with or without touching them.
+
+## `adhoc` at its edge
+
+Its new questions begin at 30 s, which is a second cold start for the transformers. At `12acabb`, seeds 21 and 22 both failed with 88% in the worst class, on 8 cores of an overloaded machine.
+At `5530891`, on 10 cores beside two other runs, seed 21 failed with 98.40% and seed 22 passed with 99.39%. To see whether pacing had done that, we ran 42 s of seed 21 alone on 32 cores, alternately:
+
+| | worst class | valid |
+| --- | --- | --- |
+| `2da445c` | 97.80, 98.78, 99.38% | no, no, yes |
+| `5530891` | 99.03, 99.28, 99.49% | yes, yes, yes |
+
+So it is no worse than it was, but neither has room.
