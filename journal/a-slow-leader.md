@@ -19,6 +19,9 @@ Each run is 14 s of `day`, of which the 10,820 queries with 200 ms deadlines aft
 | gathers until it is answered | 36 | 84, 74, 73 | 16, 12, 13 | 0 |
 | **does so only if the last answer took over 5 ms** | 36 | 94, 88 | 41, 37 | 0 |
 
+We tried fixed gaps first, one run each, while looking for the time at which the old code fails. At 22 and 26 µs, sending at once refused 26 and 10, a gap of 6 ms
+refused 47 and 16, and one of 10 ms refused 9 and 6. The 10 ms gap refused 7 at 24 µs and 11 at 28. On a busier machine, sending at once refused 1,608 at 30 µs.
+
 A fixed gap is best for a slow leader, but every probe's reply on every site would wait for it. Gathering until answered also delays a quick leader's frames a little, and that failed
 `TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow`. We left the test as it was, and chose the rule that does nothing while answers are quick.
 It had only two runs, for lack of time. Its price is up to 10 ms on a busy process's frames wherever the link is merely long.
