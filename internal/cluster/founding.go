@@ -15,6 +15,8 @@ const (
 	// waitForMissing is how long a majority waits for the other servers before founding without them.
 	waitForMissing = 5 * time.Second
 	foundingLimit  = 5 * time.Second
+	// listenAlone gives a leader time to dial this server again and call it.
+	listenAlone = 3 * seekMemory
 	// A generation's epochs start this far above any on its founders' disks, to clear those that
 	// old disks have forgotten. A missing server may have seen many more.
 	epochGap        = 64
@@ -79,7 +81,7 @@ func (m *Member) seekOf(server int) (seek, bool) {
 }
 
 func (m *Member) considerFounding() {
-	if !m.free() || m.now < m.seekAt || m.draining {
+	if !m.free() || m.now < m.seekAt || m.draining || m.mayBelongElsewhere() {
 		return
 	}
 	own, r := m.ownSeek(), m.knownRoster()
@@ -109,11 +111,17 @@ func (m *Member) considerFounding() {
 	}
 }
 
+// mayBelongElsewhere holds back a server that has an empty disk and lists only itself. Its cluster may have grown
+// since that list was made, and then it must rejoin, not found a second one.
+func (m *Member) mayBelongElsewhere() bool {
+	return m.stored.snapshot == nil && len(m.config.Servers) == 1 && m.now.Sub(m.claimedAt) < listenAlone
+}
+
 // enough reports whether guests are all the voters, or hold a majority of disks that are not empty.
 func enough(guests map[int]seek, r roster) bool {
 	disks := 0
 	for _, guest := range guests {
-		if guest.Log != (logStamp{}) {
+		if !guest.Log.empty() {
 			disks++
 		}
 	}

@@ -37,6 +37,49 @@ func TestGrowFromOneServerAndShrinkBack(t *testing.T) {
 	w.settle(time.Second)
 }
 
+// grownFromOne has three servers, of which the first began alone and has now lost its process and its disk.
+func grownFromOne(t *testing.T, seed uint64) (w *world, first *host) {
+	w = settledWorld(t, seed, 1)
+	for range 2 {
+		h := w.addHost()
+		check(w.call(time.Second, func(done func(error)) { w.leader().member.AddServer(h.server, "somewhere", done) }))
+		h.start()
+		w.settle(time.Second)
+	}
+	w.run(time.Second)
+	first, w.forgetful = w.hosts[0], true
+	first.kill()
+	first.disk = NewMemDisk()
+	return w, first
+}
+
+func TestEmptiedServerThatListsOnlyItselfRejoins(t *testing.T) {
+	for seed := range uint64(20) {
+		w, first := grownFromOne(t, seed)
+		w.run(w.upTo(time.Second))
+		if seed%2 == 1 {
+			forEach(w, (*host).kill)
+		}
+		first.startAmong(first)
+		forEach(w, (*host).start)
+		w.run(3 * time.Second)
+		w.settle(0)
+		first.checkNothingLost()
+	}
+}
+
+func TestEmptiedServerThatListsOnlyItselfWaitsWithTheLastDisk(t *testing.T) {
+	w, first := grownFromOne(t, 1)
+	w.hosts[2].kill()
+	first.startAmong(first)
+	if w.until(30*time.Second, func() bool { return first.epoch != 0 }) {
+		w.fail("it leads a cluster of its own")
+	}
+	w.hosts[2].start()
+	w.settle(2 * time.Second)
+	w.leader().checkNothingLost()
+}
+
 func TestHarmfulChangesAreRefused(t *testing.T) {
 	w := settledWorld(t, 9, 3)
 	dead := w.follower()

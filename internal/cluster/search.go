@@ -31,6 +31,8 @@ type search struct {
 	met      map[int]string // addresses that servers gave for themselves, newer than any roster here
 	founding *founding
 	unlisted bool // the leader says that this server is not in the cluster
+	// claimedAt is when a server with a log last sought or welcomed this one, or the start.
+	claimedAt clock.Time
 }
 
 type seeker struct {
@@ -114,6 +116,9 @@ func (m *Member) ownSeek() seek {
 
 func (m *Member) onSeek(from int, msg seek) {
 	m.seekers[from] = seeker{msg, m.now}
+	if !msg.Log.empty() {
+		m.claimedAt = m.now
+	}
 	if m.addresses()[from] == "" {
 		m.met[from] = msg.Address
 	}
@@ -154,7 +159,7 @@ func (m *Member) onWelcome(from int, msg welcome) {
 	if m.hasLeader() {
 		return
 	}
-	m.met[from] = msg.Address
+	m.met[from], m.claimedAt = msg.Address, m.now
 	switch s := m.seat; {
 	case !msg.Listed:
 		m.unlisted = true

@@ -65,6 +65,8 @@ type logStamp struct {
 	Index      uint64 `json:"index"`
 }
 
+func (a logStamp) empty() bool { return a == logStamp{} }
+
 func (a logStamp) compare(b logStamp) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }

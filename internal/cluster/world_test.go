@@ -170,12 +170,15 @@ func (w *world) isolate(h *host, in, out bool) {
 	}
 }
 
-func (h *host) start() {
+func (h *host) start() { h.startAmong(h.w.hosts...) }
+
+// startAmong gives the server a list of only these.
+func (h *host) startAmong(listed ...*host) {
 	if h.member != nil {
 		return
 	}
 	servers := map[int]string{}
-	for _, other := range h.w.hosts {
+	for _, other := range listed {
 		servers[other.server] = ""
 	}
 	h.member = must(NewMember(h.w.now, Config{
