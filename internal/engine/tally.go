@@ -26,7 +26,8 @@ type tally struct {
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
 	// slow counts the doubtful that are known to be slow.
-	slow, awaitedSensors int32
+	slow           int32
+	awaitedSensors int32
 }
 
 func (a arithmetic) empty() tally {

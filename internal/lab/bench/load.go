@@ -155,7 +155,7 @@ func (t *tally) add(r *check.Record) {
 	default:
 		t.refusals.Add(1)
 	}
-	if overdue(r) {
+	if r.Overdue() {
 		t.late.Add(1)
 	}
 }

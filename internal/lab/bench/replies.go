@@ -75,17 +75,13 @@ func bySecond(records []check.Record) (seconds []Second) {
 		}
 		seconds[at].Queries++
 		switch {
-		case overdue(r) || refused(r) && r.Reply.Reason == api.NoServer:
+		case r.Overdue() || refused(r) && r.Reply.Reason == api.NoServer:
 			seconds[at].Late++
 		case r.Reply != nil && !refused(r):
 			seconds[at].Answers++
 		}
 	}
 	return seconds
-}
-
-func overdue(r *check.Record) bool {
-	return r.Received-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond
 }
 
 func (r *Report) addReplies(records []check.Record, from time.Duration) {

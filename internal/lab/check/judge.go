@@ -79,8 +79,8 @@ func (j *judge) judgeAlone() {
 			}
 			questions[t.Request.Query] = t.question
 		}
-		if took := t.Received - t.Sent; took > t.deadline() {
-			j.offences.add(t, late, "took %v", took)
+		if t.Overdue() {
+			j.offences.add(t, late, "took %v", t.Received-t.Sent)
 		} else if t.Reply.Reason == api.NoServer && !t.excused {
 			j.offences.add(t, late, "no server replied, and no server fault excuses that")
 		}

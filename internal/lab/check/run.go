@@ -50,5 +50,8 @@ func (r *Record) deadline() time.Duration {
 	return time.Duration(r.Request.DeadlineMs) * time.Millisecond
 }
 
+// Overdue reports whether the query ended after its deadline.
+func (r *Record) Overdue() bool { return r.Received-r.Sent > r.deadline() }
+
 // bounded reports whether a server replied.
 func (r *Record) bounded() bool { return r.Reply != nil && r.Reply.Reason != api.NoServer }

@@ -26,7 +26,7 @@ func (s *System) copyDisks(victim int, into string) error {
 }
 
 // copyLive copies a disk that is in use, since pausing its server would be a fault of its own.
-// Its files only grow, so if none came or went meanwhile, the copy is one that a crash could have left.
+// It tries again if files came or went meanwhile. The log is seldom written, and a torn copy counts as a damaged disk.
 func copyLive(from, to string) (err error) {
 	for range copyAttempts {
 		before := fileNames(from)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halden.example/bracket/client"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -82,8 +83,8 @@ func Start(ctx context.Context, config Config) (*System, error) {
 }
 
 func (c *Config) validate() error {
-	if c.Servers < 1 || c.Servers > maxServers {
-		return fmt.Errorf("--servers must be from 1 to %d, not %d", maxServers, c.Servers)
+	if c.Servers < 1 || c.Servers > cluster.MaxServers {
+		return fmt.Errorf("--servers must be from 1 to %d, not %d", cluster.MaxServers, c.Servers)
 	}
 	if c.Port < 1 || c.Port > highestBasePort {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", highestBasePort, c.Port)

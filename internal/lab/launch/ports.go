@@ -7,7 +7,6 @@ import (
 )
 
 const (
-	maxServers      = 9
 	maxParts        = 20
 	highestBasePort = 65535 - 99
 )
