@@ -113,3 +113,26 @@ This one was for design, and then for the [safe defaults](safe-defaults.md). It 
 | 71 of an edited export | 32 read the same, 21 were refused with their cause, and 18 differed as their text did |
 | `deadcode -test ./...` | Nothing outside generated code |
 | A search for repeated runs of six lines | 53 pairs: imports, declarations, tables, generated code and the set-up of tests |
+
+## A fifth reading
+
+This one took what the fourth had skipped: the engine's arithmetic, `internal/cluster`, and `internal/lab` without the simulation. No way to a false interval was found.
+
+A cluster that had grown from one server could split. Its first server may still have only itself in `--peers`, and with an empty disk it founded at once.
+With real processes, it led epoch 65 with inventory version 1, while the other two led epoch 66 with version 2. `TestChaos` never combines lost disks with changes
+of servers, and always gives a server the whole list.
+
+| option | why or why not |
+| --- | --- |
+| Listen for 0.9 s before founding alone, and for as long as a server with a log calls | Chosen. It delays only the first start of a lone server. It does not help if the others are silent |
+| A lone leader yields when another leader lists it | A server that was restored alone would lose its later changes when the old ones came back |
+| `member add` refuses until the first server lists another | It breaks a documented step, and does nothing for clusters that have already grown |
+| Every empty server listens | A removed server that still ran would keep a new cluster from starting |
+
+| left as it is | how it showed | why |
+| --- | --- | --- |
+| A disk from before a total loss outranks the new cluster's in a founding | In the simulation, generation 2 of one cluster replaced generation 1 of another, with its confirmed changes | Telling them apart needs an identity on disk, and a rule for which wins. The limits now say so |
+| A band narrower than the last digit of a sum is never probed | Eleven readings of 100 and a band of 1e-15, at accuracy 0: a true `too_slow` refusal with no probe. A band of 0.001 is probed | Plans go by the sum's width, which is then zero |
+| The checker stands the lower limit in for a NaN, so it would pass a reply that left out the upper one | By reading | The random faults give it another truth, and the audit and a scenario check both limits |
+
+The test of lateness and the limit of nine servers were each written twice.
