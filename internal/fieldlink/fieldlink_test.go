@@ -94,7 +94,7 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 
 func TestServerSpeaksAnOlderVersionAndAnyOtherMismatchIsRefusedByName(t *testing.T) {
 	for name, c := range map[string]struct {
-		exchange      func(net.Conn) error
+		exchange      func(net.Conn) (byte, error)
 		theirs, sends byte
 		refusal       string
 	}{
@@ -106,13 +106,32 @@ func TestServerSpeaksAnOlderVersionAndAnyOtherMismatchIsRefusedByName(t *testing
 		sent := make(chan []byte)
 		go func() { data, _ := io.ReadAll(theirs); sent <- data }()
 		go func() { _, _ = theirs.Write(append([]byte(magic), c.theirs)) }()
-		if err := greet(t.Context(), ours, c.exchange); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+		if _, err := greet(t.Context(), ours, c.exchange); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		_ = ours.Close()
 		if got := string(<-sent); got != magic+string(c.sends) {
 			t.Errorf("%s was sent %q", name, got)
 		}
+	}
+}
+
+func TestProcessOfVersion2ExchangesItsShorterMessages(t *testing.T) {
+	hub, events, addr, _ := serve(t, "127.0.0.1:0")
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
+	testtool.Must(t, err)
+	defer func() { _ = conn.Close() }()
+	_, err = io.WriteString(conn, magic+"\x02"+"\x00\x00\x00\x05\x94\x07\x00\xc3\x90")
+	testtool.Must(t, err)
+	events.expect(t, "up 1")
+	events.expect(t, "session 7 on 1")
+
+	hub.Send(1, &wire.Down{Session: 8, Key: 9, Number: 1, Keep: 2})
+	_, err = readPreamble(conn)
+	testtool.Must(t, err)
+	var got wire.DownV2
+	if err := readMessage(conn, func(data []byte) error { return decode(data, &got) }); err != nil || got.Session != 8 || got.Key != 9 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

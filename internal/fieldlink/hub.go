@@ -50,7 +50,8 @@ type Hub struct {
 
 type link struct {
 	*stream
-	allow Allow
+	allow   Allow
+	version byte
 }
 
 // NewHub returns a hub that is plain TCP and trusts everyone if guard is nil.
@@ -65,22 +66,27 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 
 // Send never blocks. The message is lost if the link is gone or full. The caller must not change it afterwards.
 func (h *Hub) Send(number uint64, down *wire.Down) {
-	if l, ok := h.links.Load(number); ok {
-		l.(*link).send(queuedDown{down, clock.Now()})
+	if value, ok := h.links.Load(number); ok {
+		l := value.(*link)
+		l.send(queuedDown{down, clock.Now(), l.version})
 	}
 }
 
 // queuedDown adds its time in the queue to the clock reading that it carries. Otherwise that would count as
 // part of a round trip, and so as doubt about the station's clock.
 type queuedDown struct {
-	down *wire.Down
-	at   clock.Time
+	down    *wire.Down
+	at      clock.Time
+	version byte
 }
 
 func (q queuedDown) MarshalMsg(to []byte) ([]byte, error) {
 	down := *q.down
 	// The reading may be another server's, whose clock can be slower.
 	down.Sent = down.Sent.Add(max(0, clock.Soonest(q.at, clock.Now())))
+	if q.version < movingVersion {
+		return (&wire.DownV2{Session: down.Session, Key: down.Key, Sent: down.Sent, Orders: down.Orders}).MarshalMsg(to)
+	}
 	return down.MarshalMsg(to)
 }
 
@@ -109,33 +115,40 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 			}
 		}
 		links.Go(func() {
-			conn, allow, err := h.admit(ctx, socket)
+			l, err := h.admit(ctx, socket)
 			<-greeting
 			if err != nil {
 				end(err)
 				return
 			}
 			// A new goroutine leaves behind the large stack that the handshake grew.
-			links.Go(func() { end(h.carry(number, &link{newStream(ctx, conn, &h.writers), allow})) })
+			links.Go(func() { end(h.carry(number, l)) })
 		})
 	}
 }
 
-func (h *Hub) admit(ctx context.Context, socket net.Conn) (net.Conn, Allow, error) {
+func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
 	if err := giveUpWhenUnheard(socket); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if h.guard == nil {
-		return socket, func([]wire.Frame) error { return nil }, greet(ctx, socket, asServer)
+	conn, l := socket, &link{allow: func([]wire.Frame) error { return nil }}
+	if h.guard != nil {
+		patient := takeTurns(socket, h.turns)
+		defer patient.finish()
+		conn = tls.Server(patient, h.guard.TLS)
 	}
-	patient := takeTurns(socket, h.turns)
-	defer patient.finish()
-	secured := tls.Server(patient, h.guard.TLS)
-	if err := greet(ctx, secured, asServer); err != nil {
-		return nil, nil, err
+	var err error
+	if l.version, err = greet(ctx, conn, asServer); err != nil {
+		return nil, err
 	}
-	allow := h.guard.Rights(secured.ConnectionState())
-	return secured, allow, allow(nil)
+	if secured, ok := conn.(*tls.Conn); ok {
+		l.allow = h.guard.Rights(secured.ConnectionState())
+	}
+	if err := l.allow(nil); err != nil {
+		return nil, err
+	}
+	l.stream = newStream(ctx, conn, &h.writers)
+	return l, nil
 }
 
 // recheck closes the links that are no longer allowed.

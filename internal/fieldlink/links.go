@@ -96,7 +96,7 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		return err
 	}
 	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
-	if err := greet(ctx, conn, asCaller); err != nil {
+	if _, err := greet(ctx, conn, asCaller); err != nil {
 		return err
 	}
 	s := newStream(ctx, conn, &l.writers)

@@ -13,6 +13,8 @@ const (
 	// Thousands of messages at once overflow the machine's queue, and a link that has been idle is slow to resend.
 	// So calls are callGap apart. A pause saves up firstCalls of their turns, and a long step at most mostCalls.
 	callGap, firstCalls, mostCalls = 80 * time.Microsecond, 32, 256
+	// A few large processes fill it too, with their snapshots. So greetings are spread over greetOver, up to widestGap apart.
+	greetOver, widestGap = 50 * time.Millisecond, 2 * time.Millisecond
 	// Even that pace can fill the leader's network. Calls wait while a confirmation is more than queueLimit overdue,
 	// since it stands in the same queues as they and the heartbeats do.
 	queueLimit = 3 * time.Millisecond
@@ -27,6 +29,7 @@ type calling struct {
 	uncalled []uint64
 	// calledAt is the last turn that has been used or has lapsed, and lookedAt the last step that had calls to make.
 	calledAt, lookedAt clock.Time
+	gap                time.Duration
 	summoning          bool
 	// absent holds the links that have yet to answer a summons.
 	absent map[uint64]struct{}
@@ -45,6 +48,9 @@ func (l *leadership) summonAll(now clock.Time) {
 }
 
 func (l *leadership) callAll(now clock.Time, c calling) {
+	if c.gap = callGap; !c.summoning {
+		c.gap = max(callGap, min(greetOver/time.Duration(1+len(c.uncalled)), widestGap))
+	}
 	l.calling, l.lookedAt = c, now
 	l.pauseCalls(now)
 	l.call(now)
@@ -67,11 +73,11 @@ func (l *leadership) call(now clock.Time) {
 		return
 	}
 	for ; len(l.uncalled) > 0 && l.calledAt < now; l.uncalled = l.uncalled[1:] {
-		l.calledAt = max(l.calledAt, now.Add(-mostCalls*callGap)).Add(callGap)
+		l.calledAt = max(l.calledAt, now.Add(-mostCalls*callGap)).Add(l.gap)
 		if l.summoning {
 			l.out.ToField(l.uncalled[0], &wire.Down{Session: wire.Summons})
 		} else {
-			l.greet(now, engine.Route{Server: l.self, Link: l.uncalled[0]})
+			l.greet(now, engine.Route{Server: l.self, Link: l.uncalled[0]}, 0)
 		}
 	}
 	if len(l.uncalled) > 0 {
@@ -79,7 +85,8 @@ func (l *leadership) call(now clock.Time) {
 	}
 }
 
-func (l *leadership) greet(now clock.Time, to engine.Route) {
+// greet offers a new session. Unless keep is zero, the process may keep one that is no older.
+func (l *leadership) greet(now clock.Time, to engine.Route, keep uint64) {
 	session := l.sessions.draw()
-	l.send(to, &wire.Down{Session: session, Key: l.sessions.keyOf(session), Sent: now})
+	l.send(to, &wire.Down{Session: session, Key: l.sessions.keyOf(session), Sent: now, Keep: keep})
 }

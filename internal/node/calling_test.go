@@ -57,6 +57,25 @@ func TestNewLeaderGreetsThousandsOfLinksInTurnAndEachOnce(t *testing.T) {
 	newGreeter(t).expectRestIn300ms(t)
 }
 
+func TestFewLinksAreGreetedInTurnToo(t *testing.T) {
+	g := &greeter{leader: newLeader(t), greeted: map[uint64]int{}}
+	g.Follow(g.now, 0)
+	g.out = g
+	for link := range uint64(24) {
+		g.LinkUp(g.now, 1+link)
+	}
+	g.Lead(g.now, epoch+1)
+	began := g.now
+	for len(g.greeted) < 24 && g.now.Sub(began) < time.Second {
+		g.now = g.now.Add(2 * time.Millisecond)
+		g.Confirmed(g.now, epoch+1, g.token)
+		g.Tick(g.now)
+	}
+	if took := g.now.Sub(began); took < 40*time.Millisecond || took > 50*time.Millisecond {
+		t.Errorf("the greetings took %v", took)
+	}
+}
+
 func TestGreetingsWaitForAnOverdueConfirmation(t *testing.T) {
 	g := newGreeter(t)
 	g.pass(time.Second)

@@ -9,25 +9,13 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// maxRoutes bounds what ended sessions leave behind. A route that is dropped returns with its process's next message.
-const maxRoutes = 1 << 20
-
-// idleAfter is longer than one burst of seeks, and shorter than the gap between an idle process's seeks.
-const idleAfter = time.Second
-
-type usedRoute struct {
-	engine.Route
-	at clock.Time
-}
-
 // fieldSide is a leader's dealings with field processes.
 type fieldSide struct {
 	sessions Sessions
 	// shift is how far the clock that the field is shown is ahead of this server's. Stations echo readings that
 	// an earlier leader made in the same session, so that clock carries on from the earlier leader's, and never goes back.
 	shift time.Duration
-	// routes holds the way by which each session's process last spoke.
-	routes map[uint64]usedRoute
+	routing
 	calling
 }
 
@@ -46,15 +34,8 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 		delete(l.absent, from.Link)
 	}
 	issued := l.sessions.issued(up)
-	// A process asks every server at once, and its frames will show which it has taken.
-	// But an idle one sends none. Its first seek after a silence goes by the server that it uses.
-	asksRelay := up.Seek && from.Server != l.self
-	last, known := l.routes[up.Session]
-	if issued && (!asksRelay || !known || now.Sub(last.at) > idleAfter) {
-		if len(l.routes) >= maxRoutes {
-			clear(l.routes)
-		}
-		l.routes[up.Session] = usedRoute{from, now}
+	if issued {
+		l.follow(now, from, up)
 	}
 	switch {
 	case up.Seek && issued:
@@ -64,7 +45,7 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	case up.Seek && up.Key != 0 && now.Sub(l.calledAt) < greetingTime:
 		// It has crossed its greeting. Another would cost a snapshot, and might leave the process on a relay.
 	case up.Seek:
-		l.greet(now, from)
+		l.greet(now, from, 0)
 	case issued:
 		if b := l.briefer; b != nil && b.stage > opening {
 			b.next.Ups = append(b.next.Ups, RoutedUp{from, *up})
@@ -74,13 +55,6 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 		}
 		l.engine.Frames(now, arrived, from, up)
 	}
-}
-
-func (l *leadership) Orders(to engine.Route, down *wire.Down) {
-	if latest, ok := l.routes[down.Session]; ok {
-		to = latest.Route
-	}
-	l.send(to, down)
 }
 
 func (l *leadership) send(to engine.Route, down *wire.Down) {

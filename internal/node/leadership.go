@@ -83,6 +83,7 @@ func (l *leadership) tick(now clock.Time) {
 		l.release()
 	}
 	l.call(now)
+	l.forgetOrders(now)
 	l.engine.Tick(now)
 }
 

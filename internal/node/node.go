@@ -111,7 +111,7 @@ func (n *Node) SetGrid(now clock.Time, grid *Grid) {
 // Lead says that this server leads in a new epoch.
 func (n *Node) Lead(now clock.Time, epoch uint64) {
 	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now, beganUnix: n.wallClockMs / 1000}
-	n.lead.routes = map[uint64]usedRoute{}
+	n.lead.routes = map[uint64]takenRoute{}
 	if u := n.understudy; u != nil && u.succeeds(epoch) {
 		u.askToStop(now)
 	} else if n.understudy = nil; n.grid != nil {
@@ -184,7 +184,7 @@ func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
 func (n *Node) LinkUp(now clock.Time, link uint64) {
 	n.links[link] = struct{}{}
 	if n.engine() != nil {
-		n.lead.greet(now, engine.Route{Server: n.self, Link: link})
+		n.lead.greet(now, engine.Route{Server: n.self, Link: link}, n.lead.sessions.First)
 	}
 }
 

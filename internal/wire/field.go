@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:tuple Up Down Frame Order Vouch Behind Standing Health Roster Spec
+//msgp:vartuple Up
+//msgp:tuple Down DownV2 Frame Order Vouch Behind Standing Health Roster Spec
 //msgp:replace clock.Time with:int64
 //msgp:limit arrays:65536 maps:16
 
@@ -22,7 +23,15 @@ type Up struct {
 	// The reply is a new greeting if the leader did not issue Session.
 	Seek   bool
 	Frames []Frame
+	// Way rises each time that the process moves to another link, and orders follow the highest.
+	// It is zero on a seek that only tries a link. Before version 3 a message ends without it.
+	Way uint32
+	// Heard is the highest Down.Number that the process has taken. After a move, later orders are sent again.
+	Heard uint64
 }
+
+// ResendFor is how long each side keeps what it has sent, in case the process moves to another link.
+const ResendFor = time.Second
 
 // Summons, as a Down's Session, asks a process to bring the session that it has to this link, with a seek.
 const Summons = 0
@@ -37,6 +46,17 @@ type Down struct {
 	// Sent is the leader's clock, to be echoed.
 	Sent   clock.Time
 	Orders []Order
+	// Number rises with each message of orders, also across a handover.
+	Number uint64
+	// Keep is set in a greeting of a new link. A process may decline it, and bring any session from Keep on to that link.
+	Keep uint64
+}
+
+// DownV2 is a Down as versions 1 and 2 of the link have it.
+type DownV2 struct {
+	Session, Key uint64
+	Sent         clock.Time
+	Orders       []Order
 }
 
 // Frame is what one station sends. A server applies a station's frames only in order, starting from a snapshot.

@@ -38,15 +38,13 @@ type Config struct {
 const (
 	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
 	idleSeek = 3 * time.Second
-	// movePause lets the frames that went by the old server arrive before any that go by the new one.
-	movePause = 10 * time.Millisecond
 	// If the last answer took over quickAnswer, a host gathers frames until the next, for up to gatherFor.
 	// So a slow leader gets fewer packets.
 	quickAnswer, gatherFor = 5 * time.Millisecond, 10 * time.Millisecond
 )
 
 // Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
-// and when acknowledgements stop it tries the other servers in turn, which relay to the leader.
+// and when acknowledgements stop it tries the other servers, which relay to the leader.
 type Host struct {
 	Config
 	stations []station
@@ -56,7 +54,7 @@ type Host struct {
 	random *rand.Rand
 
 	session, key uint64
-	server       int
+	way
 	// ungreeted is set while a station that has just started waits for a session of its own.
 	ungreeted bool
 	seekAt    clock.Time
@@ -65,8 +63,6 @@ type Host struct {
 	heardAt   clock.Time
 	// Frames are gathered until sendAt.
 	sendAt clock.Time
-	// A host that is moving, because it was summoned, is silent until seekAt.
-	moving bool
 }
 
 // NewHost returns a host whose stations have no sensors until the leader sends their rosters.
@@ -75,6 +71,7 @@ func NewHost(config Config) *Host {
 		Config: config, byName: make(map[string]int, len(config.Stations)),
 		random:    rand.New(rand.NewPCG(config.Seed, 0)),
 		ungreeted: true, seekAt: clock.Never, sendAt: -clock.Never, waits: newWaits(len(config.Stations)),
+		way: way{homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn},
 	}
 	for i, name := range config.Stations {
 		h.stations, h.due = append(h.stations, newStation(name)), append(h.due, clock.Never)
@@ -87,7 +84,7 @@ func NewHost(config Config) *Host {
 func (h *Host) Restart(now clock.Time, station int) {
 	h.stations[station] = newStation(h.Stations[station])
 	h.Driver.Enrol(station, nil, nil)
-	h.ungreeted, h.seekAt = true, now
+	h.ungreeted, h.seekAt, h.recent = true, now, nil
 }
 
 // Signal takes a sensor's supervision signal.
@@ -122,8 +119,9 @@ func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *me
 // Receive takes a message from a server.
 func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 	switch {
-	case down.Session == wire.Summons:
-		h.server, h.seeks, h.moving, h.seekAt = server, 0, true, now.Add(movePause)
+	case down.Session == wire.Summons, h.mayDecline(now, down):
+		h.setHome(server)
+		h.resume(now, server)
 		return
 	case down.Session <= h.session && down.Key != 0 && down.Key != h.key:
 		// The greeter is out of date, or the servers have lost their history. They learn it from this.
@@ -133,12 +131,21 @@ func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
 		return
 	case down.Session > h.session:
 		h.session, h.key, h.ungreeted = down.Session, down.Key, false
+		h.heard = 0
+		h.setHome(server)
 		h.waits.slowest = max(h.waits.slowest, unknownWait) // The leader is busy with every host.
 		h.startOver(now, server, down)
-	case server != h.server && h.seeks > 0:
+	case server != h.server && len(down.Orders) > 0 && down.Number <= h.heard:
+		return // It was held up on a link that the host has left, and later orders have come.
+	case server != h.server && len(down.Orders) == 0 && h.sought(now, server):
+		if h.mayResume(now) {
+			h.resume(now, server)
+			return
+		}
 		h.startOver(now, server, down)
 	}
-	if server == h.server && !h.ungreeted && !h.moving && answers(down) {
+	h.heard = max(h.heard, down.Number)
+	if server == h.server && !h.ungreeted && answers(down) {
 		h.seekAt, h.seeks, h.heardAt, h.sendAt = clock.Never, 0, now, now
 		h.waits.end(now, len(down.Orders) > 0)
 	}
@@ -156,7 +163,8 @@ func answers(down *wire.Down) bool {
 
 // startOver has every station send a snapshot by this server, since frames and orders may have been lost.
 func (h *Host) startOver(now clock.Time, server int, down *wire.Down) {
-	h.server, h.sendAt = server, now
+	h.move(now, server)
+	h.recent = nil
 	for i := range h.stations {
 		s, _ := h.hear(now, i, down)
 		s.snapshotDue = true
@@ -187,14 +195,6 @@ func (h *Host) order(now clock.Time, index int, down *wire.Down, o *wire.Order) 
 
 // Tick sends what is due, and returns the latest time at which to call it again.
 func (h *Host) Tick(now clock.Time) (next clock.Time) {
-	if h.moving {
-		if now < h.seekAt {
-			return h.seekAt
-		}
-		h.moving = false
-		h.sendSeek(h.server)
-		h.seekLater(now)
-	}
 	next = clock.Never
 	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
@@ -208,13 +208,13 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 		next = min(next, h.due[i])
 	}
 	if len(frames) > 0 {
-		h.Uplink.Send(h.server, &wire.Up{Session: h.session, Key: h.key, Frames: frames})
-		h.waits.begin(now)
+		h.sendFrames(now, frames)
+		h.keep(now, frames)
 		if entries < wire.BatchEntries && h.waits.latest > quickAnswer {
 			h.sendAt = now.Add(gatherFor)
 		}
 	}
-	next = max(next, h.sendAt)
+	next = min(max(next, h.sendAt), h.seekHome(now))
 	if now >= h.seekAt {
 		h.seek(now)
 	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted || now.Sub(h.heardAt) >= idleSeek) {

@@ -16,6 +16,9 @@ func (h *Host) sendSeek(server int) {
 	if !h.ungreeted {
 		up.Session, up.Key = h.session, h.key
 	}
+	if server == h.server {
+		up.Way, up.Heard = h.moves, h.heard
+	}
 	h.Uplink.Send(server, up)
 }
 
@@ -38,6 +41,9 @@ func (h *Host) seekLater(now clock.Time) {
 		gap = lastSeek
 	} else if h.seeks > 0 && !h.ungreeted {
 		gap = h.waits.reply()
+		if h.seeks == 1 {
+			gap = h.waits.headStart()
+		}
 	}
-	h.seekAt = now.Add(gap + time.Duration(h.random.Int64N(int64(gap/4))))
+	h.seekAt = now.Add(gap + time.Duration(h.random.Int64N(1+int64(gap/4))))
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // station keeps the latest promise of every sensor, so it can always rebuild the server's knowledge with one snapshot.
-// That is why it never resends a frame: the server answers a gap by asking for the snapshot.
+// The server answers any gap in its frames by asking for that.
 type station struct {
 	name        string
 	incarnation uint64
@@ -136,16 +136,22 @@ func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clo
 
 func (s *station) frame(local, sampling clock.Time) *wire.Frame {
 	s.sent++
-	frame := &wire.Frame{
-		Station: s.name, Seq: s.sent, Reports: s.reports,
-		Echo: s.echo, Held: local.Sub(s.echoHeardAt), Sampling: sampling,
-	}
+	frame := &wire.Frame{Station: s.name, Seq: s.sent, Reports: s.reports}
+	s.stamp(frame, local, sampling)
 	for i := range s.reports {
 		s.members[s.reports[i].Sensor].reportFrame = s.sent
 	}
 	s.reports, s.knockAt = nil, sampling.Add(knockEvery)
 	return frame
 }
+
+// stamp puts the clocks' readings on a frame that is about to leave.
+func (s *station) stamp(frame *wire.Frame, local, sampling clock.Time) {
+	frame.Echo, frame.Held, frame.Sampling = s.echo, local.Sub(s.echoHeardAt), sampling
+}
+
+// awaits reports whether a frame has been neither acknowledged nor replaced by a snapshot.
+func (s *station) awaits(frame uint64) bool { return frame > s.acked && frame >= s.snapshotSeq }
 
 // tell adds the changes of promise and of health that the server has not been told of.
 func (s *station) tell(frame *wire.Frame, sampling clock.Time) {

@@ -48,3 +48,12 @@ func (w *waits) patience() time.Duration { return min(w.least+w.slowest, mostPat
 
 // reply is how long the answer to a seek may take.
 func (w *waits) reply() time.Duration { return w.slowest + leastPatience/2 }
+
+// headStart is how long the host's own server has to answer a seek before the others are asked. A large host with frames
+// unanswered gives it next to none: a leader that was only slow still answers first by the direct link.
+func (w *waits) headStart() time.Duration {
+	if w.since == clock.Never {
+		return w.reply()
+	}
+	return min(w.reply(), w.least-leastPatience)
+}

@@ -11,6 +11,7 @@ import (
 // ledger follows one station's reports from the frame that carries them to its acknowledgement.
 type ledger struct {
 	session, incarnation uint64
+	lastFrame            uint64
 	waiting              []ledgerEntry
 }
 
@@ -20,7 +21,10 @@ type ledgerEntry struct {
 }
 
 func (l *ledger) sent(now time.Duration, session uint64, f *wire.Frame, devices []device) {
-	if f.Snapshot {
+	if session == l.session && f.Seq <= l.lastFrame {
+		return // It is being sent again, and counts from the first time.
+	}
+	if l.lastFrame = f.Seq; f.Snapshot {
 		// The server starts again from here, so later acknowledgements say nothing of earlier frames.
 		l.session, l.incarnation, l.waiting = session, f.Incarnation, l.waiting[:0]
 	}

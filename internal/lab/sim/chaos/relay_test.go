@@ -19,7 +19,7 @@ func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 		}
 		snapshots := s.countSnapshots()
 		s.sever([]route{cut})
-		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots != len(meters) {
+		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 {
 			t.Errorf("with %v cut there were %d snapshots, and refusals at %v", cut, *snapshots, refused)
 		}
 	}
@@ -55,14 +55,37 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	for _, p := range s.processes {
 		s.sever([]route{{s.leader(), p.machine}})
 	}
-	snapshots, hold := 0, s.Seams.Up
+	moved, hold := map[uint64]bool{}, s.Seams.Up
 	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
-		if len(up.Frames) > 0 && up.Frames[0].Snapshot {
-			snapshots += len(up.Frames)
+		if len(up.Frames) > 0 && up.Way > 1 {
+			moved[up.Session] = true
 		}
 		return hold(up, reply)
 	}
-	if s.wait(0.3); snapshots != len(meters) {
-		t.Errorf("%d stations had moved to a relay", snapshots)
+	if s.wait(0.3); len(moved) != len(s.processes) {
+		t.Errorf("%d processes had moved to a relay", len(moved))
+	}
+}
+
+func TestProcessReturnsFromItsRelayWithNoSnapshotAndNoRefusal(t *testing.T) {
+	for _, linkEnds := range []bool{false, true} {
+		s := sceneOf(t, 1, loneMeters(100, 0, jumping(50))...)
+		s.pester(1, 30)
+		p, leader, snapshots := s.processes[0], s.leader(), s.countSnapshots()
+		mend := s.sever([]route{{p.machine, leader}, {leader, p.machine}})
+		if s.pester(1, 3); linkEnds {
+			p.hangUp(leader-1, 0)
+		}
+		mend()
+		refused := s.pester(1, 4)
+		// With the relays cut off, only a process that has returned goes on without a pause.
+		for server := 1; server <= s.Servers; server++ {
+			if server != leader {
+				s.sever([]route{{p.machine, server}, {server, p.machine}})
+			}
+		}
+		if refused = append(refused, s.pester(1, 2)...); len(refused) > 0 || *snapshots > 0 {
+			t.Errorf("if the link ends (%v), there are %d snapshots, and refusals at %v", linkEnds, *snapshots, refused)
+		}
 	}
 }
