@@ -75,7 +75,8 @@ func (m *Member) startLeading(l *leadership) {
 	case l.term >= EpochLimit:
 		m.err = fmt.Errorf("the cluster has used all %d epochs: back it up and restore it into a new cluster", EpochLimit)
 	default:
-		l.started, m.announced = true, m.config.Self
+		l.started = true
+		m.noteLeader(m.config.Self)
 		m.config.Events.Lead(l.term)
 	}
 }

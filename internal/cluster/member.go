@@ -47,7 +47,11 @@ type Member struct {
 	search
 	lag lag
 
-	announced  int // the leader last named to Events
+	announced     int // the leader last named to Events
+	announcedTerm uint64
+	// A leader that succeeds a lost one, and so had no handover, is settling until settledAt.
+	leaderLost bool
+	settledAt  clock.Time
 	draining   bool
 	heir       int
 	handedOver []func(error)
@@ -163,7 +167,17 @@ func (m *Member) announce() {
 		leader = serverOf(s.leader)
 	}
 	if leader != m.announced {
-		m.announced = leader
+		m.noteLeader(leader)
 		m.config.Events.Follow(leader)
 	}
+}
+
+func (m *Member) noteLeader(leader int) {
+	if m.announced = leader; leader == 0 {
+		return
+	}
+	if m.leaderLost && m.seat.term != m.announcedTerm || m.announcedTerm == 0 && leader == m.config.Self {
+		m.settledAt = m.now.Add(settleTime)
+	}
+	m.leaderLost, m.announcedTerm = false, m.seat.term
 }

@@ -58,8 +58,8 @@ func (h *Handler) lookAgain(q *inquiry) bool {
 	return true
 }
 
-// expectsStall reports whether the cores may all be taken before a late timer shows it. A server that knows no leader
-// may be about to lead, and then gets every station's snapshot at once. The caller holds the lock of unsettled.
+// expectsStall reports whether replies may be held up before a late timer shows it. Around an election the winner gets
+// every station's snapshot, and all servers refuse many queries together. The caller holds the lock of unsettled.
 func (h *Handler) expectsStall() bool {
-	return h.Engine.Leader() == 0 || len(h.unsettled.byTicket) > busyPerCore*runtime.GOMAXPROCS(0)
+	return h.Engine.Leader() == 0 || h.Cluster.Status().Settling || len(h.unsettled.byTicket) > busyPerCore*runtime.GOMAXPROCS(0)
 }

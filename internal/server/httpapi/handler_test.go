@@ -40,7 +40,8 @@ func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *reg
 // soloCluster applies each proposal at once.
 type soloCluster struct {
 	Cluster
-	state *registry.Registry
+	state    *registry.Registry
+	settling bool
 }
 
 func (soloCluster) Ready() bool { return true }
@@ -51,7 +52,7 @@ func (c soloCluster) Propose(_ context.Context, data []byte, _ bool) error {
 	c.state.Apply(data)
 	return nil
 }
-func (soloCluster) Status() cluster.Status { return cluster.Status{} }
+func (c soloCluster) Status() cluster.Status { return cluster.Status{Settling: c.settling} }
 
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()
@@ -95,9 +96,15 @@ func TestServerThatExpectsAStallGivesUpSooner(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	h, engine := newHandler(t, nil)
 	engine.asked = func(uint64) {}
-	type state struct{ leader, inHand int64 }
+	type state struct {
+		leader, inHand int64
+		settling       bool
+	}
 	const ms = time.Millisecond
-	for s, want := range map[state]time.Duration{{1, 2000}: 175 * ms, {1, 2100}: 135 * ms, {0, 1}: 135 * ms} {
+	for s, want := range map[state]time.Duration{
+		{1, 2000, false}: 175 * ms, {1, 2100, false}: 135 * ms, {0, 1, false}: 135 * ms, {2, 1, true}: 135 * ms, {1, 1, true}: 85 * ms,
+	} {
+		h.Cluster = soloCluster{settling: s.settling}
 		engine.leader.Store(s.leader)
 		synctest.Test(t, func(t *testing.T) {
 			began, settled := time.Now(), make(chan time.Duration, s.inHand)

@@ -58,6 +58,9 @@ func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
 	}
 	q.arrived = q.arrived.Add(-time.Duration(request.SpentMs) * time.Millisecond)
 	q.times = timetable.For(request, q.question)
+	if h.Engine.Leader() == h.Self && h.Cluster.Status().Settling {
+		q.times = q.times.BehindSnapshots()
+	}
 	weight, spent := 1+int64(q.times.Work/workPerWeight), time.Since(q.arrived)
 	if spent >= q.times.Engine || !h.admission.enter(weight, q.who.Priority) {
 		q.settled()

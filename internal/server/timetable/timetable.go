@@ -38,6 +38,13 @@ func For(request *api.Request, question *query.Question) Timetable {
 	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work}
 }
 
+// BehindSnapshots is for a new leader's own queries. They may have stood in its network's queue, where no timer sees them.
+func (t Timetable) BehindSnapshots() Timetable {
+	unseen := min(t.Deadline/4, 100*time.Millisecond)
+	t.Engine, t.GiveUp, t.GiveUpStarved = t.Engine-unseen, t.GiveUp-unseen, t.GiveUpStarved-unseen
+	return t
+}
+
 func replyWork(request *api.Request, question *query.Question) time.Duration {
 	var perSensor, work time.Duration
 	if request.Explain {
