@@ -136,3 +136,16 @@ of servers, and always gives a server the whole list.
 | The checker stands the lower limit in for a NaN, so it would pass a reply that left out the upper one | By reading | The random faults give it another truth, and the audit and a scenario check both limits |
 
 The test of lateness and the limit of nine servers were each written twice.
+
+Moving between links without snapshots was read as it was written. Its first form went back to the direct link for any answer, however late, and tried
+every second. The table gives refusals in 20 s, from 2 s after that link went bad, for one process of 100 stations in the simulation. Each is one seed.
+
+| the direct link | 3865247 | first form | ca507f8 |
+| --- | --- | --- | --- |
+| takes 300 ms more each way | 0 | 40 | 0 |
+| stalls for 200 ms after a tenth of its messages | 0 | 61 | 5 |
+| loses 30% of its messages | 0 | 1,400 | 0 |
+
+In the first 2 s of that loss, ca507f8 refused 276 and 3865247 refused 19. The cause was not found.
+
+Three servers of 3865247 were replaced in turn by ca507f8, under that release's field and client. The run was valid: 3,000 sensors, 14,175 queries.
