@@ -15,6 +15,7 @@ and dropped for that reason. The engine now has until 35 ms before a 200 ms dead
 stop growing at 40 and 30 ms.
 
 No margin covers a process that gets no CPU for longer than that. `bracket_late_replies_total` shows when it happens.
+Shorter stalls turn tight refusals into wide ones, [most of all in `tail`](refusals-in-tail.md).
 
 ## Overload
 
