@@ -15,7 +15,7 @@ func (e *Engine) Resent(now clock.Time, orders []wire.Order) {
 		}
 		e.revisions[station]++
 		if l := &e.links[station]; order.VouchNow && l.owedSince != clock.Never {
-			wait := now.Sub(l.solicitedAt)
+			wait := min(now.Sub(l.solicitedAt), wire.ResendFor)
 			l.owedSince, l.solicitedAt, l.replyDue = now, now, l.replyDue.Add(wait)
 		}
 		own := &e.store.Inventory.Stations[station]

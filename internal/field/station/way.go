@@ -42,7 +42,7 @@ func (w *way) keep(now clock.Time, frames []wire.Frame) {
 	w.recent = append(w.recent, sentFrames{now, frames})
 }
 
-// mayResume reports whether the host still has every frame that may have been lost.
+// mayResume reports whether the silence is so short that the lost frames are still kept. A gap would cost a snapshot anyway.
 func (h *Host) mayResume(now clock.Time) bool { return now.Sub(h.waits.since) < wire.ResendFor/2 }
 
 // sought reports whether the host is waiting for this server to answer a seek.

@@ -1,12 +1,26 @@
 package chaos
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/wire"
 )
+
+// countMoves returns how often each process that has since sent frames had moved, apart from its greeting.
+func (s scene) countMoves() func() []uint32 {
+	moves, hold := map[uint64]uint32{}, s.Seams.Up
+	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
+		if len(up.Frames) > 0 {
+			moves[up.Session] = max(moves[up.Session], up.Way-1)
+		}
+		return hold(up, reply)
+	}
+	return func() []uint32 { return slices.Sorted(maps.Values(moves)) }
+}
 
 func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 	meters := loneMeters(100, 0, jumping(50))
@@ -18,9 +32,10 @@ func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 			cut.from, cut.to = cut.to, cut.from
 		}
 		snapshots := s.countSnapshots()
+		moves := s.countMoves()
 		s.sever([]route{cut})
-		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 {
-			t.Errorf("with %v cut there were %d snapshots, and refusals at %v", cut, *snapshots, refused)
+		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 || !slices.Equal(moves(), []uint32{1}) {
+			t.Errorf("with %v cut there were %v moves, %d snapshots, and refusals at %v", cut, moves(), *snapshots, refused)
 		}
 	}
 }
@@ -55,15 +70,9 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	for _, p := range s.processes {
 		s.sever([]route{{s.leader(), p.machine}})
 	}
-	moved, hold := map[uint64]bool{}, s.Seams.Up
-	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
-		if len(up.Frames) > 0 && up.Way > 1 {
-			moved[up.Session] = true
-		}
-		return hold(up, reply)
-	}
-	if s.wait(0.3); len(moved) != len(s.processes) {
-		t.Errorf("%d processes had moved to a relay", len(moved))
+	moves := s.countMoves()
+	if s.wait(0.3); !slices.Equal(moves(), slices.Repeat([]uint32{1}, len(s.processes))) {
+		t.Errorf("the processes had made %v moves", moves())
 	}
 }
 
