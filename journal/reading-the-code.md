@@ -131,11 +131,10 @@ of servers, and always gives a server the whole list.
 
 | left as it is | how it showed | why |
 | --- | --- | --- |
-| A disk from before a total loss outranks the new cluster's in a founding | In the simulation, generation 2 of one cluster replaced generation 1 of another, with its confirmed changes | Telling them apart needs an identity on disk, and a rule for which wins. The limits now say so |
 | A band narrower than the last digit of a sum is never probed | Eleven readings of 100 and a band of 1e-15, at accuracy 0: a true `too_slow` refusal with no probe. A band of 0.001 is probed | Plans go by the sum's width, which is then zero |
 | The checker stands the lower limit in for a NaN, so it would pass a reply that left out the upper one | By reading | The random faults give it another truth, and the audit and a scenario check both limits |
 
-The test of lateness and the limit of nine servers were each written twice.
+It also found that [a disk of an earlier cluster](disks-of-two-clusters.md) could undo confirmed changes. The test of lateness and the limit of nine servers were each written twice.
 
 Moving between links without snapshots was read as it was written. Its first form went back to the direct link for any answer, however late, and tried
 every second. The table gives refusals in 20 s, from 2 s after that link went bad, for one process of 100 stations in the simulation. Each is one seed.

@@ -101,7 +101,7 @@ func (m *Member) considerFounding() {
 			guests[server], promised = other, max(promised, other.Promised)
 		}
 	}
-	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
+	if !enough(guests, r, own.Log) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
 		return
 	}
 	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})
@@ -117,16 +117,30 @@ func (m *Member) mayBelongElsewhere() bool {
 	return m.stored.snapshot == nil && len(m.config.Servers) == 1 && m.now.Sub(m.claimedAt) < listenAlone
 }
 
-// enough reports whether guests are all the voters, or hold a majority of disks that are not empty.
-func enough(guests map[int]seek, r roster) bool {
-	disks := 0
+// enough reports whether guests hold a majority of disks of the founder's cluster, or are all the voters and have no other's.
+// Another cluster's disk may be the only copy of its history, so a minority never overwrites it.
+func enough(guests map[int]seek, r roster, founder logStamp) bool {
+	disks, empty := 0, 0
 	for _, guest := range guests {
-		if !guest.Log.empty() {
+		if guest.Log.empty() {
+			empty++
+		} else if guest.Log.Born == founder.Born {
 			disks++
 		}
 	}
 	voters := len(r.voters())
-	return len(guests) == voters || isMajority(disks, voters)
+	return disks+empty == voters || isMajority(disks, voters)
+}
+
+// strangers lists the servers that seek with a disk of another cluster than this one's.
+func (m *Member) strangers() (servers []int) {
+	own := m.stored.stamp()
+	for _, server := range slices.Sorted(maps.Keys(m.seekers)) {
+		if log := m.seekers[server].Log; !m.hasLeader() && !own.empty() && !log.empty() && log.Born != own.Born {
+			servers = append(servers, server)
+		}
+	}
+	return servers
 }
 
 func (m *Member) sendInvites() {
@@ -162,8 +176,11 @@ func (m *Member) accept(msg invite) {
 // Missing servers get seats that nobody holds, and rejoin as after any restart.
 func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.clone(), m.stored.stamp()
-	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Group: s.group, Roster: roster{}}
-	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster)
+	first := &snapshot{logStamp: logStamp{own.Born, s.generation, 0, own.Index + 1}, Group: s.group, Roster: roster{}}
+	if own.empty() {
+		first.Born = m.config.WallClock().UnixMilli()
+	}
+	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster, own)
 	for _, server := range f.roster.servers() {
 		p := place{Address: f.roster[server].Address}
 		if answer, present := f.answers[server]; present {

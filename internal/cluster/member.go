@@ -23,6 +23,8 @@ type Config struct {
 	Network Network
 	Events  Events
 	State   StateMachine
+	// WallClock is read only to date a new cluster.
+	WallClock func() time.Time
 	// CompactBytes is the least growth of the log between snapshots. Zero means 8 MiB.
 	CompactBytes int
 }

@@ -44,6 +44,60 @@ func TestWipedAndLaggingServersWaitForTheThird(t *testing.T) {
 	w.settle(time.Second)
 }
 
+// foreignDisks are those of a cluster that began at the given time, and has been through several generations.
+func foreignDisks(t *testing.T, born int64) (disks []*MemDisk) {
+	w := settledWorld(t, 7, 3)
+	for range 3 {
+		forEach(w, (*host).kill)
+		forEach(w, (*host).start)
+		w.settle(time.Second)
+	}
+	forEach(w, func(h *host) {
+		h.disk.stored.snapshot.Born = born
+		disks = append(disks, h.disk)
+	})
+	return disks
+}
+
+func TestDiskOfAnotherClusterUndoesNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		born     int64
+		foreign  int
+		recovers bool
+	}{
+		"one from before a total loss": {-1000, 1, true},
+		"one that bears no date":       {0, 1, true},
+		"two from before":              {-1000, 2, false},
+		"one from a mistaken start":    {1 << 40, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := settledWorld(t, 4, 3)
+			w.run(20 * time.Second) // so that its snapshots are no longer the founder's
+			forEach(w, (*host).kill)
+			w.forgetful = true
+			for i, disk := range foreignDisks(t, c.born)[:c.foreign] {
+				w.hosts[i].disk = disk
+			}
+			forEach(w, (*host).start)
+			if led := w.until(10*time.Second, func() bool { return w.leader() != nil }); led != c.recovers {
+				w.fail("a leader arose: %v", led)
+			}
+			if !c.recovers {
+				if strangers := w.hosts[2].member.Status().Strangers; len(strangers) != c.foreign {
+					w.fail("the strangers are %v", strangers)
+				}
+				for _, h := range w.hosts[:c.foreign] {
+					h.kill()
+					h.disk = NewMemDisk()
+					h.start()
+				}
+			}
+			w.settle(2 * time.Second)
+			forEach(w, (*host).checkNothingLost)
+		})
+	}
+}
+
 func TestRewoundMajorityOutranksTheLeaderItForgot(t *testing.T) {
 	w := settledWorld(t, 5, 3)
 	w.forgetful = true

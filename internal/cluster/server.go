@@ -59,7 +59,7 @@ func Open(o Options) (*Server, error) {
 	must(rand.Read(seed[:]))
 	s.member, err = NewMember(clock.Now(), Config{
 		Self: o.Self, Servers: o.Servers, Seed: binary.BigEndian.Uint64(seed[:]),
-		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State,
+		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State, WallClock: time.Now,
 	})
 	if err != nil {
 		return nil, errors.Join(err, disk.close())
@@ -143,8 +143,13 @@ func (s *Server) publish() {
 	addresses := s.member.addresses()
 	maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == "" })
 	s.options.Mesh.SetPeers(addresses)
-	if old := s.status.Swap(&status); old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
+	old := s.status.Swap(&status)
+	if old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
 		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "generation", status.Generation)
+	}
+	if old != nil && len(status.Strangers) > len(old.Strangers) {
+		s.options.Log.Warn("other servers have disks of another cluster: if no leader arises, empty those of the one that is not wanted",
+			"servers", status.Strangers, "this_cluster_began", time.UnixMilli(s.member.stored.stamp().Born).UTC())
 	}
 	s.statusAt = clock.Now().Add(statusInterval)
 }

@@ -16,6 +16,8 @@ type Status struct {
 	Members    []MemberStatus `json:"members"`
 	// Timeout is the silence after which a leader would now be given up.
 	Timeout time.Duration `json:"-"`
+	// Strangers are the servers whose disks are of another cluster, while there is no leader.
+	Strangers []int `json:"-"`
 	// Settling says that the leader has only just been elected, with no handover from the last.
 	Settling bool `json:"-"`
 }
@@ -35,7 +37,7 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 // Status returns this server's view.
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Timeout: m.timeout()}
-	status.Settling = m.now < m.settledAt
+	status.Settling, status.Strangers = m.now < m.settledAt, m.strangers()
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()

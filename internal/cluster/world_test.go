@@ -182,7 +182,8 @@ func (h *host) startAmong(listed ...*host) {
 		servers[other.server] = ""
 	}
 	h.member = must(NewMember(h.w.now, Config{
-		Self: h.server, Servers: servers, Seed: h.w.random.Uint64(),
+		WallClock: func() time.Time { return time.Unix(0, int64(h.w.now)) },
+		Self:      h.server, Servers: servers, Seed: h.w.random.Uint64(),
 		Disk: h.disk, Network: h, Events: h, State: h, CompactBytes: 4 << 10,
 	}))
 	h.slowStateMachine()
