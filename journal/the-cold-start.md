@@ -81,8 +81,7 @@ server for about 25 ms. So a server that knows no leader now gives up at the ear
 Two of those 3 were replies of the server that had been paused before, and came up to a second after it resumed. One of the first 7 was the same. We did not find why.
 In one run of `failover` each, the longest runs of refusals grew by 12 to 20 ms.
 
-**Still open.** The rule does nothing for a slow network. There, a query sent just after the election seems to wait behind the snapshots, and is answered up to 35 ms late.
-Taking the confirmations' delay off its deadline, as it arrives, is the next thing to try.
+That rule did nothing for a slow network, where a query sent just after the election waits behind the snapshots. [Three more changes](late-after-an-election.md) took that up.
 
 ## Wrong guesses
 
