@@ -45,6 +45,6 @@ The rig never showed the refusals at the heal, with either version. A process no
 - **A process went back to a bad link for any answer**, and tried every second. [A review measured that](reading-the-code.md#a-fifth-reading). It now needs a prompt answer, and each try doubles the wait.
 - **We asked when the leader was last heard**, to decide whether a move needs snapshots. A process that speaks once a second then always sent them. What matters is how long a frame has gone unanswered.
 
-Two fault tests had counted snapshots as proof of one move. They now count the moves, with the same limits. A review found our first rewrite weaker, since it allowed several.
+Two fault tests had counted snapshots as proof of one move. They now count the moves, with the same limits. Reviews found our first two rewrites weaker: one allowed several moves, and one did not hear from every station.
 
 A process of an older release does not number its moves, so each of its seeks now draws its orders. If that relay cannot reach it, they are lost until it next speaks, which is within 3 s.

@@ -25,7 +25,7 @@ func numbered(index, term uint64, kind entryKind, text string) *raftpb.Entry {
 // writeSample stores what testdata/format-1.db holds, and returns the file's path.
 func writeSample(dir string) string {
 	d := must(openFileDisk(dir, 1, noLog))
-	first := &snapshot{logStamp: logStamp{0, 2, 70, 10}, Group: 257, Roster: roster{1: {Voter: 513}}}
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Group: 257, Roster: roster{1: {Voter: 513}}}
 	first.fill([]byte("snapshot,"))
 	for _, w := range []Write{
 		{snapshot: first, entries: []*raftpb.Entry{numbered(11, 70, entryWhole, "whole,")}},
@@ -125,7 +125,7 @@ func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
 	d := must(openFileDisk(t.TempDir(), 1, noLog))
 	d.Write(Write{promised: 9})
 	for index := uint64(1); index < 200; index += 2 {
-		taken := &snapshot{logStamp: logStamp{0, 2, 70, index}, Roster: roster{1: {Voter: 513}}}
+		taken := &snapshot{logStamp: logStamp{2, 70, index}, Roster: roster{1: {Voter: 513}}}
 		taken.fill(fmt.Append(nil, index, ","))
 		d.Write(Write{snapshot: taken})
 		d.Write(Write{entries: []*raftpb.Entry{numbered(index+1, 70, entryWhole, "next")}})

@@ -75,7 +75,7 @@ func (m *Member) compact() {
 	}
 	s.taking, s.growth = true, 0
 	conf := s.conf
-	taken := &snapshot{logStamp: logStamp{last.Born, s.generation, must(s.log.Term(s.applied)), s.applied}, Group: s.group, Roster: s.roster}
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Group: s.group, Roster: s.roster}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
 		if m.seat == s {
 			m.advance() // Raft must not be left holding an offer of the snapshot before.

@@ -60,8 +60,6 @@ func (s *Stored) clone() Stored {
 
 // logStamp says how advanced a log is. It is zero for an empty disk.
 type logStamp struct {
-	// Born tells clusters apart: it is when this one was founded from empty disks, in Unix ms. It is zero if that was not recorded.
-	Born       int64  `json:"born,omitempty"`
 	Generation uint64 `json:"generation"`
 	Term       uint64 `json:"term"`
 	Index      uint64 `json:"index"`
@@ -69,9 +67,8 @@ type logStamp struct {
 
 func (a logStamp) empty() bool { return a == logStamp{} }
 
-// compare puts any log of a later cluster ahead.
 func (a logStamp) compare(b logStamp) int {
-	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
 func (s *Stored) stamp() logStamp {

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -70,21 +69,32 @@ func (h *Host) resume(now clock.Time, server int) {
 	h.move(now, server)
 	h.sendSeek(server)
 	h.waits.end(now, false)
-	for _, sent := range h.recent {
-		frames := slices.DeleteFunc(slices.Clone(sent.frames), func(f wire.Frame) bool {
-			return !h.stations[h.byName[f.Station]].awaits(f.Seq)
-		})
-		for i := range frames {
-			index := h.byName[frames[i].Station]
-			local, sampling := h.Driver.Clocks(index, now)
-			h.stations[index].stamp(&frames[i], local, sampling)
-		}
-		if len(frames) > 0 {
-			h.sendFrames(now, frames)
-		}
-	}
+	h.resend(now)
 	h.seeks = 0
 	h.seekLater(now)
+}
+
+// resend sends the unacknowledged frames in as few messages as it can.
+func (h *Host) resend(now clock.Time) {
+	var frames []wire.Frame
+	entries := 0
+	for _, sent := range h.recent {
+		for _, f := range sent.frames {
+			index := h.byName[f.Station]
+			if !h.stations[index].awaits(f.Seq) {
+				continue
+			}
+			local, sampling := h.Driver.Clocks(index, now)
+			h.stations[index].stamp(&f, local, sampling)
+			if frames, entries = append(frames, f), entries+f.Entries(); entries >= wire.BatchEntries {
+				h.sendFrames(now, frames)
+				frames, entries = nil, 0
+			}
+		}
+	}
+	if len(frames) > 0 {
+		h.sendFrames(now, frames)
+	}
 }
 
 // seekHome tries the link that the host has left, if that is due, and returns when it next is.

@@ -10,33 +10,49 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// countMoves returns how often each process that has since sent frames had moved, apart from its greeting.
-func (s scene) countMoves() func() []uint32 {
-	moves, hold := map[uint64]uint32{}, s.Seams.Up
+// ways is the highest way that each session, and each station, has sent frames by.
+type ways struct {
+	sessions map[uint64]uint32
+	stations map[string]uint32
+}
+
+func (s scene) watchWays() ways {
+	w, hold := ways{map[uint64]uint32{}, map[string]uint32{}}, s.Seams.Up
 	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
-		if len(up.Frames) > 0 {
-			moves[up.Session] = max(moves[up.Session], up.Way-1)
+		for _, f := range up.Frames {
+			w.sessions[up.Session], w.stations[f.Station] = max(w.sessions[up.Session], up.Way), max(w.stations[f.Station], up.Way)
 		}
 		return hold(up, reply)
 	}
-	return func() []uint32 { return slices.Sorted(maps.Values(moves)) }
+	return w
+}
+
+// expectWay checks that so many have spoken, and all by this way. The first is that of the greeting.
+func expectWay[K comparable](t *testing.T, ways map[K]uint32, speakers int, way uint32) {
+	t.Helper()
+	if !slices.Equal(slices.Collect(maps.Values(ways)), slices.Repeat([]uint32{way}, speakers)) {
+		t.Errorf("want %d to be on way %d, got %v", speakers, way, ways)
+	}
 }
 
 func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 	meters := loneMeters(100, 0, jumping(50))
 	for _, outwards := range []bool{false, true} {
 		s := sceneOf(t, 1, meters...)
+		snapshots := s.countSnapshots()
+		ways := s.watchWays()
 		s.pester(1, 30)
+		expectWay(t, ways.stations, len(meters), 1)
 		cut := route{s.processes[0].machine, s.leader()}
 		if outwards {
 			cut.from, cut.to = cut.to, cut.from
 		}
-		snapshots := s.countSnapshots()
-		moves := s.countMoves()
+		*snapshots = 0
 		s.sever([]route{cut})
-		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 || !slices.Equal(moves(), []uint32{1}) {
-			t.Errorf("with %v cut there were %v moves, %d snapshots, and refusals at %v", cut, moves(), *snapshots, refused)
+		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 {
+			t.Errorf("with %v cut there were %d snapshots, and refusals at %v", cut, *snapshots, refused)
 		}
+		expectWay(t, ways.stations, len(meters), 2)
 	}
 }
 
@@ -66,14 +82,16 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 		s.request(request)
 	}
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 20 * time.Millisecond }
+	ways := s.watchWays()
 	s.wait(0.1)
+	expectWay(t, ways.sessions, len(s.processes), 1)
 	for _, p := range s.processes {
 		s.sever([]route{{s.leader(), p.machine}})
 	}
-	moves := s.countMoves()
-	if s.wait(0.3); !slices.Equal(moves(), slices.Repeat([]uint32{1}, len(s.processes))) {
-		t.Errorf("the processes had made %v moves", moves())
-	}
+	s.wait(0.3)
+	expectWay(t, ways.sessions, len(s.processes), 2)
+	s.wait(1) // A station with nothing to send again speaks at its next sample.
+	expectWay(t, ways.stations, len(meters), 2)
 }
 
 func TestProcessReturnsFromItsRelayWithNoSnapshotAndNoRefusal(t *testing.T) {
