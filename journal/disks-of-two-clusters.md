@@ -1,19 +1,25 @@
 # Disks of two clusters
 
-**Problem.** After a total loss, a new cluster is restored from a backup and starts again at generation 1. If one of the lost disks turned up in a later full restart,
+**Problem.** After a total loss, a new cluster is restored from a backup, and used to start again at generation 1. If one of the lost disks turned up in a later full restart,
 its higher generation won, and changes that the new cluster had confirmed were undone. A reading of the code suspected it, and the simulation showed it.
 Our first response was a warning in the docs, which mends nothing.
 
-| option | why or why not |
+| which cluster wins | why or why not |
 | --- | --- |
-| Start a new cluster's generations at the Unix time | It needs no new field. But a server that was once started on the wrong, empty volume would then outrank, and overwrite, the real disks. |
-| A random identity, and the majority of disks wins | Two old disks would overwrite the one that has the confirmed changes. |
-| Never found while disks differ | It is safe, but one stale disk would keep a cluster down until someone came. |
-| **Date each cluster; only the later founds, and only with a majority of its own disks** | The usual case mends itself. Every other case waits, with a line in the log, and loses nothing. |
+| The later, always | One disk from a mistaken start on empty volumes would overwrite the real ones. |
+| The one with a majority of disks | Two old disks would overwrite the one that has the confirmed changes. |
+| Neither, until someone empties a disk | It is safe, but one stale disk would keep a cluster down. |
+| **The later, and only with a majority of its own disks** | The usual case mends itself. In the others the servers wait, with a line in the log. |
 
-These were weighed by reasoning, and only the last was built. A wrong clock can make the servers wait, but cannot let a minority win.
+Those were weighed by reasoning. Where to keep the date was tried both ways:
 
-The date is one more field in a snapshot's header. An older log has none, and counts as the earliest. We do not date such a cluster afterwards, since its own old disks
-would then look foreign. So two undated clusters are still not told apart.
+| where | result |
+| --- | --- |
+| A new field in each snapshot (`267b6c3`) | An older server erases it, so after a rollback one cluster's disks looked like two. With real processes, a review lost a confirmed token that way, and left a cluster waiting with no disk lost. |
+| **The first generation is the Unix time** | Every release carries a generation through, so no format changes. The number in `bracket status --json` is now large. |
 
-`TestDiskOfAnotherClusterUndoesNothing` has the four cases.
+**Wrong guess.** That a field which older servers skip is harmless. They also write the header again, without it. We had noticed, and thought a rollback would erase it everywhere at once.
+
+The same review started two lost disks first. They founded, and the third server joined them and lost its disk. It now declines. The two still serve old data, since nothing can tell them otherwise.
+
+`TestDiskOfAnotherClusterUndoesNothing` and `TestServerDoesNotJoinAnEarlierCluster` have the cases.

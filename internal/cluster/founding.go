@@ -104,7 +104,7 @@ func (m *Member) considerFounding() {
 	if !enough(guests, r, own.Log) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
 		return
 	}
-	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})
+	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: max(promised+1, m.leastGeneration()), Round: 1})
 	m.founding = &founding{
 		roster: r, guests: slices.Sorted(maps.Keys(guests)), round: 1,
 		answers: map[int]seek{}, deadline: m.now.Add(foundingLimit),
@@ -124,23 +124,12 @@ func enough(guests map[int]seek, r roster, founder logStamp) bool {
 	for _, guest := range guests {
 		if guest.Log.empty() {
 			empty++
-		} else if guest.Log.Born == founder.Born {
+		} else if !ofLaterCluster(founder.Generation, guest.Log.Generation) {
 			disks++
 		}
 	}
 	voters := len(r.voters())
 	return disks+empty == voters || isMajority(disks, voters)
-}
-
-// strangers lists the servers that seek with a disk of another cluster than this one's.
-func (m *Member) strangers() (servers []int) {
-	own := m.stored.stamp()
-	for _, server := range slices.Sorted(maps.Keys(m.seekers)) {
-		if log := m.seekers[server].Log; !m.hasLeader() && !own.empty() && !log.empty() && log.Born != own.Born {
-			servers = append(servers, server)
-		}
-	}
-	return servers
 }
 
 func (m *Member) sendInvites() {
@@ -176,10 +165,7 @@ func (m *Member) accept(msg invite) {
 // Missing servers get seats that nobody holds, and rejoin as after any restart.
 func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.clone(), m.stored.stamp()
-	first := &snapshot{logStamp: logStamp{own.Born, s.generation, 0, own.Index + 1}, Group: s.group, Roster: roster{}}
-	if own.empty() {
-		first.Born = m.config.WallClock().UnixMilli()
-	}
+	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Group: s.group, Roster: roster{}}
 	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster, own)
 	for _, server := range f.roster.servers() {
 		p := place{Address: f.roster[server].Address}

@@ -45,37 +45,35 @@ func TestWipedAndLaggingServersWaitForTheThird(t *testing.T) {
 }
 
 // foreignDisks are those of a cluster that began at the given time, and has been through several generations.
-func foreignDisks(t *testing.T, born int64) (disks []*MemDisk) {
-	w := settledWorld(t, 7, 3)
+func foreignDisks(t *testing.T, beganUnix int64) (disks []*MemDisk) {
+	w := worldAt(t, 7, 3, beganUnix)
+	w.settle(time.Second)
 	for range 3 {
 		forEach(w, (*host).kill)
 		forEach(w, (*host).start)
 		w.settle(time.Second)
 	}
-	forEach(w, func(h *host) {
-		h.disk.stored.snapshot.Born = born
-		disks = append(disks, h.disk)
-	})
+	forEach(w, func(h *host) { disks = append(disks, h.disk) })
 	return disks
 }
 
 func TestDiskOfAnotherClusterUndoesNothing(t *testing.T) {
 	for name, c := range map[string]struct {
-		born     int64
+		began    int64
 		foreign  int
 		recovers bool
 	}{
-		"one from before a total loss": {-1000, 1, true},
-		"one that bears no date":       {0, 1, true},
-		"two from before":              {-1000, 2, false},
-		"one from a mistaken start":    {1 << 40, 1, false},
+		"one from before a total loss": {4000, 1, true},
+		"one that bears no date":       {-100, 1, true},
+		"two from before":              {4000, 2, false},
+		"one from a mistaken start":    {6000, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := settledWorld(t, 4, 3)
-			w.run(20 * time.Second) // so that its snapshots are no longer the founder's
+			w.run(time.Second)
 			forEach(w, (*host).kill)
 			w.forgetful = true
-			for i, disk := range foreignDisks(t, c.born)[:c.foreign] {
+			for i, disk := range foreignDisks(t, c.began)[:c.foreign] {
 				w.hosts[i].disk = disk
 			}
 			forEach(w, (*host).start)
@@ -96,6 +94,31 @@ func TestDiskOfAnotherClusterUndoesNothing(t *testing.T) {
 			forEach(w, (*host).checkNothingLost)
 		})
 	}
+}
+
+func TestServerDoesNotJoinAnEarlierCluster(t *testing.T) {
+	w := settledWorld(t, 4, 3)
+	forEach(w, (*host).kill)
+	last, kept := w.hosts[2], w.keptByAll
+	w.forgetful, w.quiet, w.keptByAll = true, true, nil // The other two cannot know of them.
+	for i, disk := range foreignDisks(t, 4000)[:2] {
+		w.hosts[i].disk = disk
+		w.hosts[i].start()
+	}
+	w.expect("a leader of the earlier cluster", 10*time.Second, func() bool { return w.leader() != nil })
+	last.start()
+	if w.until(5*time.Second, last.member.Ready) || len(last.member.Status().Strangers) == 0 {
+		w.fail("the later disk's server has %+v", last.member.Status())
+	}
+	for _, h := range w.hosts[:2] {
+		h.kill()
+		h.disk = NewMemDisk()
+	}
+	clear(w.leaders)
+	w.keptByAll = kept
+	forEach(w, (*host).start)
+	w.settle(2 * time.Second)
+	forEach(w, (*host).checkNothingLost)
 }
 
 func TestRewoundMajorityOutranksTheLeaderItForgot(t *testing.T) {
@@ -177,9 +200,10 @@ func TestAbandonedGenerationDoesNotOutrankALaterOne(t *testing.T) {
 	w.run(100 * ms)
 	forEach(w, (*host).kill)
 	founder := w.hosts[0]
+	second := founder.disk.stored.stamp().Generation + 1
 	founder.start()
 	w.hosts[1].start()
-	w.expect("a founding", 6*time.Second, func() bool { return founder.member.stored.stamp().Generation == 2 })
+	w.expect("a founding", 6*time.Second, func() bool { return founder.member.stored.stamp().Generation == second })
 	founder.disk.Sync()
 	founder.kill()
 	// Such a term would come of several abandoned foundings in a row.

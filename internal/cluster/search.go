@@ -31,6 +31,7 @@ type search struct {
 	met      map[int]string // addresses that servers gave for themselves, newer than any roster here
 	founding *founding
 	unlisted bool // the leader says that this server is not in the cluster
+	declined int  // the last leader whose welcome was to an earlier cluster
 	// claimedAt is when a server with a log last sought or welcomed this one, or the start.
 	claimedAt clock.Time
 }
@@ -75,7 +76,7 @@ func (m *Member) addresses() map[int]string {
 
 func (m *Member) runSearch() {
 	if m.hasLeader() {
-		m.freeAt = m.now.Add(patience)
+		m.freeAt, m.declined = m.now.Add(patience), 0
 		return
 	}
 	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory+m.slack() })
@@ -161,6 +162,8 @@ func (m *Member) onWelcome(from int, msg welcome) {
 	}
 	m.met[from], m.claimedAt = msg.Address, m.now
 	switch s := m.seat; {
+	case ofLaterCluster(m.stored.stamp().Generation, msg.Generation):
+		m.declined = from // This disk may be the last that holds what was confirmed since.
 	case !msg.Listed:
 		m.unlisted = true
 	case s == nil || s.group != msg.Group && (m.free() || msg.Generation > s.generation):

@@ -148,8 +148,8 @@ func (s *Server) publish() {
 		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "generation", status.Generation)
 	}
 	if old != nil && len(status.Strangers) > len(old.Strangers) {
-		s.options.Log.Warn("other servers have disks of another cluster: if no leader arises, empty those of the one that is not wanted",
-			"servers", status.Strangers, "this_cluster_began", time.UnixMilli(s.member.stored.stamp().Born).UTC())
+		s.options.Log.Warn("other servers have disks of another cluster: if this lasts, empty the unwanted ones (the later cluster has the higher generation)",
+			"servers", status.Strangers, "generation_on_this_disk", s.member.stored.stamp().Generation)
 	}
 	s.statusAt = clock.Now().Add(statusInterval)
 }

@@ -37,6 +37,7 @@ type world struct {
 	// forgetful is set once disks lose data, after which only proposals to every member are kept.
 	forgetful bool
 	keptByAll []uint64
+	beganUnix int64
 	quiet     bool // leaders propose nothing by themselves
 }
 
@@ -59,9 +60,12 @@ type host struct {
 	answered  int      // tokens confirmed
 }
 
-func newWorld(t testing.TB, seed uint64, servers int) *world {
+func newWorld(t testing.TB, seed uint64, servers int) *world { return worldAt(t, seed, servers, 5000) }
+
+func worldAt(t testing.TB, seed uint64, servers int, beganUnix int64) *world {
 	w := &world{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
+		beganUnix: beganUnix,
+		t:         t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
 		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{},
 	}
 	for range servers {
@@ -182,7 +186,7 @@ func (h *host) startAmong(listed ...*host) {
 		servers[other.server] = ""
 	}
 	h.member = must(NewMember(h.w.now, Config{
-		WallClock: func() time.Time { return time.Unix(0, int64(h.w.now)) },
+		WallClock: func() time.Time { return time.Unix(h.w.beganUnix, int64(h.w.now)) },
 		Self:      h.server, Servers: servers, Seed: h.w.random.Uint64(),
 		Disk: h.disk, Network: h, Events: h, State: h, CompactBytes: 4 << 10,
 	}))
