@@ -22,4 +22,8 @@ Those were weighed by reasoning. Where to keep the date was tried both ways:
 
 The same review started two lost disks first. They founded, and the third server joined them and lost its disk. It now declines. The two still serve old data, since nothing can tell them otherwise.
 
+**The price.** A second review started all three servers on empty folders by mistake, and then put back one real disk. It was overwritten, where the fourth release had kept it.
+On disk that is the same as a restore with one lost disk back, so one of the two cases must lose or wait. We favoured the restore, since after the mistake the other two real disks still exist.
+With two real disks back, the servers now wait until the third is stopped or emptied.
+
 `TestDiskOfAnotherClusterUndoesNothing` and `TestServerDoesNotJoinAnEarlierCluster` have the cases.

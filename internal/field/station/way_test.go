@@ -33,6 +33,22 @@ func TestMoveSendsTheUnacknowledgedFrameAgainWithFreshClocks(t *testing.T) {
 	}
 }
 
+func TestManyLostFramesAreSentAgainInOrderAndInSeveralMessages(t *testing.T) {
+	y := newYard()
+	for range 3 {
+		for range wire.BatchEntries / 2 {
+			y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Values: []float64{1}})
+		}
+		y.pass(20 * time.Millisecond)
+	}
+	y.sent = nil
+	y.Receive(y.now, 1, &wire.Down{Session: wire.Summons})
+	first := y.stations[0].acked + 1
+	if len(y.sent) != 3 || len(y.sent[1].Frames) != 2 || y.sent[1].Frames[0].Seq != first || y.sent[2].Frames[0].Seq != first+2 {
+		t.Errorf("it sent %d messages", len(y.sent))
+	}
+}
+
 func TestRestartedStationSendsNoFrameOfItsLastStart(t *testing.T) {
 	y := newYard()
 	y.vouch(firstPromise, firstPromise)

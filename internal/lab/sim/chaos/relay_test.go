@@ -81,16 +81,22 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	for s.Now() < 20*time.Second {
 		s.request(request)
 	}
-	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 20 * time.Millisecond }
+	snapshots := s.countSnapshots()
+	count := s.Seams.Up
+	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration { return count(up, reply) + 20*time.Millisecond }
 	ways := s.watchWays()
 	s.wait(0.1)
 	expectWay(t, ways.sessions, len(s.processes), 1)
 	for _, p := range s.processes {
 		s.sever([]route{{s.leader(), p.machine}})
 	}
+	cutAt := s.Now()
 	s.wait(0.3)
 	expectWay(t, ways.sessions, len(s.processes), 2)
-	s.wait(1) // A station with nothing to send again speaks at its next sample.
+	if reply := s.request(request); reply.Status != api.Answer || *snapshots > 0 {
+		t.Errorf("after %d snapshots, a query of every station got %+v", *snapshots, reply.Reason)
+	}
+	s.RunUntil(cutAt + 1300*time.Millisecond) // A station with nothing to send again speaks at its next sample.
 	expectWay(t, ways.stations, len(meters), 2)
 }
 
