@@ -231,12 +231,12 @@ These ran at `dea6c7a` and again at `12acabb`, over TLS. Only the upgrade's repl
 | A lone server's log overwritten, cut short, emptied or altered | It stayed unready until a restore. With the log deleted it took `--inventory` for a new cluster's, so the docs now say to leave that flag out in a recovery. |
 | Servers upgraded in turn from `2da445c` at 1,000 queries/s, with its field process and Go client | The audit passed, and the old client's half was valid. The inventory, a mark, a token and a revocation were kept, and the old release read the data again. |
 
-## The last check, at `5530891`
+## The check at `5530891`
 
 By then field processes [gathered their frames for a slow leader](a-slow-leader.md), and the recorder was mended. Each run was made once, and every run is listed.
 No reply was wrong, too wide, stale or backwards, or dropped a sensor.
 
-**On 20 machines it failed again**, for two other causes, both with thin margins before. [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+**On 20 machines it failed again**, for two other causes, both with thin margins before. Losing the leader caused refusals for 204 to 520 ms, and answers stopped for at most 353.
 
 | failure | here | before |
 | --- | --- | --- |
@@ -244,7 +244,7 @@ No reply was wrong, too wide, stale or backwards, or dropped a sensor.
 | A server that is being elected | 4 raw replies were 2 to 12 ms late. Seven more, at three elections, had under 4 ms to spare. | One had 3.2 ms to spare at `dbc556b`. |
 
 Neither failure of `12acabb` came back. The machines and the recorder were different too, so that cannot be credited to the gathering alone. Nor do we know whether gathering slowed the move to a relay.
-The plan slipped again, so the recorder resent soon from 3.1 s before the loss. The machine time was then spent, and neither cause has been mended.
+The plan slipped again, so the recorder resent soon from 3.1 s before the loss. In the second spell of loss, no reply was late.
 
 **On one machine** all seven runs passed, with no offence. They ran up to three at a time, on 8 cores each.
 
@@ -259,6 +259,74 @@ The plan slipped again, so the recorder resent soon from 3.1 s before the loss. 
 | `failover` 21, with `-marks 30` | 3 | 331,190 | 1 of 152,540 | 200 ms; 4,732 ms |
 
 In the rolling restart, all 12,710 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS, and 177 under `bracket up`. The trials as a user were not repeated.
+
+## Upgrading to the fifth release
+
+Three servers of the fourth release ran `day` 21 at full size, over TLS on 8 cores, with two field processes. The recorder sent half of the queries, and the old Go client the rest.
+The servers were upgraded in turn, and then each field process. The leader was killed before each of those two. Every run is listed.
+
+| upgraded to | wrong, late, stale or backwards | the Go client's refusals in the servers' roll | its worst class | the audit |
+| --- | --- | --- | --- | --- |
+| `ca507f8` | 0 | 1 | 91.8% good | **Failed**: 16 classes, and 61 `dropped` |
+| the fourth release again, as a control | 0 | 0 | 96.6% | **Failed**: 10 classes, and 8 `dropped` |
+| `febeb30` | 0 | 1 | 94.2% | **Failed**: 12 classes |
+
+In both upgrades the inventory, a mark, a token and a revocation were kept, and the old release read the data again. Old servers refused a new field process by name.
+
+**The Go client's failing classes all held the restart of a field process**, which had half of the sensors. It was silent for 0.7 to 0.9 s, and refusals
+lasted up to 1.5 s. About half were `overloaded`, at the physical limits, where the other sensors proved more. No other audited run restarts so much of the field.
+To see whether it was new, the Go client sent 3,000 queries/s through three such restarts, on each version in turn. These replies were counted, and not judged.
+
+| version | refusals at each restart, in two runs |
+| --- | --- |
+| the fourth release | 2,226, 2,811, 3,174; 2,287, 2,194, 1,846 |
+| `ca507f8` | 2,009, 2,314, 2,668; 2,156, 2,197, 2,336 |
+
+So the fault is older. It is not mended.
+
+The `dropped` came from our list of faults. We ended each restart when `bracket status` showed every station in step, which is a poor clock. All 61 replies came 150 ms or more after the new process's first report,
+so their sensors were no longer silent. We did not read the control's 8. At `febeb30` the listed restarts were instead too short, under 0.1 s, so that run hardly tests promise 5.
+
+## The last check, at `febeb30`
+
+By then field processes moved to a relay without snapshots, and servers [gave up sooner after an election](late-after-an-election.md). Each run was made once, and every run is listed.
+No reply was wrong, too wide, stale or backwards, or dropped a sensor. `audit/` had not changed since `5530891`.
+
+**On one machine** all seven runs passed, with no offence. Each had 8 cores. `tail` ran alone this time, since it is sensitive to other load, and the rest three at a time.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `tail` 21 | 3 | 360,338 | 100 of 265,950 | |
+| `failover` 21 | 3 | 333,279 | 5 of 152,698 | 199 ms; 4,329 ms |
+| `failover` 22 | 5 | 338,639 | 2 of 176,020 | 214 ms; 4,416 ms |
+| `failover` 23, with a second server killed at each fault | 5 | 325,060 | 7 of 140,611 | 205 ms; 4,350 ms |
+| `day` 21, with `operations.sh` | 3 | 357,354 | 7 of 229,933 | 16 ms |
+| `failover` 23, with `-stream -http1` | 3 | 332,721 | 2 of 152,172 | 193 ms; 4,398 ms |
+| `failover` 21, with `-marks 30` | 3 | 332,611 | 1 of 152,560 | 215 ms; 4,456 ms |
+
+In the rolling restart, all 12,856 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS, and 177 under `bracket up`.
+
+The 20 machines' scripts were first tried at `267b6c3`, in network namespaces on 16 cores, with no loss, disk cap or clock step. Half of the field processes were of the fourth release. Both checkers passed.
+
+**On 20 machines the Go client's half was valid, and the audit failed for one late reply.** [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+The workload, faults and limits were those of `5530891`. To save machine time we left out the second spell of loss, which was never part of the verdict.
+
+| what | `5530891` | `febeb30` |
+| --- | --- | --- |
+| median ping from the servers and senders to the reference machine | 1.5 ms | 1.9 ms |
+| refusals when the field was parted from the leader, both ways and one way | 62 and 11 | 3 and 3 |
+| the Go client's worst class | 98.72% good | 99.71% |
+| the raw caller's least to spare at an election | -12.4 ms | 0.6 ms |
+| the same in the first second | 14.7 ms | **-6.7 ms** |
+| refusals after losing the leader | 204 to 520 ms | 397 to 682 ms |
+| the longest time with no answer then | 353 ms | 482 ms |
+| p99 of acknowledgements | 88 ms | 223 ms |
+
+Neither earlier failure came back, though elections left almost no room, and now refuse for longer. Nearly all the slow acknowledgements came in the cold start and at three losses of the leader.
+
+The late reply was an `overloaded` refusal, after 206.6 ms of 200. Its query was the first to that follower, so it waited for a connection and a handshake. The server counts that time only from
+when it accepts the connection. Eight more queries of the first 10 ms had 2.5 to 7.1 ms to spare, where the three earlier runs' first second left at least 14.7.
+Neither the recorder nor the pings showed a stall then. Slower handshakes on slower machines are our guess, and we have not tested it. The checker is right by its own rule, so the run stands as failed.
 
 ## A wrong guess
 
