@@ -36,6 +36,8 @@ The field was parted from the leader and two followers. Cells are refusals, from
 | 1% of all packets, for 16 s | 1, 9, 9 | 5, 2, 4 |
 | nothing, for 6 s | 0, 1, 0 | 3, 0, 1 |
 
+On 20 machines, the two partings of `febeb30` refused 3 and 3, against 62 and 11.
+
 The rig never showed the refusals at the heal, with either version. A process now declines a greeting that it does not need, which only a test in the simulation shows.
 
 ## What went wrong on the way

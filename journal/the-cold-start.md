@@ -44,6 +44,22 @@ but 41 s of `adhoc` had 31, 14 and 34 bad refusals, against 20, 35 and 51 before
 Timing the majority's confirmations does measure the leader's queue, and helps once the network is full. We left it out. The real machines did not need it,
 and a slow follower would turn tight refusals into loose ones.
 
+## The handshake before the handshake
+
+On 20 machines, `febeb30` had one late reply, by 6.7 ms. It was sent 5 ms into the run, on a follower's first connection. Each server's first refusals all came at one moment, 197 to 212 ms into the run,
+whenever they had been sent. A server gives up 175 ms after it accepts a connection, so it had probably accepted these 20 to 35 ms in. We had counted TLS's handshake, and forgotten TCP's, which no server sees.
+We do not know why connecting took that long there.
+
+Charging every first query its whole quarter would make each call of `curl` lose 50 ms. So TCP's one and a half round trips are estimated from the wait for the first request, which is about one.
+[The rig](moving-between-links.md#the-rig) had 5 µs a packet and 3 ns a byte. Cells are the least to spare, in ms, of the followers' queries in the first 40 ms, with any late replies in brackets. Versions ran in turn.
+
+| round trip | `febeb30` | with the estimate |
+| --- | --- | --- |
+| 1.2 ms | 16.6, 9.4, 19.8 | 19.5, 20.3, 21.6 |
+| 12 ms | -1.6 (2), -2.2 (4), -13.4 (4) | 24.1, 21.1, 21.0 |
+
+It does nothing for time that the caller spends before it connects, such as looking up a name. It has not run on separate machines.
+
 ## At 45,000 queries a second
 
 One server on two cores, under `pinned.sh`, for the same 2.5 s, with every reply judged. Every late reply was the client's own `no_server`.

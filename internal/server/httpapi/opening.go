@@ -42,5 +42,6 @@ func (o *opening) backdate(arrived time.Time, deadlineMs int) time.Time {
 	if waited < 0 || waited > 2*o.took || o.took > longestOpening {
 		return arrived
 	}
-	return arrived.Add(-min(waited, time.Duration(deadlineMs)*time.Millisecond/4))
+	// Before it was accepted, the connection spent one and a half round trips on TCP's handshake. The opening took about one.
+	return arrived.Add(-min(waited+o.took*3/2, time.Duration(deadlineMs)*time.Millisecond/4))
 }

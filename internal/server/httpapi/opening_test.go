@@ -18,8 +18,8 @@ func TestHandshakeComesOffTheDeadlinesOfTheFirstQueries(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	const ms, query = time.Millisecond, `{"query":"sum(load)","accuracy":1,"deadline_ms":200}`
 	for name, c := range map[string]struct{ firstRequest, asked, refusedAfter time.Duration }{
-		"the first query":                  {20 * ms, 20 * ms, 155 * ms},
-		"one that waited with it":          {20 * ms, 25 * ms, 150 * ms},
+		"the first query":                  {10 * ms, 10 * ms, 150 * ms},
+		"one that waited with it":          {10 * ms, 15 * ms, 145 * ms},
 		"a later one":                      {20 * ms, 41 * ms, 175 * ms},
 		"a slow handshake":                 {90 * ms, 90 * ms, 125 * ms},
 		"a connection made ahead of need":  {101 * ms, 101 * ms, 175 * ms},
