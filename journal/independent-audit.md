@@ -287,7 +287,7 @@ So the fault is older. It is not mended.
 The `dropped` came from our list of faults. We ended each restart when `bracket status` showed every station in step, which is a poor clock. All 61 replies came 150 ms or more after the new process's first report,
 so their sensors were no longer silent. We did not read the control's 8. At `febeb30` the listed restarts were instead too short, under 0.1 s, so that run hardly tests promise 5.
 
-## The last check, at `febeb30`
+## The check at `febeb30`
 
 By then field processes moved to a relay without snapshots, and servers [gave up sooner after an election](late-after-an-election.md). Each run was made once, and every run is listed.
 No reply was wrong, too wide, stale or backwards, or dropped a sensor. `audit/` had not changed since `5530891`.
@@ -327,6 +327,61 @@ Neither earlier failure came back, though elections left almost no room, and now
 The late reply was an `overloaded` refusal, after 206.6 ms of 200. Its query was the first to that follower, so it waited for a connection and a handshake. The server counts that time only from
 when it accepts the connection. Eight more queries of the first 10 ms had 2.5 to 7.1 ms to spare, where the three earlier runs' first second left at least 14.7.
 Neither the recorder nor the pings showed a stall then. Slower handshakes on slower machines are our guess, and we have not tested it. The checker is right by its own rule, so the run stands as failed.
+
+## The last check, at `499371a`
+
+The only change to the code since `febeb30` [counts TCP's handshake](the-cold-start.md#the-handshake-before-the-handshake) against a connection's first queries.
+**It has not run on separate machines, so the audit on 20 stands as failed.** Everything here ran on one machine of 32 cores. Each audited run was made once, and every run is listed.
+
+**All seven runs passed**, with no offence. They were arranged as at `febeb30`.
+
+| workload, seed | servers | replies | not good, of those judged | longest time with no answer at a fault; at the blackout |
+| --- | --- | --- | --- | --- |
+| `tail` 21 | 3 | 360,338 | 32 of 265,949 | |
+| `failover` 21 | 3 | 332,882 | 2 of 152,542 | 195 ms; 4,361 ms |
+| `failover` 22 | 5 | 338,347 | 3 of 176,084 | 200 ms; 4,444 ms |
+| `failover` 23, with a second server killed at each fault | 5 | 324,705 | 3 of 140,582 | 218 ms; 4,316 ms |
+| `day` 21, with `operations.sh` | 3 | 357,167 | 2 of 229,692 | 17 ms |
+| `failover` 23, with `-stream -http1` | 3 | 332,357 | 4 of 152,187 | 197 ms; 4,330 ms |
+| `failover` 21, with `-marks 30` | 3 | 332,458 | 3 of 152,568 | 218 ms; 4,496 ms |
+
+In the rolling restart, all 12,909 judged replies of the other servers were good. `audit contract` passed its 176 tests over TLS, and 177 under `bracket up`. The upgrade was not repeated.
+
+### The 20 machines' plan, on one machine
+
+The plan was played in 20 network namespaces, with no added delay, packet loss, disk cap or clock step. SIGKILL stood in for a loss of power.
+Both checkers passed. In 810,108 queries no reply was wrong, late, stale or backwards, or dropped a sensor.
+
+| what | result |
+| --- | --- |
+| the Go client's worst class | 99.85% good |
+| the raw caller's replies that were not good | 6 of 231,018 judged |
+| the least to spare | 22.3 ms at the Go client, and 22.2 at the raw caller |
+| refusals after losing the leader, 12 times | 222 to 385 ms; answers stopped for at most 235 |
+| refusals when the field was parted from the leader | 0 and 0 |
+
+**This does not show that the late reply is cured.** `267b6c3` lacks the change, and passed the same way with 20.7 ms to spare.
+
+At first `audit check` stopped with "unexpected EOF", as we had collected only one of the recording's two pieces. We then gave it both. The run was not repeated.
+
+### Reading the change
+
+It cannot make an answer wrong. The earlier arrival only shortens the time allowed, and adds to the reply times and late replies in the server's metrics.
+The engine takes a query's instant and `sampled_after` from its own clock.
+
+It can cause needless refusals. The server cannot tell a round trip from a caller's pause, and now charges the wait for the first request 2.5 times.
+So a wait of a tenth of the deadline costs the whole quarter. To measure that, a caller opened a TLS connection for each query, with a deadline of 200 ms.
+Three servers ran `day` 21 at full load meanwhile. Versions ran in turn. Cells are refusals of 600 queries, all `too_slow`. These replies were counted, and not judged. None was late.
+
+| the caller sends | `febeb30` | `499371a` |
+| --- | --- | --- |
+| as soon as it has connected | 0, 0, 0 | 0, 0, 0 |
+| 20 ms later | 0, 0, 0 | 3, 1, 2 |
+
+From the code alone: a caller that gives its round trip as `spent_ms` is charged that too. Without TLS the first request follows the accept at once, so TCP's handshake still goes uncounted.
+
+The edited test is as strict as before. It keeps its six cases and exact times. Two now wait 10 ms for the first request, since at 20 both would reach the quarter and look alike.
+Six planted mistakes each failed both the old test and the new, and three more in the new term failed the new one.
 
 ## A wrong guess
 
