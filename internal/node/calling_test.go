@@ -24,11 +24,13 @@ func (g *greeter) ToField(link uint64, down *wire.Down) {
 
 const links = 3000
 
-func newGreeter(t *testing.T) *greeter {
+func newGreeter(t *testing.T) *greeter { return greeterOf(t, links) }
+
+func greeterOf(t *testing.T, count uint64) *greeter {
 	g := &greeter{leader: newLeader(t), greeted: map[uint64]int{}}
 	g.Follow(g.now, 0)
 	g.out = g
-	for link := range uint64(links) {
+	for link := range count {
 		g.LinkUp(g.now, 1+link)
 	}
 	g.Lead(g.now, epoch+1)
@@ -58,13 +60,7 @@ func TestNewLeaderGreetsThousandsOfLinksInTurnAndEachOnce(t *testing.T) {
 }
 
 func TestFewLinksAreGreetedInTurnToo(t *testing.T) {
-	g := &greeter{leader: newLeader(t), greeted: map[uint64]int{}}
-	g.Follow(g.now, 0)
-	g.out = g
-	for link := range uint64(24) {
-		g.LinkUp(g.now, 1+link)
-	}
-	g.Lead(g.now, epoch+1)
+	g := greeterOf(t, 24)
 	began := g.now
 	for len(g.greeted) < 24 && g.now.Sub(began) < time.Second {
 		g.now = g.now.Add(2 * time.Millisecond)

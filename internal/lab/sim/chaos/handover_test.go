@@ -32,16 +32,27 @@ func (s scene) pester(server int, seconds float64) (refused []time.Duration) {
 
 func (s scene) leader() int { return s.server(workload.Leader).number }
 
+// watchFrames shows see every frame that reaches a server, and keeps any delay that has been set.
+func (s scene) watchFrames(see func(*wire.Up, *wire.Frame)) {
+	hold := s.Seams.Up
+	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
+		for i := range up.Frames {
+			see(up, &up.Frames[i])
+		}
+		if hold == nil {
+			return 0
+		}
+		return hold(up, reply)
+	}
+}
+
 func (s scene) countSnapshots() *int {
 	snapshots := new(int)
-	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
-		for _, frame := range up.Frames {
-			if frame.Snapshot {
-				*snapshots++
-			}
+	s.watchFrames(func(_ *wire.Up, frame *wire.Frame) {
+		if frame.Snapshot {
+			*snapshots++
 		}
-		return 0
-	}
+	})
 	return snapshots
 }
 

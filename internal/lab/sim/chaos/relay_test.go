@@ -17,13 +17,10 @@ type ways struct {
 }
 
 func (s scene) watchWays() ways {
-	w, hold := ways{map[uint64]uint32{}, map[string]uint32{}}, s.Seams.Up
-	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration {
-		for _, f := range up.Frames {
-			w.sessions[up.Session], w.stations[f.Station] = max(w.sessions[up.Session], up.Way), max(w.stations[f.Station], up.Way)
-		}
-		return hold(up, reply)
-	}
+	w := ways{map[uint64]uint32{}, map[string]uint32{}}
+	s.watchFrames(func(up *wire.Up, f *wire.Frame) {
+		w.sessions[up.Session], w.stations[f.Station] = max(w.sessions[up.Session], up.Way), max(w.stations[f.Station], up.Way)
+	})
 	return w
 }
 
@@ -81,10 +78,8 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	for s.Now() < 20*time.Second {
 		s.request(request)
 	}
-	snapshots := s.countSnapshots()
-	count := s.Seams.Up
-	s.Seams.Up = func(up *wire.Up, reply func(*wire.Down)) time.Duration { return count(up, reply) + 20*time.Millisecond }
-	ways := s.watchWays()
+	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 20 * time.Millisecond }
+	snapshots, ways := s.countSnapshots(), s.watchWays()
 	s.wait(0.1)
 	expectWay(t, ways.sessions, len(s.processes), 1)
 	for _, p := range s.processes {
