@@ -28,7 +28,7 @@ We had planned to time the leader's confirmations, and take their delay off each
 **Wrong guess.** When the wider margins changed nothing, we blamed the leader's cores, and looked at its collections. The flag was simply never set on the leader, which announces itself by another path.
 A table of reply times for each server showed that at once. Those runs are not in the table above.
 
-**On 20 machines** no reply of `febeb30` was late at an election, though one had only 0.6 ms to spare. It came from a follower, before the election. The Go client's refusals lasted 397 to 682 ms,
+**On 20 machines** no reply of `febeb30` was late at an election, though one had only 0.6 ms to spare. It came from the server that won, and had been sent 16 ms into the fault, before any of the wider margins applied. The Go client's refusals lasted 397 to 682 ms,
 against 204 to 520, so we were wrong that only direct callers would pay. Those machines were slower too, and we cannot say how much is due to each.
 
 **Still open.** In the rig, the leader is also late in the cold start, by up to 61 ms and with either version. On 20 machines it has not been, but had only 2 ms to spare in the last run.
