@@ -100,6 +100,7 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 				return
 			}
 		}
+		m.noteApplied()
 		switch {
 		case l == nil || entry.GetTerm() != l.term:
 		case l.started:

@@ -173,7 +173,7 @@ func (m *Member) found(f *founding) {
 			p.Voter, first.Term = answer.Seat, max(first.Term, answer.Log.Term)
 			safe = safe && answer.Log.compare(own) <= 0
 		} else if f.roster[server].Voter != 0 {
-			p.Voter, gap = m.drawSeat(server), epochGapMissing
+			p.Voter, p.Vacant, gap = m.drawSeat(server), true, epochGapMissing
 		}
 		first.Roster[server] = p
 		if p.Voter != 0 {

@@ -47,7 +47,8 @@ type Member struct {
 	seat *seat       // nil until there is a group to join
 	lead *leadership // nil unless the seat leads
 	search
-	lag lag
+	applied Applied
+	lag     lag
 
 	announced     int // the leader last named to Events
 	announcedTerm uint64

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"halden.example/bracket/internal/clock"
 )
 
 // changes are a leader's changes to the roster, which go through the log one at a time.
@@ -15,6 +17,7 @@ type changes struct {
 	applicants map[int]uint64 // seats that have asked to be learners, by server
 	requests   []request
 	changing   bool
+	changedAt  clock.Time
 	requested  func(error) // waits for the change that is in the log
 }
 
@@ -93,7 +96,7 @@ func (s *seat) joint() bool { return len(s.conf.GetVotersOutgoing()) > 0 }
 
 func (s *seat) unsettled() bool { return s.joint() || len(s.conf.GetLearners()) > 0 }
 
-// seatLearner admits one applicant or promotes one learner, and reports whether it did.
+// seatLearner admits one applicant, or promotes or drops one learner, and reports whether it did.
 func (m *Member) seatLearner() bool {
 	s, progress := m.seat, m.seat.node.Status().Progress
 	for _, server := range s.roster.servers() {
@@ -107,6 +110,8 @@ func (m *Member) seatLearner() bool {
 		case p.Learner != 0 && progress[p.Learner].Match >= s.log.changed:
 			steps = append(removals(p.Voter), changeOf(raftpb.ConfChangeAddNode, p.Learner))
 			p.Voter, p.Learner = p.Learner, 0
+		case m.outlivesLearner(p):
+			steps, p.Learner = removals(p.Learner), 0
 		default:
 			continue
 		}
@@ -151,18 +156,19 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 	if r == nil {
 		r = s.roster
 	}
-	m.setRoster(r, s.node.ApplyConfChange(change))
+	m.setRoster(r.admit(s.roster, entry.GetIndex()), s.node.ApplyConfChange(change))
 	s.log.changed = entry.GetIndex()
 	if l := m.lead; l != nil {
 		if l.requested != nil { // It is safe once a majority of the new roster has it, which the mark shows.
 			l.short = append(l.short, &proposal{kind: entryMark, done: l.requested})
 		}
-		l.changing, l.requested = false, nil
+		l.changing, l.changedAt, l.requested = false, m.now, nil
 		maps.DeleteFunc(l.followers, func(id uint64, _ *follower) bool {
 			return id != r[serverOf(id)].Voter && id != r[serverOf(id)].Learner
 		})
 	}
 	if _, listed := r[m.config.Self]; !listed {
+		m.noteApplied()
 		m.leaveSeat()
 		m.unlisted = true
 	}

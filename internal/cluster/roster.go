@@ -20,6 +20,9 @@ type place struct {
 	Address string `json:"address,omitempty"` // set by AddServer; else Config.Servers has it
 	Voter   uint64 `json:"voter,omitempty"`   // zero until an added server first catches up
 	Learner uint64 `json:"learner,omitempty"`
+	// Admitted is the index of the entry that made the latest seat so, or zero if the founding did.
+	Admitted uint64 `json:"admitted,omitempty"`
+	Vacant   bool   `json:"vacant,omitempty"` // it missed the founding, so nobody holds its seat
 }
 
 // serverOf returns the server that holds a seat: its number is the seat's low byte.

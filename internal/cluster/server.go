@@ -45,6 +45,7 @@ type Server struct {
 	stopped  chan struct{}
 	status   atomic.Pointer[Status]
 	statusAt clock.Time
+	applied  atomic.Pointer[Applied]
 }
 
 // Open reads the disk. It sets a corrupt one aside, and refuses one of a newer format.
@@ -118,7 +119,7 @@ func (s *Server) runMember(ctx context.Context) {
 		}
 		now := clock.Now()
 		s.member.Tick(now)
-		if now >= s.statusAt {
+		if last, next := s.Applied(), s.member.Applied(); now >= s.statusAt || last.Generation != next.Generation || last.Index != next.Index {
 			s.publish()
 		}
 	}
@@ -139,6 +140,7 @@ func (s *Server) runJobs(ctx context.Context) {
 
 // publish copies the member's status out for other goroutines, and its addresses to the mesh.
 func (s *Server) publish() {
+	s.applied.Store(new(s.member.Applied()))
 	status := s.member.Status()
 	addresses := s.member.addresses()
 	maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == "" })
@@ -156,6 +158,9 @@ func (s *Server) publish() {
 
 // Status returns this server's view, as of the last change of leader or a moment ago.
 func (s *Server) Status() Status { return *s.status.Load() }
+
+// Applied is Member.Applied. It costs one atomic load.
+func (s *Server) Applied() Applied { return *s.applied.Load() }
 
 // Ready is Member.Ready.
 func (s *Server) Ready() bool { return s.status.Load().Ready }

@@ -144,4 +144,5 @@ func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
 	}))
 	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
 	m.setRoster(from.Roster, conf)
+	m.noteApplied()
 }

@@ -37,6 +37,7 @@ type world struct {
 	// forgetful is set once disks lose data, after which only proposals to every member are kept.
 	forgetful bool
 	keptByAll []uint64
+	applied   map[Start][]Seated // by generation and index
 	beganUnix int64
 	quiet     bool // leaders propose nothing by themselves
 }
@@ -57,7 +58,8 @@ type host struct {
 	epoch     uint64   // zero unless it leads
 	following int
 	floors    []uint64 // by token: the highest epoch confirmed anywhere before that call
-	answered  int      // tokens confirmed
+	applied   Applied
+	answered  int // tokens confirmed
 }
 
 func newWorld(t testing.TB, seed uint64, servers int) *world { return worldAt(t, seed, servers, 5000) }
@@ -66,7 +68,7 @@ func worldAt(t testing.TB, seed uint64, servers int, beganUnix int64) *world {
 	w := &world{
 		beganUnix: beganUnix,
 		t:         t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
-		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{},
+		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{}, applied: map[Start][]Seated{},
 	}
 	for range servers {
 		w.addHost()
@@ -229,6 +231,7 @@ func (h *host) do(input func()) {
 	default:
 		input()
 		h.member.Tick(h.w.now)
+		h.checkApplied()
 		if h.disk.Dirty() && !h.syncing {
 			h.syncing = true
 			h.w.after(h.fsync, func() {

@@ -1,0 +1,85 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Start identifies one start of a server. Its later starts compare higher, and the zero value is below all.
+type Start struct {
+	Generation uint64
+	Index      uint64 // of the entry that admitted its seat; zero for the generation's founders
+}
+
+// Compare orders two starts of one server.
+func (a Start) Compare(b Start) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Index, b.Index))
+}
+
+// Seated is a server that has a seat.
+type Seated struct {
+	Server int
+	// Votes says that the server counts towards majorities. It stays true across its restarts.
+	Votes bool
+	// Start is the server's latest. It is zero for one that missed the founding and has not been back.
+	Start Start
+}
+
+// Applied is the cluster as of the last entry that the state machine has been given.
+// Apart from Self, it is the same on every server that has the same Generation and Index. It is never changed in place.
+type Applied struct {
+	Generation uint64
+	Index      uint64
+	Servers    []Seated // in the order of their numbers
+	// Self is this process's own start. It is zero unless Servers has it as this server's latest.
+	Self Start
+}
+
+// Applied returns the zero value until this process has been admitted to a group.
+func (m *Member) Applied() Applied { return m.applied }
+
+// noteApplied publishes the seat's position once the state machine has got there.
+func (m *Member) noteApplied() {
+	s := m.seat
+	applied := Applied{Generation: s.generation, Index: s.applied}
+	for _, server := range s.roster.servers() {
+		p := s.roster[server]
+		if p.latest() == 0 {
+			continue
+		}
+		seated := Seated{Server: server, Votes: p.Voter != 0}
+		if !p.Vacant {
+			seated.Start = Start{s.generation, p.Admitted}
+		}
+		if p.latest() == s.id {
+			applied.Self = seated.Start
+		}
+		applied.Servers = append(applied.Servers, seated)
+	}
+	applied.Servers = slices.Clip(applied.Servers)
+	m.afterApplying(func() { m.applied = applied })
+}
+
+// latest returns the seat of the server's latest start, or zero.
+func (p place) latest() uint64 { return cmp.Or(p.Learner, p.Voter) }
+
+// admit records index in each place whose latest seat is not the one that it had before.
+func (r roster) admit(before roster, index uint64) roster {
+	for server, p := range r {
+		if p.latest() != before[server].latest() {
+			p.Admitted, p.Vacant = index, false
+			r = r.with(server, p)
+		}
+	}
+	return r
+}
+
+// outlivesLearner reports whether a server's voter is still running well after its learner was admitted.
+// The learner then came from a late message of an earlier process, and must not stand as the latest start.
+func (m *Member) outlivesLearner(p place) bool {
+	l := m.lead
+	if p.Learner == 0 || p.Voter == 0 || m.reachable(p.Learner) {
+		return false
+	}
+	return p.Voter == m.seat.id || m.reachable(p.Voter) && l.followers[p.Voter].heardAt.Sub(max(l.since, l.changedAt)) > m.timeout()
+}
