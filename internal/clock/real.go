@@ -9,8 +9,13 @@ import (
 
 var origin = time.Now()
 
-// Now reads this process's monotonic clock.
-func Now() Time { return Time(time.Since(origin)) }
+// Now reads this process's monotonic clock. Unlike Go's own, it runs on while the machine is suspended:
+// a clock that lost that time would take an old sample for the current one.
+func Now() Time {
+	now := time.Now()
+	awake := now.Sub(origin)
+	return Time(awake + suspends.total(now.Round(0).Sub(origin)-awake))
+}
 
 // Sleep waits for d, and reports false as soon as ctx has ended.
 func Sleep(ctx context.Context, d time.Duration) bool {
