@@ -58,6 +58,7 @@ func testInstalled(t *testing.T, program string) {
 	}
 	testtool.Must(t, binary.Close())
 	out := shell(t, `cd "$HOME"
+		test "$(bracket version)" = "$(bracket --version)"
 		bracket version
 		bracket up --port "$PORT" &
 		until bracket query 'sum(load{feeder="17"})' --accuracy 400 --json --server "127.0.0.1:$PORT"; do
@@ -91,4 +92,12 @@ func TestDebianPackage(t *testing.T) {
 			done
 		done`, "ROOT="+root)
 	testInstalled(t, filepath.Join(root, "usr/bin/bracket"))
+}
+
+func TestUnitRestartsAfterAnyExit(t *testing.T) {
+	unit := string(testtool.MustGet(os.ReadFile("bracket@.service")))
+	wantOutput(t, unit, "\nRestart=always\n", "\nStartLimitIntervalSec=0\n")
+	if strings.Contains(unit, "RestartPreventExitStatus") {
+		t.Error("some exit statuses are not restarted")
+	}
 }

@@ -4,8 +4,10 @@ package main
 import (
 	"context"
 	"errors"
+	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -23,7 +25,12 @@ type commands struct {
 	Site    site.Commands    `embed:"" group:"Running a site's machines:"`
 	Lab     lab.Commands     `embed:"" group:"Simulating and measuring:"`
 	Version versionCommand   `cmd:"" help:"Print the version of this program."`
+
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version of this program."`
 }
+
+// services are the commands that must go on whatever becomes of their log.
+var services = []string{"server", "station", "simulate"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
 
@@ -33,11 +40,19 @@ func run(args []string) cli.ExitStatus {
 	parser := kong.Must(&commands{},
 		kong.Name("bracket"),
 		kong.Description("Bounded answers, on time, over sensors that are costly to contact."),
+		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	parsed, err := parser.Parse(args)
 	if err != nil {
 		parser.Errorf("%s", err)
 		return cli.Misused
+	}
+	if slices.Contains(services, parsed.Command()) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Otherwise a log collector that exits ends the program.
+		queue := cli.NewLogQueue(os.Stderr)
+		defer queue.Close()
+		log.SetOutput(queue)
+		parser.Stderr = queue
 	}
 	err = parsed.Run()
 	if status, ok := errors.AsType[cli.ExitStatus](err); ok {

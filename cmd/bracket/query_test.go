@@ -44,7 +44,7 @@ func TestQueryAndWatch(t *testing.T) {
 	t.Cleanup(func() { _ = watch.Wait() })
 	lines := bufio.NewScanner(output)
 	for range 3 {
-		if !lines.Scan() || !strings.Contains(lines.Text(), " no: ") {
+		if !lines.Scan() || !strings.Contains(lines.Text(), " no: ") || !strings.HasSuffix(lines.Text(), "sum(load) < 10") {
 			t.Fatalf("the watch printed %q", lines.Text())
 		}
 	}

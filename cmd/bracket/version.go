@@ -1,19 +1,23 @@
 package main
 
 import (
-	"errors"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 )
 
 type versionCommand struct{}
 
-// Run prints what the go command stamped on the binary: a release tag, or else the commit's time and hash.
 func (*versionCommand) Run() error {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return errors.New("this binary was built without version information")
+	_, err := fmt.Println(version())
+	return err
+}
+
+// version is what the go command stamped on the binary: a release tag, or else the commit's time and hash.
+func version() string {
+	release := "(unknown)"
+	if info, ok := debug.ReadBuildInfo(); ok {
+		release = info.Main.Version
 	}
-	fmt.Println("bracket", info.Main.Version, info.GoVersion)
-	return nil
+	return fmt.Sprint("bracket ", release, " ", runtime.Version())
 }
