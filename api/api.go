@@ -38,6 +38,16 @@ const (
 	MaxDeadlineMs = 60_000
 )
 
+// The times between the replies of a watch.
+const (
+	MinEveryMs = 100
+	MaxEveryMs = 60_000
+)
+
+// PromptAcksHeader, with any value, says that the caller's TCP acknowledges within 8 ms.
+// The server then resends a lost reply that soon.
+const PromptAcksHeader = "Bracket-Prompt-Acks"
+
 // MaxRequestBytes is the length of the longest request that a server reads, as JSON.
 const MaxRequestBytes = 64 << 10
 
@@ -56,11 +66,18 @@ type Request struct {
 	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
 	// SampledAfter is "now" or the ID of an earlier reply. Only samples taken since then are used.
 	SampledAfter string `json:"sampled_after,omitempty"`
+	// Client names the caller. The names under one token, or one address, share its time fairly.
+	Client string `json:"client,omitempty"`
+	// Hurry forbids waiting in order to save field cost.
+	Hurry bool `json:"hurry,omitempty"`
 }
 
 // Reply is an answer or a refusal. Low and High are infinite only for NoServer.
 // With groups, Low and High span all the groups' intervals, and the reply is an answer only if every group is.
 type Reply struct {
+	// Query is the question, in the replies of a watch.
+	Query string `json:"query,omitempty"`
+
 	Status  Status  `json:"status"`
 	Reason  Reason  `json:"reason,omitempty"`
 	Verdict Verdict `json:"verdict,omitempty"`

@@ -87,7 +87,7 @@ func recordCommand(args []string) error {
 
 func (r *recorder) connect() error {
 	r.lossy.site = r.site
-	r.lossy.dialer = resendingSoon
+	r.lossy.dialer, r.lossy.promptAcks = resendingSoon, true
 	return cmp.Or(r.site.connect(), r.lossy.connect())
 }
 

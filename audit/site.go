@@ -24,6 +24,7 @@ type site struct {
 	addresses, ca, token string
 	http1                bool
 	dialer               net.Dialer
+	promptAcks           bool
 
 	urls   []string
 	client *http.Client
@@ -87,6 +88,9 @@ func (s *site) send(ctx context.Context, server int, method, path string, body i
 	}
 	if s.token != "" {
 		r.Header.Set("Authorization", "Bearer "+s.token)
+	}
+	if s.promptAcks {
+		r.Header.Set("Bracket-Prompt-Acks", "1")
 	}
 	return s.client.Do(r)
 }

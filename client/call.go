@@ -9,8 +9,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 const maxErrorBytes = 64 << 10
@@ -20,8 +22,8 @@ const maxErrorBytes = 64 << 10
 // after any failure of a GET, and otherwise when the connection was not made or the server said 503.
 func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	var failures []error
-	for _, s := range c.brief.healthiestFirst() {
-		data, err := c.calls.call(ctx, s.url+path, method, body)
+	for _, s := range c.single.healthiestFirst() {
+		data, err := c.calls.callWhileAlive(ctx, s.url, method, path, body)
 		if err == nil || isMistake(err) {
 			return data, err
 		}
@@ -35,13 +37,27 @@ func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]
 
 // CallServer is Call on one server, given by its index in Servers.
 func (c *Client) CallServer(ctx context.Context, index int, method, path string, body []byte) ([]byte, error) {
-	return c.calls.call(ctx, c.brief.servers[index].url+path, method, body)
+	return c.calls.callWhileAlive(ctx, c.single.servers[index].url, method, path, body)
 }
 
 // caller makes HTTP requests with the client's token.
 type caller struct {
 	transport *http.Transport
 	header    http.Header
+}
+
+// callWhileAlive waits for as long as the server passes health checks, since a change can take minutes.
+func (c caller) callWhileAlive(ctx context.Context, server, method, path string, body []byte) ([]byte, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		for clock.Sleep(ctx, pingAfter) {
+			silence := time.AfterFunc(connectTimeout, func() { end(errLost) })
+			_, _ = c.call(ctx, server+"/healthz", http.MethodGet, nil) // A failure shows in the call itself.
+			silence.Stop()
+		}
+	}()
+	return c.call(ctx, server+path, method, body)
 }
 
 func (c caller) call(ctx context.Context, url, method string, body []byte) ([]byte, error) {
@@ -72,7 +88,7 @@ func (c caller) send(ctx context.Context, url, method string, body io.Reader) (*
 func errorOf(status int, body []byte) error {
 	failure := &serverError{status: status}
 	if json.Unmarshal(body, &failure.cause) != nil || failure.cause.Code == "" {
-		return fmt.Errorf("unexpected response: %d %s", status, http.StatusText(status))
+		return fmt.Errorf("the response %d %s is not Bracket's: check the address, and any proxy on the way", status, http.StatusText(status))
 	}
 	if status < http.StatusInternalServerError {
 		return &failure.cause

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/socket"
 )
 
@@ -25,6 +27,8 @@ type Config struct {
 	// CAFile is the site's ca.pem. It is reread every second, for the certificates that it revokes.
 	// If empty, the system's authorities are trusted.
 	CAFile string
+	// Name is the Client of requests that give none.
+	Name string
 	// NoStream sends each query as a POST /v1/query, which costs several times as much.
 	// It is for a proxy that cannot pass a request and its response at the same time.
 	NoStream bool
@@ -32,9 +36,11 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, since it learns which servers are well.
 type Client struct {
-	// Queries whose replies may be megabytes long have connections of their own, so that they hold up no others.
-	brief, lengthy *pool
-	calls          caller
+	// single makes a request for each query. It takes watches, and the queries whose long replies would hold up a stream.
+	streamed, single *pool
+	calls            caller
+	name             string
+	now              func() clock.Time
 
 	stop     context.CancelFunc
 	monitors sync.WaitGroup
@@ -57,22 +63,27 @@ func New(config Config) (*Client, error) {
 	if config.Token != "" {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
 	}
+	if socket.CanResendSoon() {
+		header.Set(api.PromptAcksHeader, "1")
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	trust, err := newTrust(ctx, config.CAFile)
 	if err != nil {
 		stop()
 		return nil, err
 	}
-	c := &Client{calls: caller{callTransport(trust), header}, stop: stop}
+	c := &Client{calls: caller{callTransport(trust), header}, name: config.Name, now: clock.Now, stop: stop}
 	streams := caller{streamTransport(trust), header}
-	carry := func(s *server) carrier {
-		c.monitors.Go(func() { s.monitor(ctx) })
+	c.single = newPool(urls, func(s *server) carrier { return &posts{ctx: ctx, caller: c.calls, server: s} })
+	c.streamed = newPool(urls, func(s *server) carrier {
 		if config.NoStream {
 			return &posts{ctx: ctx, caller: c.calls, server: s}
 		}
 		return &streamer{ctx: ctx, caller: streams, server: s}
+	})
+	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
+		c.monitors.Go(func() { s.monitor(ctx) })
 	}
-	c.brief, c.lengthy = newPool(urls, carry), newPool(urls, carry)
 	return c, nil
 }
 
@@ -80,7 +91,7 @@ func New(config Config) (*Client, error) {
 // It returns once every server has replied or failed, or when ctx ends.
 func (c *Client) Connect(ctx context.Context) {
 	var checks sync.WaitGroup
-	for _, s := range slices.Concat(c.brief.servers, c.lengthy.servers) {
+	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
 		checks.Go(func() { _ = s.carrier.check(ctx) }) // A server that is down is left for the queries to find.
 	}
 	checks.Wait()
@@ -95,8 +106,8 @@ func (c *Client) Close() {
 
 // Servers returns each server's base URL, in the order given.
 func (c *Client) Servers() []string {
-	urls := make([]string, len(c.brief.servers))
-	for i, s := range c.brief.servers {
+	urls := make([]string, len(c.streamed.servers))
+	for i, s := range c.streamed.servers {
 		urls[i] = s.url
 	}
 	return urls

@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -123,13 +122,6 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = w.Write(body)
 	case "/v1/stream":
 		f.stream(w, r)
-	case "/v1/watch":
-		for r.Context().Err() == nil {
-			data, _ := json.Marshal(f.reply.Load())
-			_, _ = fmt.Fprintf(w, "event: heartbeat\ndata: {}\n\nevent: reply\ndata: %s\n\n", data)
-			_ = http.NewResponseController(w).Flush()
-			time.Sleep(10 * time.Millisecond)
-		}
 	}
 }
 
@@ -154,9 +146,6 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 func unstarted(tb testing.TB, handler http.Handler) *httptest.Server {
 	tb.Helper()
 	server := httptest.NewUnstartedServer(handler)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetHTTP1(true)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	tb.Cleanup(server.Close)
 	return server
 }
@@ -168,7 +157,8 @@ func connect(tb testing.TB, config Config) *Client {
 		tb.Fatal(err)
 	}
 	tb.Cleanup(c.Close)
-	c.brief.turn.Store(uint32(len(config.Servers) - 1))
+	c.streamed.turn.Store(uint32(len(config.Servers) - 1))
+	c.single.turn.Store(uint32(len(config.Servers) - 1))
 	return c
 }
 

@@ -44,6 +44,8 @@ func (p *pool) healthiestFirst() []*server {
 	return servers
 }
 
+var errHeldBack = errors.New("nothing has ever come on a stream: a proxy that buffers requests needs NoStream (--no-stream)")
+
 // faults says why no server replied.
 func (p *pool) faults() error {
 	var faults []error
@@ -53,7 +55,10 @@ func (p *pool) faults() error {
 		}
 	}
 	if len(faults) == 0 {
-		return errSilent
+		faults = append(faults, errSilent)
+	}
+	if slices.ContainsFunc(p.servers, func(s *server) bool { return s.heldBack() }) {
+		faults = append(faults, errHeldBack)
 	}
 	return errors.Join(faults...)
 }

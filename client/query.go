@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,31 +28,41 @@ func (r *RefusalError) Error() string {
 // Query returns an answer, or else an error: a *RefusalError, an *api.Error for a mistake in the request
 // or the token, or the context's error. It returns by the request's deadline, or the context's if that is sooner.
 func (c *Client) Query(ctx context.Context, request api.Request) (*api.Reply, error) {
+	servers := c.streamed
+	if request.Explain || request.List {
+		servers = c.single
+	}
+	reply, cause, err := servers.ask(ctx, c.signed(request))
+	if err != nil {
+		return nil, err
+	}
+	return onlyAnswer(reply, cause)
+}
+
+func (c *Client) signed(request api.Request) api.Request {
+	request.Client = cmp.Or(request.Client, c.name)
+	return request
+}
+
+// ask gives a cause with a no_server refusal.
+func (p *pool) ask(ctx context.Context, request api.Request) (reply *api.Reply, cause, err error) {
 	if request.DeadlineMs < api.MinDeadlineMs || request.DeadlineMs > api.MaxDeadlineMs {
-		return nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
+		return nil, nil, &api.Error{Code: "bad_deadline", Message: fmt.Sprintf(
 			"the deadline must be from %d to %d ms, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, request.DeadlineMs)}
 	}
 	deadline := time.Now().Add(time.Duration(request.DeadlineMs-request.SpentMs) * time.Millisecond)
 	if sooner, ok := ctx.Deadline(); ok && sooner.Before(deadline) {
 		deadline = sooner
 	}
-	servers := c.brief
-	if request.Explain || request.List {
-		servers = c.lengthy
+	if reply, err = newRace(p, request, deadline).run(ctx); reply == nil && err == nil {
+		return api.NoServerReply(), p.faults(), nil
 	}
-	reply, err := newRace(servers, request, deadline).run(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if reply == nil {
-		return nil, &RefusalError{Reply: api.NoServerReply(), Cause: servers.faults()}
-	}
-	return onlyAnswer(reply)
+	return reply, nil, err
 }
 
-func onlyAnswer(reply *api.Reply) (*api.Reply, error) {
+func onlyAnswer(reply *api.Reply, cause error) (*api.Reply, error) {
 	if reply.Status != api.Answer {
-		return nil, &RefusalError{Reply: reply}
+		return nil, &RefusalError{Reply: reply, Cause: cause}
 	}
 	return reply, nil
 }

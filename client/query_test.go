@@ -35,7 +35,7 @@ func TestSlowRepliesAreSpreadAndNotHedged(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, f := range fakes {
 		f.delay.Store(int64(100 * time.Millisecond))
-		c.brief.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
+		c.streamed.servers[i].checkTime = time.Minute // a busy test machine must not look like silence
 	}
 	for range 6 {
 		mustAnswer(t, c)
@@ -66,7 +66,7 @@ func TestFailsOverFromASickServer(t *testing.T) {
 
 func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.brief.servers[1].checkTime = time.Minute
+	c.streamed.servers[1].checkTime = time.Minute
 	fakes[0].pause()
 	mustAnswer(t, c)
 	if hedge := fakes[1].last.Load(); hedge.DeadlineMs != aQuestion.DeadlineMs || hedge.SpentMs == 0 {
@@ -88,7 +88,7 @@ func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 
 func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
 	c, fakes := cluster(t, 1)
-	c.brief.servers[0].checkTime = time.Minute
+	c.streamed.servers[0].checkTime = time.Minute
 	ask := func() {
 		var queries errgroup.Group
 		for range 100 {
@@ -111,7 +111,7 @@ func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
 
 func TestLeaderIsAskedOnlyWhenNoFollowerIsReady(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.brief.servers[1].checkTime = time.Minute
+	c.streamed.servers[1].checkTime = time.Minute
 	fakes[0].leading.Store(true)
 	c.Connect(t.Context())
 	for range 4 {
@@ -128,7 +128,7 @@ func TestLeaderIsAskedOnlyWhenNoFollowerIsReady(t *testing.T) {
 
 func TestQueryLeavesAServerThatTurnsOutToLead(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.brief.servers[0].checkTime = time.Minute
+	c.streamed.servers[0].checkTime = time.Minute
 	c.Connect(t.Context())
 	fakes[0].leading.Store(true)
 	fakes[0].delay.Store(int64(2 * time.Second))
@@ -168,7 +168,7 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, width := range []float64{9, 4, 7} {
 		fakes[i].reply.Store(refusal(api.Overloaded, width))
-		c.brief.servers[i].checkTime = time.Minute
+		c.streamed.servers[i].checkTime = time.Minute
 	}
 	if got := mustRefuse(t, c, 10_000).Reply; got.High != 4 {
 		t.Errorf("got %+v", got)
@@ -177,7 +177,7 @@ func TestKeepsTheTightestRefusal(t *testing.T) {
 
 func TestOverloadIsNotPassedToAServerThatHasJustRefused(t *testing.T) {
 	c, fakes := cluster(t, 3)
-	for i, s := range c.brief.servers {
+	for i, s := range c.streamed.servers {
 		fakes[i].reply.Store(refusal(api.Overloaded, 9))
 		s.checkTime = time.Minute
 		s.fullUntil.Store(int64(clock.Now().Add(time.Hour)))
@@ -190,7 +190,7 @@ func TestOverloadIsNotPassedToAServerThatHasJustRefused(t *testing.T) {
 
 func TestRefusalAboutSensorsIsFinal(t *testing.T) {
 	c, fakes := cluster(t, 2)
-	c.brief.servers[0].checkTime = time.Minute
+	c.streamed.servers[0].checkTime = time.Minute
 	fakes[0].reply.Store(refusal(api.Unreachable, 9))
 	if got := mustRefuse(t, c, 10_000).Reply; got.Reason != api.Unreachable || fakes[1].queries.Load() != 0 {
 		t.Errorf("got %+v after %d retries", got, fakes[1].queries.Load())

@@ -19,6 +19,8 @@ const (
 	overloaded // asking again would only add to the load
 )
 
+const longestMargin = 50 * time.Millisecond
+
 type outcome struct {
 	server int
 	reply  *api.Reply
@@ -82,7 +84,7 @@ func (r *race) margin(holder health) time.Duration {
 	if holder == ready && r.best == nil {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
-	return min(r.allowed/4, 50*time.Millisecond)
+	return min(r.allowed/4, longestMargin)
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.

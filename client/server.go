@@ -98,6 +98,12 @@ func (s *server) hasRoom() bool {
 	return !s.leading.Load() && clock.Now() >= clock.Time(s.fullUntil.Load())
 }
 
+// heldBack reports whether a stream may be waiting in a proxy for its request to end.
+func (s *server) heldBack() bool {
+	stream, ok := s.carrier.(*streamer)
+	return ok && stream.connected.Load() && s.heard.Load() == 0
+}
+
 func (s *server) health() health { return health(s.state.Load()) }
 
 func (s *server) rank() rank {

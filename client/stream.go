@@ -10,9 +10,9 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/tagged"
 )
@@ -31,6 +31,8 @@ type streamer struct {
 	ctx    context.Context
 	caller caller
 	server *server
+
+	connected atomic.Bool
 
 	mu      sync.Mutex
 	current *stream
@@ -90,6 +92,7 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 
 // Read is the request's body.
 func (s *stream) Read(p []byte) (int, error) {
+	s.connected.Store(true)
 	time.Sleep(time.Until(s.nextWrite))
 	for {
 		s.mu.Lock()
@@ -112,9 +115,6 @@ func (s *stream) Read(p []byte) (int, error) {
 
 func (s *stream) run() {
 	response, err := s.caller.send(s.ctx, s.server.url+"/v1/stream", http.MethodPost, s)
-	if mistake, ok := errors.AsType[*api.Error](err); ok && mistake.Code == "not_found" {
-		err = errors.New("the server has no /v1/stream: upgrade servers before clients")
-	}
 	if err != nil {
 		s.end(err)
 		return

@@ -13,35 +13,36 @@ const (
 	// A connection that has been quiet for this long is pinged, and is closed if as long again passes.
 	// Otherwise one that a partition has left backing off would stay in use after the network heals.
 	pingAfter = time.Second
+	// Over HTTP/1.1 each query in flight has a connection, which is kept for the next.
+	idleConnections = 4096
 )
 
 var dialer = &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}
 
-// callTransport speaks only HTTP/2. Replies wait for sensors, so HTTP/1.1 would need thousands of connections.
+// callTransport speaks what any proxy does: HTTP/1.1, or HTTP/2 where TLS negotiates it.
 func callTransport(trust *trust) *http.Transport {
-	t := newTransport(trust, "h2")
+	t := newTransport(trust, "h2", "http/1.1")
 	t.Protocols.SetHTTP2(true)
-	t.Protocols.SetUnencryptedHTTP2(true)
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
-	// Under HTTP/2 this means one dial at a time. Another connection is still opened when one is full.
-	t.MaxConnsPerHost = 1
+	t.MaxIdleConnsPerHost, t.IdleConnTimeout = idleConnections, time.Minute
 	return t
 }
 
 // streamTransport speaks only HTTP/1.1, which gives each stream its own socket and passes no line between goroutines.
 func streamTransport(trust *trust) *http.Transport {
 	t := newTransport(trust, "http/1.1")
-	t.Protocols.SetHTTP1(true)
 	t.DisableKeepAlives = true
 	t.ReadBufferSize, t.WriteBufferSize = bufferBytes, bufferBytes
 	return t
 }
 
-func newTransport(trust *trust, protocol string) *http.Transport {
-	return &http.Transport{
+func newTransport(trust *trust, protocols ...string) *http.Transport {
+	t := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DialContext:        dialer.DialContext,
-		DialTLSContext:     trust.dial(protocol),
+		DialTLSContext:     trust.dial(protocols),
 		DisableCompression: true,
 	}
+	t.Protocols.SetHTTP1(true)
+	return t
 }

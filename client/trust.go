@@ -69,8 +69,8 @@ func (t *trust) learn(text []byte) error {
 	return nil
 }
 
-// dial makes TLS connections that offer one protocol.
-func (t *trust) dial(protocol string) func(ctx context.Context, network, address string) (net.Conn, error) {
+// dial makes TLS connections that offer these protocols.
+func (t *trust) dial(protocols []string) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
@@ -81,7 +81,7 @@ func (t *trust) dial(protocol string) func(ctx context.Context, network, address
 		host, _, _ := net.SplitHostPort(address) // It has just been dialled.
 		guarded := &guardedConn{Conn: raw, trust: t}
 		conn := tls.Client(guarded, &tls.Config{
-			MinVersion: tls.VersionTLS12, ServerName: host, NextProtos: []string{protocol},
+			MinVersion: tls.VersionTLS12, ServerName: host, NextProtos: protocols,
 			RootCAs: t.roots, ClientSessionCache: t.sessions, VerifyConnection: guarded.admit,
 		})
 		if err := conn.HandshakeContext(ctx); err != nil {

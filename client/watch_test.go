@@ -1,64 +1,99 @@
 package client
 
 import (
-	"context"
-	"encoding/json"
+	"bytes"
 	"errors"
-	"fmt"
+	"io"
 	"net/http"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
-func TestWatcherIsToldOfALossAndMovesOn(t *testing.T) {
-	for name, test := range map[string]struct {
-		sicken func(*fake)
-		told   api.Reason
-	}{
-		"killed":    {(*fake).kill, api.NoServer},
-		"paused":    {(*fake).pause, api.NoServer},
-		"no quorum": {func(f *fake) { f.reply.Store(refusal(api.NoQuorum, 9)) }, api.NoQuorum},
-	} {
+const often = api.MinEveryMs * time.Millisecond
+
+func TestWatchOutlivesItsServer(t *testing.T) {
+	for name, sicken := range map[string]func(*fake){"killed": (*fake).kill, "paused": (*fake).pause} {
 		t.Run(name, func(t *testing.T) {
 			c, fakes := cluster(t, 2)
-			fakes[1].pause() // or its first reply could replace the notice before the loop has taken it
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			defer cancel()
-			var seen []string
-			for answer, err := range c.Watch(ctx, aQuestion, time.Second) {
-				if refused, ok := errors.AsType[*RefusalError](err); ok {
-					seen = append(seen, string(refused.Reply.Reason))
-					fakes[1].resume()
-					continue
+			rounds := 0
+			for answer, err := range c.Watch(t.Context(), aQuestion, often) {
+				if err != nil || answer.Query != aQuestion.Query || rounds > 0 && answer.Version != 1 {
+					t.Fatalf("round %d gave %+v, %v", rounds, answer, err)
 				}
-				if seen = append(seen, fmt.Sprint("server ", answer.Version)); len(seen) == 1 {
-					test.sicken(fakes[0])
-				}
-				if answer.Version == 1 {
+				if rounds++; rounds == 1 {
+					sicken(fakes[0])
+				} else if rounds == 4 {
 					break
 				}
-			}
-			if want := []string{"server 0", string(test.told), "server 1"}; !slices.Equal(slices.Compact(seen), want) {
-				t.Errorf("saw %q, want %q", seen, want)
 			}
 		})
 	}
 }
 
+func TestWatcherIsNeverHandedAnOldReply(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	var version uint64
+	for answer, err := range c.Watch(t.Context(), aQuestion, often) {
+		if err != nil || answer.Version != version {
+			t.Fatalf("after a slow turn of the loop, got %+v, %v", answer, err)
+		}
+		if version++; version == 2 {
+			break
+		}
+		time.Sleep(3 * often)
+		fakes[0].reply.Store(&api.Reply{Status: api.Answer, Version: version})
+	}
+
+	// The machine sleeps for an hour while each query is out.
+	c.now = func() clock.Time { return clock.Now().Add(time.Duration(fakes[0].queries.Load()) * time.Hour) }
+	for answer, err := range c.Watch(t.Context(), aQuestion, often) {
+		if refused, ok := errors.AsType[*RefusalError](err); !ok || refused.Reply.Reason != api.NoServer {
+			t.Errorf("after a suspend, got %+v, %v", answer, err)
+		}
+		break
+	}
+}
+
 func TestMistakeEndsAWatch(t *testing.T) {
-	server := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.WriteHeader(http.StatusBadRequest)
-		_ = json.NewEncoder(w).Encode(api.Error{Code: "bad_query", Message: r.FormValue("query")})
-	}))
-	server.Start()
+	c, _ := cluster(t, 1)
 	var errs []error
-	for _, err := range connect(t, Config{Servers: []string{server.URL}}).Watch(t.Context(), aQuestion, time.Second) {
+	for _, err := range c.Watch(t.Context(), api.Request{Query: "sum(load)", DeadlineMs: 1}, often) {
 		errs = append(errs, err)
 	}
-	if len(errs) != 1 || errs[0].Error() != aQuestion.Query {
+	if len(errs) != 1 || !isMistake(errs[0]) {
 		t.Errorf("got %v", errs)
+	}
+}
+
+// The proxy has nginx's defaults: no HTTP/2, and a request is passed on only once it has ended.
+func TestBehindABufferingProxy(t *testing.T) {
+	f := new(fake)
+	f.reply.Store(&anAnswer)
+	proxy := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, err := io.ReadAll(r.Body); err == nil {
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			http.StripPrefix("/grid", f).ServeHTTP(w, r)
+		}
+	}))
+	proxy.Start()
+	address := []string{proxy.URL + "/grid"}
+	mustAnswer(t, connect(t, Config{Servers: address, NoStream: true}))
+
+	c := connect(t, Config{Servers: address})
+	for _, err := range c.Watch(t.Context(), aQuestion, often) {
+		if err != nil {
+			t.Errorf("a watch gave %v", err)
+		}
+		break
+	}
+	if _, err := c.Call(t.Context(), http.MethodGet, "/readyz", nil); err != nil {
+		t.Errorf("a call gave %v", err)
+	}
+	if refused := mustRefuse(t, c, 1000); !strings.Contains(refused.Error(), "proxy") {
+		t.Errorf("a stream gave only %v", refused)
 	}
 }

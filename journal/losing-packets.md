@@ -62,3 +62,9 @@ in 50 s. They crossed between two network namespaces over HTTP/2 without TLS, wi
 | 200 ms | 8 ms, as they do | 10: fails |
 | 8 ms | 8 ms | 0: passes |
 | 8 ms | 200 ms, by a planted change | 9: fails |
+
+## The 8 ms floor was wrong for plain callers
+
+An ordinary Linux caller holds its acknowledgement for up to 40 ms, so a server that resends after 8 ms sent nearly every reply twice.
+Our own clients never showed it, because the same option also makes a socket acknowledge sooner. An open socket's wait can be lowered but not raised,
+so connections now start at 50 ms, and drop to 8 ms when a request says, by `Bracket-Prompt-Acks`, that its caller has set the option.

@@ -35,8 +35,8 @@ func TestAgainstFakeServers(t *testing.T) {
 func TestLoadSheddingExample(t *testing.T) {
 	testtool.Program(t, "python3")
 	servers := []string{"BRACKET_SERVER=" + strings.Join(uptest.Start(t, "--scale", "0.05").URLs, ",")}
-	for limit, want := range map[string]string{"1000000": "feeder 1 is safe", "10": "shedding street lights"} {
-		if output, err := python(t, servers, "examples/shed_load.py", "1", limit); err != nil || !strings.Contains(output, want) {
+	for limit, want := range map[string]string{"1000000": "feeder 1 is safe", "10": "nothing left to shed"} {
+		if output, err := python(t, servers, "examples/shed_load.py", "1", limit); (err == nil) != strings.Contains(want, "safe") || !strings.Contains(output, want) {
 			t.Errorf("with a limit of %s, want %q, got %v\n%s", limit, want, err, output)
 		}
 	}

@@ -14,9 +14,6 @@ import (
 	"net/url"
 	"path/filepath"
 	"sync"
-	"time"
-
-	"golang.org/x/net/netutil"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
@@ -30,13 +27,6 @@ import (
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/socket"
 )
-
-// maxClientConnections keeps clients from taking the descriptors and memory that peers and stations need.
-const maxClientConnections = 16_000
-
-// maxStreams is low because HTTP/2 looks through a connection's streams for each frame that it writes.
-// A client with more queries in flight opens another connection.
-const maxStreams = 250
 
 // Config holds the flags of `bracket server`.
 type Config struct {
@@ -118,10 +108,9 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 		context.AfterFunc(ctx, func() { _ = listener.Close() })
 		return listener, nil
 	}
-	if s.httpListener, err = open("--http", c.HTTP, socket.ResendSoon); err != nil {
+	if s.httpListener, err = open("--http", c.HTTP, socket.ResendToAnyone); err != nil {
 		return err
 	}
-	s.httpListener = netutil.LimitListener(s.httpListener, maxClientConnections)
 	if guards.clients != nil {
 		s.httpListener = tls.NewListener(s.httpListener, guards.clients)
 	}
@@ -167,21 +156,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.handler = httpapi.New(web)
 	peers.open(s.mesh, s.handler.Perform)
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	s.web = &http.Server{
-		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		Handler:           s.handler,
-		ConnContext:       httpapi.TimeOpening,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       httpapi.IdleTimeout,
-		MaxHeaderBytes:    64 << 10,
-		// Failed handshakes are the caller's to see, and would let anyone fill the log.
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
+	s.web = s.handler.Server()
 	return nil
 }
 

@@ -16,6 +16,8 @@ type Resend time.Duration
 const (
 	// ResendSoon is the shortest that a kernel with 250 ticks a second accepts.
 	ResendSoon = Resend(8 * time.Millisecond)
+	// ResendToAnyone outlasts the 40 ms for which an ordinary caller's TCP may hold an acknowledgement back.
+	ResendToAnyone = Resend(50 * time.Millisecond)
 	// ResendInCrowds is for links that come in thousands. If they all resent at every brief delay, they would make it last.
 	ResendInCrowds = Resend(50 * time.Millisecond)
 )

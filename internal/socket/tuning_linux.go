@@ -12,8 +12,22 @@ import (
 func (r Resend) Control(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) {
 		// Linux before 6.15 refuses, and the connection works as it would have.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(time.Duration(r).Microseconds()))
+		_ = r.set(int(fd))
 	})
+}
+
+// CanResendSoon reports whether this kernel takes ResendSoon, which also makes a socket acknowledge that soon.
+func CanResendSoon() bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd) //nolint:errcheck // Nothing was sent.
+	return ResendSoon.set(fd) == nil
+}
+
+func (r Resend) set(fd int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(time.Duration(r).Microseconds()))
 }
 
 // GiveUpWhenUnheard has the kernel drop a connection whose data goes unacknowledged for that long. Otherwise TCP

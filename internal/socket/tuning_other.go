@@ -10,6 +10,12 @@ import (
 // Control needs a Linux socket option.
 func (Resend) Control(_, _ string, _ syscall.RawConn) error { return nil }
 
+// CanResendSoon needs a Linux socket option.
+func CanResendSoon() bool { return false }
+
+// OpenFileLimit is taken to be ample.
+func OpenFileLimit() int { return 1 << 20 }
+
 func reserveDescriptors(syscall.RawConn) error { return nil }
 
 // GiveUpWhenUnheard needs a Linux socket option. Elsewhere write timeouts and TCP keep-alive end a dead link.

@@ -112,12 +112,13 @@ class Server:
         tls = self._trust.context() if self._trust else None
         while True:
             connection = self._connection(tls, timeout)
-            reused = connection.sock is not None
+            reused, headers = connection.sock is not None, self._headers
             try:
                 if not reused:
                     connection.connect()
-                    _resend_soon(connection.sock)
-                connection.request(method, self._prefix + path, body, self._headers)
+                    if _resend_soon(connection.sock):
+                        headers = headers | {"Bracket-Prompt-Acks": "1"}
+                connection.request(method, self._prefix + path, body, headers)
                 response = connection.getresponse()
                 result = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
@@ -144,12 +145,14 @@ class Server:
         return connection
 
 
-def _resend_soon(link: socket.socket) -> None:
-    """Lowers TCP's least wait to resend a lost packet from 200 ms, which is a whole deadline, to 8 ms."""
+def _resend_soon(link: socket.socket) -> bool:
+    """Has TCP resend, and acknowledge, within 8 ms if it can. Its own 200 ms is a whole deadline."""
     tcp_rto_min_us = 45
     if sys.platform == "linux":
         with contextlib.suppress(OSError):  # Linux before 6.15 refuses
             link.setsockopt(socket.IPPROTO_TCP, tcp_rto_min_us, 8000)
+            return True
+    return False
 
 
 def _is_loopback(host: str) -> bool:

@@ -78,6 +78,7 @@ class Explanation:
 
 @dataclass(frozen=True, kw_only=True)
 class _Reply:
+    query: str = ""  # in the replies of a watch
     unit: str = ""
     sensors: int = 0
     unreachable: int = 0

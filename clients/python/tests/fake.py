@@ -45,7 +45,8 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        self.server.requests.append(request | {"authorization": self.headers["Authorization"]})
+        caller = {"authorization": self.headers["Authorization"], "port": self.client_address[1]}
+        self.server.requests.append(request | caller)
         time.sleep(self.server.delay)
         self.respond(self.server.status)
 

@@ -1,6 +1,8 @@
 import itertools
 import math
 import os
+import subprocess
+import sys
 import threading
 import time
 import unittest
@@ -132,3 +134,42 @@ class ClientTest(unittest.TestCase):
         self.fakes[1].refuse("too_slow")
         replies = self.client.watch("sum(load)", accuracy=1, every_ms=1, deadline_ms=10_000)
         self.assertEqual([type(reply) for reply in itertools.islice(replies, 3)], [Answer, Refusal, Answer])
+
+    def test_a_watcher_gets_no_reply_from_before_a_suspend(self) -> None:
+        def clock() -> float:
+            return 3600 * sum(len(fake.requests) for fake in self.fakes)
+
+        with mock.patch("bracket.client._now", clock):
+            reply = next(self.client.watch("sum(load)", accuracy=1, deadline_ms=10_000))
+        assert isinstance(reply, Refusal), reply
+        self.assertEqual((reply.reason, reply.query), ("no_server", "sum(load)"))
+
+    def test_sends_its_name_and_hurry(self) -> None:
+        with Client(self.fakes[0].address, name="relay") as client:
+            client.query("sum(load)", accuracy=0, deadline_ms=10_000, hurry=True)
+        request = self.fakes[0].requests[0]
+        self.assertEqual((request["client"], request["hurry"]), ("relay", True))
+
+    @never_silent
+    def test_a_forked_process_has_connections_of_its_own(self) -> None:
+        self.client = Client(self.fakes[0].address)
+        self.addCleanup(self.client.close)
+        self.answer()
+        if not (child := os.fork()):
+            try:
+                self.answer()
+                self.client.close()
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        self.answer()
+        before, forked, _ = (request["port"] for request in self.fakes[0].requests)
+        self.assertNotEqual(before, forked)
+
+    def test_the_example_rounds_outward(self) -> None:
+        for verdict, status, text in (("no", 0, "at most 10 "), ("yes", 1, "at least 8 ")):
+            self.fakes[0].reply = {"status": "answer", "verdict": verdict, "low": 8.9, "high": 9.1}
+            environment = os.environ | {"BRACKET_SERVER": self.fakes[0].address}
+            command = [sys.executable, "examples/shed_load.py", "1", "5"]
+            done = subprocess.run(command, env=environment, capture_output=True, text=True)
+            self.assertEqual((done.returncode, text in done.stdout), (status, True), done)

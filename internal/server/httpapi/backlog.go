@@ -97,7 +97,7 @@ type patientReader struct {
 }
 
 func (r *patientReader) Read(p []byte) (int, error) {
-	_ = r.control.SetReadDeadline(time.Now().Add(IdleTimeout)) // Read reports a closed connection.
+	_ = r.control.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed connection.
 	if r.stopped.Load() {
 		return 0, io.EOF
 	}

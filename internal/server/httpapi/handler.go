@@ -63,11 +63,12 @@ type Config struct {
 // Handler serves the whole interface.
 type Handler struct {
 	Config
-	mux        *http.ServeMux
-	metrics    *metrics
-	admission  admission
-	unsettled  unsettled
-	operations map[string]operation
+	mux         *http.ServeMux
+	metrics     *metrics
+	admission   admission
+	connections *connections
+	unsettled   unsettled
+	operations  map[string]operation
 
 	draining atomic.Bool
 	active   atomic.Int64
@@ -82,7 +83,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
@@ -123,7 +124,7 @@ func New(c Config) *Handler {
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	openingOf(r.Context()).end()
+	connectionOf(r).took(r)
 	h.mux.ServeHTTP(w, r)
 }
 

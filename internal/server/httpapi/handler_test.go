@@ -77,7 +77,7 @@ func TestStarvedServerGivesUpSooner(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h.unsettled.lag = lag{}
 			began, settled := time.Now(), make(chan struct{})
-			q := &inquiry{who: local, arrived: began, settled: func() { close(settled) }}
+			q := &inquiry{who: local, conn: new(connection), arrived: began, settled: func() { close(settled) }}
 			if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
 				t.Fatal(err)
 			}
@@ -109,7 +109,7 @@ func TestServerThatExpectsAStallGivesUpSooner(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began, settled := time.Now(), make(chan time.Duration, s.inHand)
 			for range s.inHand {
-				q := &inquiry{who: local, arrived: began, settled: func() { settled <- time.Since(began).Round(ms) }}
+				q := &inquiry{who: local, conn: new(connection), arrived: began, settled: func() { settled <- time.Since(began).Round(ms) }}
 				if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
 					t.Fatal(err)
 				}

@@ -14,10 +14,15 @@ import (
 
 // inquiry is one query's life in this server, however it came: begin, then Settle, then encode and finish.
 type inquiry struct {
-	who     *registry.Token
-	arrived time.Time
+	who  *registry.Token
+	conn *connection
+	// The deadline counts from arrived. The server had all of the request at received.
+	arrived  time.Time
+	received clock.Time
 	// settled is called once, in time for the deadline, whatever the engine does. It must not wait.
 	settled func()
+	// watched is the question's text, if the reply is to name it.
+	watched string
 
 	question *query.Question
 	times    timetable.Timetable
@@ -25,6 +30,7 @@ type inquiry struct {
 	ticket   uint64
 	giveUp   *time.Timer
 	lookAt   clock.Time
+	due      clock.Time
 	reply    *api.Reply
 }
 
@@ -62,6 +68,8 @@ func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
 		q.times = q.times.BehindSnapshots()
 	}
 	weight, spent := 1+int64(q.times.Work/workPerWeight), time.Since(q.arrived)
+	q.due = clock.Now().Add(q.times.Deadline - spent)
+	q.conn.needed(q.due)
 	if spent >= q.times.Engine || !h.admission.enter(weight, q.who.Priority) {
 		q.settled()
 		return nil
@@ -100,15 +108,23 @@ func (h *Handler) encode(q *inquiry) ([]byte, error) {
 		}
 		q.reply = q.question.AtLimits(reason)
 	}
-	return q.reply.MarshalJSON()
+	reply := *q.reply
+	reply.Query = q.watched
+	return reply.MarshalJSON()
+}
+
+// lateAt reports whether a reply that is ready only then is late through the server's fault, which raises an alert.
+// It is not if the caller left less than the shortest deadline, whether by spent_ms or by sending slowly.
+func (q *inquiry) lateAt(ready clock.Time) bool {
+	return ready > max(q.due, q.received.Add(api.MinDeadlineMs*time.Millisecond))
 }
 
 // finish counts a reply that has been written.
-func (h *Handler) finish(q *inquiry) {
+func (h *Handler) finish(q *inquiry, late bool) {
 	h.release(q)
 	now := time.Now()
 	took := now.Sub(q.arrived)
-	h.metrics.replied(q.reply, took, took > q.times.Deadline)
+	h.metrics.replied(q.reply, took, late)
 	if q.reply.Status == api.Refusal {
 		h.Refusals.Record(now, q.who.Name, q.reply, 1)
 	}

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"context"
-	"net"
 	"sync"
 	"time"
 )
@@ -16,20 +14,6 @@ type opening struct {
 	accepted time.Time
 	ended    sync.Once
 	took     time.Duration
-}
-
-type openingKey struct{}
-
-// TimeOpening is an http.Server's ConnContext.
-func TimeOpening(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, openingKey{}, &opening{accepted: time.Now()})
-}
-
-func openingOf(ctx context.Context) *opening {
-	if o, timed := ctx.Value(openingKey{}).(*opening); timed {
-		return o
-	}
-	return new(opening)
 }
 
 // end is called for every request, and the first counts.

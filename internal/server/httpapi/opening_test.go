@@ -27,7 +27,7 @@ func TestHandshakeComesOffTheDeadlinesOfTheFirstQueries(t *testing.T) {
 	} {
 		for path, body := range map[string]string{"/v1/query": query, "/v1/stream": "1 0 " + query + "\n"} {
 			synctest.Test(t, func(t *testing.T) {
-				connection := TimeOpening(t.Context(), nil)
+				connection := h.connections.accept(t.Context(), nil)
 				call := func(method, path, body string) string {
 					w := patientRecorder{httptest.NewRecorder()}
 					h.ServeHTTP(w, httptest.NewRequestWithContext(connection, method, "http://localhost"+path, strings.NewReader(body)))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/registry"
 )
 
@@ -19,16 +20,17 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	if err := decodeJSON(body, &request); err != nil {
 		return err
 	}
-	arrived = openingOf(r.Context()).backdate(arrived, request.DeadlineMs)
-	return h.ask(r.Context(), arrived, &request, who, func(reply []byte) {
+	conn := connectionOf(r)
+	q := &inquiry{who: who, conn: conn, arrived: conn.backdate(arrived, request.DeadlineMs)}
+	return h.ask(r.Context(), q, &request, func(reply []byte) {
 		writeReply(w, r, append(reply, '\n'))
 	})
 }
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.
-func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Request, who *registry.Token, deliver func([]byte)) error {
+func (h *Handler) ask(ctx context.Context, q *inquiry, request *api.Request, deliver func([]byte)) error {
 	settled := make(chan struct{})
-	q := &inquiry{who: who, arrived: arrived, settled: func() { close(settled) }}
+	q.received, q.settled = clock.Now(), func() { close(settled) }
 	if err := h.begin(q, request); err != nil {
 		return err
 	}
@@ -42,9 +44,10 @@ func (h *Handler) ask(ctx context.Context, arrived time.Time, request *api.Reque
 		return unavailable("the client closed the connection")
 	}
 	body, err := h.encode(q)
+	late := q.lateAt(clock.Now())
 	if err == nil {
 		deliver(body)
 	}
-	h.finish(q)
+	h.finish(q, late)
 	return err
 }

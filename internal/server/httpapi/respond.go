@@ -74,3 +74,6 @@ func describeContent(w http.ResponseWriter, contentType string) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 }
+
+// forbidBuffering asks nginx to pass each line on at once. By default it holds them until it has kilobytes.
+func forbidBuffering(w http.ResponseWriter) { w.Header().Set("X-Accel-Buffering", "no") }

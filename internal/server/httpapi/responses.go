@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/tagged"
 )
 
@@ -51,10 +52,14 @@ func (s *stream) write(read <-chan struct{}) {
 			for _, p := range batch {
 				out = s.appendResponse(out, p)
 			}
+			sent := clock.Now()
 			s.send(out)
+			if now := clock.Now(); now.Sub(sent) > lateTimer {
+				s.stalledUntil = now
+			}
 			for _, p := range batch {
 				if p.question != nil {
-					s.finish(&p.inquiry)
+					s.finish(&p.inquiry, p.received > s.stalledUntil && p.lateAt(sent))
 				}
 				s.owed.Add(-1)
 				s.unwritten.Add(-max(1, p.weight))

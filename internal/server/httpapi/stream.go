@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// IdleTimeout closes a connection or a stream that has had no request for this long.
-	IdleTimeout = 5 * time.Minute
 	// maxResolving bounds the unknown questions of one stream whose sensors are being looked up.
 	maxResolving = 256
 	// maxUnwritten keeps a client that reads slowly from holding the capacity that others need.
@@ -41,14 +39,16 @@ type stream struct {
 
 	backlog *backlog
 	stock   stock
-	opening *opening
+	conn    *connection
 	delays  transit
 	warned  bool
+	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
+	stalledUntil clock.Time
 }
 
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
-		Handler: h, w: w, control: http.NewResponseController(w), opening: openingOf(r.Context()),
+		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
 		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(),
 	}
 	s.resolving.SetLimit(maxResolving)
@@ -62,6 +62,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	describeContent(w, "text/plain; charset=utf-8")
+	forbidBuffering(w)
 	read := make(chan struct{})
 	var writing sync.WaitGroup
 	writing.Go(func() { s.write(read) })
@@ -107,6 +108,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shedding bool) error {
 	}
 	who, denied := s.authorize(r, registry.Reader)
 	read := time.Now().Add(c.read.Sub(clock.Now()))
+	s.conn.needed(c.read)
 	var shed shedLines
 	defer s.oweShed(&shed, who)
 	for text := range bytes.Lines(c.lines) {
@@ -127,13 +129,13 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shedding bool) error {
 		case denied != nil:
 			s.owe(line.Tag, denied)
 		case !shedding || !s.shed(&shed, line):
-			s.take(line, who, arrived)
+			s.take(line, who, c.read, arrived)
 		}
 	}
 	return nil
 }
 
-func (s *stream) take(line tagged.Line, who *registry.Token, arrived time.Time) {
+func (s *stream) take(line tagged.Line, who *registry.Token, received clock.Time, arrived time.Time) {
 	request := new(api.Request)
 	if err := decodeJSON(line.Body, request); err != nil {
 		s.owe(line.Tag, err)
@@ -142,7 +144,7 @@ func (s *stream) take(line tagged.Line, who *registry.Token, arrived time.Time) 
 	s.backlog.shortest = min(s.backlog.shortest, request.DeadlineMs)
 	s.owed.Add(1)
 	p := &response{tag: line.Tag}
-	p.inquiry = inquiry{who: who, arrived: s.opening.backdate(arrived, request.DeadlineMs), settled: func() { s.ready(p) }}
+	p.inquiry = inquiry{who: who, conn: s.conn, received: received, arrived: s.conn.backdate(arrived, request.DeadlineMs), settled: func() { s.ready(p) }}
 	begin := func() error {
 		if err := s.begin(&p.inquiry, request); err != nil {
 			p.err = err

@@ -15,8 +15,6 @@ import (
 
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	minEveryMs     = 100
-	maxEveryMs     = 60_000
 	// watchWeight is what an open stream takes of the capacity, which bounds their number.
 	watchWeight = 4
 )
@@ -27,12 +25,13 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	err := parameters{
 		"query": &request.Query, "accuracy": &request.Accuracy, "deadline_ms": &request.DeadlineMs, "every_ms": &everyMs,
 		"explain": &request.Explain, "list": &request.List, "skip_out_of_service": &request.SkipOutOfService,
+		"client": &request.Client, "hurry": &request.Hurry,
 	}.read(r.URL.RawQuery)
 	if err != nil {
 		return err
 	}
-	if everyMs < minEveryMs || everyMs > maxEveryMs {
-		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", minEveryMs, maxEveryMs, everyMs)
+	if everyMs < api.MinEveryMs || everyMs > api.MaxEveryMs {
+		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", api.MinEveryMs, api.MaxEveryMs, everyMs)
 	}
 	if _, err := h.check(&request); err != nil {
 		return err
@@ -45,22 +44,26 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	}
 	defer h.admission.leave(watchWeight)
 
+	forbidBuffering(w)
 	writeHeader(w, http.StatusOK, "text/event-stream")
 	ctx, end := context.WithCancelCause(r.Context())
 	stream := &eventStream{w: w, end: end}
 	var beating sync.WaitGroup
 	beating.Go(func() { end(h.beat(ctx, r, stream)) })
-	end(h.repeat(ctx, &request, who, time.Duration(everyMs)*time.Millisecond, stream))
+	end(h.repeat(ctx, &request, inquiry{who: who, conn: connectionOf(r), watched: request.Query}, time.Duration(everyMs)*time.Millisecond, stream))
 	beating.Wait()
 	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body))
 	return nil
 }
 
-func (h *Handler) repeat(ctx context.Context, request *api.Request, who *registry.Token, every time.Duration, stream *eventStream) error {
+func (h *Handler) repeat(ctx context.Context, request *api.Request, each inquiry, every time.Duration, stream *eventStream) error {
 	rounds := time.NewTicker(every)
 	defer rounds.Stop()
 	for {
-		if err := h.ask(ctx, time.Now(), request, who, func(reply []byte) { stream.send("reply", reply) }); err != nil {
+		q := each
+		q.arrived = time.Now()
+		q.conn.needed(clock.Now().Add(every))
+		if err := h.ask(ctx, &q, request, func(reply []byte) { stream.send("reply", reply) }); err != nil {
 			return err
 		}
 		select {

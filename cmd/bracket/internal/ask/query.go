@@ -20,13 +20,14 @@ type questionFlags struct {
 	Deadline         time.Duration `default:"1s" help:"Time allowed for a reply, from 20ms to 60s."`
 	List             bool          `help:"Name the sensors that certainly or possibly pass a count's comparison, or hold the min or max."`
 	SkipOutOfService bool          `help:"Leave out sensors that are out of service."`
+	Client           string        `env:"BRACKET_CLIENT" placeholder:"NAME" help:"Who is asking. The names under one token share its time fairly."`
 	JSON             bool          `name:"json" help:"Print replies as JSON."`
 }
 
 func (f *questionFlags) request() api.Request {
 	return api.Request{
 		Query: f.Query, Accuracy: f.Accuracy, DeadlineMs: int(f.Deadline.Milliseconds()),
-		List: f.List, SkipOutOfService: f.SkipOutOfService,
+		List: f.List, SkipOutOfService: f.SkipOutOfService, Client: f.Client,
 	}
 }
 
@@ -38,13 +39,14 @@ type queryCommand struct {
 }
 
 func (q *queryCommand) Run(ctx context.Context) error {
+	q.NoStream = true // One query gains nothing from a stream, and a plain request passes any proxy.
 	cluster, err := q.Connect()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	request := q.request()
-	request.Explain, request.SampledAfter = q.Explain, q.SampledAfter
+	request.Explain, request.SampledAfter, request.Hurry = q.Explain, q.SampledAfter, true
 	reply, err := withRefusal(cluster.Query(ctx, request))
 	if err != nil {
 		return err

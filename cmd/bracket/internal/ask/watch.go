@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
 )
 
@@ -30,11 +31,20 @@ func (w *watchCommand) Run(ctx context.Context) error {
 		if w.JSON {
 			err = json.NewEncoder(os.Stdout).Encode(reply)
 		} else {
-			_, err = fmt.Printf("%s  %s\n%s", time.Now().Format(replyTimeLayout), replyHeadline(reply), replyLists(reply))
+			_, err = fmt.Print(watchText(reply))
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// watchText gives the reply's own time and its question, since a line may be read long after it is printed.
+func watchText(r *api.Reply) string {
+	instant := time.Now() // A reply with no instant holds at any time.
+	if r.InstantMs != 0 {
+		instant = time.UnixMilli(r.InstantMs)
+	}
+	return fmt.Sprintf("%s  %s  for %s\n%s", instant.Format(replyTimeLayout), replyHeadline(r), cli.TerminalSafe(r.Query), replyLists(r))
 }

@@ -27,7 +27,7 @@ export async function call(path, options) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
   if (response.ok) return response;
-  const { error } = await response.json();
+  const { error } = await response.json(); // A proxy's own page is not JSON, and throws.
   if (response.status === 401) {
     if (token === sessionStorage.getItem("token")) await askForToken(token !== null);
     throw new Error(error);

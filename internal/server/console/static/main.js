@@ -1,6 +1,8 @@
 // Joins the views to the server: one watch, and one poll of its status.
 import { addToBand, drawBand, resetBand } from "./band.js";
 import { drawCost, showCluster } from "./cluster.js";
+import { setText } from "./dom.js";
+import { duration } from "./format.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { offerQuestions, onQuestion, showMistake } from "./question.js";
@@ -17,6 +19,18 @@ const DRAW_EVERY_MS = 200;
 /** @type {Question | undefined} */
 let question;
 let watching = new AbortController();
+/** @type {{ageMs: () => number, lastsMs: number} | undefined} */
+let shown;
+
+/** Withdraws a reply once the next is overdue, as it is when the page has been frozen. */
+function showAge() {
+  if (shown && shown.ageMs() > shown.lastsMs) {
+    shown = undefined;
+    resetIntervals();
+    clearReadout("ASKING", "The last reply is too old to show.");
+  }
+  setText("#age", shown ? `asked ${duration(shown.ageMs())} ago` : "");
+}
 
 function view() {
   return ["#sensors", "#cluster"].includes(location.hash) ? location.hash.slice(1) : "live";
@@ -36,19 +50,24 @@ function showView() {
 async function restartWatch() {
   watching.abort();
   watching = new AbortController();
+  shown = undefined;
+  setText("#asked", question?.query ?? "");
+  showAge();
   resetIntervals();
   showMistake("");
-  clearReadout(question ? "ASKING" : "IDLE", question ? "Waiting for the first reply." : "Type or pick a question.");
+  clearReadout(question ? "ASKING" : "IDLE", question ? "Waiting for the first reply." : "Type or pick a question, and press Watch.");
   if (!question || document.hidden) return;
-  const { query, accuracy, deadline_ms } = question;
   const explain = view() === "sensors";
-  const every = explain ? EXPLAIN_EVERY_MS : REPLY_EVERY_MS;
-  const parameters = { query, ...(accuracy && { accuracy }), deadline_ms: `${deadline_ms}`, every_ms: `${every}`, explain: `${explain}` };
-  await watch(parameters, watching.signal, (reply) => {
+  const everyMs = explain ? EXPLAIN_EVERY_MS : REPLY_EVERY_MS;
+  const lastsMs = Math.max(everyMs, question.deadline_ms) + question.deadline_ms;
+  await watch(question, { everyMs, explain, signal: watching.signal }, (reply, ageMs) => {
+    shown = { ageMs, lastsMs };
     showReadout(reply);
-    addToBand(reply, every + deadline_ms);
+    showAge();
+    addToBand(reply, lastsMs - ageMs());
     showIntervals(reply);
   }).catch((mistake) => {
+    shown = undefined;
     resetIntervals();
     showMistake(mistake.message);
     clearReadout("IDLE", "The server did not accept this question.");
@@ -74,13 +93,14 @@ async function pollStatus() {
 
 onQuestion((asked) => {
   question = asked;
-  resetBand(asked.query);
+  resetBand(asked?.query ?? "");
   restartWatch();
 });
 enableSandbox(() => question);
 addEventListener("hashchange", showView);
 addEventListener("resize", drawIntervals);
 document.addEventListener("visibilitychange", restartWatch);
+setInterval(showAge, DRAW_EVERY_MS);
 setInterval(drawBand, DRAW_EVERY_MS);
 setInterval(drawCost, DRAW_EVERY_MS);
 showView();

@@ -8,8 +8,9 @@ const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
 const form = findAs("#question", HTMLFormElement);
 
-/** @param {(question: Question) => void} ask */
+/** @param {(question?: Question) => void} ask is given nothing at an edit, since the last reply is not to the new text */
 export function onQuestion(ask) {
+  form.addEventListener("input", () => ask());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     ask({ query: query.value, accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) });

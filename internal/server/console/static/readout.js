@@ -8,7 +8,7 @@ const REASONS = {
   too_slow: "Some sensors cannot reply within the deadline.",
   no_quorum: "This server cannot reach a majority of the cluster.",
   overloaded: "The servers, or this token's budget, have no room.",
-  no_server: "This page has lost its server, and keeps trying to reach it.",
+  no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
 };
 
 /**

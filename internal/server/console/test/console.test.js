@@ -50,6 +50,29 @@ test("verdicts and groups", async () => {
   await shows("#groups", /1ANSWER[\d,.]+ to [\d,.]+ kW/);
 });
 
+test("an edited question does not keep the last one's verdict", async () => {
+  await ask('sum(load{feeder="1"}) > 10', "");
+  await shows("#readout", /YES.*sum\(load\{feeder="1"\}\) > 10 asked [\d.]+ s ago/s);
+  await page.fill("#query", 'sum(load{feeder="1"}) < 10');
+  assert.equal(await page.innerText("#outcome"), "IDLE");
+  assert.equal(await page.innerText("#bound"), "No current value");
+});
+
+test("an answer that was on its way during a suspend is never drawn", async () => {
+  const old = { status: "answer", low: 777, high: 777, unit: "", sensors: 1, unreachable: 0, probed: 0, cost: 0 };
+  await page.route("**/v1/query", async (route) => {
+    await page.evaluate(() => {
+      const before = Date.now;
+      Date.now = () => before() + 5000;
+    });
+    await route.fulfill({ json: old });
+  });
+  await shows("#outcome", "REFUSED");
+  await shows("#bound", "No current value");
+  await page.unrouteAll({ behavior: "wait" });
+  await shows("#outcome", "ANSWER");
+});
+
 test("markup in a question stays text", async () => {
   await ask('sum(load{feeder="<img src=x>"})', "1");
   await shows("#mistake", "<img src=x>");

@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/socket"
+)
+
+func TestOnlyPromptCallersGetQuickResends(t *testing.T) {
+	if !socket.CanResendSoon() {
+		t.Skip("the option needs Linux 6.15")
+	}
+	const delayedAck = 40 * time.Millisecond
+	for header, quick := range map[string]bool{"Accept: */*": false, api.PromptAcksHeader + ": 1": true} {
+		h, _ := newHandler(t, nil)
+		conn := listen(t, h)()
+		post(conn, "/v1/query", goodQuery, header)
+		responseOn(t, conn)
+		var floor time.Duration
+		h.connections.mu.Lock()
+		for accepted := range h.connections.open {
+			testtool.Must(t, testtool.MustGet(accepted.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+				floor = time.Duration(testtool.MustGet(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US))) * time.Microsecond
+			}))
+		}
+		h.connections.mu.Unlock()
+		if floor == 0 || (floor <= delayedAck) != quick {
+			t.Errorf("with %q, a reply is resent after %v", header, floor)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/socket"
+)
+
+// listen serves h as a server does, and returns a way to connect.
+func listen(t *testing.T, h *Handler) func() net.Conn {
+	t.Helper()
+	listener, web := testtool.MustGet(socket.Listen(t.Context(), "127.0.0.1:0", socket.ResendToAnyone)), h.Server()
+	go func() { _ = web.Serve(listener) }()
+	t.Cleanup(func() { _ = web.Close() })
+	return func() net.Conn {
+		conn := testtool.MustGet(net.Dial("tcp", listener.Addr().String()))
+		testtool.Must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+}
+
+func post(conn net.Conn, path, body string, headers ...string) {
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s", path, len(body), strings.Join(append(headers, ""), "\r\n"), body)
+}
+
+func responseOn(t *testing.T, conn net.Conn) string {
+	t.Helper()
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	testtool.Must(t, err)
+	defer response.Body.Close()
+	return string(testtool.MustGet(io.ReadAll(response.Body)))
+}
+
+func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	h.connections.limit = 50
+	dial := listen(t, h)
+	waiting := dial()
+	post(waiting, "/v1/query", `{"query":"sum(load)","accuracy":1,"deadline_ms":60000}`)
+	ticket, oldest := <-engine.tickets, dial()
+	for range 200 {
+		dial()
+	}
+	health := dial()
+	fmt.Fprint(health, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	if got := responseOn(t, health); got != "alive\n" {
+		t.Errorf("/healthz gave %q", got)
+	}
+	if left, err := io.ReadAll(oldest); err != nil || len(left) > 0 {
+		t.Errorf("the oldest idle connection gave %q, %v", left, err)
+	}
+	h.Settle(ticket, &api.Reply{Status: api.Answer})
+	if got := responseOn(t, waiting); !strings.Contains(got, `"answer"`) {
+		t.Errorf("the query in hand got %q", got)
+	}
+}
