@@ -38,8 +38,8 @@ func eachMention(t *testing.T, pages []string, pattern string, visit func(page, 
 
 func filesEndingIn(t *testing.T, suffix string) (names []string) {
 	t.Helper()
-	testtool.Must(t, fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
-		if base := path.Base(name); base == ".git" || base == "node_modules" {
+	testtool.Must(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if base := path.Base(name); (base == ".git" || base == "node_modules") && entry.IsDir() {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(name, suffix) {

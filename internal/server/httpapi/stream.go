@@ -49,7 +49,7 @@ type stream struct {
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
-		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(),
+		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 	}
 	s.resolving.SetLimit(maxResolving)
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
