@@ -16,7 +16,7 @@ var errDamaged = errors.New("the stored inventory is damaged")
 // stored keeps the inventory column by column, so that repeated text is written once.
 type stored struct {
 	Sensors int
-	// Fields follows the order of fields.
+	// Fields begins with id. One that was unknown when the inventory was stored is absent, and takes its default.
 	Fields, Labels []storedColumn
 }
 
@@ -67,7 +67,7 @@ func (v *Inventory) storeField(f *field) storedColumn {
 	return storedColumn{Name: f.name, Numbers: numbers}
 }
 
-// Unmarshal reads what MarshalBinary wrote, and validates it afresh.
+// Unmarshal reads what MarshalBinary wrote, in this release or an earlier one.
 func Unmarshal(data []byte) (*Inventory, error) {
 	if len(data) == 0 {
 		return nil, errDamaged
@@ -79,12 +79,16 @@ func Unmarshal(data []byte) (*Inventory, error) {
 	if err := gob.NewDecoder(bytes.NewReader(data[1:])).Decode(&s); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	if len(s.Fields) != len(fields) || len(s.Fields[0].Codes) != s.Sensors {
+	if len(s.Fields) == 0 || len(s.Fields[0].Codes) != s.Sensors {
 		return nil, errDamaged
 	}
-	sensors := make([]Sensor, s.Sensors)
-	for j, f := range fields {
-		if !s.Fields[j].restore(f, sensors) {
+	sensors := copySensors(s.Sensors, func(int) *Sensor { return &defaults })
+	for _, c := range s.Fields {
+		f := fieldNamed(c.Name)
+		if f == nil {
+			return nil, fmt.Errorf("the stored inventory has a column %.40q that this program does not know; upgrade it", c.Name)
+		}
+		if !c.restore(f, sensors) {
 			return nil, errDamaged
 		}
 	}

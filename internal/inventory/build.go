@@ -64,7 +64,7 @@ func newBuilder(placeKind string, labelNames []string) (*builder, error) {
 		if err := checkName("a label's name", name); err != nil {
 			return nil, err
 		}
-		if fieldNamed(name) != nil || slices.ContainsFunc(b.labels, func(c *Column) bool { return c.name == name }) {
+		if name == fieldID || name == fieldStation || slices.ContainsFunc(b.labels, func(c *Column) bool { return c.name == name }) {
 			return nil, fmt.Errorf("there are two columns named %s", name)
 		}
 		b.labels = append(b.labels, newColumn(name))

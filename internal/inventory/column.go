@@ -7,13 +7,17 @@ type Column struct {
 	name   string
 	values []string
 	codeOf map[string]int32
+	// codeOfFolded finds, by its folded form, a value that folding changes.
+	codeOfFolded map[string]int32
 	// codes has one entry for each sensor.
 	codes []int32
 	// The sensors with code c are holders[starts[c]:starts[c+1]].
 	starts, holders []int32
 }
 
-func newColumn(name string) *Column { return &Column{name: name, codeOf: map[string]int32{}} }
+func newColumn(name string) *Column {
+	return &Column{name: name, codeOf: map[string]int32{}, codeOfFolded: map[string]int32{}}
+}
 
 // Name is the column's name in its plain spelling.
 func (c *Column) Name() string { return c.name }
@@ -25,6 +29,18 @@ func (c *Column) Values() []string { return c.values }
 func (c *Column) Lookup(value string) (int32, bool) {
 	code, ok := c.codeOf[value]
 	return code, ok
+}
+
+// LookAlike is Lookup, but falls back on a value that differs only in letter case or in ways that cannot be seen.
+func (c *Column) LookAlike(value string) (int32, bool) {
+	if code, ok := c.codeOf[value]; ok {
+		return code, true
+	}
+	folded := fold(value)
+	if code, ok := c.codeOfFolded[folded]; ok || folded == value {
+		return code, ok
+	}
+	return c.Lookup(folded)
 }
 
 // Code returns the code of a sensor's value.
@@ -46,6 +62,9 @@ func (c *Column) add(value string) (code int32, first bool) {
 		value = strings.Clone(value) // or it would keep its whole line of the file alive
 		c.values = append(c.values, value)
 		c.codeOf[value] = code
+		if folded := fold(value); folded != value {
+			c.codeOfFolded[folded] = code
+		}
 	}
 	c.codes = append(c.codes, code)
 	return code, !known

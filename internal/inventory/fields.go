@@ -35,7 +35,8 @@ type field struct {
 	duration func(*Sensor) *time.Duration
 }
 
-// fields drives reading, writing and comparing.
+// fields drives reading, writing and comparing. A new one goes before out_of_service, since whatever follows that
+// in a backup is a label, and must leave the digest as it is while it has its default.
 var fields = []*field{
 	{name: fieldID, required: true, text: func(s *Sensor) *string { return &s.ID }},
 	{name: fieldStation, text: func(s *Sensor) *string { return &s.Station }},

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -23,11 +22,28 @@ const (
 type header struct {
 	line      int
 	separator rune
-	// names has the plain name of each column, or "" for one with no heading.
-	names []string
+	columns   []heading
 	// stamp is the index of an export's stamp, or -1. Once its digest is taken, that column counts as having no heading.
 	stamp        int
 	exportedFrom Digest
+}
+
+// heading names one column.
+type heading struct {
+	// name is the plain spelling, or "" for a column with no heading.
+	name string
+	// field is nil for a label. marked says that the column is a label whatever its name.
+	field  *field
+	marked bool
+}
+
+func readHeading(text string) heading {
+	text = strings.ToLower(tidy(text))
+	if rest, marked := strings.CutPrefix(text, labelMark); marked && columnName(rest) != "" {
+		return heading{name: columnName(rest), marked: true}
+	}
+	name := columnName(text)
+	return heading{name: name, field: fieldNamed(name)}
 }
 
 // findHeader consumes lines up to and including the first that names every required column.
@@ -44,7 +60,7 @@ func findHeader(in *bufio.Reader) (header, error) {
 		for _, separator := range ",;\t" {
 			h := splitHeader(string(text), line, separator)
 			if len(h.missing()) == 0 {
-				err := cmp.Or(h.takeStamp(), h.check())
+				err := h.takeStamp()
 				return h, err
 			}
 			if len(h.missing()) < len(closest.missing()) {
@@ -70,8 +86,8 @@ func splitHeader(text string, line int, separator rune) header {
 	if err != nil {
 		return h // a title need not be valid CSV
 	}
-	for _, heading := range headings {
-		h.names = append(h.names, columnName(heading))
+	for _, text := range headings {
+		h.columns = append(h.columns, readHeading(text))
 	}
 	return h
 }
@@ -88,39 +104,60 @@ func (h header) rows(r io.Reader) *csv.Reader {
 func (h header) missing() []string {
 	var names []string
 	for _, f := range fields {
-		if f.required && !slices.Contains(h.names, f.name) {
+		if f.required && !h.has(f) {
 			names = append(names, f.name)
 		}
 	}
 	return names
 }
 
-// lookalikes would otherwise pass as labels, and leave the column that was meant at its default without a word.
-var lookalikes = map[string]string{
-	"period": fieldPeriod, "period_s": fieldPeriod, "period_sec": fieldPeriod, "periodms": fieldPeriod,
-	"latency": fieldLatency, "latency_s": fieldLatency, "latencyms": fieldLatency,
-	"maxrate": fieldMaxRate, "units": fieldUnit, "outofservice": fieldOutOfService,
+func (h header) has(f *field) bool {
+	return slices.ContainsFunc(h.columns, func(c heading) bool { return c.field == f })
+}
+
+// width leaves out trailing columns that have no heading.
+func (h header) width() int {
+	width := len(h.columns)
+	for h.columns[width-1].name == "" {
+		width--
+	}
+	return width
+}
+
+func (h header) labels() []heading {
+	return slices.DeleteFunc(slices.Clone(h.columns), func(c heading) bool { return c.field != nil || c.name == "" })
 }
 
 func (h *header) takeStamp() error {
-	for i, name := range h.names {
-		if digest, ok := stampIn(name); ok {
+	for i, c := range h.columns {
+		if digest, ok := stampIn(c.name); ok {
 			if h.stamp >= 0 {
 				return atLine(h.line, fmt.Errorf("there are two %s columns; keep that of the older export", stampPrefix))
 			}
-			h.stamp, h.exportedFrom, h.names[i] = i, digest, ""
+			h.stamp, h.exportedFrom, h.columns[i] = i, digest, heading{}
 		}
 	}
 	return nil
 }
 
-func (h header) check() error {
-	for i, name := range h.names {
-		if name != "" && slices.Contains(h.names[:i], name) {
-			return atLine(h.line, fmt.Errorf("there are two columns named %s", name))
+// keepSavedLabels takes all after Write's last known column for labels, even one whose name has since become known.
+func (h *header) keepSavedLabels() {
+	if last := slices.IndexFunc(h.columns, func(c heading) bool { return c.name == fieldOutOfService }); last >= 0 {
+		for i := last + 1; i < len(h.columns); i++ {
+			h.columns[i].field = nil
 		}
-		if meant := lookalikes[name]; meant != "" && !slices.Contains(h.names, meant) {
-			return atLine(h.line, fmt.Errorf("column %s looks like %s; rename it, or add %[2]s to keep it as a label", name, meant))
+	}
+}
+
+func (h header) check() error {
+	for i, c := range h.columns {
+		if c.field != nil && slices.Contains(h.columns[:i], c) {
+			return fmt.Errorf("there are two columns named %s", c.name)
+		}
+	}
+	for _, c := range h.labels() {
+		if meant := fieldMeantBy(c.name); meant != nil && !c.marked && !h.has(meant) {
+			return fmt.Errorf("column %s looks like %s; rename it, or head it %s%[1]s to keep it as a label", c.name, meant.name, labelMark)
 		}
 	}
 	return nil

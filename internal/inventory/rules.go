@@ -25,7 +25,7 @@ const (
 	maxDuration  = time.Hour
 )
 
-// check enforces the rules that concern one sensor alone.
+// check enforces the rules that concern one sensor alone. Stored inventories must pass it, so new rules belong in review.
 func (s *Sensor) check() error {
 	err := cmp.Or(
 		checkName(fieldID, s.ID),

@@ -23,7 +23,7 @@ func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {
 	// A server that knows no stamps stores one as an empty label.
 	labels := slices.DeleteFunc(slices.Clone(v.labels), func(c *Column) bool { return stampHeading.MatchString(c.name) })
 	for _, c := range labels {
-		row = append(row, c.name)
+		row = append(row, labelHeading(c.name))
 	}
 	out := csv.NewWriter(w)
 	if err := out.Write(append(row, emptyColumns...)); err != nil {

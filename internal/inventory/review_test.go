@@ -1,0 +1,169 @@
+package inventory
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func checkRefused(t *testing.T, text, want string) {
+	t.Helper()
+	if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("%q: want %q, got %v", text, want, err)
+	}
+}
+
+func TestHeadingThatMeansAKnownColumnIsRefused(t *testing.T) {
+	for meant, headings := range map[string][]string{
+		fieldUnit:         {"Unit of measure", "UoM", "U.o.M.", "Eng. units", "Units", "Measurement unit"},
+		fieldPeriod:       {"interval_ms", "Poll rate (s)", "Sampling period", "Scan time", "peroid_ms", "Period [min]"},
+		fieldLatency:      {"RTT", "Latency (s)", "Round trip ms"},
+		fieldMaxRate:      {"Max rate (per min)", "Rate of change", "Ramp rate"},
+		fieldCost:         {"Cost per contact"},
+		fieldStation:      {"Station name", "staton"},
+		fieldOutOfService: {"In service", "OOS", "Out of service?  Why"},
+	} {
+		for _, heading := range headings {
+			const form = "id,quantity,min,max,%s\na,load,0,1,5\n"
+			checkRefused(t, fmt.Sprintf(form, heading), "line 1: column "+columnName(heading)+" looks like "+meant)
+			if v := mustRead(t, fmt.Sprintf(form, "Label: "+heading)); v.Label(0, heading) != "5" {
+				t.Errorf("%s was not kept as a label", heading)
+			}
+		}
+	}
+}
+
+const meter = "modbus://meter/holding/100?type=int32"
+
+func TestOptionOfASourceInItsOwnColumnIsRefused(t *testing.T) {
+	const form = "id,quantity,min,max,source,%s\na,load,0,1,%s,%s\n"
+	for _, c := range [][3]string{
+		{"Scale", "0.1", "scale"}, {"Division factor", "10", "scale"}, {"Negate Value", "yes", "scale"}, {"Gain", "x10", "scale"},
+		{"CT ratio", "200/5", "scale"}, {"Offset", "-1000", "offset"}, {"Slave ID", "2", "unit"}, {"Unit ID", "2", "unit"},
+		{"Word order", "low first", "order"}, {"Data type", "UINT16", "type"}, {"No data", "9999", "nodata"},
+	} {
+		checkRefused(t, fmt.Sprintf(form, c[0], meter, c[1]), fmt.Sprintf("line 2: column %s holds %q, which would not be applied; put it in the source as %s=", columnName(c[0]), c[1], c[2]))
+		checkRoundTrips(t, mustRead(t, fmt.Sprintf(form, labelMark+c[0], meter, c[1])))
+		mustRead(t, fmt.Sprintf(form, c[0], "", c[1]))
+	}
+	mustRead(t, fmt.Sprintf(form, "Scale", meter+"&scale=0.1", "0.1"))
+	checkRefused(t, fmt.Sprintf(form, "Scale", meter+"&scale=0.1", "0.01"), "would not be applied")
+}
+
+func TestOrdinaryLabelsAreKept(t *testing.T) {
+	names := "type,substation,section,status,host,Cost centre,Device ID,Order,Business unit,Location,Frequency,Rating,Phase,Resource"
+	v := mustRead(t, "id,quantity,min,max,source,"+names+"\na,load,0,1,"+meter+strings.Repeat(",A7", 1+strings.Count(names, ",")))
+	for name := range strings.SplitSeq(names, ",") {
+		if v.Label(0, name) != "A7" {
+			t.Errorf("lost %s", name)
+		}
+	}
+}
+
+func TestTwoSpellingsOfAValueAreRefused(t *testing.T) {
+	for column, form := range map[string]string{
+		"id":       "id,quantity,min,max\n%s,q,0,9\n%s,q,0,9\n",
+		"quantity": "id,quantity,min,max\na,%s,0,9\nb,%s,0,9\n",
+		"station":  "id,quantity,min,max,station\na,q,0,9,%s\nb,q,0,9,%s\n",
+		"region":   "id,quantity,min,max,region\na,q,0,9,%s\nb,q,0,9,%s\n",
+	} {
+		for _, pair := range [][2]string{
+			{"north", "North"}, {"SÜD", "Süd"}, {"Vi\u1ec7t", "Vie\u0323\u0302t"}, {"Vi\u00ea\u0323t", "Vie\u0323\u0302t"},
+			{"mill 1", "mill  1"}, {"mill-1", "mill–1"}, {"17", "1\u200d7"}, {"17", "１７"},
+		} {
+			checkRefused(t, fmt.Sprintf(form, pair[0], pair[1]), "line 3: "+column)
+			checkRefused(t, fmt.Sprintf(form, pair[1], pair[0]), "(line 2); spell them alike")
+		}
+		mustRead(t, fmt.Sprintf(form, "Sud", "Süd"))
+	}
+}
+
+func TestPastedCellsReadLikeTypedOnes(t *testing.T) {
+	const typed = "id,quantity,unit,min,max,region\na,load,kW,0,9,far north\nb,load,kW,0,9,\n"
+	const pasted = "id,quantity,un\u00adit,min,max,region\n\ufeffa,load\u200b,kW,0,\u202a9\u202c,far\u00a0north\u200d\nb,load,kW,0,9,\u200b\n"
+	if got, want := exported(t, mustRead(t, pasted)), exported(t, mustRead(t, typed)); got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
+}
+
+func TestNoUnderOutOfServiceLeavesASensorIn(t *testing.T) {
+	for cell, want := range map[string]string{
+		"no": "", "N": "", "FALSE": "", "0": "", "0.0": "", "-": "", "n/a": "", "In service": "", "yes": "yes", "1": "1", "no power": "no power",
+	} {
+		if got := mustRead(t, "id,quantity,min,max,Out of service\na,q,0,1,"+cell).Sensors[0].OutOfService; got != want {
+			t.Errorf("%q gave the reason %q", cell, got)
+		}
+	}
+}
+
+func TestSourceIsReadByOneRow(t *testing.T) {
+	const form, node = "id,quantity,min,max,station,source\na,q,0,1,mill,%s\nb,q,0,1,%s,%s\n", "opc.tcp://plc?node=i=7"
+	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://Meter:502/holding/0x64?unit=1&type=int32&scale=2"), "line 3: register 100 of unit 1 at meter:502 is read by line 2 too")
+	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://meter/holding/101?type=int16"), "register 101")
+	checkRefused(t, fmt.Sprintf(form, node, "mill", node+"&scale=2"), "line 3: node i=7")
+	for _, other := range []string{meter + "&unit=2", "modbus://meter/input/100?type=int32", "modbus://meter/holding/102?type=int32"} {
+		mustRead(t, fmt.Sprintf(form, meter, "mill", other))
+	}
+	mustRead(t, fmt.Sprintf(form, meter, "dock", meter))
+}
+
+func TestSourceThatCouldNeverMatterIsRefused(t *testing.T) {
+	const form = "id,quantity,min,max,max_rate,source\na,q,%s,%s\n"
+	for cells, want := range map[string]string{"0,0,": "min and max are both 0", "5,5,1": "both 5", "0,9,0": "max_rate is 0"} {
+		checkRefused(t, fmt.Sprintf(form, cells, meter), want)
+		mustRead(t, fmt.Sprintf(form, cells, ""))
+	}
+}
+
+func TestQuoteThatSwallowsRowsIsRefused(t *testing.T) {
+	const header = "id,quantity,min,max,pipe,note\n"
+	for _, rows := range []string{
+		"a,q,0,1,,\"old\nb,q,0,1,,\nc,q,0,1,,pipe 12\"\n",
+		"a,q,0,1,\"old,\nb,q,0,1,12\",\n",
+		"a,q,0,1,,\"old\nb,q,0,1,12\",\n",
+	} {
+		checkRefused(t, header+rows, "line 2: the quote in column")
+	}
+	if got := mustRead(t, header+"a,q,0,1,,\"old, rusty,\nand loud\"\n").Label(0, "note"); got != "old, rusty,\nand loud" {
+		t.Errorf("a note of two lines became %q", got)
+	}
+}
+
+func TestStoredInventoryIsNotReviewed(t *testing.T) {
+	a := defaults
+	a.ID, a.Quantity, a.Source, a.OutOfService, a.MaxRate = "a", "q", meter, "no", 0
+	b := a
+	b.ID = "A"
+	v := testtool.MustGet(New([]Sensor{a, b}, map[string][]string{"scale": {"0.1", "10"}, "region": {"north", "North\u200b"}}))
+	for form, back := range map[string]*Inventory{
+		"stored":     testtool.MustGet(Unmarshal(testtool.MustGet(v.MarshalBinary()))),
+		"backup":     testtool.MustGet(ReadSaved(strings.NewReader(exported(t, v)))),
+		"old backup": testtool.MustGet(ReadSaved(strings.NewReader(strings.Replace(exported(t, v), labelMark, "", 1)))),
+	} {
+		if back.Digest() != v.Digest() {
+			t.Errorf("the %s form became\n%s", form, exported(t, back))
+		}
+	}
+}
+
+// The test plays a release that knew no column named cost, and so stored one as a label.
+func TestStoredLabelOutlivesANewColumnOfItsName(t *testing.T) {
+	known := fields
+	fields = nil
+	for _, f := range known {
+		if f.name != fieldCost {
+			fields = append(fields, f)
+		}
+	}
+	old := mustRead(t, "id,quantity,min,max,cost\na,q,0,1,dear\n")
+	stored, backup := testtool.MustGet(old.MarshalBinary()), exported(t, old)
+	fields = known
+	for _, v := range []*Inventory{testtool.MustGet(Unmarshal(stored)), testtool.MustGet(ReadSaved(strings.NewReader(backup)))} {
+		if v.Sensors[0] != old.Sensors[0] || v.Label(0, fieldCost) != "dear" {
+			t.Errorf("got\n%s", exported(t, v))
+		}
+		checkRoundTrips(t, v)
+	}
+}
