@@ -55,16 +55,25 @@ func (c *cache) get(key cacheKey) *entry {
 	return e
 }
 
-func (c *cache) add(e *entry) {
+// add returns the entry that is kept under e's key, which is an earlier one if there was a race.
+func (c *cache) add(e *entry) *entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for ; e != nil; e = e.base {
-		if _, present := c.entries.Get(e.key); !present {
-			c.entries.Add(e.key, e)
-			c.bytes += e.weight()
-		}
+	kept := c.keep(e)
+	if e.base != nil {
+		c.keep(e.base)
 	}
 	for c.bytes > c.budget {
 		c.entries.RemoveOldest()
 	}
+	return kept
+}
+
+func (c *cache) keep(e *entry) *entry {
+	if earlier, present := c.entries.Get(e.key); present {
+		return earlier
+	}
+	c.entries.Add(e.key, e)
+	c.bytes += e.weight()
+	return e
 }

@@ -1,10 +1,10 @@
 package query
 
 import (
+	"errors"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -12,7 +12,6 @@ import (
 type Catalog struct {
 	inventory *inventory.Inventory
 	cache     *cache
-	selecting singleflight.Group
 }
 
 // NewCatalog starts with nothing remembered.
@@ -31,6 +30,12 @@ func (c *Catalog) Remembers(text string, skipOutOfService bool) bool {
 
 // Resolve parses a query and finds its sensors. Errors are *api.Error.
 func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error) {
+	return c.resolve(text, skipOutOfService, neverPause)
+}
+
+func neverPause() error { return nil }
+
+func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Question, error) {
 	if len(text) > maxTextBytes {
 		return nil, mistake(CodeMalformed, "malformed query: it is %d bytes long; the most is %d", len(text), maxTextBytes)
 	}
@@ -46,7 +51,7 @@ func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error)
 	if err != nil {
 		return nil, err
 	}
-	base := c.selected(s)
+	base := c.selected(s, pause)
 	if base.err != nil {
 		return nil, base.err
 	}
@@ -56,21 +61,36 @@ func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error)
 	return q, nil
 }
 
+var errFoundMeanwhile = errors.New("another query has found these sensors")
+
 // selected remembers failures too: a pattern that matches nothing takes as long to run as one that matches.
-func (c *Catalog) selected(s *selector) *entry {
+// Queries with the same new selector each work on it until one is done, so that none depends on another's deadline.
+func (c *Catalog) selected(s *selector, pause Pause) *entry {
 	key := cacheKey{text: s.key(s.skip), isSelector: true}
-	shared, _, _ := c.selecting.Do(key.text, func() (any, error) {
-		e := c.cache.get(key)
-		if e == nil {
-			e = &entry{key: key}
-			if e.selection, e.err = s.selection(); e.err == nil {
-				e.bytes = e.selection.bytes()
-			}
-			c.cache.add(e)
+	found := c.cache.get(key)
+	if found != nil {
+		return found
+	}
+	var stopped error
+	e := &entry{key: key}
+	e.selection, e.err = s.selection(&meter{pause: func() error {
+		stopped = pause()
+		if found = c.cache.get(key); found != nil {
+			return errFoundMeanwhile
 		}
-		return e, nil
-	})
-	return shared.(*entry)
+		return stopped
+	}})
+	if found != nil {
+		return found
+	}
+	// Where a pattern is malformed depends on the rest of the text.
+	if bad, ok := errors.AsType[*api.Error](e.err); stopped != nil || ok && bad.Code == CodeMalformed {
+		return e
+	}
+	if e.err == nil {
+		e.bytes = e.selection.bytes()
+	}
+	return c.cache.add(e)
 }
 
 // LongestPeriod is how long it takes for all of a question's sensors to take a new sample.

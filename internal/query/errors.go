@@ -18,6 +18,7 @@ const (
 	CodeUnknownLabel    = "unknown_label"
 	CodeNoMatch         = "no_match"
 	CodeTooManyGroups   = "too_many_groups"
+	CodeSelectorTooSlow = "selector_too_slow"
 	CodeBadAccuracy     = "bad_accuracy"
 	CodeBadDeadline     = "bad_deadline"
 	CodeBadList         = "bad_list"
@@ -26,6 +27,10 @@ const (
 
 func mistake(code, format string, args ...any) error {
 	return &api.Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func malformed(character int, format string, args ...any) error {
+	return mistake(CodeMalformed, "malformed query at character %d: %s", character, fmt.Sprintf(format, args...))
 }
 
 // hint ends a message about an unknown word: with its near miss, or else with a short list of what is known.

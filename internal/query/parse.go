@@ -1,7 +1,6 @@
 package query
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -34,9 +33,13 @@ type statement struct {
 // matcher is one condition between the braces.
 type matcher struct {
 	label, symbol, value string
-	// pattern is set for =~ and !~.
-	pattern *regexp.Regexp
+	// character is where the value begins in the query.
+	character int
 }
+
+func (m *matcher) isPattern() bool { return strings.HasSuffix(m.symbol, "~") }
+
+func (m *matcher) negated() bool { return strings.HasPrefix(m.symbol, "!") }
 
 type parser struct {
 	scanner
@@ -93,7 +96,7 @@ func (p *parser) readBy() {
 
 func (p *parser) readSelector() {
 	if p.atQuote() {
-		p.quantity = p.quoted()
+		p.quantity = p.quoted(false)
 	} else {
 		p.quantity = p.word("a quantity")
 	}
@@ -122,27 +125,9 @@ func (p *parser) matcher() matcher {
 	if m.symbol == "" {
 		p.expected("=, !=, =~ or !~")
 	}
-	at := p.mark()
-	m.value = p.quoted()
-	if strings.HasSuffix(m.symbol, "~") {
-		var err error
-		if m.pattern, err = regexp.Compile("(?s)" + m.value); err != nil {
-			p.failAt(at, "%.200s", strings.Replace(err.Error(), "(?s)", "", 1))
-			return m
-		}
-		m.pattern.Longest()
-	}
+	m.character = p.character(p.mark())
+	m.value = p.quoted(m.isPattern())
 	return m
-}
-
-// matches anchors a pattern by its longest match: wrapping it in ^(...)$ would let its own parentheses break out.
-func (m matcher) matches(value string) bool {
-	found := value == m.value
-	if m.pattern != nil {
-		span := m.pattern.FindStringIndex(value)
-		found = span != nil && span[1]-span[0] == len(value)
-	}
-	return found != (m.symbol[0] == '!')
 }
 
 func (p *parser) readTest() {

@@ -10,8 +10,11 @@ import (
 var sampledAfter = regexp.MustCompile(`^(now|[0-9a-z]{1,13}-[0-9a-z]{1,13}-[0-9a-z]{1,20})$`)
 
 // Check resolves a request's query and vets its other fields. Errors are *api.Error.
-func (c *Catalog) Check(r *api.Request) (*Question, error) {
-	q, err := c.Resolve(r.Query, r.SkipOutOfService)
+func (c *Catalog) Check(r *api.Request) (*Question, error) { return c.CheckPausing(r, neverPause) }
+
+// CheckPausing is Check for a caller that has a deadline to keep, or others to share its time with.
+func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
+	q, err := c.resolve(r.Query, r.SkipOutOfService, pause)
 	switch {
 	case err != nil:
 		return nil, err

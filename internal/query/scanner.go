@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -32,10 +33,12 @@ func (s *scanner) mark() int {
 	return s.at
 }
 
+// character is the position that people would count to, from 1.
+func (s *scanner) character(at int) int { return utf8.RuneCountInString(s.text[:at]) + 1 }
+
 func (s *scanner) failAt(at int, format string, args ...any) {
 	if s.err == nil {
-		s.err = mistake(CodeMalformed, "malformed query at character %d: %s",
-			utf8.RuneCountInString(s.text[:at])+1, fmt.Sprintf(format, args...))
+		s.err = malformed(s.character(at), format, args...)
 	}
 }
 
@@ -96,11 +99,11 @@ func (s *scanner) number() float64 {
 
 func (s *scanner) atQuote() bool {
 	rest := s.rest()
-	return rest != "" && (rest[0] == '"' || rest[0] == '\'')
+	return rest != "" && strings.IndexByte("\"'`", rest[0]) >= 0
 }
 
-// quoted reads text with Go's escapes. Any other backslash stands for itself, so that a pattern can say \d.
-func (s *scanner) quoted() string {
+// quoted reads text in backquotes as it stands, and other text with the escapes that unescape knows.
+func (s *scanner) quoted(isPattern bool) string {
 	if !s.atQuote() {
 		s.expected(`a value in quotes, such as "17"`)
 		return ""
@@ -108,17 +111,35 @@ func (s *scanner) quoted() string {
 	quote, rest := s.text[s.at], s.text[s.at+1:]
 	var value strings.Builder
 	for rest != "" && rest[0] != quote {
-		r, _, tail, err := strconv.UnquoteChar(rest, quote)
-		if err != nil {
-			r, tail = '\\', rest[1:]
+		next, tail := rest[:1], rest[1:]
+		if next == `\` && quote != '`' {
+			next, tail = unescape(rest, quote, isPattern)
 		}
-		value.WriteRune(r)
+		value.WriteString(next)
 		rest = tail
 	}
-	if rest == "" {
+	switch {
+	case rest == "":
 		s.failAt(s.at, "this quote is never closed")
-		return ""
+	case !utf8.ValidString(value.String()):
+		s.failAt(s.at, `the \x or octal escapes here are not UTF-8; write the character itself, or as in \u00fc`)
+	default:
+		s.at = len(s.text) - len(rest) + 1
 	}
-	s.at = len(s.text) - len(rest) + 1
 	return value.String()
+}
+
+// unescape reads one of Go's escapes. Any other backslash stands for itself, so that a pattern can say \d.
+// An escape that patterns have too keeps their meaning there: \b is a word's edge, and \x2e a full stop.
+func unescape(text string, quote byte, isPattern bool) (value, rest string) {
+	r, isRune, rest, err := strconv.UnquoteChar(text, quote)
+	switch {
+	case err != nil || isPattern && text[1] == 'b':
+		return `\`, text[1:]
+	case !isRune && r >= utf8.RuneSelf:
+		return string([]byte{byte(r)}), rest
+	case isPattern && text[1] != '\\':
+		return regexp.QuoteMeta(string(r)), rest
+	}
+	return string(r), rest
 }

@@ -37,8 +37,8 @@ func (s *selector) key(skip bool) string {
 	return key
 }
 
-func (s *selector) selection() (*selection, error) {
-	members, err := s.match()
+func (s *selector) selection(m *meter) (*selection, error) {
+	members, err := s.match(m)
 	if err != nil {
 		return nil, err
 	}

@@ -20,11 +20,6 @@ type selector struct {
 	skip bool
 }
 
-type filter struct {
-	matcher
-	column *inventory.Column
-}
-
 func bind(v *inventory.Inventory, st *statement, skip bool) (*selector, error) {
 	s := &selector{inventory: v, skip: skip}
 	var err error
@@ -36,7 +31,7 @@ func bind(v *inventory.Inventory, st *statement, skip bool) (*selector, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.filters = append(s.filters, filter{m, column})
+		s.filters = append(s.filters, newFilter(m, column))
 	}
 	if st.by != "" {
 		s.by, err = findLabel(v, st.by)
@@ -48,14 +43,10 @@ func findQuantity(v *inventory.Inventory, name string) (int32, error) {
 	if len(v.Sensors) == 0 {
 		return 0, mistake(CodeUnknownQuantity, "unknown quantity %.80q: the inventory is empty", name)
 	}
-	if code, ok := v.Quantities().Lookup(name); ok {
+	if code, ok := v.Quantities().LookAlike(name); ok {
 		return code, nil
 	}
-	known := v.Quantities().Values()
-	if code := slices.IndexFunc(known, func(k string) bool { return strings.EqualFold(k, name) }); code >= 0 {
-		return int32(code), nil
-	}
-	return 0, mistake(CodeUnknownQuantity, "unknown quantity %.80q%s", name, hint(name, known))
+	return 0, mistake(CodeUnknownQuantity, "unknown quantity %.80q%s", name, hint(name, v.Quantities().Values()))
 }
 
 func findLabel(v *inventory.Inventory, name string) (*inventory.Column, error) {
@@ -85,46 +76,55 @@ func condition(column *inventory.Column, symbol, value string) string {
 	return column.Name() + symbol + strconv.Quote(value)
 }
 
-// match lists the sensors, ascending, whether in service or not. It starts from the shortest index that applies.
-func (s *selector) match() ([]int32, error) {
-	quantities := s.inventory.Quantities()
-	members := quantities.Sensors(s.quantity)
-	if len(s.filters) == 0 {
-		return members, nil
-	}
-	for _, f := range s.filters {
-		if f.symbol != "=" {
-			continue
-		}
-		code, ok := f.column.Lookup(f.value)
-		if !ok {
-			return nil, mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values()))
-		}
-		if holders := f.column.Sensors(code); len(holders) < len(members) {
-			members = holders
+// match lists the sensors, ascending, whether in service or not.
+func (s *selector) match(m *meter) ([]int32, error) {
+	for i := range s.filters {
+		if err := s.filters[i].prepare(m); err != nil {
+			return nil, err
 		}
 	}
-	members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool { return quantities.Code(i) != s.quantity })
-	for _, f := range s.filters {
-		members = f.keep(members)
+	members, err := s.candidates(m)
+	if err != nil || len(s.filters) == 0 {
+		return members, err
+	}
+	members = slices.Clone(members)
+	for i := range s.filters {
+		if members, err = s.filters[i].keep(members); err != nil {
+			return nil, err
+		}
 	}
 	if len(members) == 0 {
 		return nil, mistake(CodeNoMatch, "no sensor matches %.200s", s.text())
 	}
-	return slices.Clone(members), nil // at its own size, since it will be cached
+	if len(members) < cap(members)*3/4 {
+		members = slices.Clone(members) // at its own size, since it will be cached
+	}
+	return members, nil
 }
 
-// keep filters members in place. It runs a pattern only once for each distinct value.
-func (f filter) keep(members []int32) []int32 {
-	if f.pattern == nil {
-		return slices.DeleteFunc(members, func(i int32) bool { return !f.matches(f.column.Of(i)) })
-	}
-	outcomes := make([]struct{ tried, matched bool }, len(f.column.Values()))
-	return slices.DeleteFunc(members, func(i int32) bool {
-		o := &outcomes[f.column.Code(i)]
-		if !o.tried {
-			o.tried, o.matched = true, f.matches(f.column.Of(i))
+// candidates takes the quantity's sensors from the shortest index that applies. Callers must not change the list.
+// It charges for all the passes over them at once: those are quick, and work that was dropped halfway would be lost.
+func (s *selector) candidates(m *meter) ([]int32, error) {
+	quantities := s.inventory.Quantities()
+	var shortest *filter
+	count := len(quantities.Sensors(s.quantity))
+	for i := range s.filters {
+		if f := &s.filters[i]; f.pattern == nil && !f.negated() && f.holders() < count {
+			shortest, count = f, f.holders()
 		}
-		return !o.matched
-	})
+	}
+	steps := count * (2 + len(s.filters))
+	if s.by != nil {
+		const stepsPerGroup = 256
+		steps += stepsPerGroup * min(count, len(s.by.Values()), MaxGroups)
+	}
+	if err := m.spend(steps); err != nil || shortest == nil {
+		return quantities.Sensors(s.quantity), err
+	}
+	members := make([]int32, 0, count)
+	for _, code := range shortest.listed {
+		members = append(members, shortest.column.Sensors(code)...)
+	}
+	slices.Sort(members)
+	return slices.DeleteFunc(members, func(i int32) bool { return quantities.Code(i) != s.quantity }), nil
 }

@@ -1,0 +1,178 @@
+package query
+
+import (
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/unicode/norm"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// filter is a matcher with its label looked up.
+type filter struct {
+	matcher
+	column *inventory.Column
+
+	// prepare sets pattern, or else listed: the codes of the values that the matcher names, ascending.
+	pattern *automaton
+	listed  []int32
+}
+
+func newFilter(m matcher, column *inventory.Column) filter {
+	if m.isPattern() {
+		m.value = norm.NFC.String(m.value)
+	} else if code, held := find(column, m.value); held {
+		m.value = column.Values()[code]
+	}
+	return filter{matcher: m, column: column}
+}
+
+// find looks a value up however its accents were typed.
+func find(column *inventory.Column, value string) (int32, bool) {
+	code, ok := column.LookAlike(value)
+	return code, ok && norm.NFC.String(column.Values()[code]) == norm.NFC.String(value)
+}
+
+func (f *filter) prepare(m *meter) error {
+	if !f.isPattern() {
+		return f.list([]string{f.value}, m)
+	}
+	const stepsToParse = 128 // for each byte
+	if err := m.spend(stepsToParse * len(f.value)); err != nil {
+		return err
+	}
+	tree, err := parsePattern(&f.matcher)
+	if err != nil {
+		return err
+	}
+	if values := names(tree); values != nil {
+		return f.list(values, m)
+	}
+	return f.compile(tree, m)
+}
+
+func (f *filter) compile(tree *syntax.Regexp, m *meter) (err error) {
+	if err := f.checkVisible(literals(tree), m); err != nil {
+		return err
+	}
+	f.pattern, err = newAutomaton(f.value, tree, m)
+	return err
+}
+
+// list allows names that no sensor has, since a script's list may outlive a sensor. It refuses those that plainly
+// mean a value that some do have: the selector would quietly take or leave the wrong ones.
+func (f *filter) list(values []string, m *meter) error {
+	const stepsToLookUp = 64
+	m.spent += stepsToLookUp * len(values)
+	var absent []string
+	for _, value := range values {
+		if code, held := find(f.column, value); held {
+			f.listed = append(f.listed, code)
+		} else {
+			absent = append(absent, value)
+		}
+	}
+	slices.Sort(f.listed)
+	f.listed = slices.Compact(f.listed)
+	for _, value := range absent {
+		if code, ok := f.meantBy(value); ok && !f.lists(code) {
+			return mistake(CodeNoMatch, "no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), value, f.column.Values()[code])
+		}
+	}
+	if err := f.checkVisible([]rune(strings.Join(absent, "")), m); err != nil || len(absent) == 0 || f.isPattern() {
+		return err
+	}
+	if strings.Contains(f.value, "|") || strings.Contains(f.value, ".*") {
+		return mistake(CodeNoMatch, "no sensor has %s=%.80q; a pattern takes =~ or !~", f.column.Name(), f.value)
+	}
+	if !f.negated() {
+		return mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values()))
+	}
+	return nil
+}
+
+// meantBy also knows UTF-8 that was read as Windows-1252, as PowerShell reads a script with no byte-order mark.
+func (f *filter) meantBy(value string) (int32, bool) {
+	if code, ok := f.column.LookAlike(value); ok || utf8.RuneCountInString(value) == len(value) {
+		return code, ok
+	}
+	original, err := charmap.Windows1252.NewEncoder().String(value)
+	code, ok := f.column.LookAlike(original)
+	return code, ok && err == nil
+}
+
+// checkVisible refuses a character that nobody means to ask for, such as the \n in "plant\north", unless a sensor has it.
+func (f *filter) checkVisible(characters []rune, m *meter) error {
+	odd := slices.DeleteFunc(slices.Clone(characters), func(r rune) bool {
+		return ' ' <= r && r <= '~' || r != utf8.RuneError && !inventory.Invisible(r)
+	})
+	slices.Sort(odd)
+	for _, r := range slices.Compact(odd) {
+		if err := m.spend(len(f.column.Values())); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(f.column.Values(), func(value string) bool { return strings.ContainsRune(value, r) }) {
+			continue
+		}
+		if r == utf8.RuneError {
+			return malformed(f.character, "a character was lost on the way here; send the query as UTF-8")
+		}
+		return malformed(f.character, "the value has the invisible character %+q, and no %s has; remove it, or write a backslash as \\\\", r, f.column.Name())
+	}
+	return nil
+}
+
+func (f *filter) lists(code int32) bool {
+	_, found := slices.BinarySearch(f.listed, code)
+	return found
+}
+
+// holders counts the sensors that have a listed value.
+func (f *filter) holders() (count int) {
+	for _, code := range f.listed {
+		count += len(f.column.Sensors(code))
+	}
+	return count
+}
+
+// keep filters members in place.
+func (f *filter) keep(members []int32) ([]int32, error) {
+	negated := f.negated()
+	switch {
+	case f.pattern != nil:
+		return f.keepMatching(members)
+	case len(f.listed) == 0 && negated:
+		return members, nil
+	case len(f.listed) == 1:
+		return slices.DeleteFunc(members, func(i int32) bool { return (f.column.Code(i) == f.listed[0]) == negated }), nil
+	}
+	listed := newBitSet(len(f.column.Values()))
+	for _, code := range f.listed {
+		listed.add(uint32(code))
+	}
+	return slices.DeleteFunc(members, func(i int32) bool { return listed.has(uint32(f.column.Code(i))) == negated }), nil
+}
+
+// keepMatching runs the pattern once for each distinct value.
+func (f *filter) keepMatching(members []int32) ([]int32, error) {
+	tried, matched := newBitSet(len(f.column.Values())), newBitSet(len(f.column.Values()))
+	kept, negated := members[:0], f.negated()
+	for _, i := range members {
+		code := uint32(f.column.Code(i))
+		if tried.add(code) {
+			if ok, err := f.pattern.matches(norm.NFC.String(f.column.Values()[code])); err != nil {
+				return nil, err
+			} else if ok {
+				matched.add(code)
+			}
+		}
+		if matched.has(code) != negated {
+			kept = append(kept, i)
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,144 @@
+package query
+
+import (
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strings"
+)
+
+const (
+	// maxPatternSize bounds a pattern with its repeats written out. Any text that fits in a query is within it.
+	maxPatternSize = 10_000
+	// maxSlowClasses bounds the time to parse a pattern, which cannot be interrupted.
+	maxSlowClasses = 32
+	// maxNames is the most values that are looked up one by one. A pattern that stands for more is run.
+	maxNames = 2048
+)
+
+// slowClasses counts Unicode classes, and ranges beyond ASCII that may be case-folded, which goes one character at a time.
+func slowClasses(text string) int {
+	count := strings.Count(text, `\p`) + strings.Count(text, `\P`)
+	if strings.Contains(text, "(?") && strings.Contains(text, "[") {
+		count += len(wideRange.FindAllStringIndex(text, -1))
+	}
+	return count
+}
+
+var wideRange = regexp.MustCompile(`-(\\x\{|[^\x00-\x7f])`)
+
+func parsePattern(m *matcher) (*syntax.Regexp, error) {
+	tooLarge := mistake(CodeSelectorTooSlow, "the pattern at character %d is too large for any deadline; use fewer repeats and Unicode classes", m.character)
+	if slowClasses(m.value) > maxSlowClasses {
+		return nil, tooLarge
+	}
+	tree, err := syntax.Parse(m.value, syntax.Perl|syntax.DotNL)
+	if err != nil {
+		return nil, malformed(m.character, "%.200s", err)
+	}
+	if size(tree) > maxPatternSize {
+		return nil, tooLarge
+	}
+	return tree.Simplify(), nil
+}
+
+func size(tree *syntax.Regexp) int {
+	total := 1
+	for _, sub := range tree.Sub {
+		total += size(sub)
+	}
+	switch tree.Op {
+	case syntax.OpLiteral:
+		return len(tree.Rune)
+	case syntax.OpRepeat:
+		return total * max(1, tree.Min, tree.Max)
+	default:
+		return total
+	}
+}
+
+// literals lists the characters that a pattern demands outright.
+func literals(tree *syntax.Regexp) (all []rune) {
+	if tree.Op == syntax.OpLiteral {
+		return tree.Rune
+	}
+	for _, sub := range tree.Sub {
+		all = append(all, literals(sub)...)
+	}
+	return all
+}
+
+// names lists all the values that a pattern matches, as for a|b|c or ^mill-(1|2)$. It is nil if they are many, or hard to tell.
+func names(tree *syntax.Regexp) []string {
+	if tree.Op != syntax.OpConcat {
+		return expand(tree)
+	}
+	inner := &syntax.Regexp{Op: syntax.OpConcat, Sub: tree.Sub}
+	if inner.Sub[0].Op == syntax.OpBeginText {
+		inner.Sub = inner.Sub[1:]
+	}
+	if last := len(inner.Sub) - 1; inner.Sub[last].Op == syntax.OpEndText {
+		inner.Sub = inner.Sub[:last]
+	}
+	return expand(inner)
+}
+
+func expand(tree *syntax.Regexp) (all []string) {
+	switch tree.Op {
+	case syntax.OpEmptyMatch:
+		return []string{""}
+	case syntax.OpLiteral:
+		if tree.Flags&syntax.FoldCase == 0 {
+			return []string{string(tree.Rune)}
+		}
+	case syntax.OpCharClass:
+		return expandClass(tree.Rune)
+	case syntax.OpCapture:
+		return expand(tree.Sub[0])
+	case syntax.OpAlternate:
+		for _, sub := range tree.Sub {
+			more := expand(sub)
+			if all = append(all, more...); more == nil || len(all) > maxNames {
+				return nil
+			}
+		}
+	case syntax.OpConcat:
+		return expandSequence(tree.Sub)
+	default:
+	}
+	return all
+}
+
+func expandClass(ranges []rune) (all []string) {
+	const most = 62 // fewer than \w, which also stands for letters beyond ASCII
+	for pair := range slices.Chunk(ranges, 2) {
+		for r := pair[0]; r <= pair[1]; r++ {
+			if all = append(all, string(r)); len(all) > most {
+				return nil
+			}
+		}
+	}
+	return all
+}
+
+func expandSequence(parts []*syntax.Regexp) []string {
+	const mostParts = 16 // Each copies all the names so far.
+	if len(parts) > mostParts {
+		return nil
+	}
+	heads := []string{""}
+	for _, part := range parts {
+		tails := expand(part)
+		if tails == nil || len(heads)*len(tails) > maxNames {
+			return nil
+		}
+		joined := make([]string, 0, len(heads)*len(tails))
+		for _, head := range heads {
+			for _, tail := range tails {
+				joined = append(joined, head+tail)
+			}
+		}
+		heads = joined
+	}
+	return heads
+}
