@@ -9,6 +9,10 @@ import (
 	"reflect"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"halden.example/bracket/api"
 )
@@ -39,6 +43,10 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 
 // decodeJSON accepts exactly one object, with no field that into lacks.
 func decodeJSON(body []byte, into any) error {
+	body, err := asUTF8(body)
+	if err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {
@@ -48,6 +56,17 @@ func decodeJSON(body []byte, into any) error {
 		return mistake("bad_json", "the body goes on after its JSON object, at byte %d", decoder.InputOffset())
 	}
 	return nil
+}
+
+// asUTF8 follows a byte-order mark, and refuses other encodings: package json would put U+FFFD in place of their letters.
+func asUTF8(body []byte) (_ []byte, err error) {
+	if len(body) > 0 && body[0] >= utf8.RuneSelf {
+		body, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), body)
+	}
+	if err != nil || !utf8.Valid(body) || bytes.IndexByte(body, 0) >= 0 {
+		return nil, mistake("bad_json", "the body is not UTF-8; in PowerShell, add -ContentType 'application/json; charset=utf-8'")
+	}
+	return body, nil
 }
 
 func explainJSONError(err error, into any) error {

@@ -41,7 +41,9 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 
 func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body), read: inventory.Read}
-	if err := r.parameters().read(call.Parameters); err != nil {
+	retire, accepted := unconfirmed, r.parameters()
+	accepted["retire"] = &retire
+	if err := accepted.read(call.Parameters); err != nil {
 		return nil, err
 	}
 	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
@@ -57,8 +59,24 @@ func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 			}
 			return change, nil
 		}
-		return change, r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells())), "Make your edit in a new export")
+		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells()))
+		return change, cmp.Or(r.refuseLoss(state, loss, "Make your edit in a new export"), r.confirmRetiring(state, retire))
 	})
+}
+
+const unconfirmed = -1
+
+// confirmRetiring guards against a part of the inventory being applied as the whole. A dry run needs no
+// confirmation, since that is where to learn the number.
+func (r *replacement) confirmRetiring(state *registry.State, confirmed int) error {
+	const fewSensors, fewPercent = 10, 5
+	retired, of := len(r.Changes.Retired), len(state.Inventory.Sensors)
+	few := retired <= fewSensors || 100*retired <= fewPercent*of
+	if confirmed == retired || confirmed == unconfirmed && (few || r.DryRun) {
+		return nil
+	}
+	return conflict("this file would retire %d of the %d sensors, since it has no row for them. Nothing was changed. "+
+		"If that is meant, confirm with --retire %[1]d (retire=%[1]d)", retired, of)
 }
 
 func (h *Handler) takeOut(ctx context.Context, call *Call) (any, error) {

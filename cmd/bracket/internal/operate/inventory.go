@@ -63,10 +63,17 @@ func printApplied(a *httpapi.Applied) {
 		cli.RowsOf(a.Changes.Retired, cli.ShownRows, func(id string) []any { return []any{"retired", id} })))
 }
 
-type inventoryApplyCommand struct{ replaceFlags }
+type inventoryApplyCommand struct {
+	replaceFlags
+	Retire *uint `placeholder:"N" help:"Confirm that exactly this many sensors are to be retired. Needed for over ten and over 5%."`
+}
 
 func (c *inventoryApplyCommand) Run(ctx context.Context) error {
-	return c.replace(ctx, "/v1/inventory", url.Values{})
+	parameters := url.Values{}
+	if c.Retire != nil {
+		parameters.Set("retire", fmt.Sprint(*c.Retire))
+	}
+	return c.replace(ctx, "/v1/inventory", parameters)
 }
 
 type inventoryExportCommand struct {
