@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/resolver"
 )
 
 const (
@@ -38,9 +39,10 @@ type engine struct {
 	// events come from the cluster, which must never wait. They stay few, as each answers an election or a Confirm.
 	events *mailbox.Box[input]
 
-	catalog atomic.Pointer[query.Catalog]
-	grid    atomic.Pointer[node.Grid]
-	leader  atomic.Int64
+	catalog  atomic.Pointer[query.Catalog]
+	resolver *resolver.Resolver
+	grid     atomic.Pointer[node.Grid]
+	leader   atomic.Int64
 	// askWait is how long the latest query stood in the queue, and beat when the loop last came round.
 	askWait, beat atomic.Int64
 	// caughtUp is when the queries that came during the loop's last stall will have been read.
@@ -48,7 +50,7 @@ type engine struct {
 }
 
 func newEngine(ctx context.Context, self int) *engine {
-	return &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input]()}
+	return &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input](), resolver: resolver.New()}
 }
 
 func (e *engine) run() {

@@ -2,11 +2,13 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/server/resolver"
 )
 
 const relayStream = "node-1"
@@ -29,6 +31,25 @@ func newRelay(mesh *peer.Mesh, e *engine) *relay {
 }
 
 func (r *relay) receive(from int, arrived clock.Time, m *node.Message) {
+	m.Asks = slices.DeleteFunc(m.Asks, func(f node.Forwarded) bool {
+		isNew := !r.engine.Catalog().Remembers(f.Ask.Request.Query, f.Ask.Request.SkipOutOfService)
+		if isNew {
+			go r.resolve(from, arrived, f)
+		}
+		return isNew
+	})
+	r.pass(from, arrived, m)
+}
+
+// resolve keeps a new selector from holding up the link. If it takes too long, its server refuses the query.
+func (r *relay) resolve(from int, arrived clock.Time, f node.Forwarded) {
+	caller := resolver.Caller{Token: f.Ask.Client, Client: from}
+	if _, err := r.engine.resolver.Check(r.engine.Catalog(), &f.Ask.Request, caller, time.Now().Add(f.Ask.Left)); err == nil {
+		r.pass(from, arrived, &node.Message{Asks: []node.Forwarded{f}})
+	}
+}
+
+func (r *relay) pass(from int, arrived clock.Time, m *node.Message) {
 	r.screen(from, m)
 	r.engine.feed(func(now clock.Time) {
 		if len(m.Asks) > 0 {

@@ -149,7 +149,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	peers := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
 	web := httpapi.Config{
 		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals,
-		CallPeer: peers.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
+		Resolver: e.resolver, CallPeer: peers.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}

@@ -17,6 +17,7 @@ import (
 	"halden.example/bracket/internal/server/console"
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/resolver"
 )
 
 // Engine is the goroutine that answers queries. Only Field may wait for it.
@@ -50,6 +51,7 @@ type Config struct {
 	Cluster  Cluster
 	Registry *registry.Registry
 	Refusals *refusals.Log
+	Resolver *resolver.Resolver
 	// CallPeer has another server's Handler Perform a call.
 	CallPeer func(ctx context.Context, server int, call *Call) (*Outcome, error)
 	// IsSiteAdmin knows the token that came with the site's credentials.

@@ -19,6 +19,7 @@ import (
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/resolver"
 )
 
 // stuckEngine takes every question and never replies.
@@ -63,7 +64,7 @@ func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Sandbox: sandbox})
+	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Resolver: resolver.New(), Sandbox: sandbox})
 	if err := h.SeedInventory(t.Context(), []byte("id,quantity,min,max\na,load,0,10\nb,load,0,20\n")); err != nil {
 		t.Fatal(err)
 	}

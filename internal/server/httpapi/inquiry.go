@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/timetable"
 )
 
@@ -16,6 +17,8 @@ import (
 type inquiry struct {
 	who  *registry.Token
 	conn *connection
+	// gone is closed when the client no longer waits.
+	gone <-chan struct{}
 	// The deadline counts from arrived. The server had all of the request at received.
 	arrived  time.Time
 	received clock.Time
@@ -50,16 +53,20 @@ func (u *unsettled) crowded() bool {
 	return len(u.byTicket) > perCore*runtime.GOMAXPROCS(0)
 }
 
-func (h *Handler) check(request *api.Request) (*query.Question, error) {
+func (h *Handler) check(q *inquiry, request *api.Request) (*query.Question, error) {
 	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
 		return nil, errNoInventory
 	}
-	return h.Engine.Catalog().Check(request)
+	caller := resolver.Caller{Token: q.who.Name, Client: q.conn, Gone: q.gone}
+	if request.Client != "" {
+		caller.Client = request.Client
+	}
+	return h.Resolver.Check(h.Engine.Catalog(), request, caller, q.arrived.Add(timetable.ToResolve(request)))
 }
 
 // begin either returns an error or sees to it that q is settled.
 func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
-	if q.question, err = h.check(request); err != nil {
+	if q.question, err = h.check(q, request); err != nil {
 		return err
 	}
 	q.arrived = q.arrived.Add(-time.Duration(request.SpentMs) * time.Millisecond)

@@ -30,7 +30,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 // ask waits, and passes the reply's JSON to deliver before the deadline.
 func (h *Handler) ask(ctx context.Context, q *inquiry, request *api.Request, deliver func([]byte)) error {
 	settled := make(chan struct{})
-	q.received, q.settled = clock.Now(), func() { close(settled) }
+	q.received, q.gone, q.settled = clock.Now(), ctx.Done(), func() { close(settled) }
 	if err := h.begin(q, request); err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type stream struct {
 	conn    *connection
 	delays  transit
 	warned  bool
+	gone    <-chan struct{}
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
@@ -49,7 +50,7 @@ type stream struct {
 func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	s := &stream{
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
-		written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
+		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 	}
 	s.resolving.SetLimit(maxResolving)
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
@@ -145,6 +146,7 @@ func (s *stream) take(line tagged.Line, who *registry.Token, received clock.Time
 	s.owed.Add(1)
 	p := &response{tag: line.Tag}
 	p.inquiry = inquiry{who: who, conn: s.conn, received: received, arrived: s.conn.backdate(arrived, request.DeadlineMs), settled: func() { s.ready(p) }}
+	p.gone = s.gone
 	begin := func() error {
 		if err := s.begin(&p.inquiry, request); err != nil {
 			p.err = err

@@ -33,7 +33,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if everyMs < api.MinEveryMs || everyMs > api.MaxEveryMs {
 		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", api.MinEveryMs, api.MaxEveryMs, everyMs)
 	}
-	if _, err := h.check(&request); err != nil {
+	if _, err := h.check(&inquiry{who: who, conn: connectionOf(r), gone: r.Context().Done(), arrived: time.Now()}, &request); err != nil {
 		return err
 	}
 	if h.draining.Load() {

@@ -38,6 +38,13 @@ func For(request *api.Request, question *query.Question) Timetable {
 	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work}
 }
 
+// ToResolve is how long the search for a request's sensors may go on. The request has not been checked yet.
+func ToResolve(request *api.Request) time.Duration {
+	bounded := api.Request{DeadlineMs: min(max(request.DeadlineMs, api.MinDeadlineMs), api.MaxDeadlineMs)}
+	spent := time.Duration(min(max(request.SpentMs, 0), bounded.DeadlineMs)) * time.Millisecond
+	return For(&bounded, new(query.Question)).GiveUpStarved - spent
+}
+
 // BehindSnapshots is for a new leader's own queries. They may have stood in its network's queue, where no timer sees them.
 func (t Timetable) BehindSnapshots() Timetable {
 	unseen := min(t.Deadline/4, 100*time.Millisecond)
