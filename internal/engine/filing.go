@@ -55,7 +55,7 @@ func (e *Engine) fileUnread(now clock.Time, r *round, g *group, rested int) {
 	if g.total.unreachable < unreachable {
 		r.lane.nextRenewal = now // A sensor that is back may now be worth a probe.
 	}
-	e.findNearest(r, g)
+	e.sumDecimals(r, g)
 }
 
 // fileInParallel is safe because a tally writes only what belongs to its own part.

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/engine/fetch"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
 )
 
 // group is a round's running tally of one set. Evidence about a fixed instant only tightens, so a part
@@ -23,9 +24,8 @@ type group struct {
 	rested, total tally
 	skimmed       bool
 
-	// nearest is known only for a sum or an average of exact readings.
-	nearest      float64
-	nearestKnown bool
+	// decimals is nil unless some waiter needs the sum without rounding.
+	decimals *query.DecimalSum
 
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
@@ -120,9 +120,6 @@ func (g *group) sum(a arithmetic, rested int) {
 func (g *group) proven(a arithmetic) interval.Interval {
 	return a.result(g.total.known(a), g.total.magnitude, len(g.members))
 }
-
-// exactly reports whether only rounding keeps the proven interval from being a point.
-func (g *group) exactly() bool { return !g.skimmed && len(g.loose) == 0 && len(g.open) == 0 }
 
 // inexact lists some members of some parts, among which is every sensor whose term is not exact.
 func (g *group) inexact(readings []reading) []reading {

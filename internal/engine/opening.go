@@ -109,7 +109,7 @@ func (e *Engine) open(now clock.Time, r *round, waiters []*waiter) {
 	for i := range r.groups {
 		g := &r.groups[i]
 		g.used = now
-		e.findNearest(r, g)
+		e.sumDecimals(r, g)
 		for _, w := range waiters {
 			if w.rounds == 0 {
 				e.noteDemand(now, r, g, w)

@@ -41,7 +41,8 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	} else if a.question.Aggregate != query.Count {
 		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
 	}
-	return max(0, g.total.room(a, allowed)-rounding)
+	// Blockers that take up exactly the accuracy leave room for an answer, from exact readings of the rest.
+	return max(0, g.total.room(a, allowed+rounding)-2*rounding)
 }
 
 // smallFavour is the share of an accuracy that the other sensors always make up for blockers.

@@ -65,13 +65,63 @@ func Total(a Aggregate, raw interval.Interval, magnitude float64, n int) interva
 	if a != Sum && a != Avg || n <= 1 {
 		return raw
 	}
-	// Each addition errs by at most 2^-53 of magnitude. Twice that also covers the rounding of these lines.
-	slack := float64(n) * 0x1p-52 * magnitude
+	slack := sumSlack(magnitude, n)
 	sum := interval.Interval{Lo: raw.Lo - slack, Hi: raw.Hi + slack}
 	if a == Avg {
 		return divide(sum, n)
 	}
 	return sum
+}
+
+// sumSlack bounds the error of a plain sum. Each addition errs by at most 2^-53 of magnitude. Twice that also covers
+// the gaps between floats and the decimals that they stand for, and the rounding of the bounds themselves.
+func sumSlack(magnitude float64, n int) float64 { return float64(n+1) * 0x1p-52 * magnitude }
+
+// allowance is the share of a bound that it may give up, so that rounding does not turn an answer into a refusal.
+// It is half of what promise 1 allows.
+const allowance = 0.5e-12
+
+// Settle reports whether an interval answers the question, and returns it as the client is to be told it.
+// If only rounding makes it wider than the accuracy, its larger end moves in by that much.
+func (q *Question) Settle(v interval.Interval, accuracy api.Accuracy) (interval.Interval, bool) {
+	if q.Decision != nil {
+		return v, q.Decision.Decide(v) != api.Unknown
+	}
+	allowed := accuracy.Allows(v.Lo, v.Hi)
+	excess := v.Width() - allowed
+	if excess <= 0 || q.Aggregate == Count || excess > allowance*max(v.Hi, -v.Lo) {
+		return v, excess <= 0
+	}
+	if v.Hi < -v.Lo {
+		return narrowed(v.Negate(), allowed).Negate(), true
+	}
+	return narrowed(v, allowed), true
+}
+
+// narrowed lowers the upper end until the width, as a client computes it, is at most allowed.
+func narrowed(v interval.Interval, allowed float64) interval.Interval {
+	for v.Hi = v.Lo + allowed; v.Width() > allowed; {
+		v.Hi = math.Nextafter(v.Hi, v.Lo)
+	}
+	return v
+}
+
+// NeedsDecimals reports whether total, which came from Total, may fail to settle the question only for its rounding.
+func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n int, accuracy api.Accuracy) bool {
+	if _, settled := q.Settle(total, accuracy); settled || q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 {
+		return false
+	}
+	// Each end is within this of the exact one.
+	doubt := 2 * sumSlack(magnitude, n)
+	if q.Aggregate == Avg {
+		doubt /= float64(n)
+	}
+	if d := q.Decision; d != nil {
+		return d.Limit-total.Lo <= doubt || total.Hi-d.Limit <= doubt
+	}
+	inner := interval.Interval{Lo: total.Lo + doubt, Hi: total.Hi - doubt}
+	_, settled := q.Settle(interval.Interval{Lo: min(inner.Lo, inner.Hi), Hi: inner.Hi}, accuracy)
+	return settled
 }
 
 // divide rounds outward, but only where the quotient is inexact.

@@ -1,0 +1,85 @@
+package query
+
+import (
+	"bytes"
+	"math"
+	"math/big"
+	"strconv"
+
+	"halden.example/bracket/internal/interval"
+)
+
+// DecimalSum adds up intervals without rounding. Each float stands for its shortest decimal, so 0.1 + 0.2 is 0.3.
+// A term takes a fraction of a microsecond, so it is for the results that NeedsDecimals picks out.
+type DecimalSum struct {
+	lo, hi decimals
+	terms  int64
+}
+
+// Add takes one finite term.
+func (s *DecimalSum) Add(v interval.Interval) {
+	if s.terms == 0 {
+		s.lo, s.hi = decimals{}, decimals{}
+	}
+	s.terms++
+	s.lo.add(v.Lo)
+	s.hi.add(v.Hi)
+}
+
+// Result is the sum or the average, each end as the nearest float64. If an end would land on the decision's limit
+// without being equal to it, it is the next float64 on its own side. So Decide gives the exact verdict.
+func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval {
+	nearest := func(sum decimals) float64 {
+		exact := sum.total()
+		if a == Avg {
+			exact.Quo(exact, big.NewRat(s.terms, 1))
+		}
+		v, _ := exact.Float64()
+		if decision != nil && v == decision.Limit {
+			limit := decimals{}
+			limit.add(v)
+			if side := exact.Cmp(limit.total()); side != 0 {
+				return math.Nextafter(v, math.Inf(side))
+			}
+		}
+		return v
+	}
+	return interval.Interval{Lo: nearest(s.lo), Hi: nearest(s.hi)}
+}
+
+// decimals holds, for each power of ten, how many times it has been added.
+type decimals map[int]*big.Int
+
+func (d decimals) add(v float64) {
+	if v == 0 {
+		return
+	}
+	var room [32]byte
+	mantissa, exponent, _ := bytes.Cut(strconv.AppendFloat(room[:0], math.Abs(v), 'e', -1, 64), []byte("e"))
+	power, err := strconv.Atoi(string(exponent))
+	if err != nil {
+		panic("query: a term of a sum is not finite")
+	}
+	digits := int64(0) // There are at most 17.
+	for _, c := range mantissa {
+		if c != '.' {
+			digits, power = 10*digits+int64(c-'0'), power-1
+		}
+	}
+	if v < 0 {
+		digits = -digits
+	}
+	if power++; d[power] == nil {
+		d[power] = new(big.Int)
+	}
+	d[power].Add(d[power], big.NewInt(digits))
+}
+
+func (d decimals) total() *big.Rat {
+	sum := new(big.Rat)
+	for power, times := range d {
+		unit, _ := new(big.Rat).SetString("1e" + strconv.Itoa(power))
+		sum.Add(sum, unit.Mul(unit, new(big.Rat).SetInt(times)))
+	}
+	return sum
+}
