@@ -100,6 +100,10 @@ type Reply struct {
 	BlockedStations []BlockedStation `json:"blocked_stations,omitempty"`
 	Reachable       *Reachable       `json:"reachable,omitempty"`
 
+	// OutOfRange names up to MaxBlockers of the sensors whose latest reading is outside their declared limits.
+	// Each stands at its limits, stretched to hold that reading.
+	OutOfRange []string `json:"out_of_range,omitempty"`
+
 	Groups []Group `json:"groups,omitempty"`
 	// Certain and Possible are the sensors that surely, or only perhaps, pass a count's comparison or hold a min or max.
 	Certain  []string      `json:"certain,omitempty"`

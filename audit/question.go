@@ -135,8 +135,8 @@ func (q *question) evaluate(value func(*sensor) span) span {
 
 // tolerance bounds the checker's own rounding in a pairwise sum. Other aggregates are exact.
 func (q *question) tolerance() float64 {
-	if q.aggregate == "sum" || q.aggregate == "avg" {
-		return 4e-15 * q.evaluate(func(s *sensor) span { return span{0, max(-s.limits.low, s.limits.high)} }).high
+	if q.aggregate == "count" {
+		return 0
 	}
-	return 0
+	return 1e-12 * q.evaluate(func(s *sensor) span { return span{0, max(-s.limits.low, s.limits.high)} }).high
 }

@@ -56,6 +56,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sensors are silent. `bracket status` lists them."
+      - alert: BracketSensorsOutOfRange
+        expr: max(bracket_sensors_out_of_range) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} sensors read outside their limits, which may be wrong. `bracket status` lists them."
       - alert: BracketSensorAlarm
         expr: increase(bracket_sensor_alarms_total[15m]) > 0
         labels: {severity: warning}

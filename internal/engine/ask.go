@@ -44,7 +44,7 @@ func (e *Engine) Ask(now clock.Time, from Origin, ask *Ask) {
 	}
 	w := &waiter{
 		origin: from, ask: *ask, question: q, account: e.accountOf(now, ask),
-		arrived: now, notBefore: now, replyBy: now.Add(ask.Left),
+		arrived: now, notBefore: now, replyBy: now.Add(ask.Left), byLimits: q.SettledByLimits(ask.Request.Accuracy),
 	}
 	if e.pending >= maxPending || ask.Left <= 0 {
 		e.Out.Reply(from, q.AtLimits(api.Overloaded))

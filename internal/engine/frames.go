@@ -2,6 +2,7 @@ package engine
 
 import (
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/engine/evidence"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
@@ -42,7 +43,9 @@ func (e *Engine) apply(now clock.Time, a *arrival) {
 		return
 	}
 	l, own := &e.links[station], &e.store.Inventory.Stations[station]
-	a.vouchCost = e.store.Apply(a.arrived, station, f, func(sensor int32) { a.brokeRate = append(a.brokeRate, sensor) })
+	recoveries := e.store.Stations[station].Recoveries
+	a.vouchCost = e.store.Apply(a.arrived, station, f, func(sensor int32, text string) { a.alarms = append(a.alarms, alarm{sensor, text}) })
+	a.troubled = len(a.alarms) > 0 || e.store.Stations[station].Recoveries != recoveries || now.Sub(l.owedSince) >= evidence.Overdue
 	a.first = l.session == 0
 	e.revisions[station]++
 
@@ -69,8 +72,12 @@ func (e *Engine) answer(now clock.Time, a *arrival) {
 	if !a.accepted {
 		return
 	}
-	for _, sensor := range a.brokeRate {
-		e.Out.Alarm(e.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
+	for _, alarm := range a.alarms {
+		e.Out.Alarm(e.store.Inventory.Sensors[alarm.sensor].ID, alarm.text)
+	}
+	e.trouble.stale = e.trouble.stale || a.troubled
+	if l := &e.links[a.station]; l.lost {
+		l.lost, e.trouble.returned = false, append(e.trouble.returned, a.Station)
 	}
 	e.totals.frame(a.Frame, a.vouchCost)
 	e.pacer.Timed(a.queued)

@@ -94,7 +94,7 @@ func (e *Engine) Remark(grid *Grid) bool {
 	if grid.fingerprint != e.Grid.fingerprint {
 		return false
 	}
-	e.Grid = grid
+	e.Grid, e.trouble.stale = grid, true
 	grid.stock.Store(nil)
 	e.store.Remark(grid.Catalog.Inventory())
 	for station := range e.revisions {

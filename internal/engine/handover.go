@@ -57,6 +57,7 @@ func (e *Engine) Inherit(notBefore, arrived clock.Time, d *Dossier) bool {
 	e.store.Inherit(notBefore, arrived, station, &d.Evidence)
 	e.revisions[station]++
 	e.synced(arrived)
+	e.Heard(arrived, d.Session)
 	l := &e.links[station]
 	l.session, l.seq, l.route, l.roundTrip, l.timedAt = d.Session, d.Seq, d.Route, d.RoundTrip, arrived
 	l.usual = d.RoundTrip

@@ -34,7 +34,14 @@ type arrival struct {
 	accepted, first bool
 	vouchCost       float64
 	queued          time.Duration
-	brokeRate       []int32
+	alarms          []alarm
+	// troubled says that the frame may have changed which sensors are unreachable or out of range.
+	troubled bool
+}
+
+type alarm struct {
+	sensor int32
+	text   string
 }
 
 var pileSeed = maphash.MakeSeed()

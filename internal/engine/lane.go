@@ -33,6 +33,8 @@ type lane struct {
 	shard    *shard
 	// light says that its last round had few parts to watch.
 	light bool
+	// heard says that all its sensors have been heard from, or given up.
+	heard bool
 	// prepared is a round that has been read in this step, and has no waiters yet.
 	prepared  *round
 	large     bool

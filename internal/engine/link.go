@@ -25,6 +25,8 @@ type link struct {
 	// The station vouches unasked once in leaseEvery, until leaseUntil.
 	leaseUntil           clock.Time
 	leaseEvery, patience time.Duration
+	// lost is set from when its field process fell silent until its next frame.
+	lost bool
 	// order is one more than the index of the station's order in the outbox, or zero.
 	order int32
 }

@@ -40,6 +40,7 @@ func (e *Engine) openRounds(now clock.Time) {
 			e.crowded, e.pressed = true, e.pressed || l.allowance != e.rare
 			e.shed(now, l, !syncing && e.glances.free(now))
 		} else {
+			e.hearFirst(now, l)
 			e.prepare(now, l)
 			l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 				joins := l.prepared != nil && w.notBefore <= now

@@ -8,7 +8,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// maxListed bounds Report.Silent.
+// maxListed bounds the lists in a Report.
 const maxListed = 1000
 
 // Totals is the field traffic that this leader has seen. It cannot see what was lost on the way.
@@ -34,7 +34,12 @@ type Report struct {
 	// Unreachable counts the sensors that are 5 s overdue, and Silent lists the first of them.
 	Unreachable int
 	Silent      []SilentSensor
-	Pending     int
+	// OutOfRange counts the sensors whose latest reading is outside their limits, and OutOfRangeSensors lists the first of them.
+	OutOfRange        int
+	OutOfRangeSensors []string
+	// StationsAt is how many stations talk through each server.
+	StationsAt map[int]int
+	Pending    int
 }
 
 // SilentSensor is an unreachable sensor.
@@ -56,17 +61,23 @@ func (e *Engine) EachClock(now clock.Time, visit func(station int32, earliest, l
 func (e *Engine) Report(now clock.Time) Report {
 	e.takeInFrames(now)
 	inv := e.store.Inventory
-	report := Report{Totals: e.totals, StreamingCost: e.Grid.streamingCost, Stations: len(inv.Stations), Pending: e.pending}
+	report := Report{Totals: e.totals, StreamingCost: e.Grid.streamingCost, Stations: len(inv.Stations), Pending: e.pending, StationsAt: map[int]int{}}
 	for n, station := range inv.Stations {
 		l := &e.links[n]
 		if l.session != 0 && now < l.replyDue {
 			report.StationsSynced++
+			report.StationsAt[l.route.Server]++
 		}
 		banks := e.store.Banks[e.store.Stations[n].FirstBank:e.store.Stations[n].EndBank]
 		if now.Sub(l.owedSince) < evidence.Overdue && !slices.ContainsFunc(banks, func(b evidence.Bank) bool { return b.Troubled }) {
 			continue
 		}
 		for i := station.First; i < station.End; i++ {
+			if e.store.Sensors[i].OutOfRange {
+				if report.OutOfRange++; len(report.OutOfRangeSensors) < maxListed {
+					report.OutOfRangeSensors = append(report.OutOfRangeSensors, inv.Sensors[i].ID)
+				}
+			}
 			silent := now.Sub(min(l.owedSince, e.store.Sensors[i].SilentSince))
 			if silent < evidence.Overdue {
 				continue

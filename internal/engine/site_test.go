@@ -91,6 +91,7 @@ func (s *site) askWithin(text string, accuracy float64, deadline time.Duration) 
 func (s *site) pass(d time.Duration) {
 	for end := s.now.Add(d); s.now < end; {
 		s.now = s.now.Add(time.Millisecond)
+		s.Heard(s.now, 1)
 		s.Tick(s.now)
 	}
 }

@@ -1,6 +1,8 @@
 // Package interval is closed ranges of real numbers.
 package interval
 
+import "math"
+
 // Interval is the closed range [Lo, Hi].
 type Interval struct{ Lo, Hi float64 }
 
@@ -24,3 +26,12 @@ func (a Interval) Meet(b Interval) Interval { return Interval{max(a.Lo, b.Lo), m
 
 // Negate mirrors the interval about zero.
 func (a Interval) Negate() Interval { return Interval{-a.Hi, -a.Lo} }
+
+// Stretch is the smallest interval that also holds a reading. NaN stretches nothing, and nor does a number
+// so large that it can only be garbage, and sums of which could overflow.
+func (a Interval) Stretch(reading float64) Interval {
+	if math.Abs(reading) <= math.MaxFloat32 {
+		return a.Hull(Point(reading))
+	}
+	return a
+}

@@ -36,6 +36,7 @@ func (l *leadership) fromField(now, arrived clock.Time, from engine.Route, up *w
 	issued := l.sessions.issued(up)
 	if issued {
 		l.follow(now, from, up)
+		l.engine.Heard(now, up.Session)
 	}
 	switch {
 	case up.Seek && issued:

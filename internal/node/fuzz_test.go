@@ -33,7 +33,7 @@ func (l *leader) interrogate(t *testing.T) {
 			t.Fatalf("%s got %+v", c.query, reply)
 		}
 		for _, x := range reply.Explain {
-			if !(0 <= x.Low && x.Low <= x.High && x.High <= 100) {
+			if !(x.Low <= x.High && (0 <= x.Low && x.High <= 100 || slices.Equal(reply.OutOfRange, []string{x.Sensor}) && x.Sensor == "rogue")) {
 				t.Fatalf("%s rests on %+v", c.query, x)
 			}
 		}
@@ -45,7 +45,7 @@ func (l *leader) rogueFrame() wire.Frame {
 	f, promise := l.frame("rogue", 2), wire.Promise{Number: 2, Start: 9, Lo: 0, Hi: 9}
 	f.Snapshot, f.VouchEvery, f.Resent = true, time.Second, []uint16{0}
 	f.Reports = []wire.Report{{Seq: 1, Pushed: true, Sample: 9, Values: []float64{1, 0}, Promise: promise, Profile: wire.Profile{Least: 1, Ratio: 2}}}
-	f.Promises, f.Health = []wire.Standing{{Seq: 1, Promise: promise}}, []wire.Health{{Lag: time.Millisecond}}
+	f.Promises, f.Health = []wire.Standing{{Seq: 1, Promise: promise}}, []wire.Health{{Lag: time.Millisecond, OutOfRange: new(50.0)}}
 	f.Vouch = &wire.Vouch{Through: l.now, Behind: []wire.Behind{{Through: 9}}}
 	return f
 }

@@ -44,7 +44,10 @@ type addressed struct {
 }
 
 func (n *Node) newEngine(now clock.Time, term uint64, out engine.Outputs) *engine.Engine {
-	e := engine.New(now, engine.Config{Grid: n.grid, Policy: n.policy, Term: term, Stopwatch: n.stopwatch, Out: out, Links: func() int { return len(n.links) }})
+	e := engine.New(now, engine.Config{
+		Grid: n.grid, Policy: n.policy, Term: term, Stopwatch: n.stopwatch, Out: out,
+		Links: func() int { return len(n.links) }, LinksChanged: n.linksChanged,
+	})
 	e.SetWallClock(n.wallClockAt, n.wallClockMs)
 	return e
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Out  Outputs
 	// Stopwatch times a leader's work. It is nil in virtual time.
 	Stopwatch func() clock.Time
+	// LinksChanged is as in engine.Config.
+	LinksChanged func(lost, returned []string)
 }
 
 // Grid is a prepared inventory.
@@ -56,7 +58,8 @@ type Node struct {
 	out    Outputs
 	grid   *Grid
 
-	stopwatch func() clock.Time
+	stopwatch    func() clock.Time
+	linksChanged func(lost, returned []string)
 
 	// leader is zero while none is known, as it has been since leaderless.
 	leader     int
@@ -87,7 +90,7 @@ func New(config Config) (*Node, error) {
 	}
 	return &Node{
 		self: config.Self, seed: config.Seed, policy: maker, out: config.Out, stopwatch: config.Stopwatch, leaderless: -clock.Never,
-		held: map[uint64]*held{}, links: map[uint64]struct{}{},
+		linksChanged: config.LinksChanged, held: map[uint64]*held{}, links: map[uint64]struct{}{},
 	}, nil
 }
 

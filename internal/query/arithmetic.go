@@ -98,6 +98,14 @@ func (q *Question) Settle(v interval.Interval, accuracy api.Accuracy) (interval.
 	return narrowed(v, allowed), true
 }
 
+// SettledByLimits reports whether the physical limits alone would answer the question for some set.
+func (q *Question) SettledByLimits(accuracy api.Accuracy) bool {
+	return slices.ContainsFunc(q.Limits, func(limits interval.Interval) bool {
+		_, settled := q.Settle(limits, accuracy)
+		return settled
+	})
+}
+
 // narrowed lowers the upper end until the width, as a client computes it, is at most allowed.
 func narrowed(v interval.Interval, allowed float64) interval.Interval {
 	for v.Hi = v.Lo + allowed; v.Width() > allowed; {
@@ -108,7 +116,7 @@ func narrowed(v interval.Interval, allowed float64) interval.Interval {
 
 // NeedsDecimals reports whether total, which came from Total, may fail to settle the question only for its rounding.
 func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n int, accuracy api.Accuracy) bool {
-	if _, settled := q.Settle(total, accuracy); settled || q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 {
+	if as, settled := q.Settle(total, accuracy); settled && as == total || q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 {
 		return false
 	}
 	// Each end is within this of the exact one.

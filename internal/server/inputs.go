@@ -96,6 +96,7 @@ func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 	field := &httpapi.Field{
 		Stations: report.Stations, StationsSynced: report.StationsSynced,
 		Unreachable: report.Unreachable, UnreachableSensors: []httpapi.SilentSensor{},
+		OutOfRange: report.OutOfRange, OutOfRangeSensors: append([]string{}, report.OutOfRangeSensors...), StationsAt: report.StationsAt,
 		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
 		SensorCost: report.SensorCost, StationCost: report.StationCost,
 		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,

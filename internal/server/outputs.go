@@ -41,3 +41,16 @@ func (s *server) logAlarms(ctx context.Context) {
 		}
 	}
 }
+
+// logLinks names the first few stations. It writes on a goroutine of its own, since the engine must not wait for the log.
+func logLinks(lost, returned []string) {
+	const named = 10
+	go func() {
+		if len(lost) > 0 {
+			slog.Warn("lost a field process", "stations", len(lost), "first", lost[:min(len(lost), named)])
+		}
+		if len(returned) > 0 {
+			slog.Info("a field process is back", "stations", len(returned), "first", returned[:min(len(returned), named)])
+		}
+	}()
+}

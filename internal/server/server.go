@@ -129,7 +129,7 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 
 func (s *server) assemble(ctx context.Context, c *Config, guards security, fail func(error)) (err error) {
 	e := s.engine
-	if e.node, err = node.New(node.Config{Self: c.ID, Policy: c.Policy, Seed: rand.Uint64(), Stopwatch: clock.Now, Out: s}); err != nil {
+	if e.node, err = node.New(node.Config{Self: c.ID, Policy: c.Policy, Seed: rand.Uint64(), Stopwatch: clock.Now, Out: s, LinksChanged: logLinks}); err != nil {
 		return err
 	}
 	if s.registry, err = registry.New(e.adopt, fail); err != nil {

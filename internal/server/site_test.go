@@ -166,7 +166,7 @@ func (s *site) dialField(party string) *fieldlink.Links {
 }
 
 // startField returns once the servers give exact answers.
-func (s *site) startField() {
+func (s *site) startField() (stop func()) {
 	s.t.Helper()
 	sensors, err := inventory.Read(strings.NewReader(sensorsCSV))
 	testtool.Must(s.t, err)
@@ -174,13 +174,15 @@ func (s *site) startField() {
 	process, err := live.New(sim.Config{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}, s.dialField("field"), time.Now(), "")
 	testtool.Must(s.t, err)
 	var running sync.WaitGroup
+	ctx, stop := context.WithCancel(s.t.Context())
 	running.Go(func() {
-		if err := process.Run(s.t.Context()); err != nil {
+		if err := process.Run(ctx); err != nil {
 			s.t.Error(err)
 		}
 	})
 	s.t.Cleanup(running.Wait)
 	testtool.Eventually(s.t, "the field answers", func() bool { return s.ask(1, totalLoad).Status == api.Answer })
+	return stop
 }
 
 var totalLoad = api.Request{Query: "sum(load)", Accuracy: api.Within(0.5), DeadlineMs: 2000}

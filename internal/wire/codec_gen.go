@@ -786,13 +786,18 @@ func (z *Haunt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Health) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint16(o, z.Sensor)
 	o = msgp.AppendDuration(o, z.Lag)
 	o = msgp.AppendDuration(o, z.SilentFor)
 	o = msgp.AppendBool(o, z.Bad)
 	o = msgp.AppendBool(o, z.RateBroken)
+	if z.OutOfRange == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendFloat64(o, *z.OutOfRange)
+	}
 	return
 }
 
@@ -804,34 +809,73 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sensor")
-		return
-	}
-	z.Lag, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lag")
-		return
-	}
-	z.SilentFor, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SilentFor")
-		return
-	}
-	z.Bad, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bad")
-		return
-	}
-	z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RateBroken")
-		return
+	for zb0001 > 0 {
+		z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sensor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lag, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SilentFor, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SilentFor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bad, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bad")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RateBroken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OutOfRange = nil
+		} else {
+			if z.OutOfRange == nil {
+				z.OutOfRange = new(float64)
+			}
+			*z.OutOfRange, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OutOfRange")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -840,6 +884,11 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Health) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize
+	if z.OutOfRange == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Float64Size
+	}
 	return
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Up
-//msgp:tuple Down DownV2 Frame Order Vouch Behind Standing Health Roster Spec
+//msgp:vartuple Up Health
+//msgp:tuple Down DownV2 Frame Order Vouch Behind Standing Roster Spec
 //msgp:replace clock.Time with:int64
 //msgp:limit arrays:65536 maps:16
 
@@ -116,6 +116,8 @@ type Health struct {
 	SilentFor  time.Duration
 	Bad        bool
 	RateBroken bool
+	// OutOfRange is the last reading that was reported, if that is outside the limits.
+	OutOfRange *float64
 }
 
 // Order is what the leader sends to one station.

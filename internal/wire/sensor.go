@@ -17,7 +17,7 @@ type Report struct {
 	// Seq counts the sensor's reports from 1.
 	Seq    uint32
 	Pushed bool
-	// Values are the last few samples, ending with sample Sample. NaN is a bad reading.
+	// Values are the last few samples, ending with sample Sample. NaN is a bad reading, and others may be outside the limits.
 	Sample     int64
 	Values     []float64
 	Promise    Promise

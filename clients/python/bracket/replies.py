@@ -90,6 +90,7 @@ class _Reply:
     certain: list[str] = field(default_factory=list)
     possible: list[str] = field(default_factory=list)
     skipped: list[str] = field(default_factory=list)
+    out_of_range: list[str] = field(default_factory=list)
     explain: list[Explanation] = field(default_factory=list)
 
     def __bool__(self) -> NoReturn:

@@ -23,12 +23,13 @@ type SensorExtract struct {
 	Promise wire.Promise
 	Profile wire.Profile
 	// Value is the evidence about sample Sample, if its Mark is not zero.
-	Value  interval.Interval
-	Sample int64
-	Mark   uint32
-	Step   float64
-	Bad    bool
-	Lag    time.Duration
+	Value                  interval.Interval
+	Sample                 int64
+	Mark                   uint32
+	Step                   float64
+	Limits                 interval.Interval
+	Bad, OutOfRange, Heard bool
+	Lag                    time.Duration
 	// SilentFor is zero unless the sensor is silent.
 	SilentFor time.Duration
 }
@@ -43,6 +44,7 @@ func (s *Store) Extract(now clock.Time, station int32) Extract {
 		sensor := &s.Sensors[index]
 		x.Sensors[i] = SensorExtract{
 			Seq: sensor.Seq, Promise: sensor.Promise, Profile: sensor.Profile, Value: sensor.Latest, Sample: sensor.LatestSample,
+			Limits: sensor.Limits, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
 			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, now.Sub(sensor.SilentSince)),
 		}
 		if bank := &s.Banks[sensor.Bank]; sensor.latestSeq != 0 {
@@ -61,6 +63,9 @@ func (s *Store) Inherit(notBefore, arrived clock.Time, station int32, x *Extract
 	for i := range x.Sensors {
 		from, sensor := &x.Sensors[i], &s.Sensors[first+int32(i)]
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Step = from.Seq, from.Promise, from.Profile, from.Step
+		if sensor.Heard = from.Heard; from.OutOfRange {
+			sensor.Limits, sensor.Latest, sensor.OutOfRange = from.Limits, from.Limits, true
+		}
 		sensor.learn(arrived, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		if from.Mark != 0 {
 			s.record(first+int32(i), from.Sample, from.Value, from.Mark)

@@ -48,7 +48,7 @@ func (b *bench) hear(k int64, f wire.Frame) {
 	if !b.Fits(midway(k), 0, &f) {
 		b.t.Fatalf("%+v does not fit", f)
 	}
-	b.Apply(midway(k), 0, &f, func(int32) { b.alarms++ })
+	b.Apply(midway(k), 0, &f, func(int32, string) { b.alarms++ })
 }
 
 func (b *bench) vouch(k int64, behind ...wire.Behind) {
@@ -92,12 +92,12 @@ func TestInstantOnASampleBoundaryHoldsBothSamples(t *testing.T) {
 }
 
 func TestBadReadingMeansTheLimitsAtOnceDespiteARate(t *testing.T) {
-	for _, bad := range []float64{math.NaN(), -1, 101, math.Inf(1)} {
+	for bad, want := range map[float64][2]float64{math.NaN(): {0, 100}, -1: {-1, 100}, 101: {0, 101}, math.Inf(1): {0, 100}} {
 		b := newBench(t)
 		b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{50, bad}}}})
 		b.expect(rated, midway(0), 50, 50)
-		b.expect(rated, midway(1), 0, 100)
-		b.expect(rated, midway(2), 0, 100)
+		b.expect(rated, midway(1), want[0], want[1])
+		b.expect(rated, midway(2), want[0], want[1])
 	}
 }
 

@@ -65,7 +65,8 @@ func (d *Device) Read(ctx context.Context) []Reading {
 	deadline, _ := ctx.Deadline()
 	deliver := func(point int, r Reading) {
 		if limits := d.limits[point]; r.Err == nil && !limits.Contains(r.Value) {
-			r = unknown(fmt.Errorf("%g is not within its limits, %g to %g", r.Value, limits.Lo, limits.Hi))
+			// The value stays, since it may be the limits that are wrong.
+			r.Err = fmt.Errorf("%g is not within its limits, %g to %g", r.Value, limits.Lo, limits.Hi)
 		}
 		mu.Lock()
 		defer mu.Unlock()

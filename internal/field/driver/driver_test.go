@@ -122,7 +122,7 @@ func TestRosterChangeKeepsUnchangedSensors(t *testing.T) {
 		t.Errorf("a kept sensor's reports went from number %d to %d", before.Seq, after.Seq)
 	}
 	server.Do("set 1 holding 1 uint16 abcd 2000")
-	l.await(1, math.NaN(), func(r wire.Report) {
+	l.await(1, 2000, func(r wire.Report) {
 		if r.Sensor > 1 || r.Values[len(r.Values)-1] == 10 {
 			t.Errorf("the retired sensor still reports: %+v", r)
 		}

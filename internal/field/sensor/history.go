@@ -3,14 +3,16 @@ package sensor
 import (
 	"math"
 
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/shape"
 )
 
 // historyLen bounds how far back a probe can reach. It is a power of two.
 const historyLen = shape.History
 
-// history is the last samples. A sample that was bad, or was never taken, is NaN.
+// history is the last readings. One that was bad, or was never taken, is NaN.
 type history struct {
+	limits interval.Interval
 	values [historyLen]float64
 	latest int64
 	count  int64
@@ -32,8 +34,9 @@ func (h *history) add(k int64, v float64) (unbroken bool) {
 
 func (h *history) oldest() int64 { return h.latest - h.count + 1 }
 
+// at is the value of sample k. It is NaN for a reading outside the limits too, so that no promise or rate rests on one.
 func (h *history) at(k int64) float64 {
-	if k < h.oldest() || k > h.latest {
+	if k < h.oldest() || k > h.latest || !h.limits.Contains(h.values[k&(historyLen-1)]) {
 		return math.NaN()
 	}
 	return h.values[k&(historyLen-1)]
@@ -49,12 +52,12 @@ func (h *history) good(buffer *[historyLen]float64) []float64 {
 	return buffer[first:]
 }
 
-// since copies the samples from k on, as far as they are kept.
+// since copies the readings from k on, as far as they are kept.
 func (h *history) since(k int64) []float64 {
 	k = max(k, h.oldest())
 	values := make([]float64, 0, h.latest-k+1)
 	for ; k <= h.latest; k++ {
-		values = append(values, h.at(k))
+		values = append(values, h.values[k&(historyLen-1)])
 	}
 	return values
 }

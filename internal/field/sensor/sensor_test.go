@@ -82,10 +82,28 @@ func TestLeavingTheBandPushesUntilTheLeaseEndsAndThenCostsNothing(t *testing.T) 
 	}
 }
 
+func TestReadingOutsideTheLimitsIsPushedUntilAcknowledgedAndWhenItGoesFurther(t *testing.T) {
+	s := New(0, wire.Spec{Max: 100, MaxRate: math.Inf(1)})
+	var pushed []int64
+	for k, v := range []float64{50, 200, 200, 200, 150, 300, -1, 50, 50} {
+		if _, report := s.Sample(int64(k), v); report != nil {
+			if pushed = append(pushed, report.Sample); report.Values[len(report.Values)-1] != v {
+				t.Errorf("%v was reported as %+v", v, report)
+			}
+			if k > 1 {
+				s.Obey(&wire.Command{})
+			}
+		}
+	}
+	if want := []int64{1, 2, 5, 6, 7}; !slices.Equal(pushed, want) {
+		t.Errorf("samples %v were pushed, want %v", pushed, want)
+	}
+}
+
 func TestBadReadingAndItsEndAreEachPushedOnce(t *testing.T) {
 	s := promised()
 	var pushed []int64
-	for k, v := range []float64{50, 101, math.NaN(), -1, 50, 50} {
+	for k, v := range []float64{50, math.NaN(), math.Inf(1), math.NaN(), 50, 50} {
 		if _, report := s.Sample(int64(k+1), v); report != nil {
 			pushed = append(pushed, report.Sample)
 			if last := report.Values[len(report.Values)-1]; math.IsNaN(last) == (v == 50) || report.Promise.Live() != (v == 50) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -22,6 +23,7 @@ const (
 // member is what a station knows of one of its sensors.
 type member struct {
 	period time.Duration
+	limits interval.Interval
 	// promise is known to have held through sample through. The server has been told so through sample told.
 	promise       wire.Promise
 	through, told int64
@@ -45,6 +47,7 @@ type member struct {
 	// reportFrame is the frame that carried the latest report.
 	reportFrame     uint64
 	bad, rateBroken bool
+	outOfRange      *float64
 	toldLag         time.Duration
 	toldSilent      bool
 
@@ -52,8 +55,11 @@ type member struct {
 	probedAt                  clock.Time
 }
 
-func newMember(period time.Duration, sampling clock.Time) member {
-	return member{period: period, heard: sampling.Sample(period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64}
+func newMember(spec wire.Spec, sampling clock.Time) member {
+	return member{
+		period: spec.Period, limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
+		heard: sampling.Sample(spec.Period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64,
+	}
 }
 
 // learnLag notes that sample k was heard of at the given time.
@@ -111,7 +117,11 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 	m.through, m.told = r.Sample, r.Sample
 	m.follow(m.newest)
 	r.Promise, m.promiseChanged = m.promise, false
-	m.bad, m.rateBroken = math.IsNaN(r.Values[len(r.Values)-1]), r.RateBroken
+	reading := r.Values[len(r.Values)-1]
+	m.bad, m.rateBroken, m.outOfRange = !m.limits.Contains(reading), r.RateBroken, nil
+	if m.limits.Stretch(reading) != m.limits {
+		m.outOfRange = new(reading)
+	}
 }
 
 // lapsed reports whether the server still expects vouches for a promise that has ended.
@@ -157,5 +167,5 @@ func (m *member) health(index int, sampling clock.Time, always bool) (wire.Healt
 		return wire.Health{}, false
 	}
 	m.toldLag, m.toldSilent = m.lag, silentFor > 0
-	return wire.Health{Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, RateBroken: m.rateBroken}, true
+	return wire.Health{Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, RateBroken: m.rateBroken, OutOfRange: m.outOfRange}, true
 }

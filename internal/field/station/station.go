@@ -58,7 +58,7 @@ func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
 		if ok {
 			members[i] = s.members[was]
 		} else {
-			members[i], was = newMember(spec.Period, sampling), -1
+			members[i], was = newMember(spec, sampling), -1
 		}
 		kept = append(kept, was)
 		if !slices.Contains(s.periods, spec.Period) {

@@ -6,6 +6,9 @@ import (
 	"sort"
 )
 
+// allowance is the share of its terms' sizes by which a bound may err.
+const allowance = 1e-12
+
 // gauge keeps one group's true aggregate while its cohorts take samples.
 type gauge interface {
 	// update tells of one cohort's new samples. old is nil for its first.
@@ -55,9 +58,8 @@ func (f *folder) update(cohort int, _, samples []float64) {
 }
 
 func (f *folder) read(comparison) (value, doubt float64) {
-	if f.rounds {
-		// A cohort has at most 1,000 terms, each rounded by at most 1.2e-16 of the magnitude.
-		doubt = 2e-13 * f.nodes[1].magnitude
+	if doubt = allowance * math.Abs(f.nodes[1].value); f.rounds {
+		doubt = allowance * f.nodes[1].magnitude
 	}
 	return f.nodes[1].value / f.divisor, doubt / f.divisor
 }

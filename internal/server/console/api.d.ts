@@ -18,6 +18,7 @@ interface Reply {
   probed: number;
   cost: number;
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
+  out_of_range?: string[];
   reachable?: { sensors: number; low: number; high: number };
   groups?: { value: string; status: string; verdict?: string; low: number; high: number; sensors: number }[];
   explain?: Explanation[];
@@ -37,6 +38,7 @@ interface Field {
   stations_synced: number;
   unreachable: number;
   unreachable_sensors?: { sensor: string; station: string; silent_ms: number }[];
+  out_of_range: number;
   probes: number;
   pushes: number;
   vouches: number;

@@ -38,6 +38,8 @@ type Member struct {
 	Reachable bool   `json:"reachable"`
 	// Lag is in log entries.
 	Lag uint64 `json:"lag"`
+	// Stations is how many talk through this server.
+	Stations int `json:"stations"`
 }
 
 // Field is the leader's view of stations and sensors. Its totals start again with a new leader.
@@ -46,6 +48,8 @@ type Field struct {
 	StationsSynced     int            `json:"stations_synced"`
 	Unreachable        int            `json:"unreachable"`
 	UnreachableSensors []SilentSensor `json:"unreachable_sensors"`
+	OutOfRange         int            `json:"out_of_range"`
+	OutOfRangeSensors  []string       `json:"out_of_range_sensors"`
 	Probes             uint64         `json:"probes"`
 	Pushes             uint64         `json:"pushes"`
 	Vouches            uint64         `json:"vouches"`
@@ -53,6 +57,8 @@ type Field struct {
 	StationCost        float64        `json:"station_cost"`
 	StreamingCostPerS  float64        `json:"streaming_cost_per_s"`
 	PendingQueries     int            `json:"pending_queries"`
+	// StationsAt is shown as Member.Stations.
+	StationsAt map[int]int `json:"-"`
 }
 
 // SilentSensor is one unreachable sensor.
@@ -88,8 +94,9 @@ func (h *Handler) ownStatus(field *Field) *Status {
 		Sensors: len(state.Inventory.Sensors), OutOfService: countOutOfService(state.Inventory),
 		Servers: []Member{}, Field: field,
 	}
+	var stationsAt map[int]int
 	if field != nil {
-		status.Leader = h.Self
+		status.Leader, stationsAt = h.Self, field.StationsAt
 	}
 	for _, m := range view.Members {
 		role := "follower"
@@ -98,7 +105,7 @@ func (h *Handler) ownStatus(field *Field) *Status {
 		} else if !m.Voter {
 			role = "learner"
 		}
-		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag})
+		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, stationsAt[m.Server]})
 	}
 	return status
 }

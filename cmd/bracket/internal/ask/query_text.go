@@ -69,6 +69,7 @@ func replyHeadline(r *api.Reply) string {
 // replyLists is the parts of a reply that a watcher also shows.
 func replyLists(r *api.Reply) string {
 	return sensorNames("certain", r.Certain) + sensorNames("possible", r.Possible) + sensorNames("skipped", r.Skipped) +
+		sensorNames("OUT OF RANGE", r.OutOfRange) +
 		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", r.Groups, func(g api.Group) []any {
 			result := string(g.Verdict)
 			if g.Status != api.Answer {

@@ -41,14 +41,15 @@ func printStatus(s *httpapi.Status) {
 	}
 	fmt.Printf("Server %d leads, in epoch %d, with policy %s.\n", s.Leader, s.Epoch, s.Policy)
 	fmt.Printf("%d of %d stations are in step, and %d sensors are unreachable.\n", s.Field.StationsSynced, s.Field.Stations, s.Field.Unreachable)
-	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
+	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATIONS\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
 		state := "UNREACHABLE"
 		if m.Reachable {
 			state = "up"
 		}
-		return []any{m.Server, m.Address, m.Role, m.Lag, state}
+		return []any{m.Server, m.Address, m.Role, m.Lag, m.Stations, state}
 	}))
 	cli.PrintTable("UNREACHABLE SENSOR\tSTATION\tSILENT FOR", cli.RowsOf(s.Field.UnreachableSensors, cli.ShownRows, func(u httpapi.SilentSensor) []any {
 		return []any{u.Sensor, u.Station, (time.Duration(u.SilentMs) * time.Millisecond).Round(time.Second)}
 	}))
+	cli.PrintTable("SENSOR OUTSIDE ITS LIMITS", cli.RowsOf(s.Field.OutOfRangeSensors, cli.ShownRows, func(id string) []any { return []any{id} }))
 }

@@ -41,7 +41,8 @@ func blocksOf(members []int32) iter.Seq2[int32, uint16] {
 }
 
 // attach lists d wherever it is missing. A demand that gives way to it is marked as detached.
-func (c claims) attach(d *demand) {
+// It returns the work of finding those.
+func (c claims) attach(d *demand) (visits int) {
 	d.attached = true
 	for block, bits := range blocksOf(d.members) {
 		switch list, wanted := c[block], (claim{d, bits}); {
@@ -51,8 +52,10 @@ func (c claims) attach(d *demand) {
 		default:
 			stalest := slices.MinFunc(list, func(a, b claim) int { return cmp.Compare(a.last, b.last) })
 			stalest.attached, list[slices.Index(list, stalest)] = false, wanted
+			visits += len(list) / 4
 		}
 	}
+	return visits
 }
 
 func (c claims) remove(d *demand) {

@@ -54,3 +54,33 @@ func TestNewLeaderLeavesTermsAloneUntilItCouldHaveSeenTheDemand(t *testing.T) {
 		t.Errorf("with nobody asking, a push still gets %+v", terms)
 	}
 }
+
+func TestRepricingOfManyOverlappingSumsIsCapped(t *testing.T) {
+	sensors, everyone := make([]inventory.Sensor, 20_000), make([]int32, 20_000)
+	for i := range sensors {
+		everyone[i], sensors[i] = int32(i), inventory.Sensor{
+			ID: fmt.Sprint(i), Station: fmt.Sprint(i / 1000), Quantity: "load",
+			Limits: interval.Interval{Hi: 100}, Period: time.Second, MaxRate: math.Inf(1), Cost: 1,
+		}
+	}
+	inv, err := inventory.New(sensors, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, sum := New(evidence.NewStore(inv)), &query.Question{Aggregate: query.Sum}
+	for i := range maxClaims {
+		p.Asked(0, sum, &query.Set{Key: fmt.Sprint(i), Members: everyone}, 1, time.Second)
+	}
+	repriced := func(now clock.Time) (n int) {
+		p.Terms(now, 0, false)
+		for _, d := range p.all {
+			if d.price.due > now {
+				n++
+			}
+		}
+		return n
+	}
+	if first, later := repriced(0), repriced(clock.Time(100*time.Millisecond)); first == 0 || first > maxClaims/4 || later <= first {
+		t.Errorf("one probe repriced %d of %d sums, and %d had been by the next", first, maxClaims, later)
+	}
+}

@@ -38,7 +38,7 @@ func TestOnlyTheSilentOfTwoSteadySensorsWidens(t *testing.T) {
 
 // A driver turns bad quality and a register's "no data" pattern into NaN.
 func TestBadReadingOfAnUnchangedValueIsNeitherZeroNorClamped(t *testing.T) {
-	for _, bad := range []float64{math.NaN(), 65535, -1, math.Inf(1)} {
+	for _, bad := range []float64{math.NaN(), 1e300, math.Inf(1)} {
 		t.Run(fmt.Sprint(bad), func(t *testing.T) {
 			s := newScene(t, meter{id: "a", station: "s", reads: turns(40, 8, bad), truth: steady(40)})
 			s.keepAsking("sum(load)", 4, 7.5, api.Answer)

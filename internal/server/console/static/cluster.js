@@ -76,7 +76,8 @@ function continues(epoch, field) {
 /** @param {Field | undefined} field */
 function showStations(field) {
   setText("#stations-summary", !field ? "Nothing is known without a leader." :
-    `${number(field.stations_synced)} of ${number(field.stations)} in step with the leader. Unreachable sensors: ${number(field.unreachable)}.`);
+    `${number(field.stations_synced)} of ${number(field.stations)} in step with the leader. Unreachable sensors: ${number(field.unreachable)}.` +
+    (field.out_of_range ? ` Outside their limits: ${number(field.out_of_range)}.` : ""));
   /** @type {Map<string, {ids: string[], silentMs: number}>} */
   const stations = new Map();
   for (const { sensor, station, silent_ms } of field?.unreachable_sensors ?? []) {

@@ -33,6 +33,7 @@ export function showReadout(reply) {
     Probed: number(reply.probed),
     Unreachable: number(reply.unreachable),
     "Probe cost": number(reply.cost),
+    ...(reply.out_of_range && { "Outside their limits": someOf(reply.out_of_range) }),
   });
 
   const blocked = reply.blocked_stations ?? [];

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+var settledByLimits = api.Request{Query: "sum(load) > 30", DeadlineMs: 300}
+
+func TestLimitsSettleNothingBeforeTheSensorsAreHeard(t *testing.T) {
+	s := newSite(t, 1, false)
+	time.Sleep(1100 * time.Millisecond) // Until then a new leader gives no answer at all.
+	if reply := s.ask(1, settledByLimits); reply.Status != api.Refusal {
+		t.Errorf("with no field yet, got %+v", reply)
+	}
+	s.startField()
+	if reply := s.ask(1, settledByLimits); reply.Verdict != api.No {
+		t.Errorf("with every sensor heard, got %+v", reply)
+	}
+}
+
+func TestLostFieldShowsAlthoughNobodyAsks(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	stop := s.startField()
+	time.Sleep(7 * time.Second)
+	if status := s.status(1); status.Field.StationsSynced != 2 || status.Servers[0].Stations != 2 {
+		t.Fatalf("an idle field shows as %+v", status.Field)
+	}
+	stop()
+	time.Sleep(10 * time.Second)
+	var metrics string
+	s.do(1, "GET /metrics", "", &metrics)
+	if field := s.status(1).Field; field.Unreachable != 3 || field.StationsSynced != 0 || !strings.Contains(metrics, "bracket_sensors_unreachable 3") {
+		t.Errorf("a lost field shows as %+v", field)
+	}
+	if reply := s.ask(1, settledByLimits); reply.Unreachable != 3 {
+		t.Errorf("the first reply is %+v", reply)
+	}
+	s.startField()
+	testtool.Eventually(t, "the field is back", func() bool { return s.status(1).Field.Unreachable == 0 })
+}
