@@ -81,29 +81,30 @@ func sumSlack(magnitude float64, n int) float64 { return float64(n+1) * 0x1p-52 
 // It is half of what promise 1 allows.
 const allowance = 0.5e-12
 
-// Settle reports whether an interval answers the question, and returns it as the client is to be told it.
-// If only rounding makes it wider than the accuracy, its larger end moves in by that much.
-func (q *Question) Settle(v interval.Interval, accuracy api.Accuracy) (interval.Interval, bool) {
+// Settles reports whether an interval answers the question.
+func (q *Question) Settles(v interval.Interval, accuracy api.Accuracy) bool {
 	if q.Decision != nil {
-		return v, q.Decision.Decide(v) != api.Unknown
+		return q.Decision.Decide(v) != api.Unknown
 	}
-	allowed := accuracy.Allows(v.Lo, v.Hi)
-	excess := v.Width() - allowed
-	if excess <= 0 || q.Aggregate == Count || excess > allowance*max(v.Hi, -v.Lo) {
-		return v, excess <= 0
-	}
-	if v.Hi < -v.Lo {
-		return narrowed(v.Negate(), allowed).Negate(), true
-	}
-	return narrowed(v, allowed), true
+	return v.Width() <= accuracy.Allows(v.Lo, v.Hi)
 }
 
 // SettledByLimits reports whether the physical limits alone would answer the question for some set.
 func (q *Question) SettledByLimits(accuracy api.Accuracy) bool {
-	return slices.ContainsFunc(q.Limits, func(limits interval.Interval) bool {
-		_, settled := q.Settle(limits, accuracy)
-		return settled
-	})
+	return slices.ContainsFunc(q.Limits, func(limits interval.Interval) bool { return q.Settles(limits, accuracy) })
+}
+
+// Trim moves an interval's larger end in, if only rounding makes it wider than the accuracy.
+// The truth may be on that very end, so this is for a reply that would otherwise be a refusal.
+func (q *Question) Trim(v interval.Interval, accuracy api.Accuracy) interval.Interval {
+	allowed := accuracy.Allows(v.Lo, v.Hi)
+	switch excess := v.Width() - allowed; {
+	case q.Decision != nil || q.Aggregate == Count || excess <= 0 || excess > allowance*max(v.Hi, -v.Lo):
+		return v
+	case v.Hi < -v.Lo:
+		return narrowed(v.Negate(), allowed).Negate()
+	}
+	return narrowed(v, allowed)
 }
 
 // narrowed lowers the upper end until the width, as a client computes it, is at most allowed.
@@ -116,7 +117,7 @@ func narrowed(v interval.Interval, allowed float64) interval.Interval {
 
 // NeedsDecimals reports whether total, which came from Total, may fail to settle the question only for its rounding.
 func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n int, accuracy api.Accuracy) bool {
-	if as, settled := q.Settle(total, accuracy); settled && as == total || q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 {
+	if q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 || q.Settles(total, accuracy) {
 		return false
 	}
 	// Each end is within this of the exact one.
@@ -127,9 +128,7 @@ func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n i
 	if d := q.Decision; d != nil {
 		return d.Limit-total.Lo <= doubt || total.Hi-d.Limit <= doubt
 	}
-	inner := interval.Interval{Lo: total.Lo + doubt, Hi: total.Hi - doubt}
-	_, settled := q.Settle(interval.Interval{Lo: min(inner.Lo, inner.Hi), Hi: inner.Hi}, accuracy)
-	return settled
+	return q.Settles(q.Trim(interval.Interval{Lo: total.Lo + doubt, Hi: total.Hi - doubt}, accuracy), accuracy)
 }
 
 // divide rounds outward, but only where the quotient is inexact.

@@ -23,7 +23,8 @@ func settleSum(q *Question, terms []interval.Interval, accuracy api.Accuracy) (i
 	if q.NeedsDecimals(total, magnitude, len(terms), accuracy) {
 		total = exact.Result(q.Aggregate, q.Decision)
 	}
-	return q.Settle(total, accuracy)
+	total = q.Trim(total, accuracy)
+	return total, q.Settles(total, accuracy)
 }
 
 func TestVerdictsOnSumsOfDecimalsAreExact(t *testing.T) {
