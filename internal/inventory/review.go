@@ -20,9 +20,8 @@ type review struct {
 // origin includes the station, since the networks of two stations may use the same addresses.
 type origin struct {
 	station, device, node string
-	unit                  uint8
-	input                 bool
-	register              uint16
+	table                 source.Table
+	unit, register, bit   int
 }
 
 func newReview(labels []heading) *review {
@@ -93,9 +92,8 @@ func (r *review) source(line int, s *Sensor) error {
 	}
 	switch p := parsed.(type) {
 	case source.Register:
-		at := origin{station: s.Station, device: strings.ToLower(p.Unit.Address), unit: p.Unit.ID, input: p.Input}
-		for word := range uint16(p.Words()) {
-			at.register = p.First + word
+		at := origin{station: s.Station, device: strings.ToLower(p.Gateway.Address), unit: int(p.Unit), table: p.Table, bit: p.Bit}
+		for at.register = p.First; at.register < p.Own().End; at.register++ {
 			if other := r.claim(at, line); other != line {
 				return fmt.Errorf("register %d of unit %d at %s is read by line %d too; check the address and the type", at.register, at.unit, at.device, other)
 			}

@@ -156,8 +156,17 @@ type Spec struct {
 	Source  string
 }
 
+// SampleGap is the most time between the measurements of two samples in a row. A real device measures at some time
+// between a request and its reply, which may be early in one period and late in the next.
+func (s Spec) SampleGap() time.Duration {
+	if s.Source != "" {
+		return 2 * s.Period
+	}
+	return s.Period
+}
+
 // MaxStep is the most that a value can move between two samples. It leans high by a little more than
 // rounding can account for, so that a signal moving at exactly its declared rate keeps within it.
-func MaxStep(maxRate float64, period time.Duration, lo, hi float64) float64 {
-	return maxRate*period.Seconds()*(1+1e-12) + 1e-15*max(hi, -lo)
+func (s Spec) MaxStep() float64 {
+	return s.MaxRate*s.SampleGap().Seconds()*(1+1e-12) + 1e-15*max(s.Max, -s.Min)
 }

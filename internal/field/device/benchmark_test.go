@@ -16,14 +16,14 @@ func BenchmarkRead(b *testing.B) {
 		opcua.Do("set n%d Double 1.0 0", i)
 		adjacent = append(adjacent, fmt.Sprintf("modbus://%s/holding/%d?type=float32", modbus.Address, 2*i))
 		scattered = append(scattered, fmt.Sprintf("modbus://%s/holding/%d?type=float32", modbus.Address, 3*i))
-		nodes = append(nodes, fmt.Sprintf("opc.tcp://%s?fingerprint=%s&node=ns=2;s=n%d", opcua.Address, opcua.Fingerprint, i))
+		nodes = append(nodes, fmt.Sprintf("opc.tcp://%s?fingerprint=%s&node=ns=2;s=n%d&stamps=changes", opcua.Address, opcua.Fingerprint, i))
 	}
 	run := func(name string, sources []string) {
 		b.Run(name, func(b *testing.B) {
-			d := group(b, Options{Wait: patience}, sources...)[0]
-			d.Read(b.Context())
+			s := open(b, NewNetwork(Options{Dir: b.TempDir(), Wait: patience}), sources...)
+			s.read()
 			for b.Loop() {
-				testtool.Must(b, d.Read(b.Context())[99].Err)
+				testtool.Must(b, s.read()[99].Err)
 			}
 		})
 	}

@@ -1,157 +1,180 @@
-// Package device reads real meters, over Modbus TCP and OPC UA. It never writes to one.
+// Package device reads real meters, over Modbus and OPC UA. It never writes to one.
+//
+// source.Group turns sensors into requests. A Reader makes one of them whenever it is told to,
+// and a Network sees that each line has one connection and carries one request at a time.
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
 )
 
-const (
-	// Connecting may outlast the read that began it, so that a slow handshake serves later reads.
-	connectWithin = 10 * time.Second
-	redialAfter   = time.Second
-)
+// DefaultWait covers a satellite or a poor cellular link.
+const DefaultWait = 5 * time.Second
 
-// errLate is the cause of a reading that did not arrive in time.
+// maxAttempts bounds how often one Read follows an askAgain.
+const maxAttempts = 5
+
 var errLate = errors.New("no reply in time")
 
-// Reading is a value in the inventory's unit, or NaN and the cause.
+// Options are what a station knows of its devices beyond the inventory.
+type Options struct {
+	// Dir holds this machine's OPC UA certificate and passwords, and what it must remember of devices.
+	Dir string
+	// Wait is the longest that a device may take to reply. Zero means DefaultWait.
+	Wait time.Duration
+}
+
+// Reading is a value in the inventory's unit, or NaN and the cause. The value may lie outside the sensor's limits.
 type Reading struct {
 	Value float64
-	Err   error
+	// Age is how old the device said that the value was when it replied. It is zero if the device does not say.
+	Age time.Duration
+	Err error
 }
 
-func unknown(cause error) Reading { return Reading{math.NaN(), cause} }
+func unknown(cause error) Reading { return Reading{Value: math.NaN(), Err: cause} }
 
-// connection is an open link to a device. It is closed at its first error, and any late reply is lost with it.
-type connection interface {
-	// read asks once for each of the device's points, and delivers each reading as it comes.
-	read(ctx context.Context, deliver func(point int, r Reading)) error
-	close()
-}
-
-// Device is the points that one connection reads. Devices share nothing, so none can delay another.
-type Device struct {
-	// Sensors[i] is the index, among the specs given to Group, of the sensor at point i.
-	Sensors []int
-	// Period is that of all its sensors.
-	Period time.Duration
-
-	limits []interval.Interval
-	wait   time.Duration
-	dial   func(ctx context.Context) (connection, error)
-
-	// turn is held while the fields below are in use, which can be for longer than Read waits.
-	turn     chan struct{}
-	conn     connection
-	dialErr  error
-	dialedAt time.Time
-}
-
-// Read returns one reading for each of Sensors, asked for after the call began. It returns within the
-// device's waiting time, whatever the device does.
-func (d *Device) Read(ctx context.Context) []Reading {
-	ctx, cancel := context.WithTimeout(ctx, d.wait)
-	defer cancel()
-	var mu sync.Mutex
-	readings := slices.Repeat([]Reading{unknown(errLate)}, len(d.Sensors))
-	deadline, _ := ctx.Deadline()
-	deliver := func(point int, r Reading) {
-		if limits := d.limits[point]; r.Err == nil && !limits.Contains(r.Value) {
-			// The value stays, since it may be the limits that are wrong.
-			r.Err = fmt.Errorf("%g is not within its limits, %g to %g", r.Value, limits.Lo, limits.Hi)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		// After a pause of this process, a reply can get here before the timer has ended ctx.
-		if time.Now().Before(deadline) {
-			readings[point] = r
-		}
-	}
-	done := make(chan error, 1)
-	select {
-	case d.turn <- struct{}{}:
-		go func() {
-			defer func() { <-d.turn }()
-			done <- d.exchange(ctx, deliver)
-		}()
-	case <-ctx.Done():
-	}
-	failure := errLate
-	select {
-	case err := <-done:
-		if err != nil && time.Now().Before(deadline) {
-			failure = err
-		}
-	case <-ctx.Done():
-	}
-	mu.Lock()
-	defer mu.Unlock()
-	for i, r := range readings {
-		if errors.Is(r.Err, errLate) {
-			readings[i].Err = failure
-		}
-	}
-	return slices.Clone(readings)
-}
-
-func (d *Device) exchange(ctx context.Context, deliver func(int, Reading)) (err error) {
-	// gopcua panics on some wrong replies, such as a bad session signature. One device must not stop a station.
-	defer func() {
-		if p := recover(); p != nil {
-			d.hangUp()
-			err = fmt.Errorf("malformed reply: %v", p)
-		}
-	}()
-	// Many devices drop idle connections, so a failure on an old one earns a try on a new one.
-	if d.conn != nil && d.readOrHangUp(ctx, deliver) == nil {
-		return nil
-	}
-	if ctx.Err() != nil {
-		return errLate
-	}
-	if err := d.connect(ctx); err != nil || ctx.Err() != nil {
-		return err
-	}
-	return d.readOrHangUp(ctx, deliver)
-}
-
-func (d *Device) connect(ctx context.Context) error {
-	if d.dialErr != nil && time.Since(d.dialedAt) < redialAfter {
-		return d.dialErr
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectWithin)
-	defer cancel()
-	d.conn, d.dialErr = d.dial(ctx)
-	d.dialedAt = time.Now()
-	return d.dialErr
-}
-
-func (d *Device) readOrHangUp(ctx context.Context, deliver func(int, Reading)) error {
-	err := d.conn.read(ctx, deliver)
+func reading(value float64, err error) Reading {
 	if err != nil {
-		d.hangUp()
+		return unknown(err)
 	}
-	return err
+	return Reading{Value: value}
 }
 
-func (d *Device) hangUp() {
-	if conn := d.conn; conn != nil {
-		d.conn = nil
-		conn.close()
+// Reply is the outcome of one request.
+type Reply struct {
+	// The device gave each value at some time from Asked to Answered. Queueing and connecting come before Asked.
+	Asked, Answered clock.Time
+	// Readings[i] is of the request's Sensors[i]. Callers share it, and must not change it.
+	Readings []Reading
+}
+
+// HasValue reports whether any of the readings is known.
+func (r Reply) HasValue() bool {
+	return slices.ContainsFunc(r.Readings, func(r Reading) bool { return r.Err == nil })
+}
+
+func allUnknown(request *source.Request, cause error) []Reading {
+	return slices.Repeat([]Reading{unknown(cause)}, len(request.Sensors))
+}
+
+// Network is the devices of one process. Its stations share it, because they may share a gateway.
+type Network struct {
+	options Options
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+
+	requests, bytes atomic.Int64
+
+	mu    sync.Mutex
+	lines map[source.Line]*line
+}
+
+// NewNetwork connects to nothing until the first read.
+func NewNetwork(o Options) *Network {
+	o.Wait = cmp.Or(o.Wait, DefaultWait)
+	// Keep-alives would be billed on a cellular link, and the next read finds a dead connection anyway.
+	dialer := &net.Dialer{KeepAlive: -1}
+	return &Network{options: o, dial: dialer.DialContext, lines: map[source.Line]*line{}}
+}
+
+// Reader makes one request. It is safe for concurrent use.
+type Reader struct {
+	request source.Request
+	network *Network
+	line    *line
+	ask     asker
+
+	// begun counts the times that the request got its turn on the line.
+	begun atomic.Uint64
+	// busy is held during a read, and guards last.
+	busy turn
+	last Reply
+}
+
+// Open returns the Reader of a request, which must be closed once.
+func (n *Network) Open(request source.Request) *Reader {
+	r := &Reader{request: request, network: n, busy: newTurn()}
+	if request.Err != nil {
+		return r
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.lines[request.Line] == nil {
+		n.lines[request.Line] = newLine(n.protocolOf(request.Line), 2*n.options.Wait)
+	}
+	r.line = n.lines[request.Line]
+	r.line.readers++
+	r.ask = r.line.protocol.prepare(&r.request)
+	return r
+}
+
+func (n *Network) protocolOf(line source.Line) protocol {
+	switch line := line.(type) {
+	case source.Gateway:
+		return newModbus(n, line)
+	case source.Endpoint:
+		return newOPCUA(n, line)
+	}
+	panic("a line of no known protocol")
+}
+
+// Close ends the line's connection, and any read on it, if no other Reader uses the line.
+func (r *Reader) Close() {
+	if r.line == nil {
+		return
+	}
+	r.network.mu.Lock()
+	r.line.readers--
+	unused := r.line.readers == 0
+	if unused {
+		delete(r.network.lines, r.request.Line)
+	}
+	r.network.mu.Unlock()
+	if unused {
+		r.line.close()
 	}
 }
 
-// Close ends the connection, once any exchange on it has ended.
-func (d *Device) Close() {
-	d.turn <- struct{}{}
-	d.hangUp()
-	<-d.turn
+// Read returns a reply that was asked for after the call began. Calls that wait together share one request, so however
+// many there are, a Reader has one place in its line's queue. ctx ends only the waiting for a turn: once a request
+// has left, the line is busy until the device replies or Options.Wait has passed.
+func (r *Reader) Read(ctx context.Context) Reply {
+	if r.line == nil {
+		return r.unasked(r.request.Err)
+	}
+	begunBefore := r.begun.Load()
+	if !r.busy.take(ctx) {
+		return r.unasked(ctx.Err())
+	}
+	defer r.busy.give()
+	if r.begun.Load() > begunBefore {
+		return r.last
+	}
+	for attempt := 1; r.line.turn.take(ctx); attempt++ {
+		r.begun.Add(1)
+		var err error
+		r.last, err = r.line.exchange(&r.request, r.ask)
+		r.line.turn.give()
+		again, ok := errors.AsType[askAgain](err)
+		if !ok || attempt == maxAttempts || !clock.Sleep(ctx, again.after) {
+			return r.last
+		}
+	}
+	return r.unasked(ctx.Err())
+}
+
+func (r *Reader) unasked(cause error) Reply {
+	now := clock.Now()
+	return Reply{now, now, allUnknown(&r.request, cause)}
 }

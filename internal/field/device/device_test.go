@@ -1,9 +1,6 @@
 package device
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,9 +8,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
 )
@@ -21,18 +18,48 @@ import (
 // patience is long enough for any live device on a busy machine.
 const patience = 20 * time.Second
 
-func group(t testing.TB, o Options, sources ...string) []*Device {
-	t.Helper()
+// site is the readers of some sensors with a period of 1 s.
+type site struct {
+	tb      testing.TB
+	sensors int
+	readers []*Reader
+}
+
+func open(tb testing.TB, n *Network, sources ...string) *site {
+	tb.Helper()
 	specs := make([]wire.Spec, len(sources))
 	for i, s := range sources {
-		specs[i] = wire.Spec{Min: -1e18, Max: 1e18, Period: time.Second, Source: s}
+		specs[i] = wire.Spec{Period: time.Second, Source: s}
 	}
-	o.OPCUADir = cmp.Or(o.OPCUADir, t.TempDir())
-	devices := Group(specs, o)
-	for _, d := range devices {
-		t.Cleanup(d.Close)
+	s := &site{tb: tb, sensors: len(specs)}
+	for _, request := range source.Group(specs) {
+		s.readers = append(s.readers, n.Open(request))
 	}
-	return devices
+	tb.Cleanup(s.close)
+	return s
+}
+
+// openPatient gives the sensors a network of their own.
+func openPatient(tb testing.TB, sources ...string) *site {
+	return open(tb, NewNetwork(Options{Dir: tb.TempDir(), Wait: patience}), sources...)
+}
+
+func (s *site) close() {
+	for _, r := range s.readers {
+		r.Close()
+	}
+	s.readers = nil
+}
+
+// read makes each request in turn, and returns the readings in the order of the sources.
+func (s *site) read() []Reading {
+	readings := make([]Reading, s.sensors)
+	for _, r := range s.readers {
+		for i, reading := range r.Read(s.tb.Context()).Readings {
+			readings[r.request.Sensors[i]] = reading
+		}
+	}
+	return readings
 }
 
 // expect takes for each reading either its value, or a part of the cause of its being unknown.
@@ -53,10 +80,10 @@ func expect(t *testing.T, got []Reading, want ...any) {
 }
 
 // eventually reads until the device gives a value, as it must soon after it comes back.
-func eventually(t *testing.T, d *Device) []Reading {
+func eventually(t *testing.T, d *site) []Reading {
 	t.Helper()
 	for start := time.Now(); time.Since(start) < patience; time.Sleep(20 * time.Millisecond) {
-		if readings := d.Read(t.Context()); readings[0].Err == nil {
+		if readings := d.read(); readings[0].Err == nil {
 			return readings
 		}
 	}
@@ -64,64 +91,8 @@ func eventually(t *testing.T, d *Device) []Reading {
 	return nil
 }
 
-// scripted is a connection whose read is a function of the test's.
-type scripted func(deliver func(int, Reading)) error
-
-func (s scripted) read(_ context.Context, deliver func(int, Reading)) error { return s(deliver) }
-func (scripted) close()                                                     {}
-
-func scriptedDevice(t *testing.T, points int, s scripted) *Device {
-	t.Helper()
-	d := group(t, Options{}, make([]string, points)...)[0]
-	d.dial = func(context.Context) (connection, error) { return s, nil }
-	return d
-}
-
-func TestLateValueIsUnknownAtOnceAndNeverServesTheNextRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		reads := 0.0
-		d := scriptedDevice(t, 2, func(deliver func(int, Reading)) error {
-			reads++
-			deliver(0, Reading{Value: reads})
-			if reads == 1 {
-				time.Sleep(time.Second)
-			}
-			deliver(1, Reading{Value: reads})
-			return nil
-		})
-		start := time.Now()
-		expect(t, d.Read(t.Context()), 1.0, "no reply in time")
-		if waited := time.Since(start); waited != 750*time.Millisecond {
-			t.Errorf("waited %v of a 1 s period", waited)
-		}
-		expect(t, d.Read(t.Context()), 2.0, 2.0)
-	})
-}
-
-func TestPanicInAProtocolLibraryIsOneFailedRead(t *testing.T) {
-	d := scriptedDevice(t, 1, func(func(int, Reading)) error { panic("nil session") })
-	d.wait = patience
-	expect(t, d.Read(t.Context()), "malformed reply")
-}
-
-func TestRefusingDeviceIsNotDialledAtEverySample(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, dials := scriptedDevice(t, 1, nil), 0
-		d.dial = func(context.Context) (connection, error) { dials++; return nil, errors.New("refused") }
-		for range 20 {
-			expect(t, d.Read(t.Context()), "refused")
-			time.Sleep(100 * time.Millisecond)
-		}
-		if dials != 2 {
-			t.Errorf("dialled %d times in 2 s", dials)
-		}
-	})
-}
-
 func TestSensorWithoutAValidSourceIsUnknown(t *testing.T) {
-	devices := group(t, Options{Wait: patience}, "", "dnp3://meter")
-	expect(t, devices[0].Read(t.Context()), "no source")
-	expect(t, devices[1].Read(t.Context()), "a source is")
+	expect(t, openPatient(t, "", "dnp3://meter").read(), "no source", "a source is")
 }
 
 // slowLink relays to a server. While holding, it keeps replies back until the next request on their connection.
@@ -185,12 +156,12 @@ func (w writerFunc) Write(b []byte) (int, error) { return w(b) }
 func testLateReply(t *testing.T, server, sourceFormat string, set func(value int)) {
 	t.Helper()
 	link := newSlowLink(t, server)
-	d := group(t, Options{}, fmt.Sprintf(sourceFormat, link.address))[0]
+	d := open(t, NewNetwork(Options{Dir: t.TempDir(), Wait: time.Second}), fmt.Sprintf(sourceFormat, link.address))
 	set(1)
 	expect(t, eventually(t, d), 1.0)
 	set(2)
 	link.holding.Store(true)
-	expect(t, d.Read(t.Context()), "no reply in time")
+	expect(t, d.read(), "")
 	set(3)
 	link.holding.Store(false)
 	expect(t, eventually(t, d), 3.0)

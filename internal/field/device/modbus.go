@@ -1,114 +1,149 @@
 package device
 
 import (
-	"cmp"
+	"bufio"
 	"context"
 	"errors"
-	"io"
-	"log"
-	"slices"
+	"fmt"
+	"net"
+	"os"
 	"time"
 
-	"github.com/simonvetter/modbus"
-
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// maxWords is the most registers that Modbus lets one request read.
-const maxWords = 125
+// retryPauses come between the tries of a unit that is busy, or whose reply was damaged.
+var retryPauses = []time.Duration{25 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond}
 
-type modbusConnection struct {
-	client    *modbus.ModbusClient
-	registers []source.Register
-	blocks    []block
+// modbus is the connection to one gateway, shared by all its units.
+//
+// A timeout does not close the connection: the other units need it, some devices ignore the first second of a new one,
+// and a gateway would hand the late reply to the next anyway. Replies that are not ours are skipped instead.
+type modbus struct {
+	network *Network
+	gateway source.Gateway
+	framing framing
+	units   *units
+
+	conn net.Conn
+	in   *bufio.Reader
+	// sent and heard say whether this connection has carried a request, and a reply.
+	sent, heard bool
+	quietSince  time.Time
 }
 
-// block is one request: registers from first up to but excluding end.
-type block struct {
-	input      bool
-	first, end int
-	points     []int
-}
-
-func blockOf(point int, r source.Register) block {
-	return block{r.Input, int(r.First), int(r.First) + r.Words(), []int{point}}
-}
-
-// planBlocks joins neighbouring registers. It never reads across a gap, which a device may refuse,
-// and never divides a number, whose halves could then come from different measurements.
-func planBlocks(registers []source.Register) []block {
-	singles := make([]block, len(registers))
-	for i, r := range registers {
-		singles[i] = blockOf(i, r)
+func newModbus(n *Network, gateway source.Gateway) *modbus {
+	m := &modbus{network: n, gateway: gateway, framing: newTCPFraming(), units: newUnits(n.options.Wait)}
+	if gateway.RTU {
+		m.framing = rtuFraming{}
 	}
-	slices.SortFunc(singles, func(a, b block) int {
-		return cmp.Or(cmp.Compare(a.table(), b.table()), cmp.Compare(a.first, b.first))
-	})
-	blocks := singles[:1]
-	for _, b := range singles[1:] {
-		if last := &blocks[len(blocks)-1]; b.input == last.input && b.first <= last.end && b.end-last.first <= maxWords {
-			last.end, last.points = max(last.end, b.end), append(last.points, b.points...)
-		} else {
-			blocks = append(blocks, b)
+	return m
+}
+
+func (m *modbus) connect(ctx context.Context) (err error) {
+	m.conn, err = m.network.dialCounted(ctx, m.gateway.Address)
+	m.in, m.sent, m.heard, m.quietSince = bufio.NewReader(m.conn), false, false, time.Now()
+	return err
+}
+
+func (m *modbus) hangUp() { m.conn.Close() }
+
+// read returns one word for each address of the span.
+func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
+	u, began := m.units.get(id), time.Now()
+	if began.Before(u.restUntil) {
+		return nil, u.failure
+	}
+	words, err := m.readOnce(ctx, id, table, span)
+	for _, pause := range retryPauses {
+		if mayPass(err) && clock.Sleep(ctx, pause) {
+			words, err = m.readOnce(ctx, id, table, span)
 		}
 	}
-	return blocks
+	if _, lost := errors.AsType[broken](err); err == nil || concernsSpan(err) {
+		m.units.answered(u, began, time.Now())
+	} else if !lost {
+		m.units.failed(u, err, began, time.Now())
+	}
+	return words, err
 }
 
-func (b block) table() modbus.RegType {
-	if b.input {
-		return modbus.INPUT_REGISTER
-	}
-	return modbus.HOLDING_REGISTER
-}
-
-func dialModbus(unit source.Unit, registers []source.Register, wait time.Duration) (connection, error) {
-	client, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + unit.Address, Timeout: wait, Logger: log.New(io.Discard, "", 0)})
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(client.SetUnitId(unit.ID), client.Open()); err != nil {
-		return nil, err
-	}
-	return &modbusConnection{client, registers, planBlocks(registers)}, nil
-}
-
-func (c *modbusConnection) read(ctx context.Context, deliver func(int, Reading)) error {
-	for _, b := range c.blocks {
-		if err := c.readBlock(ctx, b, deliver); err != nil {
-			return err
+func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
+	conn := m.conn
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if m.gateway.RTU {
+		if err := m.skipWaitingFrames(); err != nil {
+			return nil, broken{err}
 		}
 	}
-	return nil
+	longest := m.network.options.Wait
+	wait, first, sentAt := longest, !m.sent, time.Now()
+	if m.heard {
+		wait = m.units.waitFor(m.units.get(id))
+	}
+	reply, err := m.roundTrip(frame{unit: id, pdu: readPDU(table, span)}, sentAt.Add(wait))
+	if err == nil {
+		return wordsOf(reply, table, span)
+	}
+	late := errors.Is(err, os.ErrDeadlineExceeded)
+	if late {
+		err = errLate
+	}
+	if m.gateway.RTU {
+		// Nothing would tell this request's late reply from the reply to the unit's next.
+		m.units.get(id).rest(err, sentAt.Add(2*longest))
+	} else if late && !m.heard {
+		err = fmt.Errorf("%w%s", err, rtuHint)
+	}
+	switch {
+	case !late || time.Since(m.quietSince) > 2*longest:
+		return nil, broken{err}
+	case first:
+		return nil, askAgain{error: err}
+	}
+	return nil, err
 }
 
-func (c *modbusConnection) readBlock(ctx context.Context, b block, deliver func(int, Reading)) error {
-	if ctx.Err() != nil {
-		return nil // Nothing is outstanding, so the connection can serve the next read.
+func (m *modbus) roundTrip(request frame, deadline time.Time) (frame, error) {
+	if err := m.conn.SetDeadline(deadline); err != nil {
+		return frame{}, err
 	}
-	raw, err := c.client.ReadRawBytes(uint16(b.first), uint16(2*(b.end-b.first)), b.table())
-	if err != nil && !slices.Contains(requestRefusals, err) {
+	if _, err := m.conn.Write(m.framing.encode(&request)); err != nil {
+		return frame{}, err
+	}
+	m.network.requests.Add(1)
+	m.sent = true
+	for {
+		reply, err := m.receive()
+		if err != nil || reply.answers(request) {
+			return reply, err
+		}
+		m.units.get(reply.unit).repliedLate()
+	}
+}
+
+// skipWaitingFrames drops what arrived before a request, and so cannot be its reply.
+func (m *modbus) skipWaitingFrames() error {
+	// A deadline that has already passed would not even look at the socket.
+	err := m.conn.SetDeadline(time.Now().Add(5 * time.Millisecond))
+	for err == nil {
+		var stray frame
+		if stray, err = m.receive(); err == nil {
+			m.units.get(stray.unit).repliedLate()
+		}
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err
 	}
-	for _, point := range b.points {
-		r := c.registers[point]
-		switch {
-		case err == nil:
-			value, cause := r.Decode(raw[2*(int(r.First)-b.first):])
-			deliver(point, Reading{value, cause})
-		case len(b.points) == 1:
-			deliver(point, unknown(err))
-		default:
-			// One wrong address must not cost its neighbours their values.
-			if err := c.readBlock(ctx, blockOf(point, r), deliver); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	_, err = m.in.Discard(m.in.Buffered())
+	return err
 }
 
-// requestRefusals are the exception replies that concern one request, and not the whole device.
-var requestRefusals = []error{modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure}
-
-func (c *modbusConnection) close() { _ = c.client.Close() }
+func (m *modbus) receive() (frame, error) {
+	reply, err := m.framing.decode(m.in)
+	if err == nil {
+		m.heard, m.quietSince = true, time.Now()
+	}
+	return reply, err
+}

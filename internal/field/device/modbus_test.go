@@ -5,10 +5,9 @@ import (
 	"math"
 	"syscall"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/field/device/devicetest"
-	"halden.example/bracket/internal/inventory/source"
-	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestModbusTypesInAllFourOrders(t *testing.T) {
@@ -36,7 +35,7 @@ func TestModbusTypesInAllFourOrders(t *testing.T) {
 			}
 		}
 	}
-	expect(t, group(t, Options{Wait: patience}, sources...)[0].Read(t.Context()), want...)
+	expect(t, openPatient(t, sources...).read(), want...)
 }
 
 func TestModbusUnknownsSpareTheirNeighbours(t *testing.T) {
@@ -46,28 +45,31 @@ func TestModbusUnknownsSpareTheirNeighbours(t *testing.T) {
 	server.Do("set 1 holding 296 float32 abcd nan")
 	server.Do("set 1 holding 299 int16 abcd -50")
 	at := "modbus://" + server.Address + "/holding/"
-	readings := group(t, Options{Wait: patience}, at+"294?type=uint32", at+"298?type=int16", at+"299?type=int16&scale=0.5",
-		at+"300?type=int16", at+"296?type=float32", at+"299?type=int16&scale=1e18")[0].Read(t.Context())
-	expect(t, readings, "no-data", 0.0, -25.0, "illegal data address", "NaN is not within", "-5e+19 is not within")
+	readings := openPatient(t, at+"294?type=uint32", at+"298?type=int16", at+"299?type=int16&scale=0.5",
+		at+"300?type=int16", at+"296?type=float32", at+"299?type=int16&scale=1e18").read()
+	expect(t, readings, "no-data", 0.0, -25.0, "illegal data address", "NaN", -5e19)
 }
 
-func TestModbusRequestsAreFewAndLegal(t *testing.T) {
-	var registers []source.Register
-	for address := range 101 {
-		if address == 100 {
-			address++
-		}
-		parsed, err := source.Parse(fmt.Sprintf("modbus://meter/holding/%d?type=float32", 2*address))
-		testtool.Must(t, err)
-		registers = append(registers, parsed.(source.Register))
+func TestModbusCoilsDiscreteInputsAndBits(t *testing.T) {
+	t.Parallel()
+	server := devicetest.Modbus(t)
+	server.Do("set-bit 1 coil 9 1")
+	server.Do("set-bit 1 discrete 2 1")
+	server.Do("set 1 holding 5 uint16 abcd %d", 1<<14)
+	at := "modbus://" + server.Address
+	sources := []string{at + "/holding/5?bit=14", at + "/holding/5?bit=13", at + "/discrete/2", at + "/discrete/3?scale=-1&offset=1"}
+	for address := range 11 {
+		sources = append(sources, fmt.Sprint(at, "/coil/", address))
 	}
-	got := ""
-	for _, b := range planBlocks(registers) {
-		got += fmt.Sprintf("[%d,%d)", b.first, b.end)
-	}
-	if want := "[0,124)[124,200)[202,204)"; got != want {
-		t.Errorf("requests %s, want %s", got, want)
-	}
+	expect(t, openPatient(t, sources...).read(), 1.0, 0.0, 1.0, 1.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0)
+}
+
+func TestModbusRTUFrames(t *testing.T) {
+	t.Parallel()
+	server := devicetest.ModbusRTU(t)
+	server.Do("set 2 input 7 float32 abcd 95.1")
+	at := "modbus://" + server.Address + "/input/"
+	expect(t, openPatient(t, at+"7?type=float32&unit=2&framing=rtu", at+"400?type=int16&framing=rtu").read(), 95.1, "illegal data address")
 }
 
 func TestModbusLateReplyDoesNotServeTheNextRead(t *testing.T) {
@@ -81,16 +83,16 @@ func TestModbusDeviceHangsUpFreezesAndDies(t *testing.T) {
 	server := devicetest.Modbus(t)
 	server.Do("set 1 input 7 uint16 abcd 42")
 	register := "modbus://" + server.Address + "/input/7?type=uint16"
-	patient, hasty := group(t, Options{Wait: patience}, register)[0], group(t, Options{}, register)[0]
-	expect(t, patient.Read(t.Context()), 42.0)
+	patient, hasty := openPatient(t, register), open(t, NewNetwork(Options{Wait: 300 * time.Millisecond}), register)
+	expect(t, patient.read(), 42.0)
 	server.Do("hang-up")
-	expect(t, patient.Read(t.Context()), 42.0)
+	expect(t, patient.read(), 42.0)
 
 	server.Signal(syscall.SIGSTOP)
-	expect(t, hasty.Read(t.Context()), "no reply in time")
+	expect(t, hasty.read(), "no reply in time")
 	server.Signal(syscall.SIGCONT)
 	expect(t, eventually(t, hasty), 42.0)
 
 	server.Signal(syscall.SIGKILL)
-	expect(t, patient.Read(t.Context()), "connection re")
+	expect(t, patient.read(), "connection re")
 }

@@ -17,8 +17,8 @@ type namespaces struct {
 	checked     map[uint16]string
 }
 
-func namespacesOf(server, opcuaDir string) *namespaces {
-	return &namespaces{filepath.Join(opcuaDir, "namespaces"), server, map[uint16]string{}}
+func namespacesOf(server, dir string) *namespaces {
+	return &namespaces{filepath.Join(dir, "namespaces"), server, map[uint16]string{}}
 }
 
 // check refuses an index that has come to mean another namespace. The standard fixes the meaning of 0.
@@ -33,7 +33,7 @@ func (n *namespaces) check(index uint16, uri string) error {
 		first, err = []byte(uri), creds.WriteFile(n.dir, name, []byte(uri))
 	}
 	if err != nil {
-		return fmt.Errorf("cannot remember what namespace %d means, so name it with nsu= or mend --opcua-dir: %w", index, err)
+		return fmt.Errorf("cannot remember what namespace %d means, so name it with nsu= or mend --device-dir: %w", index, err)
 	}
 	if string(first) != uri {
 		return fmt.Errorf("namespace %d was %s and is now %s: name the right one with nsu=, or delete %s to accept it", index, first, uri, path)

@@ -2,109 +2,146 @@ package device
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"reflect"
+	"math"
+	"slices"
 	"time"
 
-	"github.com/gopcua/opcua"
+	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// nodesPerRead is small because servers set their own limits on a request.
-const nodesPerRead = 100
+var (
+	tooLarge = []ua.StatusCode{
+		ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge, ua.StatusBadEncodingLimitsExceeded,
+	}
+	tooBusy = []ua.StatusCode{ua.StatusBadTCPServerTooBusy, ua.StatusBadResourceUnavailable}
+)
 
-// opcuaConnection uses plain reads. With a subscription, silence could mean a deadband or a lost message.
-type opcuaConnection struct {
-	client *opcua.Client
-	nodes  []source.Node
-	first  *namespaces
+func isOneOf(err error, codes []ua.StatusCode) bool {
+	code, ok := errors.AsType[ua.StatusCode](err)
+	return ok && slices.Contains(codes, code)
 }
 
-func dialOPCUA(ctx context.Context, endpoint source.Endpoint, nodes []source.Node, dir string) (connection, error) {
-	options, err := opcuaSecurity(ctx, endpoint, dir)
-	if err != nil {
-		return nil, err
-	}
-	// Small servers have few sessions, so an abandoned one should not linger.
-	client, err := opcua.NewClient(endpoint.URL, append(options,
-		opcua.ApplicationName("Bracket station"), opcua.AutoReconnect(false), opcua.SessionTimeout(time.Minute))...)
-	if err != nil {
-		return nil, err
-	}
-	if err := client.Connect(ctx); err != nil {
-		return nil, fmt.Errorf("opening a session (the server must trust this station's certificate and user): %w", err)
-	}
-	return &opcuaConnection{client, nodes, namespacesOf(endpoint.URL, dir)}, nil
+// opcuaServer uses plain reads. With a subscription, silence could mean a deadband or a lost message.
+type opcuaServer struct {
+	network  *Network
+	endpoint source.Endpoint
+
+	session *opcuaSession
+	uris    []string
+	first   *namespaces
+	// perRead is the most nodes that the server is known to give at once.
+	perRead int
 }
 
-// resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace.
-func (c *opcuaConnection) resolve(text string) (*ua.NodeID, error) {
-	uris := c.client.Namespaces()
-	id, err := ua.ParseExpandedNodeID(text, uris)
-	if err != nil {
-		return nil, err
-	}
-	if index := id.NodeID.Namespace(); !id.HasNamespaceURI() && int(index) < len(uris) {
-		if err := c.first.check(index, uris[index]); err != nil {
-			return nil, err
-		}
-	}
-	return ua.NewNodeIDFromExpandedNodeID(id), nil
+func newOPCUA(n *Network, endpoint source.Endpoint) *opcuaServer {
+	return &opcuaServer{network: n, endpoint: endpoint}
 }
 
-func (c *opcuaConnection) read(ctx context.Context, deliver func(int, Reading)) error {
-	for first := 0; first < len(c.nodes); first += nodesPerRead {
-		// A MaxAge of 0 asks the server to read the device, and not its cache.
-		request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnNeither}
-		var points []int
-		for point := first; point < min(first+nodesPerRead, len(c.nodes)); point++ {
-			id, err := c.resolve(c.nodes[point].ID)
-			if err != nil {
-				deliver(point, unknown(err))
-				continue
-			}
-			points = append(points, point)
-			request.NodesToRead = append(request.NodesToRead, &ua.ReadValueID{NodeID: id, AttributeID: ua.AttributeIDValue})
-		}
-		if len(points) == 0 {
-			continue
-		}
-		response, err := c.client.Read(ctx, request)
-		if err != nil {
-			return err
-		}
-		if len(response.Results) != len(points) {
-			return fmt.Errorf("%d values came back for %d nodes", len(response.Results), len(points))
-		}
-		for i, point := range points {
-			deliver(point, opcuaReading(response.Results[i], c.nodes[point].Scaling))
-		}
+func (s *opcuaServer) connect(ctx context.Context) (err error) {
+	if s.session, err = openSession(ctx, s.network, s.endpoint); err != nil {
+		return err
+	}
+	uris, err := s.property(ctx, id.Server_NamespaceArray)
+	if err != nil {
+		s.hangUp()
+		return err
+	}
+	s.uris, _ = uris.([]string)
+	s.first, s.perRead = namespacesOf(s.endpoint.URL, s.network.options.Dir), math.MaxInt
+	// A server need not publish its limit, and 0 means that it has none.
+	published, _ := s.property(ctx, id.Server_ServerCapabilities_OperationLimits_MaxNodesPerRead)
+	if most, _ := published.(uint32); most > 0 {
+		s.perRead = int(min(most, math.MaxInt32))
 	}
 	return nil
 }
 
-// A status says that a value is uncertain or bad in its top two bits, and that it is stuck at a limit in bits 8 and 9.
-const severityBits, limitBits = 0b11 << 30, 0b11 << 8
+func (s *opcuaServer) hangUp() { s.session.close() }
 
-func opcuaReading(data *ua.DataValue, scaling source.Scaling) Reading {
-	switch {
-	case data.Status&severityBits != 0:
-		return unknown(fmt.Errorf("its quality is not good: %w", data.Status))
-	case data.Status&limitBits != 0, data.Status == ua.StatusGoodClamped:
-		return unknown(fmt.Errorf("the device holds it at a limit (status %#x)", uint32(data.Status)))
+func (s *opcuaServer) property(ctx context.Context, number uint32) (any, error) {
+	response, err := s.read(ctx, []*ua.NodeID{ua.NewNumericNodeID(0, number)})
+	if err != nil {
+		return nil, err
 	}
-	switch value := data.Value.Value(); value.(type) {
-	case int8, int16, int32, int64, uint8, uint16, uint32, uint64, float32, float64:
-		return Reading{Value: scaling.Apply(reflect.ValueOf(value).Convert(reflect.TypeFor[float64]()).Float())}
-	default:
-		return unknown(fmt.Errorf("it holds a %T, not a number", value))
+	return valueOf(response.Results[0]), nil
+}
+
+func (s *opcuaServer) read(ctx context.Context, ids []*ua.NodeID) (*ua.ReadResponse, error) {
+	// A MaxAge of 0 asks the server to read the device, and not its cache.
+	request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnBoth}
+	for _, node := range ids {
+		request.NodesToRead = append(request.NodesToRead, &ua.ReadValueID{NodeID: node, AttributeID: ua.AttributeIDValue, DataEncoding: &ua.QualifiedName{}})
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.network.options.Wait)
+	defer cancel()
+	s.network.requests.Add(1)
+	response, err := call[*ua.ReadResponse](ctx, s.session, request)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, errLate
+	case err == nil && len(response.Results) != len(ids):
+		return nil, fmt.Errorf("%d values came back for %d nodes", len(response.Results), len(ids))
+	}
+	return response, err
+}
+
+// resolve finds a node on the server as it is now. It refuses an index that has come to mean another namespace.
+func (s *opcuaServer) resolve(text string) (*ua.NodeID, error) {
+	node, err := ua.ParseExpandedNodeID(text, s.uris)
+	if err != nil {
+		return nil, err
+	}
+	if index := node.NodeID.Namespace(); !node.HasNamespaceURI() && index > 0 {
+		if int(index) >= len(s.uris) {
+			return nil, fmt.Errorf("the server lists no namespace %d", index)
+		}
+		if err := s.first.check(index, s.uris[index]); err != nil {
+			return nil, err
+		}
+	}
+	return ua.NewNodeIDFromExpandedNodeID(node), nil
+}
+
+func (s *opcuaServer) prepare(request *source.Request) asker {
+	nodes := sourcesOf[source.Node](request)
+	return func(ctx context.Context, readings []Reading) error {
+		return s.ask(ctx, nodes, request.Period, readings)
 	}
 }
 
-func (c *opcuaConnection) close() {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_ = c.client.Close(ctx)
+func (s *opcuaServer) ask(ctx context.Context, nodes []source.Node, period time.Duration, readings []Reading) error {
+	var points []int
+	var ids []*ua.NodeID
+	for point, node := range nodes {
+		if resolved, err := s.resolve(node.ID); err != nil {
+			readings[point] = unknown(err)
+		} else {
+			points, ids = append(points, point), append(ids, resolved)
+		}
+	}
+	for len(ids) > 0 {
+		n, began := min(len(ids), s.perRead), time.Now()
+		response, err := s.read(ctx, ids[:n])
+		switch {
+		case isOneOf(err, tooLarge) && n > 1:
+			s.perRead = (n + 1) / 2
+			continue
+		case isOneOf(err, tooBusy):
+			return askAgain{err, 100 * time.Millisecond}
+		case err != nil:
+			return broken{err}
+		}
+		// The server may have taken a value from its cache as soon as the request came, and stamped its reply last.
+		oldest := period + time.Since(began)
+		for i, data := range response.Results {
+			readings[points[i]] = opcuaReading(data, nodes[points[i]], response.ResponseHeader.Timestamp, oldest)
+		}
+		points, ids = points[n:], ids[n:]
+	}
+	return nil
 }

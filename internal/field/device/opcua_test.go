@@ -6,33 +6,37 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopcua/opcua/ua"
 
 	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/testtool"
 )
 
 func TestOPCUAPlain(t *testing.T) {
 	t.Parallel()
 	server := devicetest.OPCUA(t, false)
-	at := "opc.tcp://" + server.Address + "?security=none&node=ns=2;"
+	at := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node=ns=2;"
 	read := func(t *testing.T, sources ...string) []Reading {
-		return group(t, Options{Wait: patience}, sources...)[0].Read(t.Context())
+		return openPatient(t, sources...).read()
 	}
 
-	t.Run("only numbers are values", func(t *testing.T) {
-		server.Do("set a Float 1.5 0")
+	t.Run("only numbers and booleans are values", func(t *testing.T) {
+		server.Do("set a Float 95.1 0")
+		server.Do("set e Boolean true 0")
 		server.Do("set b Int16 -4 0")
 		server.Do(`set c String "7" 0`)
 		server.Do("set d Double [1.0,2.0] 0")
-		expect(t, read(t, at+"s=a", at+"s=b&scale=10&offset=1", at+"s=c", at+"s=d", at+"s=absent", at+"i=9999999999"),
-			1.5, -39.0, "not a number", "not a number", "BadNodeIDUnknown", "9999999999")
+		expect(t, read(t, at+"s=a", at+"s=e", at+"s=b&scale=10&offset=1", at+"s=c", at+"s=d", at+"s=absent", at+"i=9999999999"),
+			95.1, 1.0, -39.0, "not a number", "not a number", "BadNodeIDUnknown", "9999999999")
 	})
 	t.Run("a steady value whose quality turns bad", func(t *testing.T) {
 		const atHighLimit = 0x600
 		for status, want := range map[ua.StatusCode]any{
 			ua.StatusOK: 90.0, ua.StatusGoodEntryReplaced: 90.0, atHighLimit: "limit", ua.StatusGoodClamped: "limit",
+			ua.StatusGoodClamped | 0x400: "limit", ua.StatusGoodLocalOverride: "LocalOverride", ua.StatusGoodNoData: "NoData", ua.StatusGoodEdited: "Edited",
 			ua.StatusUncertainLastUsableValue: "quality", ua.StatusBadSensorFailure: "quality",
 		} {
 			server.Do("set steady Double 90.0 %d", uint32(status))
@@ -42,14 +46,23 @@ func TestOPCUAPlain(t *testing.T) {
 	t.Run("more nodes than fit a request", func(t *testing.T) {
 		var sources []string
 		var want []any
-		for i := range 2*nodesPerRead + 1 {
+		for i := range 201 {
 			server.Do("set n%d UInt32 %d 0", i, i)
 			sources, want = append(sources, fmt.Sprintf("%ss=n%d", at, i)), append(want, float64(i))
 		}
 		expect(t, read(t, sources...), want...)
+		server.Do("max-nodes 30 hidden")
+		expect(t, read(t, sources...), want...)
+
+		server.Do("max-nodes 40 published")
+		n := NewNetwork(Options{Dir: t.TempDir(), Wait: patience})
+		expect(t, open(t, n, sources[:100]...).read(), want[:100]...)
+		if got := n.Traffic(); got.Requests != 2+3 || got.Bytes < 100*30 {
+			t.Errorf("two properties and 100 nodes, 40 at a time, took %+v", got)
+		}
 	})
 	t.Run("a late reply does not serve the next read", func(t *testing.T) {
-		testLateReply(t, server.Address, "opc.tcp://%s?security=none&node=ns=2;s=late", func(value int) { server.Do("set late Int32 %d 0", value) })
+		testLateReply(t, server.Address, "opc.tcp://%s?security=none&stamps=changes&node=ns=2;s=late", func(value int) { server.Do("set late Int32 %d 0", value) })
 	})
 	t.Run("the default never falls back on plain", func(t *testing.T) {
 		expect(t, read(t, "opc.tcp://"+server.Address+"?node=ns=2;s=a"), "no strong encryption")
@@ -60,22 +73,18 @@ func TestOPCUANamespaceThatChangesItsMeaningIsNotRead(t *testing.T) {
 	t.Parallel()
 	server := devicetest.OPCUA(t, false)
 	server.Do("set load Double 12.5 0")
-	at := "opc.tcp://" + server.Address + "?security=none&node="
+	at := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node="
 	dir := t.TempDir()
-	start := func() *Device {
-		return group(t, Options{Wait: patience, OPCUADir: dir}, at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")[0]
+	start := func() *site {
+		return open(t, NewNetwork(Options{Wait: patience, Dir: dir}), at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")
 	}
-	d := start()
-	expect(t, d.Read(t.Context()), 12.5, 12.5, "urn:other not found")
+	expect(t, start().read(), 12.5, 12.5, "urn:other not found")
 	server.Do("rename-namespace urn:other")
-	d.Close()
-	for _, station := range []*Device{d, start()} {
-		expect(t, station.Read(t.Context()), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
-	}
+	expect(t, start().read(), "was urn:bracket:test and is now urn:other", "urn:bracket:test not found", 12.5)
 	testtool.Must(t, os.RemoveAll(dir))
-	expect(t, d.Read(t.Context()), 12.5, "not found", 12.5)
+	expect(t, start().read(), 12.5, "not found", 12.5)
 	dir = os.DevNull
-	expect(t, start().Read(t.Context()), "cannot remember", "not found", 12.5)
+	expect(t, start().read(), "cannot remember", "not found", 12.5)
 }
 
 func TestOPCUAEncrypted(t *testing.T) {
@@ -84,7 +93,9 @@ func TestOPCUAEncrypted(t *testing.T) {
 	server.Do("set load Double 12.5 0")
 	dir := filepath.Join(t.TempDir(), "opcua")
 	read := func(options string) []Reading {
-		return group(t, Options{Wait: patience, OPCUADir: dir}, "opc.tcp://"+server.Address+"?node=ns=2;s=load"+options)[0].Read(t.Context())
+		s := open(t, NewNetwork(Options{Wait: patience, Dir: dir}), "opc.tcp://"+server.Address+"?stamps=changes&node=ns=2;s=load"+options)
+		defer s.close()
+		return s.read()
 	}
 	pinned := "&fingerprint=" + server.Fingerprint
 	expect(t, read(""), "fingerprint="+server.Fingerprint)
@@ -96,5 +107,35 @@ func TestOPCUAEncrypted(t *testing.T) {
 	for password, want := range map[string]any{"sesame\n": 12.5, "wrong": "BadUserAccessDenied"} {
 		testtool.Must(t, os.WriteFile(filepath.Join(dir, "reader.password"), []byte(password), 0o600))
 		expect(t, read(pinned+"&user=reader"), want)
+	}
+	if counts := server.Do("sessions"); counts != "3 created, 3 closed" {
+		t.Errorf("after two logins and a refused one: %s", counts)
+	}
+	server.Do("send-chain")
+	expect(t, read(pinned), 12.5)
+}
+
+func TestOPCUAOldValueIsUnknownUnlessTheServerStampsOnlyChanges(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	server.Do("set fresh Double 1.0 0 -3600")
+	server.Do("set old Double 2.0 0 3600")
+	at := "opc.tcp://" + server.Address + "?security=none&node=ns=2;s="
+	expect(t, openPatient(t, at+"fresh", at+"old", at+"old&stamps=changes").read(), 1.0, "timestamps", 2.0)
+}
+
+func TestOPCUAAgeIsJudgedOnTheServersOwnClock(t *testing.T) {
+	node := testtool.MustGet(source.Parse("opc.tcp://plc?node=i=1")).(source.Node)
+	now := time.Date(1999, 1, 1, 0, 0, 0, 0, time.UTC)
+	recent, old := now.Add(-300*time.Millisecond), now.Add(-time.Minute)
+	var got []Reading
+	for _, stamps := range [][2]time.Time{{recent, old}, {old, recent}, {{}, old}, {}} {
+		data := &ua.DataValue{Value: ua.MustVariant(5.0), ServerTimestamp: stamps[0], SourceTimestamp: stamps[1]}
+		got = append(got, opcuaReading(data, node, now, time.Second))
+	}
+	got = append(got, opcuaReading(&ua.DataValue{}, node, now, time.Second))
+	expect(t, got, 5.0, "timestamps", "timestamps", 5.0, "not a number")
+	if got[0].Age != 300*time.Millisecond {
+		t.Errorf("a value stamped 300 ms before its reply has the age %v", got[0].Age)
 	}
 }

@@ -6,6 +6,7 @@ package driver
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"halden.example/bracket/internal/field/sensor"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -30,18 +32,8 @@ type Config struct {
 	Stations []string
 	Servers  int
 	Links    Links
-	Devices  device.Options
-}
-
-// channel is one sensor of a station's roster.
-type channel struct {
-	*sensor.Sensor
-	id      string
-	station int
-	index   uint16
-	retired bool
-	// next is the earliest sample that the sensor has not been given.
-	next int64
+	// Devices also counts the traffic to them.
+	Devices *device.Network
 }
 
 type reply struct {
@@ -99,7 +91,11 @@ func (d *driver) take(s sample) {
 			continue
 		}
 		c.next = s.number + 1
-		if signal, report := c.Sample(s.number, s.readings[i].Value); report != nil {
+		r := s.Readings[i]
+		if r.Err == nil && !c.spacing.admits(s.number, s.Asked.Add(-r.Age), s.Answered) {
+			r.Value = math.NaN()
+		}
+		if signal, report := c.Sample(s.number, r.Value); report != nil {
 			d.host.Report(now, c.station, report)
 		} else {
 			d.host.Signal(now, c.station, c.index, signal)
@@ -119,7 +115,7 @@ func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		if kept[i] >= 0 {
 			channels[i] = old[kept[i]]
 		} else {
-			channels[i] = &channel{Sensor: sensor.New(uint16(i), spec), id: spec.ID, station: station}
+			channels[i] = &channel{Sensor: sensor.New(uint16(i), spec), id: spec.ID, station: station, spacing: spacingOf(spec)}
 		}
 		channels[i].index, channels[i].retired = uint16(i), false
 		channels[i].Renumber(uint16(i))
@@ -128,20 +124,20 @@ func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
 	d.replacePollers(station, roster)
 }
 
-// replacePollers leaves a device's connection alone if its sensors are unchanged.
+// replacePollers leaves alone those whose sensors are unchanged. It opens before it closes, so lines keep their connections.
 func (d *driver) replacePollers(station int, roster []wire.Spec) {
 	old := d.pollers[station]
 	d.pollers[station] = nil
-	for _, dev := range device.Group(roster, d.Devices) {
-		p := &poller{device: dev}
-		for _, i := range dev.Sensors {
+	for _, request := range source.Group(roster) {
+		p := &poller{period: request.Period}
+		for _, i := range request.Sensors {
 			p.channels = append(p.channels, d.channels[station][i])
 		}
 		if i := slices.IndexFunc(old, func(o *poller) bool { return slices.Equal(o.channels, p.channels) }); i >= 0 {
 			p, old = old[i], slices.Concat(old[:i], old[i+1:])
 		} else {
 			ctx, stop := context.WithCancel(d.ctx)
-			p.stop = stop
+			p.reader, p.stop = d.Devices.Open(request), stop
 			d.running.Go(func() { p.run(ctx, d.samples) })
 		}
 		d.pollers[station] = append(d.pollers[station], p)

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/fieldlink"
@@ -39,7 +41,7 @@ func (l *leader) Send(_ int, up *wire.Up) {
 func startStation(t *testing.T) *leader {
 	l := &leader{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
 	ctx, stop := context.WithCancel(t.Context())
-	devices := device.Options{OPCUADir: t.TempDir(), Wait: 4 * time.Second}
+	devices := device.NewNetwork(device.Options{Dir: t.TempDir()})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -90,16 +92,43 @@ func (l *leader) await(sensor uint16, value float64, each func(wire.Report)) wir
 	}
 }
 
-func TestDeadUnitDoesNotDelayItsNeighbourBehindOneGateway(t *testing.T) {
+func TestDeviceSlowerThanItsPeriodStillGivesSamples(t *testing.T) {
 	t.Parallel()
 	server, l := devicetest.Modbus(t), startStation(t)
-	at := "modbus://" + server.Address + "/holding/0?type=uint16&unit="
-	l.enrol(at+"9", at+"1")
-	l.stream(0, 1)
-	live := 0
-	l.await(0, math.NaN(), func(r wire.Report) { live += int(r.Sensor) })
-	if live < 3 {
-		t.Errorf("the live unit gave %d samples while one read of the dead unit waited", live)
+	server.Do("set 1 holding 0 uint16 abcd 10")
+	server.Do("delay %f", 2.4*period.Seconds())
+	l.enrol("modbus://" + server.Address + "/holding/0?type=uint16")
+	l.stream(0)
+	first := l.await(0, 10, nil)
+	if next := l.await(0, 10, nil); next.Sample-first.Sample < 3 {
+		t.Errorf("replies that take 2.4 periods gave samples %d and %d", first.Sample, next.Sample)
+	}
+}
+
+// Whatever the latency, a value at its full rate must stay within the step by which servers widen.
+func TestSamplesKeepWithinTheStepOfATruthfulRate(t *testing.T) {
+	spec := wire.Spec{Max: 1e9, Period: time.Second, MaxRate: 10, Source: "modbus://meter"}
+	random, s := rand.New(rand.NewPCG(1, 2)), spacingOf(spec)
+	var lastNumber int64
+	var lastValue float64
+	for number := int64(0); number < 10_000; {
+		asked := clock.StartOf(number, spec.Period)
+		took, age := time.Duration(random.IntN(950))*time.Millisecond, time.Duration(0)
+		punctual := number%100 < 50
+		if !punctual {
+			took, age = 3*took, time.Duration(random.IntN(1000))*time.Millisecond
+		}
+		earliest, latest := asked.Add(-age), asked.Add(took)
+		value := spec.MaxRate * []clock.Time{earliest, latest}[random.IntN(2)].Sub(0).Seconds()
+		if s.admits(number, earliest, latest) {
+			if number > 0 && value-lastValue > float64(number-lastNumber)*spec.MaxStep() {
+				t.Fatalf("sample %d is %v and sample %d is %v", lastNumber, lastValue, number, value)
+			}
+			lastNumber, lastValue = number, value
+		} else if punctual && lastNumber%100 < 50 {
+			t.Fatalf("sample %d was dropped, though it and the last came within their periods", number)
+		}
+		number = latest.Sample(spec.Period) + 1
 	}
 }
 
@@ -133,7 +162,7 @@ func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
 	t.Parallel()
 	server, l := devicetest.OPCUA(t, false), startStation(t)
 	server.Do("set oil Double 90.0 0")
-	l.enrol("opc.tcp://" + server.Address + "?security=none&node=ns=2;s=oil")
+	l.enrol("opc.tcp://" + server.Address + "?security=none&stamps=changes&node=ns=2;s=oil")
 	l.order(wire.Order{Commands: []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Centred, Width: 9}}}})
 	last := l.await(0, 90, nil)
 	for value := 91.0; value <= 100; value++ {

@@ -4,21 +4,25 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 )
 
-// sample is one read of a device. readings[i] is of channels[i].
+// sample is one reply of a device. Readings[i] is of channels[i].
 type sample struct {
+	device.Reply
 	number   int64
 	channels []*channel
-	readings []device.Reading
 }
 
-// poller reads one device at the start of each of its samples, on a goroutine of its own.
+// poller makes one request at the start of each period, on a goroutine of its own.
+// It waits for the reply first, so a line that is too slow for the period gives fewer samples, and builds no queue.
 type poller struct {
-	device   *device.Device
+	reader   *device.Reader
+	period   time.Duration
 	channels []*channel
 	stop     context.CancelFunc
 	// failing is the sensors that were unknown at the last read.
@@ -26,21 +30,27 @@ type poller struct {
 }
 
 func (p *poller) run(ctx context.Context, samples chan<- sample) {
-	defer p.device.Close()
+	// Closing also ends a read that is under way, if it is the line's last.
+	closeReader := sync.OnceFunc(p.reader.Close)
+	context.AfterFunc(ctx, closeReader)
+	defer closeReader()
 	for {
-		// After a pause this skips to the current sample. The sensor sees the gap, and ends its promise.
-		number := clock.Now().Sample(p.device.Period)
-		readings := p.device.Read(ctx)
+		reply := p.reader.Read(ctx)
 		if ctx.Err() != nil {
 			return
 		}
+		// A value belongs to the period in which it was asked for, so it is never older than its sample. A failure is news of now.
+		number := reply.Answered.Sample(p.period)
+		if reply.HasValue() {
+			number = reply.Asked.Sample(p.period)
+		}
 		select {
-		case samples <- sample{number, p.channels, readings}:
+		case samples <- sample{reply, number, p.channels}:
 		case <-ctx.Done():
 			return
 		}
-		p.logChange(readings)
-		if !clock.Sleep(ctx, clock.StartOf(number+1, p.device.Period).Sub(clock.Now())) {
+		p.logChange(reply.Readings)
+		if !clock.Sleep(ctx, clock.StartOf(reply.Answered.Sample(p.period)+1, p.period).Sub(clock.Now())) {
 			return
 		}
 	}

@@ -25,7 +25,11 @@ type Node struct {
 	Endpoint Endpoint
 	ID       string
 	Scaling
+	// StampsChanges says that the server leaves a steady value's timestamps alone, so they do not show its age.
+	StampsChanges bool
 }
+
+func (n Node) batch() batch { return batch{line: n.Endpoint} }
 
 var (
 	nodeID      = regexp.MustCompile(`^(ns=\d{1,5};|nsu=[^;]+;)?(i=\d{1,10}|[sgb]=.+)$`)
@@ -35,7 +39,7 @@ var (
 )
 
 func parseNode(u *url.URL, o options) (Source, error) {
-	if err := o.allow("node", "fingerprint", "security", "user", "scale", "offset"); err != nil {
+	if err := o.allow("node", "fingerprint", "security", "user", "scale", "offset", "stamps"); err != nil {
 		return nil, err
 	}
 	n := Node{ID: o["node"], Endpoint: Endpoint{
@@ -60,6 +64,11 @@ func parseNode(u *url.URL, o options) (Source, error) {
 		return nil, err
 	}
 	n.Endpoint.URL = "opc.tcp://" + address + u.EscapedPath()
+	stamps, err := o.choice("stamps", "reads", "changes")
+	if err != nil {
+		return nil, err
+	}
+	n.StampsChanges = stamps == 1
 	n.Scaling, err = o.scaling()
 	return n, err
 }

@@ -5,158 +5,221 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 )
 
-// Unit is one Modbus device. Several may share the address of a gateway.
-type Unit struct {
+// Gateway is one Modbus address on the network: a device, or a gateway to several.
+type Gateway struct {
 	Address string
-	ID      uint8
+	// RTU says that it passes bytes to its serial line as they are, and so needs that line's frames.
+	RTU bool
 }
 
-// Register is a number held in one, two or four Modbus registers.
-type Register struct {
-	Unit Unit
-	// Input selects the input registers instead of the holding registers.
-	Input bool
-	// First is the address as sent on the wire, from 0.
-	First uint16
-	Scaling
+// Table is one of a Modbus unit's four tables. Its value is the function code that reads it.
+type Table uint8
 
+// The first two tables hold bits, and the others 16-bit registers.
+const (
+	Coils Table = iota + 1
+	DiscreteInputs
+	HoldingRegisters
+	InputRegisters
+)
+
+var tables = map[string]Table{"coil": Coils, "discrete": DiscreteInputs, "holding": HoldingRegisters, "input": InputRegisters}
+
+// HoldsBits reports whether each address is one bit.
+func (t Table) HoldsBits() bool { return t <= DiscreteInputs }
+
+// perRequest is the most addresses that Modbus lets one request read.
+func (t Table) perRequest() int {
+	if t.HoldsBits() {
+		return 2000
+	}
+	return 125
+}
+
+// Span is the addresses from First up to but excluding End.
+type Span struct{ First, End int }
+
+// Join returns the shortest span that holds both.
+func (s Span) Join(t Span) Span { return Span{min(s.First, t.First), max(s.End, t.End)} }
+
+// Len returns the number of addresses.
+func (s Span) Len() int { return s.End - s.First }
+
+// Heartbeat is a register that keeps changing while the values behind a gateway are live. The zero value is none.
+type Heartbeat struct {
+	Table   Table
+	Address int
+	// Within is how long it may stand still.
+	Within time.Duration
+}
+
+// Register is a number held in one, two or four Modbus registers, or one bit.
+type Register struct {
+	Gateway Gateway
+	Unit    uint8
+	Table   Table
+	// First is the address as sent on the wire, from 0.
+	First int
+	// Bit counts from the least significant. It is -1 if the whole number is meant.
+	Bit       int
+	Heartbeat Heartbeat
+
+	scaling              Scaling
 	kind                 numberType
 	swapWords, swapBytes bool
 	// noData are the bit patterns that stand for no value, after words and bytes are put in order.
 	noData []uint64
+	// scaleRegister is absent if not given.
+	scaleRegister int
+	// perRequest is the most addresses that the unit gives at once.
+	perRequest int
 }
 
-type numberType struct {
-	bits          int
-	signed, float bool
-}
-
-var numberTypes = map[string]numberType{
-	"uint16": {bits: 16}, "int16": {bits: 16, signed: true},
-	"uint32": {bits: 32}, "int32": {bits: 32, signed: true},
-	"uint64": {bits: 64}, "int64": {bits: 64, signed: true},
-	"float32": {bits: 32, float: true}, "float64": {bits: 64, float: true},
-}
-
-func (t numberType) allOnes() uint64 { return math.MaxUint64 >> (64 - t.bits) }
+const absent = -1
 
 // ErrNoData is a device's way of saying that it has no value.
 var ErrNoData = errors.New("the register holds its no-data value")
 
-// Words returns how many registers hold the number.
-func (r Register) Words() int { return r.kind.bits / 16 }
+func (r Register) batch() batch { return batch{r.Gateway, unitTable{r.Unit, r.Table, r.Heartbeat}} }
 
-// Decode returns the value in the inventory's unit. raw is the registers' bytes as they came off the wire.
-func (r Register) Decode(raw []byte) (float64, error) {
-	var bits uint64
-	for i := range r.Words() {
-		word := i
-		if r.swapWords {
-			word = r.Words() - 1 - i
-		}
-		high, low := raw[2*word], raw[2*word+1]
-		if r.swapBytes {
-			high, low = low, high
-		}
-		bits = bits<<16 | uint64(high)<<8 | uint64(low)
-	}
-	if slices.Contains(r.noData, bits) {
-		return math.NaN(), ErrNoData
-	}
-	return r.Apply(r.kind.value(bits)), nil
+type unitTable struct {
+	unit      uint8
+	table     Table
+	heartbeat Heartbeat
 }
 
-func (t numberType) value(bits uint64) float64 {
-	switch {
-	case t.float && t.bits == 32:
-		return float64(math.Float32frombits(uint32(bits)))
-	case t.float:
-		return math.Float64frombits(bits)
-	case t.signed:
-		return float64(int64(bits<<(64-t.bits)) >> (64 - t.bits))
+// Own returns the addresses of the number itself.
+func (r Register) Own() Span { return Span{r.First, r.First + r.kind.bits/16} }
+
+// Span returns what must come in one reply. Apart, the halves of a number, or a number and
+// its scale factor, could be of different measurements.
+func (r Register) Span() Span {
+	span := r.Own()
+	if r.scaleRegister != absent {
+		span = span.Join(Span{r.scaleRegister, r.scaleRegister + 1})
 	}
-	return float64(bits)
+	return span
+}
+
+// Decode returns the value in the inventory's unit. words holds each address from first on, and covers the Span.
+func (r Register) Decode(first int, words []uint16) (float64, error) {
+	bits := r.assemble(words[r.First-first:][:r.kind.bits/16])
+	if slices.Contains(r.noData, bits) {
+		return 0, ErrNoData
+	}
+	if r.Bit != absent {
+		return r.scaling.Apply(big.NewRat(int64(bits>>r.Bit&1), 1))
+	}
+	number, err := r.kind.value(bits)
+	if err != nil {
+		return 0, err
+	}
+	if r.scaleRegister != absent {
+		// SunSpec allows -10 to 10, and marks a missing factor with 0x8000.
+		exponent := int16(r.assemble(words[r.scaleRegister-first:][:1]))
+		if exponent < -10 || exponent > 10 {
+			return 0, fmt.Errorf("its scale register holds %d, which is not from -10 to 10", exponent)
+		}
+		factor, _ := Decimal(math.Pow10(int(exponent)))
+		number.Mul(number, factor)
+	}
+	return r.scaling.Apply(number)
+}
+
+func (r Register) assemble(words []uint16) (bits uint64) {
+	for i, word := range words {
+		if r.swapWords {
+			word = words[len(words)-1-i]
+		}
+		if r.swapBytes {
+			word = word<<8 | word>>8
+		}
+		bits = bits<<16 | uint64(word)
+	}
+	return bits
 }
 
 func parseRegister(u *url.URL, o options) (Source, error) {
-	if err := o.allow("unit", "type", "order", "scale", "offset", "nodata"); err != nil {
-		return nil, err
-	}
-	var r Register
-	var known bool
-	if r.kind, known = numberTypes[o["type"]]; !known {
-		return nil, fmt.Errorf("type %q is not one of int16, uint16, int32, uint32, int64, uint64, float32, float64", o["type"])
-	}
+	r := Register{Bit: absent, scaleRegister: absent, kind: numberTypes["uint16"]}
 	table, address, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
-	if r.Input = table == "input"; !r.Input && table != "holding" {
-		return nil, fmt.Errorf("table %q is neither holding nor input", table)
+	if r.Table = tables[table]; r.Table == 0 {
+		return nil, fmt.Errorf("table %q is not one of holding, input, coil, discrete", table)
 	}
-	first, err := parseUnsigned(address, 16)
-	if last := math.MaxUint16 + 1 - r.Words(); err != nil || int(first) > last {
-		return nil, fmt.Errorf("address %q is not from 0 to %d", address, last)
+	allowed := []string{"unit", "scale", "offset", "framing", "max_read", "heartbeat", "heartbeat_ms"}
+	if !r.Table.HoldsBits() {
+		allowed = append(allowed, "type", "order", "nodata", "bit", "scale_register")
 	}
-	unit, err := parseUnsigned(cmp.Or(o["unit"], "1"), 8)
-	if err != nil {
-		return nil, fmt.Errorf("unit %q is not from 0 to 255", o["unit"])
-	}
-	r.First, r.Unit.ID = uint16(first), uint8(unit)
-	order := strings.ToLower(cmp.Or(o["order"], "abcd"))
-	r.swapWords, r.swapBytes = order == "cdab" || order == "dcba", order == "badc" || order == "dcba"
-	if !r.swapWords && !r.swapBytes && order != "abcd" {
-		return nil, fmt.Errorf("order %q is not one of abcd, cdab, badc, dcba", o["order"])
-	}
-	if r.Unit.Address, err = hostPort(u, "502"); err != nil {
+	if err := o.allow(allowed...); err != nil {
 		return nil, err
 	}
-	if r.Scaling, err = o.scaling(); err != nil {
+	if !r.Table.HoldsBits() {
+		if err := r.parseNumber(o); err != nil {
+			return nil, err
+		}
+	}
+	var errs [7]error
+	var unit, framing int
+	r.First, errs[0] = parseWhole("address", address, 0, 1<<16-r.kind.bits/16)
+	unit, errs[1] = o.whole("unit", 0, 255, 1)
+	framing, errs[2] = o.choice("framing", "tcp", "rtu")
+	r.perRequest, errs[3] = o.whole("max_read", 1, r.Table.perRequest(), r.Table.perRequest())
+	r.Gateway.Address, errs[4] = hostPort(u, "502")
+	r.scaling, errs[5] = o.scaling()
+	r.Heartbeat, errs[6] = parseHeartbeat(o)
+	r.Unit, r.Gateway.RTU = uint8(unit), framing == 1
+	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
 	}
-	r.noData, err = r.kind.parseNoData(o["nodata"])
-	return r, err
+	if span := r.Span(); span.Len() > r.perRequest {
+		return nil, fmt.Errorf("registers %d to %d must be read together, but a request holds only %d", span.First, span.End-1, r.perRequest)
+	}
+	if own := r.Own(); own.First <= r.scaleRegister && r.scaleRegister < own.End {
+		return nil, fmt.Errorf("scale_register %d is part of the number itself", r.scaleRegister)
+	}
+	return r, nil
 }
 
-// parseUnsigned reads decimal or 0x hexadecimal. Manuals pad addresses with zeros, so those do not mean octal.
-func parseUnsigned(text string, bits int) (uint64, error) {
-	if digits, hexadecimal := strings.CutPrefix(strings.ToLower(text), "0x"); hexadecimal {
-		return strconv.ParseUint(digits, 16, bits)
+func (r *Register) parseNumber(o options) error {
+	if kind, known := numberTypes[o["type"]]; known {
+		r.kind = kind
+	} else if o["type"] != "" || o["bit"] == "" {
+		return fmt.Errorf("type %q is not one of int16, uint16, int32, uint32, int64, uint64, float32, float64", o["type"])
 	}
-	return strconv.ParseUint(text, 10, bits)
-}
-
-func (t numberType) parseNoData(text string) ([]uint64, error) {
-	switch {
-	case text == "none":
-		return nil, nil
-	case text == "" && t.signed:
-		// Makers use either. Taking a true -1 for unknown only widens an answer, and the reverse would falsify one.
-		return []uint64{t.allOnes(), 1 << (t.bits - 1)}, nil
-	case text == "":
-		return []uint64{t.allOnes()}, nil
-	}
-	pattern, err := t.parsePattern(text)
+	order, err := o.choice("order", "abcd", "cdab", "badc", "dcba")
 	if err != nil {
-		return nil, fmt.Errorf("nodata %q is not none, a value of this type, or its bits as in 0x8000", text)
+		return err
 	}
-	return []uint64{pattern}, nil
+	r.swapWords, r.swapBytes = order&1 != 0, order&2 != 0
+	if r.noData, err = r.kind.parseNoData(o["nodata"]); err != nil {
+		return err
+	}
+	switch bit, scale := o["bit"], o["scale_register"]; {
+	case bit != "" && (scale != "" || r.kind.float):
+		err = errors.New("bit needs an integer type, and no scale_register")
+	case bit != "":
+		r.Bit, err = parseWhole("bit", bit, 0, r.kind.bits-1)
+	case scale != "":
+		r.scaleRegister, err = parseWhole("scale_register", scale, 0, math.MaxUint16)
+	}
+	return err
 }
 
-func (t numberType) parsePattern(text string) (uint64, error) {
-	switch {
-	case strings.HasPrefix(strings.ToLower(text), "0x"), !t.signed && !t.float:
-		return parseUnsigned(text, t.bits)
-	case t.signed:
-		v, err := strconv.ParseInt(text, 10, t.bits)
-		return uint64(v) & t.allOnes(), err
+func parseHeartbeat(o options) (Heartbeat, error) {
+	if o["heartbeat"] == "" && o["heartbeat_ms"] == "" {
+		return Heartbeat{}, nil
 	}
-	v, err := strconv.ParseFloat(text, t.bits)
-	if t.bits == 32 {
-		return uint64(math.Float32bits(float32(v))), err
+	table, text, _ := strings.Cut(o["heartbeat"], "/")
+	address, err := parseWhole("heartbeat", text, 0, math.MaxUint16)
+	if err != nil || tables[table] == 0 {
+		return Heartbeat{}, fmt.Errorf("heartbeat %q is not a table and an address, such as holding/99", o["heartbeat"])
 	}
-	return math.Float64bits(v), err
+	ms, err := o.whole("heartbeat_ms", 100, 3_600_000, 3000)
+	return Heartbeat{tables[table], address, time.Duration(ms) * time.Millisecond}, err
 }

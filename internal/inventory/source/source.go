@@ -1,11 +1,12 @@
-// Package source parses the inventory's source column, which says where a sensor's value is read.
+// Package source parses the inventory's source column, which says where a sensor's value is read,
+// and groups sources into requests.
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"net/url"
 	"slices"
@@ -14,10 +15,10 @@ import (
 )
 
 // Source is a Register or a Node.
-type Source interface{ source() }
-
-func (Register) source() {}
-func (Node) source()     {}
+type Source interface {
+	// batch is equal for sources that one request may read together.
+	batch() batch
+}
 
 // Parse reads a source, such as modbus://meter/holding/100?type=float32. Its errors say what to write instead.
 func Parse(text string) (Source, error) {
@@ -82,29 +83,32 @@ func (o options) allow(names ...string) error {
 	return nil
 }
 
-// Scaling turns a device's number into the inventory's unit.
-type Scaling struct{ Scale, Offset float64 }
-
-// Apply returns raw in the inventory's unit.
-func (s Scaling) Apply(raw float64) float64 { return raw*s.Scale + s.Offset }
-
-func (o options) scaling() (Scaling, error) {
-	scale, scaleErr := o.number("scale", 1)
-	offset, offsetErr := o.number("offset", 0)
-	if scaleErr == nil && scale == 0 {
-		scaleErr = errors.New("scale cannot be 0")
-	}
-	return Scaling{scale, offset}, errors.Join(scaleErr, offsetErr)
+// whole returns an option that is a whole number.
+func (o options) whole(name string, least, most, otherwise int) (int, error) {
+	return parseWhole(name, cmp.Or(o[name], strconv.Itoa(otherwise)), least, most)
 }
 
-func (o options) number(name string, otherwise float64) (float64, error) {
-	text, given := o[name]
-	if !given {
-		return otherwise, nil
+func parseWhole(name, text string, least, most int) (int, error) {
+	n, err := parseUnsigned(text, 31)
+	if err != nil || int(n) < least || int(n) > most {
+		return 0, fmt.Errorf("%s %q is not from %d to %d", name, text, least, most)
 	}
-	v, err := strconv.ParseFloat(text, 64)
-	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
-		return 0, fmt.Errorf("%s %q is not a finite number with a decimal point", name, text)
+	return int(n), nil
+}
+
+// parseUnsigned reads decimal or 0x hexadecimal. Manuals pad addresses with zeros, so those do not mean octal.
+func parseUnsigned(text string, bits int) (uint64, error) {
+	if digits, hexadecimal := strings.CutPrefix(strings.ToLower(text), "0x"); hexadecimal {
+		return strconv.ParseUint(digits, 16, bits)
 	}
-	return v, nil
+	return strconv.ParseUint(text, 10, bits)
+}
+
+// choice returns the index of an option's value. The first value is the default.
+func (o options) choice(name string, values ...string) (int, error) {
+	i := slices.Index(values, strings.ToLower(cmp.Or(o[name], values[0])))
+	if i < 0 {
+		return 0, fmt.Errorf("%s %q is not one of %s", name, o[name], strings.Join(values, ", "))
+	}
+	return i, nil
 }

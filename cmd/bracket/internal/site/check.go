@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"text/tabwriter"
@@ -14,54 +15,75 @@ import (
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
-const devicesAtOnce = 256
+const linesAtOnce = 256
+
+const staleAdvice = `
+An OPC UA server's timestamps show a value to be old. If the server refreshes it only so often, lengthen period_ms.
+Some servers stamp a value only when it changes. To see if this one does, make the quantity change at the device and
+check again. If the new value shows at once, add stamps=changes to the source. A frozen value then goes unnoticed.
+`
 
 type checkCommand struct {
-	File    string        `arg:"" type:"existingfile" help:"The inventory."`
-	Station []string      `placeholder:"NAME" help:"Read only these stations' sensors."`
-	Wait    time.Duration `default:"5s" help:"How long to wait for each device."`
+	File    string   `arg:"" type:"existingfile" help:"The inventory."`
+	Station []string `placeholder:"NAME" help:"Read only these stations' sensors."`
 	deviceFlags
 }
 
 type checked struct {
 	device.Reading
 	took time.Duration
+	// load is the share of its line's time that reading all the line's sensors once a period would take.
+	load float64
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
+	devices, err := c.network()
+	if err != nil {
+		return err
+	}
 	specs, err := c.sensors()
 	if err != nil {
 		return err
 	}
-	results := c.read(ctx, specs)
+	results := readAll(ctx, devices, specs)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	unknown := 0
+	return printChecked(os.Stdout, specs, results)
+}
+
+func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	failed := 0
 	for i, r := range results {
-		text := fmt.Sprintf("%.9g %s", r.Value, specs[i].Unit)
-		if r.Err != nil {
+		spec := specs[i]
+		text := fmt.Sprint(r.Value, " ", spec.Unit)
+		switch {
+		case r.Err != nil:
 			text = fmt.Sprintf("UNKNOWN: %v", r.Err)
-			unknown++
-		} else if wait := device.WaitFor(specs[i].Period); r.took > wait {
-			text += fmt.Sprintf(" (slow: connecting included, but a station waits only %v for a read)", wait)
+			failed++
+		case r.Value < spec.Min || r.Value > spec.Max:
+			text = fmt.Sprintf("OUT OF RANGE: %v is not within its limits, %g to %g", r.Value, spec.Min, spec.Max)
+			failed++
+		case r.load > 1:
+			text += fmt.Sprintf(" (slow: its line needs periods %.1f times as long to give every sample)", r.load)
 		}
-		fmt.Fprintf(table, "%s\t%d ms\t%s\n", cli.TerminalSafe(specs[i].ID), r.took.Milliseconds(), cli.TerminalSafe(text))
+		fmt.Fprintf(table, "%s\t%d ms\t%s\n", cli.TerminalSafe(spec.ID), r.took.Milliseconds(), cli.TerminalSafe(text))
 	}
-	if err := table.Flush(); err != nil || unknown == 0 {
+	if err := table.Flush(); err != nil || failed == 0 {
 		return err
 	}
-	return fmt.Errorf("%d of %d sensors gave no value", unknown, len(specs))
+	if slices.ContainsFunc(results, func(r checked) bool { return errors.Is(r.Err, device.ErrStale) }) {
+		fmt.Fprint(out, staleAdvice)
+	}
+	return fmt.Errorf("%d of %d sensors gave no value within their limits", failed, len(specs))
 }
 
 func (c *checkCommand) sensors() ([]wire.Spec, error) {
-	if c.Wait <= 0 {
-		return nil, errors.New("--wait must be more than 0")
-	}
 	all, err := inventory.ReadFile(c.File)
 	if err != nil {
 		return nil, err
@@ -80,20 +102,45 @@ func (c *checkCommand) sensors() ([]wire.Spec, error) {
 	return specs, nil
 }
 
-func (c *checkCommand) read(ctx context.Context, specs []wire.Spec) []checked {
+func readAll(ctx context.Context, devices *device.Network, specs []wire.Spec) []checked {
+	byLine := map[source.Line][]source.Request{}
+	for _, request := range source.Group(specs) {
+		byLine[request.Line] = append(byLine[request.Line], request)
+	}
 	results := make([]checked, len(specs))
-	var reads errgroup.Group
-	reads.SetLimit(devicesAtOnce)
-	for _, d := range device.Group(specs, device.Options{OPCUADir: c.OPCUADir, Wait: c.Wait}) {
-		reads.Go(func() error {
-			defer d.Close()
-			start := time.Now()
-			for i, r := range d.Read(ctx) {
-				results[d.Sensors[i]] = checked{r, time.Since(start)}
-			}
+	var lines errgroup.Group
+	lines.SetLimit(linesAtOnce)
+	for _, requests := range byLine {
+		lines.Go(func() error {
+			readLine(ctx, devices, requests, results)
 			return nil
 		})
 	}
-	_ = reads.Wait() // Failures are readings.
+	_ = lines.Wait() // Failures are readings.
 	return results
+}
+
+func readLine(ctx context.Context, devices *device.Network, requests []source.Request, results []checked) {
+	load := 0.0
+	for _, request := range requests {
+		reader := devices.Open(request)
+		defer reader.Close() // Open readers keep the line's connection.
+		reply := reader.Read(ctx)
+		// Some devices fail their first read, and a station would try again.
+		if !reply.HasValue() {
+			reply = reader.Read(ctx)
+		}
+		took := reply.Answered.Sub(reply.Asked)
+		if reply.HasValue() {
+			load += took.Seconds() / request.Period.Seconds()
+		}
+		for i, sensor := range request.Sensors {
+			results[sensor] = checked{Reading: reply.Readings[i], took: took}
+		}
+	}
+	for _, request := range requests {
+		for _, sensor := range request.Sensors {
+			results[sensor].load = load
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/creds"
@@ -15,7 +16,15 @@ import (
 
 // deviceFlags is embedded by the commands that read real devices.
 type deviceFlags struct {
-	OPCUADir string `name:"opcua-dir" env:"BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine's OPC UA certificate and passwords are kept."`
+	DeviceDir string        `aliases:"opcua-dir" env:"BRACKET_DEVICE_DIR,BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine keeps its OPC UA certificate and passwords, and what it must remember of devices."`
+	Wait      time.Duration `default:"5s" help:"The longest that a device may take to reply."`
+}
+
+func (f *deviceFlags) network() (*device.Network, error) {
+	if f.Wait <= 0 {
+		return nil, errors.New("--wait must be more than 0")
+	}
+	return device.NewNetwork(device.Options{Dir: f.DeviceDir, Wait: f.Wait}), nil
 }
 
 type stationCommand struct {
@@ -33,12 +42,16 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if len(stations) == 0 {
 		return errors.New("name the stations to host with --station, or give a field process's --credentials")
 	}
+	devices, err := c.network()
+	if err != nil {
+		return err
+	}
 	slog.Info("station process started", "stations", len(stations), "servers", c.Server)
 	driver.Run(ctx, driver.Config{
 		Stations: stations,
 		Servers:  len(c.Server),
 		Links:    c.Dial(ctx, identity),
-		Devices:  device.Options{OPCUADir: c.OPCUADir},
+		Devices:  devices,
 	})
 	return nil
 }

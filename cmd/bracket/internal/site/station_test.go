@@ -47,7 +47,7 @@ func TestStationRefusesPlainLinksOffLoopback(t *testing.T) {
 }
 
 func TestCheckFailsUnlessEverySensorGivesAValue(t *testing.T) {
-	check := checkCommand{File: writeYardInventory(t), Wait: time.Minute}
+	check := checkCommand{File: writeYardInventory(t), deviceFlags: deviceFlags{Wait: time.Minute}}
 	for want, stations := range map[string][]string{"3 of 3": nil, "1 of 1": {"south-1"}, "no station": {"west"}} {
 		check.Station = stations
 		if err := check.Run(t.Context()); err == nil || !strings.Contains(err.Error(), want) {

@@ -35,7 +35,10 @@ type Server struct {
 }
 
 // Modbus starts pymodbus. Its script lists the orders that it takes.
-func Modbus(tb testing.TB) *Server { return start(tb, "pymodbus.server", modbusScript) }
+func Modbus(tb testing.TB) *Server { return start(tb, "pymodbus.server", modbusScript, "tcp") }
+
+// ModbusRTU is Modbus with a serial line's frames.
+func ModbusRTU(tb testing.TB) *Server { return start(tb, "pymodbus.server", modbusScript, "rtu") }
 
 // OPCUA starts asyncua, offering only encrypted sessions or only plain ones. Its script lists the orders that it takes.
 func OPCUA(tb testing.TB, encrypted bool) *Server {
@@ -58,12 +61,12 @@ func start(tb testing.TB, module, script string, args ...string) *Server {
 	return s
 }
 
-// Do has the server carry out one order.
-func (s *Server) Do(format string, args ...any) {
+// Do has the server carry out one order, and returns what it says.
+func (s *Server) Do(format string, args ...any) string {
 	s.tb.Helper()
 	_, err := fmt.Fprintf(s.orders, format+"\n", args...)
 	s.check(err)
-	s.reply()
+	return s.reply()
 }
 
 // Signal sends the server's process a signal, as to freeze or end it.

@@ -1,14 +1,19 @@
-"""Units 1 and 2, each with 300 holding and 300 input registers. It never answers for another unit.
+"""Units 1 and 2, each with 300 addresses in each table. It never answers for another unit.
 
+Its argument is its framing, "tcp" or "rtu".
 It prints its address, then takes one order a line and confirms each:
 
     set UNIT TABLE ADDRESS TYPE ORDER VALUE
+    set-bit UNIT TABLE ADDRESS VALUE
+    delay SECONDS
     hang-up
 """
 
 import asyncio
 import logging
 import sys
+import time
+from typing import Any
 
 from pymodbus.constants import Endian
 from pymodbus.datastore import (
@@ -18,12 +23,23 @@ from pymodbus.datastore import (
 )
 from pymodbus.payload import BinaryPayloadBuilder
 from pymodbus.server.async_io import ModbusTcpServer
+from pymodbus.transaction import ModbusRtuFramer, ModbusSocketFramer
 
-FUNCTION_CODES = {"holding": 3, "input": 4}
+FUNCTION_CODES = {"coil": 1, "discrete": 2, "holding": 3, "input": 4}
+
+
+class Unit(ModbusSlaveContext):
+    delay = 0.0
+
+    def getValues(self, *args: Any, **kwargs: Any) -> Any:
+        time.sleep(Unit.delay)
+        return super().getValues(*args, **kwargs)
 
 
 def new_unit():
-    return ModbusSlaveContext(
+    return Unit(
+        co=ModbusSequentialDataBlock(0, [0] * 300),
+        di=ModbusSequentialDataBlock(0, [0] * 300),
         hr=ModbusSequentialDataBlock(0, [0] * 300),
         ir=ModbusSequentialDataBlock(0, [0] * 300),
         zero_mode=True,
@@ -46,6 +62,7 @@ async def main():
     units = {1: new_unit(), 2: new_unit()}
     server = ModbusTcpServer(
         ModbusServerContext(slaves=units, single=False),
+        framer=ModbusRtuFramer if sys.argv[1] == "rtu" else ModbusSocketFramer,
         address=("127.0.0.1", 0),
         ignore_missing_slaves=True,
     )
@@ -58,6 +75,11 @@ async def main():
                 registers = encode(kind, order, value)
                 code = FUNCTION_CODES[table]
                 units[int(unit)].setValues(code, int(address), registers)
+            case ["set-bit", unit, table, address, value]:
+                code = FUNCTION_CODES[table]
+                units[int(unit)].setValues(code, int(address), [int(value)])
+            case ["delay", seconds]:
+                Unit.delay = float(seconds)
             case ["hang-up"]:
                 for connection in list(server.active_connections.values()):
                     connection.transport.close()

@@ -1,10 +1,13 @@
 """Serves the variables ns=2;s=NAME, to anonymous sessions and to user "reader" with password "sesame".
 
 Its arguments say whether sessions are encrypted ("true" or "false"), and where to keep its key.
-It prints its address and its certificate's SHA-256, then takes one order a line and confirms each:
+It prints its address and its certificate's SHA-256, then takes one order a line and answers each:
 
-    set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE
+    set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE [SECONDS_OLD]
     rename-namespace URI
+    max-nodes COUNT published|hidden
+    send-chain
+    sessions
 """
 
 import asyncio
@@ -12,12 +15,21 @@ import hashlib
 import json
 import logging
 import sys
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 from asyncua import Server, ua
+from asyncua.common.utils import ServiceError
 from asyncua.crypto.cert_gen import setup_self_signed_certificate
+from asyncua.server import internal_server
+from asyncua.server.internal_session import InternalSession
 from asyncua.server.user_managers import User, UserRole
 from cryptography.x509.oid import ExtendedKeyUsageOID
+
+MAX_NODES_PER_READ = (
+    ua.ObjectIds.Server_ServerCapabilities_OperationLimits_MaxNodesPerRead
+)
 
 
 class Users:
@@ -25,6 +37,27 @@ class Users:
         if username is None or (username, password) == ("reader", "sesame"):
             return User(role=UserRole.User)
         return None
+
+
+class Session(InternalSession):
+    """Counts sessions, and limits reads, which asyncua does not."""
+
+    created = closed = 0
+    max_nodes = 1000
+
+    async def create_session(self, *args: Any, **kwargs: Any) -> Any:
+        Session.created += 1
+        return await super().create_session(*args, **kwargs)
+
+    async def close_session(self, delete_subs: bool = True) -> None:
+        # A lost connection also comes here, but only a client's request is counted.
+        Session.closed += sys._getframe(1).f_code.co_name == "_process_message"
+        await super().close_session(delete_subs)
+
+    async def read(self, params: Any) -> Any:
+        if len(params.NodesToRead) > Session.max_nodes:
+            raise ServiceError(ua.StatusCodes.BadTooManyOperations)
+        return await super().read(params)
 
 
 async def encrypt(server, folder):
@@ -45,6 +78,7 @@ async def encrypt(server, folder):
 
 async def main():
     logging.disable(logging.ERROR)
+    internal_server.InternalSession = Session
     server = Server(user_manager=Users())
     await server.init()
     server.set_endpoint("opc.tcp://127.0.0.1:0")
@@ -56,21 +90,37 @@ async def main():
     async with server:
         print(f"127.0.0.1:{server.bserver.port} {fingerprint}")
         while line := await asyncio.to_thread(sys.stdin.readline):
-            if line.startswith("rename-namespace"):
-                uris = await server.get_namespace_array()
-                uris[namespace] = line.split()[1]
-                await server.nodes.namespace_array.write_value(uris)
-                print("done")
-                continue
-            _, name, kind, value, status = line.split()
-            variant = ua.Variant(json.loads(value), ua.VariantType[kind])
-            if name not in variables:
-                variables[name] = await server.nodes.objects.add_variable(
-                    ua.NodeId(name, namespace), name, variant
-                )
-            data = ua.DataValue(variant, ua.StatusCode(int(status, 0)))
-            await server.write_attribute_value(variables[name].nodeid, data)
-            print("done")
+            answer = "done"
+            match line.split():
+                case ["set", name, kind, value, status, *age]:
+                    variant = ua.Variant(json.loads(value), ua.VariantType[kind])
+                    if name not in variables:
+                        variables[name] = await server.nodes.objects.add_variable(
+                            ua.NodeId(name, namespace), name, variant
+                        )
+                    at = datetime.now(UTC) - timedelta(seconds=sum(map(int, age)))
+                    data = ua.DataValue(
+                        variant, ua.StatusCode(int(status)), ServerTimestamp=at
+                    )
+                    await server.write_attribute_value(variables[name].nodeid, data)
+                case ["rename-namespace", uri]:
+                    uris = await server.get_namespace_array()
+                    uris[namespace] = uri
+                    await server.nodes.namespace_array.write_value(uris)
+                case ["max-nodes", count, how]:
+                    Session.max_nodes = int(count)
+                    published = int(count) if how == "published" else 0
+                    await server.get_node(MAX_NODES_PER_READ).write_value(
+                        published, ua.VariantType.UInt32
+                    )
+                case ["send-chain"]:
+                    for endpoint in server.iserver.endpoints:
+                        endpoint.ServerCertificate *= 2
+                case ["sessions"]:
+                    answer = f"{Session.created} created, {Session.closed} closed"
+                case _:
+                    raise ValueError(line)
+            print(answer)
 
 
 asyncio.run(main())

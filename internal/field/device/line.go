@@ -1,0 +1,158 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+const (
+	redialAfter = time.Second
+	// idleLimit is longer than the minute between checks of a device that nobody asks about.
+	// A closed connection costs no bytes, and cannot be dropped unnoticed by a firewall.
+	idleLimit = 90 * time.Second
+)
+
+// protocol is one line's connection, and what has been learnt of the devices on it.
+// Apart from prepare, its methods and askers are called by one goroutine at a time.
+type protocol interface {
+	prepare(*source.Request) asker
+	connect(context.Context) error
+	hangUp()
+}
+
+// asker makes a request on the open connection. It fills in readings as they come, and returns the cause of any that did not.
+type asker func(ctx context.Context, readings []Reading) error
+
+// broken marks an error after which the connection is of no use.
+type broken struct{ error }
+
+func (b broken) Unwrap() error { return b.error }
+
+// askAgain marks an error that may pass. The line serves other requests meanwhile.
+type askAgain struct {
+	error
+	after time.Duration
+}
+
+func (a askAgain) Unwrap() error { return a.error }
+
+// turn is a lock that is given in order of arrival, and whose waiters can leave.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take(ctx context.Context) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	select {
+	case t <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (t turn) give() { <-t }
+
+// line carries one request at a time over one connection. Many gateways accept only one connection,
+// and others hand a reply to the wrong one of several.
+type line struct {
+	protocol      protocol
+	connectWithin time.Duration
+	// readers is guarded by the Network's lock.
+	readers int
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	// turn guards the protocol and the fields below.
+	turn      turn
+	connected bool
+	idle      *time.Timer
+	dialErr   error
+	dialedAt  time.Time
+}
+
+func newLine(p protocol, connectWithin time.Duration) *line {
+	l := &line{protocol: p, connectWithin: connectWithin, turn: newTurn()}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.turn.take(l.ctx) // so that the timer's function sees its timer
+	defer l.turn.give()
+	l.idle = time.AfterFunc(idleLimit, l.hangUpInTurn)
+	return l
+}
+
+// exchange needs the turn. Its error is also in each reading that it concerns.
+func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
+	l.idle.Stop()
+	defer l.idle.Reset(idleLimit)
+	reply := Reply{Asked: clock.Now(), Readings: allUnknown(request, errUnread)}
+	wasConnected := l.connected
+	err := l.attempt(ask, &reply)
+	// Many devices drop idle connections, so a failure on an old one earns a try on a new one.
+	if wasConnected && !l.connected {
+		reply.Readings = allUnknown(request, errUnread)
+		err = l.attempt(ask, &reply)
+	}
+	reply.Answered = clock.Now()
+	for i, r := range reply.Readings {
+		if err != nil && errors.Is(r.Err, errUnread) {
+			reply.Readings[i].Err = err
+		}
+	}
+	return reply, err
+}
+
+var errUnread = errors.New("the device's reply left it out")
+
+func (l *line) attempt(ask asker, reply *Reply) (err error) {
+	defer func() {
+		// A fault that a device's reply finds in a library must not stop the station's other devices.
+		if p := recover(); p != nil {
+			err = broken{fmt.Errorf("malformed reply: %v", p)}
+		}
+		if _, ok := errors.AsType[broken](err); ok {
+			l.hangUp()
+		}
+	}()
+	if err := l.connect(); err != nil {
+		return err
+	}
+	reply.Asked = clock.Now()
+	return ask(l.ctx, reply.Readings)
+}
+
+func (l *line) connect() error {
+	if l.connected || l.dialErr != nil && time.Since(l.dialedAt) < redialAfter {
+		return l.dialErr
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, l.connectWithin)
+	defer cancel()
+	l.dialErr = l.protocol.connect(ctx)
+	l.connected, l.dialedAt = l.dialErr == nil, time.Now()
+	return l.dialErr
+}
+
+func (l *line) hangUp() {
+	if l.connected {
+		l.connected = false
+		l.protocol.hangUp()
+	}
+}
+
+func (l *line) hangUpInTurn() {
+	l.turn.take(context.Background())
+	defer l.turn.give()
+	l.idle.Stop()
+	l.hangUp()
+}
+
+func (l *line) close() {
+	l.cancel()
+	l.hangUpInTurn()
+}

@@ -1,0 +1,216 @@
+package device
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestReplyHandedToTheNextConnectionIsNotTakenForAnotherRegister(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			if q.first == 20 {
+				g.hangUp()
+			}
+			time.Sleep(time.Second)
+			return q.give(0)
+		}
+		expect(t, g.open(t, "20?unit=1", "400?unit=1").read(), "EOF", 400.0)
+		g.expectCounts(t, 2, 2)
+	})
+}
+
+func TestTransactionNumbersDoNotRepeat(t *testing.T) {
+	framing, seen := newTCPFraming(), map[uint16]bool{}
+	for range 1 << 16 {
+		var request frame
+		framing.encode(&request)
+		seen[request.transaction] = true
+	}
+	if len(seen) != 1<<16 {
+		t.Errorf("65,536 requests had %d numbers", len(seen))
+	}
+}
+
+func TestLateRTUReplyIsNotTakenForAnotherRegister(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.rtu = true
+		delay := 7 * time.Second
+		g.serve = func(q query) []byte { time.Sleep(delay); delay = 30 * time.Millisecond; return q.give(0) }
+		s := g.open(t, "20?unit=1", "400?unit=1")
+		expect(t, s.read(), "no reply", "no reply")
+		time.Sleep(DefaultWait)
+		expect(t, g.open(t, "400?unit=1").read(), 400.0)
+		expect(t, s.read(), 20.0, 400.0)
+	})
+}
+
+func TestDamagedRTUReplyIsAskedForAgain(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.rtu = true
+		served := 0
+		g.serve = func(q query) []byte {
+			if served++; served > 1 {
+				return q.give(0)
+			}
+			g.write([]byte{1, 3, 2, 0, 99, 0, 0})
+			return nil
+		}
+		expect(t, g.open(t, "20?unit=1").read(), 20.0)
+	})
+}
+
+func TestPassingFaultsCostNoConnection(t *testing.T) {
+	for name, habit := range map[string]func(q query, served int) []byte{
+		"quiet after connecting": func(q query, _ int) []byte {
+			if q.connected < 3*time.Second {
+				return nil
+			}
+			return q.give(0)
+		},
+		"busy two times in three": func(q query, served int) []byte {
+			if served%3 != 0 {
+				return q.refuse(deviceBusy)
+			}
+			return q.give(0)
+		},
+		"first read fails": func(q query, served int) []byte {
+			if served == 1 {
+				return q.refuse(unitIsSilent)
+			}
+			return q.give(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				served := 0
+				g.serve = func(q query) []byte { served++; return habit(q, served) }
+				s := g.open(t, "7?unit=1")
+				s.read()
+				expect(t, s.read(), 7.0)
+				g.expectCounts(t, 1, served)
+			})
+		})
+	}
+}
+
+func TestDeadUnitsTakeATenthOfTheLineAndReturn(t *testing.T) {
+	for name, dead := range map[string]func(query) []byte{
+		"silent":    func(query) []byte { return nil },
+		"exception": func(q query) []byte { time.Sleep(2 * time.Second); return q.refuse(unitIsSilent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				mendedAt := time.Now().Add(time.Hour)
+				g.serve = func(q query) []byte {
+					if q.unit > 1 && time.Now().Before(mendedAt) {
+						return dead(q)
+					}
+					return q.give(0)
+				}
+				s, good := g.open(t, "7?unit=1", "7?unit=2", "7?unit=3"), 0
+				for ; time.Now().Before(mendedAt); time.Sleep(time.Second) {
+					if s.read()[0].Err == nil {
+						good++
+					}
+				}
+				if good < 3600*89/100 {
+					t.Errorf("the live unit gave %d samples in an hour", good)
+				}
+				time.Sleep(longestRest)
+				expect(t, s.read(), 7.0, 7.0, 7.0)
+			})
+		})
+	}
+}
+
+func TestUnitsReturnAtOnceAfterAnOutageOfTheWholeLine(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		s := g.open(t, "7?unit=1", "7?unit=2")
+		s.read()
+		mendedAt := time.Now().Add(time.Minute)
+		g.serve = func(q query) []byte {
+			if time.Now().Before(mendedAt) {
+				time.Sleep(500 * time.Millisecond)
+				return q.refuse(unitIsSilent)
+			}
+			return q.give(0)
+		}
+		for time.Now().Before(mendedAt) {
+			s.read()
+		}
+		expect(t, s.read(), 7.0, 7.0)
+	})
+}
+
+func TestSlowUnitOnAFastLineGetsALongerWait(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			time.Sleep(time.Duration(q.unit-1) * 2400 * time.Millisecond)
+			return q.give(0)
+		}
+		s := g.open(t, "7?unit=1", "7?unit=2")
+		s.read()
+		for range 5 {
+			time.Sleep(10 * time.Second)
+			expect(t, s.read(), 7.0, 7.0)
+		}
+	})
+}
+
+func TestConnectionThatHasGoneSilentIsReplaced(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			if q.connected > time.Second {
+				return nil
+			}
+			return q.give(0)
+		}
+		s := g.open(t, "7?unit=1")
+		s.read()
+		time.Sleep(time.Minute)
+		expect(t, s.read(), 7.0)
+		g.expectCounts(t, 2, 3)
+	})
+}
+
+func TestLimitOnTheSizeOfAReadIsLearnt(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			if q.count > 32 {
+				return q.refuse(illegalValue)
+			}
+			return q.give(0)
+		}
+		var registers []string
+		var want []any
+		for i := range 100 {
+			registers, want = append(registers, fmt.Sprint(i, "?unit=1")), append(want, float64(i))
+		}
+		s := g.open(t, registers...)
+		expect(t, s.read(), want...)
+		expect(t, s.read(), want...)
+		g.expectCounts(t, 1, 3+4+4)
+	})
+}
+
+func TestValuesBehindAStoppedHeartbeatAreUnknown(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		start, stopsAfter := time.Now(), 200*time.Second
+		g.serve = func(q query) []byte {
+			if q.first == 99 {
+				return q.give(int(min(time.Since(start), stopsAfter).Seconds()))
+			}
+			return q.give(0)
+		}
+		s := g.open(t, "7?heartbeat=holding/99")
+		for _, pause := range []time.Duration{0, time.Second, time.Second, time.Minute} {
+			time.Sleep(pause)
+			expect(t, s.read(), 7.0)
+		}
+		// The register has changed since the last read, but long ago.
+		time.Sleep(3 * time.Minute)
+		expect(t, s.read(), "frozen")
+		expect(t, g.open(t, "7?heartbeat=holding/99").read(), "frozen")
+	})
+}

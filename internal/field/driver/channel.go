@@ -1,0 +1,48 @@
+package driver
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/sensor"
+	"halden.example/bracket/internal/wire"
+)
+
+// channel is one sensor of a station's roster.
+type channel struct {
+	*sensor.Sensor
+	id      string
+	station int
+	index   uint16
+	retired bool
+	// next is the earliest sample that the sensor has not been given.
+	next    int64
+	spacing spacing
+}
+
+// spacing keeps the samples of a sensor with a max_rate as close together as servers take them to be when they widen by it.
+type spacing struct {
+	// gap is zero if the sensor declares no rate.
+	gap time.Duration
+	// The last value, if there is one, was of sample number, and was measured no earlier than since.
+	number int64
+	since  clock.Time
+	exists bool
+}
+
+func spacingOf(spec wire.Spec) spacing {
+	if math.IsInf(spec.MaxRate, 1) {
+		return spacing{}
+	}
+	return spacing{gap: spec.SampleGap()}
+}
+
+// admits reports whether a value that was measured between two times can be that sample.
+func (s *spacing) admits(number int64, earliest, latest clock.Time) bool {
+	if s.gap > 0 && s.exists && latest.Sub(s.since) > time.Duration(number-s.number)*s.gap {
+		return false
+	}
+	s.number, s.since, s.exists = number, earliest, true
+	return true
+}
