@@ -53,7 +53,7 @@ func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 	t.Parallel()
 	var faults []workload.Fault
 	for i, kind := range []workload.Kind{workload.Kill, workload.Pause, workload.Isolate, workload.Wipe, workload.Rewind, workload.Blackout} {
-		faults = append(faults, workload.Fault{Kind: kind, At: time.Duration(2+2*i) * time.Second, For: 700 * time.Millisecond})
+		faults = append(faults, workload.Fault{Kind: kind, At: time.Duration(2+2*i) * time.Second, For: 700 * time.Millisecond, Server: []int{workload.Leader, workload.RaftLeader}[i%2]})
 	}
 	report, fields := reported(t, "bench", "--workload", tinyWorkload(t, 15*time.Second, faults...), "--port", fmt.Sprint(testtool.Ports(t)))
 	requireTruth(t, report)
@@ -63,7 +63,7 @@ func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 	for _, name := range []string{
 		"valid", "queries", "answers", "refusals", "wrong", "late", "stale", "backwards", "dropped", "bad_refusals",
 		"p50_ms", "p99_ms", "p999_ms", "sensor_cost_per_s", "station_cost_per_s", "probes_per_s", "pushes_per_s",
-		"field_bytes_per_s", "worst_second_cost", "warmup_cost", "server_cpu_cores", "server_rss_mb",
+		"field_bytes_per_s", "stream_bytes_per_s", "worst_second_cost", "warmup_cost", "server_cpu_cores", "server_rss_mb",
 	} {
 		if fields[name] == nil {
 			t.Errorf("the report lacks %s", name)
@@ -79,7 +79,7 @@ func TestLoadIsJudgedAgainstTheWorkloadItIsGiven(t *testing.T) {
 	startUp(t, port, "--servers", "1", "--start-at", zero)
 	live, _ := reported(t, append([]string{
 		"load", "--server", fmt.Sprintf("127.0.0.1:%d", port), "--field", fmt.Sprintf("127.0.0.1:%d", port+99),
-		"--start-at", zero, "--share", "2/2", "--save", saved,
+		"--start-at", zero, "--share", "2/2", "--plain", "--save", saved,
 	}, grid...)...)
 	requireTruth(t, live)
 	if again, _ := reported(t, append([]string{"judge", saved}, grid...)...); again.String() != live.String() {

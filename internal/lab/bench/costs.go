@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -21,6 +22,8 @@ type Costs struct {
 	// Bare counts the exchanges that held neither a contact nor a vouch.
 	Bare  float64 `json:"bare_exchanges_per_s"`
 	Bytes float64 `json:"field_bytes_per_s"`
+	// StreamBytes is what a plain stream of every sample would carry.
+	StreamBytes float64 `json:"stream_bytes_per_s"`
 
 	WorstSecond float64 `json:"worst_second_cost"`
 	// WarmUp is all that was spent until the warm-up ended, not a rate.
@@ -72,4 +75,12 @@ func costs(m Meter, from, until time.Duration) Costs {
 		}
 	}
 	return c
+}
+
+func streamBytes(v *inventory.Inventory) (perSecond float64) {
+	const bytesPerSample = 4
+	for i := range v.Sensors {
+		perSecond += bytesPerSample / v.Sensors[i].Period.Seconds()
+	}
+	return math.Round(perSecond)
 }

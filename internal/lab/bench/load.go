@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/client"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/launch"
@@ -28,29 +27,37 @@ const (
 	garbageBytes = 4 << 30
 )
 
+// Caller is the Go client, or a Plain.
+type Caller interface {
+	Connect(ctx context.Context)
+	Ask(ctx context.Context, request api.Request) (*api.Reply, error)
+}
+
 // Load is a run to be made.
 type Load struct {
-	Client  *client.Client
+	Caller  Caller
 	Queries []workload.Query
 	// Zero is the workload's time zero.
 	Zero time.Time
 	// FieldParts are the HOST:PORT addresses at which the simulated field serves its totals.
 	FieldParts []string
 	// Usage is nil if the servers run on other machines.
-	Usage    func() []launch.Usage
+	Usage func() []launch.Usage
+	// Whole keeps the parts of replies that only the audit reads.
+	Whole    bool
 	Progress io.Writer
 }
 
 // Recording is all that was seen during a run.
 type Recording struct {
-	Records []check.Record
+	Records []check.Record `json:"-"`
 	// Lags says how long after its time each query was sent.
-	Lags []time.Duration
+	Lags []time.Duration `json:"-"`
 	// Length is the time over which queries were sent, in whole seconds.
-	Length time.Duration
-	Field  Meter
+	Length time.Duration `json:"length_ns"`
+	Field  Meter         `json:"field"`
 	// Usage has a reading of each server for each second, from time zero.
-	Usage [][]launch.Usage
+	Usage [][]launch.Usage `json:"usage"`
 }
 
 // tally is the running count behind the progress line.
@@ -114,7 +121,7 @@ func putOffCollection() int {
 func (l *Load) connect(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Until(l.Zero)/2)
 	defer cancel()
-	l.Client.Connect(ctx)
+	l.Caller.Connect(ctx)
 }
 
 // skipMissed lets a run start during its warm-up, without a burst of the queries that were due earlier.
@@ -134,14 +141,16 @@ func (l *Load) skipMissed() error {
 
 func (l *Load) ask(ctx context.Context, request api.Request) check.Record {
 	r := check.Record{Request: request, Sent: time.Since(l.Zero)}
-	reply, err := l.Client.Ask(ctx, request)
+	reply, err := l.Caller.Ask(ctx, request)
 	r.Received = time.Since(l.Zero)
 	if err != nil {
 		r.Failure = err.Error()
 		return r
 	}
-	// Nothing judges these, and millions of them would fill the memory.
-	reply.Blockers, reply.BlockedStations, reply.Reachable, reply.ID, reply.Unit = nil, nil, nil, "", ""
+	// Millions of these would fill the memory.
+	if reply.BlockedStations, reply.ID = nil, ""; !l.Whole {
+		reply.Blockers, reply.Reachable, reply.Unit = nil, nil, ""
+	}
 	r.Reply = reply
 	return r
 }

@@ -1,21 +1,12 @@
 package bench
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/lab/workload"
-)
-
-const (
-	// aftermath is how long after a server fault ends refusals are still put down to it.
-	aftermath = 10 * time.Second
-	// runGap is the longest time between the sending of two refused queries of one run.
-	runGap = 100 * time.Millisecond
 )
 
 // Percentiles describe a set of durations.
@@ -38,18 +29,6 @@ type Second struct {
 	Queries int `json:"queries"`
 	Answers int `json:"answers"`
 	Late    int `json:"late"`
-}
-
-// FaultEffect is the refusals from the start of a server fault until its aftermath ends or the next one starts.
-type FaultEffect struct {
-	Kind workload.Kind `json:"kind"`
-	// Server is 0 for a blackout.
-	Server   int     `json:"server"`
-	AtS      float64 `json:"at_s"`
-	ForS     float64 `json:"for_s"`
-	Refusals int     `json:"refusals"`
-	// LongestRunMs is measured between the sending of a run's first and last query.
-	LongestRunMs float64 `json:"longest_refusal_run_ms"`
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -93,6 +72,9 @@ func (r *Report) addReplies(records []check.Record, from time.Duration) {
 		r.LeastSpareMs = min(r.LeastSpareMs, float64(c.Request.DeadlineMs)-milliseconds(c.Received-c.Sent))
 		if refused(c) {
 			r.RefusalsByReason[c.Reply.Reason]++
+			if c.Reply.Version == 0 && c.Reply.Reason != api.NoServer {
+				r.AtLimits++
+			}
 		}
 		if c.Sent < from {
 			continue
@@ -109,37 +91,4 @@ func (r *Report) addReplies(records []check.Record, from time.Duration) {
 		times := byDeadline[deadline]
 		r.ByDeadline = append(r.ByDeadline, DeadlineTimes{deadline, len(times), percentiles(times)})
 	}
-}
-
-func faultEffects(records []check.Record, faults []workload.Fault) []FaultEffect {
-	faults = slices.DeleteFunc(slices.Clone(faults), func(f workload.Fault) bool { return f.Kind.InField() })
-	slices.SortFunc(faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
-	var refusals []*check.Record
-	for i := range records {
-		if refused(&records[i]) {
-			refusals = append(refusals, &records[i])
-		}
-	}
-	slices.SortFunc(refusals, func(a, b *check.Record) int { return cmp.Compare(a.Sent, b.Sent) })
-	effects := []FaultEffect{}
-	for i, f := range faults {
-		until := f.At + f.For + aftermath
-		if next := slices.IndexFunc(faults[i:], func(g workload.Fault) bool { return g.At >= f.At+f.For && g.At > f.At }); next > 0 {
-			until = min(until, faults[i+next].At)
-		}
-		e := FaultEffect{Kind: f.Kind, Server: f.Server, AtS: f.At.Seconds(), ForS: f.For.Seconds()}
-		var first, last time.Duration
-		for _, r := range refusals {
-			if r.Received < f.At || r.Received >= until {
-				continue
-			}
-			if e.Refusals++; e.Refusals == 1 || r.Sent-last > runGap {
-				first = r.Sent
-			}
-			last = r.Sent
-			e.LongestRunMs = max(e.LongestRunMs, milliseconds(last-first))
-		}
-		effects = append(effects, e)
-	}
-	return effects
 }

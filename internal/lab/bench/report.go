@@ -25,6 +25,8 @@ type Report struct {
 	// AnswerShare is the share of queries after the warm-up that were answered.
 	AnswerShare      float64            `json:"answer_share"`
 	RefusalsByReason map[api.Reason]int `json:"refusals_by_reason"`
+	// AtLimits counts the refusals that a server made from physical limits alone.
+	AtLimits int `json:"refusals_at_limits"`
 	Percentiles
 	ByDeadline []DeadlineTimes `json:"by_deadline"`
 	Seconds    []Second        `json:"replies_by_second"`
@@ -75,8 +77,9 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		SendLag:      percentiles(slices.Clone(r.Lags)),
 		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
-		Faults:       faultEffects(r.Records, run.Faults),
 	}
+	report.StreamBytes = streamBytes(run.Inventory)
+	report.Faults = faultEffects(r.Records, run.Faults, &report.Costs, from)
 	report.addReplies(r.Records, from)
 	if report.SendLag.P99Ms > toleratedLagMs {
 		report.addFlaw("the sender could not keep up: 1%% of queries left more than %.0f ms after their time", report.SendLag.P99Ms)

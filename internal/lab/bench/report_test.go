@@ -58,17 +58,24 @@ func TestTotalsAreReadFromFilesUpToTheLastWholeLine(t *testing.T) {
 	}
 }
 
-func TestLongestRunOfRefusals(t *testing.T) {
+func TestRefusalsAndCostAroundEachServerFault(t *testing.T) {
 	var records []check.Record
 	for _, sent := range []time.Duration{500 * ms, 990 * ms, 1050 * ms, 1140 * ms, 1400 * ms, 1410 * ms, 3100 * ms} {
 		records = append(records, check.Record{Sent: sent, Received: sent + 20*ms, Reply: &api.Reply{Status: api.Refusal}})
+	}
+	// Away from the faults, one query in five is refused.
+	for range 4 {
+		records = append(records, check.Record{Sent: 600 * ms, Received: 620 * ms, Reply: &api.Reply{Status: api.Answer}})
 	}
 	got := faultEffects(records, []workload.Fault{
 		{Kind: workload.Pause, Server: 2, At: 3 * time.Second, For: time.Second},
 		{Kind: workload.Cut, At: 2 * time.Second},
 		{Kind: workload.Kill, Server: 1, At: time.Second, For: time.Second},
-	})
-	want := []FaultEffect{{workload.Kill, 1, 1, 1, 5, 150}, {workload.Pause, 2, 3, 1, 1, 0}}
+	}, &Costs{FieldCost: 10, BySecond: []float64{90, 15, 30, 10}}, 0)
+	want := []FaultEffect{
+		{workload.Kill, 1, 1, 1, 5, 4, 150, 1.5, 3, time.Second, 3 * time.Second},
+		{workload.Pause, 2, 3, 1, 1, 1, 0, 1, 1, 3 * time.Second, 14 * time.Second},
+	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
@@ -85,10 +92,10 @@ func TestPercentilesAreNearestRanks(t *testing.T) {
 }
 
 func TestSavedRecordingReadsBackUnlessCutShort(t *testing.T) {
-	saved := Saved{Format: savedFormat, Sender: 2, Senders: 3, Recording: Recording{Length: time.Second}}
-	for n := range savedChunk + 1 {
-		saved.Recording.Lags = append(saved.Recording.Lags, ms)
-		saved.Recording.Records = append(saved.Recording.Records, check.Record{
+	saved := Saved{Format: savedFormat, Queries: 10_000, Sender: 2, Senders: 3, Recording: Recording{Length: time.Second}}
+	for n := range saved.Queries {
+		saved.Lags = append(saved.Lags, ms)
+		saved.Records = append(saved.Records, check.Record{
 			Sent:    time.Duration(n),
 			Request: api.Request{Query: "sum(load)", Accuracy: api.WithinPercent(2), DeadlineMs: 200},
 			Reply:   &api.Reply{Status: api.Refusal, Reason: api.NoServer, Low: math.Inf(-1), High: math.Inf(1)},
@@ -101,7 +108,7 @@ func TestSavedRecordingReadsBackUnlessCutShort(t *testing.T) {
 	if got, err := ReadSaved(path); err != nil || !reflect.DeepEqual(*got, saved) {
 		t.Fatalf("it did not read back: %v", err)
 	}
-	if err := os.Truncate(path, 200_000); err != nil {
+	if err := os.Truncate(path, 5000); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := ReadSaved(path); err == nil {

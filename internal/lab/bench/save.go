@@ -1,46 +1,47 @@
 package bench
 
 import (
-	"bufio"
-	"encoding/gob"
+	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
+	"time"
 
 	"halden.example/bracket/internal/lab/check"
 )
 
-const (
-	savedFormat = 1
-	// savedChunk keeps each message far below what gob can hold.
-	savedChunk = 10_000
-)
+const savedFormat = 2
 
-// Saved is a recording kept to be judged later, when the stations' records and the faults' times are at hand.
+// Saved is a recording kept to be judged later, or by the audit. Its file is gzipped JSON lines: this, and then each query.
 type Saved struct {
-	Format          int
-	Recording       Recording
-	Sender, Senders int
+	Format  int `json:"format"`
+	Queries int `json:"queries"`
+	Sender  int `json:"sender"`
+	Senders int `json:"senders"`
+	Recording
 }
 
-// Write saves the header, then the records in chunks.
+type savedQuery struct {
+	*check.Record
+	Lag time.Duration `json:"lag_ns"`
+}
+
+// Write saves the recording.
 func (s Saved) Write(path string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriter(file)
-	encoder, records := gob.NewEncoder(out), s.Recording.Records
-	s.Format, s.Recording.Records = savedFormat, nil
+	out, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
+	encoder := json.NewEncoder(out)
+	s.Format, s.Queries = savedFormat, len(s.Records)
 	err = encoder.Encode(s)
-	for chunk := range slices.Chunk(records, savedChunk) {
-		if err == nil {
-			err = encoder.Encode(chunk)
-		}
+	for i := 0; i < len(s.Records) && err == nil; i++ {
+		err = encoder.Encode(savedQuery{&s.Records[i], s.Lags[i]})
 	}
-	return errors.Join(err, out.Flush(), file.Close())
+	return errors.Join(err, out.Close(), file.Close())
 }
 
 // ReadSaved reads what Write wrote, and refuses a file that was cut short.
@@ -50,18 +51,23 @@ func ReadSaved(path string) (*Saved, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	decoder, s := gob.NewDecoder(file), new(Saved)
-	if err := decoder.Decode(s); err != nil || s.Format != savedFormat || s.Senders < 1 {
-		return nil, fmt.Errorf("%s is not a recording in format %d, as `bracket load --save` writes", path, savedFormat)
+	other := fmt.Errorf("%s is not a recording in format %d, as `bracket load --save` writes", path, savedFormat)
+	in, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, other
 	}
-	for len(s.Recording.Records) < len(s.Recording.Lags) {
-		var chunk []check.Record
-		if err := decoder.Decode(&chunk); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	decoder, s := json.NewDecoder(in), new(Saved)
+	if err := decoder.Decode(s); err != nil || s.Format != savedFormat || s.Senders < 1 {
+		return nil, other
+	}
+	for range s.Queries {
+		q := savedQuery{Record: new(check.Record)}
+		if err := decoder.Decode(&q); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil, fmt.Errorf("%s is cut short", path)
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		s.Recording.Records = append(s.Recording.Records, chunk...)
+		s.Records, s.Lags = append(s.Records, *q.Record), append(s.Lags, q.Lag)
 	}
 	return s, nil
 }

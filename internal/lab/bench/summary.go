@@ -26,14 +26,15 @@ func (r *Report) String() string {
 	if r.WarmUp > 0 {
 		line("cost", "%.0f/s = sensors %.0f (%s) + stations %.0f", r.FieldCost, r.SensorCost, listed("%s %.0f", r.ByQuantity), r.StationCost)
 		line("", "worst second %.0f; warm-up %.0f in all; %.0f double probes", r.WorstSecond, r.WarmUp, r.DoubleProbes)
-		line("", "each second %.0f probes, %.0f pushes, %.0f retries, %.0f vouches, %.0f bare exchanges, %.0f kB",
-			r.Probes, r.Pushes, r.Retries, r.Vouches, r.Bare, r.Bytes/1000)
+		line("", "each second %.0f probes, %.0f pushes, %.0f retries, %.0f vouches, %.0f bare exchanges", r.Probes, r.Pushes, r.Retries, r.Vouches, r.Bare)
+		line("bytes", "%.1f kB/s; a plain stream would carry %.1f", r.Bytes/1000, r.StreamBytes/1000)
 	}
 	for n, s := range r.Servers {
 		line(fmt.Sprintf("server %d", n+1), "%.2f cores, at most %.0f MB", s.CPUCores, s.RSSMB)
 	}
 	for _, f := range r.Faults {
-		line(string(f.Kind), "at %.1f s: %d refusals, the longest run %.0f ms", f.AtS, f.Refusals, f.LongestRunMs)
+		line(string(f.Kind), "at %.1f s: %d refusals, %d of them extra, the longest run %.0f ms; cost %.2f times the mean at the loss, at most %.2f",
+			f.AtS, f.Refusals, f.ExtraRefusals, f.LongestRunMs, f.LossCost, f.WorstCost)
 	}
 	for _, flaw := range r.Flaws {
 		line("flaw", "%s", flaw)

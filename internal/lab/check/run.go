@@ -31,11 +31,12 @@ type Run struct {
 
 // Record is one query as its client saw it.
 type Record struct {
-	Sent, Received time.Duration
-	Request        api.Request
+	Sent     time.Duration `json:"sent_ns"`
+	Received time.Duration `json:"received_ns"`
+	Request  api.Request   `json:"request"`
 	// Reply is nil if the query ended in an error, which Failure then describes.
-	Reply   *api.Reply
-	Failure string
+	Reply   *api.Reply `json:"reply,omitempty"`
+	Failure string     `json:"failure,omitempty"`
 }
 
 // Ack is a station hearing that a sensor's report was acknowledged.

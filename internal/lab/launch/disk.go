@@ -13,10 +13,10 @@ import (
 
 const copyAttempts = 20
 
-// copyDisks copies one server's disk, or every server's if the victim is whoever will lead.
+// copyDisks copies one server's disk, or every server's if the victim is not known yet.
 func (s *System) copyDisks(victim int, into string) error {
 	for _, v := range s.servers {
-		if victim == workload.Leader || victim == v.number {
+		if victim < 1 || victim == v.number {
 			if err := copyLive(v.disk(), filepath.Join(into, v.name())); err != nil {
 				return err
 			}

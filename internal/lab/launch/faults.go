@@ -52,8 +52,8 @@ func (s *System) play(f workload.Fault, copies string) error {
 	}
 	victims := s.servers
 	if f.Kind != workload.Blackout {
-		if f.Server == workload.Leader {
-			f.Server = s.leader()
+		if f.Server < 1 {
+			f.Server = s.find(f.Server)
 		}
 		victims = s.servers[f.Server-1 : f.Server]
 	}
@@ -112,14 +112,19 @@ func (s *System) Struck() []workload.Fault {
 	return slices.SortedFunc(slices.Values(s.struck), func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
-// leader asks only servers that no fault holds, since a held one may still believe that it leads.
-func (s *System) leader() int {
+// find resolves workload.Leader or RaftLeader among the servers that no fault holds. It asks only those,
+// since a held one may be out of date.
+func (s *System) find(role int) int {
 	ctx, cancel := context.WithTimeout(s.ctx, leaderPatience)
 	defer cancel()
+	free := func(n int) bool { return n >= 1 && n <= len(s.servers) && !s.servers[n-1].struck() }
 	for ctx.Err() == nil {
 		for _, v := range s.servers {
-			if !v.struck() && v.leads(ctx) {
-				return v.number
+			if v.struck() {
+				continue
+			}
+			if n := v.names(ctx, role); free(n) {
+				return n
 			}
 		}
 		clock.Sleep(s.ctx, 10*time.Millisecond)
@@ -127,9 +132,22 @@ func (s *System) leader() int {
 	return 1 + max(0, slices.IndexFunc(s.servers, func(v *server) bool { return !v.struck() }))
 }
 
-func (v *server) leads(ctx context.Context) bool {
+// names returns the server that has the role as far as v knows, or 0.
+func (v *server) names(ctx context.Context, role int) (server int) {
 	status, err := decodeStatus(v.call(ctx, http.MethodGet, "/v1/status"))
-	return err == nil && status.Leader == v.number
+	if err != nil {
+		return 0
+	}
+	if role == workload.RaftLeader {
+		return status.Leader
+	}
+	most := 0
+	for _, m := range status.Servers {
+		if m.Stations > most {
+			server, most = m.Server, m.Stations
+		}
+	}
+	return server
 }
 
 // sleepUntil reports false if the system was stopped meanwhile.

@@ -6,15 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync/atomic"
-
-	"halden.example/bracket/internal/inventory"
 )
-
-// sensorsPerPart leaves a part, which runs on one core, room to stream every sample.
-const sensorsPerPart = 25_000
 
 // part is one process of the simulated field.
 type part struct {
@@ -22,10 +16,6 @@ type part struct {
 	// input takes time zero.
 	input  io.Writer
 	loaded atomic.Bool
-}
-
-func partsFor(v *inventory.Inventory) int {
-	return max(1, min((len(v.Sensors)+sensorsPerPart-1)/sensorsPerPart, len(v.Stations), runtime.NumCPU(), maxParts))
 }
 
 func (s *System) startParts(count int) error {

@@ -34,7 +34,9 @@ type Config struct {
 	WorkloadFlags []string
 	Faults        []workload.Fault
 	Servers       int
-	Port          int
+	// FieldProcesses share the stations. There are never more of them than stations.
+	FieldProcesses int
+	Port           int
 	// Data is kept. If it is empty, a temporary folder is used and then removed.
 	Data   string
 	Policy string
@@ -86,6 +88,9 @@ func (c *Config) validate() error {
 	if c.Servers < 1 || c.Servers > cluster.MaxServers {
 		return fmt.Errorf("--servers must be from 1 to %d, not %d", cluster.MaxServers, c.Servers)
 	}
+	if c.FieldProcesses < 1 || c.FieldProcesses > maxParts {
+		return fmt.Errorf("--field-processes must be from 1 to %d, not %d", maxParts, c.FieldProcesses)
+	}
 	if c.Port < 1 || c.Port > highestBasePort {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", highestBasePort, c.Port)
 	}
@@ -98,7 +103,7 @@ func (c *Config) validate() error {
 }
 
 func (s *System) start(ctx context.Context) error {
-	parts := partsFor(s.config.Inventory)
+	parts := max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))
 	if err := s.ports.checkFree(s.config.Servers, parts); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	maxParts        = 20
+	maxParts        = 39
 	highestBasePort = 65535 - 99
 )
 

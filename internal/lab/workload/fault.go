@@ -32,8 +32,8 @@ const (
 // InField reports whether the fault strikes sensors or stations.
 func (k Kind) InField() bool { return k == Slow || k == Cut || k == Restart || k == Clock }
 
-// Leader, as Fault.Server, is whichever server leads when the fault begins.
-const Leader = 0
+// As Fault.Server, Leader is the server that holds most stations when the fault begins, and RaftLeader the one that leads Raft.
+const Leader, RaftLeader = 0, -1
 
 // MaxDriftPPM is the most that a clock fault may drift.
 const MaxDriftPPM = 500
@@ -48,7 +48,7 @@ type Fault struct {
 	// Step and DriftPPM belong to a Clock fault.
 	Step     time.Duration
 	DriftPPM float64
-	// Server counts from 1, or is Leader.
+	// Server counts from 1, or is Leader or RaftLeader.
 	Server int
 }
 
@@ -82,8 +82,10 @@ func parseFault(line []byte, v *inventory.Inventory) (Fault, error) {
 	case Kill, Pause, Isolate, Wipe, Rewind, Drain:
 		if n, ok := l.Server.(float64); ok && n >= 1 && n == math.Trunc(n) {
 			f.Server = int(n)
+		} else if l.Server == "raft_leader" {
+			f.Server = RaftLeader
 		} else if l.Server != "leader" {
-			return f, fmt.Errorf(`a %s fault needs "server": a number from 1, or "leader"`, f.Kind)
+			return f, fmt.Errorf(`a %s fault needs "server": a number from 1, "leader" or "raft_leader"`, f.Kind)
 		}
 		return f, nil
 	case Blackout:
@@ -122,6 +124,8 @@ func (f Fault) line() any {
 	case f.Kind.InField() || f.Kind == Blackout:
 	case f.Server == Leader:
 		l.Server = "leader"
+	case f.Server == RaftLeader:
+		l.Server = "raft_leader"
 	default:
 		l.Server = f.Server
 	}

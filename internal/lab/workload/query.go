@@ -9,10 +9,9 @@ import (
 	"halden.example/bracket/api"
 )
 
-// Query is a request, who sends it and when.
+// Query is a request, and when it is sent.
 type Query struct {
-	At     time.Duration
-	Client string
+	At time.Duration
 	api.Request
 }
 
@@ -26,8 +25,7 @@ func End(queries []Query) time.Duration {
 }
 
 type queryLine struct {
-	AtMs   float64 `json:"at_ms"`
-	Client string  `json:"client"`
+	AtMs float64 `json:"at_ms"`
 	api.Request
 }
 
@@ -40,11 +38,11 @@ func parseQuery(line []byte) (Query, error) {
 		return Query{}, errors.New(`a query needs "query", and an "at_ms" of zero or more`)
 	}
 	// Millions of lines share a few thousand texts.
-	q.Query = unique.Make(q.Query).Value()
-	return Query{At: fromMs(q.AtMs), Client: unique.Make(q.Client).Value(), Request: q.Request}, nil
+	q.Query, q.Client = unique.Make(q.Query).Value(), unique.Make(q.Client).Value()
+	return Query{At: fromMs(q.AtMs), Request: q.Request}, nil
 }
 
-func (q Query) line() any { return queryLine{AtMs: toMs(q.At), Client: q.Client, Request: q.Request} }
+func (q Query) line() any { return queryLine{AtMs: toMs(q.At), Request: q.Request} }
 
 func fromMs(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
 

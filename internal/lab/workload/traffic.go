@@ -24,18 +24,25 @@ const ScriptPrefix = "script-"
 func traffic(g *grid, o Options, random *rand.Rand) []Query {
 	scripts := make([]Query, g.scripts)
 	for i := range scripts {
-		scripts[i] = Query{Client: ScriptPrefix + strconv.Itoa(i), Request: g.request(random, true)}
+		scripts[i].Request = g.request(random, true)
+		scripts[i].Client = ScriptPrefix + strconv.Itoa(i)
 	}
 	queries := make([]Query, 0, int(o.QPS*o.Duration.Seconds()*1.01))
 	for at := 0.0; at < o.Duration.Seconds(); at += random.ExpFloat64() / o.QPS {
 		q := scripts[random.IntN(len(scripts))]
 		if random.Float64() < g.novelShare {
-			q = Query{Client: "operator-" + strconv.Itoa(random.IntN(operators)), Request: g.request(random, false)}
+			name := operatorName(random)
+			q.Request = g.request(random, false)
+			q.Client = name
 		}
 		q.At = time.Duration(at*1000) * time.Millisecond
 		queries = append(queries, q)
 	}
 	return queries
+}
+
+func operatorName(random *rand.Rand) string {
+	return "operator-" + strconv.Itoa(random.IntN(operators))
 }
 
 // request draws a question. Its selector is read off a real sensor, so it never matches nothing.

@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"errors"
-	"os"
 
 	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -13,7 +12,7 @@ import (
 type benchCommand struct {
 	trafficFlags
 	systemFlags
-	explainFlag
+	senderFlags
 	cli.StreamFlag
 }
 
@@ -28,11 +27,6 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, system.Stop()) }()
-	sender, err := client.New(client.Config{Servers: system.URLs(), NoStream: c.NoStream})
-	if err != nil {
-		return err
-	}
-	defer sender.Close()
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
@@ -43,19 +37,11 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	load := bench.Load{
-		Client: sender, Queries: queries, Zero: system.Zero(),
-		FieldParts: system.FieldParts(), Usage: system.Usage, Progress: os.Stderr,
-	}
-	recording, err := load.Run(ctx)
+	load := bench.Load{Queries: queries, Zero: system.Zero(), FieldParts: system.FieldParts(), Usage: system.Usage}
+	recording, err := c.send(ctx, client.Config{Servers: system.URLs(), NoStream: c.NoStream}, load, part{1, 1})
 	if err != nil {
 		return err
 	}
 	system.Halt()
 	return c.conclude(recording, bench.Judgement{Workload: w, Struck: system.Struck(), Records: system.Records()})
-}
-
-// explainFlag is embedded by the commands that send queries.
-type explainFlag struct {
-	ExplainRate int `help:"Sensors a second to have explained, for the check of stale and backward readings." default:"6000"`
 }

@@ -3,9 +3,8 @@ package lab
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 
+	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/lab/bench"
 	"halden.example/bracket/internal/lab/launch"
@@ -15,11 +14,10 @@ type loadCommand struct {
 	cli.ConnectionFlags
 	trafficFlags
 	evidenceFlags
-	explainFlag
+	senderFlags
 	StartAt int64    `help:"The workload's time zero, as the field was given it." required:"" placeholder:"UNIX_MS"`
 	Field   []string `help:"The --listen address of every part of the field, for the costs. Give them to one sender only." placeholder:"HOST:PORT"`
 	Share   part     `help:"Send every Nth query, starting with the ith." default:"1/1" placeholder:"i/N"`
-	Save    string   `help:"File in which to keep every reply, for 'bracket judge'." type:"path" placeholder:"FILE"`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
@@ -33,20 +31,10 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return errors.New("this share of the workload has no queries")
 	}
 	bench.Explain(own, w.Inventory, c.ExplainRate)
-	sender, err := c.Connect()
+	servers := client.Config{Servers: c.Server, Token: c.Token, CAFile: c.CA, NoStream: c.NoStream}
+	recording, err := c.send(ctx, servers, bench.Load{Queries: own, Zero: zero, FieldParts: c.Field}, c.Share)
 	if err != nil {
 		return err
-	}
-	defer sender.Close()
-	load := bench.Load{Client: sender, Queries: own, Zero: zero, FieldParts: c.Field, Progress: os.Stderr}
-	recording, err := load.Run(ctx)
-	if err != nil {
-		return err
-	}
-	if c.Save != "" {
-		if err := (bench.Saved{Recording: *recording, Sender: c.Share.index, Senders: c.Share.of}).Write(c.Save); err != nil {
-			return fmt.Errorf("--save: %w", err)
-		}
 	}
 	j, err := c.judgement(w, queries, c.Share.index, c.Share.of)
 	if err != nil {

@@ -13,11 +13,12 @@ import (
 
 // systemFlags describe the processes that up and bench start.
 type systemFlags struct {
-	Servers int    `help:"Number of servers." default:"3"`
-	Data    string `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
-	Policy  string `help:"How servers shape promises. By default, the servers' own default." placeholder:"NAME"`
-	Port    int    `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`
-	StartAt int64  `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
+	Servers        int    `help:"Number of servers." default:"3"`
+	FieldProcesses int    `help:"Number of processes that share the simulated stations." default:"20"`
+	Data           string `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
+	Policy         string `help:"How servers shape promises. By default, the servers' own default." placeholder:"NAME"`
+	Port           int    `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`
+	StartAt        int64  `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
 }
 
 func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Workload, record bool) (*launch.System, error) {
@@ -29,7 +30,7 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 	config := launch.Config{
 		Program: program, Inventory: w.Inventory, Faults: faults,
 		WorkloadFlags: []string{"--seed", fmt.Sprint(grid.Seed), "--scale", fmt.Sprint(grid.Scale)},
-		Servers:       f.Servers, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
+		Servers:       f.Servers, FieldProcesses: f.FieldProcesses, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
 	}
 	if grid.Workload != "" {
 		config.WorkloadFlags = append(config.WorkloadFlags, "--workload", grid.Workload)

@@ -22,7 +22,8 @@ type Client struct {
 
 // SendAs is Send for a named client.
 func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
-	ticket, ok := w.desk.Send(w.now, &workload.Query{Client: client.Name, Request: request})
+	request.Client = client.Name
+	ticket, ok := w.desk.Send(w.now, &workload.Query{Request: request})
 	ticket.Ask.Budget = client.Budget
 	s := w.servers[server-1]
 	l := s.life
