@@ -19,6 +19,15 @@ func newColumn(name string) *Column {
 	return &Column{name: name, codeOf: map[string]int32{}, codeOfFolded: map[string]int32{}}
 }
 
+func columnOf(name string, cells []string) *Column {
+	c := newColumn(name)
+	for _, cell := range cells {
+		c.add(cell)
+	}
+	c.index()
+	return c
+}
+
 // Name is the column's name in its plain spelling.
 func (c *Column) Name() string { return c.name }
 
@@ -46,12 +55,24 @@ func (c *Column) LookAlike(value string) (int32, bool) {
 // Code returns the code of a sensor's value.
 func (c *Column) Code(sensor int32) int32 { return c.codes[sensor] }
 
+// Codes is Code for every sensor. Callers must not change it.
+func (c *Column) Codes() []int32 { return c.codes }
+
 // Of returns a sensor's value.
 func (c *Column) Of(sensor int32) string { return c.values[c.codes[sensor]] }
 
 // Sensors lists, ascending, the sensors whose value has this code. Callers must not change the list.
 func (c *Column) Sensors(code int32) []int32 {
 	return c.holders[c.starts[code]:c.starts[code+1]:c.starts[code+1]]
+}
+
+// cells lists each sensor's value.
+func (c *Column) cells() []string {
+	cells := make([]string, len(c.codes))
+	for i, code := range c.codes {
+		cells[i] = c.values[code]
+	}
+	return cells
 }
 
 // add gives the next sensor a value, and reports whether it is the first to have it.

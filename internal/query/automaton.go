@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // maxStates bounds an automaton's memory to a few megabytes. Beyond it the states are forgotten and found again.
@@ -57,8 +59,24 @@ func (a *automaton) forget() {
 	a.start = a.state(threads, noRune)
 }
 
+// matches takes accents as joined to their letters.
 func (a *automaton) matches(value string) (_ bool, err error) {
-	s := a.start
+	s, read := a.start, 0
+	for read < len(value) && value[read] < utf8.RuneSelf && s.ascii[value[read]] != nil {
+		s, read = s.ascii[value[read]], read+1
+	}
+	// An accent can still change the letter that led to a dead end.
+	if read < len(value) && (!s.dead || value[read] >= utf8.RuneSelf) {
+		if s, err = a.explore(norm.NFC.String(value)); err != nil {
+			return false, err
+		}
+	}
+	return s.accepts, a.meter.spend(1 + len(value))
+}
+
+// explore is for a value that leaves the known states, or ASCII.
+func (a *automaton) explore(value string) (s *state, err error) {
+	s = a.start
 	for _, r := range value {
 		var next *state
 		if r < utf8.RuneSelf {
@@ -68,14 +86,14 @@ func (a *automaton) matches(value string) (_ bool, err error) {
 		}
 		if next == nil {
 			if next, err = a.follow(s, r); err != nil {
-				return false, err
+				return nil, err
 			}
 		}
 		if s = next; s.dead {
 			break
 		}
 	}
-	return s.accepts, a.meter.spend(1 + len(value))
+	return s, nil
 }
 
 // follow finds the state after s reads r, and remembers it.

@@ -11,13 +11,14 @@ import (
 // Catalog resolves queries against one inventory, and remembers recent ones. It is safe for concurrent use.
 type Catalog struct {
 	inventory *inventory.Inventory
+	fleet     *fleet
 	cache     *cache
 }
 
-// NewCatalog starts with nothing remembered.
+// NewCatalog starts with nothing remembered. It takes time in proportion to the inventory's size.
 func NewCatalog(v *inventory.Inventory) *Catalog {
 	const baseBytes, bytesPerSensor = 32 << 20, 64
-	return &Catalog{inventory: v, cache: newCache(baseBytes + bytesPerSensor*len(v.Sensors))}
+	return &Catalog{inventory: v, fleet: newFleet(v.Sensors), cache: newCache(baseBytes + bytesPerSensor*len(v.Sensors))}
 }
 
 // Inventory returns the inventory that the sets' members index.
@@ -73,7 +74,7 @@ func (c *Catalog) selected(s *selector, pause Pause) *entry {
 	}
 	var stopped error
 	e := &entry{key: key}
-	e.selection, e.err = s.selection(&meter{pause: func() error {
+	e.selection, e.err = s.selection(c.fleet, &meter{pause: func() error {
 		stopped = pause()
 		if found = c.cache.get(key); found != nil {
 			return errFoundMeanwhile

@@ -318,3 +318,22 @@ func BenchmarkResolve(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkNewFleetWideSelector(b *testing.B) {
+	for name, limits := range map[string]func(int) interval.Interval{
+		"few limits":        func(i int) interval.Interval { return interval.Interval{Hi: float64(i % 7)} },
+		"all limits differ": risingLimits,
+	} {
+		c := gridCatalog(b, 100_000, limits)
+		for kind, form := range map[string]string{"name": `id!="s%d"`, "list": `feeder!~"1|2|x%d"`, "pattern": `id!~".*%d.*7"`} {
+			i := 0
+			b.Run(name+"/"+kind, func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					i++
+					mustResolve(b, c, fmt.Sprintf("sum(q{"+form+"})", i))
+				}
+			})
+		}
+	}
+}

@@ -142,19 +142,23 @@ func (f *filter) holders() (count int) {
 // keep filters members in place.
 func (f *filter) keep(members []int32) ([]int32, error) {
 	negated := f.negated()
-	switch {
-	case f.pattern != nil:
+	if f.pattern != nil {
 		return f.keepMatching(members)
-	case len(f.listed) == 0 && negated:
+	}
+	if len(f.listed) == 0 && negated {
 		return members, nil
-	case len(f.listed) == 1:
-		return slices.DeleteFunc(members, func(i int32) bool { return (f.column.Code(i) == f.listed[0]) == negated }), nil
 	}
 	listed := newBitSet(len(f.column.Values()))
 	for _, code := range f.listed {
 		listed.add(uint32(code))
 	}
-	return slices.DeleteFunc(members, func(i int32) bool { return listed.has(uint32(f.column.Code(i))) == negated }), nil
+	kept, codes := 0, f.column.Codes()
+	for _, i := range members {
+		if members[kept] = i; listed.has(uint32(codes[i])) != negated {
+			kept++
+		}
+	}
+	return members[:kept], nil
 }
 
 // keepMatching runs the pattern once for each distinct value.
@@ -164,7 +168,7 @@ func (f *filter) keepMatching(members []int32) ([]int32, error) {
 	for _, i := range members {
 		code := uint32(f.column.Code(i))
 		if tried.add(code) {
-			if ok, err := f.pattern.matches(norm.NFC.String(f.column.Values()[code])); err != nil {
+			if ok, err := f.pattern.matches(f.column.Values()[code]); err != nil {
 				return nil, err
 			} else if ok {
 				matched.add(code)

@@ -1,13 +1,10 @@
 package query
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"sort"
 
 	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory"
 )
 
 // setLimits sums up a set's physical limits, so that any aggregate of them needs no pass over the sensors.
@@ -24,35 +21,27 @@ type tallyEntry struct {
 	upTo  int
 }
 
-func summarize(sensors []inventory.Sensor, members []int32) setLimits {
-	lows, highs := map[float64]int{}, map[float64]int{}
-	var sum interval.Interval
-	magnitude, whole := 0.0, true
-	for rest := members; len(rest) > 0; {
-		limits, run := sensors[rest[0]].Limits, 0
-		for ; run < len(rest) && sensors[rest[run]].Limits == limits; run++ {
-			sum.Lo += limits.Lo
-			sum.Hi += limits.Hi
-		}
-		lows[limits.Lo] += run
-		highs[limits.Hi] += run
-		magnitude += float64(run) * max(-limits.Lo, limits.Hi)
-		whole = whole && limits.Lo == math.Trunc(limits.Lo) && limits.Hi == math.Trunc(limits.Hi)
-		rest = rest[run:]
+func (f *fleet) summarize(members []int32) setLimits {
+	l := setLimits{lows: f.lows.tally(members), highs: f.highs.tally(members)}
+	lo, loSize, loWhole := l.lows.total()
+	hi, hiSize, hiWhole := l.highs.total()
+	l.sum = interval.Interval{Lo: lo, Hi: hi}
+	magnitude := max(loSize, hiSize)
+	if exact := loWhole && hiWhole && magnitude < 1<<53; !exact {
+		l.sum = Total(Sum, l.sum, magnitude, len(members))
 	}
-	if exact := whole && magnitude < 1<<53; !exact {
-		sum = Total(Sum, sum, magnitude, len(members))
-	}
-	return setLimits{lows: newTally(lows), highs: newTally(highs), sum: sum}
+	return l
 }
 
-func newTally(counts map[float64]int) tally {
-	t, upTo := make(tally, 0, len(counts)), 0
-	for _, value := range slices.Sorted(maps.Keys(counts)) {
-		upTo += counts[value]
-		t = append(t, tallyEntry{value, upTo})
+// total rounds no more than adding the sensors one by one would: a product stands for one addition or more.
+func (t tally) total() (sum, magnitude float64, whole bool) {
+	whole, below := true, 0
+	for _, e := range t {
+		part := e.value * float64(e.upTo-below)
+		sum, magnitude, below = sum+part, magnitude+math.Abs(part), e.upTo
+		whole = whole && e.value == math.Trunc(e.value)
 	}
-	return t
+	return sum, magnitude, whole
 }
 
 func (t tally) last() tallyEntry { return t[len(t)-1] }

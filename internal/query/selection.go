@@ -37,16 +37,16 @@ func (s *selector) key(skip bool) string {
 	return key
 }
 
-func (s *selector) selection(m *meter) (*selection, error) {
+func (s *selector) selection(f *fleet, m *meter) (*selection, error) {
 	members, err := s.match(m)
 	if err != nil {
 		return nil, err
 	}
 	sensors := s.inventory.Sensors
 	sel := &selection{unit: sensors[members[0]].Unit, grouped: s.by != nil}
-	if s.skip {
+	if s.skip && f.outOfService != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
-			out := sensors[i].OutOfService != ""
+			out := f.outOfService.has(uint32(i))
 			if out {
 				sel.skipped, sel.skippedIDs = append(sel.skipped, i), append(sel.skippedIDs, sensors[i].ID)
 			}
@@ -64,7 +64,7 @@ func (s *selector) selection(m *meter) (*selection, error) {
 	}
 	sel.limits = make([]setLimits, len(sel.sets))
 	for i, set := range sel.sets {
-		sel.limits[i] = summarize(sensors, set.Members)
+		sel.limits[i] = f.summarize(set.Members)
 	}
 	return sel, nil
 }
@@ -73,8 +73,12 @@ func (s *selector) selection(m *meter) (*selection, error) {
 // A group has the key of the selector that names it outright, so the two share evidence and probes.
 func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 	byValue := map[string]*Set{}
-	for _, i := range members {
-		value := s.by.Of(i)
+	for len(members) > 0 {
+		run := 1 // Neighbours mostly share a value.
+		for run < len(members) && s.by.Code(members[run]) == s.by.Code(members[0]) {
+			run++
+		}
+		value := s.by.Of(members[0])
 		set := byValue[value]
 		if set == nil {
 			if len(byValue) == MaxGroups {
@@ -86,7 +90,7 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 			}
 			byValue[value] = set
 		}
-		set.Members = append(set.Members, i)
+		set.Members, members = append(set.Members, members[:run]...), members[run:]
 	}
 	sets := make([]*Set, 0, len(byValue))
 	for _, value := range slices.Sorted(maps.Keys(byValue)) {

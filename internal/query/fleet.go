@@ -1,0 +1,84 @@
+package query
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// fleet holds, compactly, what a new selection needs to know of each sensor. The inventory's own rows are too far
+// apart in memory, and a pass over them takes ten times as long.
+type fleet struct {
+	lows, highs ranking
+	// outOfService is nil if no sensor is.
+	outOfService bitSet
+}
+
+// ranking gives each sensor the index of its limit among the distinct ones, which are ascending.
+type ranking struct {
+	values []float64
+	ranks  []int32
+}
+
+func newFleet(sensors []inventory.Sensor) *fleet {
+	f := new(fleet)
+	lows, highs := make([]float64, len(sensors)), make([]float64, len(sensors))
+	for i := range sensors {
+		lows[i], highs[i] = sensors[i].Limits.Lo, sensors[i].Limits.Hi
+		if sensors[i].OutOfService != "" {
+			if f.outOfService == nil {
+				f.outOfService = newBitSet(len(sensors))
+			}
+			f.outOfService.add(uint32(i))
+		}
+	}
+	f.lows, f.highs = newRanking(lows), newRanking(highs)
+	return f
+}
+
+func newRanking(limits []float64) ranking {
+	values := slices.Compact(slices.Clone(limits))
+	slices.Sort(values)
+	r := ranking{values: slices.Clone(slices.Compact(values)), ranks: make([]int32, len(limits))}
+	for i, limit := range limits {
+		rank, _ := slices.BinarySearch(r.values, limit)
+		r.ranks[i] = int32(rank)
+	}
+	return r
+}
+
+func (r *ranking) tally(members []int32) tally {
+	if len(r.values) == 1 {
+		return tally{{r.values[0], len(members)}}
+	}
+	const sortingIsDearer = 16
+	if len(members)*sortingIsDearer < len(r.values) {
+		return r.tallyFew(members)
+	}
+	counts := make([]int32, len(r.values))
+	for _, i := range members {
+		counts[r.ranks[i]]++
+	}
+	t, upTo := make(tally, 0, min(len(counts), len(members))), 0
+	for rank, count := range counts {
+		if upTo += int(count); count > 0 {
+			t = append(t, tallyEntry{r.values[rank], upTo})
+		}
+	}
+	return t
+}
+
+// tallyFew takes no time for the limits that the members lack.
+func (r *ranking) tallyFew(members []int32) (t tally) {
+	ranks := make([]int32, len(members))
+	for at, i := range members {
+		ranks[at] = r.ranks[i]
+	}
+	slices.Sort(ranks)
+	for at, rank := range ranks {
+		if at+1 == len(ranks) || ranks[at+1] != rank {
+			t = append(t, tallyEntry{r.values[rank], at + 1})
+		}
+	}
+	return t
+}
