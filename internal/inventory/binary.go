@@ -5,6 +5,8 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -13,7 +15,7 @@ const binaryVersion = 1
 
 var errDamaged = errors.New("the stored inventory is damaged")
 
-// stored keeps the inventory column by column, so that repeated text is written once.
+// stored keeps an inventory or a patch column by column, so that repeated text is written once.
 type stored struct {
 	Sensors int
 	// Fields begins with id. One that was unknown when the inventory was stored is absent, and takes its default.
@@ -31,11 +33,33 @@ type storedColumn struct {
 func (v *Inventory) MarshalBinary() ([]byte, error) {
 	s := stored{Sensors: len(v.Sensors)}
 	for _, f := range fields {
-		s.Fields = append(s.Fields, v.storeField(f))
+		if f.name == fieldID {
+			s.Fields = append(s.Fields, storeText(v.ids))
+		} else {
+			s.Fields = append(s.Fields, storeField(f, v.Sensors))
+		}
 	}
 	for _, c := range v.labels {
 		s.Labels = append(s.Labels, storeText(c))
 	}
+	return s.encode()
+}
+
+// MarshalBinary gives the form that servers replicate. Its size depends only on the patch.
+func (p *Patch) MarshalBinary() ([]byte, error) {
+	s := stored{Sensors: len(p.sensors)}
+	for _, f := range fields {
+		if slices.Contains(p.fields, f) {
+			s.Fields = append(s.Fields, storeField(f, p.sensors))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.labels)) {
+		s.Labels = append(s.Labels, storeText(columnOf(name, p.labels[name])))
+	}
+	return s.encode()
+}
+
+func (s *stored) encode() ([]byte, error) {
 	out := bytes.NewBuffer([]byte{binaryVersion})
 	err := gob.NewEncoder(out).Encode(s)
 	return out.Bytes(), err
@@ -45,23 +69,20 @@ func storeText(c *Column) storedColumn {
 	return storedColumn{Name: c.name, Values: c.values, Codes: c.codes}
 }
 
-func (v *Inventory) storeField(f *field) storedColumn {
+func storeField(f *field, sensors []Sensor) storedColumn {
 	if f.text != nil {
-		c := v.Column(f.name)
-		if c == nil {
-			c = newColumn(f.name)
-			for i := range v.Sensors {
-				c.add(*f.text(&v.Sensors[i]))
-			}
+		c := newColumn(f.name)
+		for i := range sensors {
+			c.add(*f.text(&sensors[i]))
 		}
 		return storeText(c)
 	}
-	numbers := make([]float64, len(v.Sensors))
-	for i := range v.Sensors {
+	numbers := make([]float64, len(sensors))
+	for i := range sensors {
 		if f.number != nil {
-			numbers[i] = *f.number(&v.Sensors[i])
+			numbers[i] = *f.number(&sensors[i])
 		} else {
-			numbers[i] = float64(*f.duration(&v.Sensors[i]))
+			numbers[i] = float64(*f.duration(&sensors[i]))
 		}
 	}
 	return storedColumn{Name: f.name, Numbers: numbers}
@@ -69,6 +90,15 @@ func (v *Inventory) storeField(f *field) storedColumn {
 
 // Unmarshal reads what MarshalBinary wrote, in this release or an earlier one.
 func Unmarshal(data []byte) (*Inventory, error) {
+	all, err := UnmarshalPatch(data)
+	if err != nil {
+		return nil, err
+	}
+	return New(all.sensors, all.labels)
+}
+
+// UnmarshalPatch reads what Patch.MarshalBinary wrote.
+func UnmarshalPatch(data []byte) (*Patch, error) {
 	if len(data) == 0 {
 		return nil, errDamaged
 	}
@@ -82,25 +112,25 @@ func Unmarshal(data []byte) (*Inventory, error) {
 	if len(s.Fields) == 0 || len(s.Fields[0].Codes) != s.Sensors {
 		return nil, errDamaged
 	}
-	sensors := copySensors(s.Sensors, func(int) *Sensor { return &defaults })
+	p := &Patch{sensors: copySensors(s.Sensors, func(int) *Sensor { return &defaults }), labels: map[string][]string{}}
 	for _, c := range s.Fields {
 		f := fieldNamed(c.Name)
 		if f == nil {
 			return nil, fmt.Errorf("the stored inventory has a column %.40q that this program does not know; upgrade it", c.Name)
 		}
-		if !c.restore(f, sensors) {
+		if !c.restore(f, p.sensors) {
 			return nil, errDamaged
 		}
+		p.fields = append(p.fields, f)
 	}
-	labels := map[string][]string{}
 	for _, c := range s.Labels {
-		values := make([]string, len(sensors))
+		values := make([]string, s.Sensors)
 		if !c.eachText(len(values), func(i int, text string) { values[i] = text }) {
 			return nil, errDamaged
 		}
-		labels[c.Name] = values
+		p.labels[c.Name] = values
 	}
-	return New(sensors, labels)
+	return p, nil
 }
 
 func (c *storedColumn) restore(f *field, sensors []Sensor) bool {

@@ -12,7 +12,7 @@ import (
 // New validates and sorts sensors. labels[name][i] belongs to sensors[i]; "" means that the sensor lacks the label.
 func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
 	names := slices.Sorted(maps.Keys(labels))
-	b, err := newBuilder("sensor", names)
+	b, err := newBuilder(names)
 	if err != nil {
 		return nil, err
 	}
@@ -27,8 +27,8 @@ func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
 		for j := range row {
 			row[j] = columns[j][i]
 		}
-		if err := b.add(i+1, sensors[i], row); err != nil {
-			return nil, fmt.Errorf("sensor %d: %w", i+1, err)
+		if err := b.add(0, sensors[i], row); err != nil {
+			return nil, fmt.Errorf("sensor %.200q: %w", sensors[i].ID, err)
 		}
 	}
 	return b.finish(), nil
@@ -38,9 +38,8 @@ const blockSize = 256
 
 // builder takes sensors one at a time and enforces the rules that span several of them.
 type builder struct {
-	// placeKind and places say where each sensor came from, such as "line" and 12.
-	placeKind string
-	places    []int32
+	// lines has the line of the file that each sensor came from, or 0.
+	lines []int32
 
 	// blocks holds the sensors in the order given. One growing slice would spend longer on copying than on parsing.
 	blocks                    []*[blockSize]Sensor
@@ -51,32 +50,18 @@ type builder struct {
 	firstOfQuantity map[string]int32
 }
 
-func newBuilder(placeKind string, labelNames []string) (*builder, error) {
-	if len(labelNames) > maxLabels {
-		return nil, fmt.Errorf("there are %d labels; the most is %d", len(labelNames), maxLabels)
+func newBuilder(labelNames []string) (*builder, error) {
+	b := &builder{firstOfQuantity: map[string]int32{}, ids: newColumn(fieldID), stations: newColumn(fieldStation), quantities: newColumn(fieldQuantity)}
+	names := make([]string, len(labelNames))
+	for j, written := range labelNames {
+		names[j] = columnName(written)
+		b.labels = append(b.labels, newColumn(names[j]))
 	}
-	b := &builder{
-		placeKind: placeKind, firstOfQuantity: map[string]int32{},
-		ids: newColumn(fieldID), stations: newColumn(fieldStation), quantities: newColumn(fieldQuantity),
-	}
-	for _, written := range labelNames {
-		name := columnName(written)
-		if err := checkName("a label's name", name); err != nil {
-			return nil, err
-		}
-		if name == fieldID || name == fieldStation || slices.ContainsFunc(b.labels, func(c *Column) bool { return c.name == name }) {
-			return nil, fmt.Errorf("there are two columns named %s", name)
-		}
-		b.labels = append(b.labels, newColumn(name))
-	}
-	return b, nil
+	return b, checkLabelNames(names)
 }
 
 // add takes one sensor. After an error the builder is of no further use.
-func (b *builder) add(place int, s Sensor, labels []string) error {
-	if len(b.places) == maxSensors {
-		return fmt.Errorf("an inventory holds at most %d sensors", maxSensors)
-	}
+func (b *builder) add(line int, s Sensor, labels []string) error {
 	if err := s.check(); err != nil {
 		return err
 	}
@@ -99,14 +84,17 @@ func (b *builder) add(place int, s Sensor, labels []string) error {
 		b.blocks = append(b.blocks, new([blockSize]Sensor))
 	}
 	*b.sensor(id) = s
-	b.places = append(b.places, int32(place))
+	b.lines = append(b.lines, int32(line))
 	return nil
 }
 
 func (b *builder) sensor(i int32) *Sensor { return &b.blocks[i/blockSize][i%blockSize] }
 
 func (b *builder) place(sensor int32) string {
-	return fmt.Sprintf("%s %d", b.placeKind, b.places[sensor])
+	if b.lines[sensor] == 0 {
+		return fmt.Sprintf("sensor %q", b.sensor(sensor).ID)
+	}
+	return fmt.Sprintf("line %d", b.lines[sensor])
 }
 
 func (b *builder) joinStation(s *Sensor) error {
@@ -128,7 +116,7 @@ func (b *builder) joinQuantity(s *Sensor) error {
 	folded := strings.ToLower(s.Quantity)
 	i, seen := b.firstOfQuantity[folded]
 	if !seen {
-		b.firstOfQuantity[folded] = int32(len(b.places))
+		b.firstOfQuantity[folded] = int32(len(b.lines))
 		return nil
 	}
 	model := b.sensor(i)
@@ -147,7 +135,7 @@ func (b *builder) joinQuantity(s *Sensor) error {
 func (b *builder) finish() *Inventory {
 	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(lazyDigest)}
 	b.stations.index()
-	order := make([]int32, 0, len(b.places))
+	order := make([]int32, 0, len(b.lines))
 	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {
 		first := len(order)
 		order = append(order, b.stations.Sensors(b.stations.codeOf[name])...)

@@ -51,6 +51,17 @@ func (c Changes) Empty() bool {
 	return len(c.Added)+len(c.Edited)+len(c.Moved)+len(c.Retired) == 0
 }
 
+// BeyondLabels returns a change that is not one of labels or marks of service, if there is any.
+func (c Changes) BeyondLabels() (Edit, bool) {
+	for _, cell := range c.Cells() {
+		known := slices.DeleteFunc(slices.Clone(cell.Columns), func(name string) bool { return name == fieldOutOfService || fieldNamed(name) == nil })
+		if len(cell.Columns) == 0 || len(known) > 0 {
+			return Edit{cell.ID, known}, true
+		}
+	}
+	return Edit{}, false
+}
+
 // Cells has one Edit for each sensor that changes, with no columns if it is added or retired.
 func (c Changes) Cells() []Edit {
 	cells := slices.Clone(c.Edited)

@@ -89,6 +89,17 @@ func (f *field) parse(s *Sensor, cell string, numbers *numberReader) error {
 	return nil
 }
 
+func (f *field) copy(to, from *Sensor) {
+	switch {
+	case f.text != nil:
+		*f.text(to) = *f.text(from)
+	case f.number != nil:
+		*f.number(to) = *f.number(from)
+	default:
+		*f.duration(to) = *f.duration(from)
+	}
+}
+
 // format is the cell that parse reads back.
 func (f *field) format(s *Sensor) string {
 	switch {

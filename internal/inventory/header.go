@@ -47,7 +47,7 @@ func readHeading(text string) heading {
 }
 
 // findHeader consumes lines up to and including the first that names every required column.
-func findHeader(in *bufio.Reader) (header, error) {
+func findHeader(in *bufio.Reader, required []*field) (header, error) {
 	if start, _ := in.Peek(len(zipSignature)); string(start) == zipSignature {
 		return header{}, errors.New(`this is a spreadsheet or an archive; save the sheet as "CSV UTF-8"`)
 	}
@@ -59,11 +59,11 @@ func findHeader(in *bufio.Reader) (header, error) {
 		}
 		for _, separator := range ",;\t" {
 			h := splitHeader(string(text), line, separator)
-			if len(h.missing()) == 0 {
+			if len(h.missing(required)) == 0 {
 				err := h.takeStamp()
 				return h, err
 			}
-			if len(h.missing()) < len(closest.missing()) {
+			if len(h.missing(required)) < len(closest.missing(required)) {
 				closest = h
 			}
 		}
@@ -75,9 +75,10 @@ func findHeader(in *bufio.Reader) (header, error) {
 		}
 	}
 	if closest.line == 0 {
-		return header{}, errors.New("no header row: an inventory is UTF-8 text with the columns id, quantity, min and max, separated by commas, semicolons or tabs")
+		return header{}, fmt.Errorf("no header row: the file must be UTF-8 text, separated by commas, semicolons or tabs, and its columns must include %s",
+			strings.Join(closest.missing(required), ", "))
 	}
-	return header{}, atLine(closest.line, fmt.Errorf("the header has no column named %s", strings.Join(closest.missing(), " or ")))
+	return header{}, atLine(closest.line, fmt.Errorf("the header has no column named %s", strings.Join(closest.missing(required), " or ")))
 }
 
 func splitHeader(text string, line int, separator rune) header {
@@ -101,10 +102,10 @@ func (h header) rows(r io.Reader) *csv.Reader {
 	return rows
 }
 
-func (h header) missing() []string {
+func (h header) missing(required []*field) []string {
 	var names []string
-	for _, f := range fields {
-		if f.required && !h.has(f) {
+	for _, f := range required {
+		if !h.has(f) {
 			names = append(names, f.name)
 		}
 	}
@@ -126,6 +127,13 @@ func (h header) width() int {
 
 func (h header) labels() []heading {
 	return slices.DeleteFunc(slices.Clone(h.columns), func(c heading) bool { return c.field != nil || c.name == "" })
+}
+
+func (h header) labelNames() (names []string) {
+	for _, label := range h.labels() {
+		names = append(names, label.name)
+	}
+	return names
 }
 
 func (h *header) takeStamp() error {
@@ -157,8 +165,12 @@ func (h header) check() error {
 	}
 	for _, c := range h.labels() {
 		if meant := fieldMeantBy(c.name); meant != nil && !c.marked && !h.has(meant) {
-			return fmt.Errorf("column %s looks like %s; rename it, or head it %s%[1]s to keep it as a label", c.name, meant.name, labelMark)
+			return errLooksLike(c.name, meant.name)
 		}
 	}
-	return nil
+	return checkLabelNames(h.labelNames())
+}
+
+func errLooksLike(name, meant string) error {
+	return fmt.Errorf("column %s looks like %s; rename it, or head it %s%[1]s to keep it as a label", name, meant, labelMark)
 }

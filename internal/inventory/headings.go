@@ -74,6 +74,7 @@ var sourceOptions = []sourceOption{
 	{"order", whole(`.*((byte|word|register)s?(order|swap)|endian|swap(byte|word)).*|swap(ped)?`), nil},
 	{"order", whole(`order`), regexp.MustCompile(`(?i)^([a-d]{4}|big|little|[lm]s[bw])`)},
 	{"type", whole(`(data|register|value|number)?(type|format)`), regexp.MustCompile(`(?i)^(u?int|float|[usif])(16|32|64)`)},
+	{"bit", whole(`bit(no|nr|number|index|position|offset)?`), smallNumber},
 	{"nodata", whole(`(nodata|nan|sentinel|notimplemented)(value)?|(invalid|missing|error|null|fill)value`), nil},
 }
 

@@ -105,10 +105,11 @@ func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
 	return next
 }
 
-// MarkedFrom reports whether v was made from old, or both from a third, by changing nothing but out-of-service marks.
+// MarkedFrom reports whether v was made from old, or both from a third, by changing nothing but labels and
+// out-of-service marks. Each sensor then has the same index in both.
 func (v *Inventory) MarkedFrom(old *Inventory) bool { return v.ids == old.ids }
 
-// clone returns an inventory that shares this one's columns, so only its marks may be changed.
+// clone returns an inventory that shares this one's columns, so none of those may be changed in place.
 func (v *Inventory) clone() *Inventory {
 	next := *v
 	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })

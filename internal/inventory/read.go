@@ -1,56 +1,56 @@
 package inventory
 
 import (
-	"bufio"
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"slices"
 )
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.
-func Read(r io.Reader) (*Inventory, error) { return read(r, newTable) }
+func Read(r io.Reader) (*Inventory, error) {
+	t, err := openTable(r, requiredFields()...)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.check(); err != nil {
+		return nil, atLine(t.line, err)
+	}
+	return build(t, newReview(t.labels()).row)
+}
 
 // ReadSaved takes what Write gave, in this release or an earlier one. It was once in force, so it opens unchanged
 // even if a new file like it would be refused.
-func ReadSaved(r io.Reader) (*Inventory, error) { return read(r, newSavedTable) }
+func ReadSaved(r io.Reader) (*Inventory, error) {
+	t, err := openTable(r, requiredFields()...)
+	if err != nil {
+		return nil, err
+	}
+	t.saved = true
+	t.keepSavedLabels()
+	return build(t, func(*builder, *Sensor, []string) error { return nil })
+}
 
-func read(r io.Reader, begin func(header) (*table, error)) (*Inventory, error) {
-	in := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxHeaderBytes)
-	h, err := findHeader(in)
+func requiredFields() []*field {
+	return slices.DeleteFunc(slices.Clone(fields), func(f *field) bool { return !f.required })
+}
+
+func build(t *table, review func(*builder, *Sensor, []string) error) (*Inventory, error) {
+	b, err := newBuilder(t.labelNames())
+	if err != nil {
+		return nil, atLine(t.line, err)
+	}
+	err = t.scan(func(line int, s *Sensor, labels []string) error {
+		if err := review(b, s, labels); err != nil {
+			return err
+		}
+		return b.add(line, *s, labels)
+	})
 	if err != nil {
 		return nil, err
 	}
-	t, err := begin(h)
-	if err != nil {
-		return nil, atLine(h.line, err)
-	}
-	rows := h.rows(in)
-	for {
-		cells, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, atLine(h.line+bad.StartLine, fmt.Errorf("%w; a cell with a quote in it goes in quotes, with that quote doubled", bad.Err))
-		}
-		if err != nil {
-			return nil, err
-		}
-		line, _ := rows.FieldPos(0)
-		if err := t.addRow(h.line+line, cells); err != nil {
-			return nil, t.numbers.blame(atLine(h.line+line, err))
-		}
-	}
-	if err := t.numbers.settle(); err != nil {
-		return nil, err
-	}
-	v := t.builder.finish()
-	v.exportedFrom = h.exportedFrom
+	v := b.finish()
+	v.exportedFrom = t.exportedFrom
 	return v, nil
 }
 

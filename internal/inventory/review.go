@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,10 +12,11 @@ import (
 // review looks for rows of a new file that are valid, but cannot be what their author meant.
 // Stored inventories are never reviewed, so a rule can be added here without locking a cluster out of its own data.
 type review struct {
-	// options has one entry for each label.
-	options [][]sourceOption
-	// readOn is the line that reads each register or node.
-	readOn map[origin]int
+	labels []heading
+	// meant has, for each label, the options that it may stand for.
+	meant [][]sourceOption
+	// readBy is the sensor that reads each register or node.
+	readBy map[origin]string
 }
 
 // origin includes the station, since the networks of two stations may use the same addresses.
@@ -24,43 +26,43 @@ type origin struct {
 	unit, register, bit   int
 }
 
+func (o origin) String() string {
+	if o.node != "" {
+		return fmt.Sprintf("node %s at %s", o.node, o.device)
+	}
+	return fmt.Sprintf("register %d of unit %d at %s", o.register, o.unit, o.device)
+}
+
+func originsOf(station string, parsed source.Source) (origins []origin) {
+	switch p := parsed.(type) {
+	case source.Register:
+		at := origin{station: station, device: strings.ToLower(p.Gateway.Address), unit: int(p.Unit), table: p.Table, bit: p.Bit}
+		for at.register = p.First; at.register < p.Own().End; at.register++ {
+			origins = append(origins, at)
+		}
+	case source.Node:
+		origins = []origin{{station: station, device: p.Endpoint.URL, node: p.ID}}
+	}
+	return origins
+}
+
 func newReview(labels []heading) *review {
-	r := &review{options: make([][]sourceOption, len(labels)), readOn: map[origin]int{}}
+	r := &review{labels: labels, meant: make([][]sourceOption, len(labels)), readBy: map[origin]string{}}
 	for j, label := range labels {
 		if !label.marked {
-			r.options[j] = optionsMeantBy(label.name)
+			r.meant[j] = optionsMeantBy(label.name)
 		}
 	}
 	return r
 }
 
 // row is called before the sensor is added to b.
-func (r *review) row(b *builder, line int, s *Sensor, labels []string) error {
-	if err := checkSpelling(b, b.ids, s.ID); err != nil {
-		return err
-	}
-	if err := checkSpelling(b, b.stations, s.Station); err != nil {
-		return err
-	}
-	if err := checkSpelling(b, b.quantities, s.Quantity); err != nil {
-		return err
-	}
+func (r *review) row(b *builder, s *Sensor, labels []string) error {
+	err := cmp.Or(checkSpelling(b, b.ids, s.ID), checkSpelling(b, b.stations, s.Station), checkSpelling(b, b.quantities, s.Quantity))
 	for j, c := range b.labels {
-		if err := checkSpelling(b, c, labels[j]); err != nil {
-			return err
-		}
+		err = cmp.Or(err, checkSpelling(b, c, labels[j]))
 	}
-	if s.Source == "" {
-		return nil
-	}
-	for j, options := range r.options {
-		for _, option := range options {
-			if err := option.check(b.labels[j].name, labels[j], s.Source); err != nil {
-				return err
-			}
-		}
-	}
-	return r.source(line, s)
+	return cmp.Or(err, r.options(s, labels), r.source(s))
 }
 
 // checkSpelling refuses a second spelling of a value, since a selector would find only some of its sensors.
@@ -69,17 +71,35 @@ func checkSpelling(b *builder, c *Column, value string) error {
 	if !ok || c.values[code] == value {
 		return nil
 	}
-	return fmt.Errorf("%s %s; spell them alike", c.name, difference(value, c.values[code], b.place(int32(slices.Index(c.codes, code)))))
+	return errSpelling(c, value, code, b.place(int32(slices.Index(c.codes, code))))
 }
 
-func difference(value, other, place string) string {
-	if strings.EqualFold(value, other) {
-		return fmt.Sprintf("%q differs only in letter case from %q (%s)", value, other, place)
+func errSpelling(c *Column, value string, other int32, place string) error {
+	form := "%s %+q differs only in invisible characters, spaces, dashes or how letters are stored from %+q (%s); spell them alike"
+	if strings.EqualFold(value, c.values[other]) {
+		form = "%s %q differs only in letter case from %q (%s); spell them alike"
 	}
-	return fmt.Sprintf("%+q differs only in invisible characters, spaces, dashes or how accents are stored from %+q (%s)", value, other, place)
+	return fmt.Errorf(form, c.name, value, c.values[other], place)
 }
 
-func (r *review) source(line int, s *Sensor) error {
+func (r *review) options(s *Sensor, labels []string) error {
+	if s.Source == "" {
+		return nil
+	}
+	for j, options := range r.meant {
+		for _, option := range options {
+			if err := option.check(r.labels[j].name, labels[j], s.Source); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *review) source(s *Sensor) error {
+	if s.Source == "" {
+		return nil
+	}
 	parsed, err := source.Parse(s.Source)
 	switch {
 	case err != nil:
@@ -90,29 +110,25 @@ func (r *review) source(line int, s *Sensor) error {
 	case s.MaxRate == 0:
 		return fmt.Errorf("%s is 0, which says that the source never changes; leave it empty if no rate is known", fieldMaxRate)
 	}
-	switch p := parsed.(type) {
-	case source.Register:
-		at := origin{station: s.Station, device: strings.ToLower(p.Gateway.Address), unit: int(p.Unit), table: p.Table, bit: p.Bit}
-		for at.register = p.First; at.register < p.Own().End; at.register++ {
-			if other := r.claim(at, line); other != line {
-				return fmt.Errorf("register %d of unit %d at %s is read by line %d too; check the address and the type", at.register, at.unit, at.device, other)
-			}
+	for _, at := range originsOf(s.Station, parsed) {
+		if other, taken := r.readBy[at]; taken && other != s.ID {
+			return fmt.Errorf("%v is read by sensor %q too; check the address and the type", at, other)
 		}
-	case source.Node:
-		if other := r.claim(origin{station: s.Station, device: p.Endpoint.URL, node: p.ID}, line); other != line {
-			return fmt.Errorf("node %s at %s is read by line %d too", p.ID, p.Endpoint.URL, other)
-		}
+		r.readBy[at] = s.ID
 	}
 	return nil
 }
 
-// claim returns the first line that reads from an origin.
-func (r *review) claim(at origin, line int) int {
-	if first, taken := r.readOn[at]; taken {
-		return first
+// keep notes what a stored sensor reads, without judging it.
+func (r *review) keep(s *Sensor) {
+	if s.Source == "" {
+		return
 	}
-	r.readOn[at] = line
-	return line
+	if parsed, err := source.Parse(s.Source); err == nil {
+		for _, at := range originsOf(s.Station, parsed) {
+			r.readBy[at] = s.ID
+		}
+	}
 }
 
 // checkQuotes refuses a cell that has swallowed rows. A stray quote is valid CSV if a later one, such as an inch mark, closes it.

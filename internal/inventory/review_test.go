@@ -42,7 +42,7 @@ func TestOptionOfASourceInItsOwnColumnIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"Scale", "0.1", "scale"}, {"Division factor", "10", "scale"}, {"Negate Value", "yes", "scale"}, {"Gain", "x10", "scale"},
 		{"CT ratio", "200/5", "scale"}, {"Offset", "-1000", "offset"}, {"Slave ID", "2", "unit"}, {"Unit ID", "2", "unit"},
-		{"Word order", "low first", "order"}, {"Data type", "UINT16", "type"}, {"No data", "9999", "nodata"},
+		{"Word order", "low first", "order"}, {"Data type", "UINT16", "type"}, {"No data", "9999", "nodata"}, {"Bit no.", "3", "bit"},
 	} {
 		checkRefused(t, fmt.Sprintf(form, c[0], meter, c[1]), fmt.Sprintf("line 2: column %s holds %q, which would not be applied; put it in the source as %s=", columnName(c[0]), c[1], c[2]))
 		checkRoundTrips(t, mustRead(t, fmt.Sprintf(form, labelMark+c[0], meter, c[1])))
@@ -100,7 +100,7 @@ func TestNoUnderOutOfServiceLeavesASensorIn(t *testing.T) {
 
 func TestSourceIsReadByOneRow(t *testing.T) {
 	const form, node = "id,quantity,min,max,station,source\na,q,0,1,mill,%s\nb,q,0,1,%s,%s\n", "opc.tcp://plc?node=i=7"
-	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://Meter:502/holding/0x64?unit=1&type=int32&scale=2"), "line 3: register 100 of unit 1 at meter:502 is read by line 2 too")
+	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://Meter:502/holding/0x64?unit=1&type=int32&scale=2"), "line 3: register 100 of unit 1 at meter:502 is read by sensor \"a\" too")
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://meter/holding/101?type=int16"), "register 101")
 	checkRefused(t, fmt.Sprintf(form, node, "mill", node+"&scale=2"), "line 3: node i=7")
 	for _, other := range []string{meter + "&unit=2", "modbus://meter/input/100?type=int32", "modbus://meter/holding/102?type=int32"} {

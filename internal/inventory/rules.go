@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -14,7 +15,8 @@ import (
 const MaxStationSensors = 1000
 
 const (
-	maxSensors   = 10_000_000
+	// maxSensors is the largest site that has been run.
+	maxSensors   = 1_000_000
 	maxLabels    = 64
 	maxNameBytes = 200
 	maxNoteBytes = 1000
@@ -49,6 +51,21 @@ func (s *Sensor) check() error {
 		return nil
 	}
 	return checkRange(fieldMaxRate, s.MaxRate, 0, maxMagnitude)
+}
+
+func checkLabelNames(names []string) error {
+	if len(names) > maxLabels {
+		return fmt.Errorf("there are %d labels; the most is %d", len(names), maxLabels)
+	}
+	for i, name := range names {
+		if err := checkName("a label's name", name); err != nil {
+			return err
+		}
+		if name == fieldID || name == fieldStation || slices.Contains(names[:i], name) {
+			return fmt.Errorf("there are two columns named %s", name)
+		}
+	}
+	return nil
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }

@@ -1,72 +1,116 @@
 package inventory
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// table turns the rows under one header into sensors.
+// table turns the rows under one header into sensors and their labels.
 type table struct {
 	header
-	builder *builder
+	body    io.Reader
 	numbers numberReader
-	// review is nil for a saved inventory, whose cells are also taken as they stand.
-	review *review
+	// saved says that Write made the file, so its cells are taken as they stand.
+	saved bool
 
 	sensor Sensor
-	labels []string
+	cells  []string
 }
 
-func newTable(h header) (*table, error) {
-	if err := h.check(); err != nil {
-		return nil, err
+func openTable(r io.Reader, required ...*field) (*table, error) {
+	in := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxHeaderBytes)
+	h, err := findHeader(in, required)
+	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}}, err
+}
+
+// scan gives each row to take, which must not keep its arguments.
+func (t *table) scan(take func(line int, s *Sensor, labels []string) error) error {
+	if err := t.checkLength(); err != nil {
+		return err
 	}
-	return tableUnder(h, newReview(h.labels()))
-}
-
-func newSavedTable(h header) (*table, error) {
-	h.keepSavedLabels()
-	return tableUnder(h, nil)
-}
-
-func tableUnder(h header, r *review) (*table, error) {
-	var labelNames []string
-	for _, label := range h.labels() {
-		labelNames = append(labelNames, label.name)
-	}
-	b, err := newBuilder("line", labelNames)
-	return &table{header: h, builder: b, numbers: numberReader{commaSeparated: h.separator == ','}, review: r}, err
-}
-
-func (t *table) addRow(line int, cells []string) error {
-	if t.review != nil {
-		if err := checkQuotes(&t.header, cells); err != nil {
+	rows := t.rows(t.body)
+	for {
+		cells, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			return t.numbers.settle()
+		}
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return atLine(t.line+bad.StartLine, fmt.Errorf("%w; a cell with a quote in it goes in quotes, with that quote doubled", bad.Err))
+		}
+		if err != nil {
 			return err
+		}
+		line, _ := rows.FieldPos(0)
+		line += t.line
+		blank, err := t.parseRow(line, cells)
+		if err == nil && !blank {
+			err = take(line, &t.sensor, t.cells)
+		}
+		if err != nil {
+			return t.numbers.blame(atLine(line, err))
+		}
+	}
+}
+
+// checkLength counts the rows first, which takes a tenth of the time and memory of making sensors of them.
+func (t *table) checkLength() error {
+	if t.saved {
+		return nil
+	}
+	var counted bytes.Buffer
+	rows := t.rows(io.TeeReader(t.body, &counted))
+	for sensors := 0; sensors <= maxSensors; {
+		cells, err := rows.Read()
+		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) {
+			t.body = io.MultiReader(&counted, t.body) // scan reports the mistake, or an earlier one.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !isBlank(cells) {
+			sensors++
+		}
+	}
+	return fmt.Errorf("the file has more than %d sensors, which is the most that an inventory holds; divide them between clusters", maxSensors)
+}
+
+func isBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
+	if !t.saved {
+		if err := checkQuotes(&t.header, cells); err != nil {
+			return false, err
 		}
 		t.tidy(cells)
 	}
-	if !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
-		return nil
+	if isBlank(cells) {
+		return true, nil
 	}
 	if len(cells) < t.width() {
-		return fmt.Errorf("the header has %d columns but this row has %d", t.width(), len(cells))
+		return false, fmt.Errorf("the header has %d columns but this row has %d", t.width(), len(cells))
 	}
-	t.sensor, t.labels, t.numbers.line = defaults, t.labels[:0], line
+	t.sensor, t.cells, t.numbers.line = defaults, t.cells[:0], line
 	for i, cell := range cells {
-		if err := t.addCell(i, cell); err != nil {
-			return err
+		if err := t.parseCell(i, cell); err != nil {
+			return false, err
 		}
 	}
-	if t.review != nil {
-		if meansInService.MatchString(t.sensor.OutOfService) {
-			t.sensor.OutOfService = ""
-		}
-		if err := t.review.row(t.builder, line, &t.sensor, t.labels); err != nil {
-			return err
-		}
+	if !t.saved && t.sensor.OutOfService != "" && meansInService.MatchString(t.sensor.OutOfService) {
+		t.sensor.OutOfService = ""
 	}
-	return t.builder.add(line, t.sensor, t.labels)
+	return false, nil
 }
 
 func (t *table) tidy(cells []string) {
@@ -79,7 +123,7 @@ func (t *table) tidy(cells []string) {
 	}
 }
 
-func (t *table) addCell(column int, cell string) error {
+func (t *table) parseCell(column int, cell string) error {
 	if column >= len(t.columns) || t.columns[column].name == "" {
 		switch {
 		case cell == "":
@@ -91,7 +135,7 @@ func (t *table) addCell(column int, cell string) error {
 	}
 	switch f := t.columns[column].field; {
 	case f == nil:
-		t.labels = append(t.labels, unguard(cell))
+		t.cells = append(t.cells, unguard(cell))
 	case cell != "":
 		return f.parse(&t.sensor, cell, &t.numbers)
 	case f.required:
