@@ -73,7 +73,7 @@ func (g *Grid) hash(inv *inventory.Inventory) uint64 {
 	return h.Sum64()
 }
 
-// Marked is a quick NewGrid for an inventory that was marked from this grid's, and otherwise nil. It takes over the stock.
+// Marked is a quick NewGrid for an inventory that was marked or relabelled from this grid's, and otherwise nil. It takes over the stock.
 func (g *Grid) Marked(catalog *query.Catalog) *Grid {
 	if !catalog.Inventory().MarkedFrom(g.Catalog.Inventory()) {
 		return nil

@@ -29,8 +29,8 @@ func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Toke
 		return local, nil
 	}
 	who, err := h.authenticate(r)
-	if err == nil && need == registry.Admin && who.Role != registry.Admin {
-		return nil, fail(http.StatusForbidden, "forbidden", "this needs an administrator's token, and %s is a reader's", who.Name)
+	if err == nil && !who.Role.Covers(need) {
+		return nil, fail(http.StatusForbidden, "forbidden", "this needs a token with the role %s, and %s has the role %s", need, who.Name, who.Role)
 	}
 	return who, err
 }

@@ -51,8 +51,8 @@ func (h *Handler) Perform(ctx context.Context, call *Call) *Outcome {
 	return outcomeOf(perform(ctx, call))
 }
 
-// routeToLeader adds an administrator's route that any server accepts and the leader carries out.
-func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operation) {
+// routeToLeader adds a route that any server accepts and the leader carries out.
+func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit int64, perform operation) {
 	h.operations[pattern] = func(ctx context.Context, call *Call) (any, error) {
 		if h.Engine.Leader() != h.Self {
 			return nil, errNoLeader
@@ -62,13 +62,13 @@ func (h *Handler) routeToLeader(pattern string, bodyLimit int64, perform operati
 		}
 		return perform(ctx, call)
 	}
-	h.route(pattern, registry.Admin, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+	h.route(pattern, role, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 		body, err := readBody(w, r, bodyLimit)
 		if err != nil {
 			return err
 		}
 		// A body may take minutes, and the leader cannot check the first administrator's token.
-		if _, err := h.authorize(r, registry.Admin); err != nil {
+		if _, err := h.authorize(r, role); err != nil {
 			return err
 		}
 		h.atLeader(r.Context(), &Call{pattern, r.PathValue("name"), r.URL.RawQuery, who.Name, body, who.Hash}).write(w)

@@ -107,14 +107,15 @@ func New(c Config) *Handler {
 	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
 
-	h.routeToLeader(applyInventoryRoute, maxInventoryBytes, h.applyInventory)
-	h.routeToLeader("PUT /v1/backup", maxInventoryBytes, h.restore)
-	h.routeToLeader("PUT /v1/out-of-service/{name}", maxBodyBytes, h.takeOut)
-	h.routeToLeader("DELETE /v1/out-of-service/{name}", 0, h.putBack)
-	h.routeToLeader("POST /v1/tokens", maxBodyBytes, h.addToken)
-	h.routeToLeader("DELETE /v1/tokens/{name}", 0, h.revokeToken)
-	h.routeToLeader("PUT /v1/servers/{name}", maxBodyBytes, h.addServer)
-	h.routeToLeader("DELETE /v1/servers/{name}", 0, h.removeServer)
+	h.routeToLeader(applyInventoryRoute, registry.Admin, maxInventoryBytes, h.applyInventory)
+	h.routeToLeader("PATCH /v1/inventory", registry.Operator, maxInventoryBytes, h.patchInventory)
+	h.routeToLeader("PUT /v1/backup", registry.Admin, maxInventoryBytes, h.restore)
+	h.routeToLeader("PUT /v1/out-of-service/{name}", registry.Operator, maxBodyBytes, h.takeOut)
+	h.routeToLeader("DELETE /v1/out-of-service/{name}", registry.Operator, 0, h.putBack)
+	h.routeToLeader("POST /v1/tokens", registry.Admin, maxBodyBytes, h.addToken)
+	h.routeToLeader("DELETE /v1/tokens/{name}", registry.Admin, 0, h.revokeToken)
+	h.routeToLeader("PUT /v1/servers/{name}", registry.Admin, maxBodyBytes, h.addServer)
+	h.routeToLeader("DELETE /v1/servers/{name}", registry.Admin, 0, h.removeServer)
 
 	h.operations[statusOperation] = h.leaderStatus
 	h.operations[refusalsOperation] = h.ownRefusals
@@ -185,7 +186,7 @@ func (h *Handler) readyz(w http.ResponseWriter, _ *http.Request) {
 func (h *Handler) consoleOrMistake(pages http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var allowed []string
-		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+		for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 			if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: r.URL}); pattern != "/" {
 				allowed = append(allowed, method)
 			}

@@ -52,7 +52,7 @@ func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 			return change, err
 		}
 		change.Edit.OwnFile = file.ExportedFrom() == 0
-		unseen, err := state.Unseen(file, call.Caller)
+		unseen, err := state.Unseen(file.ExportedFrom(), call.Caller)
 		if r.Changes.Empty() {
 			if !change.Edit.OwnFile || len(unseen) == 0 {
 				change.Edit = nil
@@ -76,7 +76,7 @@ func (r *replacement) confirmRetiring(state *registry.State, confirmed int) erro
 		return nil
 	}
 	return conflict("this file would retire %d of the %d sensors, since it has no row for them. Nothing was changed. "+
-		"If that is meant, confirm with --retire %[1]d (retire=%[1]d)", retired, of)
+		"To change only its rows, patch instead. To retire the others, confirm with --retire %[1]d (retire=%[1]d)", retired, of)
 }
 
 func (h *Handler) takeOut(ctx context.Context, call *Call) (any, error) {

@@ -10,7 +10,7 @@ import (
 
 const anyVersion = -1
 
-// Applied is the result of applying an inventory or restoring a backup.
+// Applied is the result of applying or patching an inventory, or restoring a backup.
 type Applied struct {
 	Changed
 	DryRun  bool              `json:"dry_run"`
@@ -23,7 +23,7 @@ type Applied struct {
 	TokensLeftOut  []string `json:"tokens_left_out,omitempty"`
 }
 
-// replacement is one request to swap the whole inventory, and its result.
+// replacement is one request to change the inventory, and its result.
 type replacement struct {
 	Applied
 	ifVersion int
@@ -71,10 +71,7 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 		return nil, mistake("bad_inventory", "%v", err)
 	}
 	r.Sensors = len(file.Sensors)
-	prepare := func(state *registry.State) (*registry.Change, error) {
-		if r.ifVersion != anyVersion && uint64(r.ifVersion) != state.InventoryVersion {
-			return nil, conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
-		}
+	return h.changeInventory(ctx, call, r, func(state *registry.State) (*registry.Change, error) {
 		if r.Sensors == 0 && len(state.Inventory.Sensors) > 0 {
 			return nil, mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
 		}
@@ -83,6 +80,16 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 			return nil, err
 		}
 		return change, nil
+	})
+}
+
+// changeInventory follows the parameters that all changes of the inventory take.
+func (h *Handler) changeInventory(ctx context.Context, call *Call, r *replacement, plan func(*registry.State) (*registry.Change, error)) (_ *Applied, err error) {
+	prepare := func(state *registry.State) (*registry.Change, error) {
+		if r.ifVersion != anyVersion && uint64(r.ifVersion) != state.InventoryVersion {
+			return nil, conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
+		}
+		return plan(state)
 	}
 	if r.DryRun {
 		state := h.Registry.State()

@@ -66,10 +66,9 @@ func (h History) with(edit Edit) History {
 
 var errUnknownExport = errors.New("this file was exported from an inventory that the cluster has no record of, so it may undo later edits")
 
-// Unseen returns the edits that a file gives no sign of knowing. An export knows those before it was made.
+// Unseen returns the edits that a file gives no sign of knowing. An export, whose stamp is from, knows those before it.
 // Any other file is taken for the next draft of the last such file that its token applied.
-func (s *State) Unseen(file *inventory.Inventory, by string) (History, error) {
-	from := file.ExportedFrom()
+func (s *State) Unseen(from inventory.Digest, by string) (History, error) {
 	if s.InventoryVersion == 0 || from == s.Inventory.Digest() {
 		return nil, nil
 	}

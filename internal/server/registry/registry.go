@@ -46,10 +46,12 @@ type Change struct {
 	ID, Base uint64
 	// Inventory, unless empty, is the binary form of the new inventory.
 	Inventory []byte
+	// Patch, unless empty, is the binary form of a patch of the inventory.
+	Patch []byte
 	// Mark takes one sensor out of service, or puts it back.
 	Mark *Mark
 	// Edit joins the history. It comes alone when a file changes nothing but shows that its author has caught up.
-	// A new inventory or mark without one ends the history, which must have no gap.
+	// A new inventory, patch or mark without one ends the history, which must have no gap.
 	Edit *Edit
 	// SetTokens says that Tokens replaces the list, even if it is empty.
 	SetTokens bool
@@ -159,6 +161,9 @@ func (s *State) after(data []byte) (State, error) {
 	case len(c.Inventory) > 0:
 		next.InventoryVersion++
 		next.Inventory, err = inventory.Unmarshal(c.Inventory)
+	case len(c.Patch) > 0:
+		next.InventoryVersion++
+		next.Inventory, err = patched(s.Inventory, c.Patch)
 	case c.Mark != nil:
 		next.InventoryVersion++
 		next.Inventory, err = s.Inventory.WithOutOfService(c.Mark.Sensor, c.Mark.Reason)
@@ -170,6 +175,14 @@ func (s *State) after(data []byte) (State, error) {
 		next.History = nil
 	}
 	return next, err
+}
+
+func patched(v *inventory.Inventory, data []byte) (*inventory.Inventory, error) {
+	patch, err := inventory.UnmarshalPatch(data)
+	if err != nil {
+		return nil, err
+	}
+	return v.Patched(patch)
 }
 
 func restore(data []byte) (State, error) {

@@ -8,16 +8,23 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 )
 
 // Role is what a token may do.
 type Role string
 
-// A reader asks and looks. An administrator also changes things.
+// A reader asks and looks. An operator also changes labels and marks of service, and an administrator everything.
 const (
-	Reader Role = "reader"
-	Admin  Role = "admin"
+	Reader   Role = "reader"
+	Operator Role = "operator"
+	Admin    Role = "admin"
 )
+
+var roles = []Role{Reader, Operator, Admin}
+
+// Covers reports whether r may do all that other may.
+func (r Role) Covers(other Role) bool { return slices.Index(roles, r) >= slices.Index(roles, other) }
 
 // Priority says whose queries are refused first under overload.
 type Priority string
@@ -91,8 +98,8 @@ func CheckTokens(tokens []Token) error {
 			return fmt.Errorf("token name %.70q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", t.Name)
 		case taken[t.Name]:
 			return fmt.Errorf("there is already a token named %q", t.Name)
-		case t.Role != Reader && t.Role != Admin:
-			return fmt.Errorf("role must be reader or admin, not %.40q", t.Role)
+		case !slices.Contains(roles, t.Role):
+			return fmt.Errorf("role must be reader, operator or admin, not %.40q", t.Role)
 		case t.Priority != Low && t.Priority != Normal && t.Priority != High:
 			return fmt.Errorf("priority must be low, normal or high, not %.40q", t.Priority)
 		case !(t.Budget >= 0) || math.IsInf(t.Budget, 0):

@@ -48,7 +48,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if len(c.TrustTokens) > 0 {
 		parameters.Set("trust_tokens", strings.Join(c.TrustTokens, ","))
 	}
-	return c.replace(ctx, "/v1/backup", parameters)
+	return c.send(ctx, http.MethodPut, "/v1/backup", parameters)
 }
 
 func printTokens(a *httpapi.Applied) {

@@ -16,10 +16,11 @@ import (
 
 type inventoryCommand struct {
 	Apply  inventoryApplyCommand  `cmd:"" help:"Make the inventory match a CSV file, in one step. Sensors that the file lacks are retired. A file that would undo an edit that it has not seen is refused."`
+	Patch  inventoryPatchCommand  `cmd:"" help:"Change only the rows and columns of a CSV file, in one step. It needs an id column."`
 	Export inventoryExportCommand `cmd:"" help:"Print the inventory as CSV."`
 }
 
-// replaceFlags is embedded by the commands that replace the whole inventory.
+// replaceFlags is embedded by the commands that change the inventory from a file.
 type replaceFlags struct {
 	cli.ConnectionFlags
 	File      string `arg:"" type:"existingfile"`
@@ -28,7 +29,7 @@ type replaceFlags struct {
 	JSON      bool   `name:"json" help:"Print JSON, with every change."`
 }
 
-func (f *replaceFlags) replace(ctx context.Context, path string, parameters url.Values) error {
+func (f *replaceFlags) send(ctx context.Context, method, path string, parameters url.Values) error {
 	body, err := os.ReadFile(f.File)
 	if err != nil {
 		return err
@@ -38,7 +39,7 @@ func (f *replaceFlags) replace(ctx context.Context, path string, parameters url.
 		parameters.Set("if_version", fmt.Sprint(*f.IfVersion))
 	}
 	var applied httpapi.Applied
-	if err := f.CallJSON(ctx, http.MethodPut, path+"?"+parameters.Encode(), body, &applied); err != nil {
+	if err := f.CallJSON(ctx, method, path+"?"+parameters.Encode(), body, &applied); err != nil {
 		return fmt.Errorf("%s: %w", f.File, err)
 	}
 	if !f.JSON {
@@ -73,7 +74,13 @@ func (c *inventoryApplyCommand) Run(ctx context.Context) error {
 	if c.Retire != nil {
 		parameters.Set("retire", fmt.Sprint(*c.Retire))
 	}
-	return c.replace(ctx, "/v1/inventory", parameters)
+	return c.send(ctx, http.MethodPut, "/v1/inventory", parameters)
+}
+
+type inventoryPatchCommand struct{ replaceFlags }
+
+func (c *inventoryPatchCommand) Run(ctx context.Context) error {
+	return c.send(ctx, http.MethodPatch, "/v1/inventory", url.Values{})
 }
 
 type inventoryExportCommand struct {

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/server/registry"
+)
+
+// patchInventory reads the patch against the latest inventory, so patches that are sent together all take effect.
+func (h *Handler) patchInventory(ctx context.Context, call *Call) (any, error) {
+	r := replacement{ifVersion: anyVersion}
+	if err := r.parameters().read(call.Parameters); err != nil {
+		return nil, err
+	}
+	return h.changeInventory(ctx, call, &r, func(state *registry.State) (*registry.Change, error) {
+		patch, next, err := state.Inventory.ReadPatch(bytes.NewReader(call.Body))
+		if err != nil {
+			return nil, mistake("bad_inventory", "%v", err)
+		}
+		r.Sensors, r.Changes = len(next.Sensors), inventory.Diff(state.Inventory, next)
+		if r.Changes.Empty() {
+			return nil, nil
+		}
+		if err := cmp.Or(call.checkMayChange(state, r.Changes), r.checkPartOfExport(state, patch, call.Caller)); err != nil {
+			return nil, err
+		}
+		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}
+		change.Patch, err = patch.MarshalBinary()
+		return change, err
+	})
+}
+
+// checkMayChange goes by what changes, so that an operator can send whole rows of an export.
+func (c *Call) checkMayChange(state *registry.State, changes inventory.Changes) error {
+	limited := slices.ContainsFunc(state.Tokens, func(t registry.Token) bool { return t.Hash == c.Token && !t.Role.Covers(registry.Admin) })
+	if edit, beyond := changes.BeyondLabels(); limited && beyond {
+		return fail(http.StatusForbidden, "forbidden", "%s may change only labels and marks of service, not %v; nothing was changed", c.Caller, edit)
+	}
+	return nil
+}
+
+// checkPartOfExport guards the edits made since an export. A patch with no stamp holds only cells that were meant.
+func (r *replacement) checkPartOfExport(state *registry.State, patch *inventory.Patch, by string) error {
+	if patch.ExportedFrom() == 0 {
+		return nil
+	}
+	unseen, err := state.Unseen(patch.ExportedFrom(), by)
+	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells())), "Make your edit in a new export")
+}
