@@ -19,6 +19,8 @@ type Options struct {
 	// Duration (default 2 minutes) and QPS (default 3,000) shape the queries and faults. Values never end.
 	Duration time.Duration
 	QPS      float64
+	// Faults adds random faults to a case that has none.
+	Faults bool
 }
 
 const (
@@ -31,6 +33,7 @@ const (
 	partGrid = iota
 	partTraffic
 	partFaults
+	partSite
 )
 
 // Names lists the workloads that Generate makes. The first is the built-in grid.
@@ -39,7 +42,7 @@ func Names() []string {
 	for i, r := range recipes {
 		names[i] = r.name
 	}
-	return names
+	return append(names, siteName)
 }
 
 // Builtin makes the grid that runs when no workload is named.
@@ -51,24 +54,27 @@ func Generate(name string, seed uint64, o Options) (*Workload, error) {
 	if index < 0 {
 		return nil, fmt.Errorf("no workload is called %q: choose from %s", name, strings.Join(Names(), ", "))
 	}
-	o = Options{Scale: cmp.Or(o.Scale, 1), Duration: cmp.Or(o.Duration, 2*time.Minute), QPS: cmp.Or(o.QPS, 3000)}
+	o.Scale, o.Duration, o.QPS = cmp.Or(o.Scale, 1), cmp.Or(o.Duration, 2*time.Minute), cmp.Or(o.QPS, 3000)
 	if !span(0, maxScale).Contains(o.Scale) {
 		return nil, fmt.Errorf("scale is %g, and must be above 0 and at most %d", o.Scale, maxScale)
 	}
 	if o.QPS < 0 || !span(0, maxQueries).Contains(o.QPS*o.Duration.Seconds()) {
 		return nil, fmt.Errorf("%g queries a second for %s: both must be positive, and give at most %d queries", o.QPS, o.Duration, maxQueries)
 	}
-	r := &recipes[index]
-	g, err := newGrid(r, seed, o.Scale)
+	r := append(slices.Clone(recipes), site(seed, o.Scale))[index]
+	if r.clients == nil {
+		r.clients = traffic
+	}
+	g, err := newGrid(&r, seed, o.Scale)
 	if err != nil {
 		return nil, err
 	}
 	return &Workload{
 		Inventory: g.inventory,
 		Truth:     func(keep func(int) bool) ([]Series, error) { return g.truth(keep), nil },
-		Queries:   func() ([]Query, error) { return traffic(g, o, rand.New(rand.NewPCG(seed, partTraffic))), nil },
+		Queries:   func() ([]Query, error) { return r.clients(g, o, rand.New(rand.NewPCG(seed, partTraffic))), nil },
 		Faults: func() ([]Fault, error) {
-			if !r.faulty {
+			if !r.faulty && !o.Faults {
 				return nil, nil
 			}
 			return randomFaults(g.inventory, o.Duration, rand.New(rand.NewPCG(seed, partFaults))), nil

@@ -47,7 +47,7 @@ func newGrid(r *recipe, seed uint64, scale float64) (*grid, error) {
 			Latency: fromMs(math.Round(logUniform(random, r.latencyMs))),
 		}
 		if f.declaresRate {
-			sensors[i].MaxRate = math.Ceil(f.signal.greatestChange()/f.period.Seconds()*perUnit) / perUnit
+			sensors[i].MaxRate = math.Ceil(f.signal.greatestChange(f.period)/f.period.Seconds()*100) / 100
 		}
 		for _, l := range f.labels {
 			if labels[l.name] == nil {
@@ -100,7 +100,9 @@ func (g *grid) truth(keep func(station int) bool) []Series {
 		longest := v.Sensors[station.End-1].Period
 		phase := time.Duration(mix(mix(g.seed)+uint64(s)) % uint64(longest)).Truncate(time.Millisecond)
 		for i := station.First; i < station.End; i++ {
-			truth[i] = Series{Phase: phase, signal: &g.family(v.Sensors[i].Quantity).signal, seed: mix(mix(^g.seed) + uint64(i))}
+			f := g.family(v.Sensors[i].Quantity)
+			n, _ := strconv.Atoi(v.Sensors[i].ID[len(f.quantity)+1:])
+			truth[i] = Series{Phase: phase, family: f, seed: mix(mix(^g.seed) + uint64(i)), gridSeed: g.seed, place: float64(n) / float64(g.count(f))}
 		}
 	}
 	return truth

@@ -32,8 +32,8 @@ func randomFaults(v *inventory.Inventory, duration time.Duration, random *rand.R
 		}
 		kinds := []Kind{Kill, Kill, Pause, Pause, Isolate, Isolate, Wipe, Wipe, Rewind, Rewind, Blackout}
 		f := Fault{At: servers, For: seconds(0.5, 8), Kind: kinds[random.IntN(len(kinds))]}
-		if f.Kind != Blackout && random.IntN(2) == 0 {
-			f.Server = 1 + random.IntN(namedServers)
+		if f.Kind != Blackout {
+			f.Server = oneOf(random, Leader, RaftLeader, 1+random.IntN(namedServers))
 		}
 		faults, servers = append(faults, f), servers+f.For+serverRecovery+seconds(0, 20)
 	}

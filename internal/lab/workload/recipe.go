@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"halden.example/bracket/internal/interval"
@@ -17,6 +18,8 @@ type recipe struct {
 	scripts int
 	// novelShare of the queries are drawn afresh, as by an operator looking around.
 	novelShare float64
+	// clients draws the queries. By default they arrive independently, from so many scripts.
+	clients func(*grid, Options, *rand.Rand) []Query
 	// faulty adds random faults of every kind.
 	faulty bool
 }

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"cmp"
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/interval"
 )
@@ -23,6 +25,10 @@ type signal struct {
 	swingEvery float64
 	// badShare of the samples are bad readings, in runs of badRun.
 	badShare float64
+	// surge is how far an event moves the sensors that it strikes.
+	surge float64
+	// perUnit is how many steps a meter has to the unit, or zero for two decimals.
+	perUnit float64
 }
 
 const (
@@ -30,8 +36,6 @@ const (
 	// height with each makes it spread like a random walk, for about a thousand samples.
 	octaves = 6
 	badRun  = 8
-	// Values have two decimals, as a meter's would.
-	perUnit = 100
 )
 
 // The independent random streams of one series. The octaves follow streamDrift.
@@ -45,11 +49,14 @@ const (
 	streamDrift
 )
 
-func (g *signal) at(seed uint64, k int64) float64 {
+func (g *signal) steps() float64 { return cmp.Or(g.perUnit, 100) }
+
+// at is sample k, while an event has the given strength.
+func (g *signal) at(seed uint64, k int64, event float64) float64 {
 	if g.badShare > 0 && (draw(seed, streamBad, k/badRun)+1)/2 < g.badShare {
 		return math.NaN()
 	}
-	change := g.noise * draw(seed, streamNoise, k)
+	change := g.noise*draw(seed, streamNoise, k) + g.surge*event
 	for octave := range octaves {
 		shift := 2 * octave
 		// Shifted, so that sensors do not all turn at the same sample.
@@ -70,12 +77,12 @@ func (g *signal) at(seed uint64, k int64) float64 {
 	vigour := 0.6 + 0.4*draw(seed, streamVigour, 0)
 	// The sum of two draws makes extreme levels rare.
 	level := g.levels.Mid() + g.levels.Width()/4*(draw(seed, streamLevel, 0)+draw(seed, streamLevel, 1))
-	return min(max(math.Round((level+vigour*change)*perUnit)/perUnit, g.limits.Lo), g.limits.Hi)
+	return min(max(math.Round((level+vigour*change)*g.steps())/g.steps(), g.limits.Lo), g.limits.Hi)
 }
 
 // greatestChange bounds the difference between one sample and the next.
-func (g *signal) greatestChange() float64 {
-	bound := 4*g.wander + 2*g.noise + 2*g.step + 2.0/perUnit
+func (g *signal) greatestChange(period time.Duration) float64 {
+	bound := 4*g.wander + 2*g.noise + 2*g.step + 2/g.steps() + math.Abs(g.surge)*min(1, float64(period)/float64(eventRamp))
 	if g.swing > 0 {
 		bound += 2 * math.Pi * g.swing / g.swingEvery
 	}

@@ -50,14 +50,24 @@ func (g *grid) request(random *rand.Rand, skewed bool) api.Request {
 	t := g.topic(random)
 	f := g.family(t.quantity)
 	sample := member{f, random.IntN(g.count(f))}
-	size := float64(g.count(f))
+	if skewed && len(t.by) > 0 {
+		l := f.label(t.by[0])
+		rank := int(logUniform(random, span(1, float64(g.parts(l)+1)))) - 1
+		sample = g.memberIn(sample, l, (hotPart+rank)%g.parts(l))
+	}
+	return g.requestAbout(random, t, sample)
+}
+
+func (f *family) label(name string) label {
+	return f.labels[slices.IndexFunc(f.labels, func(l label) bool { return l.name == name })]
+}
+
+// requestAbout draws a question of the topic that includes the given sensor.
+func (g *grid) requestAbout(random *rand.Rand, t *topic, sample member) api.Request {
+	size := float64(g.count(sample.family))
 	var matchers []string
-	for i, name := range t.by {
-		l := f.labels[slices.IndexFunc(f.labels, func(l label) bool { return l.name == name })]
-		if parts := g.parts(l); i == 0 && skewed {
-			rank := int(logUniform(random, span(1, float64(parts+1)))) - 1
-			sample = g.memberIn(sample, l, (hotPart+rank)%parts)
-		}
+	for _, name := range t.by {
+		l := sample.family.label(name)
 		size /= float64(g.parts(l))
 		matchers = append(matchers, fmt.Sprintf(`%s="%d"`, name, g.labelValue(sample, l)))
 	}

@@ -12,9 +12,10 @@ import (
 
 type generateCommand struct {
 	Out       string        `help:"Folder to write. It must be empty or missing." required:"" type:"path" placeholder:"DIR"`
-	Case      string        `help:"One of utility (the built-in grid), water, datacentre, wind, soak and selectors." xor:"source" required:"" placeholder:"NAME"`
+	Case      string        `help:"One of utility (the built-in grid), water, datacentre, wind, soak, selectors and site, which is another utility for each seed." xor:"source" required:"" placeholder:"NAME"`
 	From      string        `help:"Start from this workload folder instead of a case." xor:"source" required:"" type:"existingdir" placeholder:"DIR"`
 	Decisions bool          `help:"Make the scripts ask decisions, with limits 10 to 30% from the truth."`
+	Faults    bool          `help:"Add random faults of the field and of servers to the case."`
 	Seed      uint64        `help:"Seed of everything random." default:"1"`
 	Scale     float64       `help:"Size of the case's grid; 1 is 100,000 sensors." default:"1"`
 	Duration  time.Duration `help:"Length of the case." default:"2m"`
@@ -46,5 +47,5 @@ func (c *generateCommand) source() (*workload.Workload, error) {
 	if c.From != "" {
 		return workload.Open(c.From)
 	}
-	return workload.Generate(c.Case, c.Seed, workload.Options{Scale: c.Scale, Duration: c.Duration, QPS: c.QPS})
+	return workload.Generate(c.Case, c.Seed, workload.Options{Scale: c.Scale, Duration: c.Duration, QPS: c.QPS, Faults: c.Faults})
 }
