@@ -64,7 +64,7 @@ time in steps of 50 ms, `adaptive` at its defaults, and the production choice of
 ## Hindsight
 
 A planner that knows the future and may promise any schedule needs no contacts, so the bound had to restrict promises;
-it allows fixed bands ([the model](../docs/baselines.md#the-hindsight-bound)). Dropping the shared budgets of sums
+it allows fixed bands, free vouches and no faults (the solver and its model are in df31a54). Dropping the shared budgets of sums
 and counts would leave nothing to bound, so they are priced instead, and each sensor is solved exactly at those prices.
 On three sensors and four seconds the bound is 0.96 of exhaustive search for sums, and 1.00 for the others. At full size,
 after 100 rounds, each quantity's last plan costs within 5% of its bound and is at most 4.1% too wide on average.

@@ -10,5 +10,4 @@ type Commands struct {
 	Simulate  simulateCommand  `cmd:"" help:"Run simulated stations and sensors against real servers."`
 	Generate  generateCommand  `cmd:"" help:"Write a workload folder."`
 	Replay    replayCommand    `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`
-	Hindsight hindsightCommand `cmd:"" help:"Bound the sensor cost of a planner that knows a workload's future."`
 }
