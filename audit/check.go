@@ -2,18 +2,12 @@ package main
 
 import (
 	"cmp"
-	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"maps"
-	"math"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 )
 
 type offence string
@@ -22,26 +16,21 @@ const (
 	wrong       offence = "wrong"
 	tooWide     offence = "too_wide"
 	late        offence = "late"
-	lateStalled offence = "late_while_recorder_stalled"
-	noReply     offence = "no_reply"
 	stale       offence = "stale"
 	backwards   offence = "backwards"
 	dropped     offence = "dropped"
 	malformed   offence = "malformed"
 	loose       offence = "loose_reachable_part"
 	badRefusals offence = "bad_refusals"
-	outage      offence = "outage"
 	slowAcks    offence = "slow_acknowledgements"
 	unproved    offence = "not_tested"
 )
 
 type audit struct {
 	grid                      *grid
-	exchanges, stalls         []*exchange
-	unrecorded                []*exchange // sent by another program; they only make queries familiar
+	exchanges                 []*exchange
 	serverFaults, fieldFaults []*fault
 	acks                      map[*sensor][]ack
-	marks                     map[*sensor]spell
 	clockError                float64 // milliseconds
 	skew                      int64   // milliseconds
 
@@ -51,7 +40,7 @@ type audit struct {
 }
 
 func newAudit(g *grid, clockError float64) *audit {
-	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, marks: map[*sensor]spell{}, offences: map[offence][]string{}}
+	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, offences: map[offence][]string{}}
 }
 
 // convict notes an offence, with the exchange that shows it if there is one.
@@ -73,36 +62,16 @@ func bySending(x, y *exchange) int { return cmp.Compare(x.Sent, y.Sent) }
 
 func (a *audit) run() {
 	slices.SortStableFunc(a.exchanges, bySending)
-	a.findLeaders()
 	a.checkDeadlines()
-	replies := filter(a.exchanges, func(e *exchange) bool { return e.reply != nil && a.checkSkipped(e) && a.checkShape(e) })
-	a.countKinds(replies)
-	a.countMarks(replies)
+	replies := filter(a.exchanges, func(e *exchange) bool { return e.served() && a.checkShape(e) })
+	answers := filter(replies, func(e *exchange) bool { return e.reply.Status == "answer" })
+	if a.note("%d queries, %d replies, %d answers", len(a.exchanges), len(replies), len(answers)); answers == nil {
+		a.convict(unproved, nil, "the recording holds no answer")
+	}
 	a.checkTruth(replies)
 	a.checkOrder(replies)
 	a.checkAcknowledged(replies)
-	a.checkRefusals(replies)
-	a.checkOutages(replies)
-}
-
-func (a *audit) countKinds(replies []*exchange) {
-	outcomes, kinds := map[string]int{}, map[string]int{}
-	for _, e := range replies {
-		outcomes[cmp.Or(e.reply.Reason, e.reply.Status)]++
-		_, relative := e.Request.Accuracy.(string)
-		for kind, is := range map[string]bool{
-			"explain": e.Request.Explain, "list": e.Request.List, "sampled_after": e.Request.SampledAfter != "",
-			"by": e.question.by != "", "decision": e.question.decision.operator != "", "relative": relative,
-		} {
-			if is {
-				kinds[kind]++
-			}
-		}
-	}
-	a.note("%d queries, %d replies: %v, of which %v", len(a.exchanges), len(replies), outcomes, kinds)
-	if outcomes["answer"] == 0 {
-		a.convict(unproved, nil, "the recording holds no answer")
-	}
+	a.checkRefusals()
 }
 
 func inParallel[T any](items []T, work func(T)) {
@@ -122,56 +91,8 @@ func inParallel[T any](items []T, work func(T)) {
 	workers.Wait()
 }
 
-func checkCommand(args []string) error {
-	flags := flag.NewFlagSet("check", flag.ExitOnError)
-	workload := flags.String("workload", "", "folder with sensors.csv and values.csv")
-	recordings := flags.String("recordings", "", "files of 'audit record', separated by commas")
-	acks := flags.String("acks", "", "files of 'bracket simulate --record', separated by commas")
-	inventory := flags.String("inventory", "", "the workload's sensors as 'bracket inventory export' orders them; -acks counts in that order")
-	faults := flags.String("faults", "", "files of the faults that were played, in the form of faults.jsonl, separated by commas")
-	clockError := flags.Duration("clock-error", time.Millisecond, "the most that any two machines' clocks differed during the run")
-	skew := flags.Duration("skew", 0, "the most that two field machines' clocks differed; at most -clock-error")
-	unrecorded := flags.String("unrecorded", "", "i/N: the share of the workload's queries that another program sent")
-	examples := flags.Int("examples", 3, "offences of each kind to print")
-	if err := flags.Parse(args); err != nil {
-		return err
-	}
-	if *workload == "" || *recordings == "" || *acks == "" || *inventory == "" {
-		return errors.New("-workload, -recordings, -acks and -inventory are required")
-	}
-	if *skew < 0 || *skew > *clockError {
-		return errors.New("-skew must be from zero to -clock-error")
-	}
-	g, err := openSensors(*workload)
-	if err != nil {
-		return err
-	}
-	a := newAudit(g, clockError.Seconds()*1000)
-	a.skew = int64(math.Ceil(skew.Seconds() * 1000))
-	if *unrecorded != "" {
-		var part, parts int
-		if _, err := fmt.Sscanf(*unrecorded, "%d/%d", &part, &parts); err != nil || part < 1 || part > parts {
-			return errors.New("-unrecorded must be i/N, with i from 1 to N")
-		}
-		if a.unrecorded, err = readPlan(*workload, part, parts); err != nil {
-			return err
-		}
-	}
-	err = errors.Join(withFile(filepath.Join(*workload, "values.csv"), g.readValues), a.openAcks(*inventory, splitList(*acks)))
-	for _, path := range splitList(*faults) {
-		err = errors.Join(err, withFile(path, func(r io.Reader) error { return eachJSON(r, a.addFault) }))
-	}
-	for i, path := range splitList(*recordings) {
-		err = errors.Join(err, withFile(path, func(r io.Reader) error { return a.readRecording(i, r) }))
-	}
-	if err != nil {
-		return err
-	}
-	a.run()
-	return a.report(os.Stdout, *examples)
-}
-
-func (a *audit) report(w io.Writer, examples int) error {
+func (a *audit) report(w io.Writer) error {
+	const examples = 3
 	for _, note := range a.notes {
 		fmt.Fprintln(w, note)
 	}

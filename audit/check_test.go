@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -43,7 +42,7 @@ func testGrid(t *testing.T) *grid {
 // exchangeOf makes an exchange whose reply has usual values in the fields that are not given.
 func exchangeOf(t *testing.T, sent, received float64, asked, fields string) *exchange {
 	body := map[string]any{"status": "answer", "unit": "kW", "sensors": 2, "version": 5}
-	e := &exchange{Server: 1, Sent: sent, Received: received, Since: sent, Status: http.StatusOK}
+	e := &exchange{Sent: sent, Received: received}
 	must(t, json.Unmarshal([]byte(asked), &e.Request))
 	must(t, json.Unmarshal([]byte("{"+fields+"}"), &body))
 	var err error
@@ -102,8 +101,6 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"an unproved verdict", wrong, 3000, 3010, decision, `"low":35,"high":36,"verdict":"yes"`, "35", "34", ""},
 		{"a false list", wrong, 3000, 3010, `{"query":"count(load > 17)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":1,"high":1,"certain":["a"]`, `"a"`, `"b"`, ""},
 		{"the wrong holder", wrong, 3000, 3010, `{"query":"min(load)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":15,"high":15,"certain":["b"]`, `"b"`, `"a"`, ""},
-		{"a sample from before sampled_after", wrong, 1000, 1700, `{"query":"avg(load{id=\"a\"})","accuracy":0,"deadline_ms":2000,"explain":true,"sampled_after":"now"}`,
-			`"sensors":1,"low":20,"high":20,"explain":[{"sensor":"a","low":20,"high":20}]`, "20", "10", ""},
 		{"a trusted bad reading", wrong, 3000, 3010, `{"query":"max(flow)","accuracy":100,"deadline_ms":200}`, `"unit":"l","sensors":1,"low":0,"high":100`, "100", "99", ""},
 		{"a false reachable part", wrong, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "20.5", ""},
 		{"a loose reachable part", loose, 3000, 3010, sumOfLoad, refusal + `"low":20,"high":120,"reachable":{"sensors":1,"low":19,"high":21}`, "19", "9", ""},
@@ -158,20 +155,20 @@ func TestSkewExcusesOnlySamplesThatChangeWithinIt(t *testing.T) {
 func TestReadingsAreOrdered(t *testing.T) {
 	newer := `"low":34,"high":36,` + strings.Replace(explains, `"seq":2`, `"seq":3`, 1)
 	for _, test := range []struct {
-		name     string
-		want     offence
-		recorder int
-		sent     float64
+		name   string
+		want   offence
+		sender int
+		sent   float64
 	}{
 		{"while the newer reply is on its way", "", 0, 9112},
 		{"after the newer reply", backwards, 0, 9115.5},
-		{"within the clock error of another recorder", "", 1, 9115.5},
-		{"beyond the clock error of another recorder", backwards, 1, 9117},
+		{"within the clock error of another sender", "", 1, 9115.5},
+		{"beyond the clock error of another sender", backwards, 1, 9117},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			a := soundAudit(t)
 			must(t, a.add(0, exchangeOf(t, 9111, 9115, explained, newer)))
-			must(t, a.add(test.recorder, exchangeOf(t, test.sent, 9130, explained, `"low":34,"high":36,`+explains)))
+			must(t, a.add(test.sender, exchangeOf(t, test.sent, 9130, explained, `"low":34,"high":36,`+explains)))
 			expectOffence(t, a, test.want)
 		})
 	}
@@ -189,48 +186,28 @@ func TestAcknowledgedReadingsAreKept(t *testing.T) {
 }
 
 func TestLateAndMissingReplies(t *testing.T) {
+	const answer, noServer = `"low":34,"high":36`, `"status":"refusal","reason":"no_server","low":null,"high":null`
 	for _, test := range []struct {
-		name    string
-		want    offence
-		prepare func(*audit, *exchange)
+		want          offence
+		received      float64
+		fields, fault string
 	}{
-		{"late", late, func(*audit, *exchange) {}},
-		{"stalled", lateStalled, func(a *audit, _ *exchange) { a.stalls = []*exchange{{Sent: 4980, Received: 5001}} }},
-		{"missing", noReply, func(_ *audit, e *exchange) { e.Status = 0 }},
-		{"paused", "", func(a *audit, _ *exchange) {
-			a.serverFaults = []*fault{{Kind: "pause", At: 3000, For: 200, Server: "leader"}}
-		}},
-		{"another is paused", late, func(a *audit, _ *exchange) {
-			a.serverFaults = []*fault{{Kind: "pause", At: 3000, For: 200, victim: 2}}
-		}},
+		{"", 5000, answer, ""},
+		{late, 5001, answer, ""},
+		{late, 4990, noServer, ""},
+		{"", 4990, noServer, `{"at_ms":2500,"for_ms":100,"kind":"blackout"}`},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			a, e := soundAudit(t), exchangeOf(t, 3000, 5001, sumOfLoad, `"low":34,"high":36`)
-			test.prepare(a, e)
-			must(t, a.add(0, e))
-			for sent := 3000.0; sent < 5300; sent += 100 {
-				other := exchangeOf(t, sent, sent+1, sumOfLoad, `"low":34,"high":36`)
-				other.Server = 3
-				must(t, a.add(0, other))
-			}
-			expectOffence(t, a, test.want)
-		})
-	}
-}
-
-func TestOutageIsCaught(t *testing.T) {
-	for resumed, want := range map[float64]offence{3400: "", 3600: outage} {
 		a := soundAudit(t)
-		must(t, a.addFault(&fault{Kind: "kill", At: 3000, For: 1000, Server: 2.0}))
-		must(t, a.add(0, exchangeOf(t, resumed, resumed+1, sumOfLoad, `"low":34,"high":36`)))
-		expectOffence(t, a, want)
+		must(t, eachJSON(strings.NewReader(test.fault), a.addFault))
+		must(t, a.add(0, exchangeOf(t, 3000, test.received, sumOfLoad, test.fields)))
+		expectOffence(t, a, test.want)
 	}
 }
 
-func TestADrainExcusesNoRefusalOfAnotherServer(t *testing.T) {
+func TestWhichServerFaultsExcuseRefusals(t *testing.T) {
 	for kind, want := range map[string]offence{"kill": "", "drain": badRefusals} {
 		a := soundAudit(t)
-		must(t, a.addFault(&fault{Kind: kind, At: 40_000, For: 1000, Server: 2.0}))
+		must(t, a.addFault(&fault{Kind: kind, At: 40_000, For: 1000}))
 		for i := range 100 {
 			sent := 40_000 + float64(i)
 			must(t, a.add(0, exchangeOf(t, sent, sent+5, sumOfLoad, `"status":"refusal","reason":"too_slow","low":20,"high":120`)))
@@ -259,12 +236,12 @@ func TestNeedlessRefusalsAreCaught(t *testing.T) {
 }
 
 // A round trip of 1,000 ms fits the deadline once, but not twice.
-func TestUnrecordedQueriesMakeOthersFamiliar(t *testing.T) {
+func TestEarlierQueriesMakeOthersFamiliar(t *testing.T) {
 	for earlier, want := range map[int]offence{2: "", 3: badRefusals} {
 		a := soundAudit(t)
 		a.grid.byID["b"].latency = 1000
 		for i := range earlier {
-			a.unrecorded = append(a.unrecorded, exchangeOf(t, 30_000+float64(i), 0, sumOfLoad, ""))
+			must(t, a.add(0, exchangeOf(t, 20_000+float64(i), 20_010, sumOfLoad, `"low":34,"high":36`)))
 		}
 		for i := range 100 {
 			sent := 40_000 + float64(i)

@@ -3,22 +3,19 @@ package main
 import (
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
-	"net/http"
 	"strings"
 )
 
 type request struct {
-	Query        string `json:"query"`
-	Accuracy     any    `json:"accuracy,omitempty"` // a number or a percentage; none for a decision
-	DeadlineMs   int64  `json:"deadline_ms"`
-	Explain      bool   `json:"explain,omitempty"`
-	List         bool   `json:"list,omitempty"`
-	SampledAfter string `json:"sampled_after,omitempty"`
-
-	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
+	Query      string `json:"query"`
+	Accuracy   any    `json:"accuracy,omitempty"` // a number or a percentage; none for a decision
+	DeadlineMs int64  `json:"deadline_ms"`
+	Explain    bool   `json:"explain,omitempty"`
+	List       bool   `json:"list,omitempty"`
 }
 
 // allowedWidth is the widest that an answer v may be.
@@ -66,10 +63,8 @@ type reply struct {
 	result
 	Reason    string        `json:"reason"`
 	Unit      string        `json:"unit"`
-	ID        string        `json:"id"`
 	Version   uint64        `json:"version"`
 	Blockers  []string      `json:"blockers"`
-	Skipped   []string      `json:"skipped"`
 	Reachable *result       `json:"reachable"`
 	Groups    []result      `json:"groups"`
 	Certain   []string      `json:"certain"`
@@ -82,64 +77,66 @@ func (r *reply) fromEvidence() bool {
 	return r.Reason != "no_quorum" && (r.Reason != "overloaded" || r.Version != 0)
 }
 
-// An exchange is one line of a recording. Times are milliseconds from time zero on the recorder's clock.
-// A line with no request and no mark is a stall: the recorder itself did not run from Sent to Received.
+// An exchange is one query of a recording. Times are milliseconds from time zero on its sender's clock.
 type exchange struct {
-	Server   int             `json:"server,omitempty"`
-	Sent     float64         `json:"sent"`
-	Received float64         `json:"received"`
-	Since    float64         `json:"since,omitempty"` // the earliest that sampled_after can stand for
-	Request  *request        `json:"request,omitempty"`
-	Status   int             `json:"http,omitempty"`
-	Body     json.RawMessage `json:"body,omitempty"`
-	Failure  string          `json:"failure,omitempty"`
-	Mark     *mark           `json:"mark,omitempty"`
+	Sent     float64         `json:"sent_ns"`
+	Received float64         `json:"received_ns"`
+	Request  *request        `json:"request"`
+	Body     json.RawMessage `json:"reply"`
+	Failure  string          `json:"failure"`
 
-	recorder int
+	sender   int
 	question *question
-	reply    *reply // nil unless the status was 200
+	reply    *reply // nil after a failure
 }
 
 func (e *exchange) due() float64 { return e.Sent + float64(e.Request.DeadlineMs) }
 
+func (e *exchange) served() bool { return e.reply != nil && e.reply.Reason != "no_server" }
+
 func (e *exchange) overlaps(from, until float64) bool { return e.Sent <= until && from <= e.Received }
 
 func (e *exchange) String() string {
-	asked, _ := json.Marshal(e.Request) // plain data
-	asked = []byte(strings.NewReplacer(`\u003e`, ">", `\u003c`, "<").Replace(string(asked)))
-	return fmt.Sprintf("server %d, %.1f to %.1f ms: %s -> %d %.330s%s", e.Server, e.Sent, e.Received, asked, e.Status, e.Body, e.Failure)
+	return fmt.Sprintf("%.1f to %.1f ms: %v -> %.330s%s", e.Sent, e.Received, *e.Request, e.Body, e.Failure)
 }
 
-// add takes one line of the given recorder's recording.
-func (a *audit) add(recorder int, e *exchange) (err error) {
-	e.recorder = recorder
-	if e.Mark != nil {
-		return a.addMark(e.Mark)
-	}
+func (a *audit) add(sender int, e *exchange) (err error) {
 	if e.Request == nil {
-		a.stalls = append(a.stalls, e)
-		return nil
+		return errors.New("a line has no request")
 	}
 	if e.question, err = a.grid.parse(e.Request.Query); err != nil {
 		return err
 	}
-	a.exchanges = append(a.exchanges, e)
-	if e.Status != http.StatusOK {
-		return nil
-	}
+	e.sender, a.exchanges = sender, append(a.exchanges, e)
 	// A bound that is missing or null must not read as zero.
 	e.reply = &reply{result: result{Low: math.NaN(), High: math.NaN()}}
 	if err := json.Unmarshal(e.Body, e.reply); err != nil {
 		e.reply = nil
-		a.convict(malformed, e, "%v", err)
+		a.convict(malformed, e, "no reply can be read")
 	}
 	return nil
 }
 
-func (a *audit) readRecording(recorder int, compressed io.Reader) error {
+// readRecording takes gzipped JSON lines: a header, and then each query.
+func (a *audit) readRecording(sender int, compressed io.Reader) error {
 	r, err := gzip.NewReader(compressed)
 	if err != nil {
 		return err
 	}
-	return eachJSON(r, func(e *exchange) error { return a.add(recorder, e) })
+	var header struct{ Queries int }
+	lines := json.NewDecoder(r)
+	if err := lines.Decode(&header); err != nil {
+		return err
+	}
+	for range header.Queries {
+		e := new(exchange)
+		if err := lines.Decode(e); err != nil {
+			return err
+		}
+		e.Sent, e.Received = e.Sent/1e6, e.Received/1e6
+		if err := a.add(sender, e); err != nil {
+			return err
+		}
+	}
+	return nil
 }

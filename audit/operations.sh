@@ -28,22 +28,19 @@ for n in 1 2 3; do start_server $n; done
 for n in 1 2 3; do await_server $n; done
 until "$bracket" inventory export >inventory.csv; do sleep 1; done
 zero=$((($(date +%s) + 8) * 1000))
-fields=() recorders=()
+fields=() senders=()
 for part in 1 2; do
 	"$bracket" simulate --workload "$workload" --server "$(addresses 20)" --credentials site/field --start-at $zero \
 		--part $part/2 --record field-$part.record >field-$part.log 2>&1 &
 	fields+=($!)
-	"$audit" record -server "$BRACKET_SERVER" -ca $BRACKET_CA -workload "$workload" -start-at $zero \
-		-part $part -parts 2 -out replies-$part.gz &
-	recorders+=($!)
+	"$bracket" load --workload "$workload" --start-at $zero --share $part/2 --save replies-$part.gz >load-$part.log 2>&1 &
+	senders+=($!)
 done
-sleep 12
-"$audit" contract -server "$BRACKET_SERVER" -ca $BRACKET_CA -bracket "$bracket"
 
 # The spare sensor sorts before the others of its station, so they are all renumbered. No query of the workload matches it.
 awk -F, -v OFS=, '{ print } NR == 2 { $1 = "0-spare"; $3 = "spare"; print }' "$workload/sensors.csv" >with-spare.csv
 ask_spare() { "$bracket" query 'max(spare)' --accuracy 1e18 >>spare.log 2>&1; }
-sleep 18
+sleep 30
 for n in 1 2 3; do
 	"$bracket" inventory apply with-spare.csv >>apply.log
 	echo "spare added by $(elapsed) ms"
@@ -60,11 +57,11 @@ for n in 1 2 3; do
 	echo "{\"at_ms\":$stopped,\"for_ms\":$(($(elapsed) - stopped)),\"kind\":\"drain\",\"server\":$n}" >>played.jsonl
 	await_server $n
 done
-wait "${recorders[@]}"
+wait "${senders[@]}" || true # The audit gives the verdict.
 kill "${fields[@]}" "${servers[@]}"
 wait
 
 # Nothing here plays the workload's faults of servers, so they must excuse nothing.
 find "$workload/" -name faults.jsonl -exec sed -nE '/"kind": ?"(slow|cut|restart|clock)"/p' {} + >>played.jsonl
-"$audit" check -workload "$workload" -recordings replies-1.gz,replies-2.gz -acks field-1.record,field-2.record \
+"$audit" -workload "$workload" -recordings replies-1.gz,replies-2.gz -acks field-1.record,field-2.record \
 	-inventory inventory.csv -faults played.jsonl

@@ -27,21 +27,21 @@ func (h *history) take(e *exchange) {
 	}
 }
 
-// checkOrder compares each reply with all that any recorder had received, from any server, before its query was sent.
+// checkOrder compares each reply with all that any sender had received, from any server, before its query was sent.
 func (a *audit) checkOrder(replies []*exchange) {
 	replies = filter(replies, func(e *exchange) bool { return e.reply.fromEvidence() })
-	byRecorder := map[int][]*exchange{}
+	bySender := map[int][]*exchange{}
 	for _, e := range replies {
-		byRecorder[e.recorder] = append(byRecorder[e.recorder], e)
+		bySender[e.sender] = append(bySender[e.sender], e)
 	}
 	compared := 0
-	for recorder, own := range byRecorder {
+	for sender, own := range bySender {
 		byReceipt := slices.SortedFunc(slices.Values(replies), func(x, y *exchange) int {
-			return cmp.Compare(a.receivedBy(x, recorder), a.receivedBy(y, recorder))
+			return cmp.Compare(a.receivedBy(x, sender), a.receivedBy(y, sender))
 		})
 		h := history{reports: map[string]sighting{}}
 		for _, e := range own {
-			for ; len(byReceipt) > 0 && a.receivedBy(byReceipt[0], recorder) < e.Sent; byReceipt = byReceipt[1:] {
+			for ; len(byReceipt) > 0 && a.receivedBy(byReceipt[0], sender) < e.Sent; byReceipt = byReceipt[1:] {
 				h.take(byReceipt[0])
 			}
 			compared += a.compareWith(&h, e)
@@ -50,9 +50,9 @@ func (a *audit) checkOrder(replies []*exchange) {
 	a.note("order: %d versions and %d readings compared with earlier ones", len(replies), compared)
 }
 
-// receivedBy is when e's reply had surely arrived, on the given recorder's clock.
-func (a *audit) receivedBy(e *exchange, recorder int) float64 {
-	if e.recorder == recorder {
+// receivedBy is when e's reply had surely arrived, on the given sender's clock.
+func (a *audit) receivedBy(e *exchange, sender int) float64 {
+	if e.sender == sender {
 		return e.Received
 	}
 	return e.Received + a.clockError

@@ -47,7 +47,7 @@ type question struct {
 	groups             map[string]*question
 }
 
-// parse understands the forms that workloads and the recorder use.
+// parse understands the forms that workloads use.
 func (g *grid) parse(text string) (*question, error) {
 	if q := g.questions[text]; q != nil {
 		return q, nil
@@ -133,7 +133,7 @@ func (q *question) evaluate(value func(*sensor) span) span {
 	return q.finish(total)
 }
 
-// tolerance bounds the checker's own rounding in a pairwise sum. Other aggregates are exact.
+// tolerance is how far a bound may err: 10^-12 of the terms' sizes, which their limits stand in for.
 func (q *question) tolerance() float64 {
 	if q.aggregate == "count" {
 		return 0

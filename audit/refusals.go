@@ -17,15 +17,15 @@ type judged struct {
 }
 
 // checkRefusals applies the rule of a valid run to the plain questions, for which it is defined.
-func (a *audit) checkRefusals(replies []*exchange) {
+func (a *audit) checkRefusals() {
 	byText := map[string][]*exchange{}
-	for _, e := range slices.SortedFunc(slices.Values(slices.Concat(a.exchanges, a.unrecorded)), bySending) {
+	for _, e := range a.exchanges {
 		byText[e.Request.Query] = append(byText[e.Request.Query], e)
 	}
 	var all []*judged
-	for _, e := range replies {
+	for _, e := range a.exchanges {
 		accuracy, absolute := e.Request.Accuracy.(float64)
-		if absolute && e.question.by == "" && e.Request.SampledAfter == "" && e.Sent >= warmUpMs && !a.needNotBeGood(e) {
+		if absolute && e.reply != nil && e.question.by == "" && e.Sent >= warmUpMs && !a.needNotBeGood(e) {
 			all = append(all, &judged{exchange: e, accuracy: accuracy})
 		}
 	}
@@ -39,10 +39,6 @@ func (a *audit) checkRefusals(replies []*exchange) {
 		a.requireGood(class, classes[class], 0.99)
 	}
 	a.requireGood("new queries", filter(all, func(j *judged) bool { return !j.familiar }), 0.95)
-	for _, f := range filter(a.serverFaults, func(f *fault) bool { return f.Kind == "drain" }) {
-		during := filter(all, func(j *judged) bool { return j.overlaps(f.At, f.end()) })
-		a.note("drain at %.0f ms: %d of %d replies of the other servers are not good", f.At, len(filter(during, (*judged).bad)), len(during))
-	}
 	a.note("refusals: %d of %d judged replies are not good, in %d classes", len(filter(all, (*judged).bad)), len(all), len(classes))
 }
 

@@ -9,6 +9,9 @@ import (
 	"sync"
 )
 
+// smallSet is the most sensors for which a reply's reachable part is tested.
+const smallSet = 1000
+
 // A window holds the milliseconds at which everything tested so far in one reply could be true.
 type window struct {
 	*exchange
@@ -58,9 +61,6 @@ func (a *audit) required(s *sensor, t int64, silences []*fault) span {
 	for _, f := range s.faults {
 		if !slices.Contains(silences, f) {
 			continue
-		}
-		if f.Kind == outOfService {
-			return s.limits
 		}
 		lastHeard, now := s.sampleAt(int64(f.At)), s.sampleAt(t)
 		if now <= lastHeard {
@@ -172,9 +172,6 @@ func (a *audit) testSensors(w *window) {
 	for _, x := range w.reply.Explain {
 		s, said := a.grid.byID[x.Sensor], span{x.Low, x.High}
 		w.keepSamples(s, fmt.Sprint("the explanation ", said), func(t int64) bool { return said.covers(a.required(s, t, w.silences), 0) })
-		if w.Request.SampledAfter != "" && w.reply.Status == "answer" && said != s.limits {
-			w.keepSamples(s, "sampled_after and the sample", func(t int64) bool { return float64(s.takenAt(s.sampleAt(t))) >= w.Since-a.clockError })
-		}
 	}
 	if w.Request.List && w.reply.fromEvidence() && w.question.groups == nil {
 		a.testLists(w)

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -49,14 +51,28 @@ func requireTruth(t *testing.T, r bench.Report) {
 	}
 }
 
+// requireAudited has the audit judge the same run. Like requireTruth, it lets slowness pass.
+func requireAudited(t *testing.T, workloadDir, data string, queries int) {
+	t.Helper()
+	records := testtool.MustGet(filepath.Glob(data + "/*.record"))
+	said, _ := exec.CommandContext(t.Context(), "go", "run", "../../audit", "-workload", workloadDir, "-recordings", data+"/replies.gz",
+		"-faults", workloadDir+"/faults.jsonl", "-inventory", data+"/served-sensors.csv", "-acks", strings.Join(records, ",")).CombinedOutput()
+	broken := regexp.MustCompile(`(?m)^(wrong|too_wide|stale|backwards|dropped|malformed|not_tested): `)
+	if !strings.Contains(string(said), fmt.Sprintf("\n%d queries", queries)) || broken.Match(said) {
+		t.Errorf("the audit said:\n%s", said)
+	}
+}
+
 func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 	t.Parallel()
 	var faults []workload.Fault
 	for i, kind := range []workload.Kind{workload.Kill, workload.Pause, workload.Isolate, workload.Wipe, workload.Rewind, workload.Blackout} {
 		faults = append(faults, workload.Fault{Kind: kind, At: time.Duration(2+2*i) * time.Second, For: 700 * time.Millisecond, Server: []int{workload.Leader, workload.RaftLeader}[i%2]})
 	}
-	report, fields := reported(t, "bench", "--workload", tinyWorkload(t, 15*time.Second, faults...), "--port", fmt.Sprint(testtool.Ports(t)))
+	dir, data := tinyWorkload(t, 15*time.Second, faults...), t.TempDir()
+	report, fields := reported(t, "bench", "--workload", dir, "--port", fmt.Sprint(testtool.Ports(t)), "--data", data, "--save", data+"/replies.gz")
 	requireTruth(t, report)
+	requireAudited(t, dir, data, report.Queries)
 	if len(report.Faults) != len(faults) || report.Acknowledged == 0 || report.SensorCost == 0 || report.RSSMB == 0 {
 		t.Errorf("a fault or a measurement is missing: %+v", report)
 	}

@@ -3,11 +3,11 @@ package lab
 
 // Commands are in the order of the help.
 type Commands struct {
-	Up        upCommand        `cmd:"" help:"Run servers and a simulated grid on this machine, until Ctrl-C."`
-	Bench     benchCommand     `cmd:"" help:"Run a workload on this machine, and check every reply against the truth."`
-	Load      loadCommand      `cmd:"" help:"Send a workload's queries to a running cluster, and check every reply."`
-	Judge     judgeCommand     `cmd:"" help:"Check again the replies that 'load --save' kept."`
-	Simulate  simulateCommand  `cmd:"" help:"Run simulated stations and sensors against real servers."`
-	Generate  generateCommand  `cmd:"" help:"Write a workload folder."`
-	Replay    replayCommand    `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`
+	Up       upCommand       `cmd:"" help:"Run servers and a simulated grid on this machine, until Ctrl-C."`
+	Bench    benchCommand    `cmd:"" help:"Run a workload on this machine, and check every reply against the truth."`
+	Load     loadCommand     `cmd:"" help:"Send a workload's queries to a running cluster, and check every reply."`
+	Judge    judgeCommand    `cmd:"" help:"Check again the replies that 'load --save' kept."`
+	Simulate simulateCommand `cmd:"" help:"Run simulated stations and sensors against real servers."`
+	Generate generateCommand `cmd:"" help:"Write a workload folder."`
+	Replay   replayCommand   `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`
 }
