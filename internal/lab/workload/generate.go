@@ -38,9 +38,9 @@ const (
 
 // Names lists the workloads that Generate makes. The first is the built-in grid.
 func Names() []string {
-	names := make([]string, len(recipes))
-	for i, r := range recipes {
-		names[i] = r.name
+	var names []string
+	for _, r := range recipes {
+		names = append(names, r.name)
 	}
 	return append(names, siteName)
 }
