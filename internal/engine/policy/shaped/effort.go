@@ -9,8 +9,8 @@ import (
 const (
 	// visitTime is about how long a look at one member of a set takes, and solveVisits what a panelist adds to each try at a price.
 	visitTime, solveVisits = 60 * time.Nanosecond, 3
-	// Passes over sets may take one part in effortShare of the time, and save up for effortBurst of work.
-	effortShare, effortBurst = 12, 10 * time.Millisecond
+	// One kind of pass may take one part in effortShare of the time, and save up for effortBurst of work.
+	effortShare, effortBurst = 16, 10 * time.Millisecond
 )
 
 // effort caps the passes over sets' members. They run inside acknowledgements and probes, and a sensor may be in
