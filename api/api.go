@@ -48,6 +48,9 @@ const (
 // The server then resends a lost reply that soon.
 const PromptAcksHeader = "Bracket-Prompt-Acks"
 
+// MaxClientBytes is the length of the longest Request.Client.
+const MaxClientBytes = 200
+
 // MaxRequestBytes is the length of the longest request that a server reads, as JSON.
 const MaxRequestBytes = 64 << 10
 

@@ -20,6 +20,7 @@ const (
 	CodeTooManyGroups   = "too_many_groups"
 	CodeSelectorTooSlow = "selector_too_slow"
 	CodeBadAccuracy     = "bad_accuracy"
+	CodeBadClient       = "bad_client"
 	CodeBadDeadline     = "bad_deadline"
 	CodeBadList         = "bad_list"
 	CodeBadSampledAfter = "bad_sampled_after"

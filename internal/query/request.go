@@ -30,6 +30,8 @@ func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
 		return nil, mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
 	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg):
 		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
+	case len(r.Client) > api.MaxClientBytes:
+		return nil, mistake(CodeBadClient, "client must be a name of at most %d bytes, not %d", api.MaxClientBytes, len(r.Client))
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
 		return nil, mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
 	}

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/resolver"
+	"halden.example/bracket/internal/server/share"
 )
 
 const relayStream = "node-1"
@@ -43,7 +44,7 @@ func (r *relay) receive(from int, arrived clock.Time, m *node.Message) {
 
 // resolve keeps a new selector from holding up the link. If it takes too long, its server refuses the query.
 func (r *relay) resolve(from int, arrived clock.Time, f node.Forwarded) {
-	caller := resolver.Caller{Token: f.Ask.Client, Client: from}
+	caller := resolver.Caller{Caller: share.Caller{Owner: f.Ask.Client, Rank: f.Ask.Priority, Name: f.Ask.Request.Client}}
 	if _, err := r.engine.resolver.Check(r.engine.Catalog(), &f.Ask.Request, caller, time.Now().Add(f.Ask.Left)); err == nil {
 		r.pass(from, arrived, &node.Message{Asks: []node.Forwarded{f}})
 	}

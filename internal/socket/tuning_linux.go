@@ -39,3 +39,15 @@ func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
 	})
 	return errors.Join(err, refused)
 }
+
+// Delays returns how long ago data last came on a connection, and the connection's least round trip. Both err low.
+func Delays(raw syscall.RawConn) (sinceData, roundTrip time.Duration) {
+	const tick = 4 * time.Millisecond  // The kernel counts the first in ticks.
+	_ = raw.Control(func(fd uintptr) { // Either call fails only on a closed connection.
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt <= info.Rtt {
+			sinceData = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
+			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return sinceData, roundTrip
+}

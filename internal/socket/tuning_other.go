@@ -20,3 +20,6 @@ func reserveDescriptors(syscall.RawConn) error { return nil }
 
 // GiveUpWhenUnheard needs a Linux socket option. Elsewhere write timeouts and TCP keep-alive end a dead link.
 func GiveUpWhenUnheard(syscall.RawConn, time.Duration) error { return nil }
+
+// Delays needs a Linux socket option.
+func Delays(syscall.RawConn) (sinceData, roundTrip time.Duration) { return 0, 0 }

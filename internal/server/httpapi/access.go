@@ -26,7 +26,7 @@ func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Toke
 			return nil, fail(http.StatusForbidden, "bad_host",
 				"a server without credentials answers only as localhost or a loopback address, not as %.100q", r.Host)
 		}
-		return local, nil
+		return connectionOf(r).local, nil
 	}
 	who, err := h.authenticate(r)
 	if err == nil && !who.Role.Covers(need) {

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/tagged"
 )
@@ -19,8 +18,6 @@ const (
 	chunkBytes, backlogChunks = 16 << 10, 64
 	// leastPatience is as long as a busy machine may keep any goroutine waiting.
 	leastPatience = 20 * time.Millisecond
-	// floodMemory is how long a flood lasts after the last chunk that was shed.
-	floodMemory = time.Second
 )
 
 // backlog is the lines of a stream that have been read and not yet taken up.
@@ -29,9 +26,6 @@ type backlog struct {
 	chunks chan chunk
 	// err is set before chunks is closed, if the client broke the format.
 	err error
-	// shortest is the shortest deadline, in milliseconds, since the backlog was last empty.
-	shortest  int
-	floodEnds clock.Time
 }
 
 // chunk is the whole lines of one read.
@@ -39,14 +33,15 @@ type chunk struct {
 	lines []byte
 	// While the backlog is full, lines may have been in the socket ever since it filled.
 	read, waitingSince clock.Time
+	age                time.Duration
 }
 
 func newBacklog() *backlog {
-	return &backlog{chunks: make(chan chunk, backlogChunks), shortest: api.MaxDeadlineMs}
+	return &backlog{chunks: make(chan chunk, backlogChunks)}
 }
 
 // fill returns when the body ends, or fails.
-func (b *backlog) fill(body io.Reader) {
+func (b *backlog) fill(body io.Reader, conn *connection) {
 	defer close(b.chunks)
 	reads := bufio.NewScanner(body)
 	reads.Buffer(make([]byte, chunkBytes), maxBodyBytes+tagged.MaxFraming)
@@ -54,6 +49,9 @@ func (b *backlog) fill(body io.Reader) {
 	var c chunk
 	for full := false; reads.Scan(); b.chunks <- c {
 		c.lines, c.read = bytes.Clone(reads.Bytes()), clock.Now()
+		waited, trips := conn.age(c.read)
+		c.age = waited + trips
+		conn.requests.Add(1)
 		if !full {
 			c.waitingSince = c.read
 		}
@@ -75,18 +73,9 @@ func wholeLines(data []byte, atEOF bool) (int, []byte, error) {
 	return end, data[:end], nil
 }
 
-// mustShed reports whether to refuse the chunk just taken. A flood begins when answering would keep the lines behind
-// waiting too long. From then on a crowded server sheds too, and so keeps enough time to reply to the queries in hand.
-func (b *backlog) mustShed(c chunk, now clock.Time, crowded bool) bool {
-	if len(b.chunks) == 0 {
-		b.shortest = api.MaxDeadlineMs
-	}
-	overdue := now.Sub(c.waitingSince) > max(leastPatience, time.Duration(b.shortest)*time.Millisecond/8)
-	shed := overdue || crowded && now < b.floodEnds
-	if shed {
-		b.floodEnds = now.Add(floodMemory)
-	}
-	return shed
+// overdue reports whether a line has queued so long that answering it, and those behind it, would make them late.
+func overdue(queued time.Duration, deadlineMs int) bool {
+	return queued > max(leastPatience, time.Duration(deadlineMs)*time.Millisecond/8)
 }
 
 // patientReader gives each read the idle timeout, until it is stopped.

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/socket"
 )
 
@@ -53,7 +55,12 @@ type connection struct {
 	// neededUntil is the clock.Time of its last request, or the last deadline of its queries.
 	neededUntil atomic.Int64
 	tuned       sync.Once
-	opening
+	raw         syscall.RawConn // nil unless it is TCP
+	accepted    clock.Time
+	requests    atomic.Int64
+	// name is for queries that give none. local is who calls from this address, on a server with no tokens.
+	name  string
+	local *registry.Token
 }
 
 type connectionKey struct{}
@@ -62,7 +69,17 @@ func connectionOf(r *http.Request) *connection {
 	if c, ok := r.Context().Value(connectionKey{}).(*connection); ok {
 		return c
 	}
-	return new(connection) // The handler is being served by something other than Server.
+	return &connection{local: local} // The handler is being served by something other than Server.
+}
+
+// localAt makes each address an owner of its own, as each token would be.
+func localAt(address net.IP) *registry.Token {
+	if address.Equal(net.IPv4(127, 0, 0, 1)) {
+		return local
+	}
+	other := *local
+	other.Name += "@" + address.String()
+	return &other
 }
 
 // needed keeps the connection from counting as idle until then. A lost update costs nothing worse than a reconnect.
@@ -74,14 +91,10 @@ func (c *connection) needed(until clock.Time) {
 
 // took is called for each request.
 func (c *connection) took(r *http.Request) {
-	c.end()
+	c.requests.Add(1)
 	c.needed(clock.Now())
-	if tcp, ok := c.socket.(*net.TCPConn); ok && r.Header[api.PromptAcksHeader] != nil {
-		c.tuned.Do(func() {
-			if raw, err := tcp.SyscallConn(); err == nil {
-				_ = socket.ResendSoon.Control("", "", raw) // It fails only on a closed connection.
-			}
-		})
+	if c.raw != nil && r.Header[api.PromptAcksHeader] != nil {
+		c.tuned.Do(func() { _ = socket.ResendSoon.Control("", "", c.raw) }) // It fails only on a closed connection.
 	}
 }
 
@@ -98,11 +111,15 @@ func newConnections() *connections {
 }
 
 func (cs *connections) accept(ctx context.Context, conn net.Conn) context.Context {
-	c := &connection{socket: conn, opening: opening{accepted: time.Now()}}
+	c := &connection{socket: conn, accepted: clock.Now(), local: local}
 	if secure, ok := conn.(*tls.Conn); ok {
 		c.socket = secure.NetConn() // Closing the TLS would wait for the caller to read.
 	}
-	c.needed(clock.Now())
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		c.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+		c.name, c.local = tcp.RemoteAddr().String(), localAt(tcp.RemoteAddr().(*net.TCPAddr).IP)
+	}
+	c.needed(c.accepted)
 	for _, idle := range cs.add(conn, c) {
 		_ = idle.Close() // It is as good as closed if that fails.
 	}

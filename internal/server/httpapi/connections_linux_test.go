@@ -1,13 +1,16 @@
 package httpapi
 
 import (
+	"errors"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/socket"
 )
@@ -34,4 +37,17 @@ func TestOnlyPromptCallersGetQuickResends(t *testing.T) {
 			t.Errorf("with %q, a reply is resent after %v", header, floor)
 		}
 	}
+}
+
+func TestTimeInTheSocketIsCounted(t *testing.T) {
+	listener := testtool.MustGet(socket.Listen(t.Context(), "127.0.0.1:0", socket.ResendToAnyone))
+	caller := testtool.MustGet(net.Dial("tcp", listener.Addr().String()))
+	post(caller, "/v1/query", goodQuery)
+	time.Sleep(100 * ms) // The server is paused.
+	accepted := testtool.MustGet(listener.Accept())
+	c := connectionOf(new(http.Request).WithContext(newConnections().accept(t.Context(), accepted)))
+	if age, _ := c.age(clock.Now()); age < 80*ms {
+		t.Errorf("the request seems %v old", age)
+	}
+	testtool.Must(t, errors.Join(listener.Close(), caller.Close(), accepted.Close()))
 }

@@ -18,6 +18,7 @@ import (
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
+	"halden.example/bracket/internal/server/share"
 )
 
 // Engine is the goroutine that answers queries. Only Field may wait for it.
@@ -25,6 +26,7 @@ type Engine interface {
 	// Catalog is of the inventory that the engine has now.
 	Catalog() *query.Catalog
 	// Ask queues a question, unless the engine is too far behind. The reply goes to Handler.Settle, and may never come.
+	// It is to share its time between the values of who.Name, and within each between those of request.Client, which is never empty.
 	Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) (queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
@@ -67,7 +69,8 @@ type Handler struct {
 	Config
 	mux         *http.ServeMux
 	metrics     *metrics
-	admission   admission
+	ledger      *share.Ledger
+	lag         lag
 	connections *connections
 	unsettled   unsettled
 	operations  map[string]operation
@@ -85,7 +88,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), ledger: c.Resolver.Ledger, connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
@@ -135,7 +138,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (h *Handler) Drain() { h.draining.Store(true) }
 
 // Busy reports whether any request is in hand. A stream counts only while it has a query.
-func (h *Handler) Busy() bool { return h.active.Load() > 0 || h.admission.held.Load() > 0 }
+func (h *Handler) Busy() bool { return h.active.Load() > 0 || h.ledger.Held() > 0 }
 
 // endpoint returns an error only if it has written nothing.
 type endpoint func(w http.ResponseWriter, r *http.Request, who *registry.Token) error

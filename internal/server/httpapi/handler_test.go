@@ -6,11 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/api"
@@ -57,6 +55,11 @@ func (c soloCluster) Status() cluster.Status { return cluster.Status{Settling: c
 
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()
+	return newHandlerOf(t, sandbox, "id,quantity,min,max\na,load,0,10\nb,load,0,20\n")
+}
+
+func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckEngine) {
+	t.Helper()
 	engine := &stuckEngine{tickets: make(chan uint64, 100)}
 	engine.asked = func(ticket uint64) { engine.tickets <- ticket }
 	engine.leader.Store(1)
@@ -65,62 +68,10 @@ func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 		t.Fatal(err)
 	}
 	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Resolver: resolver.New(), Sandbox: sandbox})
-	if err := h.SeedInventory(t.Context(), []byte("id,quantity,min,max\na,load,0,10\nb,load,0,20\n")); err != nil {
+	if err := h.SeedInventory(t.Context(), []byte(csv)); err != nil {
 		t.Fatal(err)
 	}
 	return h, engine
-}
-
-func TestStarvedServerGivesUpSooner(t *testing.T) {
-	h, _ := newHandler(t, nil)
-	const ms = time.Millisecond
-	for late, want := range map[time.Duration]time.Duration{4 * ms: 175 * ms, 6 * ms: 157 * ms, 30 * ms: 135 * ms} {
-		synctest.Test(t, func(t *testing.T) {
-			h.unsettled.lag = lag{}
-			began, settled := time.Now(), make(chan struct{})
-			q := &inquiry{who: local, conn: new(connection), arrived: began, settled: func() { close(settled) }}
-			if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
-				t.Fatal(err)
-			}
-			h.unsettled.Lock()
-			q.lookAt = q.lookAt.Add(-late)
-			h.unsettled.Unlock()
-			<-settled
-			if took := time.Since(began).Round(time.Millisecond); took != want {
-				t.Errorf("with a timer %v late, it gave up after %v, want %v", late, took, want)
-			}
-		})
-	}
-}
-
-func TestServerThatExpectsAStallGivesUpSooner(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	h, engine := newHandler(t, nil)
-	engine.asked = func(uint64) {}
-	type state struct {
-		leader, inHand int64
-		settling       bool
-	}
-	const ms = time.Millisecond
-	for s, want := range map[state]time.Duration{
-		{1, 2000, false}: 175 * ms, {1, 2100, false}: 135 * ms, {0, 1, false}: 135 * ms, {2, 1, true}: 135 * ms, {1, 1, true}: 85 * ms,
-	} {
-		h.Cluster = soloCluster{settling: s.settling}
-		engine.leader.Store(s.leader)
-		synctest.Test(t, func(t *testing.T) {
-			began, settled := time.Now(), make(chan time.Duration, s.inHand)
-			for range s.inHand {
-				q := &inquiry{who: local, conn: new(connection), arrived: began, settled: func() { settled <- time.Since(began).Round(ms) }}
-				if err := h.begin(q, &api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 200}); err != nil {
-					t.Fatal(err)
-				}
-			}
-			time.Sleep(time.Second)
-			if first := <-settled; first != want {
-				t.Errorf("with %+v, it first gave up after %v, want %v", s, first, want)
-			}
-		})
-	}
 }
 
 // exchange sends "METHOD /path" over a real socket, with headers given as name, value, name, value.
@@ -246,20 +197,5 @@ func TestOnlyOurOwnPagesReachTheSandbox(t *testing.T) {
 	}
 	if order := <-orders; order != "/cut?station=north&for_ms=5" {
 		t.Errorf("the launcher got %s", order)
-	}
-}
-
-func TestOverloadRefusesLowPriorityFirst(t *testing.T) {
-	var a admission
-	before := 0
-	for _, priority := range []registry.Priority{registry.Low, registry.Normal, registry.High} {
-		held := before
-		for a.enter(1, priority) {
-			held++
-		}
-		if held <= before || held > capacity {
-			t.Errorf("%s was admitted up to %d, after %d", priority, held, before)
-		}
-		before = held
 	}
 }

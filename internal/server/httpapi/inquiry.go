@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"runtime"
+	"cmp"
 	"sync"
 	"time"
 
@@ -10,87 +10,159 @@ import (
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
+	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/server/timetable"
 )
 
-// inquiry is one query's life in this server, however it came: begin, then Settle, then encode and finish.
+const (
+	// What a small query costs a server, engine included, by each way of asking.
+	lineCost, requestCost = 15 * time.Microsecond, 80 * time.Microsecond
+	// A reply that takes longer than this to make is lengthy work.
+	longestBriefReply = time.Millisecond
+	// workPerMemory makes a large reply hold more of the ledger's memory, up to mostMemory, which an idle server has room for.
+	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
+)
+
+// inquiry is one query's life in this server, however it came: admit, begin, Settle, encode and finish.
 type inquiry struct {
-	who  *registry.Token
-	conn *connection
+	request api.Request
+	who     *registry.Token
+	conn    *connection
 	// gone is closed when the client no longer waits.
 	gone <-chan struct{}
-	// The deadline counts from arrived. The server had all of the request at received.
-	arrived  time.Time
-	received clock.Time
+	// The deadline counts from sent, which is an estimate. The server had all of the request at received.
+	sent, received clock.Time
 	// settled is called once, in time for the deadline, whatever the engine does. It must not wait.
 	settled func()
-	// watched is the question's text, if the reply is to name it.
-	watched string
+	// watched says that the reply is to name its question.
+	watched bool
+
+	// The query may go to the engine at startAt.
+	work, lengthyWork share.Work
+	startAt           clock.Time
 
 	question *query.Question
 	times    timetable.Timetable
-	weight   int64 // zero unless admitted
 	ticket   uint64
-	giveUp   *time.Timer
-	lookAt   clock.Time
-	due      clock.Time
+	timer    *time.Timer
+	asked    bool
 	reply    *api.Reply
 }
 
-// unsettled holds the inquiries that wait for the engine.
+// unsettled holds the inquiries that wait for their turn or for the engine. Its lock guards their timers.
 type unsettled struct {
 	sync.Mutex
 	byTicket   map[uint64]*inquiry
 	lastTicket uint64
-	lag        lag
 }
 
-// crowded reports whether there are more than the cores could refuse in time, if all were given up at once.
-func (u *unsettled) crowded() bool {
-	const perCore = 4096
+func (u *unsettled) any() bool {
 	u.Lock()
 	defer u.Unlock()
-	return len(u.byTicket) > perCore*runtime.GOMAXPROCS(0)
+	return len(u.byTicket) > 0
 }
 
-func (h *Handler) check(q *inquiry, request *api.Request) (*query.Question, error) {
+// caller is also what the engine is told: the token's name and request.Client.
+func (q *inquiry) caller() share.Caller {
+	q.request.Client = cmp.Or(q.request.Client, q.conn.name)
+	return share.Caller{Owner: q.who.Name, Rank: q.who.Priority.Rank(), Name: q.request.Client}
+}
+
+// admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
+func (h *Handler) admit(q *inquiry, cost time.Duration, memory int) bool {
+	q.work = share.Work{Caller: q.caller(), Cost: cost, Memory: memory}
+	return h.reserve(q, &q.work)
+}
+
+func (q *inquiry) admitted() bool { return q.work.Memory > 0 }
+
+// reserve lets work wait for a quarter of the time that its query has left.
+func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
+	left := time.Duration(min(q.request.DeadlineMs-q.request.SpentMs, api.MaxDeadlineMs)) * time.Millisecond
+	now := clock.Now()
+	wait, ok := h.ledger.Admit(now, work, max(0, left-now.Sub(q.sent))/4)
+	if !ok {
+		work.Memory = 0
+	}
+	q.startAt = now.Add(wait)
+	return ok
+}
+
+// check looks a new selector up only until giveUp.
+func (h *Handler) check(q *inquiry, giveUp clock.Time) (*query.Question, error) {
 	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
 		return nil, errNoInventory
 	}
-	caller := resolver.Caller{Token: q.who.Name, Client: q.conn, Gone: q.gone}
-	if request.Client != "" {
-		caller.Client = request.Client
-	}
-	return h.Resolver.Check(h.Engine.Catalog(), request, caller, q.arrived.Add(timetable.ToResolve(request)))
+	caller := resolver.Caller{Caller: q.caller(), Gone: q.gone}
+	return h.Resolver.Check(h.Engine.Catalog(), &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
 }
 
-// begin either returns an error or sees to it that q is settled.
-func (h *Handler) begin(q *inquiry, request *api.Request) (err error) {
-	if q.question, err = h.check(q, request); err != nil {
+func (q *inquiry) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }
+
+// begin either returns an error, or sees to it that q is settled. A query that was not admitted is settled at once.
+func (h *Handler) begin(q *inquiry) (err error) {
+	admitted, giveUp := q.admitted(), q.received
+	if admitted {
+		giveUp = q.resolveBy()
+	}
+	if q.question, err = h.check(q, giveUp); err != nil {
+		h.release(q)
 		return err
 	}
-	q.arrived = q.arrived.Add(-time.Duration(request.SpentMs) * time.Millisecond)
-	q.times = timetable.For(request, q.question)
+	q.times = timetable.For(&q.request, q.question)
 	if h.Engine.Leader() == h.Self && h.Cluster.Status().Settling {
 		q.times = q.times.BehindSnapshots()
 	}
-	weight, spent := 1+int64(q.times.Work/workPerWeight), time.Since(q.arrived)
-	q.due = clock.Now().Add(q.times.Deadline - spent)
-	q.conn.needed(q.due)
-	if spent >= q.times.Engine || !h.admission.enter(weight, q.who.Priority) {
+	if work := q.times.Work; admitted && work > workPerMemory {
+		q.lengthyWork = share.Work{Caller: q.work.Caller, Cost: work, Lengthy: work > longestBriefReply, Memory: min(int(work/workPerMemory), mostMemory)}
+		admitted = h.reserve(q, &q.lengthyWork)
+	}
+	q.sent = q.sent.Add(-time.Duration(q.request.SpentMs) * time.Millisecond)
+	if !admitted {
 		q.settled()
 		return nil
 	}
+	q.conn.needed(q.sent.Add(q.times.Deadline))
 	h.unsettled.Lock()
 	h.unsettled.lastTicket++
-	q.weight, q.ticket = weight, h.unsettled.lastTicket
-	h.lookIn(q, max(0, q.times.GiveUpStarved-spent))
+	q.ticket = h.unsettled.lastTicket
 	h.unsettled.byTicket[q.ticket] = q
 	h.unsettled.Unlock()
-	if !h.Engine.Ask(q.ticket, request, q.times.Engine-spent, q.who) {
+	h.lag.sampleWhile(h.unsettled.any)
+	h.advance(q)
+	return nil
+}
+
+// advance runs when q begins and on its timer. It asks the engine once it is q's turn, and gives up when that has taken too long.
+func (h *Handler) advance(q *inquiry) {
+	now, sooner := clock.Now(), q.times.Sooner(h.lag.estimate())
+	left := q.sent.Add(q.times.Engine - sooner).Sub(now)
+	h.unsettled.Lock()
+	if h.unsettled.byTicket[q.ticket] == nil {
+		h.unsettled.Unlock()
+		return
+	}
+	next, ask := q.startAt, !q.asked && now >= q.startAt
+	if q.asked = q.asked || ask; q.asked {
+		next = h.nextLook(q, now, sooner)
+	}
+	waiting := next > now && (!ask || left > 0)
+	if waiting {
+		q.timer = time.AfterFunc(next.Sub(now), func() { h.advance(q) })
+	}
+	h.unsettled.Unlock()
+	if !waiting || ask && !h.Engine.Ask(q.ticket, &q.request, left, q.who) {
 		h.Settle(q.ticket, nil)
 	}
-	return nil
+}
+
+// nextLook is when to give up, or before then if the lag could grow enough to bring that forward.
+func (h *Handler) nextLook(q *inquiry, now clock.Time, sooner time.Duration) clock.Time {
+	earliest := q.sent.Add(q.times.GiveUpStarved)
+	if now < earliest || h.Engine.Leader() == 0 || h.Cluster.Status().Settling {
+		return earliest
+	}
+	return min(q.sent.Add(q.times.GiveUp-sooner), now.Add(2*lagEvery))
 }
 
 // Settle takes the engine's reply, or nil if none is to be waited for. Only the first call for a ticket counts. It never waits.
@@ -107,39 +179,54 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 
 // encode falls back on the physical limits, which are true without the engine.
 func (h *Handler) encode(q *inquiry) ([]byte, error) {
-	// Encoding is about a third of a reply's work. For a long explanation that may no longer fit.
-	if q.reply == nil || (len(q.reply.Explain) > 0 && q.times.Deadline-time.Since(q.arrived) < q.times.Work/3) {
+	if q.reply == nil {
 		reason := api.Overloaded
 		if h.Engine.Leader() == 0 {
 			reason = api.NoQuorum
 		}
 		q.reply = q.question.AtLimits(reason)
 	}
+	// Encoding is about a third of a reply's work. If an explanation no longer fits, the bounds go without it.
+	if len(q.reply.Explain) > 0 && q.sent.Add(q.times.Deadline).Sub(clock.Now()) < q.times.Work/3 {
+		q.reply = unexplained(*q.reply)
+	}
 	reply := *q.reply
-	reply.Query = q.watched
+	if q.watched {
+		reply.Query = q.request.Query
+	}
 	return reply.MarshalJSON()
+}
+
+func unexplained(reply api.Reply) *api.Reply {
+	reply.Explain, reply.Status, reply.Reason = nil, api.Refusal, api.Overloaded
+	if reply.Verdict != "" {
+		reply.Verdict = api.Unknown
+	}
+	return &reply
 }
 
 // lateAt reports whether a reply that is ready only then is late through the server's fault, which raises an alert.
 // It is not if the caller left less than the shortest deadline, whether by spent_ms or by sending slowly.
 func (q *inquiry) lateAt(ready clock.Time) bool {
-	return ready > max(q.due, q.received.Add(api.MinDeadlineMs*time.Millisecond))
+	return ready > max(q.sent.Add(q.times.Deadline), q.received.Add(api.MinDeadlineMs*time.Millisecond))
 }
 
 // finish counts a reply that has been written.
 func (h *Handler) finish(q *inquiry, late bool) {
 	h.release(q)
-	now := time.Now()
-	took := now.Sub(q.arrived)
-	h.metrics.replied(q.reply, took, late)
+	h.metrics.replied(q.reply, clock.Now().Sub(q.sent), late)
 	if q.reply.Status == api.Refusal {
-		h.Refusals.Record(now, q.who.Name, q.reply, 1)
+		h.Refusals.Record(time.Now(), q.who.Name, q.reply, 1)
 	}
 }
 
 func (h *Handler) release(q *inquiry) {
-	if q.weight > 0 {
-		q.giveUp.Stop()
-		h.admission.leave(q.weight)
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	for _, work := range [...]*share.Work{&q.work, &q.lengthyWork} {
+		if work.Memory > 0 {
+			h.ledger.Release(work)
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -40,12 +39,12 @@ func TestOnlyTheServerCanMakeAReplyCountAsLate(t *testing.T) {
 		h, engine := newHandler(t, nil)
 		engine.asked = func(ticket uint64) {
 			h.unsettled.Lock()
-			h.unsettled.byTicket[ticket].giveUp.Stop() // as if it had no core to run on
+			h.unsettled.byTicket[ticket].timer.Stop() // as if it had no core to run on
 			h.unsettled.Unlock()
 			time.Sleep(c.working)
 			h.Settle(ticket, &api.Reply{Status: api.Answer})
 		}
-		synctest.Test(t, func(t *testing.T) {
+		inVirtualTime(t, func(t *testing.T) {
 			w := stuckWriter{httptest.NewRecorder(), make(chan struct{})}
 			time.AfterFunc(c.unread, func() { close(w.freed) })
 			h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/"+c.path, c.body))

@@ -15,6 +15,8 @@ const (
 	writeEvery = 256
 	// writeGap lets responses gather. Otherwise thousands that give up together would each take a system call.
 	writeGap = 500 * time.Microsecond
+	// A write that takes over stallingWrite was held up by the client.
+	stallingWrite = 5 * time.Millisecond
 	// keptBytes is the largest buffer that is kept between writes.
 	keptBytes = 128 << 10
 )
@@ -23,10 +25,13 @@ const (
 // Otherwise it is an error, or with none says that the server is ready.
 type response struct {
 	inquiry
-	tag  uint64
-	shed []byte
-	err  error
+	tag   uint64
+	shed  []byte
+	lines int // in shed
+	err   error
 }
+
+func (p *response) weight() int64 { return int64(max(1, p.lines, p.lengthyWork.Memory)) }
 
 func (s *stream) owe(tag uint64, err error) {
 	s.owed.Add(1)
@@ -34,7 +39,7 @@ func (s *stream) owe(tag uint64, err error) {
 }
 
 func (s *stream) ready(p *response) {
-	s.unwritten.Add(max(1, p.weight))
+	s.unwritten.Add(p.weight())
 	s.responses.Put(p)
 }
 
@@ -54,7 +59,7 @@ func (s *stream) write(read <-chan struct{}) {
 			}
 			sent := clock.Now()
 			s.send(out)
-			if now := clock.Now(); now.Sub(sent) > lateTimer {
+			if now := clock.Now(); now.Sub(sent) > stallingWrite {
 				s.stalledUntil = now
 			}
 			for _, p := range batch {
@@ -62,7 +67,7 @@ func (s *stream) write(read <-chan struct{}) {
 					s.finish(&p.inquiry, p.received > s.stalledUntil && p.lateAt(sent))
 				}
 				s.owed.Add(-1)
-				s.unwritten.Add(-max(1, p.weight))
+				s.unwritten.Add(-p.weight())
 			}
 			select {
 			case s.written <- struct{}{}:

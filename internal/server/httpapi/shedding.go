@@ -13,37 +13,39 @@ import (
 // stockBytes bounds what one stream keeps.
 const stockBytes = 1 << 20
 
-// stock holds `overloaded` refusals by the request's bytes. Most of a query's cost is its JSON, so
+// stock remembers the requests that a stream has shed, by their bytes. Most of a query's cost is its JSON, so
 // a refusal that was made afresh would save too little for an overloaded server to catch up.
 type stock struct {
 	catalog   *query.Catalog
-	byRequest map[string][]byte
+	byRequest map[string]*stocked
 	bytes     int
 }
 
-// refusal is nil for a request that has a mistake, or whose sensors have yet to be looked up.
-func (s *stock) refusal(catalog *query.Catalog, body []byte) []byte {
+type stocked struct {
+	request api.Request
+	refusal []byte
+}
+
+func (s *stock) find(catalog *query.Catalog, body []byte) *stocked {
 	if s.catalog != catalog || s.bytes > stockBytes {
-		*s = stock{catalog: catalog, byRequest: map[string][]byte{}}
+		*s = stock{catalog: catalog, byRequest: map[string]*stocked{}}
 	}
-	if known := s.byRequest[string(body)]; known != nil {
-		return known
-	}
-	var request api.Request
-	if decodeJSON(body, &request) != nil || !catalog.Remembers(request.Query, request.SkipOutOfService) {
-		return nil
-	}
-	question, err := catalog.Check(&request)
+	return s.byRequest[string(body)]
+}
+
+// restock makes the refusal for a request that is to be shed. It never waits to look a selector up.
+func (s *stream) restock(q inquiry, body []byte) (*stocked, error) {
+	question, err := s.check(&q, q.received)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	refusal, err := question.AtLimits(api.Overloaded).MarshalJSON()
-	if err != nil {
-		return nil
+	made := &stocked{request: q.request}
+	if made.refusal, err = question.AtLimits(api.Overloaded).MarshalJSON(); err != nil {
+		return nil, err
 	}
-	s.byRequest[string(body)] = refusal
-	s.bytes += len(body) + len(refusal)
-	return refusal
+	s.stock.byRequest[string(body)] = made
+	s.stock.bytes += 2*len(body) + len(made.refusal)
+	return made, nil
 }
 
 // shedLines is the refusals of one chunk, which are written and counted as one.
@@ -52,18 +54,9 @@ type shedLines struct {
 	count int
 }
 
-// shed reports false if it has no refusal for this line.
-func (s *stream) shed(into *shedLines, line tagged.Line) bool {
-	refusal := s.stock.refusal(s.Engine.Catalog(), line.Body)
-	if refusal == nil {
-		return false
-	}
-	if into.lines == nil {
-		into.lines = make([]byte, 0, 2*chunkBytes)
-	}
-	into.lines = tagged.Line{Tag: line.Tag, Number: http.StatusOK, Body: refusal}.Append(into.lines)
-	into.count++
-	return true
+func (s *shedLines) add(tag uint64, refusal []byte) {
+	s.lines = tagged.Line{Tag: tag, Number: http.StatusOK, Body: refusal}.Append(s.lines)
+	s.count++
 }
 
 func (s *stream) oweShed(shed *shedLines, who *registry.Token) {
@@ -73,5 +66,5 @@ func (s *stream) oweShed(shed *shedLines, who *registry.Token) {
 	s.metrics.refusals.WithLabelValues(string(api.Overloaded)).Add(float64(shed.count))
 	s.Refusals.Record(time.Now(), who.Name, &api.Reply{Reason: api.Overloaded}, shed.count)
 	s.owed.Add(1)
-	s.ready(&response{shed: shed.lines, inquiry: inquiry{weight: int64(shed.count)}})
+	s.ready(&response{shed: shed.lines, lines: shed.count})
 }

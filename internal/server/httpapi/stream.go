@@ -9,21 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/tagged"
 )
 
-const (
-	// maxResolving bounds the unknown questions of one stream whose sensors are being looked up.
-	maxResolving = 256
-	// maxUnwritten keeps a client that reads slowly from holding the capacity that others need.
-	maxUnwritten = capacity / 8
-)
+// maxUnwritten keeps a client that reads slowly from holding the memory that others need.
+const maxUnwritten = 4096
 
 // stream is one POST /v1/stream. One goroutine reads, one begins each line's query and a third writes the responses,
 // so that queries share their system calls and wake-ups.
@@ -35,7 +28,6 @@ type stream struct {
 	owed, unwritten atomic.Int64
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
-	resolving       errgroup.Group
 
 	backlog *backlog
 	stock   stock
@@ -52,7 +44,6 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
 		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 	}
-	s.resolving.SetLimit(maxResolving)
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
 	_ = s.control.EnableFullDuplex() // It fails only for a writer that is not net/http's.
 	if r.ProtoMajor == 1 {
@@ -77,7 +68,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 // read returns an error if the client broke the format.
 func (s *stream) read(r *http.Request) error {
 	body := &patientReader{body: r.Body, control: s.control}
-	go s.backlog.fill(body)
+	go s.backlog.fill(body, s.conn)
 	defer func() {
 		body.stop()
 		for range s.backlog.chunks { // The body must not be read once the handler has returned.
@@ -90,11 +81,10 @@ func (s *stream) read(r *http.Request) error {
 		if r.Context().Err() != nil {
 			return nil
 		}
-		shedding := s.backlog.mustShed(c, clock.Now(), s.unsettled.crowded())
-		if err := s.takeChunk(r, c, shedding); err != nil {
+		if err := s.takeChunk(r, c); err != nil {
 			return err
 		}
-		if !shedding && len(s.backlog.chunks) > 0 {
+		if len(s.backlog.chunks) > 0 {
 			runtime.Gosched() // When cores are short, the queries in hand come before new ones.
 		}
 	}
@@ -102,13 +92,13 @@ func (s *stream) read(r *http.Request) error {
 }
 
 // takeChunk checks the token anew, since it may have been changed or revoked.
-func (s *stream) takeChunk(r *http.Request, c chunk, shedding bool) error {
+func (s *stream) takeChunk(r *http.Request, c chunk) error {
 	if !s.warned && s.draining.Load() {
 		s.warned = true
 		s.owe(tagged.Unasked, errDraining)
 	}
 	who, denied := s.authorize(r, registry.Reader)
-	read := time.Now().Add(c.read.Sub(clock.Now()))
+	queued := clock.Now().Sub(c.waitingSince)
 	s.conn.needed(c.read)
 	var shed shedLines
 	defer s.oweShed(&shed, who)
@@ -123,41 +113,55 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shedding bool) error {
 		if line.Tag == tagged.Unasked {
 			return errors.New("tags count from 1")
 		}
-		arrived := read.Add(-s.delays.delay(line.Number, c.read))
+		sent := c.read.Add(-max(c.age, s.delays.delay(line.Number, c.read)))
 		switch {
 		case len(line.Body) == 0:
 			s.owe(line.Tag, s.unready())
 		case denied != nil:
 			s.owe(line.Tag, denied)
-		case !shedding || !s.shed(&shed, line):
-			s.take(line, who, c.read, arrived)
+		default:
+			q := inquiry{who: who, conn: s.conn, gone: s.gone, sent: sent, received: c.read}
+			if err := s.take(&q, line, queued, &shed); err != nil {
+				s.owe(line.Tag, err)
+			}
 		}
 	}
 	return nil
 }
 
-func (s *stream) take(line tagged.Line, who *registry.Token, received clock.Time, arrived time.Time) {
-	request := new(api.Request)
-	if err := decodeJSON(line.Body, request); err != nil {
-		s.owe(line.Tag, err)
-		return
+// take begins a line's query or sheds it. It sheds one that has queued for long whoever sent it, so as to catch up.
+func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *shedLines) (err error) {
+	catalog := s.Engine.Catalog()
+	known := s.stock.find(catalog, line.Body)
+	if known != nil {
+		q.request = known.request
+	} else if q.request, err = decodeRequest(line.Body); err != nil {
+		return err
 	}
-	s.backlog.shortest = min(s.backlog.shortest, request.DeadlineMs)
-	s.owed.Add(1)
-	p := &response{tag: line.Tag}
-	p.inquiry = inquiry{who: who, conn: s.conn, received: received, arrived: s.conn.backdate(arrived, request.DeadlineMs), settled: func() { s.ready(p) }}
-	p.gone = s.gone
-	begin := func() error {
-		if err := s.begin(&p.inquiry, request); err != nil {
-			p.err = err
-			s.ready(p)
+	if overdue(queued, q.request.DeadlineMs) || !s.admit(q, lineCost, 1) {
+		if known == nil {
+			if known, err = s.restock(*q, line.Body); err != nil {
+				return err
+			}
 		}
+		shed.add(line.Tag, known.refusal)
 		return nil
 	}
+	s.owed.Add(1)
+	p := &response{tag: line.Tag, inquiry: *q}
+	p.settled = func() { s.ready(p) }
 	// A new selector can take milliseconds, which the lines behind it must not wait for.
-	if s.Engine.Catalog().Remembers(request.Query, request.SkipOutOfService) {
-		_ = begin()
+	if catalog.Remembers(q.request.Query, q.request.SkipOutOfService) {
+		s.beginLine(p)
 	} else {
-		s.resolving.Go(begin)
+		go s.beginLine(p)
+	}
+	return nil
+}
+
+func (s *stream) beginLine(p *response) {
+	if err := s.begin(&p.inquiry); err != nil {
+		p.err = err
+		s.ready(p)
 	}
 }

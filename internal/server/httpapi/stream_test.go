@@ -111,7 +111,6 @@ func TestOpenStreamLosesARevokedToken(t *testing.T) {
 }
 
 func TestTimeLostOnTheWayIsCounted(t *testing.T) {
-	const ms = time.Millisecond
 	var delays transit
 	for _, c := range []struct{ sent, read, lost time.Duration }{
 		{sent: 1000 * ms, read: 9 * ms}, // the first, which waited for the connection
@@ -153,7 +152,7 @@ func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took tim
 	if _, err := engine.catalog.Resolve("sum(load)", false); err != nil {
 		t.Fatal(err)
 	}
-	synctest.Test(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		w, began := httptest.NewRecorder(), time.Now()
 		line := fmt.Sprintf(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":%d}`+"\n", deadlineMs)
 		body := strings.Repeat(line, lines) + `2 0 {"query":"sum(lod)","accuracy":1,"deadline_ms":60000}`
@@ -185,35 +184,16 @@ func TestBurstThatFitsItsDeadlinesIsAnswered(t *testing.T) {
 	}
 }
 
-func TestCrowdedServerShedsOnlyAStreamThatHasFlooded(t *testing.T) {
-	b := newBacklog()
-	for _, step := range []struct {
-		atMs, waitedMs int
-		crowded, shed  bool
-	}{
-		{atMs: 1000, crowded: true},
-		{atMs: 10_000, waitedMs: 9000, shed: true},
-		{atMs: 10_100},
-		{atMs: 10_900, crowded: true, shed: true},
-		{atMs: 11_800, crowded: true, shed: true},
-		{atMs: 12_900, crowded: true},
-	} {
-		now := clock.Time(time.Duration(step.atMs) * time.Millisecond)
-		if b.mustShed(chunk{waitingSince: now.Add(-time.Duration(step.waitedMs) * time.Millisecond)}, now, step.crowded) != step.shed {
-			t.Errorf("%+v is not what happened", step)
-		}
-	}
-}
-
 func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
+	const capacity = 8 * maxUnwritten
 	h, engine := newHandler(t, nil)
 	engine.asked = func(ticket uint64) { h.Settle(ticket, &api.Reply{Status: api.Answer}) }
-	synctest.Test(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		w := stuckWriter{httptest.NewRecorder(), make(chan struct{})}
-		lines := strings.Repeat("1 0 "+goodQuery+"\n\n", capacity)
+		lines := strings.Repeat(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":60000}`+"\n\n", capacity)
 		go h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(lines)))
 		synctest.Wait()
-		if held := h.admission.held.Load(); held > capacity/4 {
+		if held := h.ledger.Held(); held > 2*maxUnwritten {
 			t.Errorf("it holds %d of %d", held, capacity)
 		}
 		close(w.freed)

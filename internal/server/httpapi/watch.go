@@ -15,8 +15,8 @@ import (
 
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	// watchWeight is what an open stream takes of the capacity, which bounds their number.
-	watchWeight = 4
+	// watchMemory is what an open watch holds of the ledger's, which bounds their number.
+	watchMemory = 8
 )
 
 // watch asks one question over and over. Each round is an ordinary query, with all its promises.
@@ -33,16 +33,18 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if everyMs < api.MinEveryMs || everyMs > api.MaxEveryMs {
 		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", api.MinEveryMs, api.MaxEveryMs, everyMs)
 	}
-	if _, err := h.check(&inquiry{who: who, conn: connectionOf(r), gone: r.Context().Done(), arrived: time.Now()}, &request); err != nil {
+	each := inquiry{request: request, who: who, conn: connectionOf(r), gone: r.Context().Done(), sent: clock.Now(), watched: true}
+	if _, err := h.check(&each, each.resolveBy()); err != nil {
 		return err
 	}
 	if h.draining.Load() {
 		return errDraining
 	}
-	if !h.admission.enter(watchWeight, registry.Low) {
+	open := each
+	if !h.admit(&open, 0, watchMemory) {
 		return unavailable("this server has no room for another watcher")
 	}
-	defer h.admission.leave(watchWeight)
+	defer h.release(&open)
 
 	forbidBuffering(w)
 	writeHeader(w, http.StatusOK, "text/event-stream")
@@ -50,20 +52,20 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	stream := &eventStream{w: w, end: end}
 	var beating sync.WaitGroup
 	beating.Go(func() { end(h.beat(ctx, r, stream)) })
-	end(h.repeat(ctx, &request, inquiry{who: who, conn: connectionOf(r), watched: request.Query}, time.Duration(everyMs)*time.Millisecond, stream))
+	end(h.repeat(ctx, each, time.Duration(everyMs)*time.Millisecond, stream))
 	beating.Wait()
 	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body))
 	return nil
 }
 
-func (h *Handler) repeat(ctx context.Context, request *api.Request, each inquiry, every time.Duration, stream *eventStream) error {
+func (h *Handler) repeat(ctx context.Context, each inquiry, every time.Duration, stream *eventStream) error {
 	rounds := time.NewTicker(every)
 	defer rounds.Stop()
 	for {
 		q := each
-		q.arrived = time.Now()
+		q.sent, q.received = clock.Now(), clock.Now()
 		q.conn.needed(clock.Now().Add(every))
-		if err := h.ask(ctx, &q, request, func(reply []byte) { stream.send("reply", reply) }); err != nil {
+		if err := h.ask(ctx, &q, func(reply []byte) { stream.send("reply", reply) }); err != nil {
 			return err
 		}
 		select {

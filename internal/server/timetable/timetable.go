@@ -45,6 +45,12 @@ func ToResolve(request *api.Request) time.Duration {
 	return For(&bounded, new(query.Question)).GiveUpStarved - spent
 }
 
+// Sooner is how much earlier to reply on a machine where a goroutine waits this long for a core. A reply waits about four times:
+// for its timer, to be written, to be read, and for its caller. The way back already has room for a little of that.
+func (t Timetable) Sooner(lag time.Duration) time.Duration {
+	return min(max(0, 4*lag-(t.Deadline-t.GiveUp)), t.GiveUp-t.GiveUpStarved)
+}
+
 // BehindSnapshots is for a new leader's own queries. They may have stood in its network's queue, where no timer sees them.
 func (t Timetable) BehindSnapshots() Timetable {
 	unseen := min(t.Deadline/4, 100*time.Millisecond)

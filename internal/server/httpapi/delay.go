@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/socket"
+)
+
+// A deadline runs on the client's clock, and part of it passes where no handler sees it. This file measures that part,
+// whatever its cause: on the way in as each request's age, and on the way out as the wait for a core.
+
+const (
+	// longestOpening is the most that is put down to handshakes. A caller that takes longer has connected ahead of need.
+	longestOpening = 100 * time.Millisecond
+	// transitMemory is short, because a client's clock can drift, or stop while its machine sleeps.
+	transitMemory = 500 * time.Millisecond
+	// Each sample of the lag counts for a quarter, and for no more than longestLag, so that one hiccup changes little.
+	lagEvery, longestLag = 5 * time.Millisecond, 50 * time.Millisecond
+)
+
+// age is how much of its deadline a request that has just been read has lost: in the socket, and to trips
+// on the network, with the one back. The first on a connection has waited for the handshakes too.
+func (c *connection) age(now clock.Time) (waited, trips time.Duration) {
+	if c.raw != nil {
+		waited, trips = socket.Delays(c.raw)
+	}
+	if opening := now.Sub(c.accepted); c.requests.Load() == 1 && opening < longestOpening {
+		return max(waited, opening), 2 * trips
+	}
+	return waited, trips
+}
+
+// transit finds how much longer than the quickest of late a stream's line took to be read, from the client's own clock.
+// The kernel cannot tell that, since it knows only when the newest line came.
+type transit struct {
+	// The least differences between the two clocks, in the present span of transitMemory and in the one before.
+	least, leastBefore time.Duration
+	spanEnds           clock.Time
+}
+
+// delay is zero for a client that gives no clock, and so sends zero.
+func (t *transit) delay(sentUs int64, now clock.Time) time.Duration {
+	if sentUs == 0 {
+		return 0
+	}
+	difference := time.Duration(now) - time.Duration(sentUs)*time.Microsecond
+	if now >= t.spanEnds {
+		if t.spanEnds == 0 || now.Sub(t.spanEnds) > transitMemory {
+			t.least = difference
+		}
+		t.least, t.leastBefore, t.spanEnds = difference, t.least, now.Add(transitMemory)
+	}
+	t.least = min(t.least, difference)
+	return difference - min(t.least, t.leastBefore)
+}
+
+// lag estimates how long a goroutine waits for a core, from how late a timer fires.
+type lag struct {
+	mean     atomic.Int64
+	sampling atomic.Bool
+}
+
+func (l *lag) estimate() time.Duration { return time.Duration(l.mean.Load()) }
+
+// sampleWhile starts sampling, unless that is going on already.
+func (l *lag) sampleWhile(busy func() bool) {
+	if l.sampling.Load() || l.sampling.Swap(true) {
+		return
+	}
+	go func() {
+		for busy() {
+			due := clock.Now().Add(lagEvery)
+			time.Sleep(lagEvery)
+			runtime.Gosched() // A timer's goroutine goes first. A socket's waits behind all the others.
+			l.note(clock.Now().Sub(due))
+		}
+		l.mean.Store(0)
+		l.sampling.Store(false)
+	}()
+}
+
+func (l *lag) note(late time.Duration) { l.mean.Add(int64(min(late, longestLag)-l.estimate()) / 4) }

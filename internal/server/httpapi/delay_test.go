@@ -1,0 +1,79 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// patientRecorder needs no socket, so its test can run in virtual time.
+type patientRecorder struct{ *httptest.ResponseRecorder }
+
+func (patientRecorder) SetReadDeadline(time.Time) error { return nil }
+
+func serve(connection context.Context, h *Handler, method, path, body string) string {
+	w := patientRecorder{httptest.NewRecorder()}
+	h.ServeHTTP(w, httptest.NewRequestWithContext(connection, method, "http://localhost"+path, strings.NewReader(body)))
+	return w.Body.String()
+}
+
+// inVirtualTime lets what the handler has started run out before the bubble ends.
+func inVirtualTime(t *testing.T, test func(t *testing.T)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		test(t)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestUnseenDelayComesOffTheDeadline(t *testing.T) {
+	const query = `{"query":"sum(load)","accuracy":1,"deadline_ms":200}`
+	for name, c := range map[string]struct {
+		asked, lag, refusedAfter time.Duration
+		checked                  bool
+	}{
+		"a handshake":                     {asked: 30 * ms, refusedAfter: 145 * ms},
+		"a connection made ahead of need": {asked: 101 * ms, refusedAfter: 175 * ms},
+		"a connection's second request":   {asked: 30 * ms, checked: true, refusedAfter: 175 * ms},
+		"a little lag":                    {lag: 6 * ms, refusedAfter: 175 * ms},
+		"more lag":                        {lag: 10 * ms, refusedAfter: 160 * ms},
+		"a starved server":                {lag: 40 * ms, refusedAfter: 135 * ms},
+	} {
+		for path, body := range map[string]string{"/v1/query": query, "/v1/stream": "1 0 " + query + "\n"} {
+			h, _ := newHandler(t, nil)
+			h.lag.sampling.Store(true)
+			h.lag.mean.Store(int64(c.lag))
+			inVirtualTime(t, func(t *testing.T) {
+				connection := h.connections.accept(t.Context(), nil)
+				if c.checked {
+					serve(connection, h, http.MethodGet, "/healthz", "")
+				}
+				time.Sleep(c.asked)
+				began := time.Now()
+				reply := serve(connection, h, http.MethodPost, path, body)
+				if took := time.Since(began); (took - c.refusedAfter).Abs() > ms || !strings.Contains(reply, "overloaded") {
+					t.Errorf("%s, on %s: got %s after %v, want a refusal after %v", name, path, reply, took, c.refusedAfter)
+				}
+			})
+		}
+	}
+}
+
+func TestLagFollowsStarvationAndNotOneHiccup(t *testing.T) {
+	var l lag
+	if l.note(20 * ms); l.estimate() > 6*ms {
+		t.Errorf("one hiccup made it %v", l.estimate())
+	}
+	for range 8 {
+		l.note(20 * ms)
+	}
+	if l.estimate() < 15*ms {
+		t.Errorf("starvation made it only %v", l.estimate())
+	}
+}

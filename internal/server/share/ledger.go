@@ -1,0 +1,142 @@
+// Package share divides a server's time and memory fairly between its callers, with no settings.
+//
+// All work is charged to its caller as a debt. The server's capacity pays debts off: equally between the owners
+// that have any, by their weights, and within an owner equally between names. This is generalized processor
+// sharing (Parekh and Gallager, 1993), kept only as accounts. Work may start when that ideal server would be
+// about to start it. So a caller that uses less than its share never waits, one that uses more is paced, and
+// what would wait too long is known on arrival. No debt outlasts the wait that its caller accepted, so an overload ends with its cause.
+package share
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// payEvery keeps the cost of paying small when thousands are in debt.
+	payEvery = 2 * time.Millisecond
+	// Brief work may start this far ahead of its turn, so that callers who ask in lockstep do not wait.
+	// Lengthy work may not, since everything else would queue behind it for a core.
+	briefLead, lengthyLead = 100 * time.Millisecond, 5 * time.Millisecond
+	// lengthyFactor leaves half the capacity free when only lengthy work wants it, for the same reason.
+	lengthyFactor = 2
+)
+
+// Caller says whose work it is.
+type Caller struct {
+	// Owner is a token, or an address where there are no tokens.
+	Owner string
+	// Rank is the owner's priority: -1, 0 or 1. Each step doubles its weight.
+	Rank int
+	// Name is the caller's own choice, or else its connection's.
+	Name string
+}
+
+// Work is one request for the server's time and memory.
+type Work struct {
+	Caller
+	Cost time.Duration
+	// Lengthy work has an account of its own, so that it does not delay even its own caller's brief work.
+	Lengthy bool
+	// Memory is held until Release, in the unit of the ledger's own.
+	Memory int
+}
+
+type ownerKey struct {
+	owner string
+	rank  int
+}
+
+type accountKey struct {
+	name    string
+	lengthy bool
+}
+
+func (w *Work) charge() time.Duration {
+	if w.Lengthy {
+		return lengthyFactor * w.Cost
+	}
+	return w.Cost
+}
+
+// Ledger is safe for concurrent use. It is told the time.
+type Ledger struct {
+	cores  float64
+	memory int
+
+	mu     sync.Mutex
+	root   node
+	paidAt clock.Time
+}
+
+// ForThisMachine leaves two fifths of the cores for the field and the other servers. More than three
+// would not help, since one goroutine plans. A unit of memory is about what one small query holds.
+func ForThisMachine() *Ledger { return NewLedger(min(0.6*float64(runtime.GOMAXPROCS(0)), 3), 1<<16) }
+
+// NewLedger shares out that many cores, and that much memory.
+func NewLedger(cores float64, memory int) *Ledger {
+	return &Ledger{cores: cores, memory: memory, root: node{children: map[any]*node{}}}
+}
+
+// Admit returns how long the work must wait before it starts. If that is over patience, or its caller
+// holds too much memory already, it reports false and charges nothing.
+func (l *Ledger) Admit(now clock.Time, w *Work, patience time.Duration) (wait time.Duration, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pay(now)
+	account, cost, lead := l.account(w), w.charge(), briefLead
+	if w.Lengthy {
+		lead = lengthyLead
+	}
+	wait = max(0, time.Duration(float64(account.paidBeforeClear(cost)-cost)/l.cores)-lead)
+	if wait > patience || w.Memory > 0 && account.held+w.Memory > l.room(account.parent) {
+		account.closeIfUnused()
+		return 0, false
+	}
+	account.add(cost, w.Memory)
+	return wait, true
+}
+
+// Charge adds work that has been done already.
+func (l *Ledger) Charge(now clock.Time, w *Work) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pay(now)
+	l.account(w).add(w.charge(), 0)
+}
+
+// Release frees the memory of work that was admitted.
+func (l *Ledger) Release(w *Work) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.account(w).add(0, -w.Memory)
+}
+
+// Held is the memory of all work that has not been released.
+func (l *Ledger) Held() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.root.held
+}
+
+func (l *Ledger) account(w *Work) *node {
+	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, 1<<(w.Rank+1)), accountKey{w.Name, w.Lengthy}, 1)
+}
+
+// room is the most that one of an owner's names may hold. It shrinks with what is free, so there is
+// always some for a newcomer (Choudhury and Hahne, 1998). One name of normal priority can fill half.
+func (l *Ledger) room(owner *node) int {
+	return owner.weight*(l.memory-l.root.held) - owner.held
+}
+
+func (l *Ledger) pay(now clock.Time) {
+	if l.root.debt == 0 {
+		l.paidAt = now
+	} else if passed := now.Sub(l.paidAt); passed >= payEvery {
+		l.root.pay(min(l.root.debt, time.Duration(float64(passed)*l.cores)))
+		l.paidAt = now
+	}
+}
