@@ -29,8 +29,8 @@ func listen(t *testing.T, h *Handler) func() net.Conn {
 	}
 }
 
-func post(conn net.Conn, path, body string, headers ...string) {
-	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s", path, len(body), strings.Join(append(headers, ""), "\r\n"), body)
+func post(conn net.Conn, body string, headers ...string) {
+	fmt.Fprintf(conn, "POST /v1/query HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s", len(body), strings.Join(append(headers, ""), "\r\n"), body)
 }
 
 func responseOn(t *testing.T, conn net.Conn) string {
@@ -46,7 +46,7 @@ func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
 	h.connections.limit = 50
 	dial := listen(t, h)
 	waiting := dial()
-	post(waiting, "/v1/query", `{"query":"sum(load)","accuracy":1,"deadline_ms":60000}`)
+	post(waiting, `{"query":"sum(load)","accuracy":1,"deadline_ms":60000}`)
 	ticket, oldest := <-engine.tickets, dial()
 	for range 200 {
 		dial()

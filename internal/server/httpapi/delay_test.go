@@ -57,7 +57,7 @@ func TestUnseenDelayComesOffTheDeadline(t *testing.T) {
 				time.Sleep(c.asked)
 				began := time.Now()
 				reply := serve(connection, h, http.MethodPost, path, body)
-				if took := time.Since(began); (took - c.refusedAfter).Abs() > ms || !strings.Contains(reply, "overloaded") {
+				if took := time.Since(began); (took-c.refusedAfter).Abs() > ms || !strings.Contains(reply, "overloaded") {
 					t.Errorf("%s, on %s: got %s after %v, want a refusal after %v", name, path, reply, took, c.refusedAfter)
 				}
 			})
