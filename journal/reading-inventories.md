@@ -33,3 +33,38 @@ Text columns are interned and indexed by a counting sort. The 100,000 sensors of
 
 At first an empty `out_of_service` cell put a sensor back in service. That loses a mark made between an export and
 its apply, so a file now never clears one.
+
+## Valid files that were not what was meant
+
+Any unknown heading was a label, so "UoM" let kW be added to MW, and "Scale" was ignored. Applying such columns was rejected,
+since a heading such as "Gain" does not say whether to multiply or divide. They are refused, by a list of names and
+near misses. A list errs both ways, so `label:` overrides it, and a heading with an everyday meaning, such as "Device ID", counts
+only if its cell looks the part. Zero-width characters have one reading, and are dropped. Of `north` and `North` we cannot tell which
+the site's queries use, so that is refused.
+
+These rules are apart from those that a stored inventory must pass. Otherwise each new rule could lock a cluster out of its
+own log. A register on two rows counts only within a station, since stations' private networks reuse addresses.
+
+A sample with sources was saved again in 71 ways. One differed without a warning, the extra column.
+
+## The most sensors
+
+The stated 10,000,000 was refused after 53 s and 10.7 GB. The limit is now the largest site that was run, and rows are counted
+before any becomes a sensor, which is about a fifth of the time to read. One server with four threads on a busy machine, single runs:
+
+| file | result | time | peak memory |
+| --- | --- | --- | --- |
+| 10,000,000 rows, 179 MiB | refused | 2.5 s with the upload | 0.4 GB |
+| 1,000,001 rows with sources, 89 MiB | refused | 1.1 s | 0.5 GB |
+| 1,000,000 rows with sources | applied | 25 s | 2.3 GB |
+
+## Patches
+
+A patch could have been merged at the leader and replicated as a whole inventory: 4.3 MB, and a handover of the evidence. The
+log holds the patch instead. If only labels and marks change, sensors keep their indexes, and the engine carries on.
+
+Ten patches that moved 80 of 100,000 sensors, on three servers under about 330 queries/s, took 87 to 293 ms each in two runs.
+One run had 4 `too_slow` refusals in 3,938 replies, cause not found, and the other none; the machine was busy. A patch of `max`
+took 0.8 and 1.0 s through the command. With 1,000,000 sensors on one server, two patches of labels took 0.6 and 1.1 s.
+
+A patch adds no sensor, because a misspelt id would then count one meter twice.

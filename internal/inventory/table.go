@@ -61,7 +61,7 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 	}
 }
 
-// checkLength counts the rows first, which takes a tenth of the time and memory of making sensors of them.
+// checkLength counts the rows first, which takes a fraction of the time and memory of making sensors of them.
 func (t *table) checkLength() error {
 	if t.saved {
 		return nil
