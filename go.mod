@@ -12,6 +12,7 @@ require (
 	github.com/gopcua/opcua v0.9.5
 	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/klauspost/compress v1.20.1
+	github.com/otfabric/go-iec104 v0.3.0
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.23.0
 	github.com/shamaton/msgpack/v3 v3.2.7

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/otfabric/go-iec104/asdu"
+
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/lab/testtool"
 )
@@ -47,18 +49,19 @@ func TestSiteGuide(t *testing.T) {
 	meter := devicetest.Modbus(t)
 	meter.Do("set 1 holding 0 float32 abcd 231.5")
 	meter.Do("set 1 holding 2 uint16 abcd 1000")
+	rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 4001, Value: 10.9}))
 
 	blocks, port, bin := guideBlocks(t), testtool.Ports(t), t.TempDir()
 	script := blocks[0] + `cd "$EMPTY"` + "\n" + strings.Join(blocks[1:], "")
 	for written, used := range map[string]string{
-		"meter.example:502": meter.Address,
-		":7400":             fmt.Sprint(":", port), ":7420": fmt.Sprint(":", port+20), ":7440": fmt.Sprint(":", port+40),
+		"meter.example:502": meter.Address, "rtu.example:2404": rtu.Address,
+		":7400": fmt.Sprint(":", port), ":7420": fmt.Sprint(":", port+20), ":7440": fmt.Sprint(":", port+40),
 	} {
 		wantOutput(t, script, written)
 		script = strings.ReplaceAll(script, written, used)
 	}
-	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
-	wantOutput(t, out, "231.5 kW", "100 kW")
+	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir(), "BRACKET_DEVICE_DIR="+t.TempDir())
+	wantOutput(t, out, "231.5 kW", "100 kW", "10.9 kV")
 
 	replies := regexp.MustCompile(`(?m)^(?:first|last): .*"low":([\d.]+),"high":([\d.]+)`).FindAllStringSubmatch(out, -1)
 	if len(replies) != 2 {

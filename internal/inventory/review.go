@@ -30,16 +30,21 @@ func (o origin) String() string {
 	if o.node != "" {
 		return fmt.Sprintf("node %s at %s", o.node, o.device)
 	}
+	if o.table == 0 {
+		return fmt.Sprintf("object %d/%d at %s", o.unit, o.register, o.device)
+	}
 	return fmt.Sprintf("register %d of unit %d at %s", o.register, o.unit, o.device)
 }
 
 func originsOf(station string, parsed source.Source) (origins []origin) {
 	switch p := parsed.(type) {
 	case source.Register:
-		at := origin{station: station, device: strings.ToLower(p.Gateway.Address), unit: int(p.Unit), table: p.Table, bit: p.Bit}
+		at := origin{station: station, device: p.Gateway.Address, unit: int(p.Unit), table: p.Table, bit: p.Bit}
 		for at.register = p.First; at.register < p.Own().End; at.register++ {
 			origins = append(origins, at)
 		}
+	case source.Object:
+		origins = []origin{{station: station, device: p.Outstation.Address, unit: p.Common, register: p.Address, bit: p.Bit}}
 	case source.Node:
 		origins = []origin{{station: station, device: p.Endpoint.URL, node: p.ID}}
 	}

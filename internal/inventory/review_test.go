@@ -102,8 +102,9 @@ func TestSourceIsReadByOneRow(t *testing.T) {
 	const form, node = "id,quantity,min,max,station,source\na,q,0,1,mill,%s\nb,q,0,1,%s,%s\n", "opc.tcp://plc?node=i=7"
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://Meter:502/holding/0x64?unit=1&type=int32&scale=2"), "line 3: register 100 of unit 1 at meter:502 is read by sensor \"a\" too")
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://meter/holding/101?type=int16"), "register 101")
+	checkRefused(t, fmt.Sprintf(form, "iec104://rtu/1/7", "mill", "iec104://RTU:2404/1/7?ask=read"), "object 1/7")
 	checkRefused(t, fmt.Sprintf(form, node, "mill", node+"&scale=2"), "line 3: node i=7")
-	for _, other := range []string{meter + "&unit=2", "modbus://meter/input/100?type=int32", "modbus://meter/holding/102?type=int32"} {
+	for _, other := range []string{meter + "&unit=2", "modbus://meter/holding/100?bit=0", "modbus://meter/coil/100", "modbus://meter/input/100?type=int32", "modbus://meter/holding/102?type=int32"} {
 		mustRead(t, fmt.Sprintf(form, meter, "mill", other))
 	}
 	mustRead(t, fmt.Sprintf(form, meter, "dock", meter))

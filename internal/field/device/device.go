@@ -1,4 +1,4 @@
-// Package device reads real meters, over Modbus and OPC UA. It never writes to one.
+// Package device reads real meters, over Modbus, OPC UA and IEC 60870-5-104. It never writes to one.
 //
 // source.Group turns sensors into requests. A Reader makes one of them whenever it is told to,
 // and a Network sees that each line has one connection and carries one request at a time.
@@ -33,6 +33,8 @@ type Options struct {
 	Dir string
 	// Wait is the longest that a device may take to reply. Zero means DefaultWait.
 	Wait time.Duration
+	// FirstConnections are the RTUs, as HOST:PORT, that may be connected to without an approval in Dir. Connecting makes one.
+	FirstConnections []string
 }
 
 // Reading is a value in the inventory's unit, or NaN and the cause. The value may lie outside the sensor's limits.
@@ -69,10 +71,14 @@ func allUnknown(request *source.Request, cause error) []Reading {
 	return slices.Repeat([]Reading{unknown(cause)}, len(request.Sensors))
 }
 
+type dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
 // Network is the devices of one process. Its stations share it, because they may share a gateway.
 type Network struct {
 	options Options
-	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+	dialer  dialer
 
 	requests, bytes atomic.Int64
 
@@ -84,8 +90,7 @@ type Network struct {
 func NewNetwork(o Options) *Network {
 	o.Wait = cmp.Or(o.Wait, DefaultWait)
 	// Keep-alives would be billed on a cellular link, and the next read finds a dead connection anyway.
-	dialer := &net.Dialer{KeepAlive: -1}
-	return &Network{options: o, dial: dialer.DialContext, lines: map[source.Line]*line{}}
+	return &Network{options: o, dialer: &net.Dialer{KeepAlive: -1}, lines: map[source.Line]*line{}}
 }
 
 // Reader makes one request. It is safe for concurrent use.
@@ -125,6 +130,8 @@ func (n *Network) protocolOf(line source.Line) protocol {
 		return newModbus(n, line)
 	case source.Endpoint:
 		return newOPCUA(n, line)
+	case source.Outstation:
+		return newOutstation(n, line)
 	}
 	panic("a line of no known protocol")
 }

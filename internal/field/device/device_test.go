@@ -1,7 +1,6 @@
 package device
 
 import (
-	"fmt"
 	"io"
 	"math"
 	"net"
@@ -42,6 +41,11 @@ func open(tb testing.TB, n *Network, sources ...string) *site {
 // openPatient gives the sensors a network of their own.
 func openPatient(tb testing.TB, sources ...string) *site {
 	return open(tb, NewNetwork(Options{Dir: tb.TempDir(), Wait: patience}), sources...)
+}
+
+// openHasty is for tests that must sit through the wait.
+func openHasty(tb testing.TB, sources ...string) *site {
+	return open(tb, NewNetwork(Options{Dir: tb.TempDir(), Wait: time.Second}), sources...)
 }
 
 func (s *site) close() {
@@ -99,6 +103,8 @@ func TestSensorWithoutAValidSourceIsUnknown(t *testing.T) {
 type slowLink struct {
 	address string
 	holding atomic.Bool
+	// alter, if set, may change the bytes of replies.
+	alter atomic.Pointer[func([]byte)]
 }
 
 func newSlowLink(t *testing.T, server string) *slowLink {
@@ -144,6 +150,9 @@ func (l *slowLink) relay(near net.Conn, server string) {
 			}
 			<-requested
 		}
+		if alter := l.alter.Load(); alter != nil {
+			(*alter)(reply)
+		}
 		return near.Write(reply)
 	}), far)
 }
@@ -153,15 +162,15 @@ type writerFunc func([]byte) (int, error)
 func (w writerFunc) Write(b []byte) (int, error) { return w(b) }
 
 // testLateReply has the reply that says 2 wait in the network while the true value becomes 3.
-func testLateReply(t *testing.T, server, sourceFormat string, set func(value int)) {
+func testLateReply(t *testing.T, link *slowLink, d *site, set func(value int)) {
 	t.Helper()
-	link := newSlowLink(t, server)
-	d := open(t, NewNetwork(Options{Dir: t.TempDir(), Wait: time.Second}), fmt.Sprintf(sourceFormat, link.address))
 	set(1)
 	expect(t, eventually(t, d), 1.0)
 	set(2)
 	link.holding.Store(true)
-	expect(t, d.read(), "")
+	if held := d.read()[0]; held.Err == nil {
+		t.Errorf("a reply that was held back gave %v", held.Value)
+	}
 	set(3)
 	link.holding.Store(false)
 	expect(t, eventually(t, d), 3.0)

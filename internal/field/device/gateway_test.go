@@ -50,7 +50,7 @@ func (q query) refuse(e exception) []byte { return []byte{q.pdu[0] | exceptionFl
 func withGateway(t *testing.T, test func(*testing.T, *gateway)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateway{network: NewNetwork(Options{}), serial: make(chan query, 1000), ctx: t.Context()}
-		g.network.dial = g.dial
+		g.network.dialer = g
 		g.serve = func(q query) []byte { return q.give(0) }
 		go g.run()
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // for serve to wake
@@ -69,7 +69,7 @@ func (g *gateway) open(t *testing.T, registers ...string) *site {
 	return open(t, g.network, registers...)
 }
 
-func (g *gateway) dial(context.Context, string, string) (net.Conn, error) {
+func (g *gateway) DialContext(context.Context, string, string) (net.Conn, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.dials++; g.refusing {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"syscall"
 	"testing"
-	"time"
 
 	"halden.example/bracket/internal/field/device/devicetest"
 )
@@ -75,7 +74,8 @@ func TestModbusRTUFrames(t *testing.T) {
 func TestModbusLateReplyDoesNotServeTheNextRead(t *testing.T) {
 	t.Parallel()
 	server := devicetest.Modbus(t)
-	testLateReply(t, server.Address, "modbus://%s/holding/0?type=uint16", func(value int) { server.Do("set 1 holding 0 uint16 abcd %d", value) })
+	link := newSlowLink(t, server.Address)
+	testLateReply(t, link, openHasty(t, "modbus://"+link.address+"/holding/0?type=uint16"), func(value int) { server.Do("set 1 holding 0 uint16 abcd %d", value) })
 }
 
 func TestModbusDeviceHangsUpFreezesAndDies(t *testing.T) {
@@ -83,7 +83,7 @@ func TestModbusDeviceHangsUpFreezesAndDies(t *testing.T) {
 	server := devicetest.Modbus(t)
 	server.Do("set 1 input 7 uint16 abcd 42")
 	register := "modbus://" + server.Address + "/input/7?type=uint16"
-	patient, hasty := openPatient(t, register), open(t, NewNetwork(Options{Wait: 300 * time.Millisecond}), register)
+	patient, hasty := openPatient(t, register), openHasty(t, register)
 	expect(t, patient.read(), 42.0)
 	server.Do("hang-up")
 	expect(t, patient.read(), 42.0)

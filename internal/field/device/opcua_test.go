@@ -62,7 +62,9 @@ func TestOPCUAPlain(t *testing.T) {
 		}
 	})
 	t.Run("a late reply does not serve the next read", func(t *testing.T) {
-		testLateReply(t, server.Address, "opc.tcp://%s?security=none&stamps=changes&node=ns=2;s=late", func(value int) { server.Do("set late Int32 %d 0", value) })
+		link := newSlowLink(t, server.Address)
+		late := openHasty(t, "opc.tcp://"+link.address+"?security=none&stamps=changes&node=ns=2;s=late")
+		testLateReply(t, link, late, func(value int) { server.Do("set late Int32 %d 0", value) })
 	})
 	t.Run("the default never falls back on plain", func(t *testing.T) {
 		expect(t, read(t, "opc.tcp://"+server.Address+"?node=ns=2;s=a"), "no strong encryption")

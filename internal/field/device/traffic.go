@@ -19,7 +19,7 @@ type Traffic struct {
 func (n *Network) Traffic() Traffic { return Traffic{n.requests.Load(), n.bytes.Load()} }
 
 func (n *Network) dialCounted(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := n.dial(ctx, "tcp", address)
+	conn, err := n.dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 // nodesPerRequest keeps a reply small enough for one message of a small server.
 const nodesPerRequest = 100
 
-// Line is what one connection reaches: a Gateway or an Endpoint. It is comparable.
+// Line is what one connection reaches: a Gateway, an Endpoint or an Outstation. It is comparable.
 type Line any
 
 type batch struct {
@@ -77,10 +77,13 @@ type point struct {
 
 // divide cuts one batch to the size of its protocol's requests.
 func divide(points []point) [][]point {
-	if _, ok := points[0].source.(Register); ok {
+	switch points[0].source.(type) {
+	case Register:
 		return joinNeighbours(points)
+	case Node:
+		return slices.Collect(slices.Chunk(points, nodesPerRequest))
 	}
-	return slices.Collect(slices.Chunk(points, nodesPerRequest))
+	return [][]point{points}
 }
 
 // joinNeighbours gives each request its registers in order. It never reads across a gap, which a device may refuse.

@@ -40,6 +40,11 @@ func TestScaleRegisterComesInTheSameRequest(t *testing.T) {
 	expectRequests(t, specsOf(at+"0?type=int32&max_read=3", at+"2?type=int16&scale_register=3"), "[0][1]")
 }
 
+func TestOneInterrogationServesAllOfItsGroup(t *testing.T) {
+	const at = "iec104://rtu/"
+	expectRequests(t, specsOf(at+"1/1", at+"1/900", at+"2/1", at+"1/2?group=1", at+"1/3?ask=read", at+"1/4?ask=read"), "[0 1][2][3][4][5]")
+}
+
 func TestRequestsAreOfLegalSize(t *testing.T) {
 	for format, want := range map[string]string{
 		"modbus://m/holding/%d?type=float32":             "[62 62 6]",

@@ -173,7 +173,7 @@ func parseRegister(u *url.URL, o options) (Source, error) {
 	r.Gateway.Address, errs[4] = hostPort(u, "502")
 	r.scaling, errs[5] = o.scaling()
 	r.Heartbeat, errs[6] = parseHeartbeat(o)
-	r.Unit, r.Gateway.RTU = uint8(unit), framing == 1
+	r.Unit, r.Gateway = uint8(unit), Gateway{strings.ToLower(r.Gateway.Address), framing == 1}
 	if err := cmp.Or(errs[:]...); err != nil {
 		return nil, err
 	}

@@ -14,18 +14,20 @@ import (
 	"strings"
 )
 
-// Source is a Register or a Node.
+// Source is a Register, a Node or an Object.
 type Source interface {
 	// batch is equal for sources that one request may read together.
 	batch() batch
 }
 
+var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, "opc.tcp": parseNode, "iec104": parseObject}
+
 // Parse reads a source, such as modbus://meter/holding/100?type=float32. Its errors say what to write instead.
 func Parse(text string) (Source, error) {
 	location, rest, _ := strings.Cut(text, "?")
 	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "modbus" && u.Scheme != "opc.tcp" || u.Hostname() == "" || u.Fragment != "" {
-		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE or opc.tcp://HOST?node=NODE")
+	if err != nil || parsers[u.Scheme] == nil || u.Hostname() == "" || u.Fragment != "" {
+		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE or iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS")
 	}
 	if u.User != nil {
 		return nil, errors.New("a source cannot hold a login before its host, since the inventory is no secret")
@@ -34,10 +36,7 @@ func Parse(text string) (Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	if u.Scheme == "modbus" {
-		return parseRegister(u, o)
-	}
-	return parseNode(u, o)
+	return parsers[u.Scheme](u, o)
 }
 
 func hostPort(u *url.URL, defaultPort string) (string, error) {

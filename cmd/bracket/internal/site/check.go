@@ -21,15 +21,24 @@ import (
 
 const linesAtOnce = 256
 
-const staleAdvice = `
+// advice is printed below the readings, once for each of these causes among them.
+var advice = []struct {
+	cause error
+	text  string
+}{{device.ErrStale, `
 An OPC UA server's timestamps show a value to be old. If the server refreshes it only so often, lengthen period_ms.
-Some servers stamp a value only when it changes. To see if this one does, make the quantity change at the device and
-check again. If the new value shows at once, add stamps=changes to the source. A frozen value then goes unnoticed.
-`
+Some servers stamp a value only when it changes. To see if this one does, add stamps=changes to the source, make the
+quantity change at the device, and check again. Keep the option if the new value shows at once. A frozen value then goes unnoticed.
+`}, {device.ErrFirstConnection, `
+An RTU sends data to one master in each redundancy group, so a new master can disconnect the control room's SCADA.
+Have the RTU's engineer give this machine's IP address a redundancy group of its own. Then, while someone watches the
+SCADA's link, run this check again with --first-connection HOST:PORT. Until then, no station on this machine connects to it.
+`}}
 
 type checkCommand struct {
-	File    string   `arg:"" type:"existingfile" help:"The inventory."`
-	Station []string `placeholder:"NAME" help:"Read only these stations' sensors."`
+	File            string   `arg:"" type:"existingfile" help:"The inventory."`
+	Station         []string `placeholder:"NAME" help:"Read only these stations' sensors."`
+	FirstConnection []string `placeholder:"HOST:PORT" help:"Connect to this RTU for the first time, and let this machine's stations do so from then on. It can disconnect the RTU's SCADA, unless this machine has a redundancy group of its own."`
 	deviceFlags
 }
 
@@ -41,7 +50,7 @@ type checked struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
-	devices, err := c.network()
+	devices, err := c.network(c.FirstConnection...)
 	if err != nil {
 		return err
 	}
@@ -49,7 +58,19 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	results := readAll(ctx, devices, specs)
+	byLine := map[source.Line][]source.Request{}
+	for _, request := range source.Group(specs) {
+		byLine[request.Line] = append(byLine[request.Line], request)
+	}
+	for _, address := range c.FirstConnection {
+		if byLine[source.Outstation{Address: address}] == nil {
+			return fmt.Errorf("--first-connection %s: none of these sensors is read from an RTU at that HOST:PORT", address)
+		}
+	}
+	for _, address := range c.FirstConnection {
+		fmt.Printf("Connecting to %s. If its SCADA loses the link, delete %s, which lets stations connect.\n", address, device.ApprovalPath(c.DeviceDir, address))
+	}
+	results := readAll(ctx, devices, byLine, len(specs))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -77,8 +98,10 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 	if err := table.Flush(); err != nil || failed == 0 {
 		return err
 	}
-	if slices.ContainsFunc(results, func(r checked) bool { return errors.Is(r.Err, device.ErrStale) }) {
-		fmt.Fprint(out, staleAdvice)
+	for _, a := range advice {
+		if slices.ContainsFunc(results, func(r checked) bool { return errors.Is(r.Err, a.cause) }) {
+			fmt.Fprint(out, a.text)
+		}
 	}
 	return fmt.Errorf("%d of %d sensors gave no value within their limits", failed, len(specs))
 }
@@ -102,12 +125,8 @@ func (c *checkCommand) sensors() ([]wire.Spec, error) {
 	return specs, nil
 }
 
-func readAll(ctx context.Context, devices *device.Network, specs []wire.Spec) []checked {
-	byLine := map[source.Line][]source.Request{}
-	for _, request := range source.Group(specs) {
-		byLine[request.Line] = append(byLine[request.Line], request)
-	}
-	results := make([]checked, len(specs))
+func readAll(ctx context.Context, devices *device.Network, byLine map[source.Line][]source.Request, sensors int) []checked {
+	results := make([]checked, sensors)
 	var lines errgroup.Group
 	lines.SetLimit(linesAtOnce)
 	for _, requests := range byLine {
@@ -126,8 +145,8 @@ func readLine(ctx context.Context, devices *device.Network, requests []source.Re
 		reader := devices.Open(request)
 		defer reader.Close() // Open readers keep the line's connection.
 		reply := reader.Read(ctx)
-		// Some devices fail their first read, and a station would try again.
-		if !reply.HasValue() {
+		// Some devices fail their first read, and a station would try again. One that was silent has had its time.
+		if !reply.HasValue() && reply.Answered.Sub(reply.Asked) < time.Second {
 			reply = reader.Read(ctx)
 		}
 		took := reply.Answered.Sub(reply.Asked)

@@ -20,11 +20,11 @@ type deviceFlags struct {
 	Wait      time.Duration `default:"5s" help:"The longest that a device may take to reply."`
 }
 
-func (f *deviceFlags) network() (*device.Network, error) {
+func (f *deviceFlags) network(firstConnections ...string) (*device.Network, error) {
 	if f.Wait <= 0 {
 		return nil, errors.New("--wait must be more than 0")
 	}
-	return device.NewNetwork(device.Options{Dir: f.DeviceDir, Wait: f.Wait}), nil
+	return device.NewNetwork(device.Options{Dir: f.DeviceDir, Wait: f.Wait, FirstConnections: firstConnections}), nil
 }
 
 type stationCommand struct {

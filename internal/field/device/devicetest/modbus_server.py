@@ -32,7 +32,8 @@ class Unit(ModbusSlaveContext):
     delay = 0.0
 
     def getValues(self, *args: Any, **kwargs: Any) -> Any:
-        time.sleep(Unit.delay)
+        if Unit.delay:
+            time.sleep(Unit.delay)
         return super().getValues(*args, **kwargs)
 
 

@@ -1,0 +1,47 @@
+package site
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+
+	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
+)
+
+func TestCheckConnectsToAnRTUOnlyOnceTold(t *testing.T) {
+	rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 4001, Value: 7}))
+	check := checkCommand{File: filepath.Join(t.TempDir(), "sensors.csv"), deviceFlags: deviceFlags{DeviceDir: t.TempDir(), Wait: time.Minute}}
+	testtool.Must(t, os.WriteFile(check.File, fmt.Appendf(nil, "id,quantity,min,max,source\na,load,0,9,iec104://%s/1/4001\n", rtu.Address), 0o600))
+	for _, step := range []struct {
+		first []string
+		want  string
+	}{{nil, "1 of 1"}, {[]string{"another:2404"}, "none of these"}, {nil, "1 of 1"}, {[]string{rtu.Address}, "<nil>"}, {nil, "<nil>"}} {
+		check.FirstConnection = step.first
+		if got := fmt.Sprint(check.Run(t.Context())); !strings.Contains(got, step.want) {
+			t.Errorf("with --first-connection %v: %s, want %q", step.first, got, step.want)
+		}
+	}
+}
+
+func TestCheckSaysWhatToDo(t *testing.T) {
+	for want, result := range map[string]checked{
+		"stamps=changes":          {Reading: device.Reading{Err: device.ErrStale}},
+		"redundancy group of its": {Reading: device.Reading{Err: device.ErrFirstConnection}},
+		"OUT OF RANGE: 900":       {Reading: device.Reading{Value: 900}},
+		"2.4 times as long":       {load: 2.4},
+	} {
+		var out strings.Builder
+		err := printChecked(&out, []wire.Spec{{ID: "a", Max: 250}}, []checked{result})
+		if !strings.Contains(out.String(), want) || (err == nil) != (result.load > 0) {
+			t.Errorf("want %q, got %v and:\n%s", want, err, &out)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package devicetest
+
+import (
+	"net"
+	"testing"
+
+	"github.com/otfabric/go-iec104/asdu"
+	"github.com/otfabric/go-iec104/server"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+// RTU is an IEC 60870-5-104 outstation on loopback, with common address 1. It stops when its test ends.
+type RTU struct {
+	*server.Server
+	// Address is HOST:PORT.
+	Address string
+}
+
+// StartRTU starts go-iec104's server.
+func StartRTU(tb testing.TB, handler server.HandlerFunc, options ...server.Option) *RTU {
+	tb.Helper()
+	outstation, err := server.New(handler, append(options, server.WithCommonAddrs(1))...)
+	testtool.Must(tb, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testtool.Must(tb, err)
+	go func() { _ = outstation.Serve(listener) }()
+	tb.Cleanup(func() { _ = outstation.Close() })
+	return &RTU{outstation, listener.Addr().String()}
+}
+
+// Points answers reads and interrogations with those objects, each in its own frame. Any other command fails the test.
+func Points(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc {
+	return func(s *server.Session, request *asdu.ASDU) {
+		switch command := request.First().(type) {
+		case asdu.Interrogation:
+			_ = s.Confirm(request)
+			for _, object := range objects {
+				_ = s.Send(s.Context(), asdu.New(command.Qualifier.Cause(), 1, object))
+			}
+			_ = s.Terminate(request)
+		case asdu.Read:
+			for _, object := range objects {
+				if object.Address() == command.IOA {
+					_ = s.Send(s.Context(), asdu.New(asdu.CauseRequest, 1, object))
+					return
+				}
+			}
+			_ = s.Reject(request, asdu.CauseUnknownIOA)
+		default:
+			tb.Errorf("the RTU was sent %v", request)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package source
+
+import (
+	"cmp"
+	"errors"
+	"net/url"
+	"strings"
+)
+
+// Outstation is one IEC 60870-5-104 address on the network: an RTU, or a gateway to several.
+type Outstation struct{ Address string }
+
+// Object is an information object of an outstation.
+type Object struct {
+	Outstation Outstation
+	// Common is the common address of its ASDUs, and Address its own.
+	Common, Address int
+	// ByRead asks for it alone with a read command. Otherwise it comes in an interrogation of Group, where 0 is the whole station.
+	ByRead bool
+	Group  int
+	// Bit is one bit of a bitstring, from the least significant. It is -1 if the whole value is meant.
+	Bit int
+	Scaling
+}
+
+func (o Object) batch() batch {
+	type question struct{ common, group, address int }
+	q := question{common: o.Common, group: o.Group}
+	if o.ByRead {
+		q.address = o.Address
+	}
+	return batch{o.Outstation, q}
+}
+
+func parseObject(u *url.URL, o options) (Source, error) {
+	if err := o.allow("ask", "group", "bit", "scale", "offset"); err != nil {
+		return nil, err
+	}
+	object := Object{Bit: absent}
+	common, address, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
+	var errs [7]error
+	var ask int
+	// The highest common address is a broadcast, which several stations would answer.
+	object.Common, errs[0] = parseWhole("common address", common, 1, 1<<16-2)
+	object.Address, errs[1] = parseWhole("object address", address, 1, 1<<24-1)
+	ask, errs[2] = o.choice("ask", "interrogation", "read")
+	object.Group, errs[3] = o.whole("group", 0, 16, 0)
+	object.Outstation.Address, errs[4] = hostPort(u, "2404")
+	object.Outstation.Address = strings.ToLower(object.Outstation.Address)
+	object.Scaling, errs[5] = o.scaling()
+	if o["bit"] != "" {
+		object.Bit, errs[6] = parseWhole("bit", o["bit"], 0, 31)
+	}
+	if object.ByRead = ask == 1; object.ByRead && object.Group > 0 {
+		return nil, errors.New("group is for an interrogation, and not for ask=read")
+	}
+	return object, cmp.Or(errs[:]...)
+}
