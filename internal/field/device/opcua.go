@@ -11,19 +11,15 @@ import (
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory/source"
 )
 
-var (
-	tooLarge = []ua.StatusCode{
+func isTooLarge(err error) bool {
+	code, _ := errors.AsType[ua.StatusCode](err)
+	return slices.Contains([]ua.StatusCode{
 		ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge, ua.StatusBadEncodingLimitsExceeded,
-	}
-	tooBusy = []ua.StatusCode{ua.StatusBadTCPServerTooBusy, ua.StatusBadResourceUnavailable}
-)
-
-func isOneOf(err error, codes []ua.StatusCode) bool {
-	code, ok := errors.AsType[ua.StatusCode](err)
-	return ok && slices.Contains(codes, code)
+	}, code)
 }
 
 // opcuaServer uses plain reads. With a subscription, silence could mean a deadband or a lost message.
@@ -71,7 +67,16 @@ func (s *opcuaServer) property(ctx context.Context, number uint32) (any, error) 
 	return valueOf(response.Results[0]), nil
 }
 
+// read tries a refused request once more, since a new session would not help a server that is busy or fails each session's first read.
 func (s *opcuaServer) read(ctx context.Context, ids []*ua.NodeID) (*ua.ReadResponse, error) {
+	response, err := s.readOnce(ctx, ids)
+	if _, refused := errors.AsType[ua.StatusCode](err); refused && !isTooLarge(err) && clock.Sleep(ctx, 100*time.Millisecond) {
+		return s.readOnce(ctx, ids)
+	}
+	return response, err
+}
+
+func (s *opcuaServer) readOnce(ctx context.Context, ids []*ua.NodeID) (*ua.ReadResponse, error) {
 	// A MaxAge of 0 asks the server to read the device, and not its cache.
 	request := &ua.ReadRequest{MaxAge: 0, TimestampsToReturn: ua.TimestampsToReturnBoth}
 	for _, node := range ids {
@@ -128,11 +133,9 @@ func (s *opcuaServer) ask(ctx context.Context, nodes []source.Node, period time.
 		n, began := min(len(ids), s.perRead), time.Now()
 		response, err := s.read(ctx, ids[:n])
 		switch {
-		case isOneOf(err, tooLarge) && n > 1:
+		case isTooLarge(err) && n > 1:
 			s.perRead = (n + 1) / 2
 			continue
-		case isOneOf(err, tooBusy):
-			return askAgain{err, 100 * time.Millisecond}
 		case err != nil:
 			return broken{err}
 		}

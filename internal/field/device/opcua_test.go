@@ -66,6 +66,11 @@ func TestOPCUAPlain(t *testing.T) {
 		late := openHasty(t, "opc.tcp://"+link.address+"?security=none&stamps=changes&node=ns=2;s=late")
 		testLateReply(t, link, late, func(value int) { server.Do("set late Int32 %d 0", value) })
 	})
+	t.Run("a passing refusal", func(t *testing.T) {
+		server.Do("set busy Double 3.0 0")
+		server.Do("refuse-every-other-read")
+		expect(t, read(t, at+"s=busy"), 3.0)
+	})
 	t.Run("the default never falls back on plain", func(t *testing.T) {
 		expect(t, read(t, "opc.tcp://"+server.Address+"?node=ns=2;s=a"), "no strong encryption")
 	})

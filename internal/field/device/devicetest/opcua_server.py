@@ -6,6 +6,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
     set NAME VARIANT_TYPE JSON_VALUE STATUS_CODE [SECONDS_OLD]
     rename-namespace URI
     max-nodes COUNT published|hidden
+    refuse-every-other-read
     send-chain
     sessions
 """
@@ -40,10 +41,12 @@ class Users:
 
 
 class Session(InternalSession):
-    """Counts sessions, and limits reads, which asyncua does not."""
+    """Counts sessions, and refuses reads, which asyncua does not."""
 
     created = closed = 0
     max_nodes = 1000
+    refusing = False
+    reads = 0
 
     async def create_session(self, *args: Any, **kwargs: Any) -> Any:
         Session.created += 1
@@ -55,6 +58,9 @@ class Session(InternalSession):
         await super().close_session(delete_subs)
 
     async def read(self, params: Any) -> Any:
+        self.reads += 1
+        if Session.refusing and self.reads % 2:
+            raise ServiceError(ua.StatusCodes.BadResourceUnavailable)
         if len(params.NodesToRead) > Session.max_nodes:
             raise ServiceError(ua.StatusCodes.BadTooManyOperations)
         return await super().read(params)
@@ -113,6 +119,8 @@ async def main():
                     await server.get_node(MAX_NODES_PER_READ).write_value(
                         published, ua.VariantType.UInt32
                     )
+                case ["refuse-every-other-read"]:
+                    Session.refusing = True
                 case ["send-chain"]:
                     for endpoint in server.iserver.endpoints:
                         endpoint.ServerCertificate *= 2
