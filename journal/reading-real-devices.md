@@ -3,6 +3,8 @@
 **Problem.** Bracket's promises need to know that a sample was taken and where it lay. A device that is silent
 inside its own deadband proves neither. So the station polls every sample and runs the same sensor logic as the simulator.
 
+This is the first version. [One connection a line](one-connection-a-line.md) says which of its choices proved wrong.
+
 ## What the libraries and standards really do
 
 Read in the source of simonvetter/modbus v1.6.4 and gopcua v0.8.0, and in OPC 10000-4, "Read Service".
