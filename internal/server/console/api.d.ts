@@ -20,8 +20,26 @@ interface Reply {
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
   out_of_range?: string[];
   reachable?: { sensors: number; low: number; high: number };
-  groups?: { value: string; status: string; verdict?: string; low: number; high: number; sensors: number }[];
+  groups?: Group[];
   explain?: Explanation[];
+}
+
+interface Group {
+  value: string;
+  status: string;
+  verdict?: string;
+  low: number;
+  high: number;
+  sensors: number;
+}
+
+/** A reply as it is drawn, from and until times of performance.now(). */
+interface Step {
+  at: number;
+  until: number;
+  low: number;
+  high: number;
+  reason?: string;
 }
 
 interface Explanation {
@@ -62,5 +80,11 @@ interface Status {
 }
 
 interface Catalog {
-  quantities?: { name: string; sensors: number; labels?: { name: string; values: string[] }[] }[];
+  quantities?: { name: string; unit: string; sensors: number; min: number; max: number; labels?: Label[] }[];
+}
+
+interface Label {
+  name: string;
+  distinct: number;
+  values: string[];
 }

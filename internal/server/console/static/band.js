@@ -1,42 +1,23 @@
 // The question's interval over the last minute.
 import { findAs } from "./dom.js";
 import { number, words } from "./format.js";
-import { Plot, WINDOW_MS } from "./plot.js";
-
-/** @typedef {{at: number, until: number, low: number, high: number, reason?: string}} Step */
+import { Plot } from "./plot.js";
 
 const canvas = findAs("#band", HTMLCanvasElement);
-/** @type {Step[]} */
-let steps = [];
-/** A decision's limit, or NaN. */
-let limit = NaN;
-
-/** @param {string} query */
-export function resetBand(query) {
-  steps = [];
-  limit = Number(/\)\s*[<>]=?\s*([-+.\de]+)\s*$/i.exec(query)?.[1]);
-}
 
 /**
- * @param {Reply} reply
- * @param {number} lastsMs how long it may be drawn if no other follows
+ * @param {Step[]} steps
+ * @param {string} query
  */
-export function addToBand({ low, high, reason }, lastsMs) {
-  const now = performance.now();
-  const last = steps.at(-1);
-  if (last) last.until = Math.min(last.until, now);
-  steps = steps.filter((step) => now - step.until < WINDOW_MS);
-  steps.push({ at: now, until: now + lastsMs, low, high, reason });
-}
-
-export function drawBand() {
+export function drawBand(steps, query) {
   if (canvas.clientWidth === 0) return;
   const plot = new Plot(canvas);
   const now = performance.now();
   const x = (/** @type {number} */ time) => Math.round(plot.x(Math.max(0, now - time)));
-  const spells = refusalSpells();
+  const limit = Number(/\)\s*[<>]=?\s*([-+.\de]+)\s*$/i.exec(query)?.[1]); // NaN unless it is a decision
+  const spells = refusalSpells(steps);
   for (const { at, until } of spells) plot.box(x(at), plot.top, x(until), plot.bottom, plot.colours.alarmFill);
-  const bounds = boundsInScale();
+  const bounds = boundsInScale(steps, limit);
   if (bounds.length > 0) plot.valueAxis(Math.min(...bounds), Math.max(...bounds));
   plot.timeAxis();
 
@@ -61,8 +42,12 @@ export function drawBand() {
   if (!Number.isNaN(limit)) plot.dashedLevel(limit, `limit ${number(limit, 6)}`);
 }
 
-/** A refusal at physical limits would flatten the answers into a line, so far-off ends do not set the scale. */
-function boundsInScale() {
+/**
+ * A refusal at physical limits would flatten the answers into a line, so far-off ends do not set the scale.
+ * @param {Step[]} steps
+ * @param {number} limit
+ */
+function boundsInScale(steps, limit) {
   const ends = (/** @type {Step[]} */ some) => some.flatMap((step) => [step.low, step.high]).filter(Number.isFinite);
   const answered = ends(steps.filter((step) => !step.reason));
   const [low, high] = [Math.min(...answered), Math.max(...answered)];
@@ -71,8 +56,11 @@ function boundsInScale() {
   return Number.isNaN(limit) ? near : [...near, limit];
 }
 
-/** Joins neighbouring refusals that have one reason. */
-function refusalSpells() {
+/**
+ * Joins neighbouring refusals that have one reason.
+ * @param {Step[]} steps
+ */
+function refusalSpells(steps) {
   /** @type {Step[]} */
   const spells = [];
   for (const step of steps.filter(({ reason }) => reason)) {

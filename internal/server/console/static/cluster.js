@@ -1,7 +1,8 @@
 // Servers, stations, and field cost against streaming.
-import { find, findAs, setText, showFigures, showTable } from "./dom.js";
+import { find, findAs, setText, showFigures } from "./dom.js";
 import { duration, number, someOf } from "./format.js";
 import { Plot, WINDOW_MS } from "./plot.js";
+import { showTable } from "./table.js";
 
 /** Rates are taken over this many polls, because probes come in bursts. */
 const SMOOTHING = 5;

@@ -4,10 +4,11 @@
  * @template {HTMLElement} T
  * @param {string} selector
  * @param {new () => T} kind
+ * @param {ParentNode} within
  * @returns {T}
  */
-export function findAs(selector, kind) {
-  const element = document.querySelector(selector);
+export function findAs(selector, kind, within = document) {
+  const element = within.querySelector(selector);
   if (!(element instanceof kind)) throw new Error(`the page has no ${kind.name} ${selector}`);
   return element;
 }
@@ -31,9 +32,10 @@ export function make(tag, ...children) {
  * Leaves unchanged text alone, or a screen reader would repeat it.
  * @param {string} selector
  * @param {string} text
+ * @param {ParentNode} within
  */
-export function setText(selector, text) {
-  const element = find(selector);
+export function setText(selector, text, within = document) {
+  const element = findAs(selector, HTMLElement, within);
   if (element.textContent !== text) element.textContent = text;
 }
 
@@ -46,23 +48,13 @@ export function showFigures(selector, figures) {
   find(selector).replaceChildren(...items);
 }
 
-const MAX_ROWS = 200;
-
 /**
- * @template Row
- * @param {string} selector
- * @param {string[]} header
- * @param {Row[]} rows
- * @param {(row: Row) => string[]} cells
- * @param {(row: Row) => boolean} isAlarm
+ * @param {string} text
+ * @param {() => void} pressed
  */
-export function showTable(selector, header, rows, cells, isAlarm) {
-  const lines = rows.slice(0, MAX_ROWS).map((row) => {
-    const line = make("tr", ...cells(row).map((cell) => make("td", cell)));
-    line.classList.toggle("alarm", isAlarm(row));
-    return line;
-  });
-  if (rows.length > MAX_ROWS) lines.push(make("tr", make("td", `and ${rows.length - MAX_ROWS} more`)));
-  if (rows.length > 0) lines.unshift(make("tr", ...header.map((name) => make("th", name))));
-  find(selector).replaceChildren(...lines);
+export function button(text, pressed) {
+  const element = document.createElement("button");
+  [element.type, element.textContent] = ["button", text];
+  element.addEventListener("click", pressed);
+  return element;
 }

@@ -44,3 +44,15 @@ export function words(code = "") {
 export function someOf(ids) {
   return ids.slice(0, 5).join(", ") + (ids.length > 5 ? ` and ${ids.length - 5} more` : "");
 }
+
+/** Orders text as people do, with 9 before 10. */
+export const naturally = new Intl.Collator("en", { numeric: true }).compare;
+
+/**
+ * Each outcome has a shape of its own, as well as a word.
+ * @param {{status: string, verdict?: string}} result
+ */
+export function outcomeOf({ status, verdict }) {
+  if (status !== "answer") return "✕ REFUSED";
+  return verdict === "yes" ? "● YES" : verdict === "no" ? "○ NO" : "ANSWER";
+}

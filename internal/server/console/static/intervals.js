@@ -2,9 +2,9 @@
 import { find, findAs, setText } from "./dom.js";
 import { interval, number, words } from "./format.js";
 import { Plot } from "./plot.js";
+import { TROUBLES } from "./repairs.js";
 
 const ZOOMED_SENSORS = 300;
-const CANNOT_TIGHTEN = new Set(["too_slow", "silent", "bad_reading", "out_of_service"]);
 
 /** @type {Record<string, (sensor: Explanation) => number>} */
 const ORDERS = { value: (s) => s.low + s.high, width: (s) => s.high - s.low };
@@ -25,17 +25,24 @@ order.addEventListener("change", () => arrange());
 find("#zoom-out").addEventListener("click", () => zoomTo(undefined));
 canvas.addEventListener("pointerleave", () => point(undefined));
 canvas.addEventListener("pointermove", (event) => point((event.offsetX - area.left) / (area.right - area.left)));
-canvas.addEventListener("click", () => {
-  if (pointer === undefined || shown.length <= ZOOMED_SENSORS) return;
-  zoomTo(Math.round(pointer * (shown.length - ZOOMED_SENSORS)));
+canvas.addEventListener("click", zoomIn);
+canvas.addEventListener("keydown", ({ key }) => {
+  const step = Math.max(1 / shown.length, 1 / ZOOMED_SENSORS);
+  if (key === "ArrowRight") point((pointer ?? -step / 2) + step);
+  if (key === "ArrowLeft") point((pointer ?? 1 + step / 2) - step);
+  if (key === "Enter") zoomIn();
 });
+
+function zoomIn() {
+  if (pointer !== undefined && shown.length > ZOOMED_SENSORS) zoomTo(Math.round(pointer * (shown.length - ZOOMED_SENSORS)));
+}
 
 export function resetIntervals() {
   current = undefined;
   zoomTo(undefined);
 }
 
-/** @param {Reply} reply */
+/** @param {Reply | undefined} reply */
 export function showIntervals(reply) {
   current = reply;
   arrange();
@@ -62,7 +69,7 @@ function arrange() {
 
 /** @param {Explanation} sensor */
 function blocks(sensor) {
-  return current?.status === "refusal" && CANNOT_TIGHTEN.has(sensor.why);
+  return current?.status === "refusal" && sensor.why in TROUBLES;
 }
 
 /** @param {number | undefined} place */
@@ -70,7 +77,7 @@ function point(place) {
   pointer = place !== undefined && place >= 0 && place < 1 ? place : undefined;
   const sensor = pointer === undefined ? undefined : shown[Math.floor(pointer * shown.length)];
   const about = sensor && `${sensor.sensor} at ${sensor.station}: ${interval(sensor, "")}, ${words(sensor.why)}.`;
-  setText("#pointed", (about ?? "Point at a sensor to read it.") + (shown.length > ZOOMED_SENSORS ? " Click to zoom in." : ""));
+  setText("#pointed", (about ?? "Point at a sensor, or use the arrow keys, to read it.") + (shown.length > ZOOMED_SENSORS ? " Click, or press Enter, to zoom in." : ""));
 }
 
 export function drawIntervals() {

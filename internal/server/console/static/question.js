@@ -1,5 +1,5 @@
 // The form in which an operator types or picks a question.
-import { find, findAs, make } from "./dom.js";
+import { button, find, findAs } from "./dom.js";
 
 const MAX_EXAMPLES = 6;
 
@@ -8,19 +8,43 @@ const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
 const form = findAs("#question", HTMLFormElement);
 
-/** @param {(question?: Question) => void} ask is given nothing at an edit, since the last reply is not to the new text */
+/** @param {(question: Question) => string} ask returns why it would not, or nothing */
 export function onQuestion(ask) {
-  form.addEventListener("input", () => ask());
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    ask({ query: query.value, accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) });
+    const objection = ask({ query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) });
+    find("#mistake").textContent = objection;
+    find("#mistake").hidden = objection === "";
+    if (!objection) query.value = accuracy.value = ""; // Only a card's own text may stand by its answer.
   });
 }
 
-/** @param {string} message empty if there is no mistake */
-export function showMistake(message) {
-  find("#mistake").textContent = message;
-  find("#mistake").hidden = message === "";
+/**
+ * Puts a question in the form, for the operator to finish.
+ * @param {string} text
+ */
+export function draft(text) {
+  [query.value, accuracy.value] = [text, accuracy.value || "5%"];
+  query.focus();
+}
+
+/**
+ * @param {string} quantity
+ * @param {string} [label]
+ * @param {string} [value]
+ */
+export function questionAbout(quantity, label, value) {
+  const aggregate = quantity === "load" ? "sum" : quantity === "voltage" ? "min" : "max";
+  return `${aggregate}(${label ? selector(quantity, label, value ?? "") : quantity})`;
+}
+
+/**
+ * @param {string} quantity
+ * @param {string} label
+ * @param {string} value
+ */
+function selector(quantity, label, value) {
+  return `${quantity}{${label}=${JSON.stringify(value)}}`;
 }
 
 /**
@@ -29,12 +53,11 @@ export function showMistake(message) {
  * @param {boolean} start whether to ask the first. At a real site nothing is asked unbidden, since asking costs.
  */
 export function offerQuestions({ quantities = [] }, start) {
-  const selectors = quantities.flatMap(({ name, labels = [] }) =>
-    labels.flatMap((label) => label.values.map((value) => ({ name, text: `${name}{${label.name}=${JSON.stringify(value)}}` }))));
-  const aggregate = (/** @type {string} */ name) => (name === "load" ? "sum" : name === "voltage" ? "min" : "max");
-  find("#suggestions").replaceChildren(...selectors.map(({ name, text }) => new Option(`${aggregate(name)}(${text})`)));
+  const choices = quantities.flatMap(({ name, labels = [] }) =>
+    labels.flatMap((label) => label.values.map((value) => /** @type {const} */ ([name, label.name, value]))));
+  find("#suggestions").replaceChildren(...choices.map((choice) => new Option(questionAbout(...choice))));
 
-  const known = new Set([...quantities.map(({ name }) => name), ...selectors.map(({ text }) => text)]);
+  const known = new Set([...quantities.map(({ name }) => name), ...choices.map((choice) => selector(...choice))]);
   const feeder = ['load{feeder="17"}', 'load{feeder="1"}'].find((text) => known.has(text)) ?? "";
   const grid = [
     [feeder, `sum(${feeder})`, "400"],
@@ -43,16 +66,11 @@ export function offerQuestions({ quantities = [] }, start) {
     [feeder, `sum(${feeder}) > 15500`, ""],
     [feeder, 'sum(load{feeder=~"[1-6]"}) by (feeder)', "5%"],
   ].filter(([needs]) => known.has(needs));
-  const examples = grid.length > 0 ? grid : quantities.map(({ name }) => [name, `${aggregate(name)}(${name})`, "5%"]);
-  const buttons = examples.slice(0, MAX_EXAMPLES).map(([, text, width]) => {
-    const button = make("button", text);
-    button.setAttribute("type", "button");
-    button.addEventListener("click", () => {
-      [query.value, accuracy.value] = [text, width];
-      form.requestSubmit();
-    });
-    return button;
-  });
+  const examples = grid.length > 0 ? grid : quantities.map(({ name }) => [name, questionAbout(name), "5%"]);
+  const buttons = examples.slice(0, MAX_EXAMPLES).map(([, text, width]) => button(text, () => {
+    [query.value, accuracy.value] = [text, width];
+    form.requestSubmit();
+  }));
   find("#examples").replaceChildren(...buttons);
   if (start && query.value === "") buttons[0]?.click();
 }

@@ -4,6 +4,7 @@ import { after, afterEach, beforeEach, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const home = process.env.CONSOLE_URL ?? "";
+const CHOSEN = '.card:has([aria-pressed="true"])';
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
 /** @type {import("playwright-core").Page} */
 let page;
@@ -12,12 +13,12 @@ let problems;
 
 beforeEach(async () => {
   problems = [];
-  page = await browser.newPage();
+  page = await browser.newPage({ permissions: ["clipboard-read", "clipboard-write"] });
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => /Content Security Policy/i.test(message.text()) && problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(home) || problems.push(`loaded ${request.url()}`));
+  page.on("request", (request) => request.url().startsWith(new URL(page.url()).origin) || request.isNavigationRequest() || problems.push(`loaded ${request.url()}`));
   await page.goto(home);
-  await shows("#outcome", "ANSWER");
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
 afterEach(async () => {
   await page.close();
@@ -45,17 +46,87 @@ async function ask(query, accuracy) {
 
 test("verdicts and groups", async () => {
   await ask('sum(load{feeder="1"}) > 10', "");
-  await shows("#outcome", "YES");
+  await shows(`${CHOSEN} .outcome`, "YES");
   await ask("sum(load) by (feeder)", "5%");
   await shows("#groups", /1ANSWER[\d,.]+ to [\d,.]+ kW/);
 });
 
-test("an edited question does not keep the last one's verdict", async () => {
-  await ask('sum(load{feeder="1"}) > 10', "");
-  await shows("#readout", /YES.*sum\(load\{feeder="1"\}\) > 10 asked [\d.]+ s ago/s);
-  await page.fill("#query", 'sum(load{feeder="1"}) < 10');
-  assert.equal(await page.innerText("#outcome"), "IDLE");
-  assert.equal(await page.innerText("#bound"), "No current value");
+test("a board is kept over a reload, shared by its link, and worked by keyboard", async () => {
+  const [over, under] = ['sum(load{feeder="1"}) > 10', 'sum(load{feeder="1"}) < 10'];
+  for (const text of [over, under]) {
+    await page.fill("#query", text);
+    await page.keyboard.press("Enter");
+    await shows("#chosen-query", text);
+  }
+  assert.equal(await page.inputValue("#query"), "");
+  const link = page.url();
+  await page.goto("about:blank");
+  await page.goto(link);
+  await shows('.card[data-state="yes"]', /> 10.*YES.*asked [\d.]+ s ago/s);
+  await shows('.card[data-state="no"]', /< 10.*NO/s);
+  await shows("#chosen-query", under);
+  const grounds = await page.locator(".card").evaluateAll((cards) => cards.map((card) => getComputedStyle(card).backgroundColor));
+  assert.notEqual(grounds[1], grounds[2]);
+
+  await page.getByLabel(`Stop ${over}`).press("Enter");
+  await page.locator('.card[data-state="yes"]').waitFor({ state: "detached" });
+  for (let round = 0; round < 6; round++) assert.notEqual((await page.waitForRequest("**/v1/query")).postDataJSON().query, over);
+  await page.reload();
+  await shows("#chosen-query", under);
+  assert.equal(await page.locator(".card").count(), 2);
+});
+
+test("groups are in natural order, paged and counted", async () => {
+  const group = (/** @type {number} */ n) => ({ value: `f${n}`, status: "answer", verdict: n % 5 ? "no" : "yes", low: 1, high: 2, sensors: 1 });
+  const groups = Array.from({ length: 45 }, (_, i) => group(45 - i));
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...group(1), unit: "", unreachable: 0, probed: 0, cost: 0, groups } }));
+  await shows(`${CHOSEN} .meaning`, "45 groups: 9 yes, 36 no, 0 refused");
+  assert.deepEqual((await page.locator("#groups td:first-child").allInnerTexts()).slice(8, 11), ["f9", "f10", "f11"]);
+  await page.click("#groups >> text=Next");
+  await page.waitForResponse("**/v1/query");
+  await page.keyboard.press("Enter");
+  await shows("#groups .pager", "41 to 45 of 45");
+});
+
+test("a label's value is browsed to and watched", async () => {
+  await page.click("nav >> text=Browse");
+  const feeders = page.locator("#catalog section", { has: page.getByRole("button", { name: "load" }) }).locator("details", { hasText: "feeder:" });
+  await feeders.locator("summary").click();
+  await feeders.getByRole("button", { name: "3", exact: true }).click();
+  await page.keyboard.press("Enter");
+  await shows(CHOSEN, /sum\(load\{feeder="3"\}\).*ANSWER/s);
+});
+
+test("the repair list says why, and is copied as text", async () => {
+  const body = { query: 'sum(load{feeder="4"})', accuracy: 1e9, deadline_ms: 5000, explain: true };
+  const { sensor, station } = (await (await page.request.post(`${home}/v1/query`, { data: body })).json()).explain[0];
+  await page.request.put(`${home}/v1/out-of-service/${sensor}`, { data: { reason: 'meter swap, "north"' } });
+  await page.route("**/v1/query", async (route) => {
+    const reply = await (await route.fetch()).json();
+    reply.explain?.push(...Array.from({ length: 150 }, (_, i) => ({ station: "=1+1", sensor: `s${i}`, why: i ? "silent" : "too_slow" })));
+    await route.fulfill({ json: reply });
+  });
+  await ask(body.query, "0");
+  await shows(`${CHOSEN} .outcome`, "REFUSED");
+  await page.click("#list-repairs");
+  await shows("#repairs", "too slow for this deadline");
+  await page.click("#copy-repairs");
+  await shows("#repairs-note", "Copied");
+  const copied = await page.evaluate(() => navigator.clipboard.readText());
+  for (const line of [`${station}\t${sensor}\tout of service: meter swap, "north"\n`, "'=1+1\ts149\tsilent\n"]) assert.ok(copied.includes(line), copied);
+  await page.unrouteAll({ behavior: "wait" });
+  await page.request.delete(`${home}/v1/out-of-service/${sensor}`);
+});
+
+test("no view is wider than a phone", async () => {
+  await page.setViewportSize({ width: 360, height: 740 });
+  await ask('sum(load{feeder=~"1|2|3|4|5|6|7|8|9|10|11|12|13|14|15|16"}) by (feeder)', "5%");
+  await shows("#groups", "ANSWER");
+  for (const view of ["Live", "Sensors", "Browse", "Cluster", "Wall"]) {
+    await page.click(`nav >> text=${view}`);
+    await shows('nav [aria-current="true"]', view);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360, view);
+  }
 });
 
 test("an answer that was on its way during a suspend is never drawn", async () => {
@@ -67,21 +138,21 @@ test("an answer that was on its way during a suspend is never drawn", async () =
     });
     await route.fulfill({ json: old });
   });
-  await shows("#outcome", "REFUSED");
-  await shows("#bound", "No current value");
+  await shows(`${CHOSEN} .outcome`, "REFUSED");
+  await shows(`${CHOSEN} .bound`, "No current value");
   await page.unrouteAll({ behavior: "wait" });
-  await shows("#outcome", "ANSWER");
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
 
 test("markup in a question stays text", async () => {
   await ask('sum(load{feeder="<img src=x>"})', "1");
-  await shows("#mistake", "<img src=x>");
+  await shows(`${CHOSEN} .meaning`, "<img src=x>");
   assert.equal(await page.locator("main img").count(), 0);
-  await shows("#bound", "No current value");
+  await shows(`${CHOSEN} .bound`, "No current value");
 });
 
 test("the cluster view compares field cost with streaming", async () => {
-  await page.click("text=Cluster");
+  await page.click("nav >> text=Cluster");
   await shows("#totals", /Share of streaming[\d.]+%/);
   await shows("#servers", "leader");
 });
@@ -110,7 +181,7 @@ test("a token is asked for, and then sent", async () => {
   await page.locator("#sign-in[open]", { hasText: "not accepted" }).waitFor();
   await page.fill("#token", "right");
   await page.click("text=Continue");
-  await shows("#outcome", "ANSWER");
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
 
 test("a page from another origin cannot use the sandbox", async () => {
@@ -123,21 +194,25 @@ test("a page from another origin cannot use the sandbox", async () => {
 });
 
 test("a cut station gives a refusal that names its blockers", async () => {
-  await page.click("text=Sensors");
+  await page.click("nav >> text=Sensors");
   await ask('sum(load{feeder="2"})', "0");
   await shows("#sensors-title", /\d+ sensors: .* 0 blocking/);
   await page.click("#cut");
-  await shows("#outcome", "REFUSED");
+  await shows(`${CHOSEN} .outcome`, "REFUSED");
   await shows("#sensors-title", /[1-9]\d* blocking/);
   const station = /Cut (\S+)\./.exec(await page.innerText("#sandbox-note"))?.[1];
   await shows("#blockers", `✕ ${station}`);
 });
 
-test("with its server killed, the page shows no value", async () => {
+test("with its server killed, the page shows no value, and links to another", async () => {
   await page.selectOption("#victim", "1");
   await page.click("#kill");
-  await shows("#meaning", "lost its server");
-  await shows("#bound", "No current value");
+  await shows(`${CHOSEN} .meaning`, "lost its server");
+  await shows(`${CHOSEN} .bound`, "No current value");
   await shows("#connection", "No connection");
-  await shows("#outcome", "ANSWER");
+  const elsewhere = await browser.newPage();
+  await elsewhere.goto(await page.getByRole("link", { name: "server 2" }).getAttribute("href") ?? "");
+  await elsewhere.locator(CHOSEN, { hasText: "ANSWER" }).waitFor();
+  await elsewhere.close();
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
 });

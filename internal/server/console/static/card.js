@@ -1,0 +1,114 @@
+// One question on the board: its watch, its latest reply, and its last minute.
+import { findAs, setText } from "./dom.js";
+import { duration, interval, number, outcomeOf } from "./format.js";
+import { WINDOW_MS } from "./plot.js";
+import { watch } from "./watch.js";
+
+const REPLY_EVERY_MS = 500;
+// Explaining 48,000 sensors takes megabytes.
+const EXPLAIN_EVERY_MS = 2000;
+
+/** @type {Record<string, string>} */
+const REASONS = {
+  unreachable: "Some sensors cannot be reached.",
+  too_slow: "Some sensors cannot reply within the deadline.",
+  no_quorum: "This server cannot reach a majority of the cluster.",
+  overloaded: "The servers, or this token's budget, have no room.",
+  no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
+};
+
+export class Card {
+  /** @type {Reply | undefined} only while it is current */
+  reply;
+  /** @type {Step[]} */
+  steps = [];
+  #mode = "";
+  #watching = new AbortController();
+  #ageMs = () => 0;
+  #lastsMs = 0;
+
+  /**
+   * @param {Question} question
+   * @param {{changed: () => void, choose: () => void, stop: () => void}} on
+   */
+  constructor(question, on) {
+    this.question = question;
+    this.changed = on.changed;
+    this.element = /** @type {HTMLElement} */ (findAs("#card", HTMLTemplateElement).content.firstElementChild?.cloneNode(true));
+    this.chooser = findAs(".asked", HTMLButtonElement, this.element);
+    this.chooser.textContent = question.query;
+    this.chooser.addEventListener("click", on.choose);
+    const stop = findAs(".stop", HTMLButtonElement, this.element);
+    stop.setAttribute("aria-label", `Stop ${question.query}`);
+    stop.addEventListener("click", on.stop);
+  }
+
+  /** @param {"paused" | "plain" | "explained"} mode */
+  run(mode) {
+    if (mode === this.#mode) return;
+    this.#mode = mode;
+    this.#watching.abort();
+    this.#watching = new AbortController();
+    this.#show(undefined, "ASKING", "Waiting for the first reply.");
+    if (mode === "paused") return;
+    const [explain, { deadline_ms }] = [mode === "explained", this.question];
+    const everyMs = explain ? EXPLAIN_EVERY_MS : REPLY_EVERY_MS;
+    this.#lastsMs = Math.max(everyMs, deadline_ms) + deadline_ms;
+    watch(this.question, { everyMs, explain, signal: this.#watching.signal }, (reply, ageMs) => {
+      this.#ageMs = ageMs;
+      this.#remember(reply);
+      this.#show(reply, outcomeOf(reply), meaningOf(reply));
+    }).catch((mistake) => this.#show(undefined, "✕ MISTAKE", mistake.message));
+  }
+
+  /** Also withdraws a reply once the next is overdue, as it is when the page has been frozen. */
+  showAge() {
+    if (this.reply && this.#ageMs() > this.#lastsMs) this.#show(undefined, "ASKING", "The last reply is too old to show.");
+    const { accuracy, deadline_ms } = this.question;
+    const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && `asked ${duration(this.#ageMs())} ago`];
+    setText(".terms", terms.filter(Boolean).join(" · "), this.element);
+  }
+
+  /** @param {Reply} reply */
+  #remember({ low, high, reason }) {
+    const now = performance.now();
+    const last = this.steps.at(-1);
+    if (last) last.until = Math.min(last.until, now);
+    this.steps = this.steps.filter((step) => now - step.until < WINDOW_MS);
+    this.steps.push({ at: now, until: now + this.#lastsMs - this.#ageMs(), low, high, reason });
+  }
+
+  /**
+   * @param {Reply | undefined} reply
+   * @param {string} outcome
+   * @param {string} meaning
+   */
+  #show(reply, outcome, meaning) {
+    this.reply = reply;
+    this.element.dataset.state = reply?.status === "answer" ? reply.verdict ?? "answer" : reply?.status ?? "";
+    setText(".outcome", outcome, this.element);
+    setText(".bound", reply && Number.isFinite(reply.high - reply.low) ? interval(reply, reply.unit) : "No current value", this.element);
+    setText(".meaning", meaning, this.element);
+    this.showAge();
+    this.changed();
+  }
+}
+
+/** @param {Reply} reply */
+function meaningOf({ reason, reachable, groups, verdict, unit }) {
+  const tally = groups ? ` ${tallyOf(groups)}` : "";
+  if (reason) {
+    const rest = reachable?.sensors ? ` The other ${number(reachable.sensors)} give ${interval(reachable, unit)}.` : "";
+    return (REASONS[reason] ?? reason) + rest + tally;
+  }
+  if (groups) return `Every group is inside this interval.${tally}`;
+  return verdict ? "The true value is inside this interval, which settles the question." : "The true value is inside this interval.";
+}
+
+/** @param {Group[]} groups */
+function tallyOf(groups) {
+  const outcomes = groups.map(({ status, verdict }) => (status === "answer" ? verdict ?? "answered" : "refused"));
+  const kinds = groups.some(({ verdict }) => verdict) ? ["yes", "no", "refused"] : ["answered", "refused"];
+  const counts = kinds.map((kind) => `${number(outcomes.filter((outcome) => outcome === kind).length)} ${kind}`);
+  return `${number(groups.length)} groups: ${counts.join(", ")}.`;
+}

@@ -1,0 +1,35 @@
+// The board lives in the page's address, so a reload keeps it and a link shares it.
+
+export const MAX_QUESTIONS = 12;
+const VIEWS = ["live", "sensors", "browse", "cluster", "wall"];
+
+/** @typedef {{view: string, questions: Question[], chosen: number}} Place */
+
+/** @returns {Place} */
+export function readPlace() {
+  const [view, ...rest] = location.hash.slice(1).split("?");
+  const values = new URLSearchParams(rest.join("?"));
+  const [accuracies, deadlines] = [values.getAll("accuracy"), values.getAll("deadline_ms")];
+  const questions = values.getAll("query").slice(0, MAX_QUESTIONS)
+    .map((query, i) => ({ query, accuracy: accuracies[i] ?? "", deadline_ms: Math.abs(Math.round(Number(deadlines[i]))) || 1000 }));
+  const chosen = Number(values.get("chosen"));
+  return { view: VIEWS.includes(view) ? view : VIEWS[0], questions, chosen: chosen in questions ? chosen : 0 };
+}
+
+/** @param {Place} place */
+export function hashOf({ view, questions, chosen }) {
+  const values = new URLSearchParams(questions.flatMap(({ query, accuracy, deadline_ms }) =>
+    [["query", query], ["accuracy", accuracy], ["deadline_ms", `${deadline_ms}`]]));
+  if (chosen > 0) values.set("chosen", `${chosen}`);
+  return values.size > 0 ? `#${view}?${values}` : `#${view}`;
+}
+
+/** @param {Partial<Place>} change */
+export function go(change) {
+  location.hash = hashOf({ ...readPlace(), ...change });
+}
+
+/** @param {Question} question */
+export function keyOf({ query, accuracy, deadline_ms }) {
+  return JSON.stringify([query, accuracy, deadline_ms]);
+}

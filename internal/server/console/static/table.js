@@ -1,0 +1,55 @@
+// Tables that show a page at a time, and stay on their page as their rows are renewed.
+import { button, find, make } from "./dom.js";
+import { number } from "./format.js";
+
+const PAGE_ROWS = 20;
+
+class Pager {
+  page = 0;
+  draw = () => {};
+  place = make("span");
+  element = make("p", button("Previous", () => this.turn(-1)), this.place, button("Next", () => this.turn(1)));
+
+  /** @param {number} pages */
+  turn(pages) {
+    this.page += pages;
+    this.draw();
+  }
+}
+
+/** @type {Map<string, Pager>} */
+const pagers = new Map();
+
+/**
+ * @template Row
+ * @param {string} selector
+ * @param {string[]} header
+ * @param {Row[]} rows
+ * @param {(row: Row) => string[]} cells
+ * @param {(row: Row) => boolean} isAlarm
+ */
+export function showTable(selector, header, rows, cells, isAlarm) {
+  const pager = pagers.get(selector) ?? addPager(selector);
+  pager.draw = () => {
+    if (rows.length > 0) pager.page = Math.max(0, Math.min(pager.page, Math.ceil(rows.length / PAGE_ROWS) - 1));
+    const first = pager.page * PAGE_ROWS;
+    const lines = rows.slice(first, first + PAGE_ROWS).map((row) => {
+      const line = make("tr", ...cells(row).map((cell) => make("td", cell)));
+      line.classList.toggle("alarm", isAlarm(row));
+      return line;
+    });
+    pager.place.textContent = `${number(first + 1)} to ${number(first + lines.length)} of ${number(rows.length)}`;
+    pager.element.hidden = rows.length <= PAGE_ROWS;
+    find(selector).replaceChildren(...(rows.length > 0 ? [make("tr", ...header.map((name) => make("th", name)))] : []), ...lines);
+  };
+  pager.draw();
+}
+
+/** @param {string} selector */
+function addPager(selector) {
+  const pager = new Pager();
+  pager.element.className = "pager";
+  find(selector).after(pager.element);
+  pagers.set(selector, pager);
+  return pager;
+}
