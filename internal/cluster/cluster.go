@@ -34,12 +34,17 @@ type Events interface {
 	Confirmed(epoch, token uint64)
 }
 
-// StateMachine is the state that the log builds. It must not change the bytes that it is given.
-type StateMachine interface {
-	Apply(data []byte)
-	Snapshot() []byte
+// LogReader is given a log. It must not change the bytes.
+type LogReader interface {
 	// Restore replaces the whole state. An empty snapshot means the initial state.
 	Restore(snapshot []byte)
+	Apply(data []byte)
+}
+
+// StateMachine is the state that the log builds.
+type StateMachine interface {
+	LogReader
+	Snapshot() []byte
 }
 
 // Network may lose, delay, repeat and reorder messages. Bulk ones should not hold up the others.

@@ -58,7 +58,7 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	return pieces
 }
 
-func applyPieces(state StateMachine, pieces [][]byte) {
+func applyPieces(state LogReader, pieces [][]byte) {
 	if pieces != nil {
 		state.Apply(join(pieces...))
 	}
@@ -100,7 +100,7 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 				return
 			}
 		}
-		m.noteApplied()
+		m.noteApplied(m.stored.identity())
 		switch {
 		case l == nil || entry.GetTerm() != l.term:
 		case l.started:

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/mailbox"
 )
 
@@ -42,7 +43,7 @@ type queuedWrite struct {
 
 func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
 	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: mailbox.New[queuedWrite]()}
-	err := os.MkdirAll(dir, 0o700)
+	err := durable.MkdirAll(dir)
 	if err == nil {
 		d.stored, err = readLogFile(d.path, server)
 	}
@@ -104,21 +105,17 @@ func (d *fileDisk) run(ctx context.Context, synced func()) error {
 }
 
 func (d *fileDisk) store(writes []Write) error {
-	promised := d.stored.promised
 	for _, w := range writes {
 		d.stored.apply(w)
 	}
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.snapshot != nil }) {
 		return d.replaceFile()
 	}
-	return d.db.Update(func(tx *bbolt.Tx) error {
+	return commit(d.db, func(tx *bbolt.Tx) error {
 		for _, w := range writes {
 			if err := putEntries(tx, w.entries); err != nil {
 				return err
 			}
-		}
-		if d.stored.promised == promised {
-			return nil
 		}
 		return putHeader(tx, d.server, &d.stored)
 	})
@@ -134,7 +131,7 @@ func (d *fileDisk) replaceFile() error {
 	if err != nil {
 		return err
 	}
-	err = db.Update(func(tx *bbolt.Tx) error {
+	err = commit(db, func(tx *bbolt.Tx) error {
 		return errors.Join(putHeader(tx, d.server, &d.stored), putSnapshot(tx, d.stored.snapshot), putEntries(tx, d.stored.entries))
 	})
 	if err == nil {
@@ -144,15 +141,7 @@ func (d *fileDisk) replaceFile() error {
 		return errors.Join(err, db.Close(), os.Remove(next))
 	}
 	err, d.db = d.close(), db
-	return errors.Join(err, syncDir(filepath.Dir(d.path)))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(filepath.Clean(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(err, durable.SyncName(d.path))
 }
 
 func (d *fileDisk) close() error {

@@ -22,10 +22,10 @@ func numbered(index, term uint64, kind entryKind, text string) *raftpb.Entry {
 	return entry
 }
 
-// writeSample stores what testdata/format-1.db holds, and returns the file's path.
+// writeSample stores what the files in testdata hold, and returns the file's path.
 func writeSample(dir string) string {
 	d := must(openFileDisk(dir, 1, noLog))
-	first := &snapshot{logStamp: logStamp{2, 70, 10}, Group: 257, Roster: roster{1: {Voter: 513}}}
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", Group: 257, Roster: roster{1: {Voter: 513}}}
 	first.fill([]byte("snapshot,"))
 	for _, w := range []Write{
 		{snapshot: first, entries: []*raftpb.Entry{numbered(11, 70, entryWhole, "whole,")}},
@@ -42,7 +42,7 @@ func writeSample(dir string) string {
 const sampleState = "snapshot,whole,two parts"
 
 func TestServerStartsFromStoredLog(t *testing.T) {
-	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "this version": writeSample(t.TempDir())} {
+	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "format 2": "testdata/format-2.db", "this version": writeSample(t.TempDir())} {
 		s := emptySite(t, 1)
 		check(os.WriteFile(filepath.Join(s.dirs[1], logFileName), must(os.ReadFile(path)), fileMode))
 		s.start(1)
@@ -67,36 +67,55 @@ func TestUnusableDisksAreRefused(t *testing.T) {
 	d := must(openFileDisk(dir, 1, noLog))
 	refused(dir, 1, "another server is using it")
 
-	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":2}`)) }))
+	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":3}`)) }))
 	check(d.close())
-	refused(dir, 1, "disk format 2")
+	refused(dir, 1, "disk format 3")
 }
 
-func TestDamageNeverYieldsWrongData(t *testing.T) {
-	path := writeSample(t.TempDir())
-	good, random, detected := must(os.ReadFile(path)), rand.New(rand.NewPCG(1, 1)), 0
-	for round := range 3000 {
-		bad := bytes.Clone(good)
-		if round%10 == 0 {
-			bad = bad[:random.IntN(len(bad))/4096*4096]
-		} else { // Pages are mostly empty, so aim at their starts.
-			bad[random.IntN(len(bad))/4096*4096+random.IntN(256)] ^= byte(1 + random.IntN(255))
-		}
-		check(os.WriteFile(path, bad, fileMode))
-		stored, err := readLogFile(path, 1)
-		if errors.Is(err, errCorrupt) {
-			detected++
-			continue
-		}
-		// Damage can also make a disk look older, which is allowed for.
-		state := string(replay(stored, &process{}))
-		if err != nil || !strings.HasPrefix(sampleState, state) && state != "snapshot,whole,abc" {
-			t.Fatalf("round %d: state %q, error %v", round, state, err)
+// writeLong stores a log of many pages, part of which has been replaced.
+func writeLong(dir string) string {
+	d := must(openFileDisk(dir, 1, noLog))
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", Roster: roster{1: {Voter: 513}}}
+	first.fill([]byte("snapshot,"))
+	check(d.store([]Write{{snapshot: first}}))
+	for term := uint64(70); term < 72; term++ {
+		for index := uint64(11); index < 23; index++ {
+			check(d.store([]Write{{entries: []*raftpb.Entry{numbered(index, term, entryWhole, strings.Repeat(fmt.Sprint(index, term), 200))}}}))
 		}
 	}
-	if detected < 100 {
-		t.Errorf("only %d damaged files were noticed", detected)
+	check(d.close())
+	return d.path
+}
+
+func TestDamageIsNoticedOrHarmless(t *testing.T) {
+	for _, path := range []string{writeSample(t.TempDir()), writeLong(t.TempDir())} {
+		good, want := must(os.ReadFile(path)), must(readLogFile(path, 1))
+		random, noticed := rand.New(rand.NewPCG(1, 1)), 0
+		for round := range 3000 {
+			bad := bytes.Clone(good)
+			if round%10 == 0 {
+				bad = bad[:random.IntN(len(bad))/4096*4096]
+			} else { // Pages are mostly empty, so aim at their starts.
+				bad[random.IntN(len(bytes.TrimRight(bad, "\x00")))/4096*4096+random.IntN(128)] ^= 1 << random.IntN(8)
+			}
+			check(os.WriteFile(path, bad, fileMode))
+			got, err := readLogFile(path, 1)
+			if errors.Is(err, errCorrupt) {
+				noticed++
+			} else if err != nil || got.promised != want.promised || got.stamp() != want.stamp() || stateOf(got) != stateOf(want) {
+				t.Fatalf("round %d: read up to %+v of %+v, with error %v", round, got.stamp(), want.stamp(), err)
+			}
+		}
+		if noticed < 100 {
+			t.Errorf("only %d damaged files were noticed", noticed)
+		}
 	}
+}
+
+func stateOf(log Stored) string {
+	var p process
+	replay(log, &p)
+	return string(p.Snapshot())
 }
 
 func TestFullDiskStopsTheServer(t *testing.T) {

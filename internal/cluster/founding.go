@@ -15,8 +15,6 @@ const (
 	// waitForMissing is how long a majority waits for the other servers before founding without them.
 	waitForMissing = 5 * time.Second
 	foundingLimit  = 5 * time.Second
-	// listenAlone gives a leader time to dial this server again and call it.
-	listenAlone = 3 * seekMemory
 	// A generation's epochs start this far above any on its founders' disks, to clear those that
 	// old disks have forgotten. A missing server may have seen many more.
 	epochGap        = 64
@@ -101,40 +99,31 @@ func (m *Member) considerFounding() {
 			guests[server], promised = other, max(promised, other.Promised)
 		}
 	}
-	if !enough(guests, r, own.Log) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
+	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
 		return
 	}
-	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: max(promised+1, m.leastGeneration()), Round: 1})
+	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})
 	m.founding = &founding{
 		roster: r, guests: slices.Sorted(maps.Keys(guests)), round: 1,
 		answers: map[int]seek{}, deadline: m.now.Add(foundingLimit),
 	}
 }
 
-// mayBelongElsewhere holds back a server that has an empty disk and lists only itself. Its cluster may have grown
-// since that list was made, and then it must rejoin, not found a second one.
-func (m *Member) mayBelongElsewhere() bool {
-	return m.stored.snapshot == nil && len(m.config.Servers) == 1 && m.now.Sub(m.claimedAt) < listenAlone
-}
-
-// enough reports whether guests hold a majority of disks of the founder's cluster, or are all the voters and have no other's.
-// Another cluster's disk may be the only copy of its history, so a minority never overwrites it.
-func enough(guests map[int]seek, r roster, founder logStamp) bool {
-	disks, empty := 0, 0
+// enough reports whether guests hold a majority of disks that are not empty, or are all the voters.
+func enough(guests map[int]seek, r roster) bool {
+	disks := 0
 	for _, guest := range guests {
-		if guest.Log.empty() {
-			empty++
-		} else if !ofLaterCluster(founder.Generation, guest.Log.Generation) {
+		if !guest.Log.empty() {
 			disks++
 		}
 	}
 	voters := len(r.voters())
-	return disks+empty == voters || isMajority(disks, voters)
+	return len(guests) == voters || isMajority(disks, voters)
 }
 
 func (m *Member) sendInvites() {
 	if f := m.founding; f != nil {
-		msg := encode(kindInvite, invite{m.seat.group, m.seat.generation, f.round})
+		msg := encode(kindInvite, invite{m.stored.identity(), m.seat.group, m.seat.generation, f.round})
 		for _, guest := range f.guests {
 			if guest != m.config.Self {
 				m.config.Network.Send(guest, msg, false)
@@ -150,7 +139,7 @@ func (m *Member) onInvite(_ int, msg invite) {
 		if s.round > 0 && msg.Round > s.round {
 			s.round, m.seekAt = msg.Round, m.now
 		}
-	case m.free() && msg.Round == 1 && msg.Generation > m.stored.promised:
+	case m.free() && msg.Round == 1 && msg.Generation > m.stored.promised && m.mayFoundWith(msg.Cluster):
 		m.accept(msg)
 	}
 }
@@ -165,8 +154,8 @@ func (m *Member) accept(msg invite) {
 // Missing servers get seats that nobody holds, and rejoin as after any restart.
 func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.clone(), m.stored.stamp()
-	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Group: s.group, Roster: roster{}}
-	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster, own)
+	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Cluster: cmp.Or(old.identity(), m.drawIdentity()), Group: s.group, Roster: roster{}}
+	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster)
 	for _, server := range f.roster.servers() {
 		p := place{Address: f.roster[server].Address}
 		if answer, present := f.answers[server]; present {
@@ -185,7 +174,10 @@ func (m *Member) found(f *founding) {
 		return
 	}
 	first.Term += gap
-	m.background(func() { first.fill(replay(old, m.config.State)) }, func() {
+	m.background(func() {
+		replay(old, m.config.State)
+		first.fill(m.config.State.Snapshot())
+	}, func() {
 		if m.founding != f {
 			return
 		}
@@ -199,7 +191,7 @@ func (m *Member) found(f *founding) {
 }
 
 // replay applies a whole log, whose last entries may or may not have been committed.
-func replay(log Stored, state StateMachine) []byte {
+func replay(log Stored, state LogReader) {
 	var start []byte
 	if log.snapshot != nil {
 		start = log.snapshot.state
@@ -209,5 +201,4 @@ func replay(log Stored, state StateMachine) []byte {
 	for _, entry := range log.entries {
 		applyPieces(state, parts.add(entry))
 	}
-	return state.Snapshot()
 }

@@ -17,9 +17,9 @@ import (
 )
 
 // A log file is a bbolt database of three buckets. bbolt does not check its pages, so each value
-// ends in a CRC-32C. The header must stay readable in every later format.
+// ends in a CRC-32C, and the header says what else must be there. It must stay readable in every later format.
 const (
-	diskFormat = 1
+	diskFormat = 2
 	// snapshotPiece keeps each value far below bbolt's limits, and each copy short.
 	snapshotPiece = 1 << 20
 )
@@ -38,6 +38,26 @@ type fileHeader struct {
 	Server        int    `json:"server"`
 	Promised      uint64 `json:"promised"`
 	SnapshotBytes int    `json:"snapshot_bytes"`
+	// Entries is their fingerprint. A damaged page can hide some, or lead to ones that were since replaced.
+	Entries uint32 `json:"entries"`
+}
+
+// fingerprint covers the entries' terms, since a position and a term identify an entry.
+func fingerprint(entries []*raftpb.Entry) uint32 {
+	terms := make([]byte, 0, 8*len(entries))
+	for _, entry := range entries {
+		terms = binary.BigEndian.AppendUint64(terms, entry.GetTerm())
+	}
+	return crc32.Checksum(terms, castagnoli)
+}
+
+// commit follows the change with an empty one. If its latest meta page is damaged, bbolt silently
+// opens the file as of the commit before, so that one must hold the change too.
+func commit(db *bbolt.DB, change func(*bbolt.Tx) error) error {
+	if err := db.Update(change); err != nil {
+		return err
+	}
+	return db.Update(func(*bbolt.Tx) error { return nil })
 }
 
 func keyOf(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
@@ -66,7 +86,7 @@ func eachValue(tx *bbolt.Tx, bucket []byte, visit func(value []byte) error) erro
 }
 
 func putHeader(tx *bbolt.Tx, server int, s *Stored) error {
-	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised}
+	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Entries: fingerprint(s.entries)}
 	if s.snapshot != nil {
 		header.SnapshotBytes = len(s.snapshot.encoded)
 	}
@@ -166,5 +186,19 @@ func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
 		s.entries = append(s.entries, entry)
 		return nil
 	})
+	switch {
+	case err != nil:
+	case header.Format == 1:
+		upgradeFormat1(s.snapshot)
+	case header.Entries != fingerprint(s.entries):
+		err = errors.New("its entries are not those that were written")
+	}
 	return s, err
+}
+
+// upgradeFormat1 gives a snapshot the identity that its cluster's other disks will arrive at by themselves.
+// Format 1 has none, but its generations count on from the microsecond in which the cluster began.
+func upgradeFormat1(s *snapshot) {
+	s.Cluster = fmt.Sprintf("%016x", s.Generation/1_000_000)
+	s.fill(s.state)
 }

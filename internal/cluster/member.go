@@ -23,8 +23,8 @@ type Config struct {
 	Network Network
 	Events  Events
 	State   StateMachine
-	// WallClock is read only to date a new cluster.
-	WallClock func() time.Time
+	// ListenFirst is how long an empty server listens for an existing cluster before it helps to found a new one.
+	ListenFirst time.Duration
 	// CompactBytes is the least growth of the log between snapshots. Zero means 8 MiB.
 	CompactBytes int
 }
@@ -47,6 +47,7 @@ type Member struct {
 	seat *seat       // nil until there is a group to join
 	lead *leadership // nil unless the seat leads
 	search
+	encounters
 	applied Applied
 	lag     lag
 
@@ -74,6 +75,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
 	m.seekers, m.met, m.lag.echoes = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}
+	m.strangers = map[int]clock.Time{}
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)
@@ -152,6 +154,9 @@ func (m *Member) within(d time.Duration) clock.Time {
 }
 
 func (m *Member) write(w Write) {
+	if w.snapshot != nil && (w.snapshot.Cluster == "" || m.foreign(w.snapshot.Cluster)) {
+		panic(fmt.Sprintf("a snapshot of cluster %q would replace the log of %q", w.snapshot.Cluster, m.stored.identity()))
+	}
 	m.stored.apply(w)
 	m.written++
 	m.known = nil

@@ -168,7 +168,7 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 		})
 	}
 	if _, listed := r[m.config.Self]; !listed {
-		m.noteApplied()
+		m.noteApplied(m.stored.identity())
 		m.leaveSeat()
 		m.unlisted = true
 	}

@@ -75,9 +75,37 @@ func TestEmptiedServerThatListsOnlyItselfWaitsWithTheLastDisk(t *testing.T) {
 	if w.until(30*time.Second, func() bool { return first.epoch != 0 }) {
 		w.fail("it leads a cluster of its own")
 	}
+	if conflict := first.member.Status().Conflict; !strings.Contains(conflict, "while server 2 has a log") {
+		w.fail("it says %q", conflict)
+	}
 	w.hosts[2].start()
 	w.settle(2 * time.Second)
 	w.leader().checkNothingLost()
+}
+
+func TestEmptiedServersWithAnOldListDoNotFoundASecondCluster(t *testing.T) {
+	for seed := range uint64(10) {
+		w := settledWorld(t, seed, 5)
+		w.run(time.Second)
+		old := w.hosts[:2]
+		w.forgetful = true
+		for _, h := range old {
+			h.kill()
+			h.disk = NewMemDisk()
+		}
+		w.run(w.upTo(time.Second))
+		if seed%2 == 1 {
+			forEach(w, (*host).kill)
+		}
+		for _, h := range old {
+			h.startAmong(old...)
+		}
+		w.run(w.upTo(500 * ms))
+		forEach(w, (*host).start)
+		w.run(3 * time.Second)
+		w.settle(0)
+		forEach(w, (*host).checkNothingLost)
+	}
 }
 
 func TestHarmfulChangesAreRefused(t *testing.T) {

@@ -26,6 +26,7 @@ const (
 
 // seek is what a server without a leader keeps telling all the others.
 type seek struct {
+	Cluster  string   `json:"cluster"` // the identity on its disk
 	Address  string   `json:"address"` // its own, if it was added later and so may be unknown
 	Group    uint64   `json:"group"`
 	Seat     uint64   `json:"seat"`
@@ -40,6 +41,7 @@ type seek struct {
 
 // welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
 type welcome struct {
+	Cluster    string `json:"cluster"`
 	Address    string `json:"address"` // as in seek
 	Group      uint64 `json:"group"`
 	Generation uint64 `json:"generation"`
@@ -48,6 +50,7 @@ type welcome struct {
 
 // invite asks a seeker to leave its group for one that is being founded.
 type invite struct {
+	Cluster    string `json:"cluster"` // empty if the founder's disk is, and so the cluster will be new
 	Group      uint64 `json:"group"`
 	Generation uint64 `json:"generation"`
 	Round      int    `json:"round"`

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -31,9 +30,6 @@ type search struct {
 	met      map[int]string // addresses that servers gave for themselves, newer than any roster here
 	founding *founding
 	unlisted bool // the leader says that this server is not in the cluster
-	declined int  // the last leader whose welcome was to an earlier cluster
-	// claimedAt is when a server with a log last sought or welcomed this one, or the start.
-	claimedAt clock.Time
 }
 
 type seeker struct {
@@ -62,21 +58,32 @@ func (m *Member) currentRoster() roster {
 	return m.knownRoster()
 }
 
-// addresses lists every server that this one knows of.
-func (m *Member) addresses() map[int]string {
-	all := maps.Clone(m.config.Servers)
-	for server, p := range m.currentRoster() {
-		all[server] = cmp.Or(p.Address, all[server])
+// addresses lists every server that this one knows of, with where it may be, likeliest first.
+// The configured address is kept beside the roster's, which cannot be changed while there is no leader.
+func (m *Member) addresses() map[int][]string {
+	all := map[int][]string{}
+	add := func(server int, address string) {
+		known := all[server]
+		if address != "" && !slices.Contains(known, address) {
+			known = append(known, address)
+		}
+		all[server] = known
 	}
 	for server, address := range m.met {
-		all[server] = cmp.Or(address, all[server])
+		add(server, address)
+	}
+	for server, p := range m.currentRoster() {
+		add(server, p.Address)
+	}
+	for server, address := range m.config.Servers {
+		add(server, address)
 	}
 	return all
 }
 
 func (m *Member) runSearch() {
 	if m.hasLeader() {
-		m.freeAt, m.declined = m.now.Add(patience), 0
+		m.freeAt = m.now.Add(patience)
 		return
 	}
 	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory+m.slack() })
@@ -99,6 +106,7 @@ func (m *Member) broadcast(msg []byte) {
 
 func (m *Member) ownSeek() seek {
 	own := seek{
+		Cluster:  m.stored.identity(),
 		Address:  m.knownRoster()[m.config.Self].Address,
 		Free:     m.free() && m.flushed(),
 		Voter:    m.knownRoster()[m.config.Self].Voter != 0,
@@ -116,13 +124,16 @@ func (m *Member) ownSeek() seek {
 }
 
 func (m *Member) onSeek(from int, msg seek) {
-	m.seekers[from] = seeker{msg, m.now}
-	if !msg.Log.empty() {
-		m.claimedAt = m.now
-	}
-	if m.addresses()[from] == "" {
+	if len(m.addresses()[from]) == 0 {
 		m.met[from] = msg.Address
 	}
+	if m.meet(from, msg.Cluster) {
+		if m.leading() {
+			m.welcome(from) // It learns of the conflict from that.
+		}
+		return
+	}
+	m.seekers[from] = seeker{msg, m.now}
 	s := m.seat
 	switch {
 	case m.leading():
@@ -140,7 +151,7 @@ func (m *Member) onSeek(from int, msg seek) {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.roster[server]
-	m.config.Network.Send(server, encode(kindWelcome, welcome{s.roster[m.config.Self].Address, s.group, s.generation, listed}), false)
+	m.config.Network.Send(server, encode(kindWelcome, welcome{m.stored.identity(), s.roster[m.config.Self].Address, s.group, s.generation, listed}), false)
 }
 
 // callAbsent welcomes servers unasked, since one with an old roster may never have heard of this one.
@@ -157,13 +168,11 @@ func (m *Member) callAbsent() {
 }
 
 func (m *Member) onWelcome(from int, msg welcome) {
-	if m.hasLeader() {
+	if m.meet(from, msg.Cluster) || m.hasLeader() {
 		return
 	}
-	m.met[from], m.claimedAt = msg.Address, m.now
+	m.met[from] = msg.Address
 	switch s := m.seat; {
-	case ofLaterCluster(m.stored.stamp().Generation, msg.Generation):
-		m.declined = from // This disk may be the last that holds what was confirmed since.
 	case !msg.Listed:
 		m.unlisted = true
 	case s == nil || s.group != msg.Group && (m.free() || msg.Generation > s.generation):

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +19,8 @@ import (
 const (
 	tickInterval   = 5 * time.Millisecond
 	statusInterval = 50 * time.Millisecond
+	// listenFirst gives a leader time to dial an empty server again and call it.
+	listenFirst = 3 * seekMemory
 )
 
 // Options is what a Server is made of.
@@ -30,6 +31,8 @@ type Options struct {
 	Mesh    *peer.Mesh
 	Events  Events       // called on the member's goroutine, so it must not block
 	State   StateMachine // called on one other goroutine, and may be slow
+	// Preview, if set, is given the disk's log before any peer is heard. That may be old, or end in entries that are not committed.
+	Preview LogReader
 	Log     *slog.Logger
 }
 
@@ -60,7 +63,7 @@ func Open(o Options) (*Server, error) {
 	must(rand.Read(seed[:]))
 	s.member, err = NewMember(clock.Now(), Config{
 		Self: o.Self, Servers: o.Servers, Seed: binary.BigEndian.Uint64(seed[:]),
-		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State, WallClock: time.Now,
+		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State, ListenFirst: listenFirst,
 	})
 	if err != nil {
 		return nil, errors.Join(err, disk.close())
@@ -70,6 +73,9 @@ func Open(o Options) (*Server, error) {
 			job()
 			s.calls.Put(then)
 		})
+	}
+	if o.Preview != nil {
+		replay(s.member.stored, o.Preview)
 	}
 	s.publish()
 	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
@@ -142,16 +148,23 @@ func (s *Server) runJobs(ctx context.Context) {
 func (s *Server) publish() {
 	s.applied.Store(new(s.member.Applied()))
 	status := s.member.Status()
-	addresses := s.member.addresses()
-	maps.DeleteFunc(addresses, func(_ int, address string) bool { return address == "" })
-	s.options.Mesh.SetPeers(addresses)
+	for server, addresses := range s.member.addresses() {
+		s.options.Mesh.SetAddresses(server, addresses...)
+	}
+	for i := range status.Members {
+		member := &status.Members[i]
+		if member.Server == status.Self {
+			member.Address = s.options.Servers[status.Self]
+		} else {
+			member.Address = cmp.Or(s.options.Mesh.Reached(member.Server), member.Address)
+		}
+	}
 	old := s.status.Swap(&status)
 	if old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
-		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "generation", status.Generation)
+		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "cluster", status.Cluster, "generation", status.Generation)
 	}
-	if old != nil && len(status.Strangers) > len(old.Strangers) {
-		s.options.Log.Warn("other servers have disks of another cluster: if this lasts, empty the unwanted ones (the later cluster has the higher generation)",
-			"servers", status.Strangers, "generation_on_this_disk", s.member.stored.stamp().Generation)
+	if old != nil && status.Conflict != old.Conflict && status.Conflict != "" {
+		s.options.Log.Error("disks are in conflict", "detail", status.Conflict)
 	}
 	s.statusAt = clock.Now().Add(statusInterval)
 }
@@ -164,6 +177,20 @@ func (s *Server) Applied() Applied { return *s.applied.Load() }
 
 // Ready is Member.Ready.
 func (s *Server) Ready() bool { return s.status.Load().Ready }
+
+// Replay gives reader the whole log on this server's disk, which may be old, or end in entries that are not committed.
+// It needs no leader.
+func (s *Server) Replay(ctx context.Context, reader LogReader) error {
+	var log Stored
+	err := s.await(ctx, func(done func(error)) {
+		log = s.member.stored.clone()
+		done(nil)
+	})
+	if err == nil {
+		replay(log, reader)
+	}
+	return err
+}
 
 // Confirm is Member.Confirm.
 func (s *Server) Confirm(token uint64) { s.calls.Put(func() { s.member.Confirm(token) }) }

@@ -94,9 +94,9 @@ func (s *site) start(server int) {
 	p.Server = must(Open(Options{Self: server, Servers: servers, Dir: s.dirs[server], Mesh: p.mesh, Events: p, State: p, Log: noLog}))
 	s.processes[server] = p
 	for number, other := range s.processes {
-		other.mesh.SetPeers(map[int]string{server: p.mesh.Addr()})
+		other.mesh.SetAddresses(server, p.mesh.Addr())
 		if s.dirs[number] != "" {
-			p.mesh.SetPeers(map[int]string{number: other.mesh.Addr()})
+			p.mesh.SetAddresses(number, other.mesh.Addr())
 		}
 	}
 	ctx, cancel := context.WithCancel(s.t.Context())

@@ -19,8 +19,9 @@ const entryOverhead = 128
 // between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
 type snapshot struct {
 	logStamp
-	Group  uint64 `json:"group"`
-	Roster roster `json:"roster"`
+	Cluster string `json:"cluster"`
+	Group   uint64 `json:"group"`
+	Roster  roster `json:"roster"`
 
 	encoded []byte // kindSnapshot, the fields above as a line of JSON, then state
 	state   []byte
@@ -75,7 +76,7 @@ func (m *Member) compact() {
 	}
 	s.taking, s.growth = true, 0
 	conf := s.conf
-	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Group: s.group, Roster: s.roster}
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, Roster: s.roster}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
 		if m.seat == s {
 			m.advance() // Raft must not be left holding an offer of the snapshot before.
@@ -144,5 +145,5 @@ func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
 	}))
 	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
 	m.setRoster(from.Roster, conf)
-	m.noteApplied()
+	m.noteApplied(from.Cluster)
 }

@@ -28,6 +28,7 @@ type Seated struct {
 // Applied is the cluster as of the last entry that the state machine has been given.
 // Apart from Self, it is the same on every server that has the same Generation and Index. It is never changed in place.
 type Applied struct {
+	Cluster    string // its identity. Generations of two clusters cannot be compared
 	Generation uint64
 	Index      uint64
 	Servers    []Seated // in the order of their numbers
@@ -39,9 +40,9 @@ type Applied struct {
 func (m *Member) Applied() Applied { return m.applied }
 
 // noteApplied publishes the seat's position once the state machine has got there.
-func (m *Member) noteApplied() {
+func (m *Member) noteApplied(identity string) {
 	s := m.seat
-	applied := Applied{Generation: s.generation, Index: s.applied}
+	applied := Applied{Cluster: identity, Generation: s.generation, Index: s.applied}
 	for _, server := range s.roster.servers() {
 		p := s.roster[server]
 		if p.latest() == 0 {

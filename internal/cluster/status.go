@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Status is one server's view of the cluster.
 type Status struct {
@@ -16,8 +19,10 @@ type Status struct {
 	Members    []MemberStatus `json:"members"`
 	// Timeout is the silence after which a leader would now be given up.
 	Timeout time.Duration `json:"-"`
-	// Strangers are the servers whose disks are of another cluster, while there is no leader.
-	Strangers []int `json:"-"`
+	// Cluster is the identity on this server's disk, and is empty on an empty one.
+	Cluster string `json:"cluster"`
+	// Conflict, unless empty, tells an operator of disks that only they can choose between.
+	Conflict string `json:"-"`
 	// Settling says that the leader has only just been elected, with no handover from the last.
 	Settling bool `json:"-"`
 }
@@ -37,7 +42,7 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 // Status returns this server's view.
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Timeout: m.timeout()}
-	status.Settling, status.Strangers = m.now < m.settledAt, m.strangers()
+	status.Settling, status.Cluster, status.Conflict = m.now < m.settledAt, m.stored.identity(), m.conflict()
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()
@@ -49,7 +54,7 @@ func (m *Member) Status() Status {
 	}
 	for _, server := range r.servers() {
 		p := r[server]
-		member := MemberStatus{Server: server, Address: addresses[server], Voter: p.Voter != 0 && p.Learner == 0}
+		member := MemberStatus{Server: server, Address: cmp.Or(addresses[server]...), Voter: p.Voter != 0 && p.Learner == 0}
 		if m.lead != nil {
 			member.Reachable = m.hears(p)
 			member.Lag = status.Commit - min(status.Commit, stored[server])

@@ -38,8 +38,7 @@ type world struct {
 	forgetful bool
 	keptByAll []uint64
 	applied   map[Start][]Seated // by generation and index
-	beganUnix int64
-	quiet     bool // leaders propose nothing by themselves
+	quiet     bool               // leaders propose nothing by themselves
 }
 
 // host is one server: its process, if it has one, and its disk.
@@ -62,12 +61,9 @@ type host struct {
 	answered  int // tokens confirmed
 }
 
-func newWorld(t testing.TB, seed uint64, servers int) *world { return worldAt(t, seed, servers, 5000) }
-
-func worldAt(t testing.TB, seed uint64, servers int, beganUnix int64) *world {
+func newWorld(t testing.TB, seed uint64, servers int) *world {
 	w := &world{
-		beganUnix: beganUnix,
-		t:         t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
 		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{}, applied: map[Start][]Seated{},
 	}
 	for range servers {
@@ -188,9 +184,9 @@ func (h *host) startAmong(listed ...*host) {
 		servers[other.server] = ""
 	}
 	h.member = must(NewMember(h.w.now, Config{
-		WallClock: func() time.Time { return time.Unix(h.w.beganUnix, int64(h.w.now)) },
-		Self:      h.server, Servers: servers, Seed: h.w.random.Uint64(),
+		Self: h.server, Servers: servers, Seed: h.w.random.Uint64(),
 		Disk: h.disk, Network: h, Events: h, State: h, CompactBytes: 4 << 10,
+		ListenFirst: 2 * seekMemory, // This network has no dialling to wait for.
 	}))
 	h.slowStateMachine()
 }

@@ -20,20 +20,22 @@ const (
 )
 
 type dialed struct {
-	conn net.Conn
-	err  error
+	address string
+	conn    net.Conn
+	err     error
 }
 
 // connect dials, and takes the first dial to end, which may be from an earlier call.
 // So a slow link connects, and one that was cut is still tried afresh every dialPatience.
-func (s *sender) connect() (net.Conn, error) {
+func (s *sender) connect() dialed {
 	mesh := s.stream.mesh
+	address := mesh.nextAddress(s.to)
 	mesh.start(func() {
 		ctx, cancel := context.WithTimeout(mesh.ctx, 2*longestTrip)
 		defer cancel()
-		conn, err := mesh.dial(ctx, s.to)
+		conn, err := mesh.dial(ctx, address)
 		select {
-		case s.dialed <- dialed{conn, err}:
+		case s.dialed <- dialed{address, conn, err}:
 		case <-ctx.Done():
 			if err == nil {
 				_ = conn.Close()
@@ -42,16 +44,15 @@ func (s *sender) connect() (net.Conn, error) {
 	})
 	select {
 	case d := <-s.dialed:
-		return d.conn, d.err
+		return d
 	case <-time.After(dialPatience):
-		return nil, fmt.Errorf("no answer in %v", dialPatience)
+		return dialed{address: address, err: fmt.Errorf("no answer from %s in %v", address, dialPatience)}
 	case <-mesh.ctx.Done():
-		return nil, mesh.ctx.Err()
+		return dialed{err: mesh.ctx.Err()}
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, server int) (net.Conn, error) {
-	address := m.address(server)
+func (m *Mesh) dial(ctx context.Context, address string) (net.Conn, error) {
 	if address == "" {
 		return nil, errors.New("its address is unknown")
 	}

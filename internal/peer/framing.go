@@ -14,7 +14,7 @@ const MaxMessage = 256 << 20
 
 const (
 	magic         = "BRKP"
-	formatVersion = 1
+	formatVersion = 2
 	maxGreeting   = 1 << 10
 )
 

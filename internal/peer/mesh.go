@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -43,7 +42,7 @@ type Mesh struct {
 	running  sync.WaitGroup
 
 	mu        sync.Mutex
-	addresses map[int]string
+	addresses map[int]*addresses
 	streams   map[string]*Stream
 }
 
@@ -61,28 +60,17 @@ func Listen(c Config) (*Mesh, error) {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	m := &Mesh{
 		config: c, listener: listener, ctx: ctx, cancel: cancel,
-		addresses: map[int]string{}, streams: map[string]*Stream{},
+		addresses: map[int]*addresses{}, streams: map[string]*Stream{},
 	}
-	m.SetPeers(c.Peers)
+	for server, address := range c.Peers {
+		m.SetAddresses(server, address)
+	}
 	m.running.Go(m.accept)
 	return m, nil
 }
 
 // Addr returns the address that the mesh listens on.
 func (m *Mesh) Addr() string { return m.listener.Addr().String() }
-
-// SetPeers adds servers or changes their addresses.
-func (m *Mesh) SetPeers(addresses map[int]string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	maps.Copy(m.addresses, addresses)
-}
-
-func (m *Mesh) address(server int) string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.addresses[server]
-}
 
 // Isolate silently drops every message to and from this server while on, as a cut cable would.
 func (m *Mesh) Isolate(on bool) { m.isolated.Store(on) }

@@ -50,6 +50,16 @@ func reach(from, to *end, limit time.Duration) string {
 
 const patient, brief = 20 * time.Second, 300 * time.Millisecond
 
+func TestEachOfAServersAddressesIsTried(t *testing.T) {
+	a, b := pair(t)
+	gone, another := listen(t, Config{Self: 2}), listen(t, Config{Self: 3})
+	gone.Close()
+	a.SetAddresses(2, gone.Addr(), another.Addr(), b.Addr())
+	if reach(a, b, patient) == "" || a.Reached(2) != b.Addr() {
+		t.Errorf("server 2 is at %s, and was reached at %q", b.Addr(), a.Reached(2))
+	}
+}
+
 func TestMessagesArriveInOrder(t *testing.T) {
 	a, b := pair(t)
 	long := strings.Repeat("x", 1<<20)
@@ -100,7 +110,7 @@ func TestPeerIsFoundAtItsNewAddressAndItsEndNoticed(t *testing.T) {
 	b = listen(t, Config{Self: 2})
 	gone := make(chan int, 8)
 	b.stream.OnHangUp(func(from int) { gone <- from })
-	a.SetPeers(map[int]string{2: b.Addr()})
+	a.SetAddresses(2, b.Addr())
 	if reach(a, b, patient) == "" {
 		t.Fatal("the peer was not found again")
 	}
@@ -115,12 +125,12 @@ func TestWrongCallersAreToldWhy(t *testing.T) {
 	greet := func(text string) string {
 		var frame bytes.Buffer
 		testtool.Must(t, writeFrame(&frame, []byte(text)))
-		return magic + "\x01" + frame.String()
+		return magic + "\x02" + frame.String()
 	}
 	for opening, want := range map[string]string{
-		magic + "\x02":                         "peer format 2",
+		magic + "\x01":                         "peer format 1",
 		"GET /":                                "another protocol",
-		magic + "\x01\xff\xff\xff\xff":         "exceeds the limit",
+		magic + "\x02\xff\xff\xff\xff":         "exceeds the limit",
 		greet(`{"to": 3, "stream": "test"}`):   "not server 3",
 		greet(`{"to": 2, "stream": "absent"}`): "not open",
 	} {

@@ -71,13 +71,15 @@ func (s *sender) converse(msg []byte) error {
 	mesh := s.stream.mesh
 	ctx, hangUp := context.WithCancel(mesh.ctx)
 	defer hangUp()
-	conn, err := s.connect()
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	d := s.connect()
+	conn, err := d.conn, d.err
 	w := bufio.NewWriterSize(conn, bufferBytes)
-	if err := s.greet(conn, w); err != nil {
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		err = s.greet(conn, w)
+	}
+	mesh.tried(s.to, d.address, err == nil)
+	if err != nil {
 		return err
 	}
 	mesh.watch(ctx, conn)

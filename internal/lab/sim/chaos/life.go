@@ -47,8 +47,7 @@ func newLife(s *server) (*life, error) {
 	}
 	shell := memberShell{l}
 	l.member, err = cluster.NewMember(s.now(), cluster.Config{
-		WallClock: func() time.Time { return time.Unix(0, int64(w.Now())) },
-		Self:      s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: shell,
+		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: shell,
 	})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,58 @@
+package peer
+
+import "slices"
+
+// addresses are where one server may be. They are dialled in turn, and one that answers is kept to.
+type addresses struct {
+	all     []string
+	next    int
+	reached string
+}
+
+// SetAddresses says where a server may be, likeliest first. Given none, it keeps those that it has.
+func (m *Mesh) SetAddresses(server int, all ...string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	a := m.addresses[server]
+	if len(all) == 0 || a != nil && slices.Equal(a.all, all) {
+		return
+	}
+	m.addresses[server] = &addresses{all: slices.Clone(all)}
+	if a != nil && slices.Contains(all, a.reached) {
+		m.addresses[server].reached = a.reached
+	}
+}
+
+// Reached returns the address at which a server last answered, or "".
+func (m *Mesh) Reached(server int) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if a := m.addresses[server]; a != nil {
+		return a.reached
+	}
+	return ""
+}
+
+func (m *Mesh) nextAddress(server int) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if a := m.addresses[server]; a != nil {
+		return a.all[a.next]
+	}
+	return ""
+}
+
+func (m *Mesh) tried(server int, address string, answered bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	a := m.addresses[server]
+	if a == nil {
+		return
+	}
+	switch i := slices.Index(a.all, address); {
+	case i >= 0 && answered:
+		a.next, a.reached = i, address
+	case i == a.next: // Several streams may fail on one address, and must pass over only that one.
+		a.next = (i + 1) % len(a.all)
+	}
+}
