@@ -9,12 +9,10 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 
-	"github.com/google/renameio/v2"
+	"halden.example/bracket/internal/durable"
 )
 
 // The files in a party's folder.
@@ -32,7 +30,7 @@ type folder struct {
 	authority   *x509.Certificate
 	roots       *x509.CertPool
 	certificate tls.Certificate
-	revoked     map[string]bool
+	revoked     revocations
 	tokenHash   string
 }
 
@@ -75,12 +73,11 @@ func (f *folder) takeRevoked(dir string) error {
 	if err != nil {
 		return err
 	}
-	revoked := map[string]bool{}
-	maps.Copy(revoked, f.revoked)
+	var fingerprints []string
 	for _, entry := range list.RevokedCertificateEntries {
-		revoked[entry.SerialNumber.String()] = true
+		fingerprints = append(fingerprints, fingerprintOf(entry.SerialNumber))
 	}
-	f.revoked = revoked
+	f.revoked = f.revoked.with(fingerprints...)
 	return nil
 }
 
@@ -88,11 +85,16 @@ func (f *folder) takeTokenHash(dir string) error {
 	if !isServer(f.certificate.Leaf) {
 		return nil
 	}
-	hash, err := os.ReadFile(filepath.Join(dir, tokenHashFile))
-	if err == nil {
-		f.tokenHash = strings.TrimSpace(string(hash))
+	hashes, err := readTokenHashes(dir)
+	if err != nil {
+		return err
 	}
-	return err
+	f.revoked = f.revoked.with(hashes.revoked...)
+	if f.tokenHash != "" && f.tokenHash != hashes.current && f.revoked[hashes.current] {
+		return fmt.Errorf("%s is an older copy, whose token is revoked", filepath.Join(dir, tokenHashFile))
+	}
+	f.tokenHash = hashes.current
+	return nil
 }
 
 func readIdentity(dir string) (tls.Certificate, error) {
@@ -138,10 +140,10 @@ func encodePEM(kind string, der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
 }
 
-// WriteFile replaces a file in one step, since a running party may be reading it. Only its owner can read it.
+// WriteFile replaces a file in one step, since a running party may be reading it. Only its owner can read a new one.
 func WriteFile(dir, name string, content []byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, name), content, 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
+	return durable.WriteFile(filepath.Join(dir, name), content)
 }

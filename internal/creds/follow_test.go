@@ -20,7 +20,8 @@ func TestOlderListOrDamagedKeyLetsNobodyBackIn(t *testing.T) {
 		oldList, listErr := os.ReadFile(filepath.Join(dir, revokedFile))
 		key, keyErr := os.ReadFile(filepath.Join(dir, identityFile))
 		token, tokenErr := os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile))
-		testtool.Must(t, errors.Join(listErr, keyErr, tokenErr))
+		oldHash, hashErr := os.ReadFile(filepath.Join(dir, tokenHashFile))
+		testtool.Must(t, errors.Join(listErr, keyErr, tokenErr, hashErr))
 		staysOut := func(err error) {
 			t.Helper()
 			testtool.Must(t, err)
@@ -32,6 +33,26 @@ func TestOlderListOrDamagedKeyLetsNobodyBackIn(t *testing.T) {
 			}
 		}
 		staysOut(errors.Join(site.Revoke("north"), site.Revoke(AdminFolder), WriteFile(dir, identityFile, key[:len(key)/2])))
-		staysOut(errors.Join(WriteFile(dir, identityFile, key), WriteFile(dir, revokedFile, oldList)))
+		staysOut(errors.Join(WriteFile(dir, identityFile, key), WriteFile(dir, revokedFile, oldList), WriteFile(dir, tokenHashFile, oldHash)))
+	})
+}
+
+func TestTokenThatWasNeverSeenIsRevokedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newSite(t)
+		dir, server := site.Folder("server-1"), open(t, site, "server-1")
+		replace := func() (token string, hashes []byte) {
+			testtool.Must(t, site.Replace(AdminFolder))
+			text := testtool.MustGet(os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile)))
+			return strings.TrimSpace(string(text)), testtool.MustGet(os.ReadFile(filepath.Join(dir, tokenHashFile)))
+		}
+		skipped, older := replace()
+		latest, _ := replace()
+		time.Sleep(2 * reloadEvery)
+		testtool.Must(t, WriteFile(dir, tokenHashFile, older))
+		time.Sleep(2 * reloadEvery)
+		if server.IsAdminToken(skipped) || !server.IsAdminToken(latest) {
+			t.Error("an older file changed the token")
+		}
 	})
 }

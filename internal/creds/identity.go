@@ -2,13 +2,12 @@ package creds
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
-	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +32,9 @@ const (
 
 // Identity is one party's credentials. It follows changes to their folder, and is safe for concurrent use.
 type Identity struct {
-	dir     string
-	current atomic.Pointer[folder]
+	dir      string
+	current  atomic.Pointer[folder]
+	changing sync.Mutex // held while current is replaced
 }
 
 // Open reads a party's folder, and rereads it until ctx ends. No later call waits for the disk.
@@ -50,6 +50,12 @@ func Open(ctx context.Context, dir string) (*Identity, error) {
 
 func (i *Identity) reload() error {
 	f, err := i.current.Load().reread(i.dir)
+	if f == nil {
+		return err
+	}
+	i.changing.Lock()
+	defer i.changing.Unlock()
+	f.revoked = f.revoked.with(i.Revocations()...) // Revoke may have added some while the disk was read.
 	i.current.Store(f)
 	return err
 }
@@ -116,27 +122,23 @@ func (i *Identity) admit(callers Callers) func(tls.ConnectionState) error {
 
 // Revoked reports whether the other end's certificate is revoked now.
 func (i *Identity) Revoked(state tls.ConnectionState) bool {
-	return len(state.PeerCertificates) > 0 && i.current.Load().revoked[state.PeerCertificates[0].SerialNumber.String()]
+	return len(state.PeerCertificates) > 0 && i.current.Load().revoked.hold(state.PeerCertificates[0])
 }
 
 // CloseWhenRevoked waits until the other end's certificate is revoked and closes conn, or until ctx ends.
 func (i *Identity) CloseWhenRevoked(ctx context.Context, conn *tls.Conn) {
-	for clock.Sleep(ctx, reloadEvery) {
-		if i.Revoked(conn.ConnectionState()) {
-			_ = conn.NetConn().Close() // The connection's owner sees the failure on its next read.
+	for !i.Revoked(conn.ConnectionState()) {
+		if !clock.Sleep(ctx, reloadEvery) {
 			return
 		}
 	}
+	_ = conn.NetConn().Close() // The connection's owner sees the failure on its next read.
 }
 
 // IsAdminToken reports whether token is the site's first administrator's. Only a server's folder can tell.
 func (i *Identity) IsAdminToken(token string) bool {
-	return subtle.ConstantTimeCompare([]byte(hashToken(token)), []byte(i.current.Load().tokenHash)) == 1
-}
-
-func hashToken(token string) string {
-	sum := sha256.Sum256([]byte(token))
-	return hex.EncodeToString(sum[:])
+	f, hash := i.current.Load(), TokenFingerprint(token)
+	return subtle.ConstantTimeCompare([]byte(hash), []byte(f.tokenHash)) == 1 && !f.revoked[hash]
 }
 
 // RequireLoopback refuses any HOST:PORT that another machine could hold or reach. It guards plain connections.

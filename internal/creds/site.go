@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"halden.example/bracket/internal/durable"
 )
 
 const (
@@ -31,14 +33,14 @@ type Site struct {
 
 // Create makes a new site in dir, which must not exist, with an administrator's token and those parties.
 func Create(dir string, parties ...Party) (*Site, error) {
-	if err := os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(filepath.Clean(dir))); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}
 	s := &Site{dir: dir}
-	if err := s.populate(parties); err != nil {
+	if err := errors.Join(s.populate(parties), durable.SyncName(dir)); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	return s, nil
@@ -123,7 +125,7 @@ func (s *Site) Issue(p Party) error {
 func (s *Site) Replace(name string) error {
 	if name == AdminFolder {
 		token := rand.Text()
-		return errors.Join(WriteFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(hashToken(token)))
+		return errors.Join(WriteFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(TokenFingerprint(token)))
 	}
 	old, err := s.certificateOf(name)
 	if err != nil {
@@ -147,7 +149,7 @@ func (s *Site) Reissue(p Party) error {
 // Revoke ends the named party's certificate, or for AdminFolder the token.
 func (s *Site) Revoke(name string) error {
 	if name == AdminFolder {
-		return errors.Join(s.publishTokenHash(""), os.Remove(filepath.Join(s.Folder(name), TokenFile)))
+		return errors.Join(s.publishTokenHash(""), durable.Remove(filepath.Join(s.Folder(name), TokenFile)))
 	}
 	old, err := s.certificateOf(name)
 	if err != nil {
@@ -156,7 +158,7 @@ func (s *Site) Revoke(name string) error {
 	if err := s.revoke(old); err != nil {
 		return err
 	}
-	return os.Remove(filepath.Join(s.Folder(name), identityFile))
+	return durable.Remove(filepath.Join(s.Folder(name), identityFile))
 }
 
 func (s *Site) certificateOf(name string) (*x509.Certificate, error) {
@@ -246,7 +248,11 @@ func (s *Site) writeAuthority(folder string) error {
 }
 
 func (s *Site) publishTokenHash(hash string) error {
-	return s.publish(tokenHashFile, []byte(hash+"\n"), true)
+	earlier, err := readTokenHashes(s.Folder(authorityFolder))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return s.publish(tokenHashFile, earlier.replacedBy(hash), true)
 }
 
 // publish writes a file to the authority's folder, and copies it to the parties' folders.

@@ -1,11 +1,20 @@
 package server
 
 import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
 )
 
 func TestRestoreRevivesNoRevokedToken(t *testing.T) {
@@ -65,4 +74,77 @@ func TestRepeatedRevocationNamesTheServersThatMayLackIt(t *testing.T) {
 	if err := s.callServer(s.admin, leader, "DELETE /v1/tokens/scada", "", nil); codeOf(err) != "not_found" || !strings.Contains(err.Error(), "not confirmed") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// revokeBehindACopy replaces the administrator's token and the field's key, and waits until the cluster has recorded both.
+// It returns the site's folder as it was before.
+func (s *site) revokeBehindACopy() (old *creds.Site) {
+	s.t.Helper()
+	dir := filepath.Join(s.dir, "old-credentials")
+	testtool.Must(s.t, os.CopyFS(dir, os.DirFS(s.authority.Folder(""))))
+	testtool.Must(s.t, errors.Join(s.authority.Replace(creds.AdminFolder), s.authority.Replace("field")))
+	s.admin = s.connect(tokenOf(s.authority))
+	for n := range s.configs {
+		testtool.Eventually(s.t, "the registry has both revocations", func() bool {
+			var backup registry.Backup
+			return s.callServer(s.admin, n, "GET /v1/backup", "", &backup) == nil && len(backup.Revoked) == 2
+		})
+	}
+	return testtool.MustGet(creds.OpenSite(dir))
+}
+
+func tokenOf(site *creds.Site) string {
+	return strings.TrimSpace(string(testtool.MustGet(os.ReadFile(filepath.Join(site.Folder(creds.AdminFolder), creds.TokenFile)))))
+}
+
+func (s *site) startWithCredentialsOf(old *creds.Site, n int) {
+	c := s.configs[n]
+	c.Credentials = old.Folder(fmt.Sprint("server-", n))
+	s.configs[n] = c
+	s.start(n)
+}
+
+func (s *site) expectShutOut(old *creds.Site, n int) {
+	s.t.Helper()
+	if err := s.callServer(s.connect(tokenOf(old)), n, "GET /v1/status", "", nil); err == nil {
+		s.t.Errorf("server %d takes the replaced token", n)
+	}
+	field := testtool.MustGet(creds.Open(s.t.Context(), old.Folder("field")))
+	conn := testtool.MustGet(tls.Dial("tcp", s.configs[n].Field, field.Dialing()))
+	defer conn.Close()
+	// In TLS 1.3 a caller learns of its refusal only when it reads.
+	if _, err := io.ReadAll(conn); err == nil || !strings.Contains(err.Error(), "bad certificate") {
+		s.t.Errorf("server %d tells the replaced field process %v", n, err)
+	}
+}
+
+func TestOlderCredentialsReviveNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true)
+	old := s.revokeBehindACopy()
+	s.stopAll()
+	s.startWithCredentialsOf(old, 1)
+	s.awaitAlive(1)
+	s.expectShutOut(old, 1) // It has no leader, and knows only its disk.
+
+	testtool.Must(t, os.RemoveAll(s.configs[3].Data))
+	s.startWithCredentialsOf(old, 2)
+	s.startWithCredentialsOf(old, 3)
+	for n := range s.configs {
+		s.awaitReady(n)
+		s.expectShutOut(old, n)
+	}
+}
+
+func TestRestoreBringsRevocationsBack(t *testing.T) {
+	t.Parallel()
+	s, backup := newSite(t, 1, true), ""
+	old := s.revokeBehindACopy()
+	s.do(1, "GET /v1/backup", "", &backup)
+	s.stopAll()
+	testtool.Must(t, os.RemoveAll(s.configs[1].Data))
+	s.startWithCredentialsOf(old, 1)
+	s.awaitReady(1)
+	testtool.Must(t, s.callServer(s.connect(tokenOf(old)), 1, "PUT /v1/backup", backup, nil))
+	s.expectShutOut(old, 1)
 }

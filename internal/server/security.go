@@ -5,11 +5,15 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -20,6 +24,7 @@ type security struct {
 	watchPeer          func(context.Context, *tls.Conn)
 	field              *fieldlink.Guard
 	isSiteAdmin        func(secret string) bool
+	identity           *creds.Identity
 }
 
 func secure(ctx context.Context, c *Config) (security, error) {
@@ -46,7 +51,25 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		watchPeer:   identity.CloseWhenRevoked,
 		field:       &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: rightsUnder(identity)},
 		isSiteAdmin: identity.IsAdminToken,
+		identity:    identity,
 	}, nil
+}
+
+// revoke takes the revocations in the replicated log, which outlast any older copy of the credentials folder.
+func (g security) revoke(fingerprints []string) {
+	if g.identity != nil {
+		g.identity.Revoke(fingerprints)
+	}
+}
+
+// shareRevocations puts those in this server's folder into the replicated log, until ctx ends.
+func (g security) shareRevocations(ctx context.Context, handler *httpapi.Handler) {
+	const every = 200 * time.Millisecond
+	for g.identity != nil && clock.Sleep(ctx, every) {
+		if err := handler.ShareRevocations(ctx, g.identity.Revocations()); err != nil && ctx.Err() == nil {
+			slog.Warn("revocations are not yet in the replicated log", "cause", err)
+		}
+	}
 }
 
 func rightsUnder(identity *creds.Identity) func(tls.ConnectionState) fieldlink.Allow {

@@ -85,6 +85,7 @@ func Run(stop context.Context, c Config) error {
 	}
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
 	parts := s.start(ctx, &c, fail)
+	parts.Go(func() { guards.shareRevocations(ctx, s.handler) })
 	select {
 	case <-stop.Done():
 		s.drain(ctx)
@@ -135,12 +136,14 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	if s.registry, err = registry.New(e.adopt, fail); err != nil {
 		return err
 	}
+	s.registry.OnRevoked(guards.revoke)
 	e.catalog.Store(query.NewCatalog(s.registry.State().Inventory))
 	e.node.SetGrid(clock.Now(), node.Prepare(e.Catalog()))
 	s.hub = fieldlink.NewHub(e, guards.field)
 	s.relay, s.handovers = newRelay(s.mesh, e), newHandovers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry,
+		Preview: registry.RevocationReader(guards.revoke),
 	})
 	if err != nil {
 		return err

@@ -75,13 +75,11 @@ func newSite(t *testing.T, servers int, secured bool) *site {
 	for n := range s.configs {
 		s.start(n)
 	}
-	var token []byte
+	token := ""
 	if secured {
-		var err error
-		token, err = os.ReadFile(filepath.Join(s.authority.Folder(creds.AdminFolder), creds.TokenFile))
-		testtool.Must(t, err)
+		token = tokenOf(s.authority)
 	}
-	s.admin = s.connect(strings.TrimSpace(string(token)))
+	s.admin = s.connect(token)
 	for n := range s.configs {
 		s.awaitReady(n)
 	}
@@ -198,4 +196,17 @@ func (s *site) ask(n int, request api.Request) *api.Reply {
 
 func answers(reply *api.Reply, truth float64) bool {
 	return reply.Status == api.Answer && reply.Low <= truth && truth <= reply.High
+}
+
+func (s *site) stopAll() {
+	var stopping sync.WaitGroup
+	for _, stop := range s.stops {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+}
+
+func (s *site) awaitAlive(n int) {
+	s.t.Helper()
+	testtool.Eventually(s.t, fmt.Sprint("server ", n, " is alive"), func() bool { return s.callServer(s.admin, n, "GET /healthz", "", nil) == nil })
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"net/url"
 	"strings"
@@ -9,11 +10,8 @@ import (
 	"halden.example/bracket/internal/socket"
 )
 
-var (
-	siteAdmin = &registry.Token{Name: registry.SiteAdmin, Role: registry.Admin, Priority: registry.Normal}
-	// local is whoever calls a loopback server that asks for no token.
-	local = &registry.Token{Name: "local", Role: registry.Admin, Priority: registry.Normal}
-)
+// local is whoever calls a loopback server that asks for no token.
+var local = &registry.Token{Name: "local", Role: registry.Admin, Priority: registry.Normal}
 
 // authorize returns who is calling, if they may.
 func (h *Handler) authorize(r *http.Request, need registry.Role) (*registry.Token, error) {
@@ -44,10 +42,10 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 		return who, nil
 	}
 	if h.IsSiteAdmin(secret) {
-		return siteAdmin, nil
+		return &registry.Token{Name: registry.SiteAdmin, Role: registry.Admin, Priority: registry.Normal, Hash: sha256.Sum256([]byte(secret))}, nil
 	}
 	if !h.Cluster.Ready() {
-		return nil, unavailable("this server does not know the token, but it has not caught up with the others")
+		return nil, unavailable("this server does not know the token, but it has not caught up with the others; the first administrator's works meanwhile")
 	}
 	return nil, errBadToken
 }

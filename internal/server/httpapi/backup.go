@@ -2,24 +2,14 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
 )
-
-const backupFormat = 1
-
-// backup is all that a cluster cannot get back from the field.
-type backup struct {
-	Format int              `json:"bracket_backup"`
-	Tokens []registry.Token `json:"tokens"`
-	// Inventory is CSV, with the out-of-service marks.
-	Inventory string `json:"inventory"`
-}
 
 func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 	state, err := h.currentState(r)
@@ -29,27 +19,33 @@ func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 	if state.InventoryVersion == 0 {
 		return conflict("this cluster has no inventory to back up")
 	}
-	var csv strings.Builder
-	if err := state.Inventory.Write(&csv); err != nil {
+	saved, err := state.Backup()
+	if err != nil {
 		return err
 	}
-	writeJSON(w, backup{backupFormat, state.Tokens, csv.String()})
+	w.Header().Set("Content-Length", strconv.Itoa(len(saved)))
+	_, _ = startDownload(w, "application/json").Write(saved) // A failed write means that the client has gone.
 	return nil
 }
 
-func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
-	// Unknown fields are allowed, so that a newer backup is refused for its format.
-	var saved backup
-	err := json.Unmarshal(call.Body, &saved)
-	switch {
-	case saved.Format > backupFormat:
-		return nil, mistake("bad_backup", "the backup has format %d and this build reads format %d: upgrade the servers", saved.Format, backupFormat)
-	case err != nil:
-		return nil, mistake("bad_backup", "this is not a whole Bracket backup: %.200s", err)
-	case saved.Format != backupFormat:
-		return nil, mistake("bad_backup", "this is not a Bracket backup: it has no bracket_backup field")
+// stateOnDisk is all that this server has stored. A server that has restarted applies none of that until it has a leader.
+func (h *Handler) stateOnDisk(ctx context.Context) (*registry.State, error) {
+	h.replaying.Lock()
+	defer h.replaying.Unlock()
+	var unreadable error
+	stored, err := registry.New(func(*inventory.Inventory) {}, func(err error) { unreadable = err })
+	if err != nil {
+		return nil, err
 	}
-	if err := registry.CheckTokens(saved.Tokens); err != nil {
+	if err := h.Cluster.Replay(ctx, stored); err != nil {
+		return nil, clusterError(err)
+	}
+	return stored.State(), unreadable
+}
+
+func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
+	saved, err := registry.ReadBackup(call.Body)
+	if err != nil {
 		return nil, mistake("bad_backup", "%v", err)
 	}
 	r := replacement{ifVersion: anyVersion, csv: strings.NewReader(saved.Inventory), read: inventory.ReadSaved}
@@ -59,7 +55,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err := accepted.read(call.Parameters); err != nil {
 		return nil, err
 	}
-	wanted, err := saved.tokensNamed(trusted)
+	wanted, err := tokensNamed(saved.Tokens, trusted)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +64,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		change.Revoked = state.NotYetRevoked(saved.Revoked)
 		if r.Changes.Empty() {
 			change.Edit = nil
 		}
@@ -80,9 +77,9 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 }
 
 // tokensNamed takes names separated by commas, or * for all.
-func (b *backup) tokensNamed(names string) (map[string]bool, error) {
+func tokensNamed(tokens []registry.Token, names string) (map[string]bool, error) {
 	wanted := map[string]bool{}
-	for _, token := range b.Tokens {
+	for _, token := range tokens {
 		wanted[token.Name] = names == "*"
 	}
 	if names == "" || names == "*" {

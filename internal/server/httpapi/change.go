@@ -123,9 +123,13 @@ func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
 	if err := (parameters{"allow_stale": &allowStale}).read(r.URL.RawQuery); err != nil {
 		return nil, err
 	}
-	state := h.Registry.State()
-	if allowStale && state.Revision > 0 {
-		return state, nil
+	unready := h.unready()
+	if unready == nil || !allowStale {
+		return h.Registry.State(), unready
 	}
-	return state, h.unready()
+	state, err := h.stateOnDisk(r.Context())
+	if err == nil && state.InventoryVersion == 0 {
+		return nil, unready // Another server may have one.
+	}
+	return state, err
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 	"sync"
 	"time"
@@ -28,12 +29,15 @@ type Call struct {
 	// Name is the last part of the path, Parameters the URL's query, and Caller the token's name.
 	Name, Parameters, Caller string
 	Body                     []byte
-	// Token is zero unless the caller's token is in the registry. The leader checks it again, since the first server
+	// Token is zero if the caller needed none. The leader checks it again, since the first server
 	// may be behind, and a change may wait for its turn.
 	Token registry.Hash
 }
 
 func (c *Call) revokedIn(state *registry.State) bool {
+	if c.Caller == registry.SiteAdmin {
+		return state.Revokes(hex.EncodeToString(c.Token[:]))
+	}
 	return c.Token != (registry.Hash{}) && !state.Holds(c.Token)
 }
 
@@ -67,7 +71,7 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 		if err != nil {
 			return err
 		}
-		// A body may take minutes, and the leader cannot check the first administrator's token.
+		// A body may take minutes, and the leader may not yet know that the first administrator's token is revoked.
 		if _, err := h.authorize(r, role); err != nil {
 			return err
 		}

@@ -41,6 +41,7 @@ type Cluster interface {
 	Ready() bool
 	Status() cluster.Status
 	Propose(ctx context.Context, data []byte, everyMember bool) error
+	Replay(ctx context.Context, reader cluster.LogReader) error
 	AddServer(ctx context.Context, n int, address string) error
 	RemoveServer(ctx context.Context, n int) error
 }
@@ -83,7 +84,9 @@ type Handler struct {
 	// replacing is held while a whole inventory is on its way in. A first one holds seeding instead, so that a starting
 	// server's --inventory turns no operator away, and the leader does not read every server's copy at once.
 	replacing, seeding sync.Mutex
-	catalog            atomic.Pointer[Catalog]
+	// replaying is held while the disk's log is read, so that one copy of it is made at a time.
+	replaying sync.Mutex
+	catalog   atomic.Pointer[Catalog]
 }
 
 // New returns a handler.
@@ -123,6 +126,7 @@ func New(c Config) *Handler {
 	h.operations[statusOperation] = h.leaderStatus
 	h.operations[refusalsOperation] = h.ownRefusals
 	h.operations[revisionOperation] = h.awaitRevision
+	h.operations[revokeOperation] = h.recordRevocations
 	if c.Sandbox != nil {
 		h.routeSandbox()
 	}
@@ -170,6 +174,9 @@ func (h *Handler) unready() error {
 	case h.draining.Load():
 		return errDraining
 	case h.Engine.Leader() == 0 || !h.Cluster.Ready():
+		if conflict := h.Cluster.Status().Conflict; conflict != "" {
+			return unavailable(conflict)
+		}
 		return unavailable("this server knows no leader, or has not caught up with it")
 	case h.ExpectInventory && h.Registry.State().InventoryVersion == 0:
 		return errNoInventory

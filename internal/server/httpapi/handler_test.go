@@ -157,7 +157,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"PUT /v1/out-of-service/a", `{"reason":" "}`, 400, "bad_reason", "reason"},
 		{"POST /v1/tokens", `{"name":"admin"}`, 400, "bad_token", "already"},
 		{"POST /v1/tokens", `{"name":"x","budget":-1}`, 400, "bad_token", "budget"},
-		{"PUT /v1/backup", `{"bracket_backup":2,"more":1}`, 400, "bad_backup", "upgrade"},
+		{"PUT /v1/backup", `{"bracket_backup":3,"more":1}`, 400, "bad_backup", "upgrade"},
 		{"PUT /v1/servers/4", `{"address":"nowhere"}`, 400, "bad_address", "HOST:PORT"},
 	} {
 		var got api.Error

@@ -32,8 +32,7 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	writeHeader(w, http.StatusOK, "text/csv; charset=utf-8")
-	if state.Inventory.Export(w) != nil {
+	if state.Inventory.Export(startDownload(w, "text/csv; charset=utf-8")) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}
 	return nil

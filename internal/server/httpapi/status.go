@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -17,6 +18,9 @@ type Status struct {
 	Ready   bool   `json:"ready"`
 	Phase   string `json:"phase"`
 	Sandbox bool   `json:"sandbox"`
+	// Cluster is the identity on its disk. Conflict says what to do if other servers' disks do not go with it.
+	Cluster  string `json:"cluster,omitempty"`
+	Conflict string `json:"conflict,omitempty"`
 
 	// Leader is 0, Field is absent, and other servers show as unreachable, while no leader answers.
 	Leader           int      `json:"leader"`
@@ -73,7 +77,9 @@ func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 	if leader := h.Engine.Leader(); leader == 0 || h.read(r.Context(), leader, &Call{Operation: statusOperation}, readTimeout, status) != nil {
 		status = h.ownStatus(nil)
 	}
-	status.Server, status.Ready, status.Phase, status.Sandbox = h.Self, h.unready() == nil, h.Cluster.Status().Phase, h.Sandbox != nil
+	own := h.Cluster.Status()
+	status.Cluster, status.Conflict = own.Cluster, cmp.Or(own.Conflict, status.Conflict)
+	status.Server, status.Ready, status.Phase, status.Sandbox = h.Self, h.unready() == nil, own.Phase, h.Sandbox != nil
 	writeJSON(w, status)
 	return nil
 }
@@ -90,7 +96,7 @@ func (h *Handler) leaderStatus(ctx context.Context, _ *Call) (any, error) {
 func (h *Handler) ownStatus(field *Field) *Status {
 	view, state := h.Cluster.Status(), h.Registry.State()
 	status := &Status{
-		Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
+		Conflict: view.Conflict, Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
 		Sensors: len(state.Inventory.Sensors), OutOfService: countOutOfService(state.Inventory),
 		Servers: []Member{}, Field: field,
 	}

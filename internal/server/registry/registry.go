@@ -1,4 +1,5 @@
-// Package registry is what the servers keep in the replicated log: the inventory and the clients' tokens.
+// Package registry is what the servers keep in the replicated log: the inventory, the clients' tokens,
+// and the credentials that have been revoked.
 package registry
 
 import (
@@ -7,6 +8,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"halden.example/bracket/internal/inventory"
@@ -27,6 +29,8 @@ type State struct {
 	Tokens     []Token
 	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
 	NoneRevoked bool
+	// Revoked holds the fingerprints of revoked certificates and administrators' tokens, sorted. It only grows.
+	Revoked []string
 
 	byHash map[Hash]*Token
 }
@@ -56,6 +60,8 @@ type Change struct {
 	// SetTokens says that Tokens replaces the list, even if it is empty.
 	SetTokens bool
 	Tokens    []Token
+	// Revoked adds to State.Revoked.
+	Revoked []string
 }
 
 // Mark has an empty reason for a sensor that returns to service.
@@ -70,6 +76,7 @@ type snapshot struct {
 	Tokens                                 []Token
 	History                                History
 	NoneRevoked                            bool
+	Revoked                                []string
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -78,6 +85,7 @@ type Registry struct {
 	initial *State
 	adopt   func(*inventory.Inventory)
 	fail    func(error)
+	revoke  func(fingerprints []string)
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
 	// can hold up a garbage collection, and with it the heartbeats, for long enough to cause an election.
 	encoded []byte
@@ -94,6 +102,9 @@ func New(adopt func(*inventory.Inventory), fail func(error)) (*Registry, error) 
 	r.state.Store(r.initial)
 	return r, nil
 }
+
+// OnRevoked has revoke given each new list of revocations before State shows it. Call it before the registry is used.
+func (r *Registry) OnRevoked(revoke func(fingerprints []string)) { r.revoke = revoke }
 
 // State returns the latest revision that this server has applied.
 func (r *Registry) State() *State { return r.state.Load() }
@@ -118,7 +129,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -140,6 +151,9 @@ func (r *Registry) publish(next State, err error) {
 	if next.Inventory != r.State().Inventory {
 		r.adopt(next.Inventory)
 	}
+	if r.revoke != nil && !slices.Equal(next.Revoked, r.State().Revoked) {
+		r.revoke(next.Revoked)
+	}
 	r.state.Store(&next)
 }
 
@@ -152,6 +166,9 @@ func (s *State) after(data []byte) (State, error) {
 	}
 	next.Revision++
 	next.LastChange = c.ID
+	if len(c.Revoked) > 0 {
+		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
+	}
 	if c.SetTokens {
 		next.Tokens = c.Tokens
 		// No change both adds and revokes.
@@ -193,6 +210,7 @@ func restore(data []byte) (State, error) {
 	sensors, err := inventory.Unmarshal(s.Inventory)
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
+		Revoked: s.Revoked,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 	}, err

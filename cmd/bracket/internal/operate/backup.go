@@ -7,10 +7,10 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
 )
 
 // staleFlag is embedded by the commands that save the replicated state.
@@ -31,7 +31,10 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(c.File, saved, 0o600); err != nil {
+	if _, err := registry.ReadBackup(saved); err != nil {
+		return fmt.Errorf("%s was not written: %w", c.File, err)
+	}
+	if err := durable.WriteFile(c.File, saved); err != nil {
 		return err
 	}
 	fmt.Printf("Saved the inventory and the tokens to %s.\n", c.File)

@@ -34,6 +34,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 
 func printStatus(s *httpapi.Status) {
 	fmt.Printf("Inventory version %d: %d sensors, %d out of service.\n", s.InventoryVersion, s.Sensors, s.OutOfService)
+	if s.Conflict != "" {
+		fmt.Printf("DISKS IN CONFLICT: %s.\n", s.Conflict)
+	}
 	if s.Field == nil {
 		fmt.Printf("NO LEADER is known to server %d, which is %s. It refuses queries until it reaches a majority.\n", s.Server, s.Phase)
 		cli.PrintTable("SERVER\tADDRESS", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any { return []any{m.Server, m.Address} }))

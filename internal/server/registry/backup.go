@@ -1,0 +1,64 @@
+package registry
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// backupFormat 1 has no checksum and no revocations.
+const backupFormat = 2
+
+// Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
+// or the checksums of earlier backups would no longer match.
+type Backup struct {
+	Format int `json:"bracket_backup"`
+	// Checksum covers the values of the other fields, so the file may be indented or have its line endings changed.
+	Checksum Hash     `json:"checksum"`
+	Tokens   []Token  `json:"tokens"`
+	Revoked  []string `json:"revoked,omitempty"`
+	// Inventory is CSV, with the out-of-service marks.
+	Inventory string `json:"inventory"`
+}
+
+// Backup returns the content of a backup file.
+func (s *State) Backup() ([]byte, error) {
+	var csv strings.Builder
+	err := s.Inventory.Write(&csv)
+	if err != nil {
+		return nil, err
+	}
+	b := Backup{Format: backupFormat, Tokens: s.Tokens, Revoked: s.Revoked, Inventory: csv.String()}
+	if b.Checksum, err = b.sum(); err != nil {
+		return nil, err
+	}
+	data, err := json.Marshal(b)
+	return append(data, '\n'), err
+}
+
+func (b Backup) sum() (Hash, error) {
+	b.Checksum = Hash{}
+	data, err := json.Marshal(b)
+	return sha256.Sum256(data), err
+}
+
+// ReadBackup refuses a file that is not whole.
+func ReadBackup(data []byte) (*Backup, error) {
+	// Unknown fields are allowed, so that a newer backup is refused for its format.
+	var b Backup
+	switch err := json.Unmarshal(data, &b); {
+	case b.Format > backupFormat:
+		return nil, fmt.Errorf("the backup has format %d and this build reads up to %d: upgrade Bracket", b.Format, backupFormat)
+	case err != nil:
+		return nil, fmt.Errorf("this is not a whole Bracket backup: %.200s", err.Error())
+	case b.Format < 1:
+		return nil, errors.New("this is not a Bracket backup: it has no bracket_backup field")
+	case b.Format > 1 || b.Checksum != Hash{}:
+		if sum, err := b.sum(); err != nil || sum != b.Checksum {
+			return nil, errors.New("the backup does not match its checksum, so it has been damaged or edited: use another copy")
+		}
+	}
+	return &b, CheckTokens(b.Tokens)
+}

@@ -1,0 +1,46 @@
+package registry
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"reflect"
+	"slices"
+	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func TestDamagedBackupIsRefusedOrReadsTheSame(t *testing.T) {
+	good := testtool.MustGet(os.ReadFile("testdata/backup-2.json"))
+	want := testtool.MustGet(ReadBackup(good))
+	for bit := range 8 * len(good) {
+		bad := bytes.Clone(good)
+		bad[bit/8] ^= 1 << (bit % 8)
+		for _, data := range [][]byte{bad, good[:bit/8]} {
+			if got, err := ReadBackup(data); err == nil && !reflect.DeepEqual(got, want) {
+				t.Fatalf("accepted %s", data)
+			}
+		}
+	}
+	var indented bytes.Buffer
+	testtool.Must(t, json.Indent(&indented, good, "\r", "\t"))
+	if _, err := ReadBackup(indented.Bytes()); err != nil {
+		t.Errorf("an indented backup: %v", err)
+	}
+}
+
+func TestRevocationsOnlyGrowAndSurviveASnapshot(t *testing.T) {
+	fail := func(err error) { t.Fatal(err) }
+	r, copied := open(t, fail), open(t, fail)
+	apply(t, r, &Change{Revoked: []string{"c", "a"}})
+	apply(t, r, &Change{Base: 1, Revoked: []string{"b", "a"}})
+	apply(t, r, &Change{Base: 2, SetTokens: true})
+	var told, read []string
+	copied.OnRevoked(func(fingerprints []string) { told = fingerprints })
+	copied.Restore(r.Snapshot())
+	RevocationReader(func(fingerprints []string) { read = fingerprints }).Restore(r.Snapshot())
+	if want := []string{"a", "b", "c"}; !slices.Equal(told, want) || !slices.Equal(read, want) {
+		t.Errorf("the registry told of %q, and the reader of %q", told, read)
+	}
+}

@@ -1,0 +1,32 @@
+package registry
+
+import "slices"
+
+// Revokes reports whether the credential with this fingerprint is revoked.
+func (s *State) Revokes(fingerprint string) bool {
+	_, found := slices.BinarySearch(s.Revoked, fingerprint)
+	return found
+}
+
+// NotYetRevoked returns those of the fingerprints that s lacks.
+func (s *State) NotYetRevoked(fingerprints []string) []string {
+	return slices.DeleteFunc(slices.Clone(fingerprints), s.Revokes)
+}
+
+// RevocationReader is a cluster.LogReader that passes on the revoked fingerprints in a log, and skips all else.
+// A revocation is never undone, so it may be believed from a log that is old or not committed.
+type RevocationReader func(fingerprints []string)
+
+// Restore takes a snapshot.
+func (r RevocationReader) Restore(data []byte) { r.Apply(data) }
+
+// Apply takes an encoded Change. Data that cannot be read is left for the registry to report.
+func (r RevocationReader) Apply(data []byte) {
+	var either struct {
+		ID, Revision uint64 // gob needs a field in common with a change and with a snapshot
+		Revoked      []string
+	}
+	if decode(data, &either) == nil && len(either.Revoked) > 0 {
+		r(either.Revoked)
+	}
+}

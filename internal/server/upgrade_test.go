@@ -1,0 +1,61 @@
+package server
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
+)
+
+// testdata/format-1 holds the disks of a cluster that the fifth release ran, and its last backup.
+// Server 3 missed the last generation, and the two changes made in it.
+func format1(name string) []byte {
+	return testtool.MustGet(os.ReadFile(filepath.Join("testdata", "format-1", name)))
+}
+
+func (s *site) expectFormat1Content(n int, query string) {
+	s.t.Helper()
+	var saved string
+	s.do(n, "GET /v1/backup"+query, "", &saved)
+	got, want := testtool.MustGet(registry.ReadBackup([]byte(saved))), testtool.MustGet(registry.ReadBackup(format1("backup.json")))
+	digest := func(b *registry.Backup) inventory.Digest {
+		return testtool.MustGet(inventory.ReadSaved(bytes.NewReader([]byte(b.Inventory)))).Digest()
+	}
+	if digest(got) != digest(want) || !bytes.Contains([]byte(got.Inventory), []byte("flooded pit")) || len(got.Tokens) != 1 || got.Tokens[0] != want.Tokens[0] {
+		s.t.Errorf("server %d has %s", n, saved)
+	}
+}
+
+func TestClusterOfFormat1DisksUpgrades(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, false)
+	s.stopAll()
+	for n, c := range s.configs {
+		disk := testtool.MustGet(io.ReadAll(testtool.MustGet(gzip.NewReader(bytes.NewReader(format1(fmt.Sprint("server-", n, ".db.gz")))))))
+		testtool.Must(t, os.WriteFile(filepath.Join(c.raftDir(), "log.db"), disk, 0o600))
+	}
+	s.start(1)
+	s.awaitAlive(1)
+	s.expectFormat1Content(1, "?allow_stale=true")
+	s.start(2)
+	s.awaitReady(2)
+	s.start(3) // Its disk is still of format 1, and the others' no longer are.
+	for n := range s.configs {
+		s.awaitReady(n)
+		s.expectFormat1Content(n, "")
+	}
+}
+
+func TestFormat1BackupIsRestored(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/backup?trust_tokens=scada", string(format1("backup.json")), nil)
+	s.expectFormat1Content(1, "")
+}
