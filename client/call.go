@@ -15,7 +15,11 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-const maxErrorBytes = 64 << 10
+const (
+	maxErrorBytes = 64 << 10
+	// stallTimeout ends a call whose response has stopped partway.
+	stallTimeout = 30 * time.Second
+)
 
 // Call makes any other request of the HTTP API and returns the body of a successful response.
 // A server's own complaint comes back as an *api.Error. The next server is tried only when that is safe:
@@ -23,7 +27,7 @@ const maxErrorBytes = 64 << 10
 func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	var failures []error
 	for _, s := range c.single.healthiestFirst() {
-		data, err := c.calls.callWhileAlive(ctx, s.url, method, path, body)
+		data, err := c.callWhileAlive(ctx, s.url, method, path, body)
 		if err == nil || isMistake(err) {
 			return data, err
 		}
@@ -37,27 +41,37 @@ func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]
 
 // CallServer is Call on one server, given by its index in Servers.
 func (c *Client) CallServer(ctx context.Context, index int, method, path string, body []byte) ([]byte, error) {
-	return c.calls.callWhileAlive(ctx, c.single.servers[index].url, method, path, body)
+	return c.callWhileAlive(ctx, c.single.servers[index].url, method, path, body)
+}
+
+// callWhileAlive waits for a response for as long as the server passes health checks, since a change can take minutes.
+// It reads the body for as long as that keeps coming. On a slow link a health check or a ping would queue behind it.
+func (c *Client) callWhileAlive(ctx context.Context, server, method, path string, body []byte) ([]byte, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	waiting, responded := context.WithCancel(ctx)
+	go func() {
+		for clock.Sleep(waiting, pingAfter) {
+			silence := time.AfterFunc(connectTimeout, func() { end(errLost) })
+			_, _ = c.calls.call(waiting, server+"/healthz", http.MethodGet, nil) // A failure shows in the call itself.
+			silence.Stop()
+		}
+	}()
+	response, err := c.streams.send(ctx, server+path, method, bytes.NewReader(body))
+	responded()
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	stall := time.AfterFunc(stallTimeout, func() { end(errLost) })
+	defer stall.Stop()
+	return io.ReadAll(notingReader{response.Body, func() { stall.Reset(stallTimeout) }})
 }
 
 // caller makes HTTP requests with the client's token.
 type caller struct {
 	transport *http.Transport
 	header    http.Header
-}
-
-// callWhileAlive waits for as long as the server passes health checks, since a change can take minutes.
-func (c caller) callWhileAlive(ctx context.Context, server, method, path string, body []byte) ([]byte, error) {
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	go func() {
-		for clock.Sleep(ctx, pingAfter) {
-			silence := time.AfterFunc(connectTimeout, func() { end(errLost) })
-			_, _ = c.call(ctx, server+"/healthz", http.MethodGet, nil) // A failure shows in the call itself.
-			silence.Stop()
-		}
-	}()
-	return c.call(ctx, server+path, method, body)
 }
 
 func (c caller) call(ctx context.Context, url, method string, body []byte) ([]byte, error) {

@@ -38,7 +38,7 @@ type Config struct {
 type Client struct {
 	// single makes a request for each query. It takes watches, and the queries whose long replies would hold up a stream.
 	streamed, single *pool
-	calls            caller
+	calls, streams   caller
 	name             string
 	now              func() clock.Time
 
@@ -73,13 +73,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{calls: caller{callTransport(trust), header}, name: config.Name, now: clock.Now, stop: stop}
-	streams := caller{streamTransport(trust), header}
+	c.streams = caller{streamTransport(trust), header}
 	c.single = newPool(urls, func(s *server) carrier { return &posts{ctx: ctx, caller: c.calls, server: s} })
 	c.streamed = newPool(urls, func(s *server) carrier {
 		if config.NoStream {
 			return &posts{ctx: ctx, caller: c.calls, server: s}
 		}
-		return &streamer{ctx: ctx, caller: streams, server: s}
+		return &streamer{ctx: ctx, caller: c.streams, server: s}
 	})
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
 		c.monitors.Go(func() { s.monitor(ctx) })

@@ -82,11 +82,11 @@ func readTokenHashes(dir string) (hashes tokenHashes, err error) {
 
 // replacedBy returns the file's next content.
 func (t tokenHashes) replacedBy(hash string) []byte {
-	text := hash + "\n"
+	text := []byte(hash + "\n")
 	for _, earlier := range slices.Concat(t.revoked, []string{t.current}) {
 		if earlier != "" {
-			text += revokedPrefix + earlier + "\n"
+			text = fmt.Appendln(text, revokedPrefix+earlier)
 		}
 	}
-	return []byte(text)
+	return text
 }

@@ -111,7 +111,7 @@ func (s *site) expectShutOut(old *creds.Site, n int) {
 	}
 	field := testtool.MustGet(creds.Open(s.t.Context(), old.Folder("field")))
 	conn := testtool.MustGet(tls.Dial("tcp", s.configs[n].Field, field.Dialing()))
-	defer conn.Close()
+	defer func() { _ = conn.Close() }()
 	// In TLS 1.3 a caller learns of its refusal only when it reads.
 	if _, err := io.ReadAll(conn); err == nil || !strings.Contains(err.Error(), "bad certificate") {
 		s.t.Errorf("server %d tells the replaced field process %v", n, err)

@@ -48,13 +48,13 @@ func TestSlowReaderGetsAWholeFile(t *testing.T) {
 			var serving sync.WaitGroup
 			serving.Go(func() { _ = server.Serve(listener) })
 			defer serving.Wait()
-			defer server.Close()
+			defer func() { _ = server.Close() }()
 
 			fmt.Fprintf(near, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path)
-			response := testtool.MustGet(http.ReadResponse(bufio.NewReader(near), nil))
+			response, err := http.ReadResponse(bufio.NewReader(near), nil)
+			testtool.Must(t, err)
 			defer response.Body.Close()
 			var got bytes.Buffer
-			var err error
 			for err == nil {
 				time.Sleep(10 * time.Second)
 				_, err = io.CopyN(&got, response.Body, 1000)
