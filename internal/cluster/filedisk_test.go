@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -109,6 +110,22 @@ func TestDamageIsNoticedOrHarmless(t *testing.T) {
 		if noticed < 100 {
 			t.Errorf("only %d damaged files were noticed", noticed)
 		}
+	}
+}
+
+func TestPageThatLeadsToItselfIsNoticed(t *testing.T) {
+	path := writeLong(t.TempDir())
+	db, root := must(bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true})), 0
+	check(db.View(func(tx *bbolt.Tx) error {
+		root = int(tx.Bucket(entriesBucket).Root())
+		return nil
+	}))
+	check(db.Close())
+	file := must(os.ReadFile(path))
+	binary.NativeEndian.PutUint64(file[root*os.Getpagesize()+pageHeaderBytes+childOffset:], uint64(root))
+	check(os.WriteFile(path, file, fileMode))
+	if _, err := readLogFile(path, 1); !errors.Is(err, errCorrupt) || !strings.Contains(err.Error(), "twice") {
+		t.Errorf("got %v", err)
 	}
 }
 

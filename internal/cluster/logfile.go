@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -138,9 +140,17 @@ func readLogFile(path string, server int) (s Stored, err error) {
 		return s, fmt.Errorf("%w: %w", errCorrupt, err)
 	}
 	defer func() { _ = db.Close() }()
+	file, err := os.Open(filepath.Clean(path))
+	if err != nil {
+		return s, err
+	}
+	defer func() { _ = file.Close() }()
 
 	var header fileHeader
 	err = db.View(func(tx *bbolt.Tx) (err error) {
+		if err := checkPages(tx, file); err != nil {
+			return err
+		}
 		err = eachValue(tx, headerBucket, func(value []byte) error { return json.Unmarshal(value, &header) })
 		if err == nil && header.Format <= diskFormat {
 			s, err = readLog(tx, header)
