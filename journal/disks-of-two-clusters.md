@@ -26,4 +26,16 @@ The same review started two lost disks first. They founded, and the third server
 On disk that is the same as a restore with one lost disk back, so one of the two cases must lose or wait. We favoured the restore, since after the mistake the other two real disks still exist.
 With two real disks back, the servers now wait until the third is stopped or emptied.
 
-`TestDiskOfAnotherClusterUndoesNothing` and `TestServerDoesNotJoinAnEarlierCluster` have the cases.
+## A random identity instead
+
+That price was higher than we had reckoned. Put the real disks back **one by one**, and each in turn is a minority beside the mistaken cluster's leader, so all three are overwritten.
+"The other two still exist" held only for the first. We had turned down "neither" because one stale disk would keep a cluster down. That was the wrong guess:
+a stranger can count as *missing*, and the majority then goes on after its usual 5 s. The cost is that someone must empty a stale disk, which used to mend itself.
+
+- The identity is a field of the snapshot after all. The log's format is now 2, so an older server refuses the disk and cannot erase it.
+- Format 1 disks must agree on an identity without talking, and one may come back months later. Each takes its generation divided by a million: the second in which its cluster began.
+  Two disks *n* generations apart disagree with a chance of *n* in a million, and the stale one is then refused, not overwritten.
+- Only a list of one server used to listen for an existing cluster before founding. Every empty server does now, which adds 0.9 s to a first start.
+- Not built: stopping a running cluster when a stranger turns up. One stale disk would then take a site down.
+
+`TestDisksPutBackOneByOneAreNotOverwritten` has the case.

@@ -42,6 +42,8 @@ type fileHeader struct {
 	SnapshotBytes int    `json:"snapshot_bytes"`
 	// Entries is their fingerprint. A damaged page can hide some, or lead to ones that were since replaced.
 	Entries uint32 `json:"entries"`
+	// Commit is bbolt's number for the transaction that wrote this. A damaged page can lead to an earlier header too.
+	Commit int `json:"commit"`
 }
 
 // fingerprint covers the entries' terms, since a position and a term identify an entry.
@@ -88,7 +90,7 @@ func eachValue(tx *bbolt.Tx, bucket []byte, visit func(value []byte) error) erro
 }
 
 func putHeader(tx *bbolt.Tx, server int, s *Stored) error {
-	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Entries: fingerprint(s.entries)}
+	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Entries: fingerprint(s.entries), Commit: tx.ID()}
 	if s.snapshot != nil {
 		header.SnapshotBytes = len(s.snapshot.encoded)
 	}
@@ -182,6 +184,8 @@ func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
 		return s, err
 	case header.Format == 0 || len(encoded) < header.SnapshotBytes:
 		return s, errors.New("part of it is missing")
+	case header.Format > 1 && tx.ID() > header.Commit+1:
+		return s, errors.New("its header is not the last that was written")
 	case len(encoded) == 0:
 		return s, nil
 	}
