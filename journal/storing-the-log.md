@@ -31,5 +31,5 @@ Of 6,000 files with a flipped bit near the start of a page, or cut short:
 Most were bbolt going back one commit when its latest meta page is damaged. Checking both meta pages would notice that, but would lose the whole disk, where the empty commit loses nothing.
 It raises the median commit at 1,000 a second from 1.5 to 2.8 ms (three runs each, on a busy machine). The registry changes a few times a day.
 
-A file of several pages also showed that bbolt follows a page that leads back to itself until memory runs out. The first test's file had no branch page.
+A file of several pages also showed that bbolt follows a page that leads back to itself until memory runs out, and allocates a gigabyte for one flipped bit in a size. The first test's file had no branch page.
 Its own `Check` recurses through the same pages, so `pages.go` walks them first. With four guards around it, a plain file of checksummed records would now be the smaller choice, except that bbolt must stay to read format 1.

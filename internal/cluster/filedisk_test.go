@@ -113,19 +113,25 @@ func TestDamageIsNoticedOrHarmless(t *testing.T) {
 	}
 }
 
-func TestPageThatLeadsToItselfIsNoticed(t *testing.T) {
+func TestDamageThatWouldExhaustMemoryIsNoticed(t *testing.T) {
 	path := writeLong(t.TempDir())
-	db, root := must(bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true})), 0
+	db, root, branch := must(bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true})), 0, 0
 	check(db.View(func(tx *bbolt.Tx) error {
-		root = int(tx.Bucket(entriesBucket).Root())
+		root, branch = int(tx.Cursor().Bucket().Root()), int(tx.Bucket(entriesBucket).Root())
 		return nil
 	}))
 	check(db.Close())
-	file := must(os.ReadFile(path))
-	binary.NativeEndian.PutUint64(file[root*os.Getpagesize()+pageHeaderBytes+childOffset:], uint64(root))
-	check(os.WriteFile(path, file, fileMode))
-	if _, err := readLogFile(path, 1); !errors.Is(err, errCorrupt) || !strings.Contains(err.Error(), "twice") {
-		t.Errorf("got %v", err)
+	good := must(os.ReadFile(path))
+	for want, c := range map[string]struct{ page, offset, value int }{
+		"reached twice":        {branch, childOffset, branch},
+		"longer than the file": {root, valueSizeOffset, 1 << 30},
+	} {
+		bad := bytes.Clone(good)
+		binary.NativeEndian.PutUint32(bad[c.page*os.Getpagesize()+pageHeaderBytes+c.offset:], uint32(c.value))
+		check(os.WriteFile(path, bad, fileMode))
+		if _, err := readLogFile(path, 1); !errors.Is(err, errCorrupt) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

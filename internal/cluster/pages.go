@@ -10,16 +10,17 @@ import (
 )
 
 // bbolt follows a damaged page that leads back to itself until memory runs out, and so does its own Check.
-// So each tree is walked here first. These are the parts of its page layout that this needs.
+// It also allocates whatever a damaged size says. So each tree is walked here first.
+// These are the parts of its page layout that this needs.
 const (
-	pageHeaderBytes, flagsOffset, countOffset = 16, 8, 10
-	branchElementBytes, childOffset           = 16, 8
-	branchPage, leafPage                      = 1, 2
+	pageHeaderBytes, flagsOffset, countOffset  = 16, 8, 10
+	elementBytes, childOffset, valueSizeOffset = 16, 8, 12
+	branchPage, leafPage                       = 1, 2
 )
 
 // checkPages returns an error unless the pages of the file, and of each of its buckets, form trees.
 func checkPages(tx *bbolt.Tx, file io.ReaderAt) error {
-	w := pageWalk{file, int64(tx.DB().Info().PageSize), map[int64]bool{}}
+	w := pageWalk{file, int64(tx.DB().Info().PageSize), tx.Size(), map[int64]bool{}}
 	if err := w.walk(int64(tx.Cursor().Bucket().Root())); err != nil {
 		return err
 	}
@@ -38,9 +39,9 @@ func checkPages(tx *bbolt.Tx, file io.ReaderAt) error {
 }
 
 type pageWalk struct {
-	file      io.ReaderAt
-	pageBytes int64
-	seen      map[int64]bool
+	file                 io.ReaderAt
+	pageBytes, fileBytes int64
+	seen                 map[int64]bool
 }
 
 func (w pageWalk) walk(page int64) error {
@@ -53,16 +54,17 @@ func (w pageWalk) walk(page int64) error {
 		return err
 	}
 	flags, count := binary.NativeEndian.Uint16(header[flagsOffset:]), int(binary.NativeEndian.Uint16(header[countOffset:]))
-	if flags == leafPage {
-		return nil
-	}
-	if flags != branchPage || count == 0 {
+	if flags != leafPage && (flags != branchPage || count == 0) {
 		return errors.New("a page is neither a branch nor a leaf")
 	}
-	elements := make([]byte, count*branchElementBytes)
+	elements := make([]byte, count*elementBytes)
 	_, err := w.file.ReadAt(elements, page*w.pageBytes+pageHeaderBytes)
-	for ; err == nil && len(elements) > 0; elements = elements[branchElementBytes:] {
-		err = w.walk(int64(binary.NativeEndian.Uint64(elements[childOffset:])))
+	for ; err == nil && len(elements) > 0; elements = elements[elementBytes:] {
+		if flags == branchPage {
+			err = w.walk(int64(binary.NativeEndian.Uint64(elements[childOffset:])))
+		} else if int64(binary.NativeEndian.Uint32(elements[valueSizeOffset:])) > w.fileBytes {
+			err = errors.New("a value is longer than the file")
+		}
 	}
 	return err
 }
