@@ -42,10 +42,15 @@ func TestRelationHoldsTheirClockWhateverTheDriftAndDelay(t *testing.T) {
 			heard := sent + delay()
 			spoke := heard + delay()
 			now = spoke + delay()
-			r.Observe(ours.at(sent), theirs.at(spoke).Sub(theirs.at(heard)), theirs.at(spoke), ours.at(now))
+			if gained, _ := r.Observe(After(ours.at(sent), theirs.at(spoke).Sub(theirs.at(heard))), ours.at(now), theirs.at(spoke)); gained != 0 {
+				t.Fatalf("seed %d: a steady clock is said to have gained %v", seed, gained)
+			}
 			for _, truth := range []time.Duration{now, now + delay(), now - delay()} {
 				if earliest, latest := r.Theirs(ours.at(truth)); theirs.at(truth) < earliest || theirs.at(truth) > latest {
 					t.Fatalf("seed %d: their clock reads %d, outside [%d, %d]", seed, theirs.at(truth), earliest, latest)
+				}
+				if earliest, latest := r.Ours(theirs.at(truth)); ours.at(truth) < earliest || ours.at(truth) > latest {
+					t.Fatalf("seed %d: our clock reads %d, outside [%d, %d]", seed, ours.at(truth), earliest, latest)
 				}
 			}
 			if span := delay(); Soonest(theirs.at(now), theirs.at(now+span)) > ours.at(now+span).Sub(ours.at(now)) {
@@ -58,8 +63,8 @@ func TestRelationHoldsTheirClockWhateverTheDriftAndDelay(t *testing.T) {
 func TestSlowRoundTripKeepsWhatAQuickOneProved(t *testing.T) {
 	const ms = Time(time.Millisecond)
 	var r Relation
-	r.Observe(0, 0, 5001*ms, 2*ms)
-	r.Observe(100*ms, 0, 5500*ms, 1000*ms)
+	r.Observe(0, 2*ms, 5001*ms)
+	r.Observe(100*ms, 1000*ms, 5500*ms)
 	if earliest, latest := r.Theirs(1000 * ms); latest-earliest > 5*ms {
 		t.Errorf("the doubt is %v, want the quick trip's 2 ms and 1 ms of drift each way", latest.Sub(earliest))
 	}
@@ -68,8 +73,8 @@ func TestSlowRoundTripKeepsWhatAQuickOneProved(t *testing.T) {
 func TestRoundTripThatContradictsThePastReplacesIt(t *testing.T) {
 	const ms = Time(time.Millisecond)
 	var r Relation
-	r.Observe(0, 0, 5001*ms, 2*ms)
-	r.Observe(100*ms, 0, 9101*ms, 102*ms)
+	r.Observe(0, 2*ms, 5001*ms)
+	r.Observe(100*ms, 102*ms, 9101*ms)
 	if earliest, latest := r.Theirs(101 * ms); earliest > 9101*ms || latest < 9101*ms || latest-earliest > 3*ms {
 		t.Errorf("after a jump to 9101 ms their clock is in [%d, %d]", earliest, latest)
 	}

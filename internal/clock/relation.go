@@ -18,20 +18,30 @@ type Relation struct {
 	known       bool
 }
 
-// Observe takes a round trip: they read theirs after holding our reading echo for held, and we heard of it at arrived.
-// Earlier round trips still narrow the range, unless this one contradicts them.
-func (r *Relation) Observe(echo Time, held time.Duration, theirs, arrived Time) {
-	earliest := min(echo.Add(held-drift(held)), arrived)
+// Observe takes a round trip: their clock read theirs at some time from earliest to latest on ours.
+// Earlier round trips still narrow the range, unless this one contradicts them. Then gained is not zero: their clock
+// has gained at least so much on ours, or lost it. most is the most that it can have gained in any case.
+func (r *Relation) Observe(earliest, latest, theirs Time) (gained, most time.Duration) {
+	earliest = min(earliest, latest)
 	fresh := Relation{
-		anchor: arrived, known: true,
-		least: theirs.Sub(arrived), most: theirs.Sub(earliest) + drift(arrived.Sub(earliest)),
+		anchor: latest, known: true,
+		least: theirs.Sub(latest), most: theirs.Sub(earliest) + drift(latest.Sub(earliest)),
 	}
-	least, most := r.offsets(arrived)
-	if r.known && least <= fresh.most && fresh.least <= most {
-		fresh.least, fresh.most = max(least, fresh.least), min(most, fresh.most)
+	if !r.known {
+		*r = fresh
+		return 0, fresh.most - fresh.least
+	}
+	wasLeast, wasMost := r.offsets(latest)
+	gained, most = max(0, fresh.least-wasMost)+min(0, fresh.most-wasLeast), fresh.most-wasLeast
+	if gained == 0 {
+		fresh.least, fresh.most = max(wasLeast, fresh.least), min(wasMost, fresh.most)
 	}
 	*r = fresh
+	return gained, most
 }
+
+// Widen allows for our clock having stood still for up to d.
+func (r *Relation) Widen(d time.Duration) { r.most += d }
 
 func (r *Relation) offsets(ours Time) (least, most time.Duration) {
 	doubt := drift(ours.Sub(r.anchor))
@@ -47,5 +57,18 @@ func (r *Relation) Theirs(ours Time) (earliest, latest Time) {
 	return ours.Add(least), ours.Add(most)
 }
 
+// Ours returns the range of our clock when theirs read so.
+func (r *Relation) Ours(theirs Time) (earliest, latest Time) {
+	least, most := r.offsets(theirs.Add(-r.least))
+	doubt := drift(most - least)
+	return theirs.Add(-most - doubt), theirs.Add(-least + doubt)
+}
+
 // Soonest returns how long from when their clock is at most from, until it could read to.
 func Soonest(from, to Time) time.Duration { return to.Sub(from) - drift(to.Sub(from)) }
+
+// After returns the earliest that our clock can read, once another has run for d since t. d may be negative.
+func After(t Time, d time.Duration) Time { return t.Add(d - drift(d)) }
+
+// NoLater returns the latest that it can read.
+func NoLater(t Time, d time.Duration) Time { return t.Add(d + drift(d)) }

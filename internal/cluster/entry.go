@@ -19,6 +19,7 @@ const (
 	entryPart                      // a piece of a long proposal; whole ones may come between pieces
 	entryLastPart                  // its last piece
 	entryMark                      // nothing for the state machine; its commit is what matters
+	entryRenewal                   // begins a Renewal
 )
 
 func newEntry(kind entryKind, data []byte) *raftpb.Entry {
@@ -53,7 +54,7 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	case entryLastPart:
 		pieces = a.pieces
 		pieces, a.pieces = append(pieces, entry.GetData()[1:]), nil
-	case entryOther, entryMark:
+	case entryOther, entryMark, entryRenewal:
 	}
 	return pieces
 }
@@ -93,6 +94,9 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 		s.growth += len(entry.GetData()) + entryOverhead
 		if pieces := s.parts.add(entry); pieces != nil {
 			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})
+		}
+		if kindOf(entry) == entryRenewal && entry.GetTerm() > s.renewal.Epoch {
+			s.renewal = Renewal{entry.GetTerm(), s.applied, s.roster.voters()}
 		}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			m.applyChange(entry)

@@ -155,7 +155,7 @@ func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {
 		for range 30 {
 			old := w.leader()
 			epoch, claimed := old.epoch, claim(old.epoch)
-			old.do(func() { old.member.Surpass(claimed) })
+			old.do(func() { old.member.Renew(claimed) })
 			w.run(20 * ms)
 			w.settle(time.Second)
 			if w.leader().epoch != epoch {

@@ -174,6 +174,7 @@ func (m *Member) found(f *founding) {
 		return
 	}
 	first.Term += gap
+	first.Renewal = Renewal{first.Term, first.Index, first.Roster.voters()}
 	m.background(func() {
 		replay(old, m.config.State)
 		first.fill(m.config.State.Snapshot())

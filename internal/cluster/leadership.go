@@ -136,17 +136,3 @@ func (m *Member) reportConfirmed(reads []raft.ReadState) {
 		}
 	})
 }
-
-// Surpass ends this leadership so that the next has a higher epoch than the one given, which must not be below its own.
-// The caller may have been lied to. So each call at least doubles the epoch, and none takes it past half of all there are:
-// a liar can cause few elections, and cannot use the epochs up.
-func (m *Member) Surpass(epoch uint64) {
-	const most = EpochLimit / 2
-	if !m.leading() || epoch < m.lead.term || epoch >= most {
-		return
-	}
-	s := m.seat
-	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.id), Term: new(min(max(epoch, 2*m.lead.term), most))})
-	m.observeRaft()
-	s.campaignAt = m.now
-}

@@ -86,7 +86,7 @@ func (m *Member) proposalCommitted(entry *raftpb.Entry) {
 	case entryOther:
 	case entryPart:
 		l.parts--
-	case entryWhole, entryLastPart, entryMark:
+	case entryWhole, entryLastPart, entryMark, entryRenewal:
 		p := l.logged[0]
 		p.index, l.logged = entry.GetIndex(), l.logged[1:]
 		if p.done != nil {

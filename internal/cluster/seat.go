@@ -27,6 +27,7 @@ type seat struct {
 	yielded      bool // it has put off its campaign for another's, in this term
 
 	roster   roster
+	renewal  Renewal
 	conf     *raftpb.ConfState
 	applied  uint64
 	parts    assembly

@@ -195,8 +195,8 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 // Confirm is Member.Confirm.
 func (s *Server) Confirm(token uint64) { s.calls.Put(func() { s.member.Confirm(token) }) }
 
-// Surpass is Member.Surpass.
-func (s *Server) Surpass(epoch uint64) { s.calls.Put(func() { s.member.Surpass(epoch) }) }
+// Renew is Member.Renew.
+func (s *Server) Renew(above uint64) { s.calls.Put(func() { s.member.Renew(above) }) }
 
 // Propose is Member.Propose. If ctx ends first, the change may still be made.
 func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {

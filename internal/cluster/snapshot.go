@@ -19,9 +19,10 @@ const entryOverhead = 128
 // between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
 type snapshot struct {
 	logStamp
-	Cluster string `json:"cluster"`
-	Group   uint64 `json:"group"`
-	Roster  roster `json:"roster"`
+	Cluster string  `json:"cluster"`
+	Group   uint64  `json:"group"`
+	Roster  roster  `json:"roster"`
+	Renewal Renewal `json:"renewal"`
 
 	encoded []byte // kindSnapshot, the fields above as a line of JSON, then state
 	state   []byte
@@ -76,7 +77,7 @@ func (m *Member) compact() {
 	}
 	s.taking, s.growth = true, 0
 	conf := s.conf
-	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, Roster: s.roster}
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, Roster: s.roster, Renewal: s.renewal}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
 		if m.seat == s {
 			m.advance() // Raft must not be left holding an offer of the snapshot before.
@@ -144,6 +145,7 @@ func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
 		Metadata: &raftpb.SnapshotMetadata{Index: new(from.Index), Term: new(from.Term), ConfState: conf},
 	}))
 	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
+	s.renewal = from.Renewal
 	m.setRoster(from.Roster, conf)
 	m.noteApplied(from.Cluster)
 }

@@ -31,6 +31,7 @@ type Applied struct {
 	Cluster    string // its identity. Generations of two clusters cannot be compared
 	Generation uint64
 	Index      uint64
+	Renewal    Renewal
 	Servers    []Seated // in the order of their numbers
 	// Self is this process's own start. It is zero unless Servers has it as this server's latest.
 	Self Start
@@ -42,7 +43,7 @@ func (m *Member) Applied() Applied { return m.applied }
 // noteApplied publishes the seat's position once the state machine has got there.
 func (m *Member) noteApplied(identity string) {
 	s := m.seat
-	applied := Applied{Cluster: identity, Generation: s.generation, Index: s.applied}
+	applied := Applied{Cluster: identity, Generation: s.generation, Index: s.applied, Renewal: s.renewal}
 	for _, server := range s.roster.servers() {
 		p := s.roster[server]
 		if p.latest() == 0 {

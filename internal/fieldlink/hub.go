@@ -50,8 +50,7 @@ type Hub struct {
 
 type link struct {
 	*stream
-	allow   Allow
-	version byte
+	allow Allow
 }
 
 // NewHub returns a hub that is plain TCP and trusts everyone if guard is nil.
@@ -68,25 +67,20 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 func (h *Hub) Send(number uint64, down *wire.Down) {
 	if value, ok := h.links.Load(number); ok {
 		l := value.(*link)
-		l.send(queuedDown{down, clock.Now(), l.version})
+		l.send(queuedDown{down, clock.Now()})
 	}
 }
 
 // queuedDown adds its time in the queue to the clock reading that it carries. Otherwise that would count as
 // part of a round trip, and so as doubt about the station's clock.
 type queuedDown struct {
-	down    *wire.Down
-	at      clock.Time
-	version byte
+	down *wire.Down
+	at   clock.Time
 }
 
 func (q queuedDown) MarshalMsg(to []byte) ([]byte, error) {
 	down := *q.down
-	// The reading may be another server's, whose clock can be slower.
-	down.Sent = down.Sent.Add(max(0, clock.Soonest(q.at, clock.Now())))
-	if q.version < movingVersion {
-		return (&wire.DownV2{Session: down.Session, Key: down.Key, Sent: down.Sent, Orders: down.Orders}).MarshalMsg(to)
-	}
+	down.Sent = down.Sent.Add(clock.Now().Sub(q.at))
 	return down.MarshalMsg(to)
 }
 
@@ -137,8 +131,7 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
 		defer patient.finish()
 		conn = tls.Server(patient, h.guard.TLS)
 	}
-	var err error
-	if l.version, err = greet(ctx, conn, asServer); err != nil {
+	if err := greet(ctx, conn); err != nil {
 		return nil, err
 	}
 	if secured, ok := conn.(*tls.Conn); ok {

@@ -3,6 +3,7 @@ package fieldlink
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -22,7 +23,7 @@ const (
 	complainEvery = time.Minute
 )
 
-// Incoming is a message, and the index of the server that sent it.
+// Incoming is a message, and the index of the server that sent it. Down is nil if that link has closed.
 type Incoming struct {
 	Server int
 	Down   *wire.Down
@@ -56,6 +57,13 @@ func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Li
 func (l *Links) Send(server int, up *wire.Up) {
 	if s := l.streams[server].Load(); s != nil {
 		s.send(up)
+	}
+}
+
+// Redial closes a link, which is then made anew.
+func (l *Links) Redial(server int) {
+	if s := l.streams[server].Load(); s != nil {
+		s.fail(errors.New("the server has stopped answering"))
 	}
 }
 
@@ -96,7 +104,7 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		return err
 	}
 	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
-	if _, err := greet(ctx, conn, asCaller); err != nil {
+	if err := greet(ctx, conn); err != nil {
 		return err
 	}
 	s := newStream(ctx, conn, &l.writers)
@@ -108,19 +116,23 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		}
 	}()
 	l.streams[server].Store(s)
-	defer l.streams[server].Store(nil)
-	return s.run(func(data []byte) error {
-		down := new(wire.Down)
-		if err := decode(data, down); err != nil {
-			return err
-		}
+	deliver := func(down *wire.Down) error {
 		select {
 		case l.inbox <- Incoming{server, down}:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	err = s.run(func(data []byte) error {
+		down := new(wire.Down)
+		if err := decode(data, down); err != nil {
+			return err
+		}
+		return deliver(down)
 	})
+	l.streams[server].Store(nil)
+	return errors.Join(err, deliver(nil))
 }
 
 func (l *Links) secure(socket net.Conn, addr string) (conn net.Conn, stillTrusted func() error) {

@@ -11,40 +11,23 @@ import (
 )
 
 const (
-	magic = "BRKF"
-	// Version 2 added patterns to promises, and version 3 moves between links without a snapshot.
-	// A server speaks every version from oldestVersion on.
-	oldestVersion, movingVersion, version = 1, 3, 3
-	greetTimeout                          = 5 * time.Second
+	magic        = "BRKF"
+	version      = 4
+	greetTimeout = 5 * time.Second
 )
 
-// greet runs one side's exchange of preambles. On a TLS connection that also completes the handshake.
-func greet(ctx context.Context, conn net.Conn, exchange func(net.Conn) (byte, error)) (agreed byte, err error) {
+// greet exchanges preambles. On a TLS connection that also completes the handshake.
+// Each side sends its own even to one that it refuses, so that both can say why.
+func greet(ctx context.Context, conn net.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := conn.SetDeadline(time.Now().Add(greetTimeout)); err != nil {
-		return 0, err
+		return err
 	}
-	if agreed, err = exchange(conn); err != nil {
-		return 0, err
-	}
-	return agreed, conn.SetDeadline(time.Time{})
-}
-
-func asCaller(conn net.Conn) (byte, error) {
 	if _, err := conn.Write(append([]byte(magic), version)); err != nil {
-		return 0, err
+		return err
 	}
 	theirs, err := readPreamble(conn)
-	return version, cmp.Or(err, agree(theirs, version))
-}
-
-// asServer answers in the caller's version if it can, since servers are upgraded first.
-// It answers a caller that it refuses too, so that both can say why.
-func asServer(conn net.Conn) (byte, error) {
-	theirs, err := readPreamble(conn)
-	ours := min(max(theirs, oldestVersion), version)
-	_, errWrite := conn.Write(append([]byte(magic), ours))
-	return ours, cmp.Or(err, agree(theirs, ours), errWrite)
+	return cmp.Or(err, agree(theirs, version), conn.SetDeadline(time.Time{}))
 }
 
 func readPreamble(conn net.Conn) (theirs byte, err error) {

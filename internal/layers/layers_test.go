@@ -4,6 +4,7 @@ package layers
 import (
 	"go/build"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +22,8 @@ var (
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
 		"internal/interval", "internal/query", "internal/shape",
-		"internal/engine", "internal/node", "internal/field/sensor", "internal/field/station",
+		"internal/evidence", "internal/cover", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
+		"internal/node", "internal/field/sensor", "internal/field/station",
 	}
 	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory"}
 	outside    = []string{"net", "os", "syscall", "log", "crypto/rand"}
@@ -90,6 +92,39 @@ func TestCheckerSharesNoArithmeticWithTheServer(t *testing.T) {
 		for _, path := range paths {
 			if under(name, "internal/lab/check") && under(strings.TrimPrefix(path, "./"), decisions...) {
 				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}
+
+// layers gives all that each part of a server may import of the others. The vocabulary is open to all.
+var layers = map[string][]string{
+	"internal/evidence": nil,
+	"internal/cover":    nil,
+	"internal/replica":  {"internal/evidence"},
+	"internal/demand":   {"internal/evidence"},
+	"internal/gateway":  {"internal/evidence", "internal/demand"},
+	"internal/planner":  {"internal/evidence", "internal/cover"},
+	"internal/node":     {"internal/evidence", "internal/replica", "internal/demand", "internal/gateway", "internal/planner"},
+	"internal/cluster":  nil,
+	"internal/field":    nil,
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	parts := append(slices.Collect(maps.Keys(layers)), "internal/server")
+	for name, paths := range imports(t) {
+		for _, path := range paths {
+			own := strings.TrimPrefix(path, "./")
+			if !under(own, parts...) {
+				continue
+			}
+			for part, allowed := range layers {
+				if under(name, part) && !under(own, part) && !under(own, allowed...) {
+					t.Errorf("%s imports %s", name, own)
+				}
+			}
+			if under(name, vocabulary...) || under(name, "internal/interval", "internal/query", "internal/shape") {
+				t.Errorf("%s is vocabulary, but imports %s", name, own)
 			}
 		}
 	}

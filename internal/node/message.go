@@ -1,62 +1,33 @@
 package node
 
 import (
-	"halden.example/bracket/api"
-	"halden.example/bracket/internal/engine"
-	"halden.example/bracket/internal/wire"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/replica"
 )
 
-// Ask is a query that has passed Catalog.Check.
-type Ask = engine.Ask
+//go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false
+//msgp:tuple Message CopyRequest Copy
 
-// Message is what one server sends another. It may be lost.
+// Message is what one server sends another. One of its fields is set. It may be lost.
 type Message struct {
-	Asks    []Forwarded
-	Replies []Returned
-	Ups     []RelayedUp
-	Downs   []RelayedDown
+	Beat        *replica.Beat
+	CopyRequest *CopyRequest
+	Copy        *Copy
 }
 
-// Forwarded is a query on its way to the leader.
-type Forwarded struct {
-	Ticket uint64
-	Ask    Ask
+// CopyRequest asks one start of a server for its evidence, from one of its stations on.
+type CopyRequest struct {
+	Generation, Start uint64
+	// Asker and Attempt come back with the copy.
+	Asker, Attempt uint64
+	From           int
 }
 
-// Returned is the leader's reply to a Forwarded.
-type Returned struct {
-	Ticket uint64
-	Reply  *api.Reply
-}
-
-// RelayedUp is a field message from a process that cannot reach the leader.
-type RelayedUp struct {
-	Link uint64
-	Up   *wire.Up
-}
-
-// RelayedDown is the leader's message to such a process.
-type RelayedDown struct {
-	Link uint64
-	Down *wire.Down
-}
-
-// message returns what will next be sent to a server.
-func (n *Node) message(server int) *Message {
-	for len(n.outbox) <= server {
-		n.outbox = append(n.outbox, nil)
-	}
-	if n.outbox[server] == nil {
-		n.outbox[server] = &Message{}
-	}
-	return n.outbox[server]
-}
-
-func (n *Node) flush() {
-	for server, m := range n.outbox {
-		if m != nil {
-			n.outbox[server] = nil
-			n.out.ToPeer(server, m)
-		}
-	}
+// Copy is the evidence of some stations, as of a moment on the sender's clock.
+type Copy struct {
+	Request  CopyRequest
+	At       evidence.Moment
+	Stations []evidence.Extract
+	Second   uint32
+	Last     bool
 }

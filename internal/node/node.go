@@ -1,18 +1,32 @@
-// Package node is one server's part in the cluster, with no I/O and no clock.
-// The leader runs the engine. The others forward queries to it, and relay for field processes that cannot reach it.
+// Package node is one server with no I/O and no clock: a replica of all the evidence, a gateway for its share of the
+// field, and a planner for the queries that reach it. No server has a role that the others lack.
+//
+// The invariant: the store holds exactly what this replica has applied or copied, so a new replica gets an empty one.
 package node
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/engine"
-	"halden.example/bracket/internal/engine/policy"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/demand"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/gateway"
+	"halden.example/bracket/internal/planner"
+	"halden.example/bracket/internal/replica"
 	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// A server that no majority has answered for outOfTouch refuses at once, so that clients and the field try another.
+	outOfTouch = 400 * time.Millisecond
+	// After renewAfter of that, no majority may have kept its evidence, and it asks for a new generation.
+	renewAfter = 2 * time.Second
+	// A gateway that has been silent for stallAfter is about to be heard again, or to lose its links, by stallUntil.
+	stallAfter, stallUntil = 2 * replica.BeatEvery, 4 * replica.SuspectAfter
+	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
+	longestTick = 100 * time.Millisecond
+	choreEvery  = 100 * time.Millisecond
 )
 
 // Outputs is where a node's work goes. Nothing that is handed over is changed afterwards.
@@ -20,13 +34,16 @@ type Outputs interface {
 	// Reply comes at most once for a ticket, and may never come.
 	Reply(ticket uint64, r *api.Reply)
 	ToPeer(server int, m *Message)
-	Handover(server int, h *Handover)
 	ToField(link uint64, d *wire.Down)
-	// Confirm asks a quorum whether this server still leads. Tokens rise.
-	Confirm(token uint64)
-	// Surpass says that the field has seen this epoch from a cluster whose history has been lost.
-	Surpass(epoch uint64)
-	Alarm(sensor, text string)
+	// Renew asks the registry's leader, if this is it, for a new generation above the given one.
+	Renew(above uint64)
+	// Resolve asks for a question to be put in the catalog's memory, away from the node's goroutine.
+	Resolve(grid *Grid, query string, skipOutOfService bool)
+	// Using says that queries are now answered from this grid.
+	Using(grid *Grid)
+	Alarm(name, text string)
+	// LinksChanged names the stations that have been lost, or have returned.
+	LinksChanged(lost, returned []string)
 }
 
 // Config describes a Node. Servers are numbered from 1.
@@ -34,222 +51,204 @@ type Config struct {
 	Self int
 	// Policy is empty for the default.
 	Policy string
-	// Seed must differ at every start, so that a reply meant for an earlier start is not taken for a new one.
-	// It must be secret from the field, since the keys of sessions come from it.
-	Seed uint64
-	Out  Outputs
-	// Stopwatch times a leader's work. It is nil in virtual time.
+	Grid   *Grid
+	Out    Outputs
+	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
-	// LinksChanged is as in engine.Config.
-	LinksChanged func(lost, returned []string)
 }
 
-// Grid is a prepared inventory.
-type Grid = engine.Grid
+// Members is the cluster as the registry's log has it.
+type Members = replica.Members
 
-// Prepare does the slow part of taking on an inventory, and is safe to call on any goroutine.
-func Prepare(catalog *query.Catalog) *Grid { return engine.NewGrid(catalog) }
+// Ask is a query that has passed Catalog.Check.
+type Ask = planner.Ask
 
 // Node is not safe for concurrent use.
 type Node struct {
-	self   int
-	seed   uint64
-	policy policy.Maker
-	out    Outputs
-	grid   *Grid
+	Config
+	newPolicy demand.Maker
+	// built is the grids that wait for the other servers, oldest first.
+	built []*Grid
 
-	stopwatch    func() clock.Time
-	linksChanged func(lost, returned []string)
+	// These are nil until the registry has admitted this start.
+	replica *replica.Replica
+	store   *evidence.Store
+	policy  demand.Policy
 
-	// leader is zero while none is known, as it has been since leaderless.
-	leader     int
-	leaderless clock.Time
-	lead       *leadership
-	tokens     uint64
+	gateway *gateway.Gateway
+	planner *planner.Planner
+	// requests is this server's since its last batch.
+	requests evidence.Requests
+	// unresolved is other servers' notes of questions that the catalog has yet to find.
+	unresolved []unresolved
+	copying
 
-	// understudy is nil unless a handover to this server is under way.
-	understudy   *understudy
-	lastHandover uint64
-	toSelf       []*Handover
-
-	held      map[uint64]*held
-	early     []early
-	nextSweep clock.Time
-	links     map[uint64]struct{}
-	outbox    []*Message
-
-	wallClockAt clock.Time
-	wallClockMs int64
+	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
+	now, tickedAt, touchedAt, renewedAt, chores clock.Time
+	leaving                                     bool
+	lost                                        map[string]bool
+	replies                                     uint64
+	wallClockOffsetMs                           int64
 }
 
-// New returns a node that knows no leader and no inventory.
-func New(config Config) (*Node, error) {
-	maker, err := policy.Find(config.Policy)
+// New returns a node that refuses all until it is told the members.
+func New(now clock.Time, config Config) (*Node, error) {
+	maker, err := demand.Find(config.Policy)
 	if err != nil {
 		return nil, err
 	}
-	return &Node{
-		self: config.Self, seed: config.Seed, policy: maker, out: config.Out, stopwatch: config.Stopwatch, leaderless: -clock.Never,
-		linksChanged: config.LinksChanged, held: map[uint64]*held{}, links: map[uint64]struct{}{},
-	}, nil
+	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, chores: now, lost: map[string]bool{}}
+	n.gateway = gateway.New(config.Self, &n.requests, outputs{n})
+	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stopwatch: config.Stopwatch}, config.Grid.Catalog)
+	return n, nil
 }
 
-// SetGrid changes the inventory. A leader hands over to a new engine for it, unless sensors have only gone
-// out of service or come back, and answers from the last inventory while Briefing reports true.
-func (n *Node) SetGrid(now clock.Time, grid *Grid) {
-	n.grid, n.understudy = grid, nil
-	switch {
-	case n.lead == nil:
-	case n.engine() == nil:
-		n.startEngine(now)
-	case n.leader != n.self:
-		n.stepDown(now)
-	case n.engine().Remark(grid):
-		n.lead.briefer = nil
-	default:
-		n.lead.brief(now, n.self)
-	}
-}
-
-// Lead says that this server leads in a new epoch.
-func (n *Node) Lead(now clock.Time, epoch uint64) {
-	n.leader, n.lead = n.self, &leadership{Node: n, epoch: epoch, began: now, beganUnix: n.wallClockMs / 1000}
-	n.lead.routes = map[uint64]takenRoute{}
-	if u := n.understudy; u != nil && u.succeeds(epoch) {
-		u.askToStop(now)
-	} else if n.understudy = nil; n.grid != nil {
-		n.startEngine(now)
-	}
-}
-
-// Follow says that another server leads, or with zero that none is known.
-func (n *Node) Follow(now clock.Time, leader int) {
-	if leader == n.self {
-		leader = 0 // until Lead
-	}
-	if leader == 0 && n.leader != 0 {
-		n.leaderless = now
-	}
-	n.leader = leader
-	if n.lead != nil {
-		// The engine of a leader that is handing over serves the field until its heir asks it to stop.
-		if b := n.lead.briefer; b != nil && b.awaitsElection() && (leader == 0 || leader == b.heir) {
-			b.deposedAt = min(b.deposedAt, now)
-			return
+// SetMembers takes the registry's latest. A new generation, or a new identity, starts from no evidence.
+func (n *Node) SetMembers(now clock.Time, m Members) {
+	n.now = now
+	r := n.replica
+	if m.Self.Start == 0 {
+		// This server has been removed, or another process has its number. The rest may need it to settle their list.
+		if r != nil && r.Generation() == m.Generation {
+			r.Configure(m)
+			n.Leave(now)
 		}
-		n.understudy = nil
+		return
 	}
-	n.stepDown(now)
+	if r != nil && r.Generation() == m.Generation && r.Self() == m.Self {
+		r.Configure(m)
+		return
+	}
+	if len(n.built) > 0 {
+		n.Grid, n.built = n.built[len(n.built)-1], nil
+		n.Out.Using(n.Grid)
+	}
+	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, outputs{n}), copying{}, now, now
+	n.leaving = false
+	store := n.Grid.takeStore()
+	store.Open(now)
+	n.use(store, n.newPolicy(store), nil)
+}
+
+func (n *Node) use(store *evidence.Store, policy demand.Policy, banks []int32) {
+	if store != n.store {
+		n.requests = evidence.Requests{}
+	}
+	n.store, n.policy, n.unresolved = store, policy, nil
+	n.gateway.Use(n.now, n.replica.Generation(), store, policy, banks)
+	n.planner.Use(n.now, n.Grid.Catalog, store)
+}
+
+// Leave sends the field's links to the other servers. Queries are still answered.
+func (n *Node) Leave(now clock.Time) {
+	if n.now, n.leaving = now, true; n.replica != nil {
+		n.replica.Leave()
+	}
 }
 
 // SetWallClock relates now to Unix time. That only labels replies.
 func (n *Node) SetWallClock(now clock.Time, unixMs int64) {
-	n.wallClockAt, n.wallClockMs = now, unixMs
-	if e := n.engine(); e != nil {
-		e.SetWallClock(now, unixMs)
-	}
+	n.wallClockOffsetMs = unixMs - int64(now)/int64(time.Millisecond)
 }
 
-func (n *Node) engine() *engine.Engine {
-	if n.lead == nil {
-		return nil
-	}
-	return n.lead.engine
-}
-
-// FromPeer takes another server's message.
-func (n *Node) FromPeer(now clock.Time, from int, m *Message) {
-	for _, r := range m.Replies {
-		if r.Reply != nil {
-			n.reply(r.Ticket^n.seed, r.Reply)
-		}
-	}
-	for _, d := range m.Downs {
-		if d.Down != nil {
-			n.out.ToField(d.Link, d.Down)
-		}
-	}
-	for _, u := range m.Ups {
-		if u.Up != nil {
-			n.takeUp(now, now, engine.Route{Server: from, Link: u.Link}, u.Up)
-		}
-	}
-	if n.engine() == nil {
-		n.keepEarly(now, from, m.Asks)
-		return
-	}
-	for i := range m.Asks {
-		n.lead.ask(now, engine.Origin{Server: from, Ticket: m.Asks[i].Ticket}, &m.Asks[i].Ask)
-	}
+func (n *Node) unixMs(t clock.Time) int64 {
+	return n.wallClockOffsetMs + int64(t)/int64(time.Millisecond)
 }
 
 // LinkUp says that a field process has connected.
-func (n *Node) LinkUp(now clock.Time, link uint64) {
-	n.links[link] = struct{}{}
-	if n.engine() != nil {
-		n.lead.greet(now, engine.Route{Server: n.self, Link: link}, n.lead.sessions.First)
-	}
-}
+func (n *Node) LinkUp(now clock.Time, link uint64) { n.gateway.LinkUp(now, link) }
 
 // LinkDown says that a connection has closed. It may come after the process has connected again.
-func (n *Node) LinkDown(_ clock.Time, link uint64) { delete(n.links, link) }
+func (n *Node) LinkDown(_ clock.Time, link uint64) { n.gateway.LinkDown(link) }
 
 // FromField takes a field process's message. Time that it has spent in a queue since it arrived adds no doubt about clocks.
 func (n *Node) FromField(now, arrived clock.Time, link uint64, up *wire.Up) {
-	if n.lead != nil {
-		n.takeUp(now, arrived, engine.Route{Server: n.self, Link: link}, up)
-	} else if n.leader != 0 {
-		m := n.message(n.leader)
-		m.Ups = append(m.Ups, RelayedUp{link, up})
+	n.gateway.Receive(now, arrived, link, up)
+}
+
+// FromPeer takes another server's message.
+func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
+	switch n.now = now; {
+	case n.replica == nil:
+	case m.Beat != nil && m.Beat.From.Server == from:
+		n.replica.Receive(now, arrived, m.Beat)
+	case m.CopyRequest != nil:
+		n.takeCopyRequest(from, m.CopyRequest)
+	case m.Copy != nil:
+		n.takeCopy(from, m.Copy)
 	}
 }
 
-func (n *Node) takeUp(now, arrived clock.Time, from engine.Route, up *wire.Up) {
-	if n.engine() != nil {
-		n.lead.fromField(now, arrived, from, up)
-	} else if u := n.understudy; u != nil && n.lead != nil {
-		u.early = append(u.early, RoutedUp{from, *up})
-	} else if claimed := up.Session >> epochShift; n.lead != nil && claimed >= n.lead.epoch {
-		n.lead.doubtEpoch(now, claimed) // A cluster that awaits its backup catches up with the field meanwhile.
-	}
+// Ready reports whether this server can answer.
+func (n *Node) Ready(now clock.Time) bool {
+	return n.replica != nil && n.replica.Live() && now.Sub(n.touchedAt) < outOfTouch
 }
 
-// Tick does what is due and flushes all output. Call it after each batch of inputs, and every millisecond or two.
-func (n *Node) Tick(now clock.Time) {
-	if n.engine() != nil {
-		n.lead.tick(now)
+// Pending is the number of queries in hand.
+func (n *Node) Pending() int { return n.planner.Pending() }
+
+// Tick does what is due and sends all output. Call it after each batch of inputs, every millisecond or two while there
+// are queries in hand, and otherwise at least every replica.BeatEvery. If it reports true, call it again at once.
+func (n *Node) Tick(now clock.Time) (behind bool) {
+	n.now = now
+	r := n.replica
+	if r == nil {
+		return n.planner.Tick(now, evidence.Instant{At: -clock.Never}, false)
 	}
-	n.tickHandover(now)
-	if now >= n.nextSweep || n.nextSweep.Sub(now) > time.Second {
-		n.sweep(now)
+	if arrivals := n.gateway.Arrivals(now); len(arrivals) > 0 {
+		n.append(&evidence.Batch{Arrivals: arrivals})
 	}
-	n.flush()
+	r.Advance(now)
+	if n.takeGrid() {
+		r.Advance(now)
+	}
+	n.watchPeers()
+	var confirmed evidence.Instant
+	confirmed.At, confirmed.Hidden = r.Confirmed()
+	n.copy(confirmed.At)
+	behind = n.planner.Tick(now, confirmed, n.Ready(now))
+	n.shapePromises()
+	n.actOnOwn()
+	n.gateway.Flush(now, confirmed.At)
+	if n.requests.Size() > 0 {
+		requests := n.requests
+		if n.requests, requests.Layout = (evidence.Requests{}), n.store.Layout.ID; n.Ready(now) {
+			n.append(&evidence.Batch{Requests: &requests})
+		}
+	}
+	r.Beat(now)
+	return behind
 }
 
-// Worked says how long the caller has rested and worked since the last call, and whether inputs are still waiting.
-// A leader paces its rounds by that.
-func (n *Node) Worked(idle, busy time.Duration, behind bool) {
-	if e := n.engine(); e != nil {
-		e.Worked(idle, busy, behind)
+func (n *Node) append(b *evidence.Batch) {
+	b.Second = uint32(max(0, n.unixMs(n.now)/1000))
+	n.replica.Append(n.now, b)
+}
+
+// watchPeers acts on which servers have been heard.
+func (n *Node) watchPeers() {
+	r, now := n.replica, n.now
+	if pause := now.Sub(n.tickedAt) - longestTick; pause > 0 {
+		n.touchedAt, n.renewedAt = n.touchedAt.Add(pause), n.renewedAt.Add(pause)
+	}
+	if n.tickedAt = now; r.InTouch(now, replica.SuspectAfter) {
+		n.touchedAt = now
+	}
+	if now.Sub(max(n.touchedAt, n.renewedAt)) > renewAfter {
+		n.renewedAt = now
+		n.Out.Renew(r.Generation())
+	}
+	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
+	serving := make([]int, 0, 16)
+	for _, server := range r.Servers() {
+		if r.Serving(now, server) {
+			serving = append(serving, server)
+		}
+		if silence := r.Silence(now, server); stallAfter < silence && silence < stallUntil {
+			n.store.Stall(now, server)
+		}
+	}
+	if len(serving) < len(r.Servers()) {
+		n.gateway.Call(now, serving)
 	}
 }
-
-// Busy reports whether there are queries in hand.
-func (n *Node) Busy() bool { return len(n.held) > 0 || n.engine() != nil && n.engine().Busy() }
-
-// Report is a server's view of the field. Only a leader has one.
-type Report struct {
-	Leading bool
-	Epoch   uint64
-	engine.Report
-}
-
-// Report takes time in proportion to the number of sensors.
-func (n *Node) Report(now clock.Time) Report {
-	if n.engine() == nil {
-		return Report{}
-	}
-	return Report{Leading: true, Epoch: n.lead.epoch, Report: n.engine().Report(now)}
-}
-
-func sortedKeys[V any](m map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(m)) }

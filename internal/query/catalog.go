@@ -34,6 +34,14 @@ func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error)
 	return c.resolve(text, skipOutOfService, neverPause)
 }
 
+// Quickly is Resolve for a caller that cannot wait. It returns nil if the query is mistaken, or would take a while.
+func (c *Catalog) Quickly(text string, skipOutOfService bool) *Question {
+	q, _ := c.resolve(text, skipOutOfService, func() error { return errLengthy })
+	return q
+}
+
+var errLengthy = errors.New("the selector would take a while")
+
 func neverPause() error { return nil }
 
 func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Question, error) {

@@ -10,11 +10,13 @@ import (
 
 const (
 	drainTimeout = 20 * time.Second
-	// quietPeriod lets requests and relayed frames that are already on their way arrive.
+	// electionTimeout passes in full only when no other server is left to lead.
+	electionTimeout = time.Second
+	// quietPeriod lets requests and frames that are already on their way arrive.
 	quietPeriod = 150 * time.Millisecond
 )
 
-// drain leaves without costing a client an answer: it passes the lead on while it still takes queries,
+// drain leaves without costing a client an answer: it sends the field and the registry's lead elsewhere while it still takes queries,
 // then sends clients away, and then finishes what it has in hand.
 func (s *server) drain(ctx context.Context) {
 	slog.Info("draining")
@@ -22,7 +24,10 @@ func (s *server) drain(ctx context.Context) {
 	defer cancel()
 	s.handler.Drain()
 
-	if err := s.handOver(ctx); err != nil {
+	s.engine.feed(s.engine.node.Leave)
+	election, elected := context.WithTimeout(ctx, electionTimeout)
+	defer elected()
+	if err := s.cluster.HandOver(election, 0); err != nil {
 		slog.Info("no other server took the lead", "cause", err)
 	}
 	// Shutdown tells HTTP/2 clients to go elsewhere. It is not waited for, because it gives every connection
@@ -30,7 +35,7 @@ func (s *server) drain(ctx context.Context) {
 	go func() { _ = s.web.Shutdown(ctx) }()
 
 	for lastBusy := time.Now(); time.Since(lastBusy) < quietPeriod; time.Sleep(quietPeriod / 15) {
-		busy, err := inspect(ctx, s.engine, func(clock.Time) bool { return s.engine.node.Busy() })
+		busy, err := inspect(ctx, s.engine, func(clock.Time) bool { return s.engine.node.Pending() > 0 })
 		if err != nil {
 			slog.Warn("stopping with requests in hand", "cause", err)
 			return

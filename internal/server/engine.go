@@ -6,23 +6,22 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/mailbox"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/server/members"
 	"halden.example/bracket/internal/server/resolver"
 )
 
 const (
-	// A leader takes its inputs once a tick, which costs far less than being woken for each. So does a follower that had
-	// busyInputs in the last rateWindow. Any other is woken, and ticks only to look after its timeouts.
-	tickEvery, idleTickEvery = 2 * time.Millisecond, 10 * time.Millisecond
-	busyInputs, rateWindow   = 60, 20 * time.Millisecond
+	// Inputs are gathered for tickEvery, which costs far less than a tick and a beat for each.
+	tickEvery = time.Millisecond
 	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
 	askQueue = 4096
 	// A full inputQueue only stops reading from a socket.
 	inputQueue = 4096
-	// takeFor is the longest that inputs keep a tick waiting. They come first, since rounds can only wait for them.
-	takeFor = 20 * time.Millisecond
+	// takeFor is the longest that inputs keep a tick waiting. The other servers must not find this one silent.
+	takeFor = replica.BeatEvery
 )
 
 // input is one call of the node, to be made on the engine's goroutine.
@@ -36,97 +35,87 @@ type engine struct {
 	self int
 
 	asks, inputs chan input
-	// events come from the cluster, which must never wait. They stay few, as each answers an election or a Confirm.
-	events *mailbox.Box[input]
+	wanted       chan wantedQuestion
+	resolver     *resolver.Resolver
 
-	catalog  atomic.Pointer[query.Catalog]
-	resolver *resolver.Resolver
-	grid     atomic.Pointer[node.Grid]
-	leader   atomic.Int64
-	// askWait is how long the latest query stood in the queue, and beat when the loop last came round.
-	askWait, beat atomic.Int64
-	// caughtUp is when the queries that came during the loop's last stall will have been read.
-	caughtUp atomic.Int64
+	// grid is the one that the node answers from, and built the latest, which only the registry's goroutine uses.
+	grid  atomic.Pointer[node.Grid]
+	built *node.Grid
+	// leader is the registry's. voted says that this start has had its vote there.
+	leader       atomic.Int64
+	voted, ready atomic.Bool
+	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.
+	askWait, tickedAt atomic.Int64
 }
 
 func newEngine(ctx context.Context, self int) *engine {
-	return &engine{ctx: ctx, self: self, asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), events: mailbox.New[input](), resolver: resolver.New()}
+	return &engine{
+		ctx: ctx, self: self, resolver: resolver.New(),
+		asks: make(chan input, askQueue), inputs: make(chan input, inputQueue), wanted: make(chan wantedQuestion, inputQueue),
+	}
 }
 
-func (e *engine) run() {
-	every := tickEvery
-	ticks := time.NewTicker(every)
-	defer ticks.Stop()
-	var nextWallClock, windowEnd clock.Time
-	ticked := clock.Now()
-	recent, busy := 0, false
+func (e *engine) run(applied func() cluster.Applied) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var nextWallClock clock.Time
+	var told cluster.Applied
 	for {
-		events, inputs, asks := e.events.Ready(), e.inputs, e.asks
-		rested := clock.Now()
-		if every == tickEvery {
-			events, inputs, asks = nil, nil, nil
-		}
 		var first input
 		select {
 		case <-e.ctx.Done():
 			return
-		case <-ticks.C:
-		case <-events:
-		case first = <-inputs:
-		case first = <-asks:
+		case <-timer.C:
+		case first = <-e.inputs:
+		case first = <-e.asks:
 		}
-		idle := clock.Now().Sub(rested)
-		for _, event := range e.events.Take() {
-			event(clock.Now())
-		}
-		took := e.take(first)
-		if len(e.inputs)+len(e.asks) == 0 {
-			e.askWait.Store(0) // or it would stay high for as long as it kept queries out
-		}
+		began := clock.Now()
+		// The registry gives its inventory before it shows the index, so a new replica finds that in the queue.
+		latest := applied()
+		e.take(first)
 		now := clock.Now()
 		if now >= nextWallClock {
 			e.node.SetWallClock(now, time.Now().UnixMilli())
 			nextWallClock = now.Add(time.Second)
 		}
-		e.node.Worked(idle, now.Sub(ticked)-idle, now.Sub(rested)-idle >= takeFor)
-		e.node.Tick(now)
-		ticked = now
-		e.cameRound(now)
-
-		recent += took
-		if now >= windowEnd {
-			busy, recent, windowEnd = recent >= busyInputs, 0, now.Add(rateWindow)
+		if latest.Generation != told.Generation || latest.Index != told.Index {
+			told = latest
+			e.node.SetMembers(now, members.Of(e.self, latest))
+			now = clock.Now()
 		}
-		wanted := idleTickEvery
-		if busy || e.Leader() == e.self {
-			wanted = tickEvery
+		behind := e.node.Tick(now)
+		e.ready.Store(e.node.Ready(now))
+		e.tickedAt.Store(int64(now))
+		if !behind {
+			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
 		}
-		if wanted != every {
-			every = wanted
-			ticks.Reset(every)
+		if behind || e.node.Pending() > 0 {
+			timer.Reset(0)
+		} else {
+			timer.Reset(replica.BeatEvery / 2)
 		}
 	}
 }
 
-// take empties both queues, in turns. It reads the clock for each input, because the node relies on
+// take empties both queues, frames first. It reads the clock for each input, because the node relies on
 // now being no earlier than the input's arrival.
-func (e *engine) take(first input) (took int) {
+func (e *engine) take(first input) {
 	now := clock.Now()
 	if first != nil {
 		first(now)
-		took++
 	}
 	for until := now.Add(takeFor); now < until && len(e.inputs)+len(e.asks) > 0; {
-		for _, queue := range [...]chan input{e.inputs, e.asks} {
-			if len(queue) > 0 {
-				next := <-queue
-				now = clock.Now()
-				next(now)
-				took++
-			}
+		queue := e.inputs
+		if len(queue) == 0 {
+			queue = e.asks
 		}
+		next := <-queue
+		now = clock.Now()
+		next(now)
 	}
-	return took
+	if len(e.asks) == 0 {
+		e.askWait.Store(0)
+	}
 }
 
 // feed queues an input, and waits if there is no room.

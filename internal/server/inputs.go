@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -13,60 +12,28 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// longestRelay is how long a field message may have waited here, and still be worth passing on to the leader.
-const longestRelay = 250 * time.Millisecond
+// agreeWithin is longer than the servers wait for one that is slow to build an inventory.
+const agreeWithin = 6 * time.Second
 
 // adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
-func (e *engine) adopt(v *inventory.Inventory) {
-	catalog := query.NewCatalog(v)
-	grid := e.prepare(catalog)
-	e.feed(func(now clock.Time) { e.node.SetGrid(now, grid) })
-	e.awaitBriefing(e.ctx)
-	e.catalog.Store(catalog)
-}
-
-// prepare spares a mark of service the cost of a new inventory, which would hold up the queries on every server at once.
-func (e *engine) prepare(catalog *query.Catalog) (grid *node.Grid) {
-	if last := e.grid.Load(); last != nil {
-		grid = last.Marked(catalog)
+// A server that is not ready answers from none.
+func (e *engine) adopt(v *inventory.Inventory, version uint64) {
+	grid := node.Prepare(query.NewCatalog(v), version, e.built)
+	e.built = grid
+	e.feed(func(now clock.Time) { e.node.Built(now, grid) })
+	for until := time.Now().Add(agreeWithin); e.ready.Load() && e.grid.Load() != grid && time.Now().Before(until) && clock.Sleep(e.ctx, tickEvery); {
 	}
-	if grid == nil {
-		grid = node.Prepare(catalog)
-		stock(grid)
-	}
-	e.grid.Store(grid)
-	if e.Leader() != e.self {
-		grid.Stock() // An engine that has just ended may have used the last one's.
-	}
-	return grid
-}
-
-// stock collects garbage first. On a large site an engine's books are most of the heap, and the new ones can then
-// take the place of the old ones, or of what reading the inventory left.
-func stock(grid *node.Grid) {
-	runtime.GC()
-	grid.Stock()
 }
 
 // Lead, Follow and Confirmed implement cluster.Events.
 
-func (e *engine) Lead(epoch uint64) {
-	e.events.Put(func(now clock.Time) { e.node.Lead(now, epoch) })
-	e.leader.Store(int64(e.self))
-}
+func (e *engine) Lead(uint64)           { e.Follow(e.self) }
+func (e *engine) Confirmed(_, _ uint64) {}
 
 func (e *engine) Follow(leader int) {
-	led := e.leader.Swap(int64(leader)) == int64(e.self)
-	e.events.Put(func(now clock.Time) {
-		e.node.Follow(now, leader)
-		if led && e.grid.Load() != nil {
-			go stock(e.grid.Load())
-		}
-	})
-}
-
-func (e *engine) Confirmed(epoch, token uint64) {
-	e.events.Put(func(now clock.Time) { e.node.Confirmed(now, epoch, token) })
+	if e.leader.Store(int64(leader)); leader != 0 {
+		e.voted.Store(true)
+	}
 }
 
 // LinkUp, FromField and LinkDown implement fieldlink.Handler.
@@ -75,22 +42,20 @@ func (e *engine) LinkUp(link uint64)   { e.feed(func(now clock.Time) { e.node.Li
 func (e *engine) LinkDown(link uint64) { e.feed(func(now clock.Time) { e.node.LinkDown(now, link) }) }
 func (e *engine) FromField(link uint64, up *wire.Up) {
 	arrived := clock.Now()
-	e.feed(func(now clock.Time) {
-		// The process has long since gone another way. Relayed now, an old seek would end its new session.
-		if e.Leader() == e.self || e.Strain() < longestRelay {
-			e.node.FromField(now, arrived, link, up)
-		}
-	})
+	e.feed(func(now clock.Time) { e.node.FromField(now, arrived, link, up) })
 }
 
-// Catalog, Leader and Field belong to httpapi.Engine.
+// Catalog, Ready, Leader and Field belong to httpapi.Engine.
 
-func (e *engine) Catalog() *query.Catalog { return e.catalog.Load() }
+func (e *engine) Catalog() *query.Catalog { return e.grid.Load().Catalog }
 func (e *engine) Leader() int             { return int(e.leader.Load()) }
+
+// Ready waits for the vote too, so that the next server may be restarted once this one is ready.
+func (e *engine) Ready() bool { return e.ready.Load() && e.voted.Load() }
 
 func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 	report, err := inspect(ctx, e, e.node.Report)
-	if err != nil || !report.Leading {
+	if err != nil || report == nil {
 		return nil, err
 	}
 	field := &httpapi.Field{

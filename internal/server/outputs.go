@@ -11,12 +11,18 @@ import (
 
 // The methods of node.Outputs run on the engine's goroutine, so none of them waits or encodes.
 
-func (s *server) Reply(ticket uint64, r *api.Reply)     { s.handler.Settle(ticket, r) }
-func (s *server) ToPeer(server int, m *node.Message)    { s.relay.send(server, m) }
-func (s *server) Handover(server int, h *node.Handover) { s.handovers.send(server, h) }
-func (s *server) ToField(link uint64, d *wire.Down)     { s.hub.Send(link, d) }
-func (s *server) Confirm(token uint64)                  { s.cluster.Confirm(token) }
-func (s *server) Surpass(epoch uint64)                  { s.cluster.Surpass(epoch) }
+func (s *server) Reply(ticket uint64, r *api.Reply)  { s.handler.Settle(ticket, r) }
+func (s *server) ToPeer(server int, m *node.Message) { s.peers.send(server, m) }
+func (s *server) ToField(link uint64, d *wire.Down)  { s.hub.Send(link, d) }
+func (s *server) Renew(above uint64)                 { s.cluster.Renew(above) }
+func (s *server) Using(grid *node.Grid)              { s.engine.grid.Store(grid) }
+
+func (s *server) Resolve(grid *node.Grid, query string, skipOutOfService bool) {
+	select {
+	case s.engine.wanted <- wantedQuestion{grid, query, skipOutOfService}:
+	default:
+	}
+}
 
 // Alarm counts every alarm, but in a flood the log misses some.
 func (s *server) Alarm(sensor, text string) {
@@ -37,13 +43,17 @@ func (s *server) logAlarms(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case a := <-s.alarms:
-			slog.Warn("sensor alarm", "sensor", a.sensor, "cause", a.text)
+			if a.sensor == "" {
+				slog.Warn(a.text)
+			} else {
+				slog.Warn("sensor alarm", "sensor", a.sensor, "cause", a.text)
+			}
 		}
 	}
 }
 
-// logLinks names the first few stations. It writes on a goroutine of its own, since the engine must not wait for the log.
-func logLinks(lost, returned []string) {
+// LinksChanged names the first few stations. It writes on a goroutine of its own, since the engine must not wait for the log.
+func (*server) LinksChanged(lost, returned []string) {
 	const named = 10
 	go func() {
 		if len(lost) > 0 {

@@ -75,17 +75,17 @@ func TestTokensOpenAndCloseTheDoor(t *testing.T) {
 	}
 }
 
-// greeting waits for the next new session, which a server starts for each new link.
-func greeting(t *testing.T, links *fieldlink.Links, after uint64) uint64 {
+// awaitLink waits for a server's message or, with closed, for the link's end.
+func awaitLink(t *testing.T, links *fieldlink.Links, closed bool) {
 	t.Helper()
 	for giveUp := time.After(30 * time.Second); ; {
 		select {
 		case in := <-links.Inbox():
-			if in.Down.Session > after {
-				return in.Down.Session
+			if (in.Down == nil) == closed {
+				return
 			}
 		case <-giveUp:
-			t.Fatal("no new greeting came")
+			t.Fatalf("the link never became closed=%t", closed)
 		}
 	}
 }
@@ -94,9 +94,9 @@ func TestStationSpeaksOnlyForItself(t *testing.T) {
 	s := newSite(t, 1, true)
 	testtool.Must(t, s.authority.Issue(creds.Party{Name: "north-only", Stations: []string{"north"}}))
 	links := s.dialField("north-only")
-	session := greeting(t, links, 0)
-	links.Send(0, &wire.Up{Session: session, Frames: []wire.Frame{{Station: "south", Seq: 1, Snapshot: true}}})
-	greeting(t, links, session) // The link was closed, and has been dialled again.
+	awaitLink(t, links, false)
+	links.Send(0, &wire.Up{Process: 1, Frames: []wire.Frame{{Station: "south", Seq: 1, Snapshot: true}}})
+	awaitLink(t, links, true)
 }
 
 func TestRevokedStationLosesItsLiveLink(t *testing.T) {

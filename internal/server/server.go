@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -17,7 +16,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/engine/policy"
+	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
@@ -47,17 +46,16 @@ func (c *Config) peerListen() string { return cmp.Or(c.PeerListen, c.Peers[c.ID]
 
 // server holds the parts, and is the node's Outputs.
 type server struct {
-	engine    *engine
-	registry  *registry.Registry
-	refusals  *refusals.Log
-	cluster   *cluster.Server
-	mesh      *peer.Mesh
-	relay     *relay
-	handovers *courier[node.Handover]
-	hub       *fieldlink.Hub
-	handler   *httpapi.Handler
-	web       *http.Server
-	alarms    chan alarm
+	engine   *engine
+	registry *registry.Registry
+	refusals *refusals.Log
+	cluster  *cluster.Server
+	mesh     *peer.Mesh
+	peers    *peers
+	hub      *fieldlink.Hub
+	handler  *httpapi.Handler
+	web      *http.Server
+	alarms   chan alarm
 
 	httpListener, fieldListener net.Listener
 }
@@ -67,7 +65,7 @@ func Run(stop context.Context, c Config) error {
 	if _, listed := c.Peers[c.ID]; !listed || c.ID < 1 {
 		return fmt.Errorf("--id %d must be one of the numbers in --peers, which start at 1", c.ID)
 	}
-	c.Policy = cmp.Or(c.Policy, policy.Names()[0])
+	c.Policy = cmp.Or(c.Policy, demand.Names()[0])
 	// The parts outlive stop, because draining needs them.
 	ctx, fail := context.WithCancelCause(context.WithoutCancel(stop))
 	defer fail(nil)
@@ -130,17 +128,16 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 
 func (s *server) assemble(ctx context.Context, c *Config, guards security, fail func(error)) (err error) {
 	e := s.engine
-	if e.node, err = node.New(node.Config{Self: c.ID, Policy: c.Policy, Seed: rand.Uint64(), Stopwatch: clock.Now, Out: s, LinksChanged: logLinks}); err != nil {
-		return err
-	}
 	if s.registry, err = registry.New(e.adopt, fail); err != nil {
 		return err
 	}
 	s.registry.OnRevoked(guards.revoke)
-	e.catalog.Store(query.NewCatalog(s.registry.State().Inventory))
-	e.node.SetGrid(clock.Now(), node.Prepare(e.Catalog()))
-	s.hub = fieldlink.NewHub(e, guards.field)
-	s.relay, s.handovers = newRelay(s.mesh, e), newHandovers(s.mesh, e)
+	e.built = node.Prepare(query.NewCatalog(s.registry.State().Inventory), 0, nil)
+	e.grid.Store(e.built)
+	if e.node, err = node.New(clock.Now(), node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Stopwatch: clock.Now, Out: s}); err != nil {
+		return err
+	}
+	s.hub, s.peers = fieldlink.NewHub(e, guards.field), newPeers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry,
 		Preview: registry.RevocationReader(guards.revoke),
@@ -149,16 +146,16 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 
-	peers := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
+	calls := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
 	web := httpapi.Config{
 		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals,
-		Resolver: e.resolver, CallPeer: peers.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
+		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}
 	}
 	s.handler = httpapi.New(web)
-	peers.open(s.mesh, s.handler.Perform)
+	calls.open(s.mesh, s.handler.Perform)
 	s.web = s.handler.Server()
 	return nil
 }
@@ -172,10 +169,10 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 			}
 		})
 	}
-	parts.Go(s.engine.run)
+	parts.Go(func() { s.engine.run(s.cluster.Applied) })
 	parts.Go(func() { s.logAlarms(ctx) })
-	parts.Go(func() { s.relay.run(ctx) })
-	parts.Go(func() { s.handovers.run(ctx) })
+	parts.Go(func() { s.peers.run(ctx) })
+	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.refusals.Run(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })

@@ -134,8 +134,10 @@ func (z *Down) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	o = msgp.AppendUint64(o, z.Session)
-	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendInt(o, z.Server)
+	o = msgp.AppendBool(o, z.Serving)
+	o = msgp.AppendBool(o, z.Call)
 	o = msgp.AppendInt64(o, int64(z.Sent))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0001 := range z.Orders {
@@ -145,8 +147,6 @@ func (z *Down) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Number)
-	o = msgp.AppendUint64(o, z.Keep)
 	return
 }
 
@@ -162,14 +162,24 @@ func (z *Down) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
-	z.Session, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Session")
+		err = msgp.WrapError(err, "Generation")
 		return
 	}
-	z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Server, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Key")
+		err = msgp.WrapError(err, "Server")
+		return
+	}
+	z.Serving, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Serving")
+		return
+	}
+	z.Call, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
 		return
 	}
 	{
@@ -202,16 +212,6 @@ func (z *Down) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Orders", za0001)
 			return
 		}
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	z.Keep, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keep")
-		return
 	}
 	o = bts
 	return
@@ -219,93 +219,7 @@ func (z *Down) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Down) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Orders {
-		s += z.Orders[za0001].Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *DownV2) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Session)
-	o = msgp.AppendUint64(o, z.Key)
-	o = msgp.AppendInt64(o, int64(z.Sent))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
-	for za0001 := range z.Orders {
-		o, err = z.Orders[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Orders", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *DownV2) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Session, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Session")
-		return
-	}
-	z.Key, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Key")
-		return
-	}
-	{
-		var zb0002 int64
-		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sent")
-			return
-		}
-		z.Sent = clock.Time(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Orders")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Orders) >= int(zb0003) {
-		z.Orders = (z.Orders)[:zb0003]
-	} else {
-		z.Orders = make([]Order, zb0003)
-	}
-	for za0001 := range z.Orders {
-		bts, err = z.Orders[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Orders", za0001)
-			return
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *DownV2) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Orders {
 		s += z.Orders[za0001].Msgsize()
 	}
@@ -381,16 +295,15 @@ func (z *Extreme) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Frame) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Station)
+	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendBool(o, z.Hello)
+	o = msgp.AppendBool(o, z.Displaced)
 	o = msgp.AppendBool(o, z.Snapshot)
 	o = msgp.AppendUint64(o, z.Digest)
-	o = msgp.AppendUint64(o, z.Incarnation)
-	o = msgp.AppendDuration(o, z.VouchEvery)
-	o = msgp.AppendInt64(o, int64(z.Echo))
-	o = msgp.AppendDuration(o, z.Held)
 	o = msgp.AppendInt64(o, int64(z.Sampling))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reports)))
 	for za0001 := range z.Reports {
@@ -449,8 +362,8 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	z.Station, bts, err = msgp.ReadStringBytes(bts)
@@ -458,9 +371,24 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Station")
 		return
 	}
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Incarnation")
+		return
+	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	z.Hello, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hello")
+		return
+	}
+	z.Displaced, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Displaced")
 		return
 	}
 	z.Snapshot, bts, err = msgp.ReadBoolBytes(bts)
@@ -473,53 +401,29 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
-	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Incarnation")
-		return
-	}
-	z.VouchEvery, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "VouchEvery")
-		return
-	}
 	{
 		var zb0002 int64
 		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Echo")
-			return
-		}
-		z.Echo = clock.Time(zb0002)
-	}
-	z.Held, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Held")
-		return
-	}
-	{
-		var zb0003 int64
-		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Sampling")
 			return
 		}
-		z.Sampling = clock.Time(zb0003)
+		z.Sampling = clock.Time(zb0002)
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Reports")
 		return
 	}
-	if zb0004 > zf88ce922limitArrays {
+	if zb0003 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Reports) >= int(zb0004) {
-		z.Reports = (z.Reports)[:zb0004]
+	if cap(z.Reports) >= int(zb0003) {
+		z.Reports = (z.Reports)[:zb0003]
 	} else {
-		z.Reports = make([]Report, zb0004)
+		z.Reports = make([]Report, zb0003)
 	}
 	for za0001 := range z.Reports {
 		bts, err = z.Reports[za0001].UnmarshalMsg(bts)
@@ -528,30 +432,30 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Promises")
 		return
 	}
-	if zb0005 > zf88ce922limitArrays {
+	if zb0004 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Promises) >= int(zb0005) {
-		z.Promises = (z.Promises)[:zb0005]
+	if cap(z.Promises) >= int(zb0004) {
+		z.Promises = (z.Promises)[:zb0004]
 	} else {
-		z.Promises = make([]Standing, zb0005)
+		z.Promises = make([]Standing, zb0004)
 	}
 	for za0002 := range z.Promises {
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Promises", za0002)
 			return
 		}
-		if zb0006 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+		if zb0005 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0005}
 			return
 		}
 		z.Promises[za0002].Sensor, bts, err = msgp.ReadUint16Bytes(bts)
@@ -570,20 +474,20 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Health")
 		return
 	}
-	if zb0007 > zf88ce922limitArrays {
+	if zb0006 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Health) >= int(zb0007) {
-		z.Health = (z.Health)[:zb0007]
+	if cap(z.Health) >= int(zb0006) {
+		z.Health = (z.Health)[:zb0006]
 	} else {
-		z.Health = make([]Health, zb0007)
+		z.Health = make([]Health, zb0006)
 	}
 	for za0003 := range z.Health {
 		bts, err = z.Health[za0003].UnmarshalMsg(bts)
@@ -602,49 +506,49 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if z.Vouch == nil {
 			z.Vouch = new(Vouch)
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Vouch")
 			return
 		}
-		if zb0008 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
+		if zb0007 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
 			return
 		}
 		{
-			var zb0009 int64
-			zb0009, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0008 int64
+			zb0008, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch", "Through")
 				return
 			}
-			z.Vouch.Through = clock.Time(zb0009)
+			z.Vouch.Through = clock.Time(zb0008)
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Vouch", "Behind")
 			return
 		}
-		if zb0010 > zf88ce922limitArrays {
+		if zb0009 > zf88ce922limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Vouch.Behind) >= int(zb0010) {
-			z.Vouch.Behind = (z.Vouch.Behind)[:zb0010]
+		if cap(z.Vouch.Behind) >= int(zb0009) {
+			z.Vouch.Behind = (z.Vouch.Behind)[:zb0009]
 		} else {
-			z.Vouch.Behind = make([]Behind, zb0010)
+			z.Vouch.Behind = make([]Behind, zb0009)
 		}
 		for za0004 := range z.Vouch.Behind {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch", "Behind", za0004)
 				return
 			}
-			if zb0011 != 2 {
-				err = msgp.ArrayError{Wanted: 2, Got: zb0011}
+			if zb0010 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 				return
 			}
 			z.Vouch.Behind[za0004].Sensor, bts, err = msgp.ReadUint16Bytes(bts)
@@ -659,20 +563,20 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0012 uint32
-	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Resent")
 		return
 	}
-	if zb0012 > zf88ce922limitArrays {
+	if zb0011 > zf88ce922limitArrays {
 		err = msgp.ErrLimitExceeded
 		return
 	}
-	if cap(z.Resent) >= int(zb0012) {
-		z.Resent = (z.Resent)[:zb0012]
+	if cap(z.Resent) >= int(zb0011) {
+		z.Resent = (z.Resent)[:zb0011]
 	} else {
-		z.Resent = make([]uint16, zb0012)
+		z.Resent = make([]uint16, zb0011)
 	}
 	for za0005 := range z.Resent {
 		z.Resent[za0005], bts, err = msgp.ReadUint16Bytes(bts)
@@ -687,7 +591,7 @@ func (z *Frame) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Frame) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Reports {
 		s += z.Reports[za0001].Msgsize()
 	}
@@ -809,72 +713,49 @@ func (z *Health) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sensor")
+		return
+	}
+	z.Lag, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lag")
+		return
+	}
+	z.SilentFor, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SilentFor")
+		return
+	}
+	z.Bad, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bad")
+		return
+	}
+	z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RateBroken")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sensor")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
+		z.OutOfRange = nil
+	} else {
+		if z.OutOfRange == nil {
+			z.OutOfRange = new(float64)
 		}
-		z.Lag, bts, err = msgp.ReadDurationBytes(bts)
+		*z.OutOfRange, bts, err = msgp.ReadFloat64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Lag")
+			err = msgp.WrapError(err, "OutOfRange")
 			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SilentFor, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SilentFor")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Bad, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Bad")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RateBroken")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.OutOfRange = nil
-		} else {
-			if z.OutOfRange == nil {
-				z.OutOfRange = new(float64)
-			}
-			*z.OutOfRange, bts, err = msgp.ReadFloat64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "OutOfRange")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
 		}
 	}
 	o = bts
@@ -937,12 +818,10 @@ func (z Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Station)
-	o = msgp.AppendUint64(o, z.Ack)
-	o = msgp.AppendBool(o, z.Resync)
-	o = msgp.AppendUint64(o, z.Rejected)
+	o = msgp.AppendUint64(o, z.Incarnation)
 	if z.Roster == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -958,6 +837,12 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBool(o, z.Unlisted)
+	o = msgp.AppendBool(o, z.Displaced)
+	o = msgp.AppendBool(o, z.Resend)
+	o = msgp.AppendBool(o, z.Resync)
+	o = msgp.AppendUint64(o, z.Rejected)
+	o = msgp.AppendUint64(o, z.Ack)
 	o = msgp.AppendBool(o, z.VouchNow)
 	o = msgp.AppendDuration(o, z.VouchEvery)
 	o = msgp.AppendDuration(o, z.VouchFor)
@@ -981,8 +866,8 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
+	if zb0001 != 14 {
+		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
 		return
 	}
 	z.Station, bts, err = msgp.ReadStringBytes(bts)
@@ -990,19 +875,9 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Station")
 		return
 	}
-	z.Ack, bts, err = msgp.ReadUint64Bytes(bts)
+	z.Incarnation, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ack")
-		return
-	}
-	z.Resync, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Resync")
-		return
-	}
-	z.Rejected, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rejected")
+		err = msgp.WrapError(err, "Incarnation")
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -1053,6 +928,36 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
+	z.Unlisted, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unlisted")
+		return
+	}
+	z.Displaced, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Displaced")
+		return
+	}
+	z.Resend, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Resend")
+		return
+	}
+	z.Resync, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Resync")
+		return
+	}
+	z.Rejected, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rejected")
+		return
+	}
+	z.Ack, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ack")
+		return
+	}
 	z.VouchNow, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "VouchNow")
@@ -1101,7 +1006,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Station) + msgp.Uint64Size
 	if z.Roster == nil {
 		s += msgp.NilSize
 	} else {
@@ -1110,7 +1015,7 @@ func (z *Order) Msgsize() (s int) {
 			s += z.Roster.Sensors[za0001].Msgsize()
 		}
 	}
-	s += msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Commands {
 		s += z.Commands[za0002].Msgsize()
 	}
@@ -1823,11 +1728,14 @@ func (z *Terms) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Up) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendUint64(o, z.Session)
-	o = msgp.AppendUint64(o, z.Key)
-	o = msgp.AppendBool(o, z.Seek)
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.Process)
+	o = msgp.AppendUint64(o, z.Move)
+	o = msgp.AppendBool(o, z.Ping)
+	o = msgp.AppendInt64(o, int64(z.Echo))
+	o = msgp.AppendDuration(o, z.Held)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Frames)))
 	for za0001 := range z.Frames {
 		o, err = z.Frames[za0001].MarshalMsg(o)
@@ -1836,8 +1744,6 @@ func (z *Up) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint32(o, z.Way)
-	o = msgp.AppendUint64(o, z.Heard)
 	return
 }
 
@@ -1849,78 +1755,64 @@ func (z *Up) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Session, bts, err = msgp.ReadUint64Bytes(bts)
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Generation")
+		return
+	}
+	z.Process, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Process")
+		return
+	}
+	z.Move, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Move")
+		return
+	}
+	z.Ping, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ping")
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Session")
+			err = msgp.WrapError(err, "Echo")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Echo = clock.Time(zb0002)
+	}
+	z.Held, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Frames")
+		return
+	}
+	if zb0003 > zf88ce922limitArrays {
+		err = msgp.ErrLimitExceeded
+		return
+	}
+	if cap(z.Frames) >= int(zb0003) {
+		z.Frames = (z.Frames)[:zb0003]
+	} else {
+		z.Frames = make([]Frame, zb0003)
+	}
+	for za0001 := range z.Frames {
+		bts, err = z.Frames[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Key")
+			err = msgp.WrapError(err, "Frames", za0001)
 			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Seek, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Seek")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Frames")
-			return
-		}
-		if zb0002 > zf88ce922limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Frames) >= int(zb0002) {
-			z.Frames = (z.Frames)[:zb0002]
-		} else {
-			z.Frames = make([]Frame, zb0002)
-		}
-		for za0001 := range z.Frames {
-			bts, err = z.Frames[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Frames", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Way, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Way")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Heard, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Heard")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
 		}
 	}
 	o = bts
@@ -1929,11 +1821,10 @@ func (z *Up) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Up) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Frames {
 		s += z.Frames[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

@@ -2,80 +2,69 @@
 package wire
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Up Health
-//msgp:tuple Down DownV2 Frame Order Vouch Behind Standing Roster Spec
+//msgp:tuple Up Down Frame Order Vouch Behind Standing Health Roster Spec
 //msgp:replace clock.Time with:int64
 //msgp:limit arrays:65536 maps:16
 
+const (
+	// IdlePing is how often a field process that has nothing to say shows that it is there.
+	IdlePing = 3 * time.Second
+	// GenerationShift is where the generation that gave an incarnation stands in it, so that later ones are higher.
+	GenerationShift = 32
+)
+
 // Up is one message from a field process to a server.
 type Up struct {
-	// Session is the last that the process was greeted with. Frames of any other session are ignored.
-	Session uint64
-	// Key came with that greeting.
-	Key uint64
-	// Seek asks for a reply through this server, because acknowledgements have stopped.
-	// The reply is a new greeting if the leader did not issue Session.
-	Seek   bool
+	// Generation is the highest that the process has been served in. Frames of any other are ignored.
+	Generation uint64
+	// Process is random at each start, and secret, since orders follow it. It is never zero.
+	Process uint64
+	// Move rises each time that the process takes another link into use. It is zero on a spare link.
+	Move uint64
+	// Ping asks for a Down at once.
+	Ping bool
+	// Echo is the last Down.Sent heard on this link, and Held how long ago that was.
+	Echo   clock.Time
+	Held   time.Duration
 	Frames []Frame
-	// Way rises each time that the process moves to another link, and orders follow the highest.
-	// It is zero on a seek that only tries a link. Before version 3 a message ends without it.
-	Way uint32
-	// Heard is the highest Down.Number that the process has taken. After a move, later orders are sent again.
-	Heard uint64
 }
 
-// ResendFor is how long each side keeps what it has sent, in case the process moves to another link.
-const ResendFor = time.Second
-
-// Summons, as a Down's Session, asks a process to bring the session that it has to this link, with a seek.
-const Summons = 0
-
-// Down is one message from the leading server to a field process.
+// Down is one message from a server to a field process. One without orders greets a link or answers a ping.
 type Down struct {
-	// Session rises with every greeting, across all leaders. A process that sees a higher one
-	// moves to the link that brought it, and each of its stations sends a snapshot.
-	Session uint64
-	// Key is set in a greeting. It keeps other processes, which can guess the session, from drawing its orders away.
-	Key uint64
-	// Sent is the leader's clock, to be echoed.
+	// Generation rises when the servers have lost their evidence. Each station then sends a snapshot.
+	Generation uint64
+	Server     int
+	// Serving says that the link may be used, and Call that it should be, because the one in use has failed.
+	Serving, Call bool
+	// Sent is the server's clock, to be echoed.
 	Sent   clock.Time
 	Orders []Order
-	// Number rises with each message of orders, also across a handover.
-	Number uint64
-	// Keep is set in a greeting of a new link. A process may decline it, and bring any session from Keep on to that link.
-	Keep uint64
 }
 
-// DownV2 is a Down as versions 1 and 2 of the link have it.
-type DownV2 struct {
-	Session, Key uint64
-	Sent         clock.Time
-	Orders       []Order
-}
+// Rank orders the servers for one process, highest first. The loss of one server moves only its own processes.
+func Rank(process uint64, server int) uint64 { return rand.NewPCG(process, uint64(server)).Uint64() }
 
-// Frame is what one station sends. A server applies a station's frames only in order, starting from a snapshot.
+// Frame is what one station sends. Servers apply a station's frames only in order, starting from a snapshot.
 type Frame struct {
 	Station string
-	Seq     uint64
+	// Incarnation rises when the station restarts or gets other sensors.
+	Incarnation, Seq uint64
 
-	// Snapshot replaces all that the server knows of the station's promises and health.
-	// It carries no readings. Digest, Incarnation and VouchEvery are set only with it.
+	// Hello asks for an incarnation, and for the sensors unless Digest is theirs. Such a frame holds nothing else.
+	// Displaced says that the station has not just started, but was told that another process has its name.
+	Hello, Displaced bool
+	// Snapshot replaces all that is known of the station's promises and health. Digest is set with it too.
 	Snapshot bool
 	Digest   uint64
-	// Incarnation is the first session that this start of the station took part in.
-	Incarnation uint64
-	// VouchEvery is the standing order that the station holds, so that a new leader can keep it up.
-	VouchEvery time.Duration
 
-	// Echo is the last Down.Sent heard, Held how long ago that was, and Sampling the sampling clock now.
-	Echo     clock.Time
-	Held     time.Duration
+	// Sampling is the sampling clock as the frame leaves.
 	Sampling clock.Time
 
 	Reports  []Report
@@ -100,7 +89,7 @@ type Behind struct {
 }
 
 // Standing tells the server of a sensor's promise when no report does: after an offer was taken,
-// after a lapse (the zero Promise), and in a snapshot. Only a vouch makes it evidence.
+// after a lapse (the zero Promise), and in a snapshot, for every sensor that has ever reported. Only a vouch makes it evidence.
 type Standing struct {
 	Sensor  uint16
 	Seq     uint32
@@ -120,16 +109,22 @@ type Health struct {
 	OutOfRange *float64
 }
 
-// Order is what the leader sends to one station.
+// Order is what a server sends to one station. It is one of the cases below, each of which comes alone.
 type Order struct {
 	Station string
+
+	// Incarnation answers a hello. Roster, unless it is nil, replaces the station's sensors.
+	Incarnation uint64
+	Roster      *Roster
+	// Unlisted says that the inventory does not name the station, and Displaced that another process has its name.
+	Unlisted, Displaced bool
+
+	// Resend asks for the frames from Rejected on. Resync asks for a snapshot, unless one has been sent since that frame.
+	Resend, Resync bool
+	Rejected       uint64
+
 	// Ack acknowledges every frame up to this one. It is zero in an order that answers no frame.
 	Ack uint64
-	// Resync asks for a snapshot, unless one has been sent since frame Rejected.
-	Resync   bool
-	Rejected uint64
-	// Roster replaces the station's sensors.
-	Roster *Roster
 	// VouchNow asks for one vouch for the current sample. The station replies even if it has nothing to vouch for.
 	VouchNow bool
 	// The station vouches unasked once in VouchEvery, for the next VouchFor.

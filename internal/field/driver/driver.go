@@ -6,6 +6,7 @@ package driver
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -54,11 +55,11 @@ type driver struct {
 	replies []reply
 }
 
-// Run hosts the stations until ctx ends. They have no sensors until the leader sends their rosters.
+// Run hosts the stations until ctx ends. They have no sensors until a server sends their rosters.
 func Run(ctx context.Context, config Config) {
 	n := len(config.Stations)
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
-	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64()})
+	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(), Displaced: logDisplaced})
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -101,6 +102,10 @@ func (d *driver) take(s sample) {
 			d.host.Signal(now, c.station, c.index, signal)
 		}
 	}
+}
+
+func logDisplaced(station string) {
+	slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
 }
 
 // Enrol implements station.Driver.
@@ -154,5 +159,5 @@ func (d *driver) Command(station int, c *wire.Command) {
 	}
 }
 
-// Clocks implements station.Driver. This process takes the samples, so its clock is both.
-func (*driver) Clocks(_ int, now clock.Time) (local, sampling clock.Time) { return now, now }
+// Sampling implements station.Driver. This process takes the samples, so it is its own clock.
+func (*driver) Sampling(_ int, now clock.Time) clock.Time { return now }

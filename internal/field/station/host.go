@@ -2,7 +2,6 @@ package station
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -16,14 +15,15 @@ type Driver interface {
 	Enrol(station int, roster []wire.Spec, kept []int)
 	// Command carries c to its sensor.
 	Command(station int, c *wire.Command)
-	// Clocks returns the station's own monotonic clock, and its sampling clock, on which
-	// sample k of a sensor with period P is current from k*P until (k+1)*P.
-	Clocks(station int, now clock.Time) (local, sampling clock.Time)
+	// Sampling reads the station's sampling clock, on which sample k of a sensor with period P is current from k*P until (k+1)*P.
+	Sampling(station int, now clock.Time) clock.Time
 }
 
-// Uplink is the servers' side. A server is named by an index from 0, and a message may be lost.
+// Uplink is the servers' side. A link is named by an index from 0, and a message may be lost.
 type Uplink interface {
-	Send(server int, up *wire.Up)
+	Send(link int, up *wire.Up)
+	// Redial closes a link that has long carried nothing, and makes it anew.
+	Redial(link int)
 }
 
 // Config describes a Host.
@@ -32,59 +32,46 @@ type Config struct {
 	Servers  int
 	Driver   Driver
 	Uplink   Uplink
-	Seed     uint64
+	// Seed must be secret, and differ at every start.
+	Seed uint64
+	// Displaced, unless it is nil, is told when another process has taken a station's name.
+	Displaced func(station string)
 }
 
-const (
-	// idleSeek bounds how long a host with nothing to say can miss a greeting, or the loss of its path to the leader.
-	idleSeek = 3 * time.Second
-	// If the last answer took over quickAnswer, a host gathers frames until the next, for up to gatherFor.
-	// So a slow leader gets fewer packets.
-	quickAnswer, gatherFor = 5 * time.Millisecond, 10 * time.Millisecond
-)
+// lastReport is far enough below 2^31 that twice a report's number still fits a promise's.
+const lastReport = 1 << 30
 
-// Host runs the stations of one field process over shared links. It talks on the link that greeted it last,
-// and when acknowledgements stop it tries the other servers, which relay to the leader.
+// Host runs the stations of one field process over shared links. It has one to each server, and uses one at a time.
 type Host struct {
 	Config
 	stations []station
 	byName   map[string]int
-	// due is when each station is next looked at, on the caller's clock.
-	due    []clock.Time
-	random *rand.Rand
-
-	session, key uint64
-	way
-	// ungreeted is set while a station that has just started waits for a session of its own.
-	ungreeted bool
-	seekAt    clock.Time
-	waits     waits
-	seeks     int
-	heardAt   clock.Time
-	// Frames are gathered until sendAt.
-	sendAt clock.Time
+	// due is when each station is next looked at, and spokeAt when it last sent a frame, on the caller's clock.
+	due, spokeAt []clock.Time
+	random       *rand.Rand
+	route
 }
 
-// NewHost returns a host whose stations have no sensors until the leader sends their rosters.
+// NewHost returns a host whose stations have no sensors until a server sends their rosters.
 func NewHost(config Config) *Host {
 	h := &Host{
-		Config: config, byName: make(map[string]int, len(config.Stations)),
-		random:    rand.New(rand.NewPCG(config.Seed, 0)),
-		ungreeted: true, seekAt: clock.Never, sendAt: -clock.Never, waits: newWaits(len(config.Stations)),
-		way: way{homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn},
+		Config: config, byName: make(map[string]int, len(config.Stations)), random: rand.New(rand.NewPCG(config.Seed, 0)),
+		route: newRoute(config.Seed|1, config.Servers),
 	}
 	for i, name := range config.Stations {
-		h.stations, h.due = append(h.stations, newStation(name)), append(h.due, clock.Never)
+		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
 		h.byName[name] = i
 	}
 	return h
 }
 
-// Restart empties a station's memory.
+// Restart empties a station's memory. It keeps only what tells its frames from the last start's, as a new process's key would.
 func (h *Host) Restart(now clock.Time, station int) {
-	h.stations[station] = newStation(h.Stations[station])
+	last := &h.stations[station]
+	fresh := newStation(last.name)
+	fresh.incarnation, fresh.sent, fresh.acked = last.incarnation, last.sent, last.sent
+	*last, h.due[station], h.spokeAt[station] = fresh, now, -clock.Never
 	h.Driver.Enrol(station, nil, nil)
-	h.ungreeted, h.seekAt, h.recent = true, now, nil
 }
 
 // Signal takes a sensor's supervision signal.
@@ -97,7 +84,9 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 
 // Report takes a sensor's push, or its reply to a probe.
 func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
-	if s, m, sampling := h.member(now, station, r.Sensor); m != nil && r.Seq >= m.oldestUseful {
+	if r.Seq >= lastReport {
+		h.Restart(now, station) // A new incarnation numbers its reports from 1.
+	} else if s, m, sampling := h.member(now, station, r.Sensor); m != nil && r.Seq >= m.oldestUseful {
 		s.reports = append(s.reports, *r)
 		m.report(&s.reports[len(s.reports)-1], sampling)
 		s.followUp(m, sampling)
@@ -112,129 +101,89 @@ func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *me
 		return nil, nil, 0
 	}
 	h.due[station] = now
-	_, sampling := h.Driver.Clocks(station, now)
-	return s, &s.members[sensor], sampling
+	return s, &s.members[sensor], h.Driver.Sampling(station, now)
 }
 
-// Receive takes a message from a server.
-func (h *Host) Receive(now clock.Time, server int, down *wire.Down) {
+// Receive takes a message from a server, or nil if the link has closed.
+// Orders count from any link, since one that was left may still bring some.
+func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
+	if down == nil {
+		h.forget(link)
+		return
+	}
+	h.hear(now, link, down)
+	for i := 0; i < len(down.Orders) && down.Generation == h.generation; i++ {
+		if index, ok := h.byName[down.Orders[i].Station]; ok {
+			h.due[index] = now
+			h.order(index, &down.Orders[i], h.Driver.Sampling(index, now))
+		}
+	}
+}
+
+func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
+	s := &h.stations[index]
 	switch {
-	case down.Session == wire.Summons, h.mayDecline(now, down):
-		h.setHome(server)
-		h.resume(now, server)
-		return
-	case down.Session <= h.session && down.Key != 0 && down.Key != h.key:
-		// The greeter is out of date, or the servers have lost their history. They learn it from this.
-		h.Uplink.Send(server, &wire.Up{Seek: true, Session: h.session})
-		return
-	case down.Session < h.session:
-		return
-	case down.Session > h.session:
-		h.session, h.key, h.ungreeted = down.Session, down.Key, false
-		h.heard = 0
-		h.setHome(server)
-		h.waits.slowest = max(h.waits.slowest, unknownWait) // The leader is busy with every host.
-		h.startOver(now, server, down)
-	case server != h.server && len(down.Orders) > 0 && down.Number <= h.heard:
-		return // It was held up on a link that the host has left, and later orders have come.
-	case server != h.server && len(down.Orders) == 0 && h.sought(now, server):
-		if h.mayResume(now) {
-			h.resume(now, server)
-			return
+	case o.Unlisted:
+		h.Driver.Enrol(index, nil, s.enrol(&wire.Roster{}, sampling))
+		s.welcomed, s.knockAt = false, clock.Never
+	case o.Displaced:
+		if !s.displaced && h.Displaced != nil {
+			h.Displaced(s.name)
 		}
-		h.startOver(now, server, down)
-	}
-	h.heard = max(h.heard, down.Number)
-	if server == h.server && !h.ungreeted && answers(down) {
-		h.seekAt, h.seeks, h.heardAt, h.sendAt = clock.Never, 0, now, now
-		h.waits.end(now, len(down.Orders) > 0)
-	}
-	for i := range down.Orders {
-		if index, ok := h.byName[down.Orders[i].Station]; ok && h.stations[index].incarnation != 0 {
-			h.order(now, index, down, &down.Orders[i])
+		s.welcomed, s.displaced, s.knockAt = false, true, min(s.knockAt, sampling.Add(knockEvery))
+	case o.Incarnation > s.incarnation:
+		if o.Roster != nil {
+			h.Driver.Enrol(index, o.Roster.Sensors, s.enrol(o.Roster, sampling))
 		}
-	}
-}
-
-// answers reports whether a message shows that the host is heard. Probes may still come when nothing gets back.
-func answers(down *wire.Down) bool {
-	return len(down.Orders) == 0 || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Resync || o.Roster != nil })
-}
-
-// startOver has every station send a snapshot by this server, since frames and orders may have been lost.
-func (h *Host) startOver(now clock.Time, server int, down *wire.Down) {
-	h.move(now, server)
-	h.recent = nil
-	for i := range h.stations {
-		s, _ := h.hear(now, i, down)
-		s.snapshotDue = true
-		if s.incarnation == 0 && !h.ungreeted {
-			s.incarnation = h.session
-		}
-	}
-}
-
-// hear gives a station the leader's time to echo.
-func (h *Host) hear(now clock.Time, index int, down *wire.Down) (s *station, sampling clock.Time) {
-	s = &h.stations[index]
-	s.echo, h.due[index] = down.Sent, now
-	s.echoHeardAt, sampling = h.Driver.Clocks(index, now)
-	return s, sampling
-}
-
-func (h *Host) order(now clock.Time, index int, down *wire.Down, o *wire.Order) {
-	s, sampling := h.hear(now, index, down)
-	switch {
-	case o.Roster == nil:
+		s.incarnation, s.welcomed, s.displaced, s.snapshotDue = o.Incarnation, true, false, true
+	case o.Incarnation == 0:
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
-	case o.Roster.Digest != s.digest:
-		s.incarnation = h.session
-		h.Driver.Enrol(index, o.Roster.Sensors, s.enrol(o.Roster, sampling))
+	}
+}
+
+// moved has every station send again what the last link may have lost. afresh says that the servers have lost all.
+func (h *Host) moved(now clock.Time, afresh bool) {
+	for i := range h.stations {
+		s := &h.stations[i]
+		switch h.due[i], h.spokeAt[i] = now, -clock.Never; {
+		case !s.welcomed:
+			s.knockAt = -clock.Never
+		case afresh:
+			s.snapshotDue = true
+		default:
+			s.resend(h.Driver.Sampling(i, now))
+		}
 	}
 }
 
 // Tick sends what is due, and returns the latest time at which to call it again.
 func (h *Host) Tick(now clock.Time) (next clock.Time) {
+	h.chooseLink(now)
 	next = clock.Never
 	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
-	entries := 0
-	for i := range h.due {
-		if max(h.due[i], h.sendAt) <= now && entries < wire.BatchEntries {
+	for i, entries := 0, 0; i < len(h.due) && h.inUse != none; i++ {
+		for h.due[i] <= now && entries < wire.BatchEntries {
 			if frame := h.look(now, i); frame != nil {
-				frames, entries = append(frames, *frame), entries+frame.Entries()
+				frames, entries, h.spokeAt[i] = append(frames, *frame), entries+frame.Entries(), now
 			}
 		}
 		next = min(next, h.due[i])
 	}
 	if len(frames) > 0 {
-		h.sendFrames(now, frames)
-		h.keep(now, frames)
-		if entries < wire.BatchEntries && h.waits.latest > quickAnswer {
-			h.sendAt = now.Add(gatherFor)
-		}
+		h.send(now, h.inUse, frames)
 	}
-	next = min(max(next, h.sendAt), h.seekHome(now))
-	if now >= h.seekAt {
-		h.seek(now)
-	} else if h.seekAt == clock.Never && (len(frames) > 0 || h.ungreeted || now.Sub(h.heardAt) >= idleSeek) {
-		h.seekLater(now)
-	}
-	if h.seekAt == clock.Never {
-		return min(next, h.heardAt.Add(idleSeek))
-	}
-	return min(next, h.seekAt)
+	return min(next, h.checkLinks(now))
 }
 
 func (h *Host) look(now clock.Time, index int) *wire.Frame {
-	s := &h.stations[index]
-	h.due[index] = clock.Never
-	if s.incarnation == 0 {
-		return nil
-	}
-	local, sampling := h.Driver.Clocks(index, now)
-	frame, wake := s.speak(local, sampling)
-	if wake != clock.Never {
+	s, sampling := &h.stations[index], h.Driver.Sampling(index, now)
+	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index])
+	switch {
+	case s.resendDue > 0 && s.welcomed:
+	case wake == clock.Never:
+		h.due[index] = clock.Never
+	default:
 		h.due[index] = now.Add(max(wake.Sub(sampling), time.Millisecond))
 	}
 	return frame

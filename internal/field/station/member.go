@@ -42,7 +42,7 @@ type member struct {
 	offer          wire.Promise
 	lastOffer      uint32
 	promiseChanged bool
-	// oldestUseful is seq as of the last snapshot. An older report, arriving late, would take a new leader backwards.
+	// oldestUseful is seq as of the last snapshot. An older report, arriving late, would take a new generation backwards.
 	oldestUseful uint32
 	// reportFrame is the frame that carried the latest report.
 	reportFrame     uint64

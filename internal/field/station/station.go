@@ -12,35 +12,40 @@ import (
 )
 
 const (
-	// knockEvery is how often a station with unacknowledged frames, and nothing else to say, tries again.
+	// knockEvery is how often a station that has had no answer, and has nothing else to say, tries again.
 	knockEvery = time.Second
+	// resendFor is how long a frame is kept. After that its readings are of no use, and a snapshot is cheaper.
+	resendFor = time.Second
 	// noticeDelay gathers the recoveries of one sample into one frame.
 	noticeDelay = 200 * time.Millisecond
 )
 
-// station keeps the latest promise of every sensor, so it can always rebuild the server's knowledge with one snapshot.
-// The server answers any gap in its frames by asking for that.
+// station keeps the latest promise of every sensor, so it can always rebuild the servers' knowledge with one snapshot.
 type station struct {
 	name        string
 	incarnation uint64
-	digest      uint64
-	roster      []wire.Spec
-	members     []member
-	periods     []time.Duration
+	// A station that is not welcomed sends only hellos.
+	welcomed, displaced bool
+	digest              uint64
+	roster              []wire.Spec
+	members             []member
+	periods             []time.Duration
 	vouching
 
 	sent, acked, snapshotSeq uint64
 	snapshotDue              bool
 	reports                  []wire.Report
+	// unacked is the latest frames that await their acknowledgement. The last resendDue of them must be sent again.
+	unacked   []wire.Frame
+	resendDue int
+	resentAt  clock.Time
 	// speakBy is when a frame must leave even if there is nothing to vouch for, on the sampling clock.
 	speakBy, knockAt clock.Time
-
-	echo, echoHeardAt clock.Time
 }
 
 func newStation(name string) station {
 	return station{
-		name: name, speakBy: clock.Never, knockAt: clock.Never,
+		name: name, speakBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never,
 		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
 	}
 }
@@ -83,13 +88,21 @@ func (s *station) heardFrom(m *member, sampling clock.Time) {
 
 // obey takes an order, and hands relay each command that should go on to its sensor.
 func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Command)) {
-	if o.Resync {
+	switch {
+	case !s.welcomed || o.Ack > s.sent:
+		return
+	case o.Resync:
 		s.snapshotDue = s.snapshotDue || s.snapshotSeq <= o.Rejected
 		return
+	case o.Resend:
+		// Each frame after a gap brings this order, also those that were on their way when the first was obeyed.
+		if o.Rejected > s.acked && sampling.Sub(s.resentAt) > probeRetry {
+			s.acknowledged(o.Rejected - 1)
+			s.resend(sampling)
+		}
+		return
 	}
-	if s.acked = max(s.acked, o.Ack); s.acked == s.sent {
-		s.knockAt = clock.Never
-	}
+	s.acknowledged(o.Ack)
 	s.standingOrder(o, sampling)
 	for i := range o.Commands {
 		c := o.Commands[i]
@@ -109,11 +122,60 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 	}
 }
 
-// speak returns the frame to send now, if any, and the latest time to look again.
-func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
-	if s.snapshotDue {
-		return s.snapshot(local, sampling), sampling
+func (s *station) acknowledged(frame uint64) {
+	if s.acked = max(s.acked, frame); s.acked == s.sent {
+		s.knockAt = clock.Never
 	}
+	s.keepOnly(func(f *wire.Frame) bool { return f.Seq > s.acked })
+}
+
+func (s *station) keepOnly(wanted func(*wire.Frame) bool) {
+	s.unacked = slices.DeleteFunc(s.unacked, func(f wire.Frame) bool { return !wanted(&f) })
+	s.resendDue = min(s.resendDue, len(s.unacked))
+}
+
+// resend arranges to send again all that was not acknowledged, or a snapshot if some of that is too old.
+func (s *station) resend(sampling clock.Time) {
+	s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor })
+	s.resendDue, s.resentAt = len(s.unacked), sampling
+	if s.acked < s.sent && (len(s.unacked) == 0 || !s.unacked[0].Snapshot && s.unacked[0].Seq != s.acked+1) {
+		s.snapshotDue = true
+	}
+}
+
+// next returns the frame to send now, if any, and the latest time to look again.
+// mayKnock says that the link has answered since the station last spoke, so that trying again would add to no queue.
+func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, wake clock.Time) {
+	if sampling >= s.knockAt && !mayKnock {
+		s.knockAt = sampling.Add(knockEvery / 4)
+	}
+	switch {
+	case !s.welcomed:
+		if s.reports = nil; sampling >= s.knockAt {
+			s.knockAt = sampling.Add(knockEvery)
+			frame = &wire.Frame{Station: s.name, Incarnation: s.incarnation, Hello: true, Displaced: s.displaced, Digest: s.digest}
+		}
+		return frame, s.knockAt
+	case s.snapshotDue:
+		s.keepOnly(func(*wire.Frame) bool { return false })
+		frame, wake = s.snapshot(sampling), sampling
+	case s.resendDue > 0:
+		again := s.unacked[len(s.unacked)-s.resendDue]
+		again.Sampling = sampling
+		s.resendDue--
+		return &again, sampling
+	default:
+		frame, wake = s.speak(sampling)
+	}
+	if frame != nil {
+		s.keepOnly(func(f *wire.Frame) bool { return sampling.Sub(f.Sampling) < resendFor })
+		s.unacked = append(s.unacked, *frame)
+	}
+	return frame, wake
+}
+
+// speak returns a new frame, if one is due.
+func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
 	var vouch *wire.Vouch
 	mustSpeak := len(s.reports) > 0 || sampling >= min(s.speakBy, s.knockAt)
 	due, wake := s.vouchDue(sampling)
@@ -125,7 +187,7 @@ func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clo
 		vouch, wake = s.vouch(sampling), sampling
 	}
 	if vouch != nil || mustSpeak {
-		frame = s.frame(local, sampling)
+		frame = s.frame(sampling)
 		frame.Vouch = vouch
 		if due || len(frame.Reports) == 0 || sampling >= s.speakBy {
 			s.tell(frame, sampling)
@@ -134,10 +196,9 @@ func (s *station) speak(local, sampling clock.Time) (frame *wire.Frame, wake clo
 	return frame, min(wake, s.speakBy, s.knockAt)
 }
 
-func (s *station) frame(local, sampling clock.Time) *wire.Frame {
+func (s *station) frame(sampling clock.Time) *wire.Frame {
 	s.sent++
-	frame := &wire.Frame{Station: s.name, Seq: s.sent, Reports: s.reports}
-	s.stamp(frame, local, sampling)
+	frame := &wire.Frame{Station: s.name, Incarnation: s.incarnation, Seq: s.sent, Sampling: sampling, Reports: s.reports}
 	for i := range s.reports {
 		s.members[s.reports[i].Sensor].reportFrame = s.sent
 	}
@@ -145,20 +206,12 @@ func (s *station) frame(local, sampling clock.Time) *wire.Frame {
 	return frame
 }
 
-// stamp puts the clocks' readings on a frame that is about to leave.
-func (s *station) stamp(frame *wire.Frame, local, sampling clock.Time) {
-	frame.Echo, frame.Held, frame.Sampling = s.echo, local.Sub(s.echoHeardAt), sampling
-}
-
-// awaits reports whether a frame has been neither acknowledged nor replaced by a snapshot.
-func (s *station) awaits(frame uint64) bool { return frame > s.acked && frame >= s.snapshotSeq }
-
 // tell adds the changes of promise and of health that the server has not been told of.
 func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
 	s.speakBy = clock.Never
 	for i := range s.members {
 		m := &s.members[i]
-		if m.promiseChanged || frame.Snapshot && m.promise.Live() {
+		if m.promiseChanged || frame.Snapshot && m.seq > 0 {
 			frame.Promises = append(frame.Promises, wire.Standing{Sensor: uint16(i), Seq: m.seq, Promise: m.promise})
 			m.promiseChanged = false
 		}
@@ -168,7 +221,7 @@ func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
 	}
 }
 
-func (s *station) snapshot(local, sampling clock.Time) *wire.Frame {
+func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 	var resent []uint16
 	for i := range s.members {
 		m := &s.members[i]
@@ -179,11 +232,8 @@ func (s *station) snapshot(local, sampling clock.Time) *wire.Frame {
 		m.told, m.probedThrough, m.oldestUseful = m.promise.Start-1, math.MinInt64, m.seq
 	}
 	s.reports = slices.DeleteFunc(s.reports, func(r wire.Report) bool { return r.Seq < s.members[r.Sensor].oldestUseful })
-	frame := s.frame(local, sampling)
-	frame.Snapshot, frame.Digest, frame.Incarnation, frame.Resent = true, s.digest, s.incarnation, resent
-	if sampling < s.until {
-		frame.VouchEvery = s.every
-	}
+	frame := s.frame(sampling)
+	frame.Snapshot, frame.Digest, frame.Resent = true, s.digest, resent
 	s.snapshotDue, s.snapshotSeq = false, s.sent
 	s.beat, s.waiting, s.asked = s.latestBoundary(sampling), true, false
 	frame.Vouch = s.vouch(sampling)

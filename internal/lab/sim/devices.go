@@ -52,9 +52,8 @@ type event struct {
 // driver is the field as its stations see it.
 type driver struct{ *Field }
 
-func (f driver) Clocks(station int, now clock.Time) (local, sampling clock.Time) {
-	s := &f.sites[station]
-	return s.local.Read(now), now.Add(-s.phase)
+func (f driver) Sampling(station int, now clock.Time) clock.Time {
+	return now.Add(-f.sites[station].phase)
 }
 
 func (f driver) Command(station int, c *wire.Command) {

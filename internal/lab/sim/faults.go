@@ -30,10 +30,7 @@ func (f *Field) Inject(fault workload.Fault) {
 }
 
 // siteFaults is the joint effect of the present faults on one station.
-type siteFaults struct {
-	cut, down bool
-	driftPPM  float64
-}
+type siteFaults struct{ cut, down bool }
 
 // applyFaults works out afresh what is broken now.
 func (f *Field) applyFaults() {
@@ -52,12 +49,10 @@ func (f *Field) applyFaults() {
 		if effect.down && !s.down {
 			s.enrolment, s.kept = s.enrolment+1, nil // Its sensors stop.
 		} else if s.down && !effect.down {
-			s.local, s.ledger = NewDriftingClock(f.now, f.random), ledger{}
+			s.ledger = ledger{}
 			f.host.Restart(f.now, i)
 		}
 		s.cut, s.down = effect.cut, effect.down
-		// The step of a clock fault changes nothing here, because no station is given a wall clock.
-		s.local.SetDrift(f.now, effect.driftPPM)
 		for j := range s.devices {
 			f.afflict(&s.devices[j])
 		}
@@ -85,9 +80,6 @@ func (f *Field) strike(fault *workload.Fault, effects []siteFaults) {
 		}
 		effect := &effects[i]
 		effect.cut, effect.down = effect.cut || cuts, effect.down || fault.Kind == workload.Restart
-		if fault.Kind == workload.Clock {
-			effect.driftPPM = fault.DriftPPM
-		}
 		for id := f.sites[i].First; id < f.sites[i].End; id++ {
 			strikeSensor(id)
 		}

@@ -51,15 +51,12 @@ type Field struct {
 	random *rand.Rand
 	meter  *meter
 	faults faults
-	// session is that of the last greeting that got through.
-	session uint64
 }
 
 // site is a station's surroundings: its devices, its clocks and the state of its link.
 type site struct {
 	inventory.Station
 	phase   time.Duration
-	local   DriftingClock
 	devices []device
 	// enrolment rises with each roster. kept gives each sensor's index in the roster before, or -1.
 	enrolment uint32
@@ -80,7 +77,7 @@ func NewField(now clock.Time, c Config) *Field {
 		if c.Hosts == nil || c.Hosts(i) {
 			f.byName[s.Name] = len(names)
 			names = append(names, s.Name)
-			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase, local: NewDriftingClock(now, f.random)})
+			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase})
 		}
 	}
 	f.meter = newMeter(len(names))

@@ -10,9 +10,9 @@ import (
 
 // ledger follows one station's reports from the frame that carries them to its acknowledgement.
 type ledger struct {
-	session, incarnation uint64
-	lastFrame            uint64
-	waiting              []ledgerEntry
+	generation, incarnation uint64
+	lastFrame               uint64
+	waiting                 []ledgerEntry
 }
 
 type ledgerEntry struct {
@@ -20,13 +20,13 @@ type ledgerEntry struct {
 	report record.Report
 }
 
-func (l *ledger) sent(now time.Duration, session uint64, f *wire.Frame, devices []device) {
-	if session == l.session && f.Seq <= l.lastFrame {
+func (l *ledger) sent(now time.Duration, generation uint64, f *wire.Frame, devices []device) {
+	if generation == l.generation && f.Seq <= l.lastFrame {
 		return // It is being sent again, and counts from the first time.
 	}
 	if l.lastFrame = f.Seq; f.Snapshot {
 		// The server starts again from here, so later acknowledgements say nothing of earlier frames.
-		l.session, l.incarnation, l.waiting = session, f.Incarnation, l.waiting[:0]
+		l.generation, l.incarnation, l.waiting = generation, f.Incarnation, l.waiting[:0]
 	}
 	add := func(sensor uint16, seq uint32, sample int64) {
 		if d := &devices[sensor]; d.series != nil && seq > 0 {
@@ -45,8 +45,8 @@ func (l *ledger) sent(now time.Duration, session uint64, f *wire.Frame, devices 
 	}
 }
 
-func (l *ledger) acknowledged(now time.Duration, session, ack uint64, note func(record.Report)) {
-	if session != l.session {
+func (l *ledger) acknowledged(now time.Duration, generation, ack uint64, note func(record.Report)) {
+	if generation != l.generation {
 		return
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(e ledgerEntry) bool {

@@ -7,10 +7,14 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// Receive takes a message from a server, counted from 0. Orders to stations that are cut off are lost.
+// Receive takes a message from a server, counted from 0, or nil if its link has closed. Orders to stations that are cut off are lost.
 func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 	f.catchUp(now)
-	f.meter.down(down)
+	if down == nil {
+		f.host.Receive(now, server, nil)
+		return
+	}
+	f.meter.down(server, down)
 	heard := *down
 	heard.Orders = make([]wire.Order, 0, len(down.Orders))
 	for i := range down.Orders {
@@ -26,13 +30,11 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 		}
 		heard.Orders = append(heard.Orders, *order)
 		if f.config.Acknowledged != nil && order.Ack != 0 {
-			s.ledger.acknowledged(time.Duration(now), down.Session, order.Ack, f.config.Acknowledged)
+			s.ledger.acknowledged(time.Duration(now), down.Generation, order.Ack, f.config.Acknowledged)
 		}
 	}
-	// A message that was all for stations that are cut off tells the others nothing, unless it greets them.
-	greets := down.Session > f.session
-	if !f.faults.allCut && (greets || len(heard.Orders) > 0 || len(down.Orders) == 0) {
-		f.session = max(f.session, down.Session)
+	// A message that was all for stations that are cut off tells the others nothing.
+	if !f.faults.allCut && (len(heard.Orders) > 0 || len(down.Orders) == 0) {
 		f.host.Receive(now, server, &heard)
 	}
 }
@@ -40,8 +42,10 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 // uplink meters what the stations send, and loses the frames of those that are cut off.
 type uplink struct{ *Field }
 
+func (f uplink) Redial(server int) { f.config.Uplink.Redial(server) }
+
 func (f uplink) Send(server int, up *wire.Up) {
-	f.meter.up(up)
+	f.meter.up(server, up)
 	sent := *up
 	sent.Frames = make([]wire.Frame, 0, len(up.Frames))
 	for i := range up.Frames {
@@ -53,13 +57,13 @@ func (f uplink) Send(server int, up *wire.Up) {
 		}
 		f.meter.frame(index, frame)
 		if f.config.Acknowledged != nil {
-			s.ledger.sent(time.Duration(f.now), up.Session, frame, s.devices)
+			s.ledger.sent(time.Duration(f.now), up.Generation, frame, s.devices)
 		}
 		if !s.cut {
 			sent.Frames = append(sent.Frames, *frame)
 		}
 	}
-	if !f.faults.allCut && (up.Seek || len(sent.Frames) > 0 || len(up.Frames) == 0) {
+	if !f.faults.allCut && (len(sent.Frames) > 0 || len(up.Frames) == 0) {
 		f.config.Uplink.Send(server, &sent)
 	}
 }

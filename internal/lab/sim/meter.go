@@ -17,10 +17,9 @@ type meter struct {
 	totals   Totals
 	stations []stationAccount
 	// asked lists the stations with an order that is bare unless a probe follows it.
-	asked   []int
-	session uint64
-	// seeking is set while a seek has had no reply.
-	seeking bool
+	asked []int
+	// pinged counts, for each link, the pings that have had no reply.
+	pinged map[int]int
 }
 
 type stationAccount struct {
@@ -48,7 +47,7 @@ type sensorAccount struct {
 }
 
 func newMeter(stations int) *meter {
-	return &meter{totals: Totals{ByQuantity: map[string]float64{}}, stations: make([]stationAccount, stations)}
+	return &meter{totals: Totals{ByQuantity: map[string]float64{}}, stations: make([]stationAccount, stations), pinged: map[int]int{}}
 }
 
 func (m *meter) read() Totals {
@@ -107,31 +106,34 @@ func (m *meter) probeArrived(station int, c *wire.Command) {
 }
 
 // up prices the part of a message that belongs to no station.
-func (m *meter) up(up *wire.Up) {
-	m.seeking = m.seeking || up.Seek
-	if up.Seek || len(up.Frames) == 0 {
+func (m *meter) up(link int, up *wire.Up) {
+	if up.Ping {
+		m.pinged[link]++
+	}
+	if up.Ping || len(up.Frames) == 0 {
 		m.bare(&m.totals.BareFrames)
 	}
 }
 
-// down prices the part of a message that belongs to no station. A greeting is part of the snapshots that answer it.
-func (m *meter) down(down *wire.Down) {
-	if len(down.Orders) == 0 {
-		if down.Session <= m.session && !m.seeking {
-			m.bare(&m.totals.BareOrders)
-		}
-		m.seeking = false
+// down prices the part of a message that belongs to no station. The reply to a ping is part of that exchange.
+func (m *meter) down(link int, down *wire.Down) {
+	if len(down.Orders) > 0 {
+		return
 	}
-	m.session = max(m.session, down.Session)
+	if m.pinged[link] > 0 {
+		m.pinged[link]--
+	} else {
+		m.bare(&m.totals.BareOrders)
+	}
 }
 
 // order prices an order. A lost one cannot count on the probes or the snapshot that would have followed it.
 func (m *meter) order(station int, o *wire.Order, lost bool) {
 	account := &m.stations[station]
 	switch {
-	case o.Ack != 0 && account.unanswered > 0:
+	case (o.Ack != 0 || o.Incarnation != 0) && account.unanswered > 0:
 		account.unanswered--
-	case o.Resync && !lost:
+	case (o.Resync || o.Resend) && !lost:
 	default:
 		account.asks++
 		m.asked = append(m.asked, station)

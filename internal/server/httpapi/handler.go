@@ -30,9 +30,11 @@ type Engine interface {
 	Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) (queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
-	// Leader is the server that the engine sends questions to, or 0.
+	// Ready reports whether it has caught up, and a majority of servers answers it.
+	Ready() bool
+	// Leader is the server that changes the registry, or 0.
 	Leader() int
-	// Field is nil unless this server leads.
+	// Field is nil unless the engine is ready.
 	Field(ctx context.Context) (*Field, error)
 }
 
@@ -173,11 +175,11 @@ func (h *Handler) unready() error {
 	switch {
 	case h.draining.Load():
 		return errDraining
-	case h.Engine.Leader() == 0 || !h.Cluster.Ready():
+	case !h.Engine.Ready():
 		if conflict := h.Cluster.Status().Conflict; conflict != "" {
 			return unavailable(conflict)
 		}
-		return unavailable("this server knows no leader, or has not caught up with it")
+		return unavailable("this server has not caught up, or cannot reach a majority of the servers")
 	case h.ExpectInventory && h.Registry.State().InventoryVersion == 0:
 		return errNoInventory
 	}

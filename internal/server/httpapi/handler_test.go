@@ -30,6 +30,7 @@ type stuckEngine struct {
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
+func (e *stuckEngine) Ready() bool             { return e.Leader() != 0 }
 func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
 func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *registry.Token) bool {
 	e.asked(ticket)
@@ -63,7 +64,7 @@ func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	engine := &stuckEngine{tickets: make(chan uint64, 100)}
 	engine.asked = func(ticket uint64) { engine.tickets <- ticket }
 	engine.leader.Store(1)
-	state, err := registry.New(func(v *inventory.Inventory) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
+	state, err := registry.New(func(v *inventory.Inventory, _ uint64) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}

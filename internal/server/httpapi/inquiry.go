@@ -181,7 +181,7 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 func (h *Handler) encode(q *inquiry) ([]byte, error) {
 	if q.reply == nil {
 		reason := api.Overloaded
-		if h.Engine.Leader() == 0 {
+		if !h.Engine.Ready() {
 			reason = api.NoQuorum
 		}
 		q.reply = q.question.AtLimits(reason)

@@ -84,9 +84,9 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
 	field, _ := c.h.Engine.Field(ctx) // A stuck engine shows as strain, with no field series.
-	status := c.h.ownStatus(field)
+	status := c.h.ownStatus(c.h.Engine.Leader())
 	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
-	gauge("leading", "1 if this server leads.", oneIf(field != nil))
+	gauge("leading", "1 if this server leads the registry.", oneIf(status.Leader == c.h.Self))
 	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))
 	gauge("leader_timeout_seconds", "The silence after which a leader is given up. It rises while the servers' links are slow.", c.h.Cluster.Status().Timeout.Seconds())
 	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
@@ -95,27 +95,29 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("admitted_weight", "Weight of the queries and watches in hand.", float64(c.h.ledger.Held()))
 	gauge("scheduling_lag_seconds", "How long a goroutine waits for a core, while queries are in hand.", c.h.lag.estimate().Seconds())
 	gauge("engine_strain_seconds", "How long the engine keeps its inputs waiting.", c.h.Engine.Strain().Seconds())
+	if status.Leader == c.h.Self {
+		var missing, lag float64
+		for _, member := range status.Servers {
+			missing += oneIf(!member.Reachable)
+			lag = max(lag, float64(member.Lag))
+		}
+		gauge("servers_unreachable", "Servers that the leader does not hear.", missing)
+		gauge("server_lag_entries", "Log entries that the furthest server is behind.", lag)
+	}
 	if field == nil {
 		return
 	}
-	var missing, lag float64
-	for _, member := range status.Servers {
-		missing += oneIf(!member.Reachable)
-		lag = max(lag, float64(member.Lag))
-	}
-	gauge("servers_unreachable", "Servers that the leader does not hear.", missing)
-	gauge("server_lag_entries", "Log entries that the furthest server is behind.", lag)
 	gauge("stations", "Stations in the inventory.", float64(field.Stations))
-	gauge("stations_synced", "Stations whose snapshot the leader holds.", float64(field.StationsSynced))
+	gauge("stations_synced", "Stations that are being heard.", float64(field.StationsSynced))
 	gauge("sensors_unreachable", "Sensors that have stopped signalling, or whose field process is lost.", float64(field.Unreachable))
 	gauge("sensors_out_of_range", "Sensors whose latest reading is outside their limits.", float64(field.OutOfRange))
-	gauge("pending_queries", "Queries that the leader is working on.", float64(field.PendingQueries))
+	gauge("pending_queries", "Queries that this server is working on.", float64(field.PendingQueries))
 	gauge("streaming_cost_per_second", "What sending every sample would cost.", field.StreamingCostPerS)
-	counter("probes_total", "Probes sent by this leader.", float64(field.Probes))
-	counter("pushes_total", "Pushes received by this leader.", float64(field.Pushes))
-	counter("vouches_total", "Vouches received by this leader.", float64(field.Vouches))
-	counter("sensor_cost_total", "Cost of the contacts seen by this leader.", field.SensorCost)
-	counter("station_cost_total", "Cost of the other exchanges seen by this leader.", field.StationCost)
+	counter("probes_total", "Probes of the whole field.", float64(field.Probes))
+	counter("pushes_total", "Pushes of the whole field.", float64(field.Pushes))
+	counter("vouches_total", "Vouches of the whole field.", float64(field.Vouches))
+	counter("sensor_cost_total", "Cost of the whole field's contacts.", field.SensorCost)
+	counter("station_cost_total", "Cost of the whole field's other exchanges.", field.StationCost)
 }
 
 func oneIf(condition bool) float64 {

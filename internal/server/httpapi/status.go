@@ -13,7 +13,7 @@ const statusOperation = "status"
 
 // Status is the result of GET /v1/status.
 type Status struct {
-	// Server is the one that was asked. Ready, Phase and Sandbox are its own, and the rest is the leader's view.
+	// Server is the one that was asked. Ready, Phase, Sandbox and Field are its own, and the rest is the view of the registry's leader.
 	Server  int    `json:"server"`
 	Ready   bool   `json:"ready"`
 	Phase   string `json:"phase"`
@@ -22,7 +22,7 @@ type Status struct {
 	Cluster  string `json:"cluster,omitempty"`
 	Conflict string `json:"conflict,omitempty"`
 
-	// Leader is 0, Field is absent, and other servers show as unreachable, while no leader answers.
+	// Leader is 0, and other servers show as unreachable, while no leader answers.
 	Leader           int      `json:"leader"`
 	Epoch            uint64   `json:"epoch"`
 	Policy           string   `json:"policy"`
@@ -46,7 +46,7 @@ type Member struct {
 	Stations int `json:"stations"`
 }
 
-// Field is the leader's view of stations and sensors. Its totals start again with a new leader.
+// Field is all stations and sensors, as any server that is ready sees them. Its totals start again when that server does.
 type Field struct {
 	Stations           int            `json:"stations"`
 	StationsSynced     int            `json:"stations_synced"`
@@ -75,7 +75,14 @@ type SilentSensor struct {
 func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 	status := new(Status)
 	if leader := h.Engine.Leader(); leader == 0 || h.read(r.Context(), leader, &Call{Operation: statusOperation}, readTimeout, status) != nil {
-		status = h.ownStatus(nil)
+		status = h.ownStatus(0)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
+	defer cancel()
+	if status.Field, _ = h.Engine.Field(ctx); status.Field != nil {
+		for i := range status.Servers {
+			status.Servers[i].Stations = status.Field.StationsAt[status.Servers[i].Server]
+		}
 	}
 	own := h.Cluster.Status()
 	status.Cluster, status.Conflict = own.Cluster, cmp.Or(own.Conflict, status.Conflict)
@@ -84,25 +91,19 @@ func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 	return nil
 }
 
-func (h *Handler) leaderStatus(ctx context.Context, _ *Call) (any, error) {
-	field, err := h.Engine.Field(ctx)
-	if err != nil || field == nil {
+func (h *Handler) leaderStatus(context.Context, *Call) (any, error) {
+	if h.Engine.Leader() != h.Self {
 		return nil, errNoLeader
 	}
-	return h.ownStatus(field), nil
+	return h.ownStatus(h.Self), nil
 }
 
-// ownStatus takes a field only on the leader.
-func (h *Handler) ownStatus(field *Field) *Status {
+func (h *Handler) ownStatus(leader int) *Status {
 	view, state := h.Cluster.Status(), h.Registry.State()
 	status := &Status{
 		Conflict: view.Conflict, Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
 		Sensors: len(state.Inventory.Sensors), OutOfService: countOutOfService(state.Inventory),
-		Servers: []Member{}, Field: field,
-	}
-	var stationsAt map[int]int
-	if field != nil {
-		status.Leader, stationsAt = h.Self, field.StationsAt
+		Servers: []Member{}, Leader: leader,
 	}
 	for _, m := range view.Members {
 		role := "follower"
@@ -111,7 +112,7 @@ func (h *Handler) ownStatus(field *Field) *Status {
 		} else if !m.Voter {
 			role = "learner"
 		}
-		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, stationsAt[m.Server]})
+		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, 0})
 	}
 	return status
 }

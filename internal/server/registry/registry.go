@@ -83,7 +83,7 @@ type snapshot struct {
 type Registry struct {
 	state   atomic.Pointer[State]
 	initial *State
-	adopt   func(*inventory.Inventory)
+	adopt   func(v *inventory.Inventory, version uint64)
 	fail    func(error)
 	revoke  func(fingerprints []string)
 	// encoded is the latest state as a snapshot, or nil. Every server that rejoins needs one, and making a large one
@@ -93,7 +93,7 @@ type Registry struct {
 
 // New returns an empty registry. It calls adopt with each new inventory before State shows it,
 // and fail when it meets data that it cannot read, after which the server must stop.
-func New(adopt func(*inventory.Inventory), fail func(error)) (*Registry, error) {
+func New(adopt func(v *inventory.Inventory, version uint64), fail func(error)) (*Registry, error) {
 	empty, err := inventory.New(nil, nil)
 	if err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func (r *Registry) publish(next State, err error) {
 		next.byHash[next.Tokens[i].Hash] = &next.Tokens[i]
 	}
 	if next.Inventory != r.State().Inventory {
-		r.adopt(next.Inventory)
+		r.adopt(next.Inventory, next.InventoryVersion)
 	}
 	if r.revoke != nil && !slices.Equal(next.Revoked, r.State().Revoked) {
 		r.revoke(next.Revoked)

@@ -10,7 +10,7 @@ import (
 
 func open(t *testing.T, fail func(error)) *Registry {
 	t.Helper()
-	r, err := New(func(*inventory.Inventory) {}, fail)
+	r, err := New(func(*inventory.Inventory, uint64) {}, fail)
 	testtool.Must(t, err)
 	return r
 }

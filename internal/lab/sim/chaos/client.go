@@ -36,7 +36,7 @@ func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
 			return
 		}
 		reason := api.Overloaded
-		if l.leader == 0 {
+		if !l.node.Ready(s.now()) {
 			reason = api.NoQuorum
 		}
 		w.replied(ticket.Number, w.desk.AtLimits(ticket.Number, reason))

@@ -50,10 +50,18 @@ func (w *World) server(number int) *server {
 	if number != workload.Leader {
 		return w.servers[number-1]
 	}
-	found, newest := w.servers[0], uint64(0)
+	found := w.servers[0]
 	for _, s := range w.servers {
-		if s.life != nil && s.life.epoch > newest {
-			found, newest = s, s.life.epoch
+		if s.life == nil {
+			continue
+		}
+		if report := s.life.node.Report(s.now()); report != nil {
+			for _, other := range w.servers {
+				if report.StationsAt[other.number] > report.StationsAt[found.number] {
+					found = other
+				}
+			}
+			break
 		}
 	}
 	return found
@@ -89,8 +97,13 @@ func (w *World) strike(kind workload.Kind, s *server) (mend func()) {
 			p.hangUp(s.number-1, w.upTo(2*time.Second))
 		}
 	case Reload:
-		if s.life != nil {
-			s.life.loadGrid(w.editedCatalog())
+		w.catalog, w.version = w.editedCatalog(), w.version+1
+		for _, s := range w.servers {
+			w.after(w.upTo(time.Second/2), func() {
+				if s.life != nil {
+					s.life.loadGrid()
+				}
+			})
 		}
 	case WallStep:
 		s.setWallClock(time.Duration(2*w.random.IntN(2)-1) * time.Hour)

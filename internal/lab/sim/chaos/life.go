@@ -7,12 +7,9 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/members"
 	"halden.example/bracket/internal/wire"
 )
-
-// behindChance is the share of its steps in which a busy server has inputs waiting.
-const behindChance = 0.05
 
 // life is one start of a server's process. It joins the node to the cluster member, as the real server's loop does.
 type life struct {
@@ -22,9 +19,9 @@ type life struct {
 	connections map[uint64]*connection
 	// inbox waits for the node's loop, and mail for the member's. Nothing orders one against the other.
 	inbox, mail []func(now clock.Time)
-	// leader and epoch are as the node last heard them. The epoch is zero unless this server leads.
-	leader int
-	epoch  uint64
+	grid        *node.Grid
+	// applied is what the node was last told of the members.
+	applied cluster.Applied
 }
 
 func newLife(s *server) (*life, error) {
@@ -32,15 +29,10 @@ func newLife(s *server) (*life, error) {
 	l := &life{server: s, connections: map[uint64]*connection{}}
 	var err error
 	seed := w.random.Uint64()
-	config := node.Config{Self: s.number, Policy: w.Policy, Seed: seed, Out: nodeOutputs{l}}
-	// Goroutines would read a seeded stopwatch in no fixed order.
-	if w.Busy == 0 {
-		config.Stopwatch = newStopwatch(seed)
-	}
-	if l.node, err = node.New(config); err != nil {
+	l.grid = node.Prepare(w.catalog, w.version, nil)
+	if l.node, err = node.New(s.now(), node.Config{Self: s.number, Policy: w.Policy, Grid: l.grid, Out: nodeOutputs{l}, Stopwatch: newStopwatch(seed)}); err != nil {
 		return nil, err
 	}
-	l.loadGrid(w.catalog)
 	servers := map[int]string{}
 	for n := 1; n <= w.Servers; n++ {
 		servers[n] = ""
@@ -55,25 +47,18 @@ func newLife(s *server) (*life, error) {
 	return l, nil
 }
 
-func (l *life) loadGrid(catalog *query.Catalog) {
-	l.take(func(now clock.Time) { l.node.SetGrid(now, node.Prepare(catalog)) })
+// loadGrid builds the world's inventory.
+func (l *life) loadGrid() {
+	if w := l.world; l.grid.Version < w.version {
+		grid := node.Prepare(w.catalog, w.version, l.grid)
+		l.grid = grid
+		l.take(func(now clock.Time) { l.node.Built(now, grid) })
+	}
 }
 
-// drain briefs an heir and then hands over to it, as the real server does.
 func (l *life) drain() {
-	heir := l.member.Heir()
-	var awaitBriefing func(clock.Time)
-	awaitBriefing = func(clock.Time) {
-		if l.node.Briefing() {
-			l.take(awaitBriefing)
-		} else {
-			l.member.HandOver(heir)
-		}
-	}
-	if heir != 0 {
-		l.take(func(now clock.Time) { l.node.Brief(now, heir) })
-	}
-	l.take(awaitBriefing)
+	l.take(l.node.Leave)
+	l.member.HandOver(0)
 }
 
 func (l *life) take(input func(now clock.Time)) { l.inbox = append(l.inbox, input) }
@@ -87,8 +72,9 @@ func (l *life) tick(now clock.Time) {
 
 func (l *life) tickNode(now clock.Time) {
 	drain(&l.inbox, now)
-	if busy := time.Duration(l.world.Busy * float64(step)); busy > 0 {
-		l.node.Worked(step-busy, busy, l.world.chance(behindChance))
+	if applied := l.member.Applied(); applied.Generation != l.applied.Generation || applied.Index != l.applied.Index {
+		l.applied = applied
+		l.node.SetMembers(now, members.Of(l.number, applied))
 	}
 	l.node.Tick(now)
 	l.node.EachClock(now, l.checkClock)
@@ -121,20 +107,9 @@ type nodeOutputs struct{ *life }
 func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.world.replied(ticket, r) }
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
-	l.toNode(to, func(now clock.Time, peer *node.Node) { peer.FromPeer(now, l.number, m) })
-}
-
-func (l nodeOutputs) Handover(to int, h *node.Handover) {
-	if tamper := l.world.Seams.Handover; tamper != nil {
-		tamper(h)
-	}
-	l.toNode(to, func(now clock.Time, peer *node.Node) { peer.FromHandover(now, now, l.number, h) })
-}
-
-func (l nodeOutputs) toNode(to int, input func(clock.Time, *node.Node)) {
-	l.world.carry(route{l.number, to}, func() {
+	send(l.world, route{l.number, to}, m, func(m *node.Message) {
 		if peer := l.world.servers[to-1].life; peer != nil {
-			peer.take(func(now clock.Time) { input(now, peer.node) })
+			peer.take(func(now clock.Time) { peer.node.FromPeer(now, now, l.number, m) })
 		}
 	})
 }
@@ -145,21 +120,21 @@ func (l nodeOutputs) ToField(link uint64, d *wire.Down) {
 	}
 }
 
-func (l nodeOutputs) Confirm(token uint64) {
-	if skip := l.world.Seams.Confirm; skip != nil && skip() {
-		l.node.Confirmed(l.now(), l.epoch, token)
-		return
-	}
-	l.member.Confirm(token)
-	// These stand in for administrators' changes, so that elections meet logs of different lengths.
-	if token%4 == 0 {
-		l.member.Propose([]byte("a change"), false, nil)
-	}
+func (l nodeOutputs) Renew(above uint64) {
+	l.world.tracef("server %d wants a generation above %d", l.number, above)
+	l.member.Renew(above)
 }
 
-func (l nodeOutputs) Surpass(epoch uint64) {
-	l.world.tracef("server %d is told of epoch %d", l.number, epoch)
-	l.member.Surpass(epoch)
+func (l nodeOutputs) Resolve(grid *node.Grid, text string, skipOutOfService bool) {
+	_, _ = grid.Catalog.Resolve(text, skipOutOfService)
+}
+
+func (l nodeOutputs) Using(grid *node.Grid) {
+	l.world.tracef("server %d uses inventory %d", l.number, grid.Version)
+}
+
+func (l nodeOutputs) LinksChanged(lost, returned []string) {
+	l.world.tracef("server %d has lost %v, and has %v back", l.number, lost, returned)
 }
 
 func (l nodeOutputs) Alarm(sensor, text string) { l.world.tracef("alarm for %s: %s", sensor, text) }
@@ -182,23 +157,11 @@ func (l memberShell) Lead(epoch uint64) {
 		w.breachf("server %d leads epoch %d, which server %d has led", l.number, epoch, earlier)
 	}
 	w.leaders[epoch] = l.number
-	l.take(func(now clock.Time) {
-		l.leader, l.epoch = l.number, epoch
-		l.node.Lead(now, epoch)
-	})
 }
 
-func (l memberShell) Follow(leader int) {
-	l.world.tracef("server %d follows %d", l.number, leader)
-	l.take(func(now clock.Time) {
-		l.leader, l.epoch = leader, 0
-		l.node.Follow(now, leader)
-	})
-}
+func (l memberShell) Follow(leader int) { l.world.tracef("server %d follows %d", l.number, leader) }
 
-func (l memberShell) Confirmed(epoch, token uint64) {
-	l.take(func(now clock.Time) { l.node.Confirmed(now, epoch, token) })
-}
+func (l memberShell) Confirmed(_, _ uint64) {}
 
 // The inventory is fixed, so the log holds nothing that must outlast its compaction.
 func (memberShell) Apply([]byte)     {}

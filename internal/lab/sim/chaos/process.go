@@ -50,6 +50,7 @@ func (p *process) dial() {
 		if c := p.connections[i]; s.life == nil || c != nil && c.life == s.life || w.severed[route{p.machine, s.number}] > 0 {
 			continue
 		}
+		p.hangUp(i, 0)
 		w.links++
 		c := &connection{link: w.links, process: p, life: s.life}
 		p.connections[i], c.life.connections[c.link] = c, c
@@ -65,6 +66,7 @@ func (p *process) hangUp(server int, noticedAfter time.Duration) {
 		return
 	}
 	p.connections[server] = nil
+	p.field.Receive(p.world.now, server, nil)
 	p.world.after(noticedAfter, func() {
 		c.life.take(func(now clock.Time) {
 			delete(c.life.connections, c.link)
@@ -72,6 +74,8 @@ func (p *process) hangUp(server int, noticedAfter time.Duration) {
 		})
 	})
 }
+
+func (p *process) Redial(server int) { p.world.after(0, func() { p.hangUp(server, 0) }) }
 
 func (p *process) Send(server int, up *wire.Up) {
 	w, c := p.world, p.connections[server]

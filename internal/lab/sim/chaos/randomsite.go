@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halden.example/bracket/internal/engine/policy"
+	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
@@ -67,7 +67,7 @@ func (d dice) site(healthy, end time.Duration) (Site, error) {
 }
 
 // policy gives the default half of all trials.
-func (d dice) policy() string { return oneOf(d, policy.Names()[0], oneOf(d, policy.Names()...)) }
+func (d dice) policy() string { return oneOf(d, demand.Names()[0], oneOf(d, demand.Names()...)) }
 
 // values draws a series that rests, wanders, runs at exactly its declared rate, jumps or dithers.
 func (d dice) values(sensor *inventory.Sensor, samples int) []float64 {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/engine/policy"
+	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
@@ -78,7 +78,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Seed: 1, Servers: 3, Policy: policy.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Seed: 1, Servers: 3, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
 	}
 	for _, m := range meters {

@@ -30,9 +30,6 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 		return nil, err
 	}
 	site.Seed, site.Seams, site.Trace = seed, seams, trace
-	if seed%4 == 1 {
-		site.Busy = 0.4 + 0.6*d.Float64()
-	}
 	w := NewWorld(site)
 	w.Weather = d.weather()
 	w.tracef("%d servers, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Policy, len(w.Truth), w.Weather, healed)

@@ -14,7 +14,6 @@ import (
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/desk"
 	"halden.example/bracket/internal/lab/workload"
-	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -32,8 +31,6 @@ type Site struct {
 	Readings, Truth []workload.Series
 	// Processes is how many field processes share the stations.
 	Processes int
-	// Busy is the share of their time that servers believe they work. A busy engine shares its steps among goroutines.
-	Busy float64
 	// Trace, if set, is told of every fault, change of leader and reply.
 	Trace io.Writer
 	Seams Seams
@@ -45,10 +42,6 @@ type Seams struct {
 	Host func(sim.Host) sim.Host
 	// Up sees each message as it reaches a server, may change it or reply to it, and returns how long to hold it back.
 	Up func(up *wire.Up, reply func(*wire.Down)) (hold time.Duration)
-	// Confirm says whether to confirm a leadership at once, without asking the cluster.
-	Confirm func() bool
-	// Handover sees each message between a leader and its heir, and may change it.
-	Handover func(*node.Handover)
 }
 
 // World is a running site. Its methods take and give true time, which none of its machines can read.
@@ -61,6 +54,7 @@ type World struct {
 	random    *rand.Rand
 	agenda    *sim.Wheel[func()]
 	catalog   *query.Catalog
+	version   uint64
 	desk      *desk.Desk
 	servers   []*server
 	processes []*process

@@ -16,15 +16,15 @@ import (
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/replica"
 	"halden.example/bracket/internal/wire"
 )
 
 const (
-	// step is the tick of virtual time. A message between server and field, or a round of Raft, takes one.
+	// step is the tick of virtual time. A message between server and field takes one.
 	step = time.Millisecond
 	// headStart lets stations fetch their rosters before the first query.
 	headStart = 2 * time.Second
-	epoch     = 1
 	link      = 1
 )
 
@@ -87,18 +87,18 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 func start(field sim.Config, o Options) (*run, error) {
 	r := &run{now: clock.Time(-headStart)}
 	var err error
-	if r.node, err = node.New(node.Config{Self: 1, Policy: o.Policy, Seed: o.Seed, Out: r}); err != nil {
+	catalog := query.NewCatalog(field.Inventory)
+	if r.node, err = node.New(r.uptime(), node.Config{Self: 1, Policy: o.Policy, Grid: node.Prepare(catalog, 1, nil), Out: r}); err != nil {
 		return nil, err
 	}
-	catalog := query.NewCatalog(field.Inventory)
 	r.desk = desk.New(catalog)
 	field.Uplink = r
 	if o.ExplainEvery > 0 {
 		field.Acknowledged = r.desk.Acknowledged
 	}
 	r.field = sim.NewField(r.now, field)
-	r.node.SetGrid(r.uptime(), node.Prepare(catalog))
-	r.node.Lead(r.uptime(), epoch)
+	self, only := replica.Identity{Server: 1, Start: 1}, replica.List{Servers: []int{1}}
+	r.node.SetMembers(r.uptime(), node.Members{Generation: 1, Founders: only, Voters: only, Starts: []replica.Identity{self}, Self: self, Founder: true})
 	r.node.LinkUp(r.uptime(), link)
 	return r, nil
 }
@@ -148,12 +148,13 @@ func (r *run) Send(_ int, up *wire.Up) {
 
 func (r *run) ToField(_ uint64, d *wire.Down) { r.later(func() { r.field.Receive(r.now, 0, d) }) }
 
-func (r *run) Confirm(token uint64) { r.later(func() { r.node.Confirmed(r.uptime(), epoch, token) }) }
-
 func (r *run) Reply(ticket uint64, reply *api.Reply) { r.desk.Reply(r.now, ticket, reply) }
 
-// A lone server has no peers, and nobody watches its alarms.
-func (r *run) ToPeer(int, *node.Message)    {}
-func (r *run) Surpass(uint64)               {}
-func (r *run) Handover(int, *node.Handover) {}
-func (r *run) Alarm(_, _ string)            {}
+// A lone server has no peers and a perfect link, and nobody watches its alarms.
+func (r *run) ToPeer(int, *node.Message)        {}
+func (r *run) Renew(uint64)                     {}
+func (r *run) Resolve(*node.Grid, string, bool) {}
+func (r *run) Using(*node.Grid)                 {}
+func (r *run) Redial(int)                       {}
+func (r *run) Alarm(_, _ string)                {}
+func (r *run) LinksChanged(_, _ []string)       {}

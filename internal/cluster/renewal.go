@@ -1,0 +1,38 @@
+package cluster
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// Renewal is the point in the log from which the servers gather evidence afresh. Each founding is one.
+// Those whose starts were admitted by Index begin together, and all later ones copy from them.
+type Renewal struct {
+	// Epoch is the term of its entry, so it rises across foundings too.
+	Epoch  uint64 `json:"epoch"`
+	Index  uint64 `json:"index"`
+	Voters []int  `json:"voters"`
+}
+
+// Renew makes a Renewal above the given epoch, unless there has been one, or this server does not lead.
+// If its own epoch is too low it only ends this leadership, and the next leader must be asked again.
+func (m *Member) Renew(above uint64) {
+	// An epoch above the cluster's own comes from the field, which may lie. So each such step at least doubles the epoch,
+	// and none takes it past half of all there are: a liar can cause few elections, and cannot use the epochs up.
+	const most = EpochLimit / 2
+	if !m.leading() || above < m.seat.renewal.Epoch {
+		return
+	}
+	s, l := m.seat, m.lead
+	next := l.term + 1
+	switch {
+	case above < l.term:
+		l.short = append(l.short, &proposal{kind: entryRenewal})
+		return
+	case above == s.renewal.Epoch:
+	case above < most:
+		next = min(max(above, 2*l.term), most)
+	default:
+		return
+	}
+	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.id), Term: new(next)})
+	m.observeRaft()
+	s.campaignAt = m.now
+}

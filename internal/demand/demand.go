@@ -1,0 +1,50 @@
+// Package demand decides which promises sensors are asked for. It changes what answers cost, never whether they are true.
+package demand
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/demand/baseline"
+	"halden.example/bracket/internal/demand/shaped"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+// Policy runs on the leader, and may read its evidence.
+type Policy interface {
+	// Asked notes demand: that q was asked over set, to within width. An average counts as its sum.
+	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
+	// Probed notes that a count or a sum over set had to be tightened, and the most that a unit of width cost.
+	Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64)
+	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
+	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
+	// Renewals are sensors to contact although no query needs them. It is called several times a second.
+	Renewals(now clock.Time) []int32
+}
+
+// Maker starts a policy afresh, as each new leader must.
+type Maker func(store *evidence.Store) Policy
+
+// Names lists the policies. The first is the default.
+func Names() []string { return append([]string{"shaped"}, baseline.Names()...) }
+
+// Find returns the named policy, or the default for an empty name.
+func Find(name string) (Maker, error) {
+	if name == "" || name == Names()[0] {
+		return func(store *evidence.Store) Policy { return shaped.New(store) }, nil
+	}
+	makeBaseline, err := baseline.Find(name)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the policies are %s", err, strings.Join(Names(), ", "))
+	}
+	return func(store *evidence.Store) Policy { return priceless{makeBaseline(store)} }, nil
+}
+
+// priceless is a policy that takes no notice of what probes cost.
+type priceless struct{ baseline.Policy }
+
+func (priceless) Probed(clock.Time, *query.Question, *query.Set, float64) {}

@@ -1,0 +1,169 @@
+package shaped
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	thresholdMemory = 10 * time.Minute
+	maxThresholds   = 4096
+	// sideMarks is how many thresholds a sensor is told of on each side, beyond those it may already straddle.
+	sideMarks = 12
+	maxMarks  = 96
+	// costLevels is how many costs, each costRatio times the last, the worth of a count's slack is kept for.
+	costLevels, costRatio = 6, 3
+	// slackMemory is how many episodes the worth of slack is averaged over.
+	slackMemory = 8
+	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
+	discount = 0.5
+)
+
+// thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.
+type thresholds struct {
+	novelty
+	seen []threshold
+}
+
+// threshold is the demand at one limit. An episode is a sample in which it was asked, since those share their probes.
+type threshold struct {
+	at          float64
+	first, last clock.Time
+	episodes    float64
+	// paid[i] is the share of its cost that straddling has lately cost, per episode, a sensor of cost costRatio^i.
+	// A dear sensor is left in the slack, and pays only for the cheaper one that it displaces.
+	paid    [costLevels]float32
+	dearest float64
+}
+
+func (t *thresholds) find(at float64) (int, bool) {
+	return slices.BinarySearchFunc(t.seen, at, func(s threshold, at float64) int { return cmp.Compare(s.at, at) })
+}
+
+func (t *thresholds) asked(now clock.Time, test query.Comparison) {
+	at := test.Cut()
+	if !t.limits.Contains(at) {
+		return
+	}
+	i, found := t.find(at)
+	if !found {
+		t.note(now, test)
+		if len(t.seen) >= maxThresholds {
+			t.forgetOlderHalf()
+			i, _ = t.find(at)
+		}
+		t.seen = slices.Insert(t.seen, i, threshold{at: at, first: now, last: now, episodes: 1})
+		return
+	}
+	s := &t.seen[i]
+	if now.Sample(t.period) != s.last.Sample(t.period) {
+		s.paid, s.dearest = s.shares(), 0
+		s.episodes++
+		// Keep the rate, and forget how long it has held, so that it can change.
+		if s.episodes > 2*window {
+			s.episodes, s.first = s.episodes/2, s.first+(now-s.first)/2
+		}
+	}
+	s.last = now
+}
+
+func (t *thresholds) forgetOlderHalf() {
+	lasts := make([]clock.Time, len(t.seen))
+	for i := range t.seen {
+		lasts[i] = t.seen[i].last
+	}
+	slices.Sort(lasts)
+	t.seen = slices.DeleteFunc(t.seen, func(s threshold) bool { return s.last <= lasts[len(lasts)/2] })
+}
+
+func (t *thresholds) probed(test query.Comparison, dearest float64) {
+	if i, found := t.find(test.Cut()); found {
+		t.seen[i].dearest = max(t.seen[i].dearest, dearest)
+	}
+}
+
+// shares is paid with the present episode taken in.
+func (s *threshold) shares() (paid [costLevels]float32) {
+	weight, cost := float32(1/min(s.episodes, slackMemory)), 1.0
+	for i, was := range s.paid {
+		paid[i] = was + weight*(float32(min(1, s.dearest/cost))-was)
+		cost *= costRatio
+	}
+	return paid
+}
+
+// rate is how many episodes a second to expect.
+func (t *thresholds) rate(now clock.Time, s *threshold) float64 {
+	overAll := (s.episodes - discount) / (min(now.Sub(t.born), thresholdMemory) + 2*t.period).Seconds()
+	sinceFirst := (s.episodes - 2) / (now.Sub(s.first) + t.period).Seconds()
+	return min(max(overAll, sinceFirst), 3/max(now.Sub(s.last), 3*t.period).Seconds())
+}
+
+// price is what straddling the threshold costs, per second and in contacts, a sensor at that level of cost.
+func (t *thresholds) price(now clock.Time, s *threshold, level float64) float64 {
+	paid := s.paid
+	if s.episodes == 1 && now.Sub(s.first) < t.period {
+		// Nothing is known yet of a threshold that is being asked for the first time, and it may well stay.
+		return 0.25 / t.period.Seconds()
+	} else if s.episodes < slackMemory {
+		paid = s.shares()
+	}
+	i := min(int(level), costLevels-2)
+	share := float64(paid[i]) + float64(paid[i+1]-paid[i])*min(1, level-float64(i))
+	return t.rate(now, s) * max(share, 0.02)
+}
+
+// addTo adds the prices of the thresholds near a sensor to its terms.
+func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.Sensor, cost float64, period time.Duration) {
+	near := sensor.Latest
+	low, _ := t.find(near.Lo)
+	high, _ := t.find(near.Hi)
+	foreseen, price := t.foresee(now, near, period)
+	terms.Marks, terms.Price = merged(terms.Marks, foreseen), terms.Price+price
+	level := math.Log(cost) / math.Log(costRatio)
+	priceOf := func(i int) float64 { return min(1, t.price(now, &t.seen[i], level)*period.Seconds()) }
+	if high-low > maxMarks {
+		// Too many to list, so they count as a price on width.
+		terms.Price += float64(high-low) * priceOf((low+high)/2) / near.Width()
+		return
+	}
+	// A band would not reach past thresholds that cost more than a contact in every sample.
+	for total, limit := 0.0, max(0, low-sideMarks); low > limit && total < 2; low-- {
+		total += priceOf(low - 1)
+	}
+	for total, limit := 0.0, min(len(t.seen), high+sideMarks); high < limit && total < 2; high++ {
+		total += priceOf(high)
+	}
+	marks := make([]wire.Mark, 0, high-low)
+	for i := low; i < high; i++ {
+		marks = append(marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
+	}
+	terms.Marks = merged(terms.Marks, marks)
+}
+
+// merged takes two lists of marks that are in order, and joins the marks at one place.
+func merged(a, b []wire.Mark) []wire.Mark {
+	if len(a) == 0 {
+		return b
+	}
+	out := make([]wire.Mark, 0, len(a)+len(b))
+	for _, mark := range b {
+		for ; len(a) > 0 && a[0].At <= mark.At; a = a[1:] {
+			if a[0].At < mark.At {
+				out = append(out, a[0])
+			} else {
+				mark.Rate += a[0].Rate * (1 - mark.Rate)
+			}
+		}
+		out = append(out, mark)
+	}
+	out = append(out, a...)
+	return out[:min(len(out), 8*maxMarks)]
+}

@@ -1,0 +1,215 @@
+package evidence
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// apply takes the next frame of a station, which must fit. It calls alarm for each sensor that has newly
+// broken what the inventory declares, and returns the cost of the cheapest sensor that the vouch extended, or zero for none.
+func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm func(sensor int32, text string)) (vouchCost float64) {
+	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	if f.Snapshot {
+		s.forgetPromises(station)
+	}
+	loseRate := func(sensor int32, broken bool) {
+		if step := &s.Sensors[sensor].Step; broken && !math.IsInf(*step, 1) {
+			*step = math.Inf(1)
+			s.redraw(sensor)
+			alarm(sensor, "changed faster than its max_rate, which is no longer trusted")
+		}
+	}
+	stretch := func(sensor int32, reading float64) {
+		was := s.Sensors[sensor].OutOfRange
+		s.stretch(sensor, reading)
+		if is := s.Sensors[sensor].OutOfRange; is && !was {
+			alarm(sensor, fmt.Sprintf("read %v, which is outside its min and max", reading))
+		}
+	}
+	healthChanged := len(f.Health) > 0
+	for i := range f.Reports {
+		r := &f.Reports[i]
+		index := first + int32(r.Sensor)
+		wasBad, wasOutOfRange := s.Sensors[index].Bad, s.Sensors[index].OutOfRange
+		loseRate(index, r.RateBroken)
+		if r.Seq > s.Sensors[index].Seq {
+			stretch(index, r.Values[len(r.Values)-1])
+		}
+		s.report(index, r)
+		s.redraw(index)
+		healthChanged = healthChanged || s.Sensors[index].Bad != wasBad || wasOutOfRange
+	}
+	for i := range f.Promises {
+		index := first + int32(f.Promises[i].Sensor)
+		sensor := &s.Sensors[index]
+		// The report that made this promise was lost. Older evidence may not be used once the promise is acknowledged.
+		if sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq {
+			s.forgetSensor(index)
+		}
+		sensor.Seq, sensor.Promise = f.Promises[i].Seq, usable(f.Promises[i].Promise)
+		s.redraw(index)
+	}
+	for _, health := range f.Health {
+		loseRate(first+int32(health.Sensor), health.RateBroken)
+		if health.OutOfRange != nil {
+			stretch(first+int32(health.Sensor), *health.OutOfRange)
+		} else if health.Lag > 0 {
+			stretch(first+int32(health.Sensor), math.NaN())
+		}
+		if health.Lag > 0 {
+			s.Sensors[first+int32(health.Sensor)].Heard = true
+		} else {
+			// A station that has just started would never correct a lag that its last start reported.
+			health.Lag = s.Inventory.Sensors[first+int32(health.Sensor)].Latency / 2
+		}
+		if arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince) >= Overdue {
+			s.changed(station)
+		}
+		s.Sensors[first+int32(health.Sensor)].learn(arrived, health)
+	}
+	for b := state.FirstBank; b < state.EndBank && healthChanged; b++ {
+		s.summarize(&s.Banks[b])
+	}
+	if f.Vouch == nil {
+		return 0
+	}
+	state.Vouched = max(state.Vouched, f.Vouch.Through)
+	return s.vouch(station, f.Vouch)
+}
+
+// stretch has a sensor stand at its declared limits, stretched to hold its latest reading.
+func (s *Store) stretch(index int32, reading float64) {
+	sensor := &s.Sensors[index]
+	if !sensor.OutOfRange && sensor.Limits.Contains(reading) {
+		return
+	}
+	declared := s.Inventory.Sensors[index].Limits
+	if limits := declared.Stretch(reading); limits != sensor.Limits {
+		sensor.Limits, sensor.OutOfRange = limits, limits != declared
+		s.forgetSensor(index) // A rate must not carry the old limits on.
+		s.changed(s.Banks[sensor.Bank].Station)
+	}
+}
+
+func (s *Store) forgetPromises(station int32) {
+	for i, end := s.Inventory.Stations[station].First, s.Inventory.Stations[station].End; i < end; i++ {
+		s.Sensors[i].Promise, s.Sensors[i].Seq = wire.Promise{}, 0
+		s.redraw(i)
+	}
+}
+
+// forgetSamples puts all a station's sensors back at their limits.
+func (s *Store) forgetSamples(station int32) {
+	state := &s.Stations[station]
+	state.Vouched, state.sampling, state.jumpedAt = -clock.Never, clock.Relation{}, -clock.Never
+	s.forgetPromises(station)
+	s.changed(station)
+	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
+		s.forgetSensor(i)
+	}
+}
+
+func (s *Store) forgetSensor(index int32) {
+	sensor := &s.Sensors[index]
+	bank := &s.Banks[sensor.Bank]
+	for k := range bank.rowMask + 1 {
+		s.row(bank, k)[index-bank.First] = cell{}
+	}
+	sensor.Latest, sensor.latestSeq = sensor.Limits, 0
+	s.redraw(index)
+}
+
+func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
+	sensor.Lag = min(health.Lag, longestLag)
+	sensor.Bad, sensor.SilentSince = health.Bad, clock.Never
+	if health.SilentFor > 0 {
+		sensor.SilentSince = arrived.Add(-health.SilentFor)
+	}
+}
+
+func (s *Store) report(index int32, r *wire.Report) {
+	sensor := &s.Sensors[index]
+	declared, bad := sensor.Limits, false
+	if sensor.Heard = true; sensor.OutOfRange {
+		declared = s.Inventory.Sensors[index].Limits
+	}
+	for i, v := range r.Values {
+		value := interval.Point(v)
+		if bad = !declared.Contains(v); bad {
+			value = declared.Stretch(v)
+		}
+		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
+	}
+	if r.Seq > sensor.Seq {
+		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Bad = r.Seq, usable(r.Promise), r.Profile, bad
+	}
+}
+
+func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
+	state, first, behind := &s.Stations[station], s.Inventory.Stations[station].First, vouch.Behind
+	for b := state.FirstBank; b < state.EndBank; b++ {
+		bank := &s.Banks[b]
+		current := vouch.Through.Sample(bank.Period)
+		for i := bank.First; i < bank.End; i++ {
+			through := current
+			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
+				through, behind = min(through, behind[0].Through), behind[1:]
+			}
+			if s.extend(bank, i, through) && cheapest != 1 {
+				if cost := s.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
+					cheapest = cost
+				}
+			}
+		}
+	}
+	return cheapest
+}
+
+// extend turns a sensor's promise into evidence through a sample, and reports whether that added any.
+func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
+	sensor := &s.Sensors[index]
+	if !sensor.Promise.Live() || sensor.OutOfService {
+		return false
+	}
+	from := max(sensor.Promise.Start, through-bank.rowMask)
+	if sensor.latestSeq != 0 {
+		from = max(from, sensor.LatestSample+1)
+	} else {
+		// Filling the whole memory would be most of a new generation's work, for instants before it had any query.
+		from = max(from, through-max(1, int64(time.Second/bank.Period)))
+	}
+	for k := from; k <= through; k++ {
+		band := sensor.Promise.At(k).Meet(sensor.Limits)
+		byRate, _ := sensor.widened(k, bank)
+		if both := band.Meet(byRate); both.Lo <= both.Hi {
+			band = both
+		}
+		if band.Lo <= band.Hi {
+			s.record(index, k, band, 2*sensor.Seq+1)
+		}
+	}
+	s.redraw(index)
+	return from <= through
+}
+
+// record keeps evidence about sample k, unless its cell has gone to a newer sample.
+func (s *Store) record(index int32, k int64, value interval.Interval, mark uint32) {
+	sensor := &s.Sensors[index]
+	bank := &s.Banks[sensor.Bank]
+	if sensor.OutOfService || sensor.latestSeq != 0 && sensor.LatestSample-k > bank.rowMask {
+		return
+	}
+	c := &s.row(bank, k)[index-bank.First]
+	if c.holds(k) {
+		mark = max(mark, c.mark)&^1 | mark&1
+	}
+	*c = cell{Interval: value, sample: uint32(k), mark: mark}
+	if sensor.latestSeq == 0 || k >= sensor.LatestSample {
+		sensor.Latest, sensor.LatestSample, sensor.latestSeq, sensor.latestRead = value, k, mark>>1, mark&1 == 0
+	}
+}

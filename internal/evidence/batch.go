@@ -1,0 +1,119 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+//go:generate go tool msgp -file batch.go -o batch_gen.go -io=false -tests=false
+//msgp:tuple Moment Batch Arrival Requests ProbeRequest VouchRequest Need Lease Offer Asked Spent
+//msgp:replace clock.Time with:int64
+
+// Moment is a time of which a server knows only bounds on its own clock.
+// Some clock stood still before TrustedFrom, so nothing can be said to be later than a time before that.
+type Moment struct{ Earliest, Latest, TrustedFrom clock.Time }
+
+// Batch is what one server adds to its stream at a time. It holds no reading of that server's clock, and is never changed.
+type Batch struct {
+	// Second is the server's Unix time. It only makes versions rise.
+	Second   uint32
+	Arrivals []Arrival
+	Requests *Requests
+}
+
+// Size is about how many sensors the batch speaks of.
+func (b *Batch) Size() int {
+	size := 1
+	for i := range b.Arrivals {
+		for j := range b.Arrivals[i].Frames {
+			size += b.Arrivals[i].Frames[j].Entries()
+		}
+	}
+	if b.Requests != nil {
+		size += b.Requests.Size() / 8
+	}
+	return size
+}
+
+// Arrival is a field process's message. It came Age before its batch was sealed, and echoes one sent EchoAge before that.
+type Arrival struct {
+	Process, Move      uint64
+	Age, EchoAge, Held time.Duration
+	Frames             []wire.Frame
+}
+
+// Requests is what a server wants of the field, or has told it. Every server notes them, and each station's gateway acts.
+// Losing one costs time or money, and never truth.
+type Requests struct {
+	// Layout is the ID of the layout in which the indexes below hold.
+	Layout    uint64
+	Probes    []ProbeRequest
+	Vouches   []VouchRequest
+	Snapshots []int32
+	Needs     []Need
+	Leases    []Lease
+	Offers    []Offer
+	Asked     []Asked
+	Spent     []Spent
+}
+
+// Size is the number of requests.
+func (r *Requests) Size() int {
+	return len(r.Probes) + len(r.Vouches) + len(r.Snapshots) + len(r.Needs) + len(r.Leases) + len(r.Offers) + len(r.Asked) + len(r.Spent)
+}
+
+// ProbeRequest asks a sensor for its samples From to Through.
+type ProbeRequest struct {
+	Sensor        int32
+	From, Through int64
+}
+
+// VouchRequest asks a bank's station to speak in time for a deadline, unless it has since its frame Seq.
+type VouchRequest struct {
+	Bank     int32
+	Seq      uint64
+	Deadline time.Duration
+}
+
+// Need says that in a sample a question with this deadline wanted a vouch of a bank at least once in Stride samples.
+type Need struct {
+	Bank, Stride int32
+	Sample       int64
+	Deadline     time.Duration
+}
+
+// Lease is a standing order that a station was sent: to vouch unasked once in Every, unless that is zero.
+type Lease struct {
+	Station         int32
+	Every, Patience time.Duration
+}
+
+// Offer is a promise that a sensor was offered.
+type Offer struct {
+	Sensor  int32
+	Promise wire.Promise
+}
+
+// Asked is what a round needed of one set of a question. It is one of two cases.
+type Asked struct {
+	Query            string
+	SkipOutOfService bool
+	Set              int32
+	// Width was wanted within Deadline, if that is not zero.
+	Width    float64
+	Deadline time.Duration
+	// Otherwise probes were sent, and Dearest is the most that a unit of width cost.
+	Dearest float64
+
+	// Question saves the server that made the note from looking it up.
+	Question *query.Question `msg:"-"`
+}
+
+// Spent is field cost that a client with a budget has caused.
+type Spent struct {
+	Client       string
+	Budget, Cost float64
+}

@@ -1,0 +1,139 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+//go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
+//msgp:tuple Extract ProcessExtract SensorExtract
+//msgp:replace clock.Time with:int64
+
+// Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
+type Extract struct {
+	Name                     string
+	Incarnation, Seq, Digest uint64
+	Process                  ProcessExtract
+	// OwedFor is zero unless the station owes a reply.
+	OwedFor time.Duration
+
+	// Sensors is empty unless the store had the evidence of all frames that it had seen.
+	Sensors []SensorExtract
+	Vouched clock.Time
+	// The sampling clock was between Earliest and Latest, if Timed.
+	Timed            bool
+	Earliest, Latest clock.Time
+}
+
+// ProcessExtract is a Process. Its Key is zero if there is none.
+type ProcessExtract struct {
+	Key, Move            uint64
+	Gateway              int
+	SilentFor, RoundTrip time.Duration
+}
+
+// SensorExtract is a Sensor, apart from what the inventory gives.
+type SensorExtract struct {
+	Seq     uint32
+	Promise wire.Promise
+	Profile wire.Profile
+	// Lo and Hi are the evidence about sample Sample, if its Mark is not zero.
+	Lo, Hi                 float64
+	Sample                 int64
+	Mark                   uint32
+	Step, Min, Max         float64
+	Bad, OutOfRange, Heard bool
+	Lag                    time.Duration
+	// SilentFor is zero unless the sensor is silent.
+	SilentFor time.Duration
+}
+
+// Export returns one of the Cursors as of a time at which this server's clock is known to have been right.
+func (s *Store) Export(at clock.Time, c *Cursor) Extract {
+	furthest := c.furthest()
+	x := Extract{Name: c.Name, Incarnation: furthest.Incarnation, Seq: furthest.Seq, Digest: c.Digest}
+	if p := furthest.Process; p != nil {
+		x.Process = ProcessExtract{p.Key, p.Move, p.Gateway, at.Sub(p.HeardAt), p.RoundTrip}
+	}
+	if c.station >= 0 {
+		x.OwedFor = max(0, at.Sub(s.Stations[c.station].OwedSince))
+	}
+	if c.Synced && len(c.waiting) == 0 {
+		s.extract(at, c.station, &x)
+	}
+	return x
+}
+
+func (s *Store) extract(at clock.Time, station int32, x *Extract) {
+	own := &s.Inventory.Stations[station]
+	x.Vouched, x.Sensors = s.Stations[station].Vouched, x.Sensors[:0]
+	x.Earliest, x.Latest, x.Timed = s.SamplingClock(station, Instant{At: at})
+	for i := own.First; i < own.End; i++ {
+		sensor := &s.Sensors[i]
+		one := SensorExtract{
+			Seq: sensor.Seq, Promise: sensor.Promise, Profile: sensor.Profile, Lo: sensor.Latest.Lo, Hi: sensor.Latest.Hi, Sample: sensor.LatestSample,
+			Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
+			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
+		}
+		if bank := &s.Banks[sensor.Bank]; sensor.latestSeq != 0 {
+			one.Mark = s.row(bank, sensor.LatestSample)[i-bank.First].mark
+		}
+		x.Sensors = append(x.Sensors, one)
+	}
+}
+
+// Import takes another server's extract, which is as of the given moment, unless this store has got further.
+func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
+	c := s.cursor(x.Name)
+	if x.Process.Key == 0 {
+		if c.Process == nil && c.station >= 0 {
+			s.Stations[c.station].OwedSince = at.Latest.Add(-x.OwedFor)
+		}
+		return
+	}
+	p := s.process(x.Process.Key)
+	if p.HeardAt = max(p.HeardAt, at.Latest.Add(-x.Process.SilentFor)); x.Process.Move > p.Move {
+		p.Gateway, p.Move, p.RoundTrip = x.Process.Gateway, x.Process.Move, x.Process.RoundTrip
+	}
+	if order := c.compare(x.Incarnation, p.Key); order < 0 || order == 0 && (x.Seq < c.Seq || x.Seq == c.Seq && c.Synced) {
+		return
+	}
+	s.unsync(now, c)
+	c.Incarnation, c.Seq, c.Process, c.Digest = x.Incarnation, x.Seq, p, x.Digest
+	if c.station >= 0 && c.Digest == s.Stations[c.station].WantedDigest && len(x.Sensors) > 0 {
+		s.restore(at, c.station, x)
+		state := &s.Stations[c.station]
+		if state.OwedSince, state.ReplyDue = clock.Never, clock.Never; x.OwedFor > 0 {
+			state.OwedSince, state.ReplyDue = at.Latest.Add(-x.OwedFor), now.Add(time.Second-x.OwedFor)
+		}
+	}
+	s.takeWaiting(now, c, to)
+}
+
+// restore is for a station that stands at its limits.
+func (s *Store) restore(at Moment, station int32, x *Extract) {
+	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	state.Synced, state.Vouched = true, x.Vouched
+	if x.Timed && at.Earliest >= at.TrustedFrom {
+		state.sampling.Observe(clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, x.Earliest)
+	}
+	for i := range x.Sensors {
+		from, index := &x.Sensors[i], first+int32(i)
+		sensor := &s.Sensors[index]
+		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Step, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Step, from.Heard
+		sensor.Limits, sensor.OutOfRange = interval.Interval{Lo: from.Min, Hi: from.Max}, from.OutOfRange
+		sensor.Latest = sensor.Limits
+		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
+		if from.Mark != 0 {
+			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
+		}
+		s.redraw(index)
+	}
+	for b := state.FirstBank; b < state.EndBank; b++ {
+		s.summarize(&s.Banks[b])
+	}
+	s.changed(station)
+}

@@ -1,0 +1,156 @@
+package evidence
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// Field is what is known of the field whatever the inventory. It lasts for a generation.
+type Field struct {
+	// Cursors is every station that an inventory or a frame has named. It only grows.
+	Cursors   []*Cursor
+	Processes []*Process
+	Totals    Totals
+	// Second is the highest of the applied batches'.
+	Second uint32
+
+	byName map[string]*Cursor
+	byKey  map[uint64]*Process
+	// stalled is when each server was last found to be silent.
+	stalled [math.MaxUint8 + 1]clock.Time
+}
+
+// Totals is the field traffic that the servers have seen. They cannot see what was lost on the way.
+type Totals struct {
+	Probes, Pushes, Vouches uint64
+	SensorCost, StationCost float64
+}
+
+// Process is one start of a field process.
+type Process struct {
+	Key uint64
+	// Gateway is the server that it was at in its latest Move, which was learned of at MovedAt.
+	Gateway          int
+	Move             uint64
+	MovedAt, HeardAt clock.Time
+	// RoundTrip is the usual time from an order until its answer is applied here.
+	RoundTrip time.Duration
+}
+
+// OverdueAt is when the process counts as silent, unless it is heard again.
+func (p *Process) OverdueAt() clock.Time { return p.HeardAt.Add(wire.IdlePing + time.Second) }
+
+// learnTrip rises slowly and falls at once: one slow trip may be a stray, but a quick one proves that the link can be quick.
+func (p *Process) learnTrip(trip time.Duration) {
+	p.RoundTrip = min(p.RoundTrip, 4*trip+Slack)
+	p.RoundTrip += (min(trip, 2*p.RoundTrip+Slack) - p.RoundTrip) / 4
+}
+
+// Open starts a generation with this store.
+func (s *Store) Open(now clock.Time) {
+	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}}
+	for i := range f.stalled {
+		f.stalled[i] = -clock.Never
+	}
+	s.bind(now, f)
+}
+
+func (s *Store) bind(now clock.Time, f *Field) {
+	s.Field, s.trouble.listedAt = f, -clock.Never
+	for _, c := range f.Cursors {
+		c.station, c.Synced = -1, false
+	}
+	for i := range s.Stations {
+		state := &s.Stations[i]
+		state.Cursor = f.cursor(s.Inventory.Stations[i].Name)
+		state.station = int32(i)
+		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
+	}
+}
+
+// Succeed takes over from the store of the last inventory, with the evidence of every station whose sensors are unchanged.
+// It returns each bank's index in that store, or -1.
+func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
+	kept := map[*Cursor]int32{}
+	for i := range last.Stations {
+		if last.Stations[i].Synced {
+			kept[last.Stations[i].Cursor] = int32(i)
+		}
+	}
+	s.bind(now, last.Field)
+	s.ClockLosses, banks = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.Banks))
+	var x Extract
+	for i := range int32(len(s.Stations)) {
+		state := &s.Stations[i]
+		was, ok := kept[state.Cursor]
+		if !ok || state.Digest != state.WantedDigest {
+			continue
+		}
+		last.extract(now, was, &x)
+		s.restore(Moment{now, now, -clock.Never}, i, &x)
+		old := &last.Stations[was]
+		state.Link = old.Link
+		copy(s.Probes[s.Inventory.Stations[i].First:s.Inventory.Stations[i].End], last.Probes[last.Inventory.Stations[was].First:])
+		for b := range state.EndBank - state.FirstBank {
+			banks[state.FirstBank+b], s.Banks[state.FirstBank+b].LastProbe = old.FirstBank+b, last.Banks[old.FirstBank+b].LastProbe
+		}
+	}
+	return banks
+}
+
+// Find returns the index of the station with this name, if the inventory has it.
+func (f *Field) Find(name string) (station int32, listed bool) {
+	if c := f.byName[name]; c != nil && c.station >= 0 {
+		return c.station, true
+	}
+	return -1, false
+}
+
+func (f *Field) cursor(name string) *Cursor {
+	c := f.byName[name]
+	if c == nil {
+		c = &Cursor{Name: name, station: -1}
+		f.byName[name], f.Cursors = c, append(f.Cursors, c)
+	}
+	return c
+}
+
+func (f *Field) process(key uint64) *Process {
+	p := f.byKey[key]
+	if p == nil {
+		p = &Process{Key: key, MovedAt: -clock.Never, HeardAt: -clock.Never}
+		f.byKey[key], f.Processes = p, append(f.Processes, p)
+	}
+	return p
+}
+
+// ForgetProcesses drops those that are silent and have no station.
+func (f *Field) ForgetProcesses(now clock.Time) {
+	gone := map[*Process]bool{}
+	for _, p := range f.Processes {
+		if now >= p.OverdueAt() {
+			gone[p] = true
+		}
+	}
+	for i := 0; i < len(f.Cursors) && len(gone) > 0; i++ {
+		c := f.Cursors[i]
+		delete(gone, c.Process)
+		delete(gone, c.Rival)
+	}
+	f.Processes = slices.DeleteFunc(f.Processes, func(p *Process) bool {
+		if gone[p] {
+			delete(f.byKey, p.Key)
+		}
+		return gone[p]
+	})
+}
+
+// Stall says that a server is silent, so that its processes are about to move or to be heard again.
+func (f *Field) Stall(now clock.Time, server int) { f.stalled[server] = now }
+
+// Resumed is when the way to a process was last broken. What was sent before that counts as sent then, since it is sent again.
+func (f *Field) Resumed(p *Process) clock.Time { return max(p.MovedAt, f.stalled[p.Gateway]) }

@@ -1,0 +1,49 @@
+package evidence
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+// Layout is the part of an inventory that a store rests on: all but the labels and the marks of service.
+type Layout struct {
+	// ID is the same on every server.
+	ID uint64
+	// StreamingCost is the field cost per second of sending every sample.
+	StreamingCost float64
+	digests       []uint64
+}
+
+// LayoutOf takes time in proportion to the inventory's size.
+func LayoutOf(inv *inventory.Inventory) *Layout {
+	l, whole := &Layout{digests: make([]uint64, len(inv.Stations))}, xxhash.New()
+	var specs, rest []byte
+	for n, station := range inv.Stations {
+		specs, rest = specs[:0], append(rest[:0], station.Name...)
+		for i := station.First; i < station.End; i++ {
+			sensor := &inv.Sensors[i]
+			spec := sensor.Spec()
+			specs, _ = spec.MarshalMsg(specs) // appending to a slice cannot fail
+			rest = binary.AppendVarint(binary.BigEndian.AppendUint64(rest, math.Float64bits(sensor.Cost)), int64(sensor.Latency))
+			l.StreamingCost += sensor.StreamingCost()
+		}
+		l.digests[n] = max(xxhash.Sum64(specs), 1) // A station with no sensors has zero.
+		_, _ = whole.Write(binary.BigEndian.AppendUint64(rest, l.digests[n]))
+	}
+	l.ID = whole.Sum64()
+	return l
+}
+
+// Roster is a station's sensors, as it is told them.
+func (s *Store) Roster(station int32) *wire.Roster {
+	roster := &wire.Roster{Digest: s.Stations[station].WantedDigest}
+	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
+		roster.Sensors = append(roster.Sensors, s.Inventory.Sensors[i].Spec())
+	}
+	return roster
+}

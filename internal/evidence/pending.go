@@ -1,0 +1,143 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// Slack is the allowance for scheduling delays, before anything is called overdue.
+	Slack = 25 * time.Millisecond
+	// ProbeRetry is how long a second probe for the same samples counts as a duplicate.
+	ProbeRetry = 400 * time.Millisecond
+	// AskAgainAfter is how often a station that does not reply is asked for a vouch.
+	AskAgainAfter = 500 * time.Millisecond
+	// MaxStride is the most samples from one unasked vouch to the next.
+	MaxStride = 5
+)
+
+// Probe is the latest probe of one sensor, by any server. It is free to every query whose instant it covers.
+type Probe struct {
+	SentAt         clock.Time
+	From, Through  int64
+	Sent, InFlight bool
+}
+
+// Covers reports whether the probe's reply speaks about an instant.
+func (p *Probe) Covers(view *View, instant clock.Time) bool {
+	return p.Sent && (p.Through >= view.Last || p.SentAt >= instant)
+}
+
+// join makes p cover whatever q does.
+func (p *Probe) join(q *Probe) {
+	if !p.Sent {
+		*p = *q
+	}
+	p.SentAt, p.Through = max(p.SentAt, q.SentAt), max(p.Through, q.Through)
+}
+
+// Link is what a station has been asked for.
+type Link struct {
+	// OwedSince is when it was first asked for a reply that has not come, and ReplyDue is when that is overdue.
+	// Both are Never if it owes none.
+	OwedSince, ReplyDue, AskedAt clock.Time
+	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
+	HopedUntil clock.Time
+	// It vouches unasked once in Every, until LeaseUntil, and waits for missing signals with this Patience.
+	LeaseUntil      clock.Time
+	Every, Patience time.Duration
+}
+
+// PatienceFor is how long a vouch may wait for a missing signal, and still leave time for the reply.
+func PatienceFor(deadline time.Duration) time.Duration {
+	return min(max(deadline*3/4-10*time.Millisecond, deadline/4), time.Second)
+}
+
+// Lasts is how long the lease holds unless another order renews it.
+func (l Lease) Lasts() time.Duration {
+	if l.Every == 0 {
+		return 0
+	}
+	return 2*l.Every + time.Second
+}
+
+// NoteLease notes a standing order that was sent at the given time.
+func (s *Store) NoteLease(at clock.Time, lease Lease) {
+	l := &s.Stations[lease.Station].Link
+	l.LeaseUntil, l.Every, l.Patience = at.Add(lease.Lasts()), lease.Every, lease.Patience
+}
+
+// NoteProbe notes a request for a probe, and reports whether it asks for more than a recent one did.
+func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
+	p, sensor := &s.Probes[r.Sensor], &s.Sensors[r.Sensor]
+	if p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry {
+		return false
+	}
+	*p = Probe{SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true}
+	bank := &s.Banks[sensor.Bank]
+	bank.LastProbe.join(p)
+	s.Revisions[bank.Station]++
+	s.Totals.Probes++
+	s.Totals.SensorCost += sensor.Cost
+	return true
+}
+
+// NoteVouch notes a request for a vouch, and reports whether it asks for more than is on its way.
+func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
+	station := s.Banks[r.Bank].Station
+	state, patience := &s.Stations[station], PatienceFor(r.Deadline)
+	owes := state.OwedSince != clock.Never
+	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < AskAgainAfter && state.Patience <= patience {
+		return false
+	}
+	s.Revisions[station]++
+	s.Totals.StationCost++
+	state.Patience = min(state.Patience, patience)
+	due := max(at, s.View(r.Bank, Instant{At: at}).Began.Add(state.Patience)).Add(2*state.Process.RoundTrip + Slack)
+	if !owes {
+		state.OwedSince = at
+	} else if at.Sub(state.AskedAt) > 2*AskAgainAfter {
+		state.HopedUntil = due // A station with nothing to say may have been back for long.
+	}
+	state.AskedAt, state.ReplyDue = at, min(state.ReplyDue, due)
+	return true
+}
+
+// answered notes that a station has spoken.
+func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
+	state, own := &s.Stations[station], &s.Inventory.Stations[station]
+	if s.Revisions[station]++; now.Sub(state.OwedSince) >= Overdue {
+		s.changed(station)
+	}
+	state.OwedSince, state.ReplyDue = clock.Never, clock.Never
+	if f.Snapshot {
+		clear(s.Probes[own.First:own.End])
+		for b := state.FirstBank; b < state.EndBank; b++ {
+			s.Banks[b].LastProbe = Probe{}
+		}
+	}
+	for i := range f.Reports {
+		r := &f.Reports[i]
+		sensor := own.First + int32(r.Sensor)
+		if p := &s.Probes[sensor]; p.InFlight && r.Sample >= p.Through {
+			p.InFlight, p.Through = false, r.Sample
+			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
+		}
+	}
+}
+
+// SilentAt returns when a station counts as silent unless it is heard, and since when it will then have been.
+func (s *Store) SilentAt(station int32) (at, since clock.Time) {
+	state := &s.Stations[station]
+	if !state.Synced {
+		return -clock.Never, state.OwedSince
+	}
+	p := state.Process
+	at = max(state.ReplyDue, s.Resumed(p).Add(2*p.RoundTrip+Slack))
+	if overdue := p.OverdueAt(); overdue < at {
+		return overdue, min(state.OwedSince, p.HeardAt.Add(wire.IdlePing))
+	}
+	return at, state.OwedSince
+}

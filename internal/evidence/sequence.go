@@ -1,0 +1,208 @@
+package evidence
+
+import (
+	"cmp"
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// maxWaiting bounds a station's frames that wait for an earlier one.
+const maxWaiting = 64
+
+// Cursor is how far a station's frames have been taken. They come in several streams, in any order and more than once.
+//
+// The invariant: while Synced, the evidence is that of all frames up to Seq. A frame that cannot be used is never just
+// dropped, since another server may have used it. The evidence goes too, and only a later snapshot brings it back.
+type Cursor struct {
+	Name             string
+	Incarnation, Seq uint64
+	// Process is the one that has this incarnation, and Rival the one that had the last.
+	Process, Rival *Process
+	// Digest is that of the latest snapshot.
+	Digest uint64
+	Synced bool
+
+	// station is -1 unless the inventory names it.
+	station int32
+	waiting []received
+}
+
+type received struct {
+	*wire.Frame
+	from *Process
+	// The frame left its station at this moment.
+	left Moment
+}
+
+// Outcome is what became of a frame.
+type Outcome uint8
+
+// The outcomes. A frame that is Waiting may be Taken later.
+const (
+	Taken Outcome = iota
+	Repeated
+	Waiting
+	// Outdated is a frame of an earlier incarnation.
+	Outdated
+)
+
+// Listener hears what Take finds.
+type Listener interface {
+	// Frame is called only for stations that the inventory names.
+	Frame(now clock.Time, from *Process, station int32, f *wire.Frame, outcome Outcome)
+	Moved(p *Process)
+	Alarm(name, text string)
+}
+
+// Take applies a server's batch, which must be stable.
+func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Listener) {
+	s.Second = max(s.Second, b.Second)
+	for i := range b.Arrivals {
+		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
+		echo := clock.After(sealed.Earliest, -a.EchoAge)
+		left := Moment{Earliest: clock.After(echo, a.Held), Latest: clock.NoLater(sealed.Latest, -a.Age), TrustedFrom: -clock.Never}
+		if echo < sealed.TrustedFrom {
+			left.TrustedFrom = clock.Never
+		}
+		if p.HeardAt = max(p.HeardAt, left.Latest); a.Move > p.Move {
+			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
+			to.Moved(p)
+		} else {
+			p.learnTrip(max(0, now.Sub(left.Earliest)))
+		}
+		for j := range a.Frames {
+			s.take(now, s.cursor(a.Frames[j].Station), received{&a.Frames[j], p, left}, to)
+		}
+	}
+}
+
+// compare orders a frame's incarnation against the cursor's. Two processes can be given the same number.
+func (c *Cursor) compare(incarnation, process uint64) int {
+	if c.Process == nil {
+		return 1
+	}
+	return cmp.Or(cmp.Compare(incarnation, c.Incarnation), cmp.Compare(process, c.Process.Key))
+}
+
+func (c *Cursor) judge(r *received) Outcome {
+	switch order := c.compare(r.Incarnation, r.from.Key); {
+	case order < 0:
+		return Outdated
+	case order == 0 && r.Seq <= c.Seq:
+		return Repeated
+	case r.Snapshot, order == 0 && r.Seq == c.Seq+1:
+		return Taken
+	default:
+		return Waiting
+	}
+}
+
+func (s *Store) take(now clock.Time, c *Cursor, r received, to Listener) {
+	outcome := c.judge(&r)
+	switch outcome {
+	case Taken:
+		s.advance(now, c, &r, to)
+		s.takeWaiting(now, c, to)
+		return
+	case Waiting:
+		if c.waiting = append(c.waiting, r); len(c.waiting) > maxWaiting {
+			s.dropWaiting(now, c)
+		}
+	default:
+	}
+	if c.station >= 0 {
+		to.Frame(now, r.from, c.station, r.Frame, outcome)
+	}
+}
+
+func (s *Store) takeWaiting(now clock.Time, c *Cursor, to Listener) {
+	for len(c.waiting) > 0 {
+		i := slices.IndexFunc(c.waiting, func(r received) bool { return c.judge(&r) != Waiting })
+		if i < 0 {
+			return
+		}
+		r := c.waiting[i]
+		if c.waiting = slices.Delete(c.waiting, i, i+1); c.judge(&r) == Taken {
+			s.advance(now, c, &r, to)
+		}
+	}
+}
+
+// furthest is the place of the latest frame that has been seen, whether or not it was taken.
+func (c *Cursor) furthest() Cursor {
+	at := Cursor{Incarnation: c.Incarnation, Seq: c.Seq, Process: c.Process}
+	for _, r := range c.waiting {
+		if cmp.Or(at.compare(r.Incarnation, r.from.Key), cmp.Compare(r.Seq, at.Seq)) > 0 {
+			at.Incarnation, at.Seq, at.Process = r.Incarnation, r.Seq, r.from
+		}
+	}
+	return at
+}
+
+func (s *Store) dropWaiting(now clock.Time, c *Cursor) {
+	at := c.furthest()
+	c.Incarnation, c.Seq, c.Process, c.waiting = at.Incarnation, at.Seq, at.Process, nil
+	s.unsync(now, c)
+}
+
+func (s *Store) unsync(now clock.Time, c *Cursor) {
+	if c.Synced {
+		s.forgetSamples(c.station)
+		c.Synced, s.Stations[c.station].OwedSince = false, now
+	}
+}
+
+// advance moves the cursor to a frame, and applies that if it can.
+func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
+	if c.compare(r.Incarnation, r.from.Key) != 0 {
+		s.unsync(now, c) // A station that has restarted may number its samples anew.
+		if c.Process != r.from {
+			c.Rival = c.Process
+		}
+	}
+	c.Incarnation, c.Seq, c.Process = r.Incarnation, r.Seq, r.from
+	if r.Snapshot {
+		c.Digest = r.Digest
+	}
+	if c.station < 0 {
+		return
+	}
+	if state := &s.Stations[c.station]; c.Digest != state.WantedDigest || !r.Snapshot && !c.Synced || !s.fits(c.station, r.Frame) {
+		s.unsync(now, c)
+	} else {
+		c.Synced = true
+		state.observe(now, r.left, r.Sampling)
+		vouchCost := s.apply(r.left.Latest, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.Sensors[sensor].ID, text) })
+		s.answered(now, c.station, r.Frame)
+		s.count(c.station, r.Frame, vouchCost)
+	}
+	to.Frame(now, r.from, c.station, r.Frame, Taken)
+}
+
+func (state *Station) observe(now clock.Time, left Moment, sampling clock.Time) {
+	if left.Earliest < left.TrustedFrom {
+		return
+	}
+	before := state.sampling
+	if gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling); gained != 0 {
+		state.earlier, state.jumpedAt = before, now
+	}
+}
+
+func (s *Store) count(station int32, f *wire.Frame, vouchCost float64) {
+	t := &s.Totals
+	if vouchCost > 0 {
+		t.Vouches++
+		t.StationCost += vouchCost
+	} else if len(f.Reports) == 0 {
+		t.StationCost++
+	}
+	for i := range f.Reports {
+		if r := &f.Reports[i]; r.Pushed {
+			t.Pushes++
+			t.SensorCost += s.Sensors[s.Inventory.Stations[station].First+int32(r.Sensor)].Cost
+		}
+	}
+}

@@ -1,0 +1,241 @@
+// Package evidence is what a server can prove: for each sensor and recent sample, an interval that holds its value.
+// It also keeps what has been asked of the field and is still on its way.
+//
+// The invariant: silence proves nothing. A promise becomes evidence only for the samples that a vouch covers, and
+// evidence is about numbered samples, so it never goes stale. It only stops being about the present.
+package evidence
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// Overdue is how long a declared rate may stand in for a silent sensor.
+	Overdue = 5 * time.Second
+	// Memory is how far back evidence is kept.
+	Memory = 5 * time.Second
+)
+
+// Store is the evidence about one layout of the inventory. Only Take and Import add to it.
+type Store struct {
+	*Field
+	Inventory *inventory.Inventory
+	Layout    *Layout
+	Sensors   []Sensor
+	Banks     []Bank
+	Stations  []Station
+	// Probes is the latest probe of each sensor.
+	Probes []Probe
+	// Revisions rises with every change to what is known or expected of each station.
+	Revisions []uint32
+	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
+	ClockLosses int
+	trouble     Trouble
+	cells       []cell
+	sketches    []sketch
+}
+
+// Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
+type Sensor struct {
+	state
+	// Profile came with the latest report.
+	Profile wire.Profile
+}
+
+type state struct {
+	proof
+	// Lag is the typical one-way delay between the sensor and its station.
+	Lag time.Duration
+	// SilentSince is clock.Never unless the station has reported the sensor silent.
+	SilentSince clock.Time
+	// Heard says that the sensor has taken a sample, and so would have reported one outside its limits.
+	Heard bool
+	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
+	offer wire.Promise
+}
+
+// proof is what a vouch needs.
+type proof struct {
+	Bank int32
+	// Seq is the number of the latest report.
+	Seq uint32
+	// Limits is the declared ones, stretched to hold the latest reading. OutOfRange says that they had to be.
+	Limits interval.Interval
+	// Step is the most that the value can move in one sample: +Inf without a declared rate, or once that was broken.
+	Step float64
+	// Latest is the interval of the newest sample with evidence, LatestSample. It is the limits if latestSeq is zero.
+	Latest       interval.Interval
+	LatestSample int64
+	latestSeq    uint32
+	latestRead   bool
+
+	Bad, OutOfRange, OutOfService bool
+	Cost                          float64
+	Promise                       wire.Promise
+}
+
+// Expected is the promise that the sensor most likely holds.
+func (sensor *Sensor) Expected() *wire.Promise {
+	if sensor.offer.Number == sensor.Promise.Number+1 && sensor.LatestSample <= sensor.offer.Start+1 {
+		return &sensor.offer
+	}
+	return &sensor.Promise
+}
+
+// Offered notes an offer on its way to the sensor.
+func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
+
+// Bank is the sensors of one station that share a period, and so take each sample together.
+type Bank struct {
+	Station    int32
+	First, End int32
+	Period     time.Duration
+	// Troubled says that some sensor is silent, bad or out of service. SlowestLag is the longest Lag of any.
+	Troubled   bool
+	SlowestLag time.Duration
+	// LastProbe covers whatever the latest probe of any of its sensors does.
+	LastProbe Probe
+	// trusted is how many samples a declared rate may stand in for.
+	trusted int64
+	// The bank has a row of cells for each of the last rowMask+1 samples. They start at firstCell, rowGap apart.
+	firstCell, rowGap int
+	rowMask           int64
+}
+
+// Station is what is known of one station as a whole.
+type Station struct {
+	*Cursor
+	Link
+	// WantedDigest is that of its sensors in the inventory.
+	WantedDigest uint64
+	// Vouched is the latest time on the sampling clock that a vouch has spoken of.
+	Vouched            clock.Time
+	FirstBank, EndBank int32
+	// sampling relates its clock to this server's. Before jumpedAt, when a round trip contradicted that, earlier may have held.
+	sampling, earlier clock.Relation
+	jumpedAt          clock.Time
+}
+
+// cell is the evidence about one sample. It is empty while mark is zero.
+type cell struct {
+	interval.Interval
+	// sample is the low bits of the sample's number.
+	sample uint32
+	// mark is twice the report's Seq, plus one if the cell rests on a vouch.
+	mark uint32
+}
+
+// NewStore returns a store in which every sensor stands at its physical limits. It may be called on any goroutine.
+// The store can be used once Open or Succeed has been called.
+func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
+	s := &Store{
+		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
+		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), sketches: make([]sketch, len(inv.Sensors)),
+	}
+	for n, station := range inv.Stations {
+		firstBank := int32(len(s.Banks))
+		for first := station.First; first < station.End; {
+			bank := s.newBank(int32(n), first, station.End)
+			s.Banks, first = append(s.Banks, bank), bank.End
+		}
+		s.Stations[n] = Station{WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks))}
+	}
+	s.layOutCells()
+	return s
+}
+
+// layOutCells puts the same row of neighbouring banks side by side, so that a question reads memory in order.
+func (s *Store) layOutCells() {
+	widths, next := map[int64]int{}, map[int64]int{}
+	for i := range s.Banks {
+		widths[s.Banks[i].rowMask] += int(s.Banks[i].End - s.Banks[i].First)
+	}
+	cells := 0
+	for i := range s.Banks {
+		bank := &s.Banks[i]
+		first, begun := next[bank.rowMask]
+		bank.rowGap = widths[bank.rowMask]
+		if !begun {
+			first, cells = cells, cells+int(bank.rowMask+1)*bank.rowGap
+		}
+		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
+	}
+	s.cells = make([]cell, cells)
+}
+
+func (s *Store) newBank(station, first, stationEnd int32) Bank {
+	bank := Bank{Station: station, First: first, End: first, Period: s.Inventory.Sensors[first].Period}
+	for ; bank.End < stationEnd && s.Inventory.Sensors[bank.End].Period == bank.Period; bank.End++ {
+		row := &s.Inventory.Sensors[bank.End]
+		sensor := &s.Sensors[bank.End]
+		sensor.proof = proof{
+			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
+			Step: row.Spec().MaxStep(),
+		}
+		sensor.Lag, sensor.SilentSince = row.Latency/2, clock.Never
+		s.redraw(bank.End)
+	}
+	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
+	bank.trusted = int64(Overdue / bank.Period)
+	s.summarize(&bank)
+	return bank
+}
+
+func (s *Store) summarize(bank *Bank) {
+	bank.Troubled, bank.SlowestLag = false, 0
+	for i := bank.First; i < bank.End; i++ {
+		sensor := &s.Sensors[i]
+		bank.Troubled = bank.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
+		bank.SlowestLag = max(bank.SlowestLag, sensor.Lag)
+	}
+}
+
+// Remark takes an inventory of the same layout, in which other sensors may be out of service.
+func (s *Store) Remark(inv *inventory.Inventory) {
+	s.Inventory = inv
+	for i := range s.Sensors {
+		sensor := &s.Sensors[i]
+		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
+			bank := &s.Banks[sensor.Bank]
+			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
+			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
+			s.forgetSensor(int32(i))
+			s.summarize(bank)
+			s.changed(bank.Station)
+		}
+	}
+}
+
+// changed notes a change that may also alter which sensors are in trouble.
+func (s *Store) changed(station int32) {
+	s.Revisions[station]++
+	s.trouble.listedAt = -clock.Never
+}
+
+// StationOf returns a sensor's station.
+func (s *Store) StationOf(sensor int32) int32 { return s.Banks[s.Sensors[sensor].Bank].Station }
+
+// row returns the cells in which the bank keeps sample k.
+func (s *Store) row(bank *Bank, k int64) []cell {
+	first := bank.firstCell + int(k&bank.rowMask)*bank.rowGap
+	return s.cells[first : first+int(bank.End-bank.First)]
+}
+
+func (c *cell) holds(k int64) bool { return c.sample == uint32(k) && c.mark != 0 }
+
+// widened is what the declared rate proves about sample k, given the latest evidence.
+func (sensor *Sensor) widened(k int64, bank *Bank) (interval.Interval, uint32) {
+	steps := max(k-sensor.LatestSample, sensor.LatestSample-k)
+	if sensor.latestSeq == 0 || math.IsInf(sensor.Step, 1) || steps > bank.trusted {
+		return sensor.Limits, 0
+	}
+	reach := sensor.Step * float64(steps)
+	return sensor.Limits.Meet(interval.Interval{Lo: sensor.Latest.Lo - reach, Hi: sensor.Latest.Hi + reach}), sensor.latestSeq
+}

@@ -1,0 +1,163 @@
+package evidence
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+// The one station has a sensor that moves at most 2 a second, and one with no declared rate.
+const rated, unrated = 0, 1
+
+var limits = interval.Interval{Hi: 100}
+
+type bench struct {
+	*Store
+	t      *testing.T
+	alarms int
+}
+
+// midway is the middle of sample k. The station's clock and the server's agree.
+func midway(k int64) clock.Time { return clock.StartOf(k, time.Second).Add(time.Second / 2) }
+
+// newBench has both sensors read 50 at sample 0, and promise [45, 55].
+func newBench(t *testing.T) *bench {
+	sensor := func(id string, rate float64) inventory.Sensor {
+		return inventory.Sensor{ID: id, Station: "s", Quantity: "load", Limits: limits, Period: time.Second, MaxRate: rate, Cost: 1}
+	}
+	inv, err := inventory.New([]inventory.Sensor{sensor("a", 2), sensor("b", math.Inf(1))}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, promise := &bench{Store: NewStore(inv, LayoutOf(inv)), t: t}, wire.Promise{Number: 2, Lo: 45, Hi: 55}
+	b.Open(0)
+	b.hear(0, wire.Frame{Snapshot: true, Incarnation: 1, Reports: []wire.Report{
+		{Sensor: rated, Seq: 1, Values: []float64{50}, Promise: promise},
+		{Sensor: unrated, Seq: 1, Values: []float64{50}, Promise: promise},
+	}})
+	return b
+}
+
+func (b *bench) hear(k int64, f wire.Frame) {
+	b.t.Helper()
+	state := &b.Stations[0]
+	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = "s", max(f.Incarnation, state.Incarnation), state.Seq+1, state.WantedDigest, midway(k)
+	if b.take(k, f); !state.Synced || state.Seq != f.Seq {
+		b.t.Fatalf("%+v was not applied", f)
+	}
+}
+
+// take has frames arrive with no delay.
+func (b *bench) take(k int64, frames ...wire.Frame) {
+	b.Take(midway(k), 1, Moment{midway(k), midway(k), -clock.Never}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, Frames: frames}}}, b)
+}
+
+func (b *bench) Frame(clock.Time, *Process, int32, *wire.Frame, Outcome) {}
+func (b *bench) Moved(*Process)                                          {}
+func (b *bench) Alarm(_, _ string)                                       { b.alarms++ }
+
+func (b *bench) vouch(k int64, behind ...wire.Behind) {
+	b.hear(k, wire.Frame{Vouch: &wire.Vouch{Through: midway(k), Behind: behind}})
+}
+
+func (b *bench) expect(sensor int32, instant clock.Time, lo, hi float64) {
+	b.t.Helper()
+	view := b.View(0, Instant{At: instant})
+	if got, _, _ := view.At(sensor); got.Lo > lo || got.Hi < hi || got.Width() > hi-lo+1e-9 {
+		b.t.Errorf("at %v sensor %d is in %v, want [%g, %g]", time.Duration(instant), sensor, got, lo, hi)
+	}
+}
+
+func TestSilenceWidensByTheRateInStepsAndToTheLimitsAfterFiveSeconds(t *testing.T) {
+	b := newBench(t)
+	for k := range int64(6) {
+		b.expect(rated, midway(k).Add(-400*time.Millisecond), 50-2*float64(k), 50+2*float64(k))
+		b.expect(rated, midway(k).Add(400*time.Millisecond), 50-2*float64(k), 50+2*float64(k))
+	}
+	b.expect(rated, midway(6), 0, 100)
+	b.expect(unrated, midway(0), 50, 50)
+	b.expect(unrated, midway(1), 0, 100)
+}
+
+func TestPromiseIsEvidenceOnlyAsFarAsItIsVouchedFor(t *testing.T) {
+	b := newBench(t)
+	b.vouch(2, wire.Behind{Sensor: unrated, Through: 1})
+	b.expect(unrated, midway(1), 45, 55)
+	b.expect(unrated, midway(2), 0, 100)
+	b.expect(rated, midway(2), 46, 54)
+	b.vouch(20)
+	b.expect(unrated, midway(20), 45, 55)
+	b.expect(unrated, midway(21), 0, 100)
+}
+
+func TestInstantOnASampleBoundaryHoldsBothSamples(t *testing.T) {
+	b := newBench(t)
+	b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 1, Values: []float64{70}}}})
+	b.expect(unrated, clock.StartOf(1, time.Second), 50, 70)
+}
+
+func TestBadReadingMeansTheLimitsAtOnceDespiteARate(t *testing.T) {
+	for bad, want := range map[float64][2]float64{math.NaN(): {0, 100}, -1: {-1, 100}, 101: {0, 101}, math.Inf(1): {0, 100}} {
+		b := newBench(t)
+		b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{50, bad}}}})
+		b.expect(rated, midway(0), 50, 50)
+		b.expect(rated, midway(1), want[0], want[1])
+		b.expect(rated, midway(2), want[0], want[1])
+	}
+}
+
+func TestBrokenRateRaisesOneAlarmAndIsNeverTrustedAgain(t *testing.T) {
+	b := newBench(t)
+	for k := int64(1); k <= 3; k++ {
+		b.hear(k, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: uint32(k + 1), Sample: k, Values: []float64{70}, RateBroken: k < 3}}})
+		b.expect(rated, midway(k), 70, 70)
+		b.expect(rated, midway(k+1), 0, 100)
+	}
+	if b.alarms != 1 {
+		t.Errorf("%d alarms", b.alarms)
+	}
+}
+
+func TestSnapshotEndsThePromisesThatItLeavesOut(t *testing.T) {
+	b := newBench(t)
+	b.hear(1, wire.Frame{Snapshot: true, Incarnation: 1, Vouch: &wire.Vouch{Through: midway(1)}})
+	b.expect(unrated, midway(0), 50, 50)
+	b.expect(unrated, midway(1), 0, 100)
+}
+
+func TestRestartedStationLosesItsSamples(t *testing.T) {
+	b := newBench(t)
+	b.hear(0, wire.Frame{Snapshot: true, Incarnation: 2})
+	b.expect(rated, midway(0), 0, 100)
+}
+
+func TestPromiseWithoutAFiniteBandCountsAsNone(t *testing.T) {
+	b := newBench(t)
+	b.hear(0, wire.Frame{Promises: []wire.Standing{{Sensor: unrated, Seq: 1, Promise: wire.Promise{Number: 3, Hi: 60, Slope: math.NaN()}}}})
+	if b.Sensors[unrated].Promise.Live() {
+		t.Error("the promise was kept")
+	}
+}
+
+func TestFrameDoesNotFitIfItNamesAStrangerOrAnImpossibleTime(t *testing.T) {
+	one := []float64{1}
+	for name, f := range map[string]wire.Frame{
+		"a stranger's report":      {Reports: []wire.Report{{Sensor: 2, Seq: 1, Values: one}}},
+		"a stranger's promise":     {Promises: []wire.Standing{{Sensor: 2}}},
+		"a stranger's health":      {Health: []wire.Health{{Sensor: 2}}},
+		"a report with no reading": {Reports: []wire.Report{{Seq: 1}}},
+		"the last sample there is": {Reports: []wire.Report{{Seq: 1, Values: one, Sample: math.MinInt64}}},
+		"a clock that overflows":   {Sampling: math.MaxInt64},
+		"a negative lag":           {Health: []wire.Health{{Lag: -1}}},
+		"laggards out of order":    {Vouch: &wire.Vouch{Behind: []wire.Behind{{Sensor: 1}, {Sensor: 0}}}},
+	} {
+		if newBench(t).fits(0, &f) {
+			t.Errorf("%s fits", name)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+)
+
+// relistAfter is how late a sensor may be counted as unreachable. A recovery counts at once.
+const relistAfter = 100 * time.Millisecond
+
+// Trouble is what is wrong in the field, whether or not it blocks any question.
+type Trouble struct {
+	// Unreachable includes the sensors that are out of service.
+	Unreachable, OutOfRange query.Spans
+	listedAt                clock.Time
+}
+
+// Trouble is good until the next call. It takes time in proportion to the number of banks, and of sensors in troubled ones.
+func (s *Store) Trouble(now clock.Time) *Trouble {
+	t := &s.trouble
+	if now.Add(-relistAfter) < t.listedAt {
+		return t
+	}
+	t.Unreachable, t.OutOfRange, t.listedAt = t.Unreachable[:0], t.OutOfRange[:0], now
+	for b := range s.Banks {
+		bank := &s.Banks[b]
+		lost := s.Lost(now, bank.Station)
+		if lost {
+			t.Unreachable = t.Unreachable.With(query.Span{First: bank.First, End: bank.End})
+		}
+		for i := bank.First; i < bank.End && bank.Troubled; i++ {
+			sensor, only := &s.Sensors[i], query.Span{First: i, End: i + 1}
+			if !lost && (sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue) {
+				t.Unreachable = t.Unreachable.With(only)
+			}
+			if sensor.OutOfRange {
+				t.OutOfRange = t.OutOfRange.With(only)
+			}
+		}
+	}
+	return t
+}
+
+// Lost reports whether a station has been silent for so long that all its sensors are unreachable.
+func (s *Store) Lost(now clock.Time, station int32) bool {
+	at, since := s.SilentAt(station)
+	return now >= at && now.Sub(since) >= Overdue
+}

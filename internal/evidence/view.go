@@ -1,0 +1,124 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+)
+
+// View is one bank at one instant of this server's clock. It is good until the next Take.
+type View struct {
+	// The sample current at the instant is one of First to Last. They differ when a boundary lies within the clocks' doubt.
+	First, Last int64
+	// Began is about when sample Last began, and Ends is the soonest that it may end, on this server's clock.
+	Began, Ends clock.Time
+	Doubt       time.Duration
+	// Known is false until the station's clock has been related to this server's. The other fields are then zero.
+	Known bool
+
+	store *Store
+	bank  *Bank
+	// row is the cells of sample Last, or nil unless that is the only sample that may be current.
+	row []cell
+}
+
+// Instant is a time on this server's clock, which may have lost up to Hidden before then without that showing.
+type Instant struct {
+	At     clock.Time
+	Hidden time.Duration
+}
+
+// SamplingClock bounds a station's sampling clock at an instant, if that has been related to this server's.
+func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest clock.Time, known bool) {
+	state := &s.Stations[station]
+	earliest, latest = state.sampling.Theirs(instant.At)
+	if instant.At < state.jumpedAt {
+		from, to := state.earlier.Theirs(instant.At)
+		earliest, latest = min(earliest, from), max(latest, to)
+	}
+	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
+}
+
+// ClockLost allows for this server's clock having stood still for up to d. New round trips narrow the doubt again.
+func (s *Store) ClockLost(d time.Duration) {
+	s.ClockLosses++
+	for i := range s.Stations {
+		s.Stations[i].sampling.Widen(d)
+		s.Stations[i].earlier.Widen(d)
+	}
+}
+
+// View returns a bank as it was at an instant.
+func (s *Store) View(bank int32, at Instant) View {
+	b, instant := &s.Banks[bank], at.At
+	earliest, latest, known := s.SamplingClock(b.Station, at)
+	if !known {
+		return View{store: s, bank: b}
+	}
+	last := latest.Sample(b.Period)
+	began := clock.StartOf(last, b.Period)
+	first, row := last, s.row(b, last)
+	if earliest < began {
+		first, row = earliest.Sample(b.Period), nil
+	}
+	return View{
+		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
+		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.Period))),
+		store: s, bank: b, row: row,
+	}
+}
+
+// Basis is what an interval rests on. Where several samples may apply, it is the weakest of theirs.
+type Basis uint8
+
+// From strongest to weakest.
+const (
+	// Read means that the sensor reported the sample itself.
+	Read Basis = iota
+	Vouched
+	// Missing means that nothing has been heard of the sample, so only the declared rate or the limits bound it.
+	Missing
+)
+
+// At returns an interval that holds the sensor's value at the view's instant,
+// and the Seq of the newest report that it rests on, which is zero for none.
+func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
+	if v.row == nil {
+		return v.hull(sensor)
+	}
+	if c := &v.row[sensor-v.bank.First]; c.holds(v.Last) {
+		return c.Interval, Basis(c.mark & 1), c.mark >> 1
+	}
+	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.bank)
+	return widened, Missing, seq
+}
+
+// Held is the commonest case of At, small enough to be inlined. If it reports false, only At can tell.
+func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
+	if v.row == nil {
+		return interval.Interval{}, Missing, false
+	}
+	c := &v.row[sensor-v.bank.First]
+	return c.Interval, Basis(c.mark & 1), c.holds(v.Last)
+}
+
+func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
+	state := &v.store.Sensors[sensor]
+	if !v.Known || v.Last-v.First > v.bank.rowMask {
+		return state.Limits, Missing, 0
+	}
+	hull = interval.Interval{Lo: state.Limits.Hi, Hi: state.Limits.Lo}
+	for k := v.First; k <= v.Last; k++ {
+		c := v.store.row(v.bank, k)[sensor-v.bank.First]
+		basis, seq := Basis(c.mark&1), c.mark>>1
+		if !c.holds(k) {
+			basis = Missing
+			if c.Interval, seq = state.widened(k, v.bank); seq == 0 {
+				return state.Limits, Missing, 0
+			}
+		}
+		hull, weakest, newest = hull.Hull(c.Interval), max(weakest, basis), max(newest, seq)
+	}
+	return hull, weakest, newest
+}

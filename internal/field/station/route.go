@@ -1,0 +1,189 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	none = -1
+	// gatherFor is how long a host waits for the other servers' greetings, so that it starts on its own choice of them.
+	gatherFor = 30 * time.Millisecond
+	// searchEvery is how often a host that no server serves asks them all again.
+	searchEvery = 500 * time.Millisecond
+	// A host that is away from its first choice tries that after firstReturn. Each try doubles the wait, up to lastReturn,
+	// since a link that is still poor may answer one ping well.
+	firstReturn, lastReturn = 4 * time.Second, 10 * time.Minute
+	// redialAfter is how long a link may leave a ping unanswered. TCP would not notice, if something on the way acknowledges it.
+	redialAfter = 10 * time.Second
+)
+
+// link is what a host knows of its connection to one server.
+type link struct {
+	// last is the latest message, which came at heardAt. It is zero until the link has been greeted.
+	last    wire.Down
+	heardAt clock.Time
+	// pingedAt is when the first unanswered ping left, or Never.
+	pingedAt clock.Time
+}
+
+// route is a host's choice of link. A wrong move costs a resend, and nothing else.
+type route struct {
+	key, generation uint64
+	links           []link
+	inUse           int
+	moves           uint64
+	// chooseAt is when to take a link into use although not all have been heard.
+	chooseAt clock.Time
+
+	// answeredAt is when the link in use last showed that the host is heard. pings counts the rounds of them since.
+	answeredAt, pingAt clock.Time
+	pings              int
+	waits              waits
+	// The first choice is next tried at homeAt. It is taken if it answers by homeBy.
+	homeAt, homeBy clock.Time
+	homeGap        time.Duration
+}
+
+func newRoute(key uint64, servers int) route {
+	return route{
+		key: key, links: slices.Repeat([]link{{pingedAt: clock.Never}}, servers), inUse: none, chooseAt: clock.Never,
+		answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
+	}
+}
+
+func (r *route) usable(l *link) bool { return l.last.Serving && l.last.Generation == r.generation }
+
+// best is the highest ranked of the links that pass a test, or none.
+func (r *route) best(test func(*link) bool) int {
+	best := none
+	for i := range r.links {
+		if l := &r.links[i]; test(l) && (best == none || wire.Rank(r.key, l.last.Server) > wire.Rank(r.key, r.links[best].last.Server)) {
+			best = i
+		}
+	}
+	return best
+}
+
+func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never} }
+
+func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
+	l, bare := &h.links[index], len(down.Orders) == 0
+	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, h.usable(l)
+	l.last, l.heardAt = *down, now
+	if l.last.Orders = nil; bare {
+		l.pingedAt = clock.Never
+	}
+	if down.Serving && down.Generation > h.generation {
+		h.generation, h.inUse, h.chooseAt, h.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
+	}
+	switch {
+	case index == h.inUse && h.usable(l) && !wasUsable:
+		h.move(now, index) // The server has dropped what came while it did not serve, or the connection is new.
+	case index == h.inUse:
+		// Probes may still come when nothing gets back.
+		if h.usable(l) && (bare || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Incarnation != 0 || o.Unlisted })) {
+			h.answeredAt, h.pingAt, h.pings = now, clock.Never, 0
+			h.waits.end(now, !bare)
+		}
+	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 || now <= h.homeBy)):
+		h.move(now, index)
+	case greets || down.Generation < h.generation && down.Serving && !wasPinged:
+		h.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
+	}
+}
+
+// chooseLink leaves a link that no longer serves, if another does.
+func (h *Host) chooseLink(now clock.Time) {
+	if h.inUse != none && h.usable(&h.links[h.inUse]) {
+		return
+	}
+	if h.inUse == none && now < h.chooseAt && h.best(func(l *link) bool { return !h.usable(l) }) != none {
+		return
+	}
+	if best := h.best(h.usable); best != none {
+		h.move(now, best)
+	}
+}
+
+func (h *Host) move(now clock.Time, index int) {
+	afresh := h.inUse == none
+	h.inUse, h.moves, h.chooseAt, h.pings, h.homeBy = index, h.moves+1, clock.Never, 0, -clock.Never
+	h.answeredAt, h.pingAt = now, clock.Never
+	h.homeAt = now.Add(h.homeGap + time.Duration(h.random.Int64N(int64(h.homeGap))))
+	h.waits.end(now, false)
+	h.send(now, index, nil)
+	h.moved(now, afresh)
+}
+
+// send sends frames, or a ping if there are none.
+func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
+	l := &h.links[index]
+	up := &wire.Up{Generation: h.generation, Process: h.key, Ping: frames == nil, Frames: frames}
+	if l.last.Server != 0 {
+		up.Echo, up.Held = l.last.Sent, now.Sub(l.heardAt)
+	}
+	if index == h.inUse && l.last.Server != 0 {
+		up.Move = h.moves
+	}
+	if up.Ping {
+		l.pingedAt = min(l.pingedAt, now)
+	} else {
+		h.waits.begin(now)
+	}
+	if index == h.inUse && h.pingAt == clock.Never {
+		h.pingAt = now.Add(h.waits.patience())
+	}
+	h.Uplink.Send(index, up)
+}
+
+// checkLinks sends the pings that are due, and returns when the next are.
+// A host that has had no answer asks its own server, and if that brings none, all of them.
+func (h *Host) checkLinks(now clock.Time) clock.Time {
+	if h.inUse == none {
+		h.pings, h.pingAt = max(h.pings, 1), min(h.pingAt, now.Add(searchEvery))
+	}
+	for i := range h.links {
+		if now.Sub(h.links[i].pingedAt) >= redialAfter {
+			h.forget(i)
+			h.Uplink.Redial(i)
+		}
+	}
+	switch idleAt := h.answeredAt.Add(wire.IdlePing); {
+	case h.pingAt == clock.Never && now >= idleAt:
+		h.send(now, h.inUse, nil)
+	case now >= h.pingAt && h.pings == 0:
+		h.pings, h.pingAt = 1, now.Add(h.waits.patience())
+		h.send(now, h.inUse, nil)
+	case now >= h.pingAt:
+		// Jitter keeps the hosts that lost a server together from asking together.
+		h.pings, h.pingAt = h.pings+1, now.Add(searchEvery+time.Duration(h.random.Int64N(int64(searchEvery/2))))
+		for i := range h.links {
+			h.send(now, i, nil)
+		}
+	}
+	if h.inUse == none {
+		return min(h.pingAt, now.Add(gatherFor))
+	}
+	if now >= h.homeAt {
+		h.tryHome(now)
+	}
+	if h.pingAt == clock.Never {
+		return min(h.homeAt, h.answeredAt.Add(wire.IdlePing))
+	}
+	return min(h.homeAt, h.pingAt)
+}
+
+// tryHome pings a better choice than the link in use. A link that is down cannot be ranked, so the host keeps looking.
+func (h *Host) tryHome(now clock.Time) {
+	if home := h.best(h.usable); home != none && home != h.inUse {
+		h.send(now, home, nil)
+		h.homeBy, h.homeGap = now.Add(h.waits.patience()), min(2*h.homeGap, lastReturn)
+	} else {
+		h.homeGap = max(h.homeGap/2, firstReturn)
+	}
+	h.homeAt = now.Add(h.homeGap + time.Duration(h.random.Int64N(int64(h.homeGap))))
+}

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// The processes of a lost server are looked for every lookEvery, and each is called again after callAgain.
+	lookEvery, callAgain = 4 * time.Millisecond, 250 * time.Millisecond
+	// longestHold is longer than a process keeps a link without hearing from it.
+	longestHold = 365 * 24 * time.Hour
+)
+
+// link is a connection from a field process.
+type link struct {
+	number uint64
+	// process is zero until its first message, and then fixed.
+	process  uint64
+	calledAt clock.Time
+	unlisted int
+	closed   bool
+}
+
+type arrival struct {
+	at clock.Time
+	up *wire.Up
+}
+
+// claim is a generation that a field process has seen.
+type claim struct {
+	generation uint64
+	at         clock.Time
+}
+
+// LinkUp greets a new connection.
+func (g *Gateway) LinkUp(now clock.Time, number uint64) {
+	g.links[number] = &link{number: number, calledAt: -clock.Never}
+	g.out.ToField(number, g.status(now))
+}
+
+// LinkDown may come after the process has connected again.
+func (g *Gateway) LinkDown(number uint64) {
+	l := g.links[number]
+	if l == nil {
+		return
+	}
+	l.closed = true
+	delete(g.links, number)
+	if g.byProcess[l.process] == l {
+		delete(g.byProcess, l.process)
+	}
+	if l.unlisted > 0 {
+		maps.DeleteFunc(g.unlisted, func(_ string, from *link) bool { return from == l })
+	}
+}
+
+func (g *Gateway) status(now clock.Time) *wire.Down {
+	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Sent: now}
+}
+
+// SetState says whether frames can become stable here, and whether this server wants links. Every link hears of a change.
+func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
+	if g.accepting = accepting; serving == g.serving {
+		return
+	}
+	g.serving = serving
+	for _, number := range slices.Sorted(maps.Keys(g.links)) {
+		g.out.ToField(number, g.status(now))
+	}
+}
+
+// Receive takes a field process's message, which reached this machine at the given time.
+func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
+	l := g.links[number]
+	if l == nil || up.Process == 0 || l.process != 0 && l.process != up.Process {
+		return
+	}
+	l.process = up.Process
+	if other := g.byProcess[l.process]; other == nil || other.number < number {
+		g.byProcess[l.process] = l
+	}
+	if up.Ping {
+		g.out.ToField(number, g.status(now))
+	}
+	if up.Generation > g.generation && up.Generation > g.ahead.generation {
+		g.ahead = claim{up.Generation, now}
+		g.out.Confirm()
+	}
+	timely := up.Held >= 0 && up.Held < longestHold && arrived.Add(-longestHold) < up.Echo && up.Echo <= arrived
+	if up.Generation != g.generation || up.Move == 0 || !g.accepting || !timely {
+		return
+	}
+	passed := *up
+	passed.Frames = make([]wire.Frame, 0, len(up.Frames))
+	for i := range up.Frames {
+		f := &up.Frames[i]
+		if _, listed := g.store.Find(f.Station); f.Incarnation>>wire.GenerationShift > g.generation {
+			continue // No server gave it that, and it would shut out every later start of the station.
+		} else if f.Hello || !listed {
+			g.hear(now, hello{station: f.Station, link: l, digest: f.Digest, floor: f.Incarnation, displaced: f.Displaced})
+		} else {
+			passed.Frames = append(passed.Frames, *f)
+		}
+	}
+	g.arrivals = append(g.arrivals, arrival{arrived, &passed})
+}
+
+// Arrivals returns what has come since the last call, for a batch that is sealed now.
+func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
+	for _, a := range g.arrivals {
+		all = append(all, evidence.Arrival{
+			Process: a.up.Process, Move: a.up.Move, Frames: a.up.Frames, Age: now.Sub(a.at), EchoAge: now.Sub(a.up.Echo), Held: a.up.Held,
+		})
+	}
+	clear(g.arrivals)
+	g.arrivals = g.arrivals[:0]
+	return all
+}
+
+// Call brings over the processes whose gateway no longer serves, if this is the first of their choices that does.
+func (g *Gateway) Call(now clock.Time, serving []int) {
+	if now < g.nextCall || !g.serving {
+		return
+	}
+	g.nextCall = now.Add(lookEvery)
+	for _, p := range g.store.Processes {
+		if slices.Contains(serving, p.Gateway) || now >= p.OverdueAt() {
+			continue
+		}
+		next := !slices.ContainsFunc(serving, func(server int) bool { return wire.Rank(p.Key, server) > wire.Rank(p.Key, g.self) })
+		if l := g.byProcess[p.Key]; next && l != nil && now.Sub(l.calledAt) >= callAgain {
+			l.calledAt = now
+			call := g.status(now)
+			call.Call = true
+			g.out.ToField(l.number, call)
+		}
+	}
+}

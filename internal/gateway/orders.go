@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/wire"
+)
+
+// Frame answers a frame that has become stable, if its process is at this server.
+func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {
+	l, s := g.linkOf(from), &g.store.Stations[station]
+	if l == nil {
+		return
+	}
+	switch {
+	case outcome == evidence.Outdated:
+		if from != s.Process {
+			g.outbox.add(l, wire.Order{Station: f.Station, Displaced: true})
+		}
+	case outcome == evidence.Waiting && s.Synced && s.Incarnation == f.Incarnation:
+		g.outbox.add(l, wire.Order{Station: f.Station, Resend: true, Rejected: s.Seq + 1})
+	case outcome == evidence.Waiting:
+		g.outbox.add(l, wire.Order{Station: f.Station, Resync: true, Rejected: f.Seq})
+	case !s.Synced:
+		g.AskSnapshot(now, station)
+	case outcome == evidence.Repeated:
+		g.orderFor(station).Ack = s.Seq
+	default:
+		order, first := g.orderFor(station), g.store.Inventory.Stations[station].First
+		order.Ack = f.Seq
+		for i := range f.Reports {
+			if r := &f.Reports[i]; r.Pushed {
+				order.Commands = append(order.Commands, g.acknowledge(now, first+int32(r.Sensor), r))
+			}
+		}
+	}
+}
+
+// acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.
+func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire.Command {
+	ack, state := wire.Command{Sensor: r.Sensor}, &g.store.Sensors[sensor]
+	if state.OutOfService {
+		return ack
+	}
+	ack.Terms = g.policy.Terms(now, sensor, true)
+	if state.Bad || r.Seq != state.Seq {
+		return ack
+	}
+	if offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); ok {
+		offer.Number = r.Promise.Number
+		if offer != r.Promise {
+			offer.Number = 2*r.Seq + 1
+			ack.Offer = offer
+			state.Offered(offer)
+			g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
+		}
+	}
+	return ack
+}
+
+// Probe sends a probe that the store has found to be new, if its station is at this server.
+func (g *Gateway) Probe(now clock.Time, p evidence.ProbeRequest) {
+	station := g.store.StationOf(p.Sensor)
+	if !g.Holds(station) {
+		return
+	}
+	order := g.orderFor(station)
+	order.Commands = append(order.Commands, wire.Command{
+		Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First),
+		Probe:  true, From: p.From, Through: p.Through, Terms: g.policy.Terms(now, p.Sensor, false),
+	})
+}
+
+// AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.
+func (g *Gateway) AskVouch(now clock.Time, v evidence.VouchRequest) {
+	g.needs[v.Bank].deadlines.note(now, v.Deadline)
+	if station := g.store.Banks[v.Bank].Station; g.Holds(station) {
+		g.orderFor(station).VouchNow = true
+	}
+}
+
+// Moved says that a process has changed links, so that the last one's orders may have been lost.
+func (g *Gateway) Moved(p *evidence.Process) {
+	if g.linkOf(p) != nil {
+		g.moved[p] = true
+	}
+}
+
+// repeatOrders asks again for all that the moved processes owe. A station passes no probe on twice.
+func (g *Gateway) repeatOrders(now clock.Time) {
+	if len(g.moved) == 0 {
+		return
+	}
+	for i := range int32(len(g.store.Stations)) {
+		s := &g.store.Stations[i]
+		if !g.moved[s.Process] || !s.Synced || !g.Holds(i) {
+			continue
+		}
+		if s.OwedSince != clock.Never {
+			g.orderFor(i).VouchNow = true
+		}
+		for sensor := g.store.Inventory.Stations[i].First; sensor < g.store.Inventory.Stations[i].End; sensor++ {
+			if p := &g.store.Probes[sensor]; p.InFlight && now.Sub(p.SentAt) < evidence.ProbeRetry {
+				g.Probe(now, evidence.ProbeRequest{Sensor: sensor, From: p.From, Through: p.Through})
+			}
+		}
+	}
+	clear(g.moved)
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// maxUnlisted bounds the names that one link can have remembered.
+const maxUnlisted = 1 << 16
+
+// hello is a station's request for an incarnation and its sensors. It is answered after a barrier, so that the
+// incarnation is above any that a server has applied, and the sensors are those of the newest inventory.
+type hello struct {
+	station       string
+	link          *link
+	digest, floor uint64
+	displaced     bool
+	at            clock.Time
+}
+
+func (g *Gateway) hear(now clock.Time, h hello) {
+	h.at = now
+	g.hellos = append(g.hellos, h)
+	g.out.Confirm()
+}
+
+func (g *Gateway) welcome(now, confirmed clock.Time) {
+	due := 0
+	for due < len(g.hellos) && g.hellos[due].at <= confirmed {
+		due++
+	}
+	answered := map[hello]bool{}
+	for _, h := range g.hellos[:due] {
+		if h.at = 0; !answered[h] && !h.link.closed {
+			answered[h] = true
+			g.answer(now, &h)
+		}
+	}
+	g.hellos = slices.Delete(g.hellos, 0, due)
+}
+
+func (g *Gateway) answer(now clock.Time, h *hello) {
+	station, listed := g.store.Find(h.station)
+	if !listed {
+		if g.unlisted[h.station] != h.link && h.link.unlisted < maxUnlisted {
+			g.unlisted[h.station] = h.link
+			h.link.unlisted++
+		}
+		g.outbox.add(h.link, wire.Order{Station: h.station, Unlisted: true})
+		return
+	}
+	s := &g.store.Stations[station]
+	// A new start always takes over, since the last may have died unnoticed. One that was displaced waits until its
+	// rival has gone, or the two would take turns for ever.
+	if h.displaced && s.Process != nil && s.Process.Key != h.link.process && now < s.Process.OverdueAt() {
+		g.outbox.add(h.link, wire.Order{Station: h.station, Displaced: true})
+		return
+	}
+	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.generation<<wire.GenerationShift) + 1}
+	if h.digest != s.WantedDigest {
+		order.Roster = g.store.Roster(station)
+	}
+	g.outbox.add(h.link, order)
+}
+
+// welcomeChanged gives their new sensors to the stations that an inventory has added, changed or removed.
+func (g *Gateway) welcomeChanged(now clock.Time) {
+	for _, name := range slices.Sorted(maps.Keys(g.unlisted)) {
+		if _, listed := g.store.Find(name); listed {
+			l := g.unlisted[name]
+			l.unlisted--
+			delete(g.unlisted, name)
+			g.hear(now, hello{station: name, link: l})
+		}
+	}
+	for _, c := range g.store.Cursors {
+		station, listed := g.store.Find(c.Name)
+		if l := g.linkOf(c.Process); l != nil && g.unlisted[c.Name] != l && (!listed || c.Digest != g.store.Stations[station].WantedDigest) {
+			g.hear(now, hello{station: c.Name, link: l, digest: c.Digest, floor: c.Incarnation})
+		}
+	}
+}
+
+// mendStations looks after the stations that would otherwise never speak again.
+func (g *Gateway) mendStations(now clock.Time) {
+	for i := range g.store.Stations {
+		s := &g.store.Stations[i]
+		if s.Process == nil {
+			continue
+		}
+		if now >= s.Process.OverdueAt() {
+			if l := g.linkOf(s.Rival); l != nil && now < s.Rival.OverdueAt() {
+				g.outbox.add(l, wire.Order{Station: s.Name, Displaced: true})
+			}
+		} else if !s.Synced {
+			g.requests.Snapshots = append(g.requests.Snapshots, int32(i))
+			g.AskSnapshot(now, int32(i))
+		}
+	}
+}
+
+// AskSnapshot is for a station whose evidence some server lacks.
+func (g *Gateway) AskSnapshot(now clock.Time, station int32) {
+	s := &g.store.Stations[station]
+	switch l := g.linkOf(s.Process); {
+	case l == nil:
+	case s.Digest != s.WantedDigest:
+		g.hear(now, hello{station: s.Name, link: l, digest: s.Digest, floor: s.Incarnation})
+	default:
+		g.outbox.add(l, wire.Order{Station: s.Name, Resync: true, Rejected: s.Seq})
+	}
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+const (
+	// copySensors bounds one part of a copy, so that neither server's other work waits for long.
+	copySensors = 4096
+	// askCopyAgain is how long a part may take.
+	askCopyAgain = 200 * time.Millisecond
+)
+
+// copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
+// Frames go on being applied meanwhile. Each station's part says which of them it holds.
+type copying struct {
+	asked   CopyRequest
+	askedAt clock.Time
+	wanted  []wantedCopy
+}
+
+type wantedCopy struct {
+	CopyRequest
+	server int
+	at     clock.Time
+}
+
+// takeCopyRequest waits for a barrier, which tests the clock that the copy's times will rest on.
+func (n *Node) takeCopyRequest(from int, r *CopyRequest) {
+	n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
+	n.replica.Confirm()
+}
+
+func (n *Node) copy(confirmed clock.Time) {
+	r := n.replica
+	n.wanted = slices.DeleteFunc(n.wanted, func(w wantedCopy) bool {
+		if w.at <= confirmed && w.Generation == r.Generation() && w.Start == r.Self().Start {
+			n.sendCopy(confirmed, &w)
+		}
+		return w.at <= confirmed
+	})
+	source, attempt := r.Source()
+	if source == 0 {
+		return
+	}
+	if attempt != n.asked.Attempt {
+		n.asked = CopyRequest{Generation: r.Generation(), Start: r.Latest(source).Start, Asker: r.Self().Start, Attempt: attempt}
+		n.askedAt = -clock.Never
+	}
+	if n.askedAt.Add(askCopyAgain) <= n.now {
+		n.askedAt = n.now
+		n.Out.ToPeer(source, &Message{CopyRequest: new(n.asked)})
+	}
+}
+
+func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
+	c := &Copy{Request: w.CopyRequest, At: evidence.Moment{Earliest: at, Latest: at, TrustedFrom: n.replica.TrustedFrom()}, Second: n.store.Second}
+	next := w.From
+	for sensors := 0; next < len(n.store.Cursors) && sensors < copySensors; next++ {
+		x := n.store.Export(at, n.store.Cursors[next])
+		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
+	}
+	c.Last = next >= len(n.store.Cursors)
+	n.Out.ToPeer(w.server, &Message{Copy: c})
+}
+
+func (n *Node) takeCopy(from int, c *Copy) {
+	source, attempt := n.replica.Source()
+	at, ok := n.replica.Localize(from, c.At)
+	if from != source || c.Request != n.asked || attempt != n.asked.Attempt || !ok {
+		return
+	}
+	n.store.Second = max(n.store.Second, c.Second)
+	for i := range c.Stations {
+		n.store.Import(n.now, at, &c.Stations[i], outputs{n})
+	}
+	if n.asked.From, n.askedAt = n.asked.From+len(c.Stations), -clock.Never; c.Last {
+		n.replica.Copied()
+	}
+}

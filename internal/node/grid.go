@@ -1,0 +1,86 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+)
+
+// Grid is one version of the inventory, with what is slow to derive from it. It is safe for concurrent use.
+type Grid struct {
+	Catalog *query.Catalog
+	Version uint64
+	layout  *evidence.Layout
+	// marked says that it differs from the last only in which sensors are out of service.
+	marked bool
+	// spare is an empty store, since making one would hold up the node.
+	spare atomic.Pointer[evidence.Store]
+}
+
+// Prepare does the slow part of taking on an inventory, and is safe to call on any goroutine. last may be nil.
+func Prepare(catalog *query.Catalog, version uint64, last *Grid) *Grid {
+	g, inv := &Grid{Catalog: catalog, Version: version}, catalog.Inventory()
+	if g.marked = last != nil && inv.MarkedFrom(last.Catalog.Inventory()); g.marked {
+		g.layout = last.layout
+	} else {
+		g.layout = evidence.LayoutOf(inv)
+	}
+	if last == nil || last.layout.ID != g.layout.ID {
+		g.spare.Store(evidence.NewStore(inv, g.layout))
+	}
+	return g
+}
+
+func (g *Grid) takeStore() *evidence.Store {
+	if store := g.spare.Swap(nil); store != nil {
+		return store
+	}
+	return evidence.NewStore(g.Catalog.Inventory(), g.layout)
+}
+
+// Built offers a later version of the inventory. It is used once the other servers have it too.
+func (n *Node) Built(now clock.Time, grid *Grid) {
+	if n.now = now; n.replica != nil {
+		n.built = append(n.built, grid)
+		n.replica.Built(now, grid.Version)
+		return
+	}
+	n.Grid = grid
+	n.planner.Use(now, grid.Catalog, nil)
+	n.Out.Using(grid)
+}
+
+// takeGrid moves to the newest version that is agreed, and reports whether there was one.
+func (n *Node) takeGrid() bool {
+	if len(n.built) == 0 {
+		return false
+	}
+	agreed := 0
+	for agreed < len(n.built) && n.built[agreed].Version <= n.replica.Agreed() {
+		agreed++
+	}
+	if agreed == 0 {
+		return false
+	}
+	onlyMarked := !slices.ContainsFunc(n.built[:agreed], func(g *Grid) bool { return !g.marked })
+	n.Grid = n.built[agreed-1]
+	n.built = slices.Delete(n.built, 0, agreed)
+	store, policy := n.store, n.policy
+	var banks []int32
+	if n.Grid.layout.ID == store.Layout.ID {
+		store.Remark(n.Grid.Catalog.Inventory())
+	} else {
+		store = n.Grid.takeStore()
+		banks = store.Succeed(n.now, n.store)
+	}
+	if !onlyMarked {
+		policy = n.newPolicy(store) // A selector may now name other sensors.
+	}
+	n.use(store, policy, banks)
+	n.replica.Using(n.Grid.Version)
+	n.Out.Using(n.Grid)
+	return true
+}

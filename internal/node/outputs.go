@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/wire"
+)
+
+// outputs joins the node's parts to each other and to the outside.
+type outputs struct{ *Node }
+
+func (n outputs) Send(server int, b *replica.Beat)  { n.Out.ToPeer(server, &Message{Beat: b}) }
+func (n outputs) ToField(link uint64, d *wire.Down) { n.Out.ToField(link, d) }
+func (n outputs) FieldAhead(generation uint64)      { n.Out.Renew(generation) }
+func (n outputs) Alarm(name, text string)           { n.Out.Alarm(name, text) }
+func (n outputs) Moved(p *evidence.Process)         { n.gateway.Moved(p) }
+
+func (n outputs) Confirm() {
+	if n.replica != nil {
+		n.replica.Confirm()
+	}
+}
+
+func (n outputs) Held(_ replica.Identity, e replica.Entry) {
+	if e.Batch.Requests != nil {
+		n.actOnPeers(e.Sealed.Latest, e.Batch.Requests)
+	}
+}
+
+func (n outputs) Apply(stream replica.Identity, e replica.Entry) {
+	n.store.Take(n.now, stream.Server, e.Sealed, e.Batch, n)
+}
+
+func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f *wire.Frame, outcome evidence.Outcome) {
+	n.gateway.Frame(now, from, station, f, outcome)
+}
+
+func (n outputs) LostTime(most time.Duration) {
+	n.store.ClockLost(most)
+	n.Out.Alarm("", "this server's clock stood still for up to "+most.String())
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+const (
+	// requestLife is how long a request is worth acting on, for a server that is catching up.
+	requestLife = time.Second
+	// maxUnresolved bounds the notes that wait for their questions. Losing one only costs money.
+	maxUnresolved = 4096
+)
+
+type unresolved struct {
+	evidence.Asked
+	at clock.Time
+}
+
+// actOnOwn passes on what the planner has asked for. The demand comes first, since probes carry its terms.
+func (n *Node) actOnOwn() {
+	for _, asked := range n.requests.Asked {
+		n.noteDemand(asked)
+	}
+	for _, need := range n.requests.Needs {
+		n.gateway.Need(n.now, need)
+	}
+	for _, probe := range n.requests.Probes {
+		n.gateway.Probe(n.now, probe)
+	}
+	for _, vouch := range n.requests.Vouches {
+		n.gateway.AskVouch(n.now, vouch)
+	}
+}
+
+// actOnPeers takes another server's requests, made at about the given time. The store drops those that repeat others.
+func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
+	if at = min(at, n.now); r.Layout != n.store.Layout.ID || n.now.Sub(at) > requestLife {
+		return
+	}
+	for _, asked := range r.Asked {
+		if !n.resolve(asked) && len(n.unresolved) < maxUnresolved {
+			n.unresolved = append(n.unresolved, unresolved{asked, n.now})
+			n.Out.Resolve(n.Grid, asked.Query, asked.SkipOutOfService)
+		}
+	}
+	n.resolveWaiting()
+	for _, spent := range r.Spent {
+		n.planner.Spent(n.now, spent)
+	}
+	for _, need := range r.Needs {
+		n.gateway.Need(n.now, need)
+	}
+	for _, lease := range r.Leases {
+		n.store.NoteLease(at, lease)
+	}
+	for _, offer := range r.Offers {
+		n.store.Sensors[offer.Sensor].Offered(offer.Promise)
+	}
+	for _, probe := range r.Probes {
+		if n.store.NoteProbe(at, probe) {
+			n.gateway.Probe(n.now, probe)
+		}
+	}
+	for _, vouch := range r.Vouches {
+		if n.store.NoteVouch(at, vouch) {
+			n.gateway.AskVouch(n.now, vouch)
+		}
+	}
+	for _, station := range r.Snapshots {
+		n.gateway.AskSnapshot(n.now, station)
+	}
+}
+
+// resolve notes a peer's demand if the catalog can give its question at once.
+func (n *Node) resolve(asked evidence.Asked) bool {
+	if asked.Question = n.Grid.Catalog.Quickly(asked.Query, asked.SkipOutOfService); asked.Question != nil {
+		n.noteDemand(asked)
+	}
+	return asked.Question != nil
+}
+
+func (n *Node) resolveWaiting() {
+	n.unresolved = slices.DeleteFunc(n.unresolved, func(u unresolved) bool {
+		return n.now.Sub(u.at) > requestLife || n.Grid.Catalog.Remembers(u.Query, u.SkipOutOfService) && n.resolve(u.Asked)
+	})
+}
+
+func (n *Node) noteDemand(asked evidence.Asked) {
+	switch q := asked.Question; {
+	case int(asked.Set) >= len(q.Sets): // The sender had other labels.
+	case asked.Deadline != 0:
+		n.policy.Asked(n.now, q, q.Sets[asked.Set], asked.Width, asked.Deadline)
+	default:
+		n.policy.Probed(n.now, q, q.Sets[asked.Set], asked.Dearest)
+	}
+}
+
+// shapePromises does the policy's own work. Every server finds the same sensors to renew, and renews those that it holds.
+func (n *Node) shapePromises() {
+	if n.now < n.chores {
+		return
+	}
+	n.chores = n.now.Add(choreEvery)
+	n.resolveWaiting()
+	for _, sensor := range n.policy.Renewals(n.now) {
+		if n.Ready(n.now) && n.gateway.Holds(n.store.StationOf(sensor)) {
+			n.planner.Renew(n.now, sensor)
+		}
+	}
+	n.watchField()
+}

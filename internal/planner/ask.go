@@ -1,0 +1,108 @@
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// Ask is a query that has passed Catalog.Check.
+type Ask struct {
+	Request api.Request
+	// Left is the time until the reply must leave, and Waited at least how long ago the query reached this server.
+	Left, Waited time.Duration
+	// Client is the token or address that asks. The planner's time is shared between those, and within each between
+	// the values of Request.Client. Each step of Priority doubles a share.
+	Client   string
+	Priority int
+	// Budget is the field cost per second that the client may cause, or zero for no limit.
+	Budget float64
+
+	question *query.Question
+	catalog  *query.Catalog
+}
+
+// Resolve remembers its result, so that calling it ahead of time spares the planner's goroutine.
+func (a *Ask) Resolve(catalog *query.Catalog) (*query.Question, error) {
+	if a.catalog != catalog {
+		q, err := catalog.Resolve(a.Request.Query, a.Request.SkipOutOfService)
+		if err != nil {
+			return nil, err
+		}
+		a.question, a.catalog = q, catalog
+	}
+	return a.question, nil
+}
+
+// waiter is a query in hand.
+type waiter struct {
+	Ask
+	ticket  uint64
+	account *account
+	payer   payer
+	// The instant must not be before notBefore, which is never before arrived.
+	arrived, notBefore, replyBy clock.Time
+	// refusal is what an earlier round found, about refusedAt. It is sent if no other round is in time.
+	refusal   *api.Reply
+	refusedAt clock.Time
+
+	probed          int
+	cost            float64
+	rounds          int
+	overdrawn, done bool
+}
+
+// Ask takes a query. Unless sampledAfter is Never, only samples taken since then may answer it.
+func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock.Time) {
+	q, err := ask.Resolve(p.catalog)
+	if err != nil {
+		return // The inventory has just changed. The server's own timer replies.
+	}
+	if p.pending >= maxPending || ask.Left <= 0 {
+		p.Out.Reply(ticket, q.AtLimits(api.Overloaded), clock.Never)
+		return
+	}
+	arrived := clock.NoLater(now, -ask.Waited)
+	w := &waiter{
+		Ask: ask, ticket: ticket, account: p.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client),
+		arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left),
+	}
+	if sampledAfter != clock.Never {
+		w.notBefore = max(arrived, clock.NoLater(sampledAfter, p.catalog.LongestPeriod(q)))
+	}
+	p.pending++
+	p.enqueue(now, w)
+}
+
+func (w *waiter) deadline() time.Duration {
+	return time.Duration(w.Request.DeadlineMs) * time.Millisecond
+}
+
+// bounds is the group's interval as this query would be told it, and whether that meets the query.
+func (w *waiter) bounds(a arithmetic, g *group) (interval.Interval, bool) {
+	proven := g.proven(a)
+	if g.decimals != nil && w.needsDecimals(proven, g) {
+		proven = g.decimals.Result(w.question.Aggregate, w.question.Decision)
+	}
+	return proven, w.meets(proven)
+}
+
+func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
+	return w.question.NeedsDecimals(proven, g.total.magnitude, len(g.members), w.Request.Accuracy)
+}
+
+func (w *waiter) meets(v interval.Interval) bool { return w.question.Settles(v, w.Request.Accuracy) }
+
+func (w *waiter) met(r *round) bool {
+	for i := range r.groups {
+		if _, met := w.bounds(r.lane.arithmetic, &r.groups[i]); !met {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *waiter) detailed() bool { return w.Request.Explain || w.Request.List }

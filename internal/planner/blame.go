@@ -1,0 +1,54 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+)
+
+// blockers returns the part of a refusal that says what was in the way.
+func (p *replier) blockers() *api.Reply {
+	if p.blame != nil {
+		return p.blame
+	}
+	r, a := p.round, p.round.lane.arithmetic
+	p.blame = &api.Reply{Reason: api.TooSlow}
+	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
+		g := &r.groups[i]
+		p.eachUnsettled(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+			// What is still on its way at the deadline has blocked too.
+			if (o.blocks() || a.expected(term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+				p.blameSensor(s, sensor, o)
+			}
+			return len(p.blame.Blockers) < api.MaxBlockers
+		})
+		if g.total.unreachable > 0 && len(p.blame.Blockers) > 0 {
+			p.blame.Reason = api.Unreachable
+		}
+		if n := len(g.members) - int(g.total.blockers+g.total.awaitedSensors); n > 0 && !a.question.Grouped {
+			bounds := a.result(g.total.proven, g.total.magnitude, n)
+			p.blame.Reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
+		}
+	}
+	return p.blame
+}
+
+func (p *replier) blameSensor(s *setting, sensor int32, o *status) {
+	blame := p.blame
+	if o.blocks() && o.why != api.WhyTooSlow {
+		blame.Reason = api.Unreachable
+	}
+	row := &p.store.Inventory.Sensors[sensor]
+	blame.Blockers = append(blame.Blockers, row.ID)
+	at := slices.IndexFunc(blame.BlockedStations, func(b api.BlockedStation) bool { return b.Station == row.Station })
+	if at < 0 {
+		at = len(blame.BlockedStations)
+		blame.BlockedStations = append(blame.BlockedStations, api.BlockedStation{Station: row.Station})
+	}
+	station := &blame.BlockedStations[at]
+	station.Sensors = append(station.Sensors, row.ID)
+	if o.blocks() {
+		station.SilentMs = max(station.SilentMs, s.now.Sub(o.silentSince).Milliseconds())
+	}
+}

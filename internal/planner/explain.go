@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/query"
+)
+
+func (p *replier) explain() []api.Explanation {
+	r, count := p.round, 0
+	for i := range r.groups {
+		count += len(r.groups[i].members)
+	}
+	slices.Sort(r.probed)
+	explained := make([]api.Explanation, 0, count)
+	for i := range r.groups {
+		p.eachSensor(p.now, r, &r.groups[i], func(s *setting, sensor int32) {
+			have, basis, seq := s.view.At(sensor)
+			row := &p.store.Inventory.Sensors[sensor]
+			x := api.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Seq: seq, Why: api.WhyTightEnough}
+			if seq != 0 {
+				x.Incarnation = p.store.Stations[s.bank.Station].Incarnation
+			}
+			_, x.Probed = slices.BinarySearch(r.probed, sensor)
+			if term := r.lane.term(have); x.Probed && have.Width() == 0 {
+				x.Why = api.WhyProbed
+			} else if have.Width() == 0 {
+				x.Why = api.WhyExact
+			} else if o := s.status(sensor, have, basis); term.Width() > 0 && o.blocks() {
+				x.Why = o.why
+			} else if x.Probed {
+				x.Why = api.WhyProbed
+			}
+			explained = append(explained, x)
+		})
+	}
+	return explained
+}
+
+// list names the sensors that surely, or only perhaps, pass a count's test or hold the extreme.
+func (p *replier) list() (certain, possible []string) {
+	a := p.round.lane.arithmetic
+	for i := range p.round.groups {
+		g := &p.round.groups[i]
+		whole, first := g.total.known(a), len(possible)
+		p.eachSensor(p.now, p.round, g, func(s *setting, sensor int32) {
+			have, _, _ := s.view.At(sensor)
+			term, id := a.term(have), p.store.Inventory.Sensors[sensor].ID
+			switch counting := a.question.Aggregate == query.Count; {
+			case counting && term.Lo == 1, a.extreme && term.Hi <= whole.Lo:
+				certain, first = append(certain, id), -1
+			case counting && term.Hi == 1, a.extreme && term.Lo <= whole.Hi:
+				possible = append(possible, id)
+			}
+		})
+		if a.extreme && first == len(possible)-1 && first >= 0 { // the only contender
+			certain, possible = append(certain, possible[first]), possible[:first]
+		}
+	}
+	return certain, possible
+}

@@ -1,0 +1,163 @@
+package planner
+
+import (
+	"math/bits"
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// group is a round's running tally of one set. What is true of a fixed instant stays true, so a part is read again only
+// while it awaits something, or when the round has to probe or to refuse.
+type group struct {
+	*layout
+	index int
+	// Each part is in one of these. exact joins those that nothing could tighten, and the open ones await something.
+	exact       tally
+	open, loose []partTally
+	// rested joins the loose parts, and total all.
+	rested, total tally
+	// decimals is nil unless some waiter needs the sum without rounding.
+	decimals *query.DecimalSum
+
+	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
+	planned float64
+	plans   int
+	// holdUntil is how long to wait for the evidence on its way before planning again.
+	holdUntil clock.Time
+}
+
+// readAll tallies the group afresh.
+func (p *Planner) readAll(now clock.Time, r *round, g *group) {
+	a := r.lane.arithmetic
+	g.exact, g.rested, g.open, g.loose = a.empty(), a.empty(), g.open[:0], g.loose[:0]
+	for i := range int32(len(g.parts)) {
+		p.read(now, r, g, i)
+	}
+	p.sum(now, r, g)
+}
+
+// readOpen brings the parts that await something up to date, and reports whether any had changed.
+func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
+	var unread []int32
+	if g.open, unread = p.withoutChanged(now, g.open, nil); len(unread) == 0 {
+		return false
+	}
+	for _, i := range unread {
+		p.read(now, r, g, i)
+	}
+	p.sum(now, r, g)
+	return true
+}
+
+// readLoose also brings up to date all that a probe, from any round, could have tightened.
+func (p *Planner) readLoose(now clock.Time, r *round, g *group) (changed bool) {
+	var unread []int32
+	g.loose, unread = p.withoutChanged(now, g.loose, nil)
+	if g.open, unread = p.withoutChanged(now, g.open, unread); len(unread) == 0 {
+		return false
+	}
+	g.rested = r.lane.empty()
+	for i := range g.loose {
+		r.lane.add(&g.rested, &g.loose[i].tally)
+	}
+	for _, i := range unread {
+		p.read(now, r, g, i)
+	}
+	p.sum(now, r, g)
+	return true
+}
+
+// readChanged is readLoose for a whole round. It reports whether that changed any total.
+func (p *Planner) readChanged(now clock.Time, r *round) (changed bool) {
+	for i := range r.groups {
+		g := &r.groups[i]
+		before := g.total
+		p.readLoose(now, r, g)
+		changed = changed || g.total.blockers < before.blockers || g.total.unreachable < before.unreachable || g.total.waiting() && !before.waiting()
+	}
+	return changed
+}
+
+// withoutChanged moves the parts whose tallies no longer stand to the unread.
+func (p *Planner) withoutChanged(now clock.Time, parts []partTally, unread []int32) ([]partTally, []int32) {
+	for i := 0; i < len(parts); {
+		if t := &parts[i]; t.revision == p.store.Revisions[t.station] && now < t.changes {
+			i++
+		} else {
+			unread = append(unread, t.part)
+			*t, parts = parts[len(parts)-1], parts[:len(parts)-1]
+		}
+	}
+	return parts, unread
+}
+
+func (p *Planner) read(now clock.Time, r *round, g *group, part int32) {
+	var t partTally
+	switch a := r.lane.arithmetic; {
+	case !p.tallyPart(now, r, g, part, &t):
+		g.exact.proven, g.exact.magnitude = a.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
+	case t.waiting():
+		g.open = append(g.open, t)
+	default:
+		g.loose = append(g.loose, t)
+		a.add(&g.rested, &t.tally)
+	}
+}
+
+func (p *Planner) sum(now clock.Time, r *round, g *group) {
+	a := r.lane.arithmetic
+	g.total = g.exact
+	g.total.expected = g.exact.proven
+	a.add(&g.total, &g.rested)
+	for i := range g.open {
+		a.add(&g.total, &g.open[i].tally)
+	}
+	g.decimals = nil
+	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {
+		g.decimals = new(query.DecimalSum)
+		p.eachSensor(now, r, g, func(s *setting, sensor int32) {
+			have, _, _ := s.view.At(sensor)
+			g.decimals.Add(have)
+		})
+	}
+}
+
+// proven is the interval that the evidence proves.
+func (g *group) proven(a arithmetic) interval.Interval {
+	return a.result(g.total.known(a), g.total.magnitude, len(g.members))
+}
+
+// eachSensor visits every sensor of a group.
+func (p *Planner) eachSensor(now clock.Time, r *round, g *group, visit func(s *setting, sensor int32)) {
+	var s setting
+	for i := range g.parts {
+		s.set(p, now, r, g.parts[i].bank)
+		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
+			visit(&s, sensor)
+		}
+	}
+}
+
+// eachUnsettled visits the sensors whose terms are not exact, while visit returns true.
+func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*setting, int32, interval.Interval, *status) bool) {
+	var s setting
+	var o status
+	for _, tallies := range [...][]partTally{g.loose, g.open} {
+		for i := range tallies {
+			part := &g.parts[tallies[i].part]
+			s.set(p, now, r, part.bank)
+			for rest := tallies[i].unsettled; rest != 0; rest &= rest - 1 {
+				sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
+				have, basis, _ := s.view.At(sensor)
+				if term := r.lane.term(have); term.Lo != term.Hi {
+					if o = s.status(sensor, have, basis); !visit(&s, sensor, term, &o) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

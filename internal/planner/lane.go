@@ -1,0 +1,171 @@
+package planner
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// partSpacing sets the gap between a lane's rounds, so that one large question takes a bounded share of the time.
+const partSpacing = 2500 * time.Nanosecond
+
+type laneKey struct {
+	question string
+	class    int
+	// caller is set for queries that list their sensors. That is dear, so they share a round with nobody else.
+	caller caller
+}
+
+// lane is the queries that ask one question with about one deadline. Those that wait together share a round.
+type lane struct {
+	arithmetic
+	// deadline is the longest that the lane's queries have had.
+	deadline time.Duration
+	// layouts is nil until the first round.
+	layouts []*layout
+	parts   int
+	// heard says that all its sensors have been heard from, or given up.
+	heard bool
+
+	waiters         []*waiter
+	rounds          int
+	nextRound, used clock.Time
+	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
+	nextRenewal clock.Time
+	// turn orders the lanes that are ready to open a round.
+	turn turn
+}
+
+func (p *Planner) enqueue(now clock.Time, w *waiter) {
+	q, err := w.Resolve(p.catalog)
+	if err != nil {
+		p.pending-- // The inventory no longer has its sensors. The server's own timer replies.
+		return
+	}
+	key := laneKey{question: q.Key, class: int(4 * math.Log2(float64(w.deadline())))}
+	if w.detailed() {
+		key.caller = caller{w.Client, w.Request.Client, true}
+	}
+	l := p.lanes[key]
+	if l == nil {
+		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now}
+		p.lanes[key] = l
+	}
+	if len(l.waiters) == 0 {
+		p.queued = append(p.queued, l)
+	}
+	l.deadline, l.used, l.waiters = max(l.deadline, w.deadline()), now, append(l.waiters, w)
+}
+
+// openRounds takes the lanes whose callers have used the least time first, and reports whether any had to wait.
+func (p *Planner) openRounds(now clock.Time, inTouch bool) (behind bool) {
+	var ready []*lane
+	queued := p.queued
+	p.queued = make([]*lane, 0, len(queued))
+	for _, l := range queued {
+		if p.screen(now, l, inTouch) && now >= l.nextRound {
+			ready = append(ready, l)
+		} else if len(l.waiters) > 0 {
+			p.queued = append(p.queued, l)
+		}
+	}
+	slices.SortStableFunc(ready, func(a, b *lane) int { return a.turn.compare(b.turn) })
+	for i, l := range ready {
+		// One round is opened whatever the time, or those under way could keep all others out.
+		if behind = i > 0 && p.shares.spent(); behind {
+			p.queued = append(p.queued, ready[i:]...)
+			break
+		}
+		p.open(now, l)
+	}
+	return behind
+}
+
+// screen refuses a lane's waiters that are out of time. It reports whether a round could take any now, and sets the turn.
+func (p *Planner) screen(now clock.Time, l *lane, inTouch bool) (ready bool) {
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		unconfirmed := w.arrived > p.confirmed.At
+		switch expired := now >= w.replyBy; {
+		case expired && w.refusal != nil:
+			p.send(w, w.refusal, w.refusedAt)
+		case unconfirmed && (expired || !inTouch):
+			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
+		case !unconfirmed && w.refusal == nil && w.notBefore >= w.replyBy:
+			p.refuseUnsampled(now, w)
+		case expired && w.notBefore > w.arrived:
+			p.refuseUnsampled(now, w)
+		case expired:
+			p.send(w, w.question.AtLimits(api.Overloaded), clock.Never)
+		case w.notBefore <= p.confirmed.At:
+			if turn := w.turn(); !ready || turn.compare(l.turn) < 0 {
+				l.turn, ready = turn, true
+			}
+		case unconfirmed || w.notBefore <= now:
+			p.Out.Confirm()
+		}
+		return w.done
+	})
+	return ready
+}
+
+// open starts a round for the lane's waiters that the confirmed instant suits.
+func (p *Planner) open(now clock.Time, l *lane) {
+	if l.layouts == nil {
+		for _, set := range l.question.Sets {
+			layout := p.layoutOf(set)
+			l.layouts, l.parts = append(l.layouts, layout), l.parts+len(layout.parts)
+		}
+	}
+	var waiters []*waiter
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		joins := w.notBefore <= p.confirmed.At && p.heardEnough(now, l, w)
+		if joins {
+			waiters = append(waiters, w)
+		}
+		return joins
+	})
+	if len(l.waiters) > 0 {
+		p.queued = append(p.queued, l)
+	}
+	l.nextRound = now.Add(min(time.Duration(l.parts)*partSpacing, l.deadline/12))
+	if len(waiters) > 0 {
+		p.begin(now, l, waiters)
+	}
+}
+
+// heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
+// From then on a sensor reports by itself if it leaves its limits.
+func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
+	if l.heard || !w.question.SettledByLimits(w.Request.Accuracy) {
+		return true
+	}
+	l.heard = true
+	for _, set := range l.layouts {
+		for _, sensor := range set.members {
+			state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
+			if state.Heard || state.OutOfService || state.SilentSince != clock.Never {
+				continue
+			}
+			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
+				if l.heard = false; p.store.Stations[station].Synced && !last.Sent {
+					p.probe(now, now, sensor)
+				}
+			}
+		}
+	}
+	if !l.heard {
+		w.notBefore = now
+	}
+	return l.heard
+}
+
+func (p *Planner) forgetIdle(now clock.Time) {
+	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool { return now.Sub(l.used) > idleLife })
+	p.shares.fade(now)
+}

@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+)
+
+// layout is a set of sensors, split into parts that each lie in one bank.
+type layout struct {
+	members []int32
+	parts   []part
+	// slowest is the longest round trip that the inventory gives for a member.
+	slowest       time.Duration
+	streamingCost float64
+	used          clock.Time
+}
+
+// part is members[first:end].
+type part struct {
+	bank, station int32
+	first, end    int32
+	// step is the most that any of them moves in a sample. A declared rate is trusted for fullStride samples.
+	step       float64
+	fullStride int32
+}
+
+// memberMask has a bit for each member of a part.
+type memberMask = uint32
+
+const maxPart = 32
+
+func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
+
+func (p *Planner) layoutOf(set *query.Set) *layout {
+	if l := p.layouts[set.Key]; l != nil {
+		return l
+	}
+	l := &layout{members: set.Members}
+	for i, sensor := range set.Members {
+		state := &p.store.Sensors[sensor]
+		if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
+			bank := &p.store.Banks[state.Bank]
+			stride := max(1, min(evidence.MaxStride, int32(evidence.Overdue/bank.Period)))
+			l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
+		}
+		last, row := &l.parts[len(l.parts)-1], &p.store.Inventory.Sensors[sensor]
+		last.end, last.step = int32(i+1), max(last.step, state.Step)
+		l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
+	}
+	p.layouts[set.Key] = l
+	return l
+}
+
+// strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.
+func (p *part) strideAt(margin float64) int32 {
+	if steps := margin/p.step - 1e-6; steps >= 1 {
+		return int32(min(steps, float64(p.fullStride)))
+	}
+	return 1
+}

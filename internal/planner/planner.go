@@ -1,0 +1,112 @@
+// Package planner answers the queries that reach one server, and asks for the probes and vouches that they need.
+//
+// The invariant: a reply speaks of one instant, which is after its query arrived and no later than a barrier that has
+// passed, and all its evidence is read after that barrier. The planner does no I/O, and is told the time.
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cover"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+)
+
+const (
+	// maxPending bounds the queries in hand.
+	maxPending = 200_000
+	// idleLife is how long a lane or a layout is kept without use. It bounds memory by the rate of queries.
+	idleLife   = 3 * time.Second
+	choreEvery = 100 * time.Millisecond
+)
+
+// Outputs is where a planner's work goes.
+type Outputs interface {
+	// Reply comes at most once for a ticket. instant is what the reply speaks of, or Never if it rests on no evidence.
+	Reply(ticket uint64, r *api.Reply, instant clock.Time)
+	// Confirm asks for a barrier.
+	Confirm()
+}
+
+// Config describes a Planner.
+type Config struct {
+	Out Outputs
+	// Requests is added to. The store has been told of them already.
+	Requests *evidence.Requests
+	// Stopwatch times the planner's own work, to share it out. Without one, work takes no time.
+	Stopwatch func() clock.Time
+}
+
+// Planner is not safe for concurrent use.
+type Planner struct {
+	Config
+	catalog *query.Catalog
+	// store is nil until the server has a replica.
+	store *evidence.Store
+	// confirmed is the latest instant that a round may take.
+	confirmed evidence.Instant
+
+	lanes   map[laneKey]*lane
+	layouts map[string]*layout
+	queued  []*lane
+	rounds  []*round
+	pending int
+	// needs is the last that was noted of each bank.
+	needs    []evidence.Need
+	accounts map[string]*account
+	shares   shares
+	chores   clock.Time
+
+	candidates []cover.Candidate
+	contenders []cover.Contender
+}
+
+// New returns a planner that has no evidence.
+func New(config Config, catalog *query.Catalog) *Planner {
+	if config.Stopwatch == nil {
+		config.Stopwatch = func() clock.Time { return 0 }
+	}
+	return &Planner{
+		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never,
+		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
+	}
+}
+
+// Use moves to another inventory or store. The rounds under way go on if the store is the same.
+func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.Store) {
+	var waiters []*waiter
+	for _, l := range p.queued {
+		waiters, l.waiters = append(waiters, l.waiters...), nil
+	}
+	if store != p.store {
+		for _, r := range p.rounds {
+			waiters = append(waiters, r.waiters...)
+		}
+		p.rounds, p.needs = nil, make([]evidence.Need, len(store.Banks))
+	}
+	p.catalog, p.store, p.queued = catalog, store, nil
+	clear(p.lanes)
+	clear(p.layouts)
+	for _, w := range waiters {
+		p.enqueue(now, w)
+	}
+}
+
+// Pending is the number of queries in hand.
+func (p *Planner) Pending() int { return p.pending }
+
+// Tick does what is due, for about one slice of time, and reports whether it left any of that undone.
+// Rounds may speak of the confirmed instant. Unless inTouch, no later one is expected soon.
+func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, inTouch bool) (behind bool) {
+	p.confirmed = confirmed
+	p.shares.begin(p.Stopwatch())
+	behind = p.advanceRounds(now)
+	behind = p.openRounds(now, inTouch) || behind
+	if now >= p.chores {
+		p.chores = now.Add(choreEvery)
+		p.forgetIdle(now)
+	}
+	return behind
+}

@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+)
+
+// replier makes a round's replies at one moment, and does only once the work that they share.
+type replier struct {
+	*Planner
+	now   clock.Time
+	round *round
+	// fresh and whole say that the loose parts, or all parts, have been read again at this moment.
+	fresh, whole   bool
+	blame, trouble *api.Reply
+}
+
+// reply is w's answer or, if it is over, its refusal. Otherwise it is nil.
+func (p *replier) reply(w *waiter, over bool) *api.Reply {
+	r := p.round
+	// A refusal must be the tightest, and the sensors listed in a reply must add up to it.
+	if w.detailed() && !p.whole {
+		for i := range r.groups {
+			p.readAll(p.now, r, &r.groups[i])
+		}
+		p.fresh, p.whole = true, true
+	} else if !p.fresh && !w.met(r) {
+		p.readChanged(p.now, r)
+		p.fresh = true
+	}
+	reply := p.bounds(w, over)
+	switch {
+	case reply.Status == api.Answer:
+	case !over:
+		return nil
+	case w.overdrawn:
+		reply.Reason = api.Overloaded
+	default:
+		blame := p.blockers()
+		reply.Reason = blame.Reason
+		// If time ran out before even the others were tight, there is no reachable part to speak of.
+		if part := blame.Reachable; part != nil && (w.question.Decision != nil || w.meets(interval.Interval{Lo: part.Low, Hi: part.High})) {
+			reply.Reachable = part
+		}
+		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
+	}
+	trouble := p.troubled()
+	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
+	if w.Request.Explain {
+		reply.Explain = p.explain()
+	}
+	if w.Request.List {
+		reply.Certain, reply.Possible = p.list()
+	}
+	return reply
+}
+
+// troubled counts the question's unreachable sensors, whether or not they block, and names those that are out of range.
+func (p *replier) troubled() *api.Reply {
+	if p.trouble != nil {
+		return p.trouble
+	}
+	p.trouble = new(api.Reply)
+	t := p.store.Trouble(p.now)
+	for i, set := range p.round.lane.question.Sets {
+		listed := 0
+		for run := range set.Among(t.Unreachable) {
+			listed += len(run)
+		}
+		p.trouble.Unreachable += max(listed, int(p.round.groups[i].total.unreachable))
+		for run := range set.Among(t.OutOfRange) {
+			for _, sensor := range run[:min(len(run), api.MaxBlockers-len(p.trouble.OutOfRange))] {
+				p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.Sensors[sensor].ID)
+			}
+		}
+	}
+	return p.trouble
+}
+
+func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
+	reply.Probed, reply.Cost = w.probed, w.cost
+	w.done = true
+	p.pending--
+	p.Out.Reply(w.ticket, reply, instant)
+}
+
+// refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
+// Older ones must not be mistaken for those, so every sensor stands at its limits.
+func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) {
+	reply := w.question.AtLimits(api.TooSlow)
+	for i := 0; i < len(w.question.Sets) && w.Request.Explain; i++ {
+		for _, sensor := range w.question.Sets[i].Members {
+			row := &p.store.Inventory.Sensors[sensor]
+			reply.Explain = append(reply.Explain, api.Explanation{
+				Sensor: row.ID, Station: row.Station, Low: row.Limits.Lo, High: row.Limits.Hi, Why: api.WhyTooSlow,
+			})
+		}
+	}
+	p.send(w, reply, now)
+}
+
+// bounds is w's reply as far as the tallies give it.
+func (p *replier) bounds(w *waiter, over bool) *api.Reply {
+	q := w.question
+	reply := &api.Reply{Status: api.Answer, Unit: q.Unit}
+	var span interval.Interval
+	for i := range p.round.groups {
+		g := &p.round.groups[i]
+		bounds, met := w.bounds(p.round.lane.arithmetic, g)
+		if over && !met {
+			bounds = q.Trim(bounds, w.Request.Accuracy)
+			met = w.meets(bounds)
+		}
+		if i == 0 {
+			span = bounds
+		}
+		span = span.Hull(bounds)
+		result := api.Group{Value: q.Sets[i].Value, Status: api.Answer, Low: bounds.Lo, High: bounds.Hi, Sensors: len(g.members)}
+		if !met {
+			reply.Status, result.Status = api.Refusal, api.Refusal
+		}
+		if q.Decision != nil {
+			result.Verdict = q.Decision.Decide(bounds)
+		}
+		if q.Grouped {
+			reply.Groups = append(reply.Groups, result)
+		} else {
+			reply.Verdict = result.Verdict
+		}
+		reply.Sensors += result.Sensors
+	}
+	reply.Low, reply.High = span.Lo, span.Hi
+	for _, sensor := range q.Skipped {
+		reply.Skipped = append(reply.Skipped, p.store.Inventory.Sensors[sensor].ID)
+	}
+	return reply
+}

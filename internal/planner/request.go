@@ -1,0 +1,119 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+const (
+	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
+	probeBackoff = 1500 * time.Millisecond
+	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
+	smallDoubt = 10 * time.Millisecond
+	// decisionShare of the distance to its limit is the width that a decision asks promises for.
+	// An interval is decided while half its width is under that distance, but the truth moves within it.
+	decisionShare = 1.2
+)
+
+// probe asks a sensor for its samples from the instant on.
+func (p *Planner) probe(now, instant clock.Time, sensor int32) {
+	bank := p.store.Sensors[sensor].Bank
+	current := p.store.View(bank, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
+	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(bank, evidence.Instant{At: instant}).First, Through: current.First}
+	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
+	if last := &p.store.Probes[sensor]; current.Doubt < smallDoubt || last.Sent && last.Through >= request.Through {
+		request.Through = current.Last
+	}
+	if current.Known && p.store.NoteProbe(now, request) {
+		p.Requests.Probes = append(p.Requests.Probes, request)
+	}
+}
+
+// Renew probes a sensor for the sake of later queries, unless that was tried lately or cannot work.
+func (p *Planner) Renew(now clock.Time, sensor int32) {
+	state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
+	bank := &p.store.Banks[state.Bank]
+	// A sensor that samples often shows by its signals when it is back, and need not be tried.
+	knownSilent := state.SilentSince != clock.Never && bank.Period <= probeBackoff
+	if silentAt, _ := p.store.SilentAt(bank.Station); knownSilent || state.OutOfService || now >= silentAt {
+		return
+	}
+	if trip := 2*state.Lag + p.store.Stations[bank.Station].Process.RoundTrip; !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(trip, overdueTrip) {
+		p.probe(now, now, sensor)
+	}
+}
+
+// askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
+func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
+	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: r.lane.deadline}
+	if p.store.NoteVouch(now, request) {
+		p.Requests.Vouches = append(p.Requests.Vouches, request)
+	}
+}
+
+// need tells the gateways that a question depends on a bank's vouches, unless that is no news.
+func (p *Planner) need(wanted evidence.Need) {
+	last := &p.needs[wanted.Bank]
+	if last.Stride != 0 && wanted.Sample == last.Sample {
+		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {
+			return
+		}
+		wanted.Stride, wanted.Deadline = min(wanted.Stride, last.Stride), min(wanted.Deadline, last.Deadline)
+	}
+	*last, p.Requests.Needs = wanted, append(p.Requests.Needs, wanted)
+}
+
+func (p *Planner) note(w *waiter, g *group, asked evidence.Asked) {
+	asked.Query, asked.SkipOutOfService, asked.Set, asked.Question = w.Request.Query, w.Request.SkipOutOfService, int32(g.index), w.question
+	p.Requests.Asked = append(p.Requests.Asked, asked)
+}
+
+// noteDemand tells the policy the narrowest width, and the shortest deadline, that a round's new queries need.
+func (p *Planner) noteDemand(r *round, g *group) {
+	asked := evidence.Asked{Width: math.Inf(1), Deadline: math.MaxInt64}
+	var asker *waiter
+	for _, w := range r.waiters {
+		if width, counts := w.demand(r.lane.arithmetic, g); counts && w.rounds == 0 {
+			asker, asked.Width, asked.Deadline = w, min(asked.Width, width), min(asked.Deadline, w.deadline())
+		}
+	}
+	if asker != nil {
+		p.note(asker, g, asked)
+	}
+}
+
+func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
+	joined := g.total.expected
+	if !a.extreme || g.total.blockers == int32(len(g.members)) {
+		joined = a.join(joined, g.total.blocked)
+	}
+	likely := joined.Mid()
+	if a.extreme {
+		likely = joined.Hi
+	}
+	likely = a.mirror(interval.Point(likely)).Lo / a.scale(g)
+	width = w.Request.Accuracy.Allows(likely, likely)
+	if d := w.question.Decision; d != nil {
+		width = decisionShare * math.Abs(likely-d.Limit)
+		if a.extreme {
+			width /= 2
+		}
+	}
+	width *= a.scale(g)
+	if g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
+		width = g.total.room(a, width)
+	}
+	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them only if it could pay for the
+	// worst case. Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
+	if w.account != nil && w.account.budget < g.streamingCost {
+		return max(width, joined.Width()), a.extreme || a.question.Aggregate == query.Count
+	}
+	return width, true
+}
+
+func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -1,0 +1,156 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+const (
+	// maxRounds bounds how often a query is given a new instant.
+	maxRounds = 16
+	// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
+	lookSpacing = 20 * time.Microsecond
+)
+
+// round answers queries about one instant, which is later than all their arrivals.
+type round struct {
+	lane    *lane
+	instant evidence.Instant
+	// clockLosses is the store's when the round began.
+	clockLosses int
+	groups      []group
+	waiters     []*waiter
+	payers      []payer
+	// replyBy is the earliest of the waiters'.
+	replyBy, nextLook clock.Time
+	probed            []int32
+}
+
+func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
+	r := &round{lane: l, instant: p.confirmed, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
+	l.rounds++
+	for i, layout := range l.layouts {
+		g := &r.groups[i]
+		*g = group{layout: layout, index: i, holdUntil: r.instant.At}
+		layout.used = now
+		p.readAll(now, r, g)
+		p.noteDemand(r, g)
+	}
+	for _, w := range waiters {
+		w.rounds++
+		r.payers = append(r.payers, w.payer)
+	}
+	if p.advance(now, r, true); len(r.waiters) > 0 {
+		p.rounds = append(p.rounds, r)
+	}
+}
+
+// advanceRounds reports whether it left any round that was due. Those that were looked at go to the back.
+func (p *Planner) advanceRounds(now clock.Time) (behind bool) {
+	var looked []*round
+	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool {
+		if now < r.nextLook {
+			return false
+		}
+		if now < r.replyBy && p.shares.spent() {
+			behind = true
+			return false
+		}
+		if p.look(now, r); len(r.waiters) > 0 {
+			looked = append(looked, r)
+		}
+		return true
+	})
+	p.rounds = append(p.rounds, looked...)
+	return behind
+}
+
+// look takes in what has arrived for a round, and acts on it.
+func (p *Planner) look(now clock.Time, r *round) {
+	if r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory {
+		p.retry(now, r, func(*waiter) bool { return true }) // The evidence about its instant can no longer be told.
+		return
+	}
+	changed := false
+	for i := range r.groups {
+		g := &r.groups[i]
+		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
+	}
+	p.advance(now, r, changed)
+}
+
+// advance replies to the waiters whose outcome is known, and probes for the rest.
+func (p *Planner) advance(now clock.Time, r *round, changed bool) {
+	if changed || now >= r.replyBy {
+		p.settle(now, r, false)
+	}
+	for i := 0; changed && len(r.waiters) > 0 && i < len(r.groups); i++ {
+		p.tighten(now, r, &r.groups[i])
+	}
+	if len(r.waiters) > 0 && !r.waiting(now) {
+		// Other rounds may have sent probes, and sensors that this one gave up on may be back.
+		if p.readChanged(now, r) {
+			p.advance(now, r, true)
+			return
+		}
+		unlucky := slices.ContainsFunc(r.groups, func(g group) bool { return g.total.spent > 0 && g.total.spent == g.total.blockers })
+		p.retry(now, r, func(w *waiter) bool {
+			return unlucky && !w.overdrawn && w.rounds < maxRounds && w.replyBy.Sub(now) > r.lane.deadline/20 && !w.met(r)
+		})
+		p.settle(now, r, true)
+	}
+	open := 0
+	for i := range r.groups {
+		open += len(r.groups[i].open)
+	}
+	r.nextLook = min(r.replyBy, now.Add(1+min(time.Duration(open)*lookSpacing, r.lane.deadline/25)))
+	p.shares.charge(p.Stopwatch(), r.payers)
+}
+
+// waiting reports whether anything that is worth waiting for is on its way.
+func (r *round) waiting(now clock.Time) bool {
+	// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
+	patient := r.replyBy.Sub(now) >= min(r.lane.deadline/20, 4*evidence.Slack)
+	for i := range r.groups {
+		if t := &r.groups[i].total; t.coming+t.unsolicited > 0 || t.doubtful > 0 && patient {
+			return true
+		}
+	}
+	return false
+}
+
+// retry gives a new instant to some waiters. Each keeps the refusal that this round has for it.
+func (p *Planner) retry(now clock.Time, r *round, again func(*waiter) bool) {
+	replier := replier{Planner: p, now: now, round: r}
+	readable := r.clockLosses == p.store.ClockLosses && now.Sub(r.instant.At) <= evidence.Memory
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if !again(w) {
+			return false
+		}
+		if w.notBefore = now; readable {
+			w.refusal, w.refusedAt = replier.reply(w, true), r.instant.At
+		}
+		p.enqueue(now, w)
+		return true
+	})
+}
+
+// settle replies to every waiter that is met or out of time, and with final to all the others too.
+func (p *Planner) settle(now clock.Time, r *round, final bool) {
+	replier := replier{Planner: p, now: now, round: r}
+	r.replyBy = clock.Never
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if over := final || w.overdrawn || now >= w.replyBy; over || w.met(r) {
+			if reply := replier.reply(w, over); reply != nil {
+				p.send(w, reply, r.instant.At)
+			}
+		}
+		if !w.done {
+			r.replyBy = min(r.replyBy, w.replyBy)
+		}
+		return w.done
+	})
+}

@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// slice is about the longest that the planner keeps frames and beats waiting.
+	slice = 2 * time.Millisecond
+	// shareHalfLife is how long a caller's use of time is held against it.
+	shareHalfLife = time.Second
+)
+
+// shares divides the planner's time between callers. When there is too little, those that have used least go first.
+type shares struct {
+	used map[caller]*share
+	// The present slice began at began on the stopwatch, and has been charged for up to charged.
+	began, charged clock.Time
+	fadedAt        clock.Time
+}
+
+// caller is a client, or one name of a client.
+type caller struct {
+	client, name string
+	named        bool
+}
+
+type share struct{ used time.Duration }
+
+type payer struct{ client, name *share }
+
+func (s *shares) of(client, name string) payer {
+	find := func(c caller) *share {
+		if s.used[c] == nil {
+			s.used[c] = new(share)
+		}
+		return s.used[c]
+	}
+	return payer{find(caller{client: client}), find(caller{client, name, true})}
+}
+
+func (s *shares) begin(stopwatch clock.Time) { s.began, s.charged = stopwatch, stopwatch }
+
+func (s *shares) spent() bool { return s.charged.Sub(s.began) >= slice }
+
+// charge splits the time since the last charge between the waiters that it served.
+func (s *shares) charge(stopwatch clock.Time, payers []payer) {
+	each := stopwatch.Sub(s.charged) / time.Duration(max(1, len(payers)))
+	for _, p := range payers {
+		p.client.used += each
+		p.name.used += each
+	}
+	s.charged = stopwatch
+}
+
+func (s *shares) fade(now clock.Time) {
+	age := now.Sub(s.fadedAt)
+	s.fadedAt = now
+	maps.DeleteFunc(s.used, func(_ caller, one *share) bool {
+		one.used = clock.Faded(one.used, max(0, age), shareHalfLife)
+		return one.used < time.Microsecond
+	})
+}
+
+// turn is lower for a waiter that should go sooner.
+type turn struct{ client, name float64 }
+
+func (a turn) compare(b turn) int {
+	return cmp.Or(cmp.Compare(a.client, b.client), cmp.Compare(a.name, b.name))
+}
+
+// turn puts a waiter that has been begun on first, so that no work is wasted.
+func (w *waiter) turn() turn {
+	if w.rounds > 0 {
+		return turn{client: -1}
+	}
+	return turn{math.Ldexp(float64(w.payer.client.used), -w.Priority), float64(w.payer.name.used)}
+}

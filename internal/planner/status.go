@@ -1,0 +1,235 @@
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+)
+
+// prospect is whether a sensor can be tightened in time.
+type prospect uint8
+
+const (
+	// idle sensors can be probed.
+	idle prospect = iota
+	// vouching sensors will be vouched for soon, and can also be probed.
+	vouching
+	probing
+	// doubtful sensors may still be heard from. They are planned around, but waited for before refusing.
+	doubtful
+	hopeless
+	// spent sensors have told all they can. The instant is too near a sample boundary to tell which sample counts.
+	spent
+)
+
+const (
+	// A round trip is taken to fall between these multiples of its typical time.
+	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
+	// signalTail is the multiple of its typical lag after which a signal is overdue.
+	signalTail = 2.2
+	// Among manyParts some slow sensor is always missing, so none is waited for.
+	manyParts = 256
+)
+
+// status is what to expect of one sensor in one round.
+type status struct {
+	prospect prospect
+	// expect is the interval that is on its way if the prospect is vouching.
+	expect interval.Interval
+	// why explains a sensor that blocks, and silentSince says for how long if it is silent.
+	why         api.Why
+	silentSince clock.Time
+	// changes is when the status will differ, if nothing is heard by then.
+	changes clock.Time
+	// askVouch says that the station should be asked for a vouch.
+	askVouch bool
+}
+
+func blocked(p prospect, why api.Why) status {
+	return status{prospect: p, why: why, silentSince: clock.Never, changes: clock.Never}
+}
+
+func (o *status) blocks() bool { return o.prospect >= doubtful }
+
+// setting is one bank at one instant, as seen now by questions with one deadline.
+type setting struct {
+	store        *evidence.Store
+	now, instant clock.Time
+	deadline     time.Duration
+	bank         *evidence.Bank
+	station      *evidence.Station
+	view         evidence.View
+	// The station counts as silent from silentAt on. What was sent to it before resumed counts as sent then.
+	silentAt, silentSince, resumed clock.Time
+	linkTrip                       time.Duration
+	// calm says that nothing about the station, or about any sensor's health or speed, stands in the way of a probe.
+	// probed says that some sensor's latest probe covers the instant.
+	calm, probed bool
+	large        bool
+}
+
+func (s *setting) set(p *Planner, now clock.Time, r *round, bank int32) {
+	s.view = p.store.View(bank, r.instant)
+	s.complete(p, now, r, bank)
+}
+
+// complete sets all but the view.
+func (s *setting) complete(p *Planner, now clock.Time, r *round, bank int32) {
+	s.store, s.now, s.instant, s.deadline, s.bank = p.store, now, r.instant.At, r.lane.deadline, &p.store.Banks[bank]
+	s.station, s.large = &p.store.Stations[s.bank.Station], r.lane.parts > manyParts
+	if s.silentAt, s.silentSince = p.store.SilentAt(s.bank.Station); s.station.Synced {
+		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
+	}
+	s.probed = s.bank.LastProbe.Covers(&s.view, s.instant)
+	s.calm = now < s.silentAt && !s.bank.Troubled && scaled(2*s.bank.SlowestLag+s.linkTrip, luckyTrip) <= s.deadline
+}
+
+// roundTrip is the typical time that a probe of the sensor takes.
+func (s *setting) roundTrip(sensor *evidence.Sensor) time.Duration { return 2*sensor.Lag + s.linkTrip }
+
+// surelyIdle is a short cut to the commonest status. It spares reading the sensor's state, which is seldom in the cache.
+func (s *setting) surelyIdle(sensor int32, basis evidence.Basis) bool {
+	return s.calm && basis == evidence.Vouched && (!s.probed || !s.store.Probes[sensor].Covers(&s.view, s.instant))
+}
+
+// status judges a sensor whose evidence is have, resting on basis.
+func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Basis) status {
+	if s.surelyIdle(sensor, basis) {
+		return status{prospect: idle, changes: s.silentAt}
+	}
+	state, last := &s.store.Sensors[sensor], &s.store.Probes[sensor]
+	switch {
+	case state.OutOfService:
+		return blocked(hopeless, api.WhyOutOfService)
+	case s.now >= s.silentAt:
+		return s.silentStation()
+	case !s.view.Known:
+		return s.awaitingVouch(state, have) // Any frame will relate the clocks.
+	case state.SilentSince != clock.Never && (!last.InFlight || s.now >= s.probeDue(state, last)):
+		return s.silent(state.SilentSince)
+	case state.Bad:
+		o := blocked(hopeless, api.WhyBadReading)
+		// The push that told of its recovery may have been lost.
+		if due := s.probeDue(state, last); last.InFlight && s.now < due {
+			o.prospect, o.changes = doubtful, due
+		}
+		return o
+	case basis == evidence.Read:
+		return blocked(spent, api.WhyTooSlow)
+	}
+	if last.Covers(&s.view, s.instant) {
+		if !last.InFlight {
+			return blocked(spent, api.WhyTooSlow)
+		}
+		if retry := s.probeDue(state, last).Add(probeBackoff); s.now < retry {
+			return s.awaitingProbe(state, last, retry)
+		}
+	}
+	if basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start && (s.view.Last > state.LatestSample || state.Latest == state.Limits) {
+		return s.awaitingVouch(state, have)
+	}
+	if scaled(s.roundTrip(state), luckyTrip) > s.deadline {
+		return blocked(hopeless, api.WhyTooSlow)
+	}
+	return status{prospect: idle, changes: s.silentAt}
+}
+
+func (s *setting) silentStation() status {
+	o, retry := s.silent(s.silentSince), s.station.AskedAt.Add(evidence.AskAgainAfter)
+	if o.askVouch = s.now >= retry && s.station.Synced; s.now < retry {
+		o.changes = min(o.changes, retry)
+	}
+	if s.now < s.station.HopedUntil {
+		o.prospect, o.changes = doubtful, min(o.changes, s.station.HopedUntil)
+	}
+	return o
+}
+
+// silent is for a sensor that should have been heard from. Once it is later than a whole deadline,
+// it is too slow for that deadline even if it is alive. Nor is it waited for once it is unreachable.
+func (s *setting) silent(since clock.Time) status {
+	o := status{prospect: hopeless, why: api.WhySilent, silentSince: since, changes: clock.Never}
+	if lost := since.Add(evidence.Overdue); s.now < lost {
+		o.changes = lost
+	}
+	if givenUp := since.Add(min(s.deadline, evidence.Overdue)); s.now < givenUp {
+		o.prospect, o.changes = doubtful, min(o.changes, givenUp)
+	}
+	return o
+}
+
+// probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.
+func (s *setting) probeDue(state *evidence.Sensor, last *evidence.Probe) clock.Time {
+	return max(last.SentAt, s.resumed).Add(max(scaled(s.roundTrip(state), overdueTrip)+evidence.Slack, s.deadline/3))
+}
+
+func (s *setting) awaitingProbe(state *evidence.Sensor, last *evidence.Probe, retry clock.Time) status {
+	due := s.probeDue(state, last)
+	switch lucky := scaled(s.roundTrip(state), luckyTrip); {
+	case s.now >= due:
+		o := s.silent(last.SentAt)
+		o.askVouch, o.changes = s.station.AskedAt < due && s.station.OwedSince == clock.Never, min(o.changes, retry)
+		return o
+	case lucky > s.deadline:
+		return s.slow(last.SentAt.Add(lucky), due)
+	default:
+		return status{prospect: probing, changes: min(due, s.silentAt)}
+	}
+}
+
+// slow is for evidence that is on its way, but on a link too slow to count on.
+func (s *setting) slow(soonest, changes clock.Time) status {
+	o := status{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
+	if s.large {
+		o.prospect = hopeless
+	} else if inReach := soonest.Add(-s.deadline); s.now < inReach {
+		o.prospect, o.changes = hopeless, min(changes, inReach)
+	}
+	return o
+}
+
+func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
+	o := status{prospect: vouching, expect: have}
+	if promise := state.Expected(); s.view.Known {
+		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
+			o.expect = expect
+		}
+	}
+	heardBy := max(s.view.Began, s.resumed).Add(max(scaled(state.Lag, signalTail)+evidence.Slack, s.deadline/3))
+	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
+		due, coming := s.vouchDue()
+		if o.askVouch, o.changes = !coming, due; !coming {
+			o.changes = s.now.Add(evidence.Slack)
+		}
+	} else if o.changes = heardBy; s.now >= heardBy {
+		// The station has vouched for the others, and follows up if it hears this one.
+		return s.silent(s.view.Began.Add(state.Lag))
+	}
+	if 2*state.Lag > s.deadline {
+		askVouch := o.askVouch
+		o = s.slow(s.view.Began.Add(state.Lag/2), o.changes)
+		o.askVouch = askVouch
+	}
+	return o
+}
+
+// vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
+func (s *setting) vouchDue() (due clock.Time, coming bool) {
+	l, began := &s.station.Link, s.view.Began
+	asked := s.view.Known && l.AskedAt >= began.Add(-s.view.Doubt)
+	due = max(began.Add(l.Patience), s.resumed).Add(s.linkTrip + evidence.Slack)
+	if l.ReplyDue != clock.Never {
+		due, asked = s.silentAt, true
+	} else if asked {
+		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
+	}
+	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
+	if patience := evidence.PatienceFor(s.deadline); patience < l.Patience {
+		due = min(due, began.Add(patience-s.linkTrip))
+	}
+	leased := s.view.Known && l.Every > 0 && l.Every <= s.bank.Period && began < l.LeaseUntil
+	return due, s.now < due && (asked || leased)
+}

@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"math"
+	"math/bits"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// tally is the joined terms of some sensors at one instant.
+type tally struct {
+	// What is known is split three ways: the sensors that block, those whose evidence is on its way, and the rest.
+	proven           interval.Interval
+	magnitude        float64
+	blocked, awaited interval.Interval
+	// expected is what will be known of all that do not block, without more probes.
+	expected interval.Interval
+	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
+	atLimits float64
+	// straddled is the width that those of them have which are spent.
+	straddled float64
+
+	coming, doubtful, unsolicited int32
+	blockers, unreachable, spent  int32
+	awaitedSensors                int32
+}
+
+func (a arithmetic) empty() tally {
+	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none()}
+}
+
+func (a arithmetic) add(t, u *tally) {
+	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
+	t.magnitude += u.magnitude
+	t.atLimits += u.atLimits
+	t.straddled += u.straddled
+	t.coming += u.coming
+	t.doubtful += u.doubtful
+	t.unsolicited += u.unsolicited
+	t.blockers += u.blockers
+	t.unreachable += u.unreachable
+	t.spent += u.spent
+	if u.awaitedSensors > 0 {
+		t.awaited, t.awaitedSensors = a.join(t.awaited, u.awaited), t.awaitedSensors+u.awaitedSensors
+	}
+}
+
+// known joins all that the evidence proves.
+func (t *tally) known(a arithmetic) interval.Interval {
+	return a.join(a.join(t.proven, t.awaited), t.blocked)
+}
+
+// waiting reports whether the tally may improve with nothing more being sent.
+func (t *tally) waiting() bool { return t.coming+t.doubtful+t.unsolicited > 0 }
+
+// partTally is the tally of one part. It stands until its station's revision moves or the time reaches changes.
+type partTally struct {
+	part, station int32
+	revision      uint32
+	// unsettled is the members whose terms are not exact.
+	unsettled memberMask
+	changes   clock.Time
+	tally
+}
+
+// tallyPart reads the evidence about one part. It reports false if all its terms are exact, and then sets only
+// proven and magnitude.
+func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (unsettled bool) {
+	part, a := &g.parts[index], r.lane.arithmetic
+	s := setting{view: p.store.View(part.bank, r.instant)}
+	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
+	// plain joins the terms that will stay as they are unless they are probed.
+	plain, stride := a.none(), int32(0)
+	if counting && s.view.Known {
+		sides := s.view.Sides(members, a.cut)
+		passing := sides.Above
+		if a.question.Test.Operator >= query.Below {
+			passing = sides.Below
+		}
+		plain, unread = interval.Point(float64(bits.OnesCount32(passing))), unread&^(sides.Above|sides.Below)
+		if !math.IsInf(sides.Margin, 1) {
+			p.need(evidence.Need{Bank: part.bank, Stride: part.strideAt(sides.Margin), Sample: s.view.Last, Deadline: r.lane.deadline})
+		}
+	}
+	if out.proven = plain; unread == 0 {
+		return false
+	}
+	s.complete(p, now, r, part.bank)
+	*out = partTally{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never, tally: a.empty()}
+	for ; unread != 0; unread &= unread - 1 {
+		sensor := members[bits.TrailingZeros32(unread)]
+		have, basis, held := s.view.Held(sensor)
+		if !held {
+			have, basis, _ = s.view.At(sensor)
+		}
+		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
+		if !counting {
+			out.magnitude += max(term.Hi, -term.Lo)
+			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() {
+				stride = 1
+			}
+		}
+		if term.Lo != term.Hi {
+			out.unsettled |= unread & -unread
+			if !s.surelyIdle(sensor, basis) {
+				o := s.status(sensor, have, basis)
+				out.include(a, now, term, &o)
+				if o.blocks() && !a.extreme {
+					out.atLimits += a.term(p.store.Sensors[sensor].Limits).Width()
+				}
+				continue
+			}
+			out.changes = min(out.changes, s.silentAt)
+		}
+		plain = a.join(plain, term)
+	}
+	out.proven, out.expected = a.join(out.proven, plain), a.join(out.expected, plain)
+	if stride > 0 && s.view.Known {
+		p.need(evidence.Need{Bank: part.bank, Stride: stride, Sample: s.view.Last, Deadline: r.lane.deadline})
+	}
+	return out.unsettled != 0
+}
+
+func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval, o *status) {
+	t.changes = min(t.changes, o.changes)
+	if o.askVouch {
+		t.unsolicited++
+	}
+	if o.blocks() {
+		t.blocked = a.join(t.blocked, term)
+		t.blockers++
+		switch o.prospect {
+		case doubtful:
+			t.doubtful++
+		case spent:
+			t.spent++
+			if !a.extreme {
+				t.straddled += term.Width()
+			}
+		default:
+		}
+		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {
+			t.unreachable++
+		}
+		return
+	}
+	if o.prospect != idle {
+		t.coming++
+	}
+	expected := a.expected(term, o)
+	t.expected = a.join(t.expected, expected)
+	if expected == term {
+		t.proven = a.join(t.proven, term)
+	} else {
+		t.awaited = a.join(t.awaited, term)
+		t.awaitedSensors++
+	}
+}

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"math"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// All widths here are of joined terms, so an average counts as its sum and a max as a min.
+
+// scale turns a width of the result into one of joined terms.
+func (a arithmetic) scale(g *group) float64 {
+	if a.question.Aggregate == query.Avg {
+		return float64(len(g.members))
+	}
+	return 1
+}
+
+// target is the width that the sensors which do not block must be brought to for w, or +Inf if it needs no probe.
+// With more than one batch of probes to come it may be hopeful, where the width needed depends on the result.
+func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
+	t := &g.total
+	joined := a.join(t.expected, t.blocked)
+	expected := a.result(joined, t.magnitude, len(g.members))
+	if w.meets(expected) || t.blockers == int32(len(g.members)) {
+		return math.Inf(1)
+	}
+	if w.question.Decision != nil {
+		return w.decisionTarget(a, g, expected, batches)
+	}
+	allowed := w.Request.Accuracy.Allows(expected.Lo, expected.Hi)
+	if batches > 1 {
+		allowed = max(allowed, w.Request.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
+	}
+	allowed *= a.scale(g)
+	rounding := 0.0
+	if a.extreme {
+		rounding = 1e-15 * max(expected.Hi, -expected.Lo)
+	} else if a.question.Aggregate != query.Count {
+		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
+	}
+	// Blockers that take up exactly the accuracy leave room for an answer, from exact readings of the rest.
+	return max(0, g.total.room(a, allowed+rounding)-2*rounding)
+}
+
+// smallFavour is the share of an accuracy that the other sensors always make up for blockers.
+const smallFavour = 0.15
+
+// room is how much of the allowed width is left for the sensors that do not block.
+//
+// They make up for the blockers if that gives an answer however little the blockers tell. They do not if
+// it works only at this instant, because a slow sensor happened to be heard: that can cost a probe of
+// nearly all of them in every sample. Without an answer, they must still be tight for the refusal.
+func (t *tally) room(a arithmetic, allowed float64) float64 {
+	taken := a.join(t.expected, t.blocked).Width() - t.expected.Width()
+	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed || t.spent == t.blockers) {
+		return allowed - taken
+	}
+	if t.straddled <= allowed {
+		return allowed - t.straddled // Spent sensors are within reach, so they are no excuse for a wider refusal.
+	}
+	return allowed
+}
+
+func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interval, batches int) float64 {
+	t, d := &g.total, w.question.Decision
+	undecidedAt := func(v float64) bool {
+		return d.Decide(a.result(a.join(interval.Point(v), t.blocked), t.magnitude, len(g.members))) == api.Unknown
+	}
+	switch {
+	case t.blockers > 0 && undecidedAt(t.expected.Lo) && undecidedAt(t.expected.Hi):
+		return math.Inf(1) // whatever the others read, the blockers keep it open
+	case a.extreme:
+		// Every sensor that may be beyond the limit, or on it.
+		limit := a.mirror(interval.Point(d.Limit)).Lo
+		return max(0, (t.expected.Hi-limit)*(1-1e-9)-1e-12*math.Abs(limit))
+	case batches > 1:
+		width := min(math.Abs(expected.Mid()-d.Limit)*a.scale(g), t.expected.Width()/2)
+		if a.question.Aggregate == query.Count {
+			return math.Floor(width)
+		}
+		return width
+	default:
+		return 0
+	}
+}

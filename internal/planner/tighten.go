@@ -1,0 +1,141 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cover"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+)
+
+const (
+	// maxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
+	maxBatches = 3
+	// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
+	renewEvery = time.Second
+)
+
+// tighten sends what a group still needs: probes, and requests for vouches.
+func (p *Planner) tighten(now clock.Time, r *round, g *group) {
+	sent := false
+	if now >= g.holdUntil || g.total.coming == 0 {
+		g.holdUntil = r.instant.At
+		sent = p.planProbes(now, r, g)
+	}
+	for i := 0; i < len(g.open) && g.total.unsolicited > 0; i++ {
+		if g.open[i].unsolicited > 0 {
+			p.askVouch(now, r, &g.parts[g.open[i].part])
+			sent = true
+		}
+	}
+	if sent {
+		p.readOpen(now, r, g)
+	}
+	if l := r.lane; g.total.blockers > 0 && now >= l.nextRenewal && r.blockedFor(g) {
+		if g.index == len(r.groups)-1 {
+			l.nextRenewal = now.Add(renewEvery)
+		}
+		probes := len(p.Requests.Probes)
+		if p.renewBlockers(now, r, g); len(p.Requests.Probes) > probes {
+			p.readLoose(now, r, g) // Their replies may be in time for this round too.
+		}
+	}
+}
+
+// strictest returns the waiter that needs the narrowest width, and that width.
+func (r *round) strictest(g *group, batches int) (strictest *waiter, target float64) {
+	target = math.Inf(1)
+	for _, w := range r.waiters {
+		if t := w.target(r.lane.arithmetic, g, batches); t < target && !w.overdrawn {
+			strictest, target = w, t
+		}
+	}
+	return strictest, target
+}
+
+func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
+	batchTime := batchTimeOf(g.slowest)
+	batches := max(1, min(int(r.replyBy.Sub(now)/batchTime)-1, maxBatches-g.plans))
+	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
+		return false
+	}
+	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
+	for {
+		payer, target := r.strictest(g, batches)
+		if payer == nil || g.total.expected.Width() <= target {
+			return false
+		}
+		chosen, partial := p.choose(now, r, g, target, batches)
+		if until := p.putOffUntil(r, g, chosen); now < until {
+			g.planned, g.holdUntil = 0, until
+			return false
+		}
+		cost, dearest := costOf(chosen), 0.0
+		if !p.spend(payer, cost) {
+			payer.overdrawn, r.replyBy = true, now
+			continue
+		}
+		for _, c := range chosen {
+			p.probe(now, r.instant.At, c.Sensor)
+			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost/c.Gain)
+		}
+		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 {
+			p.note(payer, g, evidence.Asked{Dearest: dearest})
+		}
+		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost
+		p.readLoose(now, r, g)
+		g.plans++
+		if g.planned = 0; len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
+			g.holdUntil = now.Add(batchTime)
+		} else {
+			g.planned = g.total.expected.Width() - target
+		}
+		return true
+	}
+}
+
+// putOffUntil is how long probes for a count or a sum that has blockers can wait for the evidence on its way. As a fault
+// spreads, that brings more blockers, and all that was spent to make up for the first ones would be wasted.
+func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
+	if g.total.atLimits == 0 || g.total.coming == 0 || len(chosen) == 0 {
+		return r.instant.At
+	}
+	slowest := g.slowest
+	for _, c := range chosen {
+		slowest = max(slowest, 2*p.store.Sensors[c.Sensor].Lag)
+	}
+	return r.replyBy.Add(-2 * batchTimeOf(slowest))
+}
+
+// batchTimeOf is how long to allow for a batch of probes.
+func batchTimeOf(slowest time.Duration) time.Duration {
+	return scaled(slowest, tailTrip) + evidence.Slack
+}
+
+// blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
+func (r *round) blockedFor(g *group) bool {
+	a := r.lane.arithmetic
+	expected := a.result(a.join(g.total.expected, g.total.blocked), g.total.magnitude, len(g.members))
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.meets(expected) })
+}
+
+// renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
+// to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
+func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
+	a, visits := r.lane.arithmetic, 0
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		state := &p.store.Sensors[sensor]
+		matters := !a.extreme || term.Lo < g.total.expected.Lo
+		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
+			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
+		if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
+			p.Renew(now, sensor)
+		}
+		visits++
+		return visits < maxPlan
+	})
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// maxBarriers bounds those that wait while there is no majority. A later one serves for all before it.
+const maxBarriers = 256
+
+type barriers struct {
+	open      []*barrier
+	requested bool
+	confirmed clock.Time
+	hidden    time.Duration
+}
+
+// barrier is what each server held at some time after at.
+type barrier struct {
+	at    clock.Time
+	lists []List
+	// answers is the first beat of each live server that echoes one sent since, and this server's own state.
+	answers []*Beat
+	hidden  time.Duration
+}
+
+// Confirm asks for a barrier, after which Confirmed is later than now.
+func (r *Replica) Confirm() { r.requested = true }
+
+// Confirmed returns the latest time by which all that any server had applied is applied here. hidden is the most
+// time that this server's clock could have lost by then without that showing.
+func (r *Replica) Confirmed() (asOf clock.Time, hidden time.Duration) {
+	if !r.Live() {
+		return -clock.Never, 0
+	}
+	return r.confirmed, r.hidden
+}
+
+// openBarrier reports whether the peers should answer at once.
+func (r *Replica) openBarrier(now clock.Time) bool {
+	if !r.requested && (len(r.open) > 0 || r.live && (len(r.lists) == 1 || r.settling != nil)) {
+		return false
+	}
+	b := &barrier{at: now, lists: r.lists, hidden: evidence.Memory}
+	if r.live {
+		b.answers = append(b.answers, &Beat{From: r.self, Positions: r.positions(), Wanted: r.wanted})
+	}
+	if len(r.open) == maxBarriers {
+		r.open = slices.Delete(r.open, maxBarriers-1, maxBarriers) // The oldest are the nearest to passing.
+	}
+	r.open, r.requested = append(r.open, b), false
+	return true
+}
+
+func (r *Replica) noteAnswer(p *peer, beat *Beat, hidden time.Duration) {
+	for _, b := range r.open {
+		if beat.Live && b.at <= beat.Echo && b.answerOf(p.Server) == nil {
+			b.answers, b.hidden = append(b.answers, beat), min(b.hidden, hidden)
+		}
+	}
+}
+
+func (b *barrier) answerOf(server int) *Beat {
+	if i := slices.IndexFunc(b.answers, func(a *Beat) bool { return a.From.Server == server }); i >= 0 {
+		return b.answers[i]
+	}
+	return nil
+}
+
+// target is the highest number that a majority of some list might have reached, if those not heard have reached any.
+// It falls as more are heard, so a position that only a lost server held holds nothing up.
+func (b *barrier) target(lists []List, in func(*Beat) uint64) uint64 {
+	return math.MaxUint64 - byMajority(lists, func(server int) uint64 {
+		if answer := b.answerOf(server); answer != nil {
+			return math.MaxUint64 - in(answer)
+		}
+		return 0
+	})
+}
+
+func (r *Replica) passBarriers() {
+	for i, b := range slices.Backward(r.open) {
+		if !r.passes(b) {
+			continue
+		}
+		if !r.live && !r.finishJoining() {
+			return
+		}
+		r.confirmed, r.hidden = b.at, b.hidden
+		if len(b.answers) == 1 && b.answers[0].From == r.self {
+			r.hidden = 0 // A lone server has no witness.
+		}
+		if r.settling == nil && len(b.lists) > 1 {
+			r.settling = b
+		}
+		r.open = slices.Delete(r.open, 0, i+1)
+		return
+	}
+}
+
+func (r *Replica) passes(b *barrier) bool {
+	// A list that was settled since the barrier began may have been answered for before it held what it should.
+	lists := slices.Concat(b.lists, r.lists)
+	if b.target(lists, wantedIn) > r.using || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live {
+		return false
+	}
+	for _, answer := range b.answers {
+		for _, p := range answer.Positions {
+			if !r.isRetired(p.Stream) && p.Held > r.stream(p.Stream).applied && b.target(lists, heldIn(p.Stream)) > r.stream(p.Stream).applied {
+				return false
+			}
+		}
+	}
+	return true
+}

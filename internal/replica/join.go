@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// joining is the way to being live, for a server that has restarted or has fallen behind what its peers keep.
+//
+// It skips to where a live peer, its source, has got, and the caller copies that peer's evidence. Then it passes a barrier
+// in which it does not count itself. That hears a majority of the others that know this start, and so finds all that an
+// earlier start helped to make stable.
+type joining struct {
+	source *peer
+	// attempt rises with each new source.
+	attempt uint64
+	copied  bool
+}
+
+// Source returns the server whose evidence must be copied, or zero. The copy must begin again if attempt has changed.
+func (r *Replica) Source() (server int, attempt uint64) {
+	if r.source == nil || r.copied {
+		return 0, r.attempt
+	}
+	return r.source.Server, r.attempt
+}
+
+// Copied says that all the source's evidence has been copied.
+func (r *Replica) Copied() { r.copied = true }
+
+func (r *Replica) startOver() {
+	r.live, r.source, r.copied, r.open, r.settling = false, nil, false, nil, nil
+	r.news++
+}
+
+func (r *Replica) catchUp(now clock.Time) {
+	usable := func(p *peer) bool {
+		return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
+	}
+	trimmedAway := func(p *peer) bool {
+		return usable(p) && slices.ContainsFunc(p.latest.Positions, func(at Position) bool {
+			return !r.isRetired(at.Stream) && at.Trimmed > r.stream(at.Stream).held()
+		})
+	}
+	if slices.ContainsFunc(r.peers, trimmedAway) || !r.copied && r.source != nil && (r.peer(r.source.Server) != r.source || !usable(r.source)) {
+		r.startOver()
+	}
+	if r.live || r.source != nil {
+		return
+	}
+	// The peer that has trimmed what this server lacks has also applied it.
+	i := slices.IndexFunc(r.peers, trimmedAway)
+	if i < 0 {
+		i = slices.IndexFunc(r.peers, usable)
+	}
+	if i < 0 {
+		return
+	}
+	r.source, r.attempt = r.peers[i], r.attempt+1
+	for _, at := range r.source.latest.Positions {
+		if r.isRetired(at.Stream) {
+			continue
+		}
+		if s := r.stream(at.Stream); s.held() < at.Applied {
+			s.trimmed, s.applied, s.log = at.Applied, at.Applied, nil
+		}
+	}
+}
+
+func (r *Replica) finishJoining() bool {
+	if r.copied {
+		r.live, r.news = true, r.news+1
+	}
+	return r.live
+}

@@ -1,0 +1,184 @@
+// Package replica gives every server the same facts about the field, with no leader.
+//
+// Each start of a server writes one stream of batches, and all servers hold all streams. The invariant: a batch is applied
+// only once a majority holds it, and once a barrier has passed, this server has applied every batch that any server
+// had applied when the barrier began. No minority can hold up either. The package does no I/O, and is told the time.
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// Outputs is where a replica's work goes.
+type Outputs interface {
+	Send(server int, b *Beat)
+	// Held shows another server's entry as it arrives. It may never become stable.
+	Held(stream Identity, e Entry)
+	// Apply takes each stream's stable entries in order.
+	Apply(stream Identity, e Entry)
+	// LostTime says that this server's clock has stood still, for at most so long.
+	LostTime(most time.Duration)
+}
+
+// Members is the cluster as the registry's log has it.
+type Members struct {
+	Generation uint64
+	// Founders is the list with which the generation began, and Voters the present one.
+	Founders, Voters List
+	Starts           []Identity
+	Self             Identity
+	// Founder says that Self was running when the generation began, and so has nothing to copy.
+	Founder bool
+}
+
+// Replica lasts for one generation and one identity. It is not safe for concurrent use.
+type Replica struct {
+	out        Outputs
+	generation uint64
+	self       Identity
+
+	live, leaving bool
+	// outdated is set once a later generation, or a later start of this server, has been heard of.
+	outdated bool
+	members
+	peers   []*peer
+	streams []*stream
+	barriers
+	joining
+	inventories
+	// trustedFrom is when this server's clock last turned out to have lost time.
+	trustedFrom clock.Time
+	// news counts the changes that peers should hear of at once.
+	news uint64
+}
+
+// New returns a replica that holds nothing, on a server that is using the given version of the inventory.
+func New(m Members, inventory uint64, out Outputs) *Replica {
+	r := &Replica{
+		out: out, generation: m.Generation, self: m.Self, live: m.Founder, trustedFrom: -clock.Never,
+		members:     members{lists: []List{m.Founders}},
+		barriers:    barriers{confirmed: -clock.Never},
+		inventories: inventories{built: inventory, wanted: inventory, using: inventory},
+	}
+	r.Configure(m)
+	return r
+}
+
+// Self is this replica's identity.
+func (r *Replica) Self() Identity { return r.self }
+
+// Generation is the one that this replica belongs to.
+func (r *Replica) Generation() uint64 { return r.generation }
+
+// Live reports whether this server has caught up, and counts.
+func (r *Replica) Live() bool { return r.live && !r.outdated }
+
+// Leave tells the peers to count on this server for no field links. It goes on holding and confirming.
+func (r *Replica) Leave() { r.leaving, r.news = true, r.news+1 }
+
+// Receive takes a peer's beat, which reached this machine at the given time.
+func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
+	r.outdated = r.outdated || b.Generation > r.generation
+	if b.Generation != r.generation {
+		return
+	}
+	// These come first, or a position could be counted together with one that a restarted server has forgotten.
+	r.learnStarts(b.Starts)
+	r.learnLists(b.Lists)
+	p := r.peer(b.From.Server)
+	if r.outdated || p == nil || p.Identity != b.From || p.latest != nil && b.Sent <= p.latest.Sent {
+		return
+	}
+	p.latest, p.heardAt, p.owed = b, arrived, p.owed || b.Urgent
+	r.learnRetired(b.Retired)
+	if b.EchoOf != r.self.Start {
+		p.owed = true
+		return
+	}
+	hidden := r.checkClocks(now, arrived, p, b)
+	if b.Echo > p.echoed {
+		p.echoed, p.answeredAt = b.Echo, arrived
+	}
+	for i := range b.Runs {
+		r.take(now, p, &b.Runs[i])
+	}
+	r.noteAnswer(p, b, hidden)
+}
+
+// Advance applies what has become stable, and passes the barriers that it can.
+func (r *Replica) Advance(now clock.Time) {
+	if r.outdated {
+		return
+	}
+	r.catchUp(now)
+	for _, s := range r.streams {
+		r.applyStable(s)
+		r.trim(now, s)
+	}
+	r.agreeOnInventory(now)
+	r.passBarriers()
+	r.settleLists()
+	r.retireStreams()
+}
+
+// Append adds a batch to this server's stream. The caller must not change it afterwards.
+func (r *Replica) Append(now clock.Time, b *evidence.Batch) {
+	if !r.outdated {
+		r.stream(r.self).add(now, Entry{evidence.Moment{Earliest: now, Latest: now, TrustedFrom: r.trustedFrom}, b})
+		r.news++
+	}
+}
+
+// Beat sends what is due. Call it after every batch of inputs, and at least every BeatEvery.
+func (r *Replica) Beat(now clock.Time) {
+	if r.outdated {
+		return
+	}
+	urgent := r.openBarrier(now)
+	var common *Beat
+	for _, p := range r.peers {
+		if !r.listed(p.Server) && !p.heardWithin(now, keepFor) {
+			continue
+		}
+		runs := r.runsFor(now, p)
+		// A silent peer is sent no more than it could read on waking.
+		eager := p.heardWithin(now, giveUpAfter) && (urgent || p.owed || p.told != r.news)
+		if len(runs) == 0 && !eager && now.Sub(p.sentAt) < BeatEvery {
+			continue
+		}
+		if common == nil {
+			common = r.describe(now)
+		}
+		b := *common
+		b.Runs, b.Urgent = runs, urgent
+		if p.latest != nil {
+			b.Echo, b.Held, b.EchoOf = p.latest.Sent, now.Sub(p.heardAt), p.Start
+		}
+		p.sentAt, p.told, p.owed = now, r.news, false
+		r.out.Send(p.Server, &b)
+	}
+}
+
+func (r *Replica) describe(now clock.Time) *Beat {
+	b := &Beat{
+		Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: r.leaving,
+		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted,
+	}
+	for _, p := range r.peers {
+		if !p.heardWithin(now, SuspectAfter) {
+			b.Suspects = append(b.Suspects, p.Server)
+		}
+	}
+	return b
+}
+
+func (r *Replica) peer(server int) *peer {
+	if i := slices.IndexFunc(r.peers, func(p *peer) bool { return p.Server == server }); i >= 0 {
+		return r.peers[i]
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/peer"
+)
+
+const (
+	// Fields are encoded by position, so the number in the stream's name rises when anything in a node.Message changes.
+	nodeStream = "node-2"
+	peerQueue  = 4096
+)
+
+// peers carries the node's messages between servers, and keeps their encoding off its goroutine.
+type peers struct {
+	stream *peer.Stream
+	queue  chan outgoing
+}
+
+type outgoing struct {
+	server  int
+	message *node.Message
+}
+
+func newPeers(mesh *peer.Mesh, e *engine) *peers {
+	return &peers{
+		queue: make(chan outgoing, peerQueue),
+		stream: mesh.Stream(nodeStream, func(from int, data []byte) {
+			arrived, m := clock.Now(), new(node.Message)
+			if _, err := m.UnmarshalMsg(data); err != nil {
+				slog.Warn("dropped a malformed message", "server", from, "cause", err)
+				return
+			}
+			e.feed(func(now clock.Time) { e.node.FromPeer(now, arrived, from, m) })
+		}),
+	}
+}
+
+// send loses the message if the queue is full.
+func (p *peers) send(server int, m *node.Message) {
+	select {
+	case p.queue <- outgoing{server, m}:
+	default:
+	}
+}
+
+func (p *peers) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case out := <-p.queue:
+			data, _ := out.message.MarshalMsg(nil) // Appending to a slice cannot fail.
+			p.stream.Send(out.server, data)
+		}
+	}
+}
