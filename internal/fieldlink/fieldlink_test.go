@@ -20,7 +20,7 @@ type recorder chan string
 func (r recorder) LinkUp(link uint64)   { r <- fmt.Sprint("up ", link) }
 func (r recorder) LinkDown(link uint64) { r <- fmt.Sprint("down ", link) }
 func (r recorder) FromField(link uint64, up *wire.Up) {
-	r <- fmt.Sprint("session ", up.Session, " on ", link)
+	r <- fmt.Sprint("generation ", up.Generation, " on ", link)
 }
 
 func (r recorder) expect(t *testing.T, want string) {
@@ -49,14 +49,14 @@ func serve(t *testing.T, addr string) (hub *Hub, events recorder, bound string, 
 	return hub, events, listener.Addr().String(), stop
 }
 
-func roundTrip(t *testing.T, hub *Hub, events recorder, links *Links, session uint64) {
+func roundTrip(t *testing.T, hub *Hub, events recorder, links *Links, generation uint64) {
 	t.Helper()
-	hub.Send(1, &wire.Down{Session: session})
-	if in := <-links.Inbox(); in.Down.Session != session {
-		t.Fatalf("got session %d, want %d", in.Down.Session, session)
+	hub.Send(1, &wire.Down{Generation: generation})
+	if in := <-links.Inbox(); in.Down.Generation != generation {
+		t.Fatalf("got generation %d, want %d", in.Down.Generation, generation)
 	}
-	links.Send(0, &wire.Up{Session: session})
-	events.expect(t, fmt.Sprint("session ", session, " on 1"))
+	links.Send(0, &wire.Up{Generation: generation})
+	events.expect(t, fmt.Sprint("generation ", generation, " on 1"))
 }
 
 func TestLinkReturnsAfterServerRestart(t *testing.T) {
@@ -66,6 +66,9 @@ func TestLinkReturnsAfterServerRestart(t *testing.T) {
 	roundTrip(t, hub, events, links, 7)
 	stop()
 	events.expect(t, "down 1")
+	if in := <-links.Inbox(); in.Down != nil {
+		t.Fatalf("got %+v, want word that the link has closed", in.Down)
+	}
 
 	hub, events, _, _ = serve(t, addr)
 	events.expect(t, "up 1")
@@ -82,7 +85,7 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 	for i, bad := range []string{"\x00\x00\x00\x03abc", "\xff\xff\xff\xff", "\x00\x00\x00\x05\x93\x01\xc2\x90!"} {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 		testtool.Must(t, err)
-		if _, err := io.WriteString(conn, magic+"\x01"+bad); err != nil {
+		if _, err := io.WriteString(conn, magic+string(rune(version))+bad); err != nil {
 			t.Fatal(err)
 		}
 		events.expect(t, fmt.Sprint("up ", i+2))
@@ -92,46 +95,21 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 	roundTrip(t, hub, events, links, 7)
 }
 
-func TestServerSpeaksAnOlderVersionAndAnyOtherMismatchIsRefusedByName(t *testing.T) {
-	for name, c := range map[string]struct {
-		exchange      func(net.Conn) (byte, error)
-		theirs, sends byte
-		refusal       string
-	}{
-		"an older caller": {asServer, 1, 1, ""},
-		"a newer caller":  {asServer, 9, version, "version 9"},
-		"an older server": {asCaller, 1, version, "version 1"},
+func TestOtherVersionIsRefusedByName(t *testing.T) {
+	for preamble, refusal := range map[string]string{
+		magic + string(rune(version)): "", magic + "\x03": "version 3", magic + "\x09": "version 9", "GET /": "not a Bracket field link",
 	} {
 		ours, theirs := net.Pipe()
 		sent := make(chan []byte)
 		go func() { data, _ := io.ReadAll(theirs); sent <- data }()
-		go func() { _, _ = theirs.Write(append([]byte(magic), c.theirs)) }()
-		if _, err := greet(t.Context(), ours, c.exchange); (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {
-			t.Errorf("%s: got %v", name, err)
+		go func() { _, _ = io.WriteString(theirs, preamble) }()
+		if err := greet(t.Context(), ours); (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("%q: got %v", preamble, err)
 		}
 		_ = ours.Close()
-		if got := string(<-sent); got != magic+string(c.sends) {
-			t.Errorf("%s was sent %q", name, got)
+		if got := string(<-sent); got != magic+string(rune(version)) {
+			t.Errorf("%q was answered with %q", preamble, got)
 		}
-	}
-}
-
-func TestProcessOfVersion2ExchangesItsShorterMessages(t *testing.T) {
-	hub, events, addr, _ := serve(t, "127.0.0.1:0")
-	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
-	testtool.Must(t, err)
-	defer func() { _ = conn.Close() }()
-	_, err = io.WriteString(conn, magic+"\x02"+"\x00\x00\x00\x05\x94\x07\x00\xc3\x90")
-	testtool.Must(t, err)
-	events.expect(t, "up 1")
-	events.expect(t, "session 7 on 1")
-
-	hub.Send(1, &wire.Down{Session: 8, Key: 9, Number: 1, Keep: 2})
-	_, err = readPreamble(conn)
-	testtool.Must(t, err)
-	var got wire.DownV2
-	if err := readMessage(conn, func(data []byte) error { return decode(data, &got) }); err != nil || got.Session != 8 || got.Key != 9 {
-		t.Errorf("got %+v, %v", got, err)
 	}
 }
 
@@ -140,11 +118,11 @@ func TestStuckLinksKeepNoOtherWaiting(t *testing.T) {
 	var last net.Conn
 	for range 4 {
 		ours, theirs := net.Pipe()
-		newStream(t.Context(), ours, crew).send(&wire.Down{Session: 7})
+		newStream(t.Context(), ours, crew).send(&wire.Down{Generation: 7})
 		last = theirs
 	}
 	var got wire.Down
-	if err := readMessage(last, func(data []byte) error { return decode(data, &got) }); err != nil || got.Session != 7 {
+	if err := readMessage(last, func(data []byte) error { return decode(data, &got) }); err != nil || got.Generation != 7 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }

@@ -22,24 +22,26 @@ const period = 100 * time.Millisecond
 // patience is long enough for any live device on a busy machine.
 const patience = 10 * time.Second
 
-// leader plays the cluster to one station.
-type leader struct {
+// cluster plays the servers to one station.
+type cluster struct {
 	t      *testing.T
 	inbox  chan fieldlink.Incoming
 	frames chan wire.Frame
 	digest uint64
 }
 
-func (l *leader) Inbox() <-chan fieldlink.Incoming { return l.inbox }
+func (l *cluster) Inbox() <-chan fieldlink.Incoming { return l.inbox }
 
-func (l *leader) Send(_ int, up *wire.Up) {
+func (l *cluster) Redial(int) {}
+
+func (l *cluster) Send(_ int, up *wire.Up) {
 	for _, frame := range up.Frames {
 		l.frames <- frame
 	}
 }
 
-func startStation(t *testing.T) *leader {
-	l := &leader{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
+func startStation(t *testing.T) *cluster {
+	l := &cluster{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
 	ctx, stop := context.WithCancel(t.Context())
 	devices := device.NewNetwork(device.Options{Dir: t.TempDir()})
 	stopped := make(chan struct{})
@@ -51,28 +53,28 @@ func startStation(t *testing.T) *leader {
 	return l
 }
 
-func (l *leader) order(o wire.Order) {
+func (l *cluster) order(o wire.Order) {
 	o.Station = "yard"
-	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Session: 1, Orders: []wire.Order{o}}}
+	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Generation: 1, Server: 1, Serving: true, Orders: []wire.Order{o}}}
 }
 
-func (l *leader) enrol(sources ...string) {
+func (l *cluster) enrol(sources ...string) {
 	l.digest++
 	roster := &wire.Roster{Digest: l.digest}
 	for _, s := range sources {
 		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
 	}
-	l.order(wire.Order{Roster: roster})
+	l.order(wire.Order{Incarnation: l.digest, Roster: roster})
 }
 
-func (l *leader) stream(sensors ...uint16) {
+func (l *cluster) stream(sensors ...uint16) {
 	for _, sensor := range sensors {
 		l.order(wire.Order{Commands: []wire.Command{{Sensor: sensor, Probe: true, Terms: wire.Terms{Rule: wire.Stream}}}})
 	}
 }
 
 // await returns the first report of that value from that sensor, and shows every report to each.
-func (l *leader) await(sensor uint16, value float64, each func(wire.Report)) wire.Report {
+func (l *cluster) await(sensor uint16, value float64, each func(wire.Report)) wire.Report {
 	l.t.Helper()
 	timeout := time.After(patience)
 	for {

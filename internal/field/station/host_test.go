@@ -12,37 +12,74 @@ import (
 // yard is a host with three servers and one station, whose two sensors sample on the second and have promised.
 type yard struct {
 	*Host
-	now      clock.Time
+	now clock.Time
+	// sent[i] left on link sentOn[i].
 	sent     []*wire.Up
-	servers  []int
+	sentOn   []int
 	commands []wire.Command
+	redialed []int
 }
 
-func (y *yard) Enrol(int, []wire.Spec, []int)                         {}
-func (y *yard) Command(_ int, c *wire.Command)                        { y.commands = append(y.commands, *c) }
-func (y *yard) Clocks(_ int, now clock.Time) (clock.Time, clock.Time) { return now, now }
-func (y *yard) Send(server int, up *wire.Up) {
-	y.sent, y.servers = append(y.sent, up), append(y.servers, server)
+func (y *yard) Enrol(int, []wire.Spec, []int)             {}
+func (y *yard) Command(_ int, c *wire.Command)            { y.commands = append(y.commands, *c) }
+func (y *yard) Sampling(_ int, now clock.Time) clock.Time { return now }
+func (y *yard) Redial(link int)                           { y.redialed = append(y.redialed, link) }
+func (y *yard) Send(link int, up *wire.Up) {
+	y.sent, y.sentOn = append(y.sent, up), append(y.sentOn, link)
 }
 
-const firstSession, firstPromise = 5, 2
+const firstGeneration, firstIncarnation, firstPromise = 5, 5<<wire.GenerationShift + 1, 2
 
 func newYard() *yard {
 	y := &yard{}
 	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
-	y.order(wire.Order{Roster: &wire.Roster{Digest: 1, Sensors: []wire.Spec{{ID: "a", Period: time.Second}, {ID: "b", Period: time.Second}}}})
+	for range 2 { // The greeting, and the answer to the ping that follows it.
+		for link := range y.links {
+			y.Receive(0, link, status(link))
+		}
+		y.Tick(0)
+	}
+	sensors := []wire.Spec{{ID: "a", Period: time.Second}, {ID: "b", Period: time.Second}}
+	y.order(wire.Order{Incarnation: firstIncarnation, Roster: &wire.Roster{Digest: 1, Sensors: sensors}})
+	y.Tick(0)
 	for sensor := range uint16(2) {
 		y.Report(0, 0, &wire.Report{Sensor: sensor, Seq: 1, Values: []float64{1}, Promise: wire.Promise{Number: firstPromise, Hi: 2}})
 	}
-	y.pass(time.Second)
+	y.Tick(0)
 	y.order(wire.Order{Ack: y.stations[0].sent})
-	y.sent, y.servers = nil, nil
+	y.pass(time.Second)
+	y.sent, y.sentOn = nil, nil
 	return y
+}
+
+func status(link int) *wire.Down {
+	return &wire.Down{Generation: firstGeneration, Server: link + 1, Serving: true}
 }
 
 func (y *yard) order(o wire.Order) {
 	o.Station, o.Patience = "s", 50*time.Millisecond
-	y.Receive(y.now, 0, &wire.Down{Session: firstSession, Orders: []wire.Order{o}})
+	down := status(y.inUse)
+	down.Orders = []wire.Order{o}
+	y.Receive(y.now, y.inUse, down)
+}
+
+// frames takes the frames that have been sent.
+func (y *yard) frames() (all []wire.Frame) {
+	for _, up := range y.sent {
+		all = append(all, up.Frames...)
+	}
+	y.sent, y.sentOn = nil, nil
+	return all
+}
+
+// pinged lists the link of each ping that has been sent.
+func (y *yard) pinged() (links []int) {
+	for i, up := range y.sent {
+		if up.Ping {
+			links = append(links, y.sentOn[i])
+		}
+	}
+	return links
 }
 
 func (y *yard) pass(d time.Duration) {
@@ -75,14 +112,18 @@ func TestSignalUnderAnotherPromiseEndsTheOneThatTheServerHolds(t *testing.T) {
 	}
 }
 
-func TestNewSessionGetsEveryPromiseAndAnOlderOneIsIgnored(t *testing.T) {
+func TestNewGenerationGetsEveryPromiseAndAnOlderOneIsIgnored(t *testing.T) {
 	y := newYard()
-	y.Receive(y.now, 2, &wire.Down{Session: firstSession + 1, Key: 77})
-	y.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
-	y.pass(time.Millisecond)
-	up := y.sent[0]
-	if f := up.Frames[0]; y.servers[0] != 2 || up.Key != 77 || !f.Snapshot || f.Incarnation != firstSession || len(f.Promises) != 2 || len(y.commands) > 0 {
-		t.Errorf("server %d got %+v, and the sensors %+v", y.servers[0], up, y.commands)
+	old, other := y.inUse, (y.inUse+1)%3
+	newer, older := status(other), status(old)
+	newer.Generation++
+	older.Orders = []wire.Order{{Station: "s", Commands: []wire.Command{{Probe: true}}}}
+	y.Receive(y.now, other, newer)
+	y.Receive(y.now, old, older)
+	y.pass(gatherFor + time.Millisecond)
+	up, link := y.sent[len(y.sent)-1], y.sentOn[len(y.sent)-1]
+	if f := up.Frames[0]; link != other || up.Generation != newer.Generation || !f.Snapshot || f.Incarnation != firstIncarnation || len(f.Promises) != 2 || len(y.commands) > 0 {
+		t.Errorf("link %d got %+v, and the sensors %+v", link, up, y.commands)
 	}
 }
 
@@ -100,14 +141,8 @@ func TestHostTriesEveryServerWhenAcknowledgementsStop(t *testing.T) {
 	y := newYard()
 	y.vouch(firstPromise, firstPromise)
 	y.pass(1200 * time.Millisecond)
-	var sought []int
-	for i, up := range y.sent {
-		if up.Seek {
-			sought = append(sought, y.servers[i])
-		}
-	}
-	if len(sought) < 3 || !slices.Equal(sought[:3], []int{0, 1, 2}) {
-		t.Errorf("it sought servers %v", sought)
+	if pinged := y.pinged(); len(pinged) < 4 || !slices.Equal(pinged[:4], []int{y.inUse, 0, 1, 2}) {
+		t.Errorf("it pinged links %v", pinged)
 	}
 }
 
@@ -135,24 +170,24 @@ func TestLapseIsToldWhileTheVouchStillWaitsForAnotherSensor(t *testing.T) {
 }
 
 // converse has the station report every 100 ms, with each frame acknowledged after the given time.
-func (y *yard) converse(lasting, ackAfter time.Duration) (seeks int) {
-	y.sent, y.servers = nil, nil
+func (y *yard) converse(lasting, ackAfter time.Duration) (pings int) {
+	y.sent, y.sentOn = nil, nil
 	for end := y.now.Add(lasting); y.now < end; y.pass(100 * time.Millisecond) {
 		y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Values: []float64{1}})
 		y.pass(ackAfter)
 		y.order(wire.Order{Ack: y.stations[0].sent})
 	}
-	return len(slices.DeleteFunc(y.sent, func(up *wire.Up) bool { return !up.Seek }))
+	return len(y.pinged())
 }
 
-func TestHostLearnsNotToSeekOnASlowLinkAndForgetsOnceItIsQuick(t *testing.T) {
+func TestHostLearnsNotToPingOnASlowLinkAndForgetsOnceItIsQuick(t *testing.T) {
 	y := newYard()
 	y.converse(3*time.Second, 600*time.Millisecond)
-	if seeks := y.converse(20*time.Second, 600*time.Millisecond); seeks > 0 {
-		t.Errorf("%d seeks on a link that had been as slow before", seeks)
+	if pings := y.converse(20*time.Second, 600*time.Millisecond); pings > 0 {
+		t.Errorf("%d pings on a link that had been as slow before", pings)
 	}
 	y.converse(30*time.Second, 2*time.Millisecond)
-	if seeks := y.converse(time.Millisecond, 350*time.Millisecond); seeks < 3 {
-		t.Errorf("%d seeks in a long silence of a quick link", seeks)
+	if pings := y.converse(time.Millisecond, 350*time.Millisecond); pings < 3 {
+		t.Errorf("%d pings in a long silence of a quick link", pings)
 	}
 }

@@ -86,7 +86,7 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 	case index == h.inUse:
 		// Probes may still come when nothing gets back.
 		if h.usable(l) && (bare || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Incarnation != 0 || o.Unlisted })) {
-			h.answeredAt, h.pingAt, h.pings = now, clock.Never, 0
+			h.answeredAt, h.pingAt, h.pings, l.pingedAt = now, clock.Never, 0, clock.Never
 			h.waits.end(now, !bare)
 		}
 	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 || now <= h.homeBy)):

@@ -33,7 +33,7 @@ func (w *waits) end(now clock.Time, acknowledges bool) {
 		// A long silence is no sign that the link has become quicker.
 		faded := clock.Faded(w.slowest, min(max(0, now.Sub(w.learnedAt)), time.Second), waitHalfLife)
 		// One outage is no sign that it has become much slower.
-		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), w.patience())), now
+		w.slowest, w.learnedAt = max(faded, min(now.Sub(w.since), 2*w.patience())), now
 	}
 	w.since = clock.Never
 }

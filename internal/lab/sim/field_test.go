@@ -15,30 +15,28 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// streamer is the least leader that makes every sensor push every sample.
+// streamer is the least server that makes every sensor push every sample.
 type streamer struct {
 	inventory *inventory.Inventory
-	session   uint64
 	inbox     []*wire.Up
 	heard     func(now clock.Time, r *wire.Report)
 }
 
+func (s *streamer) Redial(int)              {}
 func (s *streamer) Send(_ int, up *wire.Up) { s.inbox = append(s.inbox, up) }
 
 func (s *streamer) run(f *Field, until time.Duration) {
 	for now := f.now; now < clock.Time(until); now = now.Add(time.Millisecond) {
 		f.Advance(now)
-		for _, up := range s.inbox {
-			if up.Seek && up.Session == 0 {
-				s.session++
-			}
-			down := &wire.Down{Session: s.session}
+		inbox := s.inbox
+		s.inbox = nil
+		for _, up := range inbox {
+			down := &wire.Down{Generation: 1, Server: 1, Serving: true}
 			for i := range up.Frames {
 				down.Orders = append(down.Orders, s.answer(now, &up.Frames[i]))
 			}
 			f.Receive(now, 0, down)
 		}
-		s.inbox = nil
 	}
 }
 
@@ -47,7 +45,7 @@ func (s *streamer) answer(now clock.Time, frame *wire.Frame) wire.Order {
 	for i := range frame.Reports {
 		s.heard(now, &frame.Reports[i])
 	}
-	if !frame.Snapshot {
+	if !frame.Hello && !frame.Snapshot {
 		return order
 	}
 	index, _ := s.inventory.Station(frame.Station)
@@ -58,8 +56,8 @@ func (s *streamer) answer(now clock.Time, frame *wire.Frame) wire.Order {
 		})
 		order.Commands = append(order.Commands, wire.Command{Sensor: uint16(i), Probe: true, Terms: wire.Terms{Rule: wire.Stream}})
 	}
-	if frame.Digest != roster.Digest {
-		order.Roster, order.Commands = roster, nil
+	if frame.Hello {
+		return wire.Order{Station: frame.Station, Incarnation: frame.Incarnation + 1, Roster: roster}
 	}
 	return order
 }
@@ -76,7 +74,7 @@ func TestFieldPlaysDelaysAndFaults(t *testing.T) {
 		series.Values = append(series.Values, float64(k))
 	}
 	delays := map[int64][]time.Duration{} // by 10 s stretch
-	leader := &streamer{inventory: v, heard: func(now clock.Time, r *wire.Report) {
+	server := &streamer{inventory: v, heard: func(now clock.Time, r *wire.Report) {
 		if value := r.Values[len(r.Values)-1]; value != float64(r.Sample) {
 			t.Fatalf("sample %d has the value %g", r.Sample, value)
 		}
@@ -84,7 +82,7 @@ func TestFieldPlaysDelaysAndFaults(t *testing.T) {
 	}}
 	var acknowledged []record.Report
 	f := NewField(0, Config{
-		Inventory: v, Truth: []workload.Series{series}, Servers: 1, Uplink: leader,
+		Inventory: v, Truth: []workload.Series{series}, Servers: 1, Uplink: server,
 		Acknowledged: func(r record.Report) { acknowledged = append(acknowledged, r) },
 		Faults: []workload.Fault{
 			{At: 20 * time.Second, For: 10 * time.Second, Kind: workload.Slow, Stations: []string{"s"}, Latency: 600 * time.Millisecond},
@@ -94,9 +92,9 @@ func TestFieldPlaysDelaysAndFaults(t *testing.T) {
 	})
 	spentIn := func(stretch int) Totals {
 		from := time.Duration(stretch) * 10 * time.Second
-		leader.run(f, from+5*time.Millisecond)
+		server.run(f, from+5*time.Millisecond)
 		before := f.Totals()
-		leader.run(f, from+10*time.Second-5*time.Millisecond)
+		server.run(f, from+10*time.Second-5*time.Millisecond)
 		return f.Totals().Since(before)
 	}
 	if cut := spentIn(4); cut.SensorCost != 300 || cut.ByQuantity["q"] != 300 || len(delays[4]) != 0 {
@@ -122,13 +120,13 @@ func BenchmarkFieldSecondOf100000Signals(b *testing.B) {
 	w, err := workload.Builtin(1, workload.Options{})
 	testtool.Must(b, err)
 	truth, _ := w.Truth(nil)
-	leader := &streamer{inventory: w.Inventory}
-	f := NewField(0, Config{Inventory: w.Inventory, Truth: truth, Servers: 1, Uplink: leader})
+	server := &streamer{inventory: w.Inventory}
+	f := NewField(0, Config{Inventory: w.Inventory, Truth: truth, Servers: 1, Uplink: server})
 	f.host = unprobed{f.host}
-	leader.run(f, 2*time.Second)
+	server.run(f, 2*time.Second)
 	b.ReportAllocs()
 	for b.Loop() {
-		leader.run(f, time.Duration(f.now)+time.Second)
+		server.run(f, time.Duration(f.now)+time.Second)
 	}
 	if signals := f.Totals().Signals; signals < uint64(b.N)*100_000 {
 		b.Fatalf("only %d signals", signals)

@@ -59,16 +59,23 @@ func TestMeterPricesTraffic(t *testing.T) {
 			m.frame(0, &wire.Frame{Vouch: vouch()})
 		}, 0, 4},
 		{"an acknowledgement of nothing is a bare order", func(m *meter) { m.order(0, &wire.Order{Ack: 1}, false) }, 0, 1},
-		{"a greeting and a resync are part of the snapshot", func(m *meter) {
-			m.down(&wire.Down{Session: 1})
+		{"a hello and its answer are one exchange", func(m *meter) {
+			m.frame(0, &wire.Frame{Hello: true})
+			m.order(0, &wire.Order{Incarnation: 1}, false)
+		}, 0, 1},
+		{"a resync is part of the snapshot", func(m *meter) {
 			m.order(0, &wire.Order{Resync: true}, false)
 			m.frame(0, &wire.Frame{Snapshot: true})
 		}, 0, 1},
-		{"a seek and its reply are one exchange", func(m *meter) {
-			m.up(&wire.Up{Seek: true})
-			m.down(&wire.Down{})
+		{"a ping and its reply are one exchange", func(m *meter) {
+			m.up(0, &wire.Up{Ping: true})
+			m.down(0, &wire.Down{})
 		}, 0, 1},
-		{"a keep-alive is bare", func(m *meter) { m.down(&wire.Down{}) }, 0, 1},
+		{"a message on another link answers no ping", func(m *meter) {
+			m.up(0, &wire.Up{Ping: true})
+			m.down(1, &wire.Down{})
+		}, 0, 2},
+		{"a greeting or a call is bare", func(m *meter) { m.down(0, &wire.Down{}) }, 0, 1},
 	} {
 		m := promisedStation()
 		c.traffic(m)

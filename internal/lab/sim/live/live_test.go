@@ -24,28 +24,36 @@ import (
 
 const period = 50 * time.Millisecond
 
-// leader makes the one sensor of station s stream, and acknowledges every frame.
-type leader struct{ hub *fieldlink.Hub }
+// server makes the one sensor of station s stream, and acknowledges every frame.
+type server struct{ hub *fieldlink.Hub }
 
-func (l *leader) LinkUp(link uint64) { l.hub.Send(link, &wire.Down{Session: 1}) }
-func (l *leader) LinkDown(uint64)    {}
+func (l *server) LinkUp(link uint64) { l.send(link) }
+func (l *server) LinkDown(uint64)    {}
 
-func (l *leader) FromField(link uint64, up *wire.Up) {
+func (l *server) send(link uint64, orders ...wire.Order) {
+	l.hub.Send(link, &wire.Down{Generation: 1, Server: 1, Serving: true, Orders: orders})
+}
+
+func (l *server) FromField(link uint64, up *wire.Up) {
+	if up.Ping {
+		l.send(link)
+	}
 	for _, frame := range up.Frames {
 		order := wire.Order{Station: "s", Ack: frame.Seq}
-		if frame.Snapshot && frame.Digest == 0 {
+		if frame.Hello {
+			order.Incarnation = 1
 			order.Roster = &wire.Roster{Digest: 1, Sensors: []wire.Spec{{ID: "a", Max: 9, Period: period, MaxRate: math.Inf(1)}}}
 		} else if frame.Snapshot {
 			order.Commands = []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Stream}}}
 		}
-		l.hub.Send(link, &wire.Down{Session: 1, Orders: []wire.Order{order}})
+		l.send(link, order)
 	}
 }
 
 func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	listener, l := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0")), &leader{}
+	listener, l := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0")), &server{}
 	l.hub = fieldlink.NewHub(l, nil)
 	go l.hub.Serve(ctx, listener)
 
