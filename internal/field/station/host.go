@@ -56,8 +56,8 @@ type Host struct {
 func NewHost(config Config) *Host {
 	h := &Host{
 		Config: config, byName: make(map[string]int, len(config.Stations)), random: rand.New(rand.NewPCG(config.Seed, 0)),
-		route: newRoute(config.Seed|1, config.Servers),
 	}
+	h.route = newRoute(h.random.Uint64()|1, config.Servers)
 	for i, name := range config.Stations {
 		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
 		h.byName[name] = i

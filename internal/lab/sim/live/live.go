@@ -4,6 +4,7 @@ package live
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -41,7 +42,7 @@ func New(c sim.Config, links *fieldlink.Links, start time.Time, recordPath strin
 		}
 		c.Acknowledged = p.record.Add
 	}
-	c.Uplink = links
+	c.Uplink, c.Seed = links, c.Seed^rand.Uint64() // A process that is started again must not have the same key.
 	p.config, p.field = c, sim.NewField(p.now(), c)
 	return p, nil
 }
