@@ -92,6 +92,8 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 	if g.ahead.generation > g.generation && g.ahead.at <= confirmed {
 		g.out.FieldAhead(g.ahead.generation)
 		g.ahead = claim{}
+	} else if g.ahead.generation > g.generation {
+		g.out.Confirm() // There may have been no replica to ask when the claim came.
 	}
 	if g.store == nil {
 		return

@@ -26,7 +26,9 @@ const (
 	stallAfter, stallUntil = 2 * replica.BeatEvery, 4 * replica.SuspectAfter
 	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
 	longestTick = 100 * time.Millisecond
-	choreEvery  = 100 * time.Millisecond
+	// fieldWait is long enough for a field process to connect.
+	fieldWait  = 2 * time.Second
+	choreEvery = 100 * time.Millisecond
 )
 
 // Outputs is where a node's work goes. Nothing that is handed over is changed afterwards.
@@ -85,10 +87,14 @@ type Node struct {
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, chores clock.Time
-	leaving                                     bool
-	lost                                        map[string]bool
-	replies                                     uint64
-	wallClockOffsetMs                           int64
+	// fieldDue is when a field that has not joined this generation is no longer waited for.
+	// fieldGeneration is a later one that it has told of.
+	fieldGeneration   uint64
+	fieldDue          clock.Time
+	leaving           bool
+	lost              map[string]bool
+	replies           uint64
+	wallClockOffsetMs int64
 }
 
 // New returns a node that refuses all until it is told the members.
@@ -124,7 +130,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 		n.Out.Using(n.Grid)
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, outputs{n}), copying{}, now, now
-	n.leaving = false
+	n.leaving, n.fieldDue = false, now.Add(fieldWait)
 	store := n.Grid.takeStore()
 	store.Open(now)
 	n.use(store, n.newPolicy(store), nil)
@@ -206,7 +212,11 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	var confirmed evidence.Instant
 	confirmed.At, confirmed.Hidden = r.Confirmed()
 	n.copy(confirmed.At)
-	behind = n.planner.Tick(now, confirmed, n.Ready(now))
+	if n.awaitsField() {
+		behind = n.planner.Tick(now, evidence.Instant{At: -clock.Never}, n.Ready(now))
+	} else {
+		behind = n.planner.Tick(now, confirmed, n.Ready(now))
+	}
 	n.shapePromises()
 	n.actOnOwn()
 	n.gateway.Flush(now, confirmed.At)
@@ -218,6 +228,12 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	}
 	r.Beat(now)
 	return behind
+}
+
+// awaitsField reports whether the field may yet tell of a later generation, which every disk has lost.
+// A reply before that could have a lower version than an earlier one.
+func (n *Node) awaitsField() bool {
+	return len(n.store.Processes) == 0 && n.now < n.fieldDue
 }
 
 func (n *Node) append(b *evidence.Batch) {
@@ -237,6 +253,11 @@ func (n *Node) watchPeers() {
 	if now.Sub(max(n.touchedAt, n.renewedAt)) > renewAfter {
 		n.renewedAt = now
 		n.Out.Renew(r.Generation())
+	}
+	// It takes one election to pass the field's generation, and the next leader must be asked again.
+	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > choreEvery {
+		n.renewedAt = now
+		n.Out.Renew(n.fieldGeneration)
 	}
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
 	serving := make([]int, 0, 16)

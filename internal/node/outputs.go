@@ -14,9 +14,12 @@ type outputs struct{ *Node }
 
 func (n outputs) Send(server int, b *replica.Beat)  { n.Out.ToPeer(server, &Message{Beat: b}) }
 func (n outputs) ToField(link uint64, d *wire.Down) { n.Out.ToField(link, d) }
-func (n outputs) FieldAhead(generation uint64)      { n.Out.Renew(generation) }
 func (n outputs) Alarm(name, text string)           { n.Out.Alarm(name, text) }
 func (n outputs) Moved(p *evidence.Process)         { n.gateway.Moved(p) }
+
+func (n outputs) FieldAhead(generation uint64) {
+	n.fieldGeneration, n.fieldDue = generation, n.now.Add(fieldWait)
+}
 
 func (n outputs) Confirm() {
 	if n.replica != nil {

@@ -156,7 +156,7 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 	case h.pingAt == clock.Never && now >= idleAt:
 		h.send(now, h.inUse, nil)
 	case now >= h.pingAt && h.pings == 0:
-		h.pings, h.pingAt = 1, now.Add(h.waits.patience())
+		h.pings, h.pingAt = 1, now.Add(h.waits.forPing())
 		h.send(now, h.inUse, nil)
 	case now >= h.pingAt:
 		// Jitter keeps the hosts that lost a server together from asking together.

@@ -8,8 +8,8 @@ import (
 
 const (
 	// A host pings after leastPatience plus its slowest recent acknowledgement, and after mostPatience at the latest.
-	// It need be no quicker, since the other servers call it when its own is lost.
-	leastPatience, mostPatience = 50 * time.Millisecond, 2 * time.Second
+	// The other servers call it when its own is lost, but only the host can notice that its link is.
+	leastPatience, mostPatience = 30 * time.Millisecond, 2 * time.Second
 	// A new link is taken to need unknownWait. The slowest wait counts half as much after each waitHalfLife.
 	unknownWait, waitHalfLife = 200 * time.Millisecond, 5 * time.Second
 )
@@ -39,3 +39,6 @@ func (w *waits) end(now clock.Time, acknowledges bool) {
 }
 
 func (w *waits) patience() time.Duration { return min(leastPatience+w.slowest, mostPatience) }
+
+// forPing is the patience with a ping, which a server answers without waiting for the others.
+func (w *waits) forPing() time.Duration { return min(leastPatience/3+2*w.slowest, w.patience()) }

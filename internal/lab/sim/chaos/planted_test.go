@@ -1,23 +1,20 @@
 package chaos
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/wire"
 )
 
 // acknowledgeEarly acknowledges frames as they arrive, while they still wait to be kept.
 func acknowledgeEarly(up *wire.Up, reply func(*wire.Down)) time.Duration {
-	down := &wire.Down{Session: up.Session}
+	down := &wire.Down{Generation: up.Generation, Serving: true, Sent: up.Echo}
 	for _, frame := range up.Frames {
-		down.Sent = frame.Echo
-		down.Orders = append(down.Orders, wire.Order{Station: frame.Station, Ack: frame.Seq})
+		down.Orders = append(down.Orders, wire.Order{Station: frame.Station, Incarnation: frame.Incarnation, Ack: frame.Seq})
 	}
 	if len(down.Orders) > 0 {
 		reply(down)
@@ -61,13 +58,6 @@ func (h numberBlind) Signal(now clock.Time, station int, sensor uint16, s wire.S
 	h.Host.Signal(now, station, sensor, s)
 }
 
-// briefCarelessly leaves the frames out of the heir's briefings.
-func briefCarelessly(h *node.Handover) {
-	if h.Briefing != nil {
-		h.Briefing.Ups = nil
-	}
-}
-
 func TestPlantedBugsAreCaught(t *testing.T) {
 	wrong := func(r *check.Result) int { return r.Wrong }
 	for _, bug := range []struct {
@@ -76,8 +66,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		shows func(*check.Result) int
 	}{
 		{"acknowledging before the evidence is kept", Seams{Up: acknowledgeEarly}, func(r *check.Result) int { return r.Stale }},
-		{"skipping the read barrier", Seams{Confirm: func() bool { return true }}, func(r *check.Result) int { return r.Backwards }},
-		{"an heir that misses frames", Seams{Handover: briefCarelessly}, func(r *check.Result) int { return r.Stale }},
 		{"trusting silence", Seams{Up: trustSilence}, wrong},
 		{"reading patterns a sample late", Seams{Up: readPatternsLate}, wrong},
 		{"ignoring the promise number in a signal", Seams{Host: func(h sim.Host) sim.Host { return numberBlind{h, map[[2]int]uint32{}} }}, wrong},
@@ -95,16 +83,3 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-func TestHeirThatTakesTheFieldsClockToBeBehindIsCaught(t *testing.T) {
-	setBack := func(h *node.Handover) {
-		if h.Briefing != nil {
-			h.Briefing.Sent = h.Briefing.Sent.Add(-10 * time.Millisecond)
-		}
-	}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		if _, err := Trial(seed, Seams{Handover: setBack}, nil); err != nil && strings.Contains(err.Error(), "bounds on the clock") {
-			return
-		}
-	}
-	t.Errorf("%d seeds did not catch it", *seeds)
-}

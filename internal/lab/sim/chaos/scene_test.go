@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
+	"io"
 	"math"
 	"testing"
 	"time"
@@ -78,7 +80,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Seed: 1, Servers: 3, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Trace: sceneTrace(t), Seed: 1, Servers: 3, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
 	}
 	for _, m := range meters {
@@ -170,4 +172,13 @@ func (s scene) expectSensor(reply *api.Reply, id string, low, high, width float6
 func (s scene) expectAtLimits(reply *api.Reply, id string) {
 	s.t.Helper()
 	s.expectSensor(reply, id, 0, 100, 100)
+}
+
+var traced = flag.Bool("trace-scenes", false, "trace every fault and reply of the scenarios")
+
+func sceneTrace(t *testing.T) io.Writer {
+	if !*traced {
+		return nil
+	}
+	return t.Output()
 }

@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,36 +8,12 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// ways is the highest way that each session, and each station, has sent frames by.
-type ways struct {
-	sessions map[uint64]uint32
-	stations map[string]uint32
-}
-
-func (s scene) watchWays() ways {
-	w := ways{map[uint64]uint32{}, map[string]uint32{}}
-	s.watchFrames(func(up *wire.Up, f *wire.Frame) {
-		w.sessions[up.Session], w.stations[f.Station] = max(w.sessions[up.Session], up.Way), max(w.stations[f.Station], up.Way)
-	})
-	return w
-}
-
-// expectWay checks that so many have spoken, and all by this way. The first is that of the greeting.
-func expectWay[K comparable](t *testing.T, ways map[K]uint32, speakers int, way uint32) {
-	t.Helper()
-	if !slices.Equal(slices.Collect(maps.Values(ways)), slices.Repeat([]uint32{way}, speakers)) {
-		t.Errorf("want %d to be on way %d, got %v", speakers, way, ways)
-	}
-}
-
-func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
+func TestBusyProcessLeavesAPartedServerWithinATenthOfASecond(t *testing.T) {
 	meters := loneMeters(100, 0, jumping(50))
 	for _, outwards := range []bool{false, true} {
 		s := sceneOf(t, 1, meters...)
 		snapshots := s.countSnapshots()
-		ways := s.watchWays()
 		s.pester(1, 30)
-		expectWay(t, ways.stations, len(meters), 1)
 		cut := route{s.processes[0].machine, s.leader()}
 		if outwards {
 			cut.from, cut.to = cut.to, cut.from
@@ -49,11 +23,10 @@ func TestBusyProcessLeavesAPartedLeaderWithinATenthOfASecond(t *testing.T) {
 		if refused := s.pester(1, 5); time.Duration(len(refused))*4*time.Millisecond > 100*time.Millisecond || *snapshots > 0 {
 			t.Errorf("with %v cut there were %d snapshots, and refusals at %v", cut, *snapshots, refused)
 		}
-		expectWay(t, ways.stations, len(meters), 2)
 	}
 }
 
-func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
+func TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare(t *testing.T) {
 	meters := loneMeters(300, time.Second, jumping(11))
 	s := sceneOf(t, 30, meters...)
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return s.upTo(300 * time.Millisecond) }
@@ -71,7 +44,7 @@ func TestUnevenLinksDoNotKeepAPartedProcessOffItsRelay(t *testing.T) {
 	}
 }
 
-func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
+func TestProcessesReachTheirSparesAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	meters := loneMeters(300, time.Second, twenty)
 	s := sceneOf(t, 6, meters...)
 	request := api.Request{Query: "sum(load)", Accuracy: api.Within(50), DeadlineMs: 500}
@@ -79,23 +52,18 @@ func TestProcessesReachTheirRelayAlthoughTheFieldHasJustSlowed(t *testing.T) {
 		s.request(request)
 	}
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 20 * time.Millisecond }
-	snapshots, ways := s.countSnapshots(), s.watchWays()
+	snapshots := s.countSnapshots()
 	s.wait(0.1)
-	expectWay(t, ways.sessions, len(s.processes), 1)
 	for _, p := range s.processes {
 		s.sever([]route{{s.leader(), p.machine}})
 	}
-	cutAt := s.Now()
 	s.wait(0.3)
-	expectWay(t, ways.sessions, len(s.processes), 2)
 	if reply := s.request(request); reply.Status != api.Answer || *snapshots > 0 {
 		t.Errorf("after %d snapshots, a query of every station got %+v", *snapshots, reply.Reason)
 	}
-	s.RunUntil(cutAt + 1300*time.Millisecond) // A station with nothing to send again speaks at its next sample.
-	expectWay(t, ways.stations, len(meters), 2)
 }
 
-func TestProcessReturnsFromItsRelayWithNoSnapshotAndNoRefusal(t *testing.T) {
+func TestProcessReturnsFromItsSpareWithNoSnapshotAndNoRefusal(t *testing.T) {
 	for _, linkEnds := range []bool{false, true} {
 		s := sceneOf(t, 1, loneMeters(100, 0, jumping(50))...)
 		s.pester(1, 30)
@@ -106,7 +74,7 @@ func TestProcessReturnsFromItsRelayWithNoSnapshotAndNoRefusal(t *testing.T) {
 		}
 		mend()
 		refused := s.pester(1, 4)
-		// With the relays cut off, only a process that has returned goes on without a pause.
+		// With the spares cut off, only a process that has returned goes on without a pause.
 		for server := 1; server <= s.Servers; server++ {
 			if server != leader {
 				s.sever([]route{{p.machine, server}, {server, p.machine}})

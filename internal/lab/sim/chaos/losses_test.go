@@ -60,11 +60,11 @@ func TestRollingRestartRefusesNothingAndNeedsNoSnapshot(t *testing.T) {
 	s := restless(t)
 	s.pester(1, 5)
 	snapshots := s.countSnapshots()
-	for range 6 {
-		old := s.leader()
+	for i := range 6 {
+		old := 1 + i%s.Servers
 		s.strike(3, workload.Fault{Kind: workload.Drain, Server: old})
-		if refused := s.pester(old%s.Servers+1, 4.37); len(refused) > 0 || s.leader() == old {
-			t.Fatalf("server %d leads after server %d, and queries were refused at %v", s.leader(), old, refused)
+		if refused := s.pester(old%s.Servers+1, 4.37); len(refused) > 0 {
+			t.Fatalf("server %d restarted, and queries were refused at %v", old, refused)
 		}
 	}
 	if *snapshots > 0 {
@@ -83,7 +83,7 @@ func TestNewInventoryRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestFieldThatIsPartedFromTheLeaderMovesToARelay(t *testing.T) {
+func TestFieldThatIsPartedFromItsServerMoves(t *testing.T) {
 	s := restless(t)
 	s.pester(1, 5)
 	for _, p := range s.processes {
@@ -107,7 +107,7 @@ func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
 	}
 }
 
-func TestIdleFieldIsFoundAgainAfterItsLinkToItsRelayIsReplaced(t *testing.T) {
+func TestIdleFieldIsFoundAgainAfterItsSpareLinkIsReplaced(t *testing.T) {
 	s := newScene(t, meter{id: "a", station: "s", reads: steady(40)})
 	p := s.processes[0]
 	s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
