@@ -20,8 +20,11 @@ const agreeWithin = 6 * time.Second
 func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	grid := node.Prepare(query.NewCatalog(v), version, e.built)
 	e.built = grid
-	e.feed(func(now clock.Time) { e.node.Built(now, grid) })
-	for until := time.Now().Add(agreeWithin); e.ready.Load() && e.grid.Load() != grid && time.Now().Before(until) && clock.Sleep(e.ctx, tickEvery); {
+	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
+	for until := time.Now().Add(agreeWithin); e.ready.Load() && e.grid.Load() != grid && time.Now().Before(until); {
+		if !clock.Sleep(e.ctx, tickEvery) {
+			return
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ func (h *Handler) stateOnDisk(ctx context.Context) (*registry.State, error) {
 	h.replaying.Lock()
 	defer h.replaying.Unlock()
 	var unreadable error
-	stored, err := registry.New(func(*inventory.Inventory) {}, func(err error) { unreadable = err })
+	stored, err := registry.New(func(*inventory.Inventory, uint64) {}, func(err error) { unreadable = err })
 	if err != nil {
 		return nil, err
 	}

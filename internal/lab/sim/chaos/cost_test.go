@@ -81,7 +81,7 @@ func TestEndlessAccuracyDoesNotSpoilThePromisesOfOthers(t *testing.T) {
 func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *testing.T) {
 	s := wandering(t)
 	ask := func() *api.Reply {
-		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000})
+		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000, Explain: true})
 	}
 	for ; s.Now() < 20*time.Second; s.wait(0.1) {
 		ask()
@@ -95,7 +95,13 @@ func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *te
 		t.Fatalf("got %s with blockers %v", reply.Status, reply.Blockers)
 	}
 	// A refusal must bring the others to within the accuracy, which may take a probe, but not a whole band further.
-	if width := reply.Reachable.High - reply.Reachable.Low; reply.Probed > 0 && width < 149 {
+	band := 0.0
+	for _, x := range reply.Explain {
+		if x.Why == api.WhyTightEnough {
+			band = max(band, x.High-x.Low)
+		}
+	}
+	if width := reply.Reachable.High - reply.Reachable.Low; reply.Probed > 0 && width < 150-band || band > 5 {
 		t.Errorf("%d probes narrowed the others to %g", reply.Probed, width)
 	}
 }

@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"time"
-
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"

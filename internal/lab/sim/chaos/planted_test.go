@@ -82,4 +82,3 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		})
 	}
 }
-
