@@ -139,9 +139,9 @@ func (p *Planner) open(now clock.Time, l *lane) {
 }
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
-// From then on a sensor reports by itself if it leaves its limits.
+// From then on a sensor reports by itself if it leaves its limits. One that takes half the deadline is silent like any other.
 func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
-	if l.heard || !w.question.SettledByLimits(w.Request.Accuracy) {
+	if l.heard || w.replyBy.Sub(now) < w.deadline()/2 || !w.question.SettledByLimits(w.Request.Accuracy) {
 		return true
 	}
 	l.heard = true

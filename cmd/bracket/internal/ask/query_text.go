@@ -28,8 +28,11 @@ func describeReply(r *api.Reply) string {
 		return text.String()
 	}
 	fmt.Fprintf(&text, "  %d sensors, %d probed, %d unreachable; cost %g", r.Sensors, r.Probed, r.Unreachable, r.Cost)
+	if r.InstantMs != 0 {
+		fmt.Fprintf(&text, "; as of %s", time.UnixMilli(r.InstantMs).Format(replyTimeLayout))
+	}
 	if r.ID != "" {
-		fmt.Fprintf(&text, "; as of %s; id %s", time.UnixMilli(r.InstantMs).Format(replyTimeLayout), r.ID)
+		fmt.Fprintf(&text, "; id %s", r.ID)
 	}
 	text.WriteString("\n")
 	if part := r.Reachable; part != nil {
