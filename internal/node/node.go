@@ -27,7 +27,7 @@ const (
 	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
 	longestTick = 100 * time.Millisecond
 	// fieldWait is long enough for a field process to connect.
-	fieldWait  = 2 * time.Second
+	fieldWait  = time.Second
 	choreEvery = 100 * time.Millisecond
 )
 
@@ -115,13 +115,13 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	r := n.replica
 	if m.Self.Start == 0 {
 		// This server has been removed, or another process has its number. The rest may need it to settle their list.
-		if r != nil && r.Generation() == m.Generation {
+		if r != nil && r.Within(m) {
 			r.Configure(m)
 			n.Leave(now)
 		}
 		return
 	}
-	if r != nil && r.Generation() == m.Generation && r.Self() == m.Self {
+	if r != nil && r.Within(m) && r.Self() == m.Self {
 		r.Configure(m)
 		return
 	}
@@ -185,10 +185,13 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 	}
 }
 
-// Ready reports whether this server can answer.
+// Ready reports whether this server has caught up, and a majority answers it.
 func (n *Node) Ready(now clock.Time) bool {
 	return n.replica != nil && n.replica.Live() && now.Sub(n.touchedAt) < outOfTouch
 }
+
+// Answering reports whether a query would be begun now.
+func (n *Node) Answering(now clock.Time) bool { return n.Ready(now) && !n.awaitsField() }
 
 // Pending is the number of queries in hand.
 func (n *Node) Pending() int { return n.planner.Pending() }

@@ -25,6 +25,7 @@ type List struct {
 
 // Beat is what one server tells another. It may be lost, repeated or overtaken, and is never changed once it is sent.
 type Beat struct {
+	Cluster    string
 	Generation uint64
 	From       Identity
 	// Sent is the sender's clock. Unless EchoOf is zero, the sender has had the receiver's beat Echo, of that start, for Held.

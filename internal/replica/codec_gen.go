@@ -11,8 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
+	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -82,8 +83,13 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+		return
+	}
+	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cluster")
 		return
 	}
 	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
@@ -336,7 +342,7 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Beat) Msgsize() (s int) {
-	s = 3 + msgp.Uint64Size + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Starts) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Retired) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Starts) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Retired) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Lists {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Lists[za0003].Servers) * (msgp.IntSize))
 	}

@@ -26,6 +26,7 @@ type Outputs interface {
 
 // Members is the cluster as the registry's log has it.
 type Members struct {
+	Cluster    string
 	Generation uint64
 	// Founders is the list with which the generation began, and Voters the present one.
 	Founders, Voters List
@@ -38,6 +39,7 @@ type Members struct {
 // Replica lasts for one generation and one identity. It is not safe for concurrent use.
 type Replica struct {
 	out        Outputs
+	cluster    string
 	generation uint64
 	self       Identity
 
@@ -59,7 +61,7 @@ type Replica struct {
 // New returns a replica that holds nothing, on a server that is using the given version of the inventory.
 func New(m Members, inventory uint64, out Outputs) *Replica {
 	r := &Replica{
-		out: out, generation: m.Generation, self: m.Self, live: m.Founder, trustedFrom: -clock.Never,
+		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder, trustedFrom: -clock.Never,
 		members:     members{lists: []List{m.Founders}},
 		barriers:    barriers{confirmed: -clock.Never},
 		inventories: inventories{built: inventory, wanted: inventory, using: inventory},
@@ -74,6 +76,11 @@ func (r *Replica) Self() Identity { return r.self }
 // Generation is the one that this replica belongs to.
 func (r *Replica) Generation() uint64 { return r.generation }
 
+// Within reports whether the members are of this replica's cluster and generation.
+func (r *Replica) Within(m Members) bool {
+	return m.Cluster == r.cluster && m.Generation == r.generation
+}
+
 // Live reports whether this server has caught up, and counts.
 func (r *Replica) Live() bool { return r.live && !r.outdated }
 
@@ -82,6 +89,9 @@ func (r *Replica) Leave() { r.leaving, r.news = true, r.news+1 }
 
 // Receive takes a peer's beat, which reached this machine at the given time.
 func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
+	if b.Cluster != r.cluster {
+		return
+	}
 	r.outdated = r.outdated || b.Generation > r.generation
 	if b.Generation != r.generation {
 		return
@@ -165,7 +175,7 @@ func (r *Replica) Beat(now clock.Time) {
 
 func (r *Replica) describe(now clock.Time) *Beat {
 	b := &Beat{
-		Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: r.leaving,
+		Cluster: r.cluster, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: r.leaving,
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted,
 	}
 	for _, p := range r.peers {

@@ -84,7 +84,7 @@ func (e *engine) run(applied func() cluster.Applied) {
 			now = clock.Now()
 		}
 		behind := e.node.Tick(now)
-		e.ready.Store(e.node.Ready(now))
+		e.ready.Store(e.node.Answering(now))
 		e.tickedAt.Store(int64(now))
 		if !behind {
 			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))

@@ -9,6 +9,7 @@ import (
 // Of is the members as server self has applied them. A generation of evidence begins with each of the log's renewals.
 func Of(self int, a cluster.Applied) replica.Members {
 	m := replica.Members{
+		Cluster:    a.Cluster,
 		Generation: a.Renewal.Epoch,
 		Founders:   replica.List{Index: a.Renewal.Index, Servers: a.Renewal.Voters},
 		Voters:     replica.List{Index: a.Index},
