@@ -31,8 +31,9 @@ type audit struct {
 	exchanges                 []*exchange
 	serverFaults, fieldFaults []*fault
 	acks                      map[*sensor][]ack
-	clockError                float64 // milliseconds
-	skew                      int64   // milliseconds
+	freezes                   map[int][]freeze // by sender
+	clockError                float64          // milliseconds
+	skew                      int64            // milliseconds
 
 	mutex    sync.Mutex
 	offences map[offence][]string
@@ -40,7 +41,7 @@ type audit struct {
 }
 
 func newAudit(g *grid, clockError float64) *audit {
-	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, offences: map[offence][]string{}}
+	return &audit{grid: g, clockError: clockError, acks: map[*sensor][]ack{}, freezes: map[int][]freeze{}, offences: map[offence][]string{}}
 }
 
 // convict notes an offence, with the exchange that shows it if there is one.
@@ -69,6 +70,7 @@ func (a *audit) run() {
 		a.convict(unproved, nil, "the recording holds no answer")
 	}
 	a.checkTruth(replies)
+	a.checkOutOfRange(replies)
 	a.checkOrder(replies)
 	a.checkAcknowledged(replies)
 	a.checkRefusals()

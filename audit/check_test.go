@@ -99,6 +99,8 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"a false explanation", wrong, 3000, 3010, explained, `"low":34,"high":36,` + explains, `"low":14`, `"low":15.5`, ""},
 		{"a false verdict", wrong, 3000, 3010, decision, `"low":35,"high":36,"verdict":"yes"`, "yes", "no", ""},
 		{"an unproved verdict", wrong, 3000, 3010, decision, `"low":35,"high":36,"verdict":"yes"`, "35", "34", ""},
+		{"a verdict that only the allowance proves", wrong, 3000, 3010, `{"query":"sum(load) > 35","deadline_ms":200}`, `"low":35,"high":35,"verdict":"no"`,
+			`35,"high":35,"verdict":"no"`, `35.00000000001,"high":36,"verdict":"yes"`, ""},
 		{"a false list", wrong, 3000, 3010, `{"query":"count(load > 17)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":1,"high":1,"certain":["a"]`, `"a"`, `"b"`, ""},
 		{"the wrong holder", wrong, 3000, 3010, `{"query":"min(load)","accuracy":0,"deadline_ms":200,"list":true}`, `"low":15,"high":15,"certain":["b"]`, `"b"`, `"a"`, ""},
 		{"a trusted bad reading", wrong, 3000, 3010, `{"query":"max(flow)","accuracy":100,"deadline_ms":200}`, `"unit":"l","sensors":1,"low":0,"high":100`, "100", "99", ""},
@@ -193,14 +195,25 @@ func TestLateAndMissingReplies(t *testing.T) {
 		fields, fault string
 	}{
 		{"", 5000, answer, ""},
-		{late, 5001, answer, ""},
+		{"", 5009, answer, ""},
+		{late, 5011, answer, ""},
 		{late, 4990, noServer, ""},
 		{"", 4990, noServer, `{"at_ms":2500,"for_ms":100,"kind":"blackout"}`},
 	} {
 		a := soundAudit(t)
 		must(t, eachJSON(strings.NewReader(test.fault), a.addFault))
+		a.freezes[0] = []freeze{{4000e6, 4010e6}}
 		must(t, a.add(0, exchangeOf(t, 3000, test.received, sumOfLoad, test.fields)))
 		expectOffence(t, a, test.want)
+	}
+}
+
+func TestSensorOutsideItsLimitsMustBeNamed(t *testing.T) {
+	for named, want := range map[string]offence{`,"out_of_range":["c"]`: "", "": dropped} {
+		a := soundAudit(t)
+		a.grid.byID["c"].values = []float64{400}
+		must(t, a.add(0, exchangeOf(t, 9000, 9010, `{"query":"max(flow)","accuracy":400,"deadline_ms":200}`, `"unit":"l","sensors":1,"low":0,"high":400`+named)))
+		expectOffence(t, a, want)
 	}
 }
 

@@ -61,15 +61,16 @@ type explanation struct {
 
 type reply struct {
 	result
-	Reason    string        `json:"reason"`
-	Unit      string        `json:"unit"`
-	Version   uint64        `json:"version"`
-	Blockers  []string      `json:"blockers"`
-	Reachable *result       `json:"reachable"`
-	Groups    []result      `json:"groups"`
-	Certain   []string      `json:"certain"`
-	Possible  []string      `json:"possible"`
-	Explain   []explanation `json:"explain"`
+	Reason     string        `json:"reason"`
+	Unit       string        `json:"unit"`
+	Version    uint64        `json:"version"`
+	Blockers   []string      `json:"blockers"`
+	OutOfRange []string      `json:"out_of_range"`
+	Reachable  *result       `json:"reachable"`
+	Groups     []result      `json:"groups"`
+	Certain    []string      `json:"certain"`
+	Possible   []string      `json:"possible"`
+	Explain    []explanation `json:"explain"`
 }
 
 // fromEvidence is false for the refusals that a server makes from physical limits alone.
@@ -123,11 +124,15 @@ func (a *audit) readRecording(sender int, compressed io.Reader) error {
 	if err != nil {
 		return err
 	}
-	var header struct{ Queries int }
+	var header struct {
+		Queries int
+		Freezes []freeze
+	}
 	lines := json.NewDecoder(r)
 	if err := lines.Decode(&header); err != nil {
 		return err
 	}
+	a.freezes[sender] = header.Freezes
 	for range header.Queries {
 		e := new(exchange)
 		if err := lines.Decode(e); err != nil {

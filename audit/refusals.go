@@ -71,19 +71,20 @@ func (j *judged) judge(sameText []*exchange) {
 			return
 		}
 		j.yardstick = j.question.evaluate(func(s *sensor) span {
-			if j.prompt(s) {
+			_, bad, _, limits := s.spoiled(j.Sent-settlingMs, j.due())
+			if bad == 0 && j.prompt(s) {
 				return s.truth(int64(t))
 			}
-			return s.limits
+			return limits
 		})
-		j.good = j.yardstick.width() > j.accuracy && j.reply.span().width() <= j.yardstick.width()+j.accuracy+1e-6
+		j.good = j.yardstick.width() > j.accuracy+0.5e-12*max(-j.yardstick.low, j.yardstick.high) && j.reply.span().width() <= j.yardstick.width()+j.accuracy+1e-6
 	}
 }
 
 func (j *judged) prompt(s *sensor) bool {
 	roundTrip := s.latency
 	for _, f := range s.faults {
-		if f.At <= j.due() && j.Sent-3000 <= f.end() {
+		if f.At <= j.due() && j.Sent-settlingMs <= f.end() {
 			if f.silences() {
 				return false
 			}

@@ -100,6 +100,7 @@ type claim struct {
 	window   *window
 	question *question
 	span     span
+	verdict  string
 }
 
 // convictUntrue returns the windows that have an instant left. One that has none on a single time line is heard
@@ -141,16 +142,16 @@ func (a *audit) testWindows(windows []*window) {
 func (a *audit) claimsOf(w *window) (claims []claim) {
 	r, q := w.reply, w.question
 	for _, group := range r.Groups {
-		claims = append(claims, claim{w, q.groups[group.Value], group.span()})
+		claims = append(claims, claim{w, q.groups[group.Value], group.span(), group.Verdict})
 	}
 	if q.groups != nil {
 		return claims
 	}
-	claims = append(claims, claim{w, q, r.span()})
+	claims = append(claims, claim{w, q, r.span(), r.Verdict})
 	// The list of blockers may be cut short, and then the reachable sensors are not known.
 	if part := r.Reachable; part != nil && part.Sensors > 0 && r.Sensors <= smallSet && part.Sensors+len(r.Blockers) == r.Sensors {
 		members := filter(q.members, func(s *sensor) bool { return !slices.Contains(r.Blockers, s.id) })
-		claims = append(claims, claim{w, q.over("without "+strings.Join(r.Blockers, ","), members), part.span()})
+		claims = append(claims, claim{w, q.over("without "+strings.Join(r.Blockers, ","), members), part.span(), ""})
 	}
 	return claims
 }
@@ -161,7 +162,12 @@ func (a *audit) testClaims(claims []claim) {
 	tolerance := q.tolerance()
 	for _, c := range claims {
 		values := line.between(c.window.from, len(c.window.possible))
-		c.window.keep(func(i int) bool { return c.span.covers(values[i], tolerance) }, func() string {
+		holds := func(i int) bool {
+			// Bounds may err by the tolerance, but a verdict may not.
+			onLimit := (c.verdict == "yes" || c.verdict == "no") && c.window.skew == 0 && math.Abs(values[i].low-c.question.decision.limit) <= 2*tolerance
+			return c.span.covers(values[i], tolerance) && (!onLimit || slices.Contains([]string{c.verdict, "unknown"}, c.question.exactVerdict(c.window.from+int64(i))))
+		}
+		c.window.keep(holds, func() string {
 			return fmt.Sprintf("%v for %.80s, which goes from %v to %v", c.span, q.key, values[0], values[len(values)-1])
 		})
 	}

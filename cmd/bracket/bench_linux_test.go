@@ -2,16 +2,19 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -77,7 +80,7 @@ func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 		t.Errorf("a fault or a measurement is missing: %+v", report)
 	}
 	for _, name := range []string{
-		"valid", "queries", "answers", "refusals", "wrong", "late", "stale", "backwards", "dropped", "bad_refusals",
+		"valid", "queries", "answers", "refusals", "wrong", "late", "late_at_sender", "stale", "backwards", "dropped", "bad_refusals",
 		"p50_ms", "p99_ms", "p999_ms", "sensor_cost_per_s", "station_cost_per_s", "probes_per_s", "pushes_per_s",
 		"field_bytes_per_s", "stream_bytes_per_s", "worst_second_cost", "warmup_cost", "server_cpu_cores", "server_rss_mb",
 	} {
@@ -108,4 +111,36 @@ func TestLoadIsJudgedAgainstTheWorkloadItIsGiven(t *testing.T) {
 	if err == nil || !strings.Contains(string(said), "at most twice") {
 		t.Errorf("a skew that the clocks cannot have gave %v: %s", err, said)
 	}
+}
+
+func TestWitnessReportsItsOwnFreezeAndEndsWithItsInput(t *testing.T) {
+	t.Parallel()
+	witness := program(t, "witness", fmt.Sprint(time.Now().UnixMicro()))
+	input, output := testtool.MustGet(witness.StdinPipe()), testtool.MustGet(witness.StdoutPipe())
+	testtool.Must(t, witness.Start())
+	const pause = 100 * time.Millisecond
+	seen := make(chan struct{})
+	go func() {
+		defer close(seen)
+		var f check.Freeze
+		for lines := json.NewDecoder(output); f.Until-f.From < pause/2; {
+			if err := lines.Decode(&f); err != nil {
+				t.Errorf("no freeze was reported: %v", err)
+				return
+			}
+		}
+	}()
+	// A pause that comes before its first nap goes unseen, so they are repeated.
+	testtool.Eventually(t, "a pause is reported", func() bool {
+		testtool.Must(t, witness.Process.Signal(syscall.SIGSTOP))
+		time.Sleep(pause)
+		testtool.Must(t, witness.Process.Signal(syscall.SIGCONT))
+		select {
+		case <-seen:
+			return true
+		case <-time.After(pause):
+			return false
+		}
+	})
+	testtool.Must(t, errors.Join(input.Close(), witness.Wait()))
 }

@@ -43,6 +43,8 @@ type Load struct {
 	FieldParts []string
 	// Usage is nil if the servers run on other machines.
 	Usage func() []launch.Usage
+	// Program is the bracket binary, to run as a witness of freezes.
+	Program string
 	// Whole keeps the parts of replies that only the audit reads.
 	Whole    bool
 	Progress io.Writer
@@ -58,6 +60,9 @@ type Recording struct {
 	Field  Meter         `json:"field"`
 	// Usage has a reading of each server for each second, from time zero.
 	Usage [][]launch.Usage `json:"usage"`
+	// Freezes are known only if the run was Witnessed.
+	Witnessed bool           `json:"witnessed"`
+	Freezes   []check.Freeze `json:"freezes"`
 }
 
 // tally is the running count behind the progress line.
@@ -76,6 +81,10 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 		Records: make([]check.Record, len(l.Queries)),
 		Lags:    make([]time.Duration, len(l.Queries)),
 		Length:  last.Truncate(time.Second) + time.Second,
+	}
+	stopWitness, err := startWitness(l.Program, l.Zero)
+	if r.Witnessed = err == nil; !r.Witnessed {
+		fmt.Fprintf(l.Progress, "No freeze will be excused, since a witness needs real-time priority: %v\n", err)
 	}
 	var count tally
 	var onlookers, tasks sync.WaitGroup
@@ -105,6 +114,11 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	tasks.Wait()
 	close(replied)
 	onlookers.Wait()
+	if r.Witnessed {
+		if r.Freezes, err = stopWitness(); err != nil && ctx.Err() == nil {
+			return nil, fmt.Errorf("the witness of freezes failed: %w", err)
+		}
+	}
 	return r, context.Cause(ctx)
 }
 

@@ -33,6 +33,8 @@ type Report struct {
 	// LeastSpareMs is how near any reply came to its deadline, the warm-up included. It is negative if one was late.
 	LeastSpareMs float64     `json:"least_spare_ms"`
 	SendLag      Percentiles `json:"send_lag"`
+	// LongestFreezeMs is absent if there was no witness.
+	LongestFreezeMs *float64 `json:"longest_freeze_ms,omitempty"`
 	Costs
 	ServerLoad
 	Faults []FaultEffect `json:"server_faults"`
@@ -80,6 +82,12 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 	}
 	report.StreamBytes = streamBytes(run.Inventory)
 	report.Faults = faultEffects(r.Records, run.Faults, &report.Costs, from)
+	if r.Witnessed {
+		report.LongestFreezeMs = new(0.0)
+		for _, f := range r.Freezes {
+			*report.LongestFreezeMs = max(*report.LongestFreezeMs, milliseconds(f.Until-f.From))
+		}
+	}
 	report.addReplies(r.Records, from)
 	if report.SendLag.P99Ms > toleratedLagMs {
 		report.addFlaw("the sender could not keep up: 1%% of queries left more than %.0f ms after their time", report.SendLag.P99Ms)
@@ -96,7 +104,7 @@ func (r *Report) addFlaw(format string, args ...any) {
 
 func (j Judgement) run(r *Recording) (run check.Run, err error) {
 	run = check.Run{
-		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere,
+		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere, Freezes: r.Freezes,
 		WarmUp: workload.WarmUp, ClockError: j.ClockError, Skew: j.Skew,
 	}
 	if run.Truth, err = j.Workload.Truth(nil); err != nil {

@@ -23,15 +23,19 @@ type trial struct {
 	excused bool
 	// needsSkew says that the reply is true only if the field machines' clocks differed.
 	needsSkew bool
-	guilty    charges
+	// lateAtSender says that the reply was late by less than a freeze of the sender's machine.
+	lateAtSender bool
+	guilty       charges
 }
 
 type judge struct {
 	*Run
 	// trials are in order of sending.
-	trials   []trial
-	faults   *faults
-	index    *index
+	trials []trial
+	faults *faults
+	index  *index
+	// spells has those of each sensor.
+	spells   [][]spell
 	offences *offences
 }
 
@@ -48,6 +52,7 @@ func Judge(run Run) *Result {
 	j.markFamiliar()
 	j.judgeVersions()
 	j.judgeReadings()
+	j.findSpells()
 	j.judgeTruth()
 	return j.result()
 }
@@ -79,12 +84,21 @@ func (j *judge) judgeAlone() {
 			}
 			questions[t.Request.Query] = t.question
 		}
-		if t.Overdue() {
-			j.offences.add(t, late, "took %v", t.Received-t.Sent)
-		} else if t.Reply.Reason == api.NoServer && !t.excused {
+		switch {
+		case t.Reply.Reason == api.NoServer && !t.excused:
 			j.offences.add(t, late, "no server replied, and no server fault excuses that")
+		case !t.Overdue():
+		case slices.ContainsFunc(j.Freezes, t.lateByLessThan):
+			t.lateAtSender = true
+		default:
+			j.offences.add(t, late, "took %v", t.Received-t.Sent)
 		}
 	}
+}
+
+// lateByLessThan counts only the part of the freeze that lies in the query's window.
+func (r *Record) lateByLessThan(f Freeze) bool {
+	return r.Received-r.Sent-r.deadline() < min(f.Until, r.Received)-max(f.From, r.Sent)
 }
 
 // inParallel calls do for every item, on all cores.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,10 +139,17 @@ func TestEachRule(t *testing.T) {
 		{"lucky verdict", "wrong", Run{Records: only(asked(2100, sum+" > 80", 0, 80, 200, verdict(api.Yes)))}},
 		{"verdict that a dead sensor need not block", "bad refusal", Run{Faults: cutC, Records: only(asked(11100, sum+" > 50", 0, 40, 200, verdict(api.Unknown), refused(api.Unreachable)))}},
 		{"verdict that a dead sensor blocks", "", Run{Faults: cutC, Records: only(asked(11100, sum+" > 80", 0, 61, 161, verdict(api.Unknown), refused(api.Unreachable)))}},
+		{"bound within the allowance", "", Run{Records: only(asked(2100, sum, 0, 91+5e-11, 91+5e-11))}},
+		{"bound beyond the allowance", "wrong", Run{Records: only(asked(2100, sum, 0, 91+2e-10, 91+2e-10))}},
+		{"verdict from a bound within the allowance", "wrong", Run{Records: only(asked(2100, sum+" > 91", 0, 91+5e-11, 92, verdict(api.Yes)))}},
+		{"refusal for rounding", "bad refusal", Run{Faults: cutC, Records: only(asked(18100, sum, 100-1e-13, 61, 161, refused(api.Unreachable)))}},
 		{"error", "failed", Run{Records: only(Record{Failure: "status 500"})}},
 
 		{"on the deadline", "", Run{Records: only(asked(2000, sum, 5, 88, 92, taking(500)))}},
 		{"late", "late", Run{ClockError: time.Second, Records: only(asked(2000, sum, 5, 88, 92, taking(501)))}},
+		{"late by less than a freeze", "", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519)))}},
+		{"late by more than a freeze", "late", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(521)))}},
+		{"late after a freeze before its window", "late", Run{Freezes: []Freeze{{1000 * ms, 2001 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(502)))}},
 		{"no server in a fault's first second", "", Run{Faults: kill, Records: only(asked(10900, sum, 5, -inf, inf, refused(api.NoServer)))}},
 		{"no server later in a fault", "late", Run{Faults: kill, Records: only(asked(11001, sum, 5, -inf, inf, refused(api.NoServer)))}},
 		{"no quorum just after a blackout", "", Run{Faults: blackout, Records: only(asked(24900, sum, 5, 0, 300, refused(api.NoQuorum)))}},
@@ -183,6 +191,42 @@ func TestEachRule(t *testing.T) {
 				t.Errorf("found %q and valid=%v, want %q\n%v", got, result.Valid, c.want, result)
 			}
 		})
+	}
+}
+
+func TestVerdictsAreJudgedInDecimal(t *testing.T) {
+	for v, wrong := range map[api.Verdict]int{api.No: 0, api.Yes: 1} {
+		sum := map[api.Verdict]float64{api.No: 0.3, api.Yes: math.Nextafter(0.3, 1)}[v]
+		run := smallRun(t, asked(2100, "sum(load) > 0.3", 0, sum, sum, verdict(v)))
+		run.Truth = []workload.Series{{Values: []float64{0.1}}, {Values: []float64{0.2}}, {Values: []float64{0}}}
+		if r := Judge(run); r.Wrong != wrong {
+			t.Errorf("%s: %v", v, r)
+		}
+	}
+}
+
+// From second 10 on, c reads badly or 400, and the other two add up to 61.
+func TestBadAndOutOfRangeReadings(t *testing.T) {
+	named := func(r *Record) { r.Reply.OutOfRange = []string{"c"} }
+	blocked := refused(api.Unreachable)
+	for _, c := range []struct {
+		name, want string
+		reading    float64
+		record     Record
+	}{
+		{"stretched and named", "", 400, asked(20100, "sum(load)", 5, 61, 461, blocked, named)},
+		{"not named", "dropped", 400, asked(20100, "sum(load)", 5, 61, 461, blocked)},
+		{"not stretched", "dropped", 400, asked(20100, "sum(load)", 5, 61, 161, blocked, named)},
+		{"stretched too far", "bad refusal", 400, asked(20100, "sum(load)", 5, 61, 470, blocked, named)},
+		{"too soon to be known", "", 400, asked(10100, "sum(load)", 100, 61, 161)},
+		{"refusal for a bad reading", "", math.NaN(), asked(20100, "sum(load)", 5, 61, 161, blocked)},
+		{"refusal long before it", "bad refusal", math.NaN(), asked(5100, "sum(load)", 5, 61, 161, blocked)},
+	} {
+		run := smallRun(t, c.record)
+		run.Truth[2].Values = append(slices.Repeat([]float64{30}, 10), c.reading)
+		if r := Judge(run); len(r.Offences) > 0 != (c.want != "") || c.want != "" && r.Offences[0].Kind != c.want {
+			t.Errorf("%s: want %q, got %v", c.name, c.want, r)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type Result struct {
 
 	// TrueBySkew counts the replies that would be wrong, or drop a sensor, if the field had one clock.
 	TrueBySkew int `json:"true_by_skew"`
+	// LateAtSender counts the replies that a freeze of the sender's machine made late. They leave a run valid.
+	LateAtSender int `json:"late_at_sender"`
 
 	// Failed counts queries that ended in an error, with no reply to judge.
 	Failed    int `json:"failed"`
@@ -80,6 +82,9 @@ func (j *judge) result() *Result {
 	for i := range j.trials {
 		t := &j.trials[i]
 		r.count(t)
+		if t.lateAtSender {
+			r.LateAtSender++
+		}
 		if t.needsSkew {
 			r.TrueBySkew++
 		}
@@ -147,6 +152,9 @@ func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "replies    %d queries: %d answers, %d refusals, %d errors; %d explained\n", r.Queries, r.Answers, r.Refusals, r.Failed, r.Explained)
 	fmt.Fprintf(&text, "promises   %d wrong, %d late, %d stale, %d backwards, %d dropped\n", r.Wrong, r.Late, r.Stale, r.Backwards, r.Dropped)
+	if r.LateAtSender > 0 {
+		fmt.Fprintf(&text, "freezes    %d more replies were late by less than a freeze of the sender's machine\n", r.LateAtSender)
+	}
 	if r.TrueBySkew > 0 {
 		fmt.Fprintf(&text, "skew       %d replies would be wrong, or drop a sensor, if the field had one clock\n", r.TrueBySkew)
 	}

@@ -19,6 +19,8 @@ type Run struct {
 	// Elsewhere are queries that other machines sent. They are not judged, but they make queries familiar.
 	Elsewhere []Record
 	Acks      []Ack
+	// Freezes are the times in which a separate process saw the sender's whole machine stand still.
+	Freezes []Freeze
 	// WarmUp is the start of the run in which the promises hold but refusals are not judged.
 	WarmUp time.Duration
 	// ClockError is the most that the clock of Records can differ from the field's. It is zero on one machine.
@@ -37,6 +39,12 @@ type Record struct {
 	// Reply is nil if the query ended in an error, which Failure then describes.
 	Reply   *api.Reply `json:"reply,omitempty"`
 	Failure string     `json:"failure,omitempty"`
+}
+
+// Freeze is a time in which nothing ran.
+type Freeze struct {
+	From  time.Duration `json:"from_ns"`
+	Until time.Duration `json:"until_ns"`
 }
 
 // Ack is a station hearing that a sensor's report was acknowledged.

@@ -21,6 +21,8 @@ func (s span) covers(inner span, doubt float64) bool {
 // either is a span that anything covering s, or covering other, covers too. Its low end may be above its high end.
 func (s span) either(other span) span { return span{max(s.low, other.low), min(s.high, other.high)} }
 
+func (s span) hull(other span) span { return span{min(s.low, other.low), max(s.high, other.high)} }
+
 // clamp stands in for a bad reading. Any value within the limits will do, as a reply must then hold them all.
 func (s span) clamp(v float64) float64 {
 	if v >= s.low {
@@ -31,6 +33,9 @@ func (s span) clamp(v float64) float64 {
 
 // rounding is more than outward rounding can add to a sum of a million terms that ends in this span.
 func (s span) rounding() float64 { return 1e-9 * (math.Abs(s.low) + math.Abs(s.high)) }
+
+// allowance is how far the ends of a bound that is made of limits may err.
+func (s span) allowance() float64 { return allowance * max(-s.low, s.high) }
 
 // allowed is the greatest width that an answer near this span may have.
 func (s span) allowed(accuracy api.Accuracy) float64 {

@@ -27,6 +27,8 @@ type track struct {
 	limits    []span
 	values    []float64
 	gauge     gauge
+	// spoiled is the places of the sensors that ever read badly or out of range.
+	spoiled []int32
 }
 
 // cohort is a run of a track's sensors that sample at the same instants.
@@ -62,6 +64,9 @@ func (j *judge) cohorts(t *track) []*cohort {
 	for i, sensor := range t.sensors {
 		spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
 		t.limits[i] = span{spec.Limits.Lo, spec.Limits.Hi}
+		if j.spells != nil && j.spells[sensor] != nil {
+			t.spoiled = append(t.spoiled, int32(i))
+		}
 		if c == nil || c.phase != truth.Phase || c.period != spec.Period || len(c.series) == largest {
 			c = &cohort{track: t, number: len(cohorts), first: i, phase: truth.Phase, period: spec.Period, next: -never}
 			cohorts = append(cohorts, c)

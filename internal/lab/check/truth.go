@@ -16,8 +16,8 @@ type hearing struct {
 	// With skew, sweep takes the higher of two samples that may be current, and lower the lower. Without, they are one.
 	*sweep
 	lower *sweep
-	// unknown caches, for each track, the places of the sensors that some circumstances put out of reach.
-	unknown map[circumstances][][]int32
+	// unknown caches, for each track, the sensors that some circumstances put out of reach.
+	unknown map[circumstances][][]bound
 }
 
 // standing is how much of a reply held at the best instant tried so far. Each level includes those before it.
@@ -83,10 +83,11 @@ func (j *judge) hear(docket []*trial) {
 		limits = easiestFirst(q.test.operator, limits)
 	}
 	exact := j.newSweep(q, groups, limits, 0, nil)
-	h := hearing{j, exact, exact, map[circumstances][][]int32{}}
+	h := hearing{j, exact, exact, map[circumstances][][]bound{}}
 	var admitted, doubtful []*inquiry
 	for _, t := range docket {
 		if in := h.admit(t); in != nil {
+			h.judgeNaming(in)
 			admitted = append(admitted, in)
 		}
 	}
@@ -154,6 +155,8 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 		other, _ := h.lower.tracks[i].gauge.read(test)
 		if exact := (span{truth, truth}); !claimed(&in.claims[i]).covers(exact.either(span{other, other}), doubt) {
 			return nothingHolds, objection{t.name(), exact}
+		} else if h.skew == 0 && !t.bears(in.claims[i].Verdict, in.question.decision, truth, doubt) {
+			return nothingHolds, objection{t.name() + ", which gives the other verdict,", exact}
 		}
 	}
 	for i, sensor := range in.explained {
@@ -166,15 +169,21 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 			return nothingHolds, objection{e.Sensor, at(now)}
 		}
 	}
-	if c := h.faults.silence(in.trial); c.faults != "" {
-		for i, places := range h.outOfReach(c) {
-			least := h.tracks[i].withUnknown(places, test)
-			if h.skew > 0 {
-				least = least.either(h.lower.tracks[i].withUnknown(places, test))
-			}
-			if !claimed(&in.claims[i]).covers(least, least.rounding()) {
-				return holdsTruth, objection{h.tracks[i].name(), least}
-			}
+	silent := h.outOfReach(h.faults.silence(in.trial))
+	for i, t := range h.tracks {
+		unknown := silent[i]
+		for _, b := range h.outOfRange(in, t) {
+			unknown = with(unknown, b)
+		}
+		if unknown == nil {
+			continue
+		}
+		least := t.withUnknown(unknown, test)
+		if h.skew > 0 {
+			least = least.either(h.lower.tracks[i].withUnknown(unknown, test))
+		}
+		if _, doubt := t.gauge.read(test); !claimed(&in.claims[i]).covers(least, doubt+least.allowance()) {
+			return holdsTruth, objection{t.name(), least}
 		}
 	}
 	if in.Reply.Status == api.Answer || in.excused || in.Sent < h.WarmUp {
@@ -182,7 +191,7 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 	}
 	for i, places := range h.outOfReach(h.faults.hindrance(in.trial)) {
 		if claim := &in.claims[i]; claim.Status != api.Answer {
-			if yardstick := h.tracks[i].withUnknown(places, test); !in.justifies(yardstick, claimed(claim)) {
+			if yardstick := h.tracks[i].withUnknown(h.unreadable(in, h.tracks[i], places), test); !in.justifies(yardstick, claimed(claim)) {
 				return holdsSilent, objection{h.tracks[i].name(), yardstick}
 			}
 		}
@@ -195,7 +204,7 @@ func (h hearing) convict(in *inquiry) {
 	case nothingHolds:
 		h.offences.add(in.trial, wrong, "true at no instant of its window; at %v %s was %.10g", in.bestAt, f.about, f.span.low)
 	case holdsTruth:
-		h.offences.add(in.trial, dropped, "with its unreachable sensors at their limits, %s is at least %v", f.about, f.span)
+		h.offences.add(in.trial, dropped, "with its unreachable and out-of-range sensors at their limits, %s is at least %v", f.about, f.span)
 	case holdsSilent:
 		h.offences.add(in.trial, badRefusal, "the yardstick for %s is %v, of width %.6g", f.about, f.span, f.span.width())
 	case holdsAll:

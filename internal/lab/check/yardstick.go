@@ -2,19 +2,37 @@ package check
 
 import (
 	"math"
+	"slices"
 
 	"halden.example/bracket/api"
 )
 
-// withUnknown is the aggregate now, if the sensors at the given places (ascending) are known only by their limits.
-func (t *track) withUnknown(places []int32, test comparison) span {
+// bound is all that is known of the sensor at one place of a track. Lists of them are in order of place.
+type bound struct {
+	place int32
+	span
+}
+
+// with returns a list that also has b, and leaves the given one unchanged.
+func with(bounds []bound, b bound) []bound {
+	i, listed := slices.BinarySearchFunc(bounds, b.place, func(other bound, place int32) int { return int(other.place - place) })
+	if !listed {
+		return slices.Insert(slices.Clip(bounds), i, b)
+	}
+	bounds = slices.Clone(bounds)
+	bounds[i].span = bounds[i].hull(b.span)
+	return bounds
+}
+
+// withUnknown is the aggregate now, if some sensors are known only by their bounds.
+func (t *track) withUnknown(places []bound, test comparison) span {
 	truth, _ := t.gauge.read(test)
 	if t.aggregate == "min" || t.aggregate == "max" {
 		return t.extremeWithUnknown(places, truth)
 	}
 	var change span
-	for _, i := range places {
-		v, limits := t.values[i], t.limits[i]
+	for _, b := range places {
+		v, limits := t.values[b.place], b.span
 		switch {
 		case t.aggregate != "count":
 			change = span{change.low + limits.low - v, change.high + limits.high - v}
@@ -31,19 +49,19 @@ func (t *track) withUnknown(places []int32, test comparison) span {
 	return span{truth + change.low, truth + change.high}
 }
 
-func (t *track) extremeWithUnknown(places []int32, truth float64) span {
+func (t *track) extremeWithUnknown(places []bound, truth float64) span {
 	pick := t.gauge.(*folder).combine
 	neutral := -pick(math.Inf(1), math.Inf(-1))
 	unknown, known := span{neutral, neutral}, truth
-	for _, i := range places {
-		unknown = span{pick(unknown.low, t.limits[i].low), pick(unknown.high, t.limits[i].high)}
-		if t.values[i] == truth {
+	for _, b := range places {
+		unknown = span{pick(unknown.low, b.low), pick(unknown.high, b.high)}
+		if t.values[b.place] == truth {
 			known = neutral
 		}
 	}
 	if known == neutral {
 		for i, v := range t.values {
-			if len(places) > 0 && int(places[0]) == i {
+			if len(places) > 0 && int(places[0].place) == i {
 				places = places[1:]
 			} else {
 				known = pick(known, v)
@@ -61,17 +79,18 @@ func (in *inquiry) justifies(yardstick, refusal span) bool {
 	accuracy := in.Request.Accuracy
 	farthest := max(-yardstick.low, yardstick.high)
 	slack := span{farthest, farthest}.allowed(accuracy) + refusal.rounding()
-	return yardstick.width() > yardstick.allowed(accuracy) && refusal.width() <= yardstick.width()+slack
+	// A yardstick that only rounding makes too wide is no excuse.
+	return yardstick.width() > yardstick.allowed(accuracy)+yardstick.allowance()/2 && refusal.width() <= yardstick.width()+slack
 }
 
-func (h hearing) outOfReach(c circumstances) [][]int32 {
+func (h hearing) outOfReach(c circumstances) [][]bound {
 	places, known := h.unknown[c]
 	if !known {
-		places = make([][]int32, len(h.tracks))
+		places = make([][]bound, len(h.tracks))
 		for i, t := range h.tracks {
 			for place, sensor := range t.sensors {
 				if h.faults.outOfReach(c, sensor) {
-					places[i] = append(places[i], int32(place))
+					places[i] = append(places[i], bound{int32(place), t.limits[place]})
 				}
 			}
 		}

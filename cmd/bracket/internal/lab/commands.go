@@ -10,4 +10,5 @@ type Commands struct {
 	Simulate simulateCommand `cmd:"" help:"Run simulated stations and sensors against real servers."`
 	Generate generateCommand `cmd:"" help:"Write a workload folder."`
 	Replay   replayCommand   `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`
+	Witness  witnessCommand  `cmd:"" hidden:"" help:"Note when this machine freezes. 'bench' and 'load' start it."`
 }

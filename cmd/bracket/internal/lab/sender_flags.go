@@ -30,6 +30,9 @@ func (f *senderFlags) send(ctx context.Context, servers client.Config, load benc
 			return nil, err
 		}
 	}
+	if load.Program, err = os.Executable(); err != nil {
+		return nil, err
+	}
 	recording, err := load.Run(ctx)
 	if err != nil || f.Save == "" {
 		return recording, err

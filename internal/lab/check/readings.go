@@ -1,0 +1,103 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// spell is a run of one sensor's samples that are all bad, or all beyond the same limit.
+type spell struct {
+	period
+	// least and most are the sensor's limits, stretched to hold the nearest of those readings and the farthest.
+	least, most span
+	outside     bool
+}
+
+// findSpells looks at every sample up to the last reply.
+func (j *judge) findSpells() {
+	var end time.Duration
+	for i := range j.trials {
+		end = max(end, j.trials[i].Received, j.trials[i].Sent+j.trials[i].deadline())
+	}
+	j.spells = make([][]spell, len(j.Truth))
+	sensors := make([]int, len(j.Truth))
+	for i := range sensors {
+		sensors[i] = i
+	}
+	inParallel(sensors, func(i int) { j.spells[i] = j.spellsOf(i, end) })
+}
+
+func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
+	spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
+	limits := span{spec.Limits.Lo, spec.Limits.Hi}
+	for k := range sampleAt(end, truth.Phase, spec.Period) + 1 {
+		v := truth.At(k)
+		if limits.low <= v && v <= limits.high {
+			continue
+		}
+		from := truth.Phase + time.Duration(k)*spec.Period
+		next := spell{period{from, from + spec.Period}, limits, limits, math.Abs(v) <= math.MaxFloat32}
+		if k == 0 {
+			next.from = 0
+		}
+		if next.outside {
+			next.least = span{min(v, limits.low), max(v, limits.high)}
+			next.most = next.least
+		}
+		last := len(spells) - 1
+		if last < 0 || spells[last].until != next.from || spells[last].outside != next.outside || (spells[last].most.low < limits.low) != (next.most.low < limits.low) {
+			spells = append(spells, next)
+			continue
+		}
+		s := &spells[last]
+		s.until, s.least, s.most = next.until, s.least.either(next.least), s.most.hull(next.most)
+	}
+	return spells
+}
+
+// unreadable adds to the sensors that are not prompt those whose readings are bad or out of range around the query.
+func (h hearing) unreadable(in *inquiry, t *track, unknown []bound) []bound {
+	around := h.faults.widened(in.Sent-recovery, in.Sent+in.deadline())
+	for _, place := range t.spoiled {
+		for _, s := range h.spells[t.sensors[place]] {
+			if s.touches(around) {
+				unknown = with(unknown, bound{place, s.most})
+			}
+		}
+	}
+	return unknown
+}
+
+// outOfRange is the sensors that have read outside their limits for so long, with no fault in the way, that every server must know.
+func (h hearing) outOfRange(in *inquiry, t *track) (known []bound) {
+	if !in.ordered() || in.excused {
+		return nil
+	}
+	for _, place := range t.spoiled {
+		sensor := t.sensors[place]
+		lately := h.faults.widened(in.Sent-h.Inventory.Sensors[sensor].Latency-recovery, in.Received)
+		struck := func(f fieldFault) bool {
+			return f.struck[sensor] && (period{f.from, f.until + h.Inventory.Sensors[sensor].Period}).touches(lately)
+		}
+		for _, s := range h.spells[sensor] {
+			if s.outside && s.covers(lately) && !slices.ContainsFunc(h.faults.field, struck) {
+				known = append(known, bound{place, s.least})
+			}
+		}
+	}
+	return known
+}
+
+// judgeNaming requires a reply to name the sensors that are out of range, unless its list is full.
+func (h hearing) judgeNaming(in *inquiry) {
+	for _, t := range h.tracks {
+		for _, b := range h.outOfRange(in, t) {
+			if id := h.Inventory.Sensors[t.sensors[b.place]].ID; len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {
+				h.offences.add(in.trial, dropped, "%s reads outside its limits, and is not named", id)
+			}
+		}
+	}
+}
