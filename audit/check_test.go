@@ -218,7 +218,7 @@ func TestSensorOutsideItsLimitsMustBeNamed(t *testing.T) {
 }
 
 func TestWhichServerFaultsExcuseRefusals(t *testing.T) {
-	for kind, want := range map[string]offence{"kill": "", "drain": badRefusals} {
+	for kind, want := range map[string]offence{"blackout": "", "kill": badRefusals, "drain": badRefusals} {
 		a := soundAudit(t)
 		must(t, a.addFault(&fault{Kind: kind, At: 40_000, For: 1000}))
 		for i := range 100 {

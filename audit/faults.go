@@ -48,10 +48,9 @@ func (a *audit) addFault(f *fault) error {
 	return nil
 }
 
-// needNotBeGood covers a blackout with its recovery, and the first second of any other server fault but a drain.
+// needNotBeGood covers a blackout with its recovery. The loss of a minority of servers excuses nothing.
 func (a *audit) needNotBeGood(e *exchange) bool {
 	return slices.ContainsFunc(a.serverFaults, func(f *fault) bool {
-		from := f.At - a.clockError
-		return f.Kind != "drain" && e.overlaps(from, f.At+1000+a.clockError) || f.Kind == "blackout" && e.overlaps(from, f.end()+recoveryMs+a.clockError)
+		return f.Kind == "blackout" && e.overlaps(f.At-a.clockError, f.end()+recoveryMs+a.clockError)
 	})
 }

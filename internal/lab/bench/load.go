@@ -37,6 +37,7 @@ type Caller interface {
 type Load struct {
 	Caller  Caller
 	Queries []workload.Query
+	Servers int
 	// Zero is the workload's time zero.
 	Zero time.Time
 	// FieldParts are the HOST:PORT addresses at which the simulated field serves its totals.
@@ -56,8 +57,9 @@ type Recording struct {
 	// Lags says how long after its time each query was sent.
 	Lags []time.Duration `json:"-"`
 	// Length is the time over which queries were sent, in whole seconds.
-	Length time.Duration `json:"length_ns"`
-	Field  Meter         `json:"field"`
+	Length  time.Duration `json:"length_ns"`
+	Field   Meter         `json:"field"`
+	Servers int           `json:"servers"`
 	// Usage has a reading of each server for each second, from time zero.
 	Usage [][]launch.Usage `json:"usage"`
 	// Freezes are known only if the run was Witnessed.
@@ -78,6 +80,7 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), senderThreads)))
 	last := l.Queries[len(l.Queries)-1].At
 	r := &Recording{
+		Servers: l.Servers,
 		Records: make([]check.Record, len(l.Queries)),
 		Lags:    make([]time.Duration, len(l.Queries)),
 		Length:  last.Truncate(time.Second) + time.Second,

@@ -104,7 +104,7 @@ func (r *Report) addFlaw(format string, args ...any) {
 
 func (j Judgement) run(r *Recording) (run check.Run, err error) {
 	run = check.Run{
-		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere, Freezes: r.Freezes,
+		Inventory: j.Workload.Inventory, Records: r.Records, Elsewhere: j.Elsewhere, Freezes: r.Freezes, Servers: r.Servers,
 		WarmUp: workload.WarmUp, ClockError: j.ClockError, Skew: j.Skew,
 	}
 	if run.Truth, err = j.Workload.Truth(nil); err != nil {

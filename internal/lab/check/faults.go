@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,8 +11,7 @@ import (
 )
 
 const (
-	serverFaultGrace = time.Second
-	blackoutGrace    = 10 * time.Second
+	blackoutGrace = 10 * time.Second
 	// recovery is how long before a query a fault keeps a sensor from being prompt.
 	recovery = 3 * time.Second
 	// unreachableAfter is how long a sensor may be overdue before it must stand at its limits.
@@ -56,16 +56,34 @@ func newFaults(run *Run) *faults {
 	fs := &faults{sensors: run.Inventory.Sensors, clockError: run.ClockError}
 	for _, f := range run.Faults {
 		switch f.Kind {
-		case workload.Clock, workload.Drain:
+		case workload.Clock:
 		case workload.Slow, workload.Cut, workload.Restart:
 			fs.field = append(fs.field, newFieldFault(f, run.Inventory))
 		case workload.Blackout:
 			fs.excused = append(fs.excused, period{f.At, f.At + f.For + blackoutGrace})
 		default:
-			fs.excused = append(fs.excused, period{f.At, f.At + serverFaultGrace})
+			if until, lost := run.majorityLostUntil(f.At); lost {
+				fs.excused = append(fs.excused, period{f.At, until + blackoutGrace})
+			}
 		}
 	}
 	return fs
+}
+
+// majorityLostUntil reports whether the faults in force at a time leave no majority of servers, and until when.
+// That counts as a blackout.
+func (run *Run) majorityLostUntil(at time.Duration) (until time.Duration, lost bool) {
+	back := map[int]time.Duration{}
+	for _, f := range run.Faults {
+		if !f.Kind.InField() && f.Kind != workload.Blackout && f.At <= at && at <= f.At+f.For {
+			back[f.Server] = max(back[f.Server], f.At+f.For)
+		}
+	}
+	spare := (run.Servers - 1) / 2
+	if run.Servers == 0 || len(back) <= spare {
+		return 0, false
+	}
+	return slices.Sorted(maps.Values(back))[len(back)-spare-1], true
 }
 
 func newFieldFault(f workload.Fault, v *inventory.Inventory) fieldFault {

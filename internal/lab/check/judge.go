@@ -19,7 +19,7 @@ type trial struct {
 	*Record
 	question *question
 	familiar bool
-	// excused says that a server fault frees the reply from having to be good.
+	// excused says that a blackout frees the reply from having to be good.
 	excused bool
 	// needsSkew says that the reply is true only if the field machines' clocks differed.
 	needsSkew bool
@@ -86,7 +86,7 @@ func (j *judge) judgeAlone() {
 		}
 		switch {
 		case t.Reply.Reason == api.NoServer && !t.excused:
-			j.offences.add(t, late, "no server replied, and no server fault excuses that")
+			j.offences.add(t, late, "no server replied, and no blackout excuses that")
 		case !t.Overdue():
 		case slices.ContainsFunc(j.Freezes, t.lateByLessThan):
 			t.lateAtSender = true

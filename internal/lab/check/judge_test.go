@@ -113,6 +113,7 @@ func TestEachRule(t *testing.T) {
 	cutC := []workload.Fault{{Kind: workload.Cut, At: 10 * time.Second, For: 10 * time.Second, Sensors: []string{"c"}}}
 	slowA := []workload.Fault{{Kind: workload.Slow, At: 10 * time.Second, For: time.Second, Stations: []string{"s1"}, Latency: 400 * ms}}
 	kill := []workload.Fault{{Kind: workload.Kill, At: 10 * time.Second, For: 5 * time.Second}}
+	two := append(kill, workload.Fault{Kind: workload.Pause, At: 12 * time.Second, For: time.Second, Server: 2})
 	blackout := []workload.Fault{{Kind: workload.Blackout, At: 10 * time.Second, For: 5 * time.Second}}
 	acked := []Ack{{At: 2 * time.Second, Sensor: 2, Incarnation: 4, Seq: 9}}
 	usual := asked(100, sum, 5, 88, 92, deadline(200))
@@ -150,8 +151,12 @@ func TestEachRule(t *testing.T) {
 		{"late by less than a freeze", "", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519)))}},
 		{"late by more than a freeze", "late", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(521)))}},
 		{"late after a freeze before its window", "late", Run{Freezes: []Freeze{{1000 * ms, 2001 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(502)))}},
-		{"no server in a fault's first second", "", Run{Faults: kill, Records: only(asked(10900, sum, 5, -inf, inf, refused(api.NoServer)))}},
-		{"no server later in a fault", "late", Run{Faults: kill, Records: only(asked(11001, sum, 5, -inf, inf, refused(api.NoServer)))}},
+		{"no server as one of three is lost", "late", Run{Servers: 3, Faults: kill, Records: only(asked(10000, sum, 5, -inf, inf, refused(api.NoServer)))}},
+		{"no quorum as one of three is lost", "bad refusal", Run{Servers: 3, Faults: kill, Records: only(asked(10000, sum, 5, 0, 300, refused(api.NoQuorum)))}},
+		{"no server as the only one is lost", "", Run{Servers: 1, Faults: kill, Records: only(asked(10000, sum, 5, -inf, inf, refused(api.NoServer)))}},
+		{"no quorum after two of three were lost", "", Run{Servers: 3, Faults: two, Records: only(asked(22900, sum, 5, 0, 300, refused(api.NoQuorum)))}},
+		{"no quorum long after that", "bad refusal", Run{Servers: 3, Faults: two, Records: only(asked(23001, sum, 5, 0, 300, refused(api.NoQuorum)))}},
+		{"no quorum as two of five are lost", "bad refusal", Run{Servers: 5, Faults: two, Records: only(asked(12500, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no quorum just after a blackout", "", Run{Faults: blackout, Records: only(asked(24900, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no quorum long after a blackout", "bad refusal", Run{Faults: blackout, Records: only(asked(25001, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 

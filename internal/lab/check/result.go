@@ -38,7 +38,7 @@ type Result struct {
 	Backwards int `json:"backwards"`
 	Dropped   int `json:"dropped"`
 
-	// The rest leave out the warm-up, and the queries that a server fault excuses.
+	// The rest leave out the warm-up, and the queries that a blackout excuses.
 	BadRefusals int   `json:"bad_refusals"`
 	New         Tally `json:"new_queries"`
 	// WorstClass is the lowest share of good replies in any class.

@@ -15,7 +15,9 @@ type Run struct {
 	Inventory *inventory.Inventory
 	Truth     []workload.Series
 	Faults    []workload.Fault
-	Records   []Record
+	// Servers is how many there are. If it is zero, only a blackout counts as the loss of a majority.
+	Servers int
+	Records []Record
 	// Elsewhere are queries that other machines sent. They are not judged, but they make queries familiar.
 	Elsewhere []Record
 	Acks      []Ack

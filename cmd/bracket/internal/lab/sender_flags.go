@@ -23,7 +23,7 @@ func (f *senderFlags) send(ctx context.Context, servers client.Config, load benc
 		return nil, err
 	}
 	defer library.Close()
-	load.Caller, load.Whole, load.Progress = library, f.Save != "", os.Stderr
+	load.Caller, load.Servers, load.Whole, load.Progress = library, len(servers.Servers), f.Save != "", os.Stderr
 	if f.Plain {
 		library.Close() // It has only checked the addresses.
 		if load.Caller, err = bench.NewPlain(library.Servers(), servers.Token, servers.CAFile); err != nil {
