@@ -34,7 +34,6 @@ type fake struct {
 	streams atomic.Int64
 	last    atomic.Pointer[api.Request]
 	running sync.RWMutex
-	leading atomic.Bool
 	paused  bool
 }
 
@@ -80,9 +79,6 @@ func (c pausableConn) Write(p []byte) (int, error) {
 func (f *fake) respond(body []byte) (int, []byte) {
 	if len(body) == 0 && f.reply.Load().Reason == api.NoQuorum {
 		return http.StatusServiceUnavailable, []byte(`{"code":"unavailable"}`)
-	}
-	if len(body) == 0 && f.leading.Load() {
-		return http.StatusOK, []byte(`{"leading":true}`)
 	}
 	var request api.Request
 	if json.Unmarshal(body, &request) == nil {

@@ -11,7 +11,7 @@ const (
 	// So a server that owes replies and sends none for this long is sent a health check.
 	// On a stream, the check also makes TCP notice a lost packet at once.
 	quietSpell = 10 * time.Millisecond
-	// checkEvery keeps a busy client aware of which server leads.
+	// checkEvery keeps a busy client aware of a server that has lost its majority.
 	checkEvery = 100 * time.Millisecond
 	// A server is silent once that check has taken this much longer than three usual ones.
 	checkGrace = 20 * time.Millisecond

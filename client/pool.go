@@ -26,11 +26,11 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 	return p
 }
 
-// nextTurn goes round the ready followers, so that a sick server's share does not all fall on its neighbour.
+// nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
 func (p *pool) nextTurn() (i int) {
 	for range p.servers {
 		i = int(p.turn.Add(1) % uint32(len(p.servers)))
-		if p.servers[i].rank() == highest {
+		if p.servers[i].health() == ready {
 			break
 		}
 	}

@@ -109,34 +109,6 @@ func TestQueriesShareOneStreamAndOutliveIt(t *testing.T) {
 	}
 }
 
-func TestLeaderIsAskedOnlyWhenNoFollowerIsReady(t *testing.T) {
-	c, fakes := cluster(t, 2)
-	c.streamed.servers[1].checkTime = time.Minute
-	fakes[0].leading.Store(true)
-	c.Connect(t.Context())
-	for range 4 {
-		mustAnswer(t, c)
-	}
-	if got := fakes[0].queries.Load(); got > 0 {
-		t.Errorf("the leader was sent %d queries", got)
-	}
-	fakes[1].kill()
-	if got := mustAnswer(t, c).Version; got != 0 {
-		t.Errorf("answered by server %d", got)
-	}
-}
-
-func TestQueryLeavesAServerThatTurnsOutToLead(t *testing.T) {
-	c, fakes := cluster(t, 2)
-	c.streamed.servers[0].checkTime = time.Minute
-	c.Connect(t.Context())
-	fakes[0].leading.Store(true)
-	fakes[0].delay.Store(int64(2 * time.Second))
-	if got := mustAnswer(t, c).Version; got != 1 || fakes[0].queries.Load() != 1 {
-		t.Errorf("answered by server %d, and the leader had %d queries", got, fakes[0].queries.Load())
-	}
-}
-
 func TestNoStreamFailsOverToo(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	fakes[0].kill()
@@ -155,7 +127,7 @@ func TestOversizedRequestIsNotSent(t *testing.T) {
 	}
 }
 
-func TestWaitsOutAnElection(t *testing.T) {
+func TestWaitsForAMajorityToReturn(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for _, f := range fakes {
 		f.reply.Store(refusal(api.NoQuorum, 9))

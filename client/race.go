@@ -97,31 +97,30 @@ func (r *race) lastLook() (*api.Reply, error) {
 	return r.best, nil
 }
 
-// advance sends the query to a server that ranks above any that has it, if there is one.
+// advance sends the query to a server that is healthier than any that has it, if there is one.
 // It returns the best health among those that now have it, or down.
 func (r *race) advance() health {
-	holder, choice, choiceRank := lowest, -1, lowest
+	holder, choice, choiceHealth := down, -1, down
 	refusedForLoad := slices.Contains(r.standing, overloaded)
 	for offset := range r.standing {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
-		rank := s.rank()
-		h := rank.health()
-		if rank != highest { // Only a health check will tell when that changes.
+		h := s.health()
+		if h != ready { // Only a health check will tell when that changes.
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.
 		willing := r.standing[i] == untried && r.best == nil || h == ready && (!refusedForLoad || s.hasRoom() && r.standing[i] != overloaded)
 		if r.standing[i] == running {
-			holder = min(holder, rank)
-		} else if willing && rank < choiceRank {
-			choice, choiceRank = i, rank
+			holder = min(holder, h)
+		} else if willing && h < choiceHealth {
+			choice, choiceHealth = i, h
 		}
 	}
-	if choiceRank >= holder || !r.send(choice) {
-		return holder.health()
+	if choiceHealth >= holder || !r.send(choice) {
+		return holder
 	}
-	return choiceRank.health()
+	return choiceHealth
 }
 
 // send reports false if a refusal is in hand, and it is too late for another server to do better.
@@ -145,7 +144,7 @@ func (r *race) settles(o outcome) bool {
 		return isMistake(o.err)
 	}
 	if o.reply.Reason == api.Overloaded {
-		// One that comes late was the leader's, which every server shares. A second try would only add to its load.
+		// One that comes late is from the evidence, and leaves another server too little time to do better.
 		if time.Until(r.deadline) < r.allowed/2 && r.best == nil && !slices.Contains(r.standing, running) {
 			return true
 		}

@@ -24,14 +24,6 @@ const (
 	down           // connections fail
 )
 
-// rank orders servers by health, and then puts a follower before the leader. It is the leader that floods,
-// and a follower refuses on time whatever the leader suffers.
-type rank int32
-
-const highest, lowest = 2 * rank(ready), 2 * rank(down)
-
-func (r rank) health() health { return health(r / 2) }
-
 // fullFor is how long an overloaded refusal is held against a server.
 const fullFor = time.Second
 
@@ -49,7 +41,6 @@ type server struct {
 	url     string
 	carrier carrier
 	state   atomic.Int32
-	leading atomic.Bool           // as of the last health check
 	fault   atomic.Pointer[error] // why it last failed
 	owed    atomic.Int64          // queries sent and not yet finished
 	heard   atomic.Uint64         // rises whenever something arrives
@@ -95,7 +86,7 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 // hasRoom reports whether to try a query that another server was too busy for.
 // If all such queries were tried everywhere, an overload would be multiplied by the number of servers.
 func (s *server) hasRoom() bool {
-	return !s.leading.Load() && clock.Now() >= clock.Time(s.fullUntil.Load())
+	return clock.Now() >= clock.Time(s.fullUntil.Load())
 }
 
 // heldBack reports whether a stream may be waiting in a proxy for its request to end.
@@ -105,19 +96,6 @@ func (s *server) heldBack() bool {
 }
 
 func (s *server) health() health { return health(s.state.Load()) }
-
-func (s *server) rank() rank {
-	if s.leading.Load() {
-		return 2*rank(s.health()) + 1
-	}
-	return 2 * rank(s.health())
-}
-
-func (s *server) setLeading(leading bool) {
-	if s.leading.Swap(leading) != leading {
-		s.races.tell()
-	}
-}
 
 func (s *server) setHealth(h health) {
 	if s.health() != h {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -57,11 +56,7 @@ func (c *streamer) ask(request []byte, _ time.Time, done func([]byte, error)) { 
 // check ends the stream if ctx ends with errLost, since TCP may be slow to recover even once the server is back.
 func (c *streamer) check(ctx context.Context) error {
 	result := make(chan error, 1)
-	s := c.send(nil, func(body []byte, err error) {
-		var role struct{ Leading bool }
-		c.server.setLeading(err == nil && json.Unmarshal(body, &role) == nil && role.Leading)
-		result <- err
-	})
+	s := c.send(nil, func(_ []byte, err error) { result <- err })
 	select {
 	case err := <-result:
 		return err

@@ -68,7 +68,7 @@ class ClientTest(unittest.TestCase):
         while self.answer().version != 0:
             self.assertLess(time.monotonic(), limit)
 
-    def test_waits_out_an_election(self) -> None:
+    def test_waits_for_a_majority_to_return(self) -> None:
         answer = self.fakes[0].reply
         for fake in self.fakes:
             fake.refuse("no_quorum")
