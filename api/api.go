@@ -95,7 +95,7 @@ type Reply struct {
 	// Cost is the field cost of the probes sent for this query.
 	Cost float64 `json:"cost"`
 	ID   string  `json:"id,omitempty"`
-	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the leading server's wall clock.
+	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the server's wall clock.
 	InstantMs int64 `json:"instant_ms,omitempty"`
 
 	// Blockers names up to MaxBlockers of the sensors that could not be tightened in time.

@@ -13,13 +13,19 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up with a leader."
+          summary: "{{ $labels.instance }} has not caught up, or does not hear a majority."
+      - alert: BracketNoServerReady
+        expr: absent(bracket_ready == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No server is ready, so every query is refused.
       - alert: BracketNoLeader
         expr: absent(bracket_leading == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: No server leads, so every query is refused.
+          summary: No server leads the registry, so nothing can be changed and no server can rejoin.
       - alert: BracketLeaderKeepsChanging
         expr: max(changes(bracket_epoch[15m])) > 6
         labels: {severity: warning}
@@ -49,7 +55,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} stations are not in step with the leader."
+          summary: "{{ $value }} stations are not being heard."
       - alert: BracketSensorsUnreachable
         expr: max(bracket_sensors_unreachable) > 0
         for: 5m

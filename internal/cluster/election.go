@@ -22,8 +22,6 @@ const (
 	// pollTimeout is the least wait for a pre-vote, and voteTimeout for a real one.
 	pollTimeout = 40 * time.Millisecond
 	voteTimeout = 100 * time.Millisecond
-	// settleTime covers the field's snapshots, and the short queries that waited for them.
-	settleTime = 300 * time.Millisecond
 )
 
 // observeRaft brings the member up to date with Raft's term and leader.
@@ -93,7 +91,6 @@ func (m *Member) hearsMajority(seats []uint64) bool {
 
 // resign runs Raft's clock on until its own check fails, which would otherwise take far longer.
 func (m *Member) resign() {
-	m.leaderLost = true
 	for m.seat.node.BasicStatus().RaftState == raft.StateLeader {
 		m.seat.node.Tick()
 	}
@@ -107,7 +104,6 @@ func (m *Member) Lost(server int) {
 	if s == nil || m.lead != nil || s.leader == raft.None || serverOf(s.leader) != server {
 		return
 	}
-	m.leaderLost = true
 	check(s.node.ForgetLeader())
 	s.campaignAt, s.yielded = m.now.Add(firstTurn), false
 	for _, voter := range s.roster.voters() {

@@ -51,27 +51,6 @@ func TestLeaderIsReplacedQuickly(t *testing.T) {
 	}
 }
 
-func TestLeaderIsSettlingOnlyAfterALossAndNotForLong(t *testing.T) {
-	w := settledWorld(t, 1, 5)
-	expectSettling := func(when string, want bool) {
-		t.Helper()
-		for _, h := range w.hosts {
-			if !h.paused && h.member.Status().Settling != want {
-				t.Errorf("%s, server %d has %+v", when, h.server, h.member.Status())
-			}
-		}
-	}
-	w.run(settleTime)
-	check(w.call(time.Second, handOver(w.leader())))
-	w.run(50 * ms)
-	expectSettling("after a handover", false)
-	w.leader().paused = true
-	w.run(250 * ms)
-	expectSettling("after a loss", true)
-	w.run(settleTime)
-	expectSettling("later", false)
-}
-
 func TestHandOverPassesOverServersThatDrainToo(t *testing.T) {
 	w := settledWorld(t, 1, 5)
 	old, last := w.leader(), w.hosts[4]

@@ -76,7 +76,7 @@ func (m *Member) startLeading(l *leadership) {
 		m.err = fmt.Errorf("the cluster has used all %d epochs: back it up and restore it into a new cluster", EpochLimit)
 	default:
 		l.started = true
-		m.noteLeader(m.config.Self)
+		m.announced = m.config.Self
 		m.config.Events.Lead(l.term)
 	}
 }

@@ -51,11 +51,7 @@ type Member struct {
 	applied Applied
 	lag     lag
 
-	announced     int // the leader last named to Events
-	announcedTerm uint64
-	// A leader that succeeds a lost one, and so had no handover, is settling until settledAt.
-	leaderLost bool
-	settledAt  clock.Time
+	announced  int // the leader last named to Events
 	draining   bool
 	heir       int
 	handedOver []func(error)
@@ -175,17 +171,7 @@ func (m *Member) announce() {
 		leader = serverOf(s.leader)
 	}
 	if leader != m.announced {
-		m.noteLeader(leader)
+		m.announced = leader
 		m.config.Events.Follow(leader)
 	}
-}
-
-func (m *Member) noteLeader(leader int) {
-	if m.announced = leader; leader == 0 {
-		return
-	}
-	if m.leaderLost && m.seat.term != m.announcedTerm || m.announcedTerm == 0 && leader == m.config.Self {
-		m.settledAt = m.now.Add(settleTime)
-	}
-	m.leaderLost, m.announcedTerm = false, m.seat.term
 }

@@ -23,8 +23,6 @@ type Status struct {
 	Cluster string `json:"cluster"`
 	// Conflict, unless empty, tells an operator of disks that only they can choose between.
 	Conflict string `json:"-"`
-	// Settling says that the leader has only just been elected, with no handover from the last.
-	Settling bool `json:"-"`
 }
 
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.
@@ -42,7 +40,7 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 // Status returns this server's view.
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Timeout: m.timeout()}
-	status.Settling, status.Cluster, status.Conflict = m.now < m.settledAt, m.stored.identity(), m.conflict()
+	status.Cluster, status.Conflict = m.stored.identity(), m.conflict()
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()

@@ -67,8 +67,6 @@ interface Field {
 
 interface Status {
   server: number;
-  leader: number;
-  epoch: number;
   ready: boolean;
   policy: string;
   sandbox: boolean;

@@ -40,8 +40,7 @@ func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *reg
 // soloCluster applies each proposal at once.
 type soloCluster struct {
 	Cluster
-	state    *registry.Registry
-	settling bool
+	state *registry.Registry
 }
 
 func (soloCluster) Ready() bool { return true }
@@ -52,7 +51,7 @@ func (c soloCluster) Propose(_ context.Context, data []byte, _ bool) error {
 	c.state.Apply(data)
 	return nil
 }
-func (c soloCluster) Status() cluster.Status { return cluster.Status{Settling: c.settling} }
+func (soloCluster) Status() cluster.Status { return cluster.Status{} }
 
 func newHandler(t *testing.T, sandbox *Sandbox) (*Handler, *stuckEngine) {
 	t.Helper()

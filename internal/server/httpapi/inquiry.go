@@ -110,9 +110,6 @@ func (h *Handler) begin(q *inquiry) (err error) {
 		return err
 	}
 	q.times = timetable.For(&q.request, q.question)
-	if h.Engine.Leader() == h.Self && h.Cluster.Status().Settling {
-		q.times = q.times.BehindSnapshots()
-	}
 	if work := q.times.Work; admitted && work > workPerMemory {
 		q.lengthyWork = share.Work{Caller: q.work.Caller, Cost: work, Lengthy: work > longestBriefReply, Memory: min(int(work/workPerMemory), mostMemory)}
 		admitted = h.reserve(q, &q.lengthyWork)
@@ -144,7 +141,7 @@ func (h *Handler) advance(q *inquiry) {
 	}
 	next, ask := q.startAt, !q.asked && now >= q.startAt
 	if q.asked = q.asked || ask; q.asked {
-		next = h.nextLook(q, now, sooner)
+		next = q.nextLook(now, sooner)
 	}
 	waiting := next > now && (!ask || left > 0)
 	if waiting {
@@ -157,9 +154,9 @@ func (h *Handler) advance(q *inquiry) {
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that forward.
-func (h *Handler) nextLook(q *inquiry, now clock.Time, sooner time.Duration) clock.Time {
+func (q *inquiry) nextLook(now clock.Time, sooner time.Duration) clock.Time {
 	earliest := q.sent.Add(q.times.GiveUpStarved)
-	if now < earliest || h.Engine.Leader() == 0 || h.Cluster.Status().Settling {
+	if now < earliest {
 		return earliest
 	}
 	return min(q.sent.Add(q.times.GiveUp-sooner), now.Add(2*lagEvery))

@@ -88,8 +88,6 @@ func (s *stream) appendResponse(out []byte, p *response) []byte {
 		return append(out, p.shed...)
 	case p.question != nil:
 		body, err = s.encode(&p.inquiry)
-	case s.Engine.Leader() == s.Self:
-		body = []byte(`{"leading":true}`)
 	}
 	if err != nil {
 		failure := outcomeOf(nil, err)

@@ -51,13 +51,6 @@ func (t Timetable) Sooner(lag time.Duration) time.Duration {
 	return min(max(0, 4*lag-(t.Deadline-t.GiveUp)), t.GiveUp-t.GiveUpStarved)
 }
 
-// BehindSnapshots is for a new leader's own queries. They may have stood in its network's queue, where no timer sees them.
-func (t Timetable) BehindSnapshots() Timetable {
-	unseen := min(t.Deadline/4, 100*time.Millisecond)
-	t.Engine, t.GiveUp, t.GiveUpStarved = t.Engine-unseen, t.GiveUp-unseen, t.GiveUpStarved-unseen
-	return t
-}
-
 func replyWork(request *api.Request, question *query.Question) time.Duration {
 	var perSensor, work time.Duration
 	if request.Explain {

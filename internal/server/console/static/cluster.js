@@ -8,7 +8,7 @@ import { showTable } from "./table.js";
 const SMOOTHING = 5;
 
 const canvas = findAs("#cost", HTMLCanvasElement);
-/** @type {{at: number, epoch: number, field: Field}[]} the latest totals, since they last started again */
+/** @type {{at: number, field: Field}[]} the latest totals, since they last started again */
 let readings = [];
 /** @type {{at: number, cost: number}[]} NaN where nothing is known */
 let costs = [];
@@ -31,10 +31,10 @@ export function showCluster(status) {
 function showConnection(status) {
   const servers = status?.servers ?? [];
   const up = servers.filter(({ reachable }) => reachable).length;
-  const well = Boolean(status?.leader) && up === servers.length;
+  const well = Boolean(status?.ready) && up === servers.length;
   let text = "No connection to this page's server";
-  if (status?.leader) text = `${up} of ${servers.length} servers up · server ${status.leader} leads · ${number(status.sensors)} sensors`;
-  else if (status) text = `Server ${status.server} knows no leader`;
+  if (status?.ready) text = `${up} of ${servers.length} servers up · ${number(status.sensors)} sensors`;
+  else if (status) text = `Server ${status.server} does not hear a majority, or has not caught up`;
   setText("#connection", well ? text : `✕ ${text}`);
   find("#connection").classList.toggle("alarm", !well);
 }
@@ -43,10 +43,10 @@ function showConnection(status) {
 function showCost(status) {
   const at = performance.now();
   const field = status?.field;
-  readings = field && continues(status.epoch, field) ? readings.slice(-SMOOTHING) : [];
+  readings = field && continues(field) ? readings.slice(-SMOOTHING) : [];
   const first = readings[0];
   if (field) {
-    readings.push({ at, epoch: status.epoch, field });
+    readings.push({ at, field });
     streaming = field.streaming_cost_per_s;
   }
   /** @param {"sensor_cost" | "station_cost" | "probes" | "pushes" | "vouches"} total */
@@ -65,19 +65,18 @@ function showCost(status) {
 }
 
 /**
- * The totals start again with a new leader, and some time after a new inventory, which only their fall shows.
- * @param {number} epoch
+ * The totals start again with the server, and some time after a new inventory, which only their fall shows.
  * @param {Field} field
  */
-function continues(epoch, field) {
+function continues(field) {
   const last = readings.at(-1);
-  return last?.epoch === epoch && field.sensor_cost >= last.field.sensor_cost && field.station_cost >= last.field.station_cost;
+  return last !== undefined && field.sensor_cost >= last.field.sensor_cost && field.station_cost >= last.field.station_cost;
 }
 
 /** @param {Field | undefined} field */
 function showStations(field) {
-  setText("#stations-summary", !field ? "Nothing is known without a leader." :
-    `${number(field.stations_synced)} of ${number(field.stations)} in step with the leader. Unreachable sensors: ${number(field.unreachable)}.` +
+  setText("#stations-summary", !field ? "Nothing is known until this server is ready." :
+    `${number(field.stations_synced)} of ${number(field.stations)} are heard. Unreachable sensors: ${number(field.unreachable)}.` +
     (field.out_of_range ? ` Outside their limits: ${number(field.out_of_range)}.` : ""));
   /** @type {Map<string, {ids: string[], silentMs: number}>} */
   const stations = new Map();

@@ -14,7 +14,7 @@ export function showSandbox(status) {
   cluster = status;
   find("#sandbox").hidden = !status.sandbox;
   const numbers = (status.servers ?? []).map(({ server }) => new Option(`${server}`));
-  if (victim.length !== numbers.length + 1) victim.replaceChildren(new Option("the leader", ""), ...numbers);
+  if (victim.length !== numbers.length) victim.replaceChildren(...numbers.toReversed());
 }
 
 /** @param {() => Question | undefined} watched */
@@ -25,7 +25,7 @@ export function enableSandbox(watched) {
     return `Cut ${name}. Its sensors widen, and are never dropped.`;
   });
   onClick("#kill", async () => {
-    const server = victim.value || `${cluster?.leader}`;
+    const server = victim.value;
     await fault("kill", { server });
     const own = server === `${cluster?.server}` ? " It serves this page, which will reconnect." : "";
     return `Killed server ${server}. The others carry on.${own}`;

@@ -167,7 +167,7 @@ test("no rate is taken across totals that started again", async () => {
   await page.goto(`${home}/#cluster`);
   await page.reload();
   await shows("#totals", /Field cost per second\d/);
-  step = -step; // A new inventory lowers the totals and keeps the epoch.
+  step = -step; // A new inventory lowers the totals.
   await shows("#totals", "Field cost per second–");
 });
 
