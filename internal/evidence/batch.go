@@ -42,7 +42,7 @@ func (b *Batch) Size() int {
 type Arrival struct {
 	Process, Move      uint64
 	Age, EchoAge, Held time.Duration
-	Frames             []wire.Frame
+	Frames             wire.Frames
 }
 
 // Requests is what a server wants of the field, or has told it. Every server notes them, and each station's gateway acts.

@@ -5,7 +5,6 @@ package evidence
 import (
 	"github.com/tinylib/msgp/msgp"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -18,13 +17,10 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Age)
 	o = msgp.AppendDuration(o, z.EchoAge)
 	o = msgp.AppendDuration(o, z.Held)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Frames)))
-	for za0001 := range z.Frames {
-		o, err = z.Frames[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Frames", za0001)
-			return
-		}
+	o, err = z.Frames.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Frames")
+		return
 	}
 	return
 }
@@ -66,23 +62,10 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Held")
 		return
 	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	bts, err = z.Frames.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Frames")
 		return
-	}
-	if cap(z.Frames) >= int(zb0002) {
-		z.Frames = (z.Frames)[:zb0002]
-	} else {
-		z.Frames = make([]wire.Frame, zb0002)
-	}
-	for za0001 := range z.Frames {
-		bts, err = z.Frames[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Frames", za0001)
-			return
-		}
 	}
 	o = bts
 	return
@@ -90,10 +73,7 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Frames {
-		s += z.Frames[za0001].Msgsize()
-	}
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + z.Frames.Msgsize()
 	return
 }
 

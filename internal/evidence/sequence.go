@@ -62,7 +62,8 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		echo := clock.After(sealed.Earliest, -a.EchoAge)
-		left := Moment{Earliest: clock.After(echo, a.Held), Latest: clock.NoLater(sealed.Latest, -a.Age), TrustedFrom: -clock.Never}
+		// The link rounds a frame's sampling clock down, so that is a reading from up to a tick before it left.
+		left := Moment{Earliest: clock.After(clock.After(echo, a.Held), -wire.Tick), Latest: clock.NoLater(sealed.Latest, -a.Age), TrustedFrom: -clock.Never}
 		if echo < sealed.TrustedFrom {
 			left.TrustedFrom = clock.Never
 		}

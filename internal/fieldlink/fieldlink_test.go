@@ -82,7 +82,7 @@ func TestMalformedMessageClosesOnlyItsLink(t *testing.T) {
 	hub, events, addr, _ := serve(t, "127.0.0.1:0")
 	links := Dial(t.Context(), []string{addr}, nil)
 	events.expect(t, "up 1")
-	for i, bad := range []string{"\x00\x00\x00\x03abc", "\xff\xff\xff\xff", "\x00\x00\x00\x05\x93\x01\xc2\x90!"} {
+	for i, bad := range []string{"\x03abc", "\xff\xff\xff\xff\x7f", "\x03\x00\x00\x07"} {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)
 		testtool.Must(t, err)
 		if _, err := io.WriteString(conn, magic+string(rune(version))+bad); err != nil {
@@ -118,12 +118,11 @@ func TestStuckLinksKeepNoOtherWaiting(t *testing.T) {
 	var last net.Conn
 	for range 4 {
 		ours, theirs := net.Pipe()
-		newStream(t.Context(), ours, crew).send(&wire.Down{Generation: 7})
+		newStream(t.Context(), ours, crew).send(func(_ *wire.Codec, to []byte) []byte { return append(to, "through"...) })
 		last = theirs
 	}
-	var got wire.Down
-	if err := readMessage(last, func(data []byte) error { return decode(data, &got) }); err != nil || got.Generation != 7 {
-		t.Fatalf("got %+v, %v", got, err)
+	if got, err := io.ReadAll(io.LimitReader(last, 7)); string(got) != "through" {
+		t.Fatalf("got %q, %v", got, err)
 	}
 }
 

@@ -65,23 +65,17 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 
 // Send never blocks. The message is lost if the link is gone or full. The caller must not change it afterwards.
 func (h *Hub) Send(number uint64, down *wire.Down) {
-	if value, ok := h.links.Load(number); ok {
-		l := value.(*link)
-		l.send(queuedDown{down, clock.Now()})
+	value, ok := h.links.Load(number)
+	if !ok {
+		return
 	}
-}
-
-// queuedDown adds its time in the queue to the clock reading that it carries. Otherwise that would count as
-// part of a round trip, and so as doubt about the station's clock.
-type queuedDown struct {
-	down *wire.Down
-	at   clock.Time
-}
-
-func (q queuedDown) MarshalMsg(to []byte) ([]byte, error) {
-	down := *q.down
-	down.Sent = down.Sent.Add(clock.Now().Sub(q.at))
-	return down.MarshalMsg(to)
+	queued := clock.Now()
+	value.(*link).send(func(c *wire.Codec, to []byte) []byte {
+		// Time in the queue would otherwise count as part of a round trip, and so as doubt about the station's clock.
+		sent := *down
+		sent.Sent = sent.Sent.Add(clock.Now().Sub(queued))
+		return c.AppendDown(to, &sent)
+	})
 }
 
 // Serve accepts links until ctx ends, and returns when all are closed. Link numbers start at 1 and are never reused.
@@ -162,8 +156,8 @@ func (h *Hub) carry(number uint64, l *link) error {
 	h.handler.LinkUp(number)
 	defer h.handler.LinkDown(number)
 	return l.run(func(data []byte) error {
-		up := new(wire.Up)
-		if err := decode(data, up); err != nil {
+		up, err := l.in.ReadUp(data)
+		if err != nil {
 			return err
 		}
 		if err := l.allow(up.Frames); err != nil {

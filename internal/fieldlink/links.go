@@ -56,7 +56,7 @@ func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Li
 // Send never blocks. The message is lost if the link is down or full. The caller must not change it afterwards.
 func (l *Links) Send(server int, up *wire.Up) {
 	if s := l.streams[server].Load(); s != nil {
-		s.send(up)
+		s.send(func(c *wire.Codec, to []byte) []byte { return c.AppendUp(to, up) })
 	}
 }
 
@@ -125,8 +125,8 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		}
 	}
 	err = s.run(func(data []byte) error {
-		down := new(wire.Down)
-		if err := decode(data, down); err != nil {
+		down, err := s.in.ReadDown(data)
+		if err != nil {
 			return err
 		}
 		return deliver(down)

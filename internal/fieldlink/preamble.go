@@ -12,7 +12,7 @@ import (
 
 const (
 	magic        = "BRKF"
-	version      = 4
+	version      = 5
 	greetTimeout = 5 * time.Second
 )
 

@@ -1,8 +1,7 @@
 // Package fieldlink carries wire.Up and wire.Down between field processes and servers, over TCP or mutual TLS.
 //
-// The caller sends the preamble, "BRKF" and one byte of version, and the server answers with one. Every message
-// after that is a big-endian 32-bit length and that many bytes of MessagePack. Messages may be lost, but never reordered.
-// There are no keep-alive messages, because every exchange on a station's link has a cost.
+// Each side sends "BRKF" and one byte of version, and then messages in the form of wire.Codec.
+// Messages may be lost before they are encoded, but never afterwards, and never reordered.
 package fieldlink
 
 import (
@@ -10,7 +9,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -18,13 +16,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"halden.example/bracket/internal/socket"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
-
 	// maxMessage leaves room for the snapshots or rosters of several hundred thousand sensors.
 	maxMessage = 64 << 20
 	// keptBuffer is the largest buffer that is used again. A stream holds only its readAhead between messages.
@@ -38,8 +34,8 @@ const (
 	recheckEvery   = time.Second
 )
 
-// errMalformed marks the failures that are the other side's mistake and not the network's.
-var errMalformed = errors.New("malformed field message")
+// message appends itself, in the form that the connection's codec gives it.
+type message func(c *wire.Codec, to []byte) []byte
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -57,9 +53,11 @@ type stream struct {
 	// fail closes the connection, and run returns the first cause.
 	fail func(error)
 	ctx  context.Context
+	// in belongs to run, and out to the one writer that has the stream.
+	in, out wire.Codec
 
 	mu    sync.Mutex
-	queue []msgp.Marshaler
+	queue []message
 	// scheduled is set from the first message queued until a writer finds no more.
 	scheduled bool
 }
@@ -84,7 +82,7 @@ func giveUpWhenUnheard(conn net.Conn) error {
 }
 
 // send never blocks: a message that finds the queue full is lost.
-func (s *stream) send(m msgp.Marshaler) {
+func (s *stream) send(m message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) < queueLength {
@@ -106,14 +104,13 @@ func (s *stream) run(receive func([]byte) error) error {
 	}
 }
 
-func readMessage(in io.Reader, receive func([]byte) error) error {
-	var header [4]byte
-	if _, err := io.ReadFull(in, header[:]); err != nil {
+func readMessage(in *bufio.Reader, receive func([]byte) error) error {
+	size, err := binary.ReadUvarint(in)
+	if err != nil {
 		return err
 	}
-	size := binary.BigEndian.Uint32(header[:])
 	if size > maxMessage {
-		return fmt.Errorf("%w: %d bytes, and the limit is %d", errMalformed, size, maxMessage)
+		return fmt.Errorf("%w: %d bytes, and the limit is %d", wire.ErrMalformed, size, maxMessage)
 	}
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
@@ -140,15 +137,11 @@ func (s *stream) flush() {
 	}
 }
 
-func (s *stream) write(messages []msgp.Marshaler) error {
+func (s *stream) write(messages []message) error {
 	batch := buffers.Get().(*bytes.Buffer)
 	defer recycle(batch)
 	for i, m := range messages {
-		encoded, err := appendMessage(batch.AvailableBuffer(), m)
-		if err != nil {
-			return err
-		}
-		batch.Write(encoded)
+		batch.Write(m(&s.out, batch.AvailableBuffer()))
 		if batch.Len() < keptBuffer/4 && i < len(messages)-1 {
 			continue
 		}
@@ -158,31 +151,6 @@ func (s *stream) write(messages []msgp.Marshaler) error {
 		if _, err := batch.WriteTo(s.conn); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func appendMessage(batch []byte, m msgp.Marshaler) ([]byte, error) {
-	start := len(batch)
-	batch, err := m.MarshalMsg(append(batch, 0, 0, 0, 0))
-	if err != nil {
-		return nil, err
-	}
-	size := len(batch) - start - 4
-	if size < 0 || size > maxMessage {
-		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", errMalformed, size, maxMessage)
-	}
-	binary.BigEndian.PutUint32(batch[start:], uint32(size))
-	return batch, nil
-}
-
-func decode(data []byte, into msgp.Unmarshaler) error {
-	rest, err := into.UnmarshalMsg(data)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMalformed, err)
-	}
-	if len(rest) > 0 {
-		return fmt.Errorf("%w: %d bytes after its end", errMalformed, len(rest))
 	}
 	return nil
 }

@@ -9,8 +9,8 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:tuple Up Down Frame Order Vouch Behind Standing Health Roster Spec
-//msgp:replace clock.Time with:int64
+//msgp:tuple Roster Spec
+//msgp:ignore Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
 //msgp:limit arrays:65536 maps:16
 
 const (
@@ -70,6 +70,7 @@ type Frame struct {
 	Reports  []Report
 	Promises []Standing
 	Health   []Health
+	Rows     []Row
 	Vouch    *Vouch
 	// Resent names the sensors in Promises whose reports were sent before and never acknowledged. Each is a retry.
 	Resent []uint16
@@ -86,6 +87,27 @@ type Vouch struct {
 type Behind struct {
 	Sensor  uint16
 	Through int64
+}
+
+// Row is readings of one sample, from a station that reads its devices for nothing. Each also stands as its
+// sensor's promise to stay at that value, so a vouch speaks for all the sensors that have not changed.
+type Row struct {
+	Sample   int64
+	Readings []Reading
+}
+
+// Reading is one sensor's value, which is inside its limits.
+type Reading struct {
+	Sensor uint16
+	Value  float64
+}
+
+// Carried is the Number of the promise that a Reading makes. No sensor's own promise has it.
+const Carried = 1
+
+// Promise returns what a reading of this sample promises.
+func (r Reading) Promise(sample int64) Promise {
+	return Promise{Number: Carried, Start: sample, Lo: r.Value, Hi: r.Value}
 }
 
 // Standing tells the server of a sensor's promise when no report does: after an offer was taken,

@@ -11,6 +11,7 @@ import (
 func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 	f.catchUp(now)
 	if down == nil {
+		delete(f.meter.links, server)
 		f.host.Receive(now, server, nil)
 		return
 	}

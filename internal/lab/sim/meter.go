@@ -18,8 +18,16 @@ type meter struct {
 	stations []stationAccount
 	// asked lists the stations with an order that is bare unless a probe follows it.
 	asked []int
-	// pinged counts, for each link, the pings that have had no reply.
-	pinged map[int]int
+	links map[int]*linkAccount
+	// encoded is the last message, kept for its memory.
+	encoded []byte
+}
+
+// linkAccount lasts as long as a connection.
+type linkAccount struct {
+	// pinged counts the pings that have had no reply.
+	pinged   int
+	up, down wire.Codec
 }
 
 type stationAccount struct {
@@ -47,7 +55,7 @@ type sensorAccount struct {
 }
 
 func newMeter(stations int) *meter {
-	return &meter{totals: Totals{ByQuantity: map[string]float64{}}, stations: make([]stationAccount, stations), pinged: map[int]int{}}
+	return &meter{totals: Totals{ByQuantity: map[string]float64{}}, stations: make([]stationAccount, stations), links: map[int]*linkAccount{}}
 }
 
 func (m *meter) read() Totals {
@@ -105,23 +113,34 @@ func (m *meter) probeArrived(station int, c *wire.Command) {
 	s.probed |= bit
 }
 
-// up prices the part of a message that belongs to no station.
+func (m *meter) link(index int) *linkAccount {
+	if m.links[index] == nil {
+		m.links[index] = &linkAccount{}
+	}
+	return m.links[index]
+}
+
+// up counts a message's bytes, and prices the part that belongs to no station.
 func (m *meter) up(link int, up *wire.Up) {
-	if up.Ping {
-		m.pinged[link]++
+	l := m.link(link)
+	m.encoded = l.up.AppendUp(m.encoded[:0], up)
+	if m.totals.Bytes += uint64(len(m.encoded)); up.Ping {
+		l.pinged++
 	}
 	if up.Ping || len(up.Frames) == 0 {
 		m.bare(&m.totals.BareFrames)
 	}
 }
 
-// down prices the part of a message that belongs to no station. The reply to a ping is part of that exchange.
+// down is like up. The reply to a ping is part of that exchange.
 func (m *meter) down(link int, down *wire.Down) {
-	if len(down.Orders) > 0 {
+	l := m.link(link)
+	m.encoded = l.down.AppendDown(m.encoded[:0], down)
+	if m.totals.Bytes += uint64(len(m.encoded)); len(down.Orders) > 0 {
 		return
 	}
-	if m.pinged[link] > 0 {
-		m.pinged[link]--
+	if l.pinged > 0 {
+		l.pinged--
 	} else {
 		m.bare(&m.totals.BareOrders)
 	}

@@ -20,7 +20,7 @@ type Totals struct {
 	// DoubleProbes reached a sensor that had already been probed for the same sample.
 	DoubleProbes uint64 `json:"double_probes"`
 	Signals      uint64 `json:"signals"`
-	// Bytes is filled in by whoever owns the sockets.
+	// Bytes is the links' messages, both ways, without TCP and TLS.
 	Bytes uint64 `json:"bytes"`
 }
 

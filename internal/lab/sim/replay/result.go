@@ -93,7 +93,7 @@ func (r *Result) Print(out io.Writer) error {
 func (r *Result) printCosts(table io.Writer) {
 	last := len(r.Seconds) - 1
 	quantities := slices.Sorted(maps.Keys(r.Seconds[last].ByQuantity))
-	fmt.Fprintf(table, "per second\tfield\tworst\tsensor\tstation\tprobes\tpushes\tretries\tvouches\tbare frames\tbare orders\t%s\t\n", strings.Join(quantities, "\t"))
+	fmt.Fprintf(table, "per second\tfield\tworst\tsensor\tstation\tprobes\tpushes\tretries\tvouches\tbare frames\tbare orders\tbytes\t%s\t\n", strings.Join(quantities, "\t"))
 	row := func(name string, from, to int) {
 		spent, worst := r.Seconds[to].Since(r.Seconds[from]), 0.0
 		for s := from; s < to; s++ {
@@ -104,6 +104,7 @@ func (r *Result) printCosts(table io.Writer) {
 		cells := []float64{
 			spent.FieldCost(), worst * seconds, spent.SensorCost, spent.StationCost, float64(spent.Probes),
 			float64(spent.Pushes), float64(spent.Retries), float64(spent.Vouches), float64(spent.BareFrames), float64(spent.BareOrders),
+			float64(spent.Bytes),
 		}
 		for _, quantity := range quantities {
 			cells = append(cells, spent.ByQuantity[quantity])

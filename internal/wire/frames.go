@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// frame takes about when the frame left, in ticks of the server's clock.
+func (c *Codec) frame(f *Frame, left int64) {
+	s := c.station(&f.Station)
+	var vouch Vouch
+	if f.Vouch != nil {
+		vouch = *f.Vouch
+	}
+	var (
+		vouches, behind   = f.Vouch != nil, len(vouch.Behind) > 0
+		offGrid           = vouches && vouch.Through != s.latestOnGrid(clock.Time(ticks(f.Sampling))*clock.Time(Tick))
+		reports, promises = len(f.Reports) > 0, len(f.Promises) > 0
+		health, rows      = len(f.Health) > 0, len(f.Rows) > 0
+		resent, digest    = len(f.Resent) > 0, f.Digest != 0
+		renumbered        = f.Incarnation != s.incarnation || f.Seq != s.seq+1
+	)
+	c.flags(&vouches, &offGrid, &behind, &reports, &promises, &health, &rows, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot)
+	if s.seq++; renumbered {
+		s.incarnation, s.seq = c.uint(f.Incarnation), c.uint(f.Seq)
+	}
+	if f.Incarnation, f.Seq = s.incarnation, s.seq; digest {
+		f.Digest = c.word(f.Digest)
+	}
+	f.Sampling = clock.Time(left+c.delta(ticks(f.Sampling)-left, &s.ahead)) * clock.Time(Tick)
+
+	f.Reports = list(&c.coder, reports, f.Reports, func(r *Report) { c.report(r, &s.sample) })
+	next := uint16(0)
+	f.Promises = list(&c.coder, promises, f.Promises, func(p *Standing) {
+		p.Sensor, p.Seq = c.after(p.Sensor, &next), uint32(c.uint(uint64(p.Seq)))
+		c.promise(&p.Promise, &s.sample)
+	})
+	next = 0
+	f.Health = list(&c.coder, health, f.Health, func(h *Health) { c.health(h, &next) })
+	f.Resent = list(&c.coder, resent, f.Resent, func(sensor *uint16) { *sensor = uint16(c.uint(uint64(*sensor))) })
+	f.Rows = list(&c.coder, rows, f.Rows, func(row *Row) { c.row(row, s) })
+	if !vouches {
+		return
+	}
+	vouch.Through, next = c.through(vouch.Through, f.Sampling, offGrid, s), 0
+	vouch.Behind = list(&c.coder, behind, vouch.Behind, func(b *Behind) {
+		b.Sensor, b.Through = c.after(b.Sensor, &next), c.delta(b.Through, &s.sample)
+	})
+	if c.reading {
+		f.Vouch = new(vouch)
+	}
+}
+
+func (s *stationState) latestOnGrid(t clock.Time) clock.Time {
+	grid := max(1, int64(s.grid))
+	return clock.Time(floorDiv(int64(t), grid) * grid)
+}
+
+// through codes the time that a vouch speaks of. That is a sample boundary, so after a few vouches the link has learned
+// the station's period, or a divisor of all its periods. The latest such boundary then takes no bytes.
+func (c *Codec) through(through, sampling clock.Time, offGrid bool, s *stationState) clock.Time {
+	latest, grid := s.latestOnGrid(sampling), max(1, clock.Time(s.grid))
+	if !offGrid {
+		return latest
+	}
+	before := latest - through
+	through = latest - clock.Time(c.int(int64(before/grid)))*grid - clock.Time(c.int(int64(before%grid)))
+	s.grid = gcd(s.grid, magnitude(int64(through)))
+	return through
+}
+
+func (c *Codec) health(h *Health, next *uint16) {
+	silent, outOfRange := h.SilentFor != 0, h.OutOfRange != nil
+	c.flags(&silent, &outOfRange, &h.Bad, &h.RateBroken)
+	if h.Sensor, h.Lag = c.after(h.Sensor, next), c.milliseconds(h.Lag); silent {
+		h.SilentFor = c.milliseconds(h.SilentFor)
+	}
+	if outOfRange && c.reading {
+		h.OutOfRange = new(c.float(0))
+	} else if outOfRange {
+		c.float(*h.OutOfRange)
+	}
+}
+
+// Frames is how servers pass a message's frames to each other: in the link's form, as on a new connection.
+type Frames []Frame
+
+// MarshalMsg implements msgp.Marshaler.
+func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
+	var c Codec
+	rest(&c.coder, frames, func(f *Frame) { c.frame(f, 0) })
+	return msgp.AppendBytes(to, c.data), nil
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
+	data, from, err := msgp.ReadBytesZC(from)
+	c := Codec{coder: coder{reading: true, data: data}}
+	if *frames = rest(&c.coder, nil, func(f *Frame) { c.frame(f, 0) }); c.failed {
+		err = ErrMalformed
+	}
+	return from, err
+}
+
+// Msgsize implements msgp.Sizer. It is only a guess, by which buffers are grown.
+func (frames Frames) Msgsize() int { return msgp.BytesPrefixSize + 64*len(frames) }

@@ -1,0 +1,149 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// Tick is the unit in which clocks' readings cross a link. They are rounded down.
+const Tick = 100 * time.Microsecond
+
+// maxNumbered bounds the stations that a link remembers. Any more are spelled out each time.
+const maxNumbered = 1 << 16
+
+// Codec is one direction of one connection, at either end. It sends only what has changed since the last message,
+// so both ends must see the same messages in the same order. The zero Codec is that of a new connection.
+type Codec struct {
+	coder
+	// up and down are the last message, of which only the fields that seldom change are kept.
+	up   Up
+	down Down
+	// clock is the server's clock in the last message, in ticks.
+	clock int64
+
+	stations []*stationState
+	byName   map[string]int
+	// remembered counts the sensors whose last readings are kept.
+	remembered int
+}
+
+// stationState is what has last been said of a station on this connection.
+type stationState struct {
+	name        string
+	incarnation uint64
+	// seq is the last frame, or the last that was acknowledged.
+	seq uint64
+	// ahead is how far its sampling clock was ahead of the server's, in ticks.
+	ahead int64
+	// grid divides every time that was vouched for.
+	grid     uint64
+	sample   int64
+	lease    [3]time.Duration
+	readings []readingState
+}
+
+// AppendUp appends a message, after its length.
+func (c *Codec) AppendUp(to []byte, up *Up) []byte {
+	c.coder = coder{data: to}
+	c.codeUp(*up)
+	return c.finish(len(to))
+}
+
+// AppendDown appends a message, after its length.
+func (c *Codec) AppendDown(to []byte, down *Down) []byte {
+	c.coder = coder{data: to}
+	c.codeDown(*down)
+	return c.finish(len(to))
+}
+
+func (c *Codec) finish(start int) []byte {
+	data := c.data
+	c.data = nil
+	var length [binary.MaxVarintLen64]byte
+	return slices.Insert(data, start, binary.AppendUvarint(length[:0], uint64(len(data)-start))...)
+}
+
+// ReadUp takes a message without its length, and keeps no part of it. After an error the codec is of no use.
+func (c *Codec) ReadUp(data []byte) (*Up, error) {
+	c.coder = coder{reading: true, data: data}
+	return outcome(c, c.codeUp(Up{}))
+}
+
+// ReadDown is like ReadUp.
+func (c *Codec) ReadDown(data []byte) (*Down, error) {
+	c.coder = coder{reading: true, data: data}
+	return outcome(c, c.codeDown(Down{}))
+}
+
+func outcome[T any](c *Codec, message T) (*T, error) {
+	if c.data = nil; c.failed {
+		return nil, ErrMalformed
+	}
+	return &message, nil
+}
+
+func ticks[T ~int64](t T) int64 { return floorDiv(int64(t), int64(Tick)) }
+
+// head begins a message with the server's clock, and says whether anything unusual follows.
+func (c *Codec) head(at clock.Time, unusual bool) (clock.Time, bool) {
+	head := zigzag(ticks(at)-c.clock) << 1
+	if unusual {
+		head |= 1
+	}
+	head = c.uint(head)
+	c.clock += unzigzag(head >> 1)
+	return clock.Time(c.clock) * clock.Time(Tick), head&1 == 1
+}
+
+func (c *Codec) codeUp(up Up) Up {
+	last := &c.up
+	changed := up.Generation != last.Generation || up.Process != last.Process || up.Move != last.Move
+	var unusual bool
+	if up.Echo, unusual = c.head(up.Echo, changed || up.Ping); unusual {
+		if c.flags(&up.Ping, &changed); changed {
+			last.Generation, last.Process, last.Move = c.uint(up.Generation), c.word(up.Process), c.uint(up.Move)
+		}
+	}
+	up.Generation, up.Process, up.Move = last.Generation, last.Process, last.Move
+	held := int64(c.uint(uint64(ticks(up.Held))))
+	up.Held = time.Duration(held) * Tick
+	up.Frames = rest(&c.coder, up.Frames, func(f *Frame) { c.frame(f, c.clock+held) })
+	return up
+}
+
+func (c *Codec) codeDown(down Down) Down {
+	last := &c.down
+	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving
+	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
+		c.flags(&down.Serving, &down.Call)
+		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
+	}
+	down.Generation, down.Server, down.Serving = last.Generation, last.Server, last.Serving
+	down.Orders = rest(&c.coder, down.Orders, c.order)
+	return down
+}
+
+// station codes a name as its number on this connection, or as zero and the name itself the first time.
+func (c *Codec) station(name *string) *stationState {
+	number := c.uint(uint64(c.byName[*name]))
+	if number > uint64(len(c.stations)) {
+		c.fail()
+	} else if number > 0 {
+		*name = c.stations[number-1].name
+		return c.stations[number-1]
+	}
+	*name = string(c.bytes([]byte(*name)))
+	s := &stationState{name: *name}
+	if len(c.stations) < maxNumbered {
+		if c.stations = append(c.stations, s); !c.reading {
+			if c.byName == nil {
+				c.byName = map[string]int{}
+			}
+			c.byName[*name] = len(c.stations)
+		}
+	}
+	return s
+}

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"bytes"
+	"compress/flate"
+	"io"
+	"sync"
+	"time"
+)
+
+// maxRoster bounds a roster once it is inflated.
+const maxRoster = 64 << 20
+
+func (c *Codec) order(o *Order) {
+	s, lease := c.station(&o.Station), [...]time.Duration{o.VouchEvery, o.VouchFor, o.Patience}
+	var (
+		acks, skips        = o.Ack != 0, o.Ack != 0 && o.Ack != s.seq+1
+		commands, newLease = len(o.Commands) > 0, lease != s.lease
+		welcomes, roster   = o.Incarnation != 0, o.Roster != nil
+		rejects            = o.Rejected != 0
+	)
+	c.flags(&acks, &skips, &commands, &newLease, &o.VouchNow, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced)
+	if skips {
+		s.seq += uint64(c.int(int64(o.Ack - s.seq)))
+	} else if acks {
+		s.seq++
+	}
+	if acks {
+		o.Ack = s.seq
+	}
+	for i := 0; newLease && i < len(lease); i++ {
+		s.lease[i] = c.duration(lease[i])
+	}
+	o.VouchEvery, o.VouchFor, o.Patience = s.lease[0], s.lease[1], s.lease[2]
+	if welcomes {
+		o.Incarnation = c.uint(o.Incarnation)
+	}
+	if rejects {
+		o.Rejected = c.uint(o.Rejected)
+	}
+	if roster && c.reading {
+		o.Roster = c.inflate(c.bytes(nil))
+	} else if roster {
+		c.bytes(deflate(o.Roster))
+	}
+	o.Commands = list(&c.coder, commands, o.Commands, func(command *Command) { c.command(command, &s.sample) })
+}
+
+// A compressor takes a megabyte, so they are shared.
+var compressors = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.DefaultCompression) // The level is valid.
+	return w
+}}
+
+// deflate shrinks a roster about tenfold, since a station's sensors have names and sources that are much alike.
+func deflate(roster *Roster) []byte {
+	var packed bytes.Buffer
+	w := compressors.Get().(*flate.Writer)
+	defer compressors.Put(w)
+	w.Reset(&packed)
+	// None of these can fail in memory.
+	plain, _ := roster.MarshalMsg(nil)
+	_, _ = w.Write(plain)
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func (c *coder) inflate(packed []byte) *Roster {
+	roster := new(Roster)
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRoster))
+	if err == nil {
+		plain, err = roster.UnmarshalMsg(plain)
+	}
+	if c.entries += len(roster.Sensors); err != nil || len(plain) > 0 || c.entries > maxEntries {
+		c.fail()
+	}
+	return roster
+}
