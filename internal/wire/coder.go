@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -17,29 +18,30 @@ var ErrMalformed = errors.New("malformed field message")
 // a method writes the value that it is given, or ignores that and reads one, and returns what the reader gets.
 type coder struct {
 	reading bool
-	// data is what has been written, or what is left to read.
-	data []byte
+	data    []byte
 	// failed makes every later read give zero.
 	failed  bool
 	entries int
-	// spare counts the unused bits of partial, which is the byte last read, or the last of data when writing.
-	spare   int
-	partial byte
+	// Bits fill one byte of data at a time, although whole bytes may have followed it. open is that byte,
+	// and spare counts its unused bits.
+	open, spare int
+	// read is how much of data has been read.
+	read int
 }
 
-func (c *coder) fail() { c.failed, c.data = true, nil }
+func (c *coder) fail() { c.failed, c.read = true, len(c.data) }
 
 func (c *coder) uint(v uint64) uint64 {
-	if c.spare = 0; !c.reading {
+	if !c.reading {
 		c.data = binary.AppendUvarint(c.data, v)
 		return v
 	}
-	v, n := binary.Uvarint(c.data)
+	v, n := binary.Uvarint(c.data[c.read:])
 	if n <= 0 {
 		c.fail()
 		return 0
 	}
-	c.data = c.data[n:]
+	c.read += n
 	return v
 }
 
@@ -48,20 +50,20 @@ func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
 func (c *coder) int(v int64) int64 { return unzigzag(c.uint(zigzag(v))) }
 
-// delta codes v by its difference from last, which it then replaces.
+// delta codes v by its difference from last, which it then replaces. It is short for very small ones.
 func (c *coder) delta(v int64, last *int64) int64 {
-	*last += c.int(v - *last)
+	*last += unzigzag(c.gamma(zigzag(v - *last)))
 	return *last
 }
 
 // after codes a sensor's index by how many it skips from next.
 func (c *coder) after(sensor uint16, next *uint16) uint16 {
-	sensor = *next + uint16(c.uint(uint64(sensor-*next)))
+	sensor = *next + uint16(c.gamma(uint64(sensor-*next)))
 	*next = sensor + 1
 	return sensor
 }
 
-// flags takes one byte if only the first seven are set.
+// flags takes one bit if none is set, and two for each up to the last that is.
 func (c *coder) flags(flags ...*bool) {
 	var set uint64
 	for i, flag := range flags {
@@ -69,7 +71,7 @@ func (c *coder) flags(flags ...*bool) {
 			set |= 1 << i
 		}
 	}
-	if set = c.uint(set); set>>len(flags) != 0 {
+	if set = c.gamma(set); set>>len(flags) != 0 {
 		c.fail()
 	}
 	for i, flag := range flags {
@@ -77,46 +79,64 @@ func (c *coder) flags(flags ...*bool) {
 	}
 }
 
-// bits codes the low n bits of v, highest first. The next whole number begins a new byte.
+// bits codes the low n bits of v, highest first.
 func (c *coder) bits(v uint64, n int) (coded uint64) {
 	for n > 0 && !c.failed {
 		switch {
 		case c.spare > 0:
 		case !c.reading:
-			c.data, c.spare = append(c.data, 0), 8
-		case len(c.data) > 0:
-			c.partial, c.data, c.spare = c.data[0], c.data[1:], 8
+			c.data, c.open, c.spare = append(c.data, 0), len(c.data), 8
+		case c.read < len(c.data):
+			c.read, c.open, c.spare = c.read+1, c.read, 8
 		default:
 			c.fail()
 			return 0
 		}
 		take := min(n, c.spare)
-		n, c.spare = n-take, c.spare-take
-		if !c.reading {
-			c.data[len(c.data)-1] |= byte(v>>n) & (1<<take - 1) << c.spare
-			c.partial = c.data[len(c.data)-1]
+		if n, c.spare = n-take, c.spare-take; !c.reading {
+			c.data[c.open] |= byte(v>>n) & (1<<take - 1) << c.spare
 		}
-		coded = coded<<take | uint64(c.partial>>c.spare&(1<<take-1))
+		coded = coded<<take | uint64(c.data[c.open]>>c.spare&(1<<take-1))
 	}
 	return coded
 }
 
-func (c *coder) word(v uint64) uint64 {
-	c.spare = 0
-	return c.bits(v, 64)
+// unary codes n as so many ones, and a zero unless it is the most.
+func (c *coder) unary(n, most int) (coded int) {
+	for ; coded < most; coded++ {
+		one := uint64(0)
+		if coded < n {
+			one = 1
+		}
+		if c.bits(one, 1) == 0 {
+			break
+		}
+	}
+	return coded
 }
 
-func (c *coder) float(v float64) float64 { return math.Float64frombits(c.word(math.Float64bits(v))) }
+// gamma codes zero in one bit, and any other number in twice its length.
+func (c *coder) gamma(v uint64) uint64 {
+	length := c.unary(bits.Len64(v), 64)
+	if length == 0 {
+		return 0
+	}
+	return 1<<(length-1) | c.bits(v, length-1)
+}
+
+func (c *coder) float(v float64) float64 {
+	return math.Float64frombits(c.bits(math.Float64bits(v), 64))
+}
 
 // bytes returns part of the message when reading, so that must be copied to be kept.
 func (c *coder) bytes(v []byte) []byte {
 	switch n := c.uint(uint64(len(v))); {
 	case !c.reading:
 		c.data = append(c.data, v...)
-	case n > uint64(len(c.data)):
+	case n > uint64(len(c.data)-c.read):
 		c.fail()
 	default:
-		v, c.data = c.data[:n], c.data[n:]
+		v, c.read = c.data[c.read:][:n], c.read+int(n)
 	}
 	return v
 }
@@ -131,26 +151,24 @@ func (c *coder) milliseconds(d time.Duration) time.Duration {
 	return time.Duration(c.uint(uint64((d + time.Millisecond - 1).Milliseconds()))) * time.Millisecond
 }
 
-// list codes items unless it is known that there are none. When writing, each is handed a copy.
+// list codes items, unless it is known that there are none. When writing, each is handed a copy.
 func list[T any](c *coder, some bool, items []T, each func(*T)) []T {
 	if !some {
 		return nil
 	}
-	left := c.uint(uint64(len(items)))
-	return sequence(c, items, func() bool { left--; return left != math.MaxUint64 }, each)
-}
-
-// sequence is a list whose reader goes on while more says so.
-func sequence[T any](c *coder, items []T, more func() bool, each func(*T)) []T {
 	var item, blank T
-	for i := 0; !c.reading && i < len(items); i++ {
-		item = items[i]
-		each(&item)
-	}
-	for c.reading && !c.failed && more() {
-		if c.entries++; c.entries > maxEntries {
-			c.fail()
+	n := c.gamma(uint64(len(items)))
+	if !c.reading {
+		for _, item = range items {
+			each(&item)
 		}
+		return items
+	}
+	if c.entries += int(min(n, maxEntries+1)); c.entries > maxEntries {
+		c.fail()
+	}
+	// The list grows only as items arrive, so a false count reserves nothing.
+	for ; n > 0 && !c.failed; n-- {
 		item = blank
 		each(&item)
 		items = append(items, item)
@@ -158,9 +176,9 @@ func sequence[T any](c *coder, items []T, more func() bool, each func(*T)) []T {
 	return items
 }
 
-// rest codes the list that ends a message, and so needs no count.
-func rest[T any](c *coder, items []T, each func(*T)) []T {
-	return sequence(c, items, func() bool { return len(c.data) > 0 }, each)
+// finished reports whether a message has been read without fault, and to its end.
+func (c *coder) finished() bool {
+	return c.read == len(c.data) && c.bits(0, c.spare) == 0 && !c.failed
 }
 
 func floorDiv(a, b int64) int64 {

@@ -52,8 +52,10 @@ func (c *coder) embed(v interface {
 },
 ) {
 	var err error
-	if c.spare = 0; c.reading {
-		c.data, err = v.UnmarshalMsg(c.data)
+	if c.reading {
+		var rest []byte
+		rest, err = v.UnmarshalMsg(c.data[c.read:])
+		c.read = len(c.data) - len(rest)
 	} else {
 		c.data, err = v.MarshalMsg(c.data)
 	}

@@ -6,29 +6,41 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// frame takes about when the frame left, in ticks of the server's clock.
-func (c *Codec) frame(f *Frame, left int64) {
-	s := c.station(&f.Station)
+// frames takes about when they left, in ticks of the server's clock.
+func (c *Codec) frames(frames []Frame, left int64) []Frame {
+	first := true
+	return list(&c.coder, true, frames, func(f *Frame) {
+		s := c.station(&f.Station)
+		// All the frames of a message share the error in when it left, so only the first pays for that.
+		moves, stays := &s.ahead, c.skew
+		if first && s.seq != 0 {
+			moves, stays = &c.skew, s.ahead
+		}
+		f.Sampling, first = clock.Time(left+stays+c.delta(ticks(f.Sampling)-left-stays, moves))*clock.Time(Tick), false
+		c.frame(f, s)
+	})
+}
+
+func (c *Codec) frame(f *Frame, s *stationState) {
 	var vouch Vouch
 	if f.Vouch != nil {
 		vouch = *f.Vouch
 	}
 	var (
-		vouches, behind   = f.Vouch != nil, len(vouch.Behind) > 0
-		offGrid           = vouches && vouch.Through != s.latestOnGrid(clock.Time(ticks(f.Sampling))*clock.Time(Tick))
+		noVouch, behind   = f.Vouch == nil, len(vouch.Behind) > 0
+		offGrid           = !noVouch && vouch.Through != s.latestOnGrid(f.Sampling)
 		reports, promises = len(f.Reports) > 0, len(f.Promises) > 0
 		health, rows      = len(f.Health) > 0, len(f.Rows) > 0
 		resent, digest    = len(f.Resent) > 0, f.Digest != 0
 		renumbered        = f.Incarnation != s.incarnation || f.Seq != s.seq+1
 	)
-	c.flags(&vouches, &offGrid, &behind, &reports, &promises, &health, &rows, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot)
+	c.flags(&reports, &noVouch, &promises, &rows, &health, &behind, &offGrid, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot)
 	if s.seq++; renumbered {
 		s.incarnation, s.seq = c.uint(f.Incarnation), c.uint(f.Seq)
 	}
 	if f.Incarnation, f.Seq = s.incarnation, s.seq; digest {
-		f.Digest = c.word(f.Digest)
+		f.Digest = c.bits(f.Digest, 64)
 	}
-	f.Sampling = clock.Time(left+c.delta(ticks(f.Sampling)-left, &s.ahead)) * clock.Time(Tick)
 
 	f.Reports = list(&c.coder, reports, f.Reports, func(r *Report) { c.report(r, &s.sample) })
 	next := uint16(0)
@@ -40,7 +52,7 @@ func (c *Codec) frame(f *Frame, left int64) {
 	f.Health = list(&c.coder, health, f.Health, func(h *Health) { c.health(h, &next) })
 	f.Resent = list(&c.coder, resent, f.Resent, func(sensor *uint16) { *sensor = uint16(c.uint(uint64(*sensor))) })
 	f.Rows = list(&c.coder, rows, f.Rows, func(row *Row) { c.row(row, s) })
-	if !vouches {
+	if noVouch {
 		return
 	}
 	vouch.Through, next = c.through(vouch.Through, f.Sampling, offGrid, s), 0
@@ -89,7 +101,7 @@ type Frames []Frame
 // MarshalMsg implements msgp.Marshaler.
 func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
 	var c Codec
-	rest(&c.coder, frames, func(f *Frame) { c.frame(f, 0) })
+	c.frames(frames, 0)
 	return msgp.AppendBytes(to, c.data), nil
 }
 
@@ -97,7 +109,7 @@ func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
 func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
 	data, from, err := msgp.ReadBytesZC(from)
 	c := Codec{coder: coder{reading: true, data: data}}
-	if *frames = rest(&c.coder, nil, func(f *Frame) { c.frame(f, 0) }); c.failed {
+	if *frames = c.frames(nil, 0); !c.finished() {
 		err = ErrMalformed
 	}
 	return from, err

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ type Codec struct {
 	// up and down are the last message, of which only the fields that seldom change are kept.
 	up   Up
 	down Down
-	// clock is the server's clock in the last message, in ticks.
-	clock int64
+	// clock is the server's clock in the last message, and skew what its stations' clocks have gained on that together, in ticks.
+	clock, skew int64
 
 	stations []*stationState
 	byName   map[string]int
@@ -36,7 +37,7 @@ type stationState struct {
 	incarnation uint64
 	// seq is the last frame, or the last that was acknowledged.
 	seq uint64
-	// ahead is how far its sampling clock was ahead of the server's, in ticks.
+	// ahead is how far its sampling clock was ahead of the server's and the skew, in ticks.
 	ahead int64
 	// grid divides every time that was vouched for.
 	grid     uint64
@@ -79,7 +80,8 @@ func (c *Codec) ReadDown(data []byte) (*Down, error) {
 }
 
 func outcome[T any](c *Codec, message T) (*T, error) {
-	if c.data = nil; c.failed {
+	defer func() { c.data = nil }()
+	if !c.finished() {
 		return nil, ErrMalformed
 	}
 	return &message, nil
@@ -104,13 +106,13 @@ func (c *Codec) codeUp(up Up) Up {
 	var unusual bool
 	if up.Echo, unusual = c.head(up.Echo, changed || up.Ping); unusual {
 		if c.flags(&up.Ping, &changed); changed {
-			last.Generation, last.Process, last.Move = c.uint(up.Generation), c.word(up.Process), c.uint(up.Move)
+			last.Generation, last.Process, last.Move = c.uint(up.Generation), c.bits(up.Process, 64), c.uint(up.Move)
 		}
 	}
 	up.Generation, up.Process, up.Move = last.Generation, last.Process, last.Move
 	held := int64(c.uint(uint64(ticks(up.Held))))
 	up.Held = time.Duration(held) * Tick
-	up.Frames = rest(&c.coder, up.Frames, func(f *Frame) { c.frame(f, c.clock+held) })
+	up.Frames = c.frames(up.Frames, c.clock+held)
 	return up
 }
 
@@ -122,13 +124,13 @@ func (c *Codec) codeDown(down Down) Down {
 		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
 	}
 	down.Generation, down.Server, down.Serving = last.Generation, last.Server, last.Serving
-	down.Orders = rest(&c.coder, down.Orders, c.order)
+	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	return down
 }
 
 // station codes a name as its number on this connection, or as zero and the name itself the first time.
 func (c *Codec) station(name *string) *stationState {
-	number := c.uint(uint64(c.byName[*name]))
+	number := c.bits(uint64(c.byName[*name]), bits.Len(uint(len(c.stations))))
 	if number > uint64(len(c.stations)) {
 		c.fail()
 	} else if number > 0 {

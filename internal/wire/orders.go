@@ -14,18 +14,18 @@ const maxRoster = 64 << 20
 func (c *Codec) order(o *Order) {
 	s, lease := c.station(&o.Station), [...]time.Duration{o.VouchEvery, o.VouchFor, o.Patience}
 	var (
-		acks, skips        = o.Ack != 0, o.Ack != 0 && o.Ack != s.seq+1
+		noAck, skips       = o.Ack == 0, o.Ack != 0 && o.Ack != s.seq+1
 		commands, newLease = len(o.Commands) > 0, lease != s.lease
 		welcomes, roster   = o.Incarnation != 0, o.Roster != nil
 		rejects            = o.Rejected != 0
 	)
-	c.flags(&acks, &skips, &commands, &newLease, &o.VouchNow, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced)
+	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced)
 	if skips {
 		s.seq += uint64(c.int(int64(o.Ack - s.seq)))
-	} else if acks {
+	} else if !noAck {
 		s.seq++
 	}
-	if acks {
+	if !noAck {
 		o.Ack = s.seq
 	}
 	for i := 0; newLease && i < len(lease); i++ {

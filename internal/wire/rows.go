@@ -36,8 +36,7 @@ func (c *Codec) row(row *Row, s *stationState) {
 	row.Sample = c.delta(row.Sample, &s.sample)
 	next := uint16(0)
 	row.Readings = list(&c.coder, true, row.Readings, func(r *Reading) {
-		r.Sensor = next + uint16(c.gamma(uint64(r.Sensor-next)))
-		next = r.Sensor + 1
+		r.Sensor = c.after(r.Sensor, &next)
 		state := &readingState{}
 		if more := max(0, int(r.Sensor)+1-len(s.readings)); c.remembered+more <= maxRemembered {
 			s.readings, c.remembered = append(s.readings, make([]readingState, more)...), c.remembered+more
@@ -126,27 +125,4 @@ func (f form) value(whole int64) float64 {
 	default:
 		return float64(whole) / math.Pow10(int(f))
 	}
-}
-
-// unary codes n as so many ones, and a zero unless it is the most.
-func (c *coder) unary(n, most int) (coded int) {
-	for ; coded < most; coded++ {
-		one := uint64(0)
-		if coded < n {
-			one = 1
-		}
-		if c.bits(one, 1) == 0 {
-			break
-		}
-	}
-	return coded
-}
-
-// gamma codes zero in one bit, and any other number in twice its length.
-func (c *coder) gamma(v uint64) uint64 {
-	length := c.unary(bits.Len64(v), 64)
-	if length == 0 {
-		return 0
-	}
-	return 1<<(length-1) | c.bits(v, length-1)
 }
