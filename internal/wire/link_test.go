@@ -70,8 +70,8 @@ func fill(random *rand.Rand, v reflect.Value) {
 	}
 	switch number := random.Uint64() >> (62 * random.IntN(2)); {
 	case v.Kind() == reflect.Struct:
-		for i := range v.NumField() {
-			fill(random, v.Field(i))
+		for _, field := range v.Fields() {
+			fill(random, field)
 		}
 	case v.Kind() == reflect.Slice:
 		for i := range 1 + random.IntN(3) {

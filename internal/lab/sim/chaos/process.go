@@ -82,7 +82,8 @@ func (p *process) Send(server int, up *wire.Up) {
 	if c == nil {
 		return
 	}
-	send(w, route{p.machine, server + 1}, up, func(up *wire.Up) {
+	send(w, route{p.machine, server + 1}, &upMessage{up}, func(m *upMessage) {
+		up := m.Up
 		if w.Seams.Up == nil {
 			c.deliver(up)
 			return
@@ -101,9 +102,9 @@ func (c *connection) deliver(up *wire.Up) {
 
 func (c *connection) sendDown(down *wire.Down) {
 	p, server := c.process, c.life.number
-	send(p.world, route{server, p.machine}, down, func(down *wire.Down) {
+	send(p.world, route{server, p.machine}, &downMessage{down}, func(m *downMessage) {
 		if p.connections[server-1] == c {
-			p.field.Receive(p.world.now, server-1, down)
+			p.field.Receive(p.world.now, server-1, m.Down)
 		}
 	})
 }
