@@ -92,6 +92,8 @@ type Reply struct {
 	Unreachable int    `json:"unreachable"`
 	Probed      int    `json:"probed"`
 	Version     uint64 `json:"version"`
+	// InventoryVersion is that of the inventory in which the question found its sensors.
+	InventoryVersion uint64 `json:"inventory_version"`
 	// Cost is the field cost of the probes sent for this query.
 	Cost float64 `json:"cost"`
 	ID   string  `json:"id,omitempty"`

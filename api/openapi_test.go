@@ -49,13 +49,16 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 404, "DELETE /v1/out-of-service/nothing", "")
 
 	d.call(t, 200, "POST /v1/tokens", `{"name": "scada", "priority": "high", "budget": 100}`)
-	for _, path := range []string{"/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
+	d.call(t, 200, "PUT /v1/questions/hot", `{"query": "max(temperature) > 0", "every_ms": 100, "for_ms": 1}`)
+	testtool.Eventually(t, "it holds", func() bool { return strings.Contains(d.call(t, 200, "GET /v1/questions/hot", ""), `"holds"`) })
+	for _, path := range []string{"/v1/questions", "/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
 		d.call(t, 200, "GET "+path, "")
 	}
 	if events := d.call(t, 200, "GET /v1/watch?query=max(load)&accuracy=5%25&every_ms=100", ""); !strings.Contains(events, "event: reply") {
 		t.Errorf("want a reply event, got %s", events)
 	}
 	d.call(t, 200, "PUT /v1/backup?dry_run=true", d.call(t, 200, "GET /v1/backup", ""))
+	d.call(t, 200, "DELETE /v1/questions/hot", "")
 	d.call(t, 200, "DELETE /v1/tokens/scada", "")
 	d.call(t, 200, "GET /v1/inventory", "")
 	d.call(t, 200, "PUT /v1/inventory?dry_run=true", "id,quantity,min,max\ntemperature-0,temperature,0,1\nnew,load,0,1\n")

@@ -72,3 +72,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A sensor broke what the inventory declares. The log of {{ $labels.instance }} names it."
+  - name: bracket-questions
+    rules:
+      # Only a "no", or removing the question, ends this alert. Losing its sensors or every server must not look like an all-clear.
+      - alert: BracketQuestionHolds
+        expr: >-
+          max by (question, group) (bracket_question_holds) == 1
+          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
+          and on (question, group) max by (question, group) (bracket_question_yes) != 0
+          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
+          and on (question) max by (question) (bracket_question_answered) == 0
+          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
+          unless on () bracket_ready == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."
+      - alert: BracketQuestionCannotTell
+        expr: max by (question, group) (bracket_question_answered) == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Bracket cannot tell {{ $labels.question }} {{ $labels.group }}. `bracket history --question {{ $labels.question }}` says why."

@@ -18,6 +18,10 @@ contents:
   - src: packaging/*.conf
     dst: /etc/bracket/
     type: config|noreplace
+  - src: packaging/alerts.yml
+    dst: /usr/share/bracket/alerts.yml
+  - src: packaging/dashboard.json
+    dst: /usr/share/bracket/dashboard.json
   - src: LICENSE
     dst: /usr/share/doc/bracket/copyright
   - src: docs/*.md

@@ -103,7 +103,7 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) {
 // bounds is w's reply as far as the tallies give it.
 func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	q := w.question
-	reply := &api.Reply{Status: api.Answer, Unit: q.Unit}
+	reply := &api.Reply{Status: api.Answer, Unit: q.Unit, InventoryVersion: q.InventoryVersion}
 	var span interval.Interval
 	for i := range p.round.groups {
 		g := &p.round.groups[i]

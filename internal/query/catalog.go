@@ -10,6 +10,9 @@ import (
 
 // Catalog resolves queries against one inventory, and remembers recent ones. It is safe for concurrent use.
 type Catalog struct {
+	// Version is the inventory's, for replies to give. Set it before the catalog is used.
+	Version uint64
+
 	inventory *inventory.Inventory
 	fleet     *fleet
 	cache     *cache
@@ -65,6 +68,7 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 		return nil, base.err
 	}
 	q := base.selection.question(st)
+	q.InventoryVersion = c.Version
 	const bytesPerLimit = 16
 	c.cache.add(&entry{key: key, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
 	return q, nil

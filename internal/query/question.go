@@ -67,8 +67,9 @@ type Question struct {
 	// Test is set for Count only.
 	Test Comparison
 	// Decision is nil unless the query compares its aggregate with a limit.
-	Decision *Comparison
-	Unit     string
+	Decision         *Comparison
+	Unit             string
+	InventoryVersion uint64
 	// Grouped says that the query has a by clause. Without one there is exactly one set.
 	Grouped bool
 	Sets    []*Set

@@ -8,7 +8,7 @@ import (
 
 // AtLimits is the refusal that is true without any evidence: every sensor stands at its physical limits.
 func (q *Question) AtLimits(reason api.Reason) *api.Reply {
-	r := &api.Reply{Status: api.Refusal, Reason: reason, Unit: q.Unit, Skipped: slices.Clone(q.skippedIDs)}
+	r := &api.Reply{Status: api.Refusal, Reason: reason, Unit: q.Unit, InventoryVersion: q.InventoryVersion, Skipped: slices.Clone(q.skippedIDs)}
 	if q.Decision != nil {
 		r.Verdict = api.Unknown
 	}

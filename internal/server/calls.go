@@ -1,10 +1,7 @@
 package server
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 
@@ -27,7 +24,7 @@ type envelope struct {
 type calls struct {
 	ctx     context.Context
 	perform func(context.Context, *httpapi.Call) *httpapi.Outcome
-	stream  *peer.Stream
+	send    func(server int, e *envelope)
 	slots   chan struct{}
 	pending sync.Map // ID to chan *httpapi.Outcome
 }
@@ -36,9 +33,9 @@ func (c *calls) open(mesh *peer.Mesh, perform func(context.Context, *httpapi.Cal
 	c.perform = perform
 	// A call can arrive before Stream has returned the means to answer it.
 	opened := make(chan struct{})
-	c.stream = mesh.Stream("calls", func(from int, data []byte) {
+	c.send = gobStream(mesh, "calls", func(from int, e *envelope) {
 		<-opened
-		c.receive(from, data)
+		c.receive(from, e)
 	})
 	close(opened)
 }
@@ -48,7 +45,7 @@ func (c *calls) call(ctx context.Context, server int, call *httpapi.Call) (*http
 	id, done := rand.Uint64(), make(chan *httpapi.Outcome, 1)
 	c.pending.Store(id, done)
 	defer c.pending.Delete(id)
-	c.send(server, envelope{ID: id, Call: call})
+	c.send(server, &envelope{ID: id, Call: call})
 	select {
 	case outcome := <-done:
 		return outcome, nil
@@ -57,21 +54,7 @@ func (c *calls) call(ctx context.Context, server int, call *httpapi.Call) (*http
 	}
 }
 
-func (c *calls) send(server int, e envelope) {
-	var out bytes.Buffer
-	if err := gob.NewEncoder(&out).Encode(e); err != nil {
-		slog.Error("cannot encode a call", "cause", err)
-		return
-	}
-	c.stream.Send(server, out.Bytes())
-}
-
-func (c *calls) receive(from int, data []byte) {
-	var e envelope
-	if err := gob.NewDecoder(bytes.NewReader(data)).Decode(&e); err != nil {
-		slog.Warn("dropped a malformed call", "server", from, "cause", err)
-		return
-	}
+func (c *calls) receive(from int, e *envelope) {
 	if e.Outcome != nil {
 		if done, ok := c.pending.LoadAndDelete(e.ID); ok {
 			done.(chan *httpapi.Outcome) <- e.Outcome
@@ -84,9 +67,9 @@ func (c *calls) receive(from int, data []byte) {
 	case c.slots <- struct{}{}:
 		go func() {
 			defer func() { <-c.slots }()
-			c.send(from, envelope{ID: e.ID, Outcome: c.perform(c.ctx, e.Call)})
+			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(c.ctx, e.Call)})
 		}()
 	default:
-		c.send(from, envelope{ID: e.ID, Outcome: httpapi.TooBusy()})
+		c.send(from, &envelope{ID: e.ID, Outcome: httpapi.TooBusy()})
 	}
 }

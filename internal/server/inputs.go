@@ -18,7 +18,9 @@ const agreeWithin = 6 * time.Second
 // adopt returns once the node answers from this inventory, so that an apply is in force when it is acknowledged.
 // A server that is not ready answers from none.
 func (e *engine) adopt(v *inventory.Inventory, version uint64) {
-	grid := node.Prepare(query.NewCatalog(v), version, e.built)
+	catalog := query.NewCatalog(v)
+	catalog.Version = version
+	grid := node.Prepare(catalog, version, e.built)
 	e.built = grid
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
 	for until := time.Now().Add(agreeWithin); e.ready.Load() && e.grid.Load() != grid && time.Now().Before(until); {

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"halden.example/bracket/internal/creds"
@@ -22,6 +24,7 @@ const alertRules = "../../packaging/alerts.yml"
 const prometheusConfig = `
 global: {scrape_interval: 200ms, evaluation_interval: 200ms}
 rule_files: [%q]
+alerting: {alertmanagers: [{static_configs: [{targets: [%q]}]}]}
 scrape_configs:
   - job_name: bracket
     scheme: https
@@ -33,7 +36,9 @@ scrape_configs:
 func TestRulesAndMetricsPassPromtool(t *testing.T) {
 	promtool := testtool.Program(t, "promtool")
 	var page string
-	newSite(t, 1, false).do(1, "GET /metrics", "", &page)
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10"}`, nil)
+	s.do(1, "GET /metrics", "", &page)
 	for _, args := range [][]string{{"check", "rules", alertRules}, {"check", "metrics"}} {
 		check := exec.CommandContext(t.Context(), promtool, args...)
 		check.Stdin = strings.NewReader(page)
@@ -43,29 +48,99 @@ func TestRulesAndMetricsPassPromtool(t *testing.T) {
 	}
 }
 
-func TestPrometheusScrapesWhatTheRulesNeed(t *testing.T) {
-	t.Parallel()
-	program := testtool.Program(t, "prometheus")
-	s := newSite(t, 1, true)
+// startPrometheus returns its address. It scrapes server 1, and sends alerts to the address given.
+func (s *site) startPrometheus(alertmanager string) string {
 	var issued httpapi.IssuedToken
 	s.do(1, "POST /v1/tokens", `{"name":"prometheus"}`, &issued)
-	rules, err := filepath.Abs(alertRules)
-	testtool.Must(t, err)
-	config, address := filepath.Join(s.dir, "prometheus.yml"), freeAddresses(t, 1)[0]
-	authority := filepath.Join(s.authority.Folder(creds.AdminFolder), creds.AuthorityFile)
-	testtool.Must(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, rules, authority, issued.Secret, s.configs[1].HTTP), 0o600))
-	prometheus := exec.CommandContext(t.Context(), program,
-		"--config.file", config, "--storage.tsdb.path", filepath.Join(s.dir, "tsdb"), "--web.listen-address", address)
-	testtool.Must(t, prometheus.Start())
-	t.Cleanup(func() { _ = prometheus.Wait() }) // It is killed when the test ends.
+	address, authority := freeAddresses(s.t, 1)[0], filepath.Join(s.authority.Folder(creds.AdminFolder), creds.AuthorityFile)
+	config := fmt.Sprintf(prometheusConfig, testtool.MustGet(filepath.Abs(alertRules)), alertmanager, authority, issued.Secret, s.configs[1].HTTP)
+	s.startProgram("prometheus", config, "--storage.tsdb.path", s.t.TempDir(), "--web.listen-address", address)
+	return address
+}
 
-	text, err := os.ReadFile(rules)
-	testtool.Must(t, err)
+func (s *site) startProgram(name, config string, args ...string) {
+	file := filepath.Join(s.dir, name+".yml")
+	testtool.Must(s.t, os.WriteFile(file, []byte(config), 0o600))
+	program := exec.CommandContext(s.t.Context(), testtool.Program(s.t, name), append(args, "--config.file", file)...)
+	testtool.Must(s.t, program.Start())
+	s.t.Cleanup(func() { _ = program.Wait() }) // It is killed when the test ends.
+}
+
+func TestPrometheusScrapesWhatTheRulesAndTheDashboardNeed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, true)
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10"}`, nil)
+	address := s.startPrometheus(freeAddresses(t, 1)[0])
 	// No field is running, so that alert must be on its way.
-	wanted := append(regexp.MustCompile(`bracket_\w+`).FindAllString(string(text), -1), `ALERTS{alertname="BracketStationsMissing"}`)
+	wanted := regexp.MustCompile(`bracket_\w+`).FindAllString(string(testtool.MustGet(os.ReadFile(alertRules))), -1)
+	wanted = append(wanted, `ALERTS{alertname="BracketStationsMissing"}`)
+
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	testtool.Must(t, json.Unmarshal(testtool.MustGet(os.ReadFile("../../packaging/dashboard.json")), &dashboard))
+	variables := strings.NewReplacer("$question", "busy", "$group", ".*", "$__rate_interval", "1m")
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			wanted = append(wanted, variables.Replace(target.Expr))
+		}
+	}
 	for _, series := range wanted {
 		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(address, series) })
 	}
+}
+
+const alertmanagerConfig = `
+route:
+  receiver: nobody
+  routes:
+    - {receiver: hook, matchers: [alertname=BracketQuestionHolds], group_by: [question], group_wait: 0s, group_interval: 200ms}
+receivers:
+  - name: nobody
+  - {name: hook, webhook_configs: [{url: %q}]}
+`
+
+func TestAnAlarmGoesFromASensorToAWebhookAndOnlyANoEndsIt(t *testing.T) {
+	t.Parallel()
+	var latest atomic.Value
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var notice struct {
+			Status      string
+			GroupLabels struct{ Question string }
+		}
+		if json.NewDecoder(r.Body).Decode(&notice) == nil {
+			latest.Store(notice.GroupLabels.Question + " " + notice.Status)
+		}
+	}))
+	t.Cleanup(hook.Close)
+	s, alertmanager := newSite(t, 1, true), freeAddresses(t, 1)[0]
+	s.startProgram("prometheus-alertmanager", fmt.Sprintf(alertmanagerConfig, hook.URL),
+		"--storage.path", t.TempDir(), "--web.listen-address", alertmanager, "--cluster.listen-address", "")
+	prometheus := s.startPrometheus(alertmanager)
+	shows := func(series string) {
+		t.Helper()
+		testtool.Eventually(t, "Prometheus has "+series, func() bool { return hasSeries(prometheus, series) })
+	}
+	const neverRaised, stillRaised = `absent_over_time(ALERTS{alertname="BracketQuestionHolds"}[1h])`, `ALERTS{alertname="BracketQuestionHolds"}`
+
+	stop := s.startField()
+	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10", "every_ms": 200, "for_ms": 1000}`, nil)
+	shows(`bracket_question_holds == 0 and on () ` + neverRaised)
+	stop()
+	stop = s.startFieldWith(9)
+	testtool.Eventually(t, "the alarm is raised", func() bool { return latest.Load() == "busy firing" })
+
+	stop()
+	shows(`max_over_time(bracket_question_answered[2s]) == 0 and on () ALERTS{alertname="BracketQuestionCannotTell"} and on () ` + stillRaised)
+	s.stops[1]()
+	shows(`max_over_time(up[2s]) == 0 and on () ` + stillRaised)
+	s.start(1)
+	shows(`min_over_time(bracket_ready[2s]) == 1 and on () ` + stillRaised)
+	if got := latest.Load(); got != "busy firing" {
+		t.Errorf("with no sensors, the webhook was told: %s", got)
+	}
+	s.startField()
+	testtool.Eventually(t, "the alarm ends", func() bool { return latest.Load() == "busy resolved" })
 }
 
 func hasSeries(address, series string) bool {

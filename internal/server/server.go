@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -24,6 +25,7 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/socket"
 )
 
@@ -49,6 +51,7 @@ type server struct {
 	engine   *engine
 	registry *registry.Registry
 	refusals *refusals.Log
+	standing *standing.Board
 	cluster  *cluster.Server
 	mesh     *peer.Mesh
 	peers    *peers
@@ -146,9 +149,10 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 
+	s.standing = standing.NewBoard(c.ID, rand.Uint64())
 	calls := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
 	web := httpapi.Config{
-		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals,
+		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals, Standing: s.standing,
 		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
@@ -174,6 +178,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.peers.run(ctx) })
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.refusals.Run(ctx) })
+	parts.Go(func() { s.repeatQuestions(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })
 	vital(func() error { return s.web.Serve(s.httpListener) })

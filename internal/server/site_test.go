@@ -164,11 +164,14 @@ func (s *site) dialField(party string) *fieldlink.Links {
 }
 
 // startField returns once the servers give exact answers.
-func (s *site) startField() (stop func()) {
+func (s *site) startField() (stop func()) { return s.startFieldWith(3) }
+
+// startFieldWith gives sensor c another reading.
+func (s *site) startFieldWith(c float64) (stop func()) {
 	s.t.Helper()
 	sensors, err := inventory.Read(strings.NewReader(sensorsCSV))
 	testtool.Must(s.t, err)
-	truth := []workload.Series{{Values: []float64{1}}, {Values: []float64{2}}, {Values: []float64{3}}}
+	truth := []workload.Series{{Values: []float64{1}}, {Values: []float64{2}}, {Values: []float64{c}}}
 	process, err := live.New(sim.Config{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}, s.dialField("field"), time.Now(), "")
 	testtool.Must(s.t, err)
 	var running sync.WaitGroup

@@ -84,6 +84,7 @@ class _Reply:
     unreachable: int = 0
     probed: int = 0
     version: int = 0
+    inventory_version: int = 0
     cost: float = 0
     id: str | None = None
     instant_ms: int | None = None

@@ -65,6 +65,9 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 			return nil, err
 		}
 		change.Revoked = state.NotYetRevoked(saved.Revoked)
+		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
+			return nil, err
+		}
 		if r.Changes.Empty() {
 			change.Edit = nil
 		}

@@ -110,9 +110,10 @@ func typeInWords(t reflect.Type) string {
 
 func fieldNames(pointer any) string {
 	var names []string
-	for field := range reflect.TypeOf(pointer).Elem().Fields() {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		names = append(names, name)
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(pointer).Elem()) {
+		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+			names = append(names, name)
+		}
 	}
 	return strings.Join(names, ", ")
 }

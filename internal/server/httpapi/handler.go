@@ -19,6 +19,7 @@ import (
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/standing"
 )
 
 // Engine is the goroutine that answers queries. Only Field may wait for it.
@@ -57,6 +58,7 @@ type Config struct {
 	Registry *registry.Registry
 	Refusals *refusals.Log
 	Resolver *resolver.Resolver
+	Standing *standing.Board
 	// CallPeer has another server's Handler Perform a call.
 	CallPeer func(ctx context.Context, server int, call *Call) (*Outcome, error)
 	// IsSiteAdmin knows the token that came with the site's credentials.
@@ -107,6 +109,8 @@ func New(c Config) *Handler {
 	h.route("GET /v1/status", registry.Reader, h.status)
 	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
 	h.route("GET /v1/refusals", registry.Reader, h.allRefusals)
+	h.route("GET /v1/questions", registry.Reader, h.listQuestions)
+	h.route("GET /v1/questions/{name}", registry.Reader, h.showQuestion)
 	h.route("GET /v1/inventory", registry.Reader, h.exportInventory)
 	h.route("GET /metrics", registry.Reader, plain(h.metrics.page))
 	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
@@ -120,6 +124,8 @@ func New(c Config) *Handler {
 	h.routeToLeader("PUT /v1/backup", registry.Admin, maxInventoryBytes, h.restore)
 	h.routeToLeader("PUT /v1/out-of-service/{name}", registry.Operator, maxBodyBytes, h.takeOut)
 	h.routeToLeader("DELETE /v1/out-of-service/{name}", registry.Operator, 0, h.putBack)
+	h.routeToLeader("PUT /v1/questions/{name}", registry.Admin, maxBodyBytes, h.putQuestion)
+	h.routeToLeader("DELETE /v1/questions/{name}", registry.Admin, 0, h.removeQuestion)
 	h.routeToLeader("POST /v1/tokens", registry.Admin, maxBodyBytes, h.addToken)
 	h.routeToLeader("DELETE /v1/tokens/{name}", registry.Admin, 0, h.revokeToken)
 	h.routeToLeader("PUT /v1/servers/{name}", registry.Admin, maxBodyBytes, h.addServer)

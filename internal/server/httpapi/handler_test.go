@@ -18,6 +18,7 @@ import (
 	"halden.example/bracket/internal/server/refusals"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
+	"halden.example/bracket/internal/server/standing"
 )
 
 // stuckEngine takes every question and never replies.
@@ -67,7 +68,7 @@ func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Resolver: resolver.New(), Sandbox: sandbox})
+	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Resolver: resolver.New(), Standing: standing.NewBoard(1, 1), Sandbox: sandbox})
 	if err := h.SeedInventory(t.Context(), []byte(csv)); err != nil {
 		t.Fatal(err)
 	}
@@ -158,6 +159,13 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"POST /v1/tokens", `{"name":"admin"}`, 400, "bad_token", "already"},
 		{"POST /v1/tokens", `{"name":"x","budget":-1}`, 400, "bad_token", "budget"},
 		{"PUT /v1/backup", `{"bracket_backup":3,"more":1}`, 400, "bad_backup", "upgrade"},
+		{"PUT /v1/questions/q", `{"query":"sum(lod) > 1"}`, 400, "unknown_quantity", "lod"},
+		{"PUT /v1/questions/q", `{"query":"sum(load) > 1","every":1}`, 400, "unknown_field", "accuracy, deadline_ms"},
+		{"PUT /v1/questions/q", `{"query":"sum(load) > 1","every_ms":1}`, 400, "bad_question", "every_ms"},
+		{"PUT /v1/questions/q", `{"query":"sum(load) > 1","for_ms":-1}`, 400, "bad_question", "for_ms"},
+		{"PUT /v1/questions/q", `{"query":"sum(load)","accuracy":1,"for_ms":1}`, 400, "bad_question", "decision"},
+		{"PUT /v1/questions/a%20b", `{"query":"sum(load) > 1"}`, 400, "bad_question", "letters"},
+		{"DELETE /v1/questions/q", ``, 404, "not_found", `"q"`},
 		{"PUT /v1/servers/4", `{"address":"nowhere"}`, 400, "bad_address", "HOST:PORT"},
 	} {
 		var got api.Error

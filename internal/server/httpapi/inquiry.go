@@ -174,8 +174,8 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 	}
 }
 
-// encode falls back on the physical limits, which are true without the engine.
-func (h *Handler) encode(q *inquiry) ([]byte, error) {
+// conclude makes the reply final. It falls back on the physical limits, which are true without the engine.
+func (h *Handler) conclude(q *inquiry) {
 	if q.reply == nil {
 		reason := api.Overloaded
 		if !h.Engine.Ready() {
@@ -187,6 +187,10 @@ func (h *Handler) encode(q *inquiry) ([]byte, error) {
 	if len(q.reply.Explain) > 0 && q.sent.Add(q.times.Deadline).Sub(clock.Now()) < q.times.Work/3 {
 		q.reply = unexplained(*q.reply)
 	}
+}
+
+func (h *Handler) encode(q *inquiry) ([]byte, error) {
+	h.conclude(q)
 	reply := *q.reply
 	if q.watched {
 		reply.Query = q.request.Query

@@ -24,7 +24,7 @@ type metrics struct {
 
 func newMetrics(h *Handler) *metrics {
 	all := prometheus.NewRegistry()
-	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{h})
+	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{h}, questionCollector{h})
 	with := promauto.With(all)
 	m := &metrics{
 		page: promhttp.HandlerFor(all, promhttp.HandlerOpts{}),

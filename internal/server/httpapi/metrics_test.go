@@ -71,3 +71,22 @@ func TestWatchNamesItsQuestionAndForbidsBuffering(t *testing.T) {
 }
 
 func (stuckWriter) SetReadDeadline(time.Time) error { return nil }
+
+func TestAWatchForChangesSkipsWhatTheLastReplyCovers(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	verdicts := []api.Verdict{api.No, api.No, api.Yes, api.Yes, api.Unknown}
+	engine.asked = func(ticket uint64) {
+		h.Settle(ticket, &api.Reply{Verdict: verdicts[min(int(ticket), len(verdicts))-1]})
+	}
+	conn := listen(t, h)()
+	_, _ = io.WriteString(conn, "GET /v1/watch?query=sum(load)>1&every_ms=100&changes_only=true HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	var said strings.Builder
+	for !strings.Contains(said.String(), `"unknown"`) {
+		if _, err := io.CopyN(&said, conn, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if strings.Count(said.String(), "event: reply") != 3 {
+		t.Errorf("want no, yes and unknown, got %s", &said)
+	}
+}

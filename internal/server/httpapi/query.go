@@ -38,6 +38,20 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.
 func (h *Handler) ask(ctx context.Context, q *inquiry, deliver func([]byte)) error {
+	if err := h.await(ctx, q); err != nil {
+		return err
+	}
+	body, err := h.encode(q)
+	late := q.lateAt(clock.Now())
+	if err == nil {
+		deliver(body)
+	}
+	h.finish(q, late)
+	return err
+}
+
+// await returns nil once q is settled.
+func (h *Handler) await(ctx context.Context, q *inquiry) error {
 	settled := make(chan struct{})
 	q.gone, q.settled = ctx.Done(), func() { close(settled) }
 	h.admit(q, requestCost, 1)
@@ -53,13 +67,7 @@ func (h *Handler) ask(ctx context.Context, q *inquiry, deliver func([]byte)) err
 		// The client has gone, as the loser of a hedged pair does. That is not a refusal.
 		return unavailable("the client closed the connection")
 	}
-	body, err := h.encode(q)
-	late := q.lateAt(clock.Now())
-	if err == nil {
-		deliver(body)
-	}
-	h.finish(q, late)
-	return err
+	return nil
 }
 
 func decodeRequest(body []byte) (api.Request, error) {

@@ -21,6 +21,8 @@ type Applied struct {
 	// TokensRestored and TokensLeftOut name the backup's tokens that the cluster did not have.
 	TokensRestored []string `json:"tokens_restored,omitempty"`
 	TokensLeftOut  []string `json:"tokens_left_out,omitempty"`
+	// QuestionsRestored names the backup's standing questions that the cluster did not have.
+	QuestionsRestored []string `json:"questions_restored,omitempty"`
 }
 
 // replacement is one request to change the inventory, and its result.
@@ -76,7 +78,7 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 			return nil, mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
 		}
 		change, err := plan(state, file)
-		if err != nil || (change.Inventory == nil && change.Edit == nil && !change.SetTokens && len(change.Revoked) == 0) {
+		if err != nil || (change.Inventory == nil && change.Edit == nil && !change.SetTokens && change.PutQuestions == nil && len(change.Revoked) == 0) {
 			return nil, err
 		}
 		return change, nil

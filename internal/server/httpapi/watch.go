@@ -22,10 +22,11 @@ const (
 // watch asks one question over and over. Each round is an ordinary query, with all its promises.
 func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 	request, everyMs := api.Request{DeadlineMs: 1000}, 1000
+	var changesOnly bool
 	err := parameters{
 		"query": &request.Query, "accuracy": &request.Accuracy, "deadline_ms": &request.DeadlineMs, "every_ms": &everyMs,
 		"explain": &request.Explain, "list": &request.List, "skip_out_of_service": &request.SkipOutOfService,
-		"client": &request.Client, "hurry": &request.Hurry,
+		"client": &request.Client, "hurry": &request.Hurry, "changes_only": &changesOnly,
 	}.read(r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -52,20 +53,27 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	stream := &eventStream{w: w, end: end}
 	var beating sync.WaitGroup
 	beating.Go(func() { end(h.beat(ctx, r, stream)) })
-	end(h.repeat(ctx, each, time.Duration(everyMs)*time.Millisecond, stream))
+	end(h.repeat(ctx, each, time.Duration(everyMs)*time.Millisecond, changesOnly, stream))
 	beating.Wait()
 	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body))
 	return nil
 }
 
-func (h *Handler) repeat(ctx context.Context, each inquiry, every time.Duration, stream *eventStream) error {
+func (h *Handler) repeat(ctx context.Context, each inquiry, every time.Duration, changesOnly bool, stream *eventStream) error {
 	rounds := time.NewTicker(every)
 	defer rounds.Stop()
+	var sent *api.Reply
 	for {
 		q := each
 		q.sent, q.received = clock.Now(), clock.Now()
 		q.conn.needed(clock.Now().Add(every))
-		if err := h.ask(ctx, &q, func(reply []byte) { stream.send("reply", reply) }); err != nil {
+		err := h.ask(ctx, &q, func(reply []byte) {
+			if !changesOnly || !sent.Covers(q.reply) {
+				sent = q.reply
+				stream.send("reply", reply)
+			}
+		})
+		if err != nil {
 			return err
 		}
 		select {

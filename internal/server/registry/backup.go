@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"halden.example/bracket/api"
 )
 
 // backupFormat 1 has no checksum and no revocations.
@@ -16,9 +18,10 @@ const backupFormat = 2
 type Backup struct {
 	Format int `json:"bracket_backup"`
 	// Checksum covers the values of the other fields, so the file may be indented or have its line endings changed.
-	Checksum Hash     `json:"checksum"`
-	Tokens   []Token  `json:"tokens"`
-	Revoked  []string `json:"revoked,omitempty"`
+	Checksum  Hash           `json:"checksum"`
+	Tokens    []Token        `json:"tokens"`
+	Revoked   []string       `json:"revoked,omitempty"`
+	Questions []api.Standing `json:"questions,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -30,7 +33,7 @@ func (s *State) Backup() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := Backup{Format: backupFormat, Tokens: s.Tokens, Revoked: s.Revoked, Inventory: csv.String()}
+	b := Backup{Format: backupFormat, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
 	if b.Checksum, err = b.sum(); err != nil {
 		return nil, err
 	}

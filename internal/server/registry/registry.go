@@ -1,5 +1,5 @@
 // Package registry is what the servers keep in the replicated log: the inventory, the clients' tokens,
-// and the credentials that have been revoked.
+// the standing questions, and the credentials that have been revoked.
 package registry
 
 import (
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -31,6 +32,8 @@ type State struct {
 	NoneRevoked bool
 	// Revoked holds the fingerprints of revoked certificates and administrators' tokens, sorted. It only grows.
 	Revoked []string
+	// Questions is sorted by name.
+	Questions []api.Standing
 
 	byHash map[Hash]*Token
 }
@@ -62,6 +65,9 @@ type Change struct {
 	Tokens    []Token
 	// Revoked adds to State.Revoked.
 	Revoked []string
+	// PutQuestions adds standing questions, or replaces those of the same names.
+	PutQuestions   []api.Standing
+	RemoveQuestion string
 }
 
 // Mark has an empty reason for a sensor that returns to service.
@@ -77,6 +83,7 @@ type snapshot struct {
 	History                                History
 	NoneRevoked                            bool
 	Revoked                                []string
+	Questions                              []api.Standing
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -129,7 +136,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -166,6 +173,7 @@ func (s *State) after(data []byte) (State, error) {
 	}
 	next.Revision++
 	next.LastChange = c.ID
+	next.Questions = s.questionsAfter(&c)
 	if len(c.Revoked) > 0 {
 		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
 	}
@@ -210,7 +218,7 @@ func restore(data []byte) (State, error) {
 	sensors, err := inventory.Unmarshal(s.Inventory)
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
-		Revoked: s.Revoked,
+		Revoked: s.Revoked, Questions: s.Questions,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 	}, err

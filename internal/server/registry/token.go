@@ -53,7 +53,7 @@ const SiteAdmin = "admin"
 
 const maxTokens = 10_000
 
-var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
 // Token is a named client. Only a hash of its secret is kept.
 type Token struct {
@@ -94,7 +94,7 @@ func CheckTokens(tokens []Token) error {
 	taken := map[string]bool{SiteAdmin: true}
 	for _, t := range tokens {
 		switch {
-		case !tokenName.MatchString(t.Name):
+		case !plainName.MatchString(t.Name):
 			return fmt.Errorf("token name %.70q must be 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", t.Name)
 		case taken[t.Name]:
 			return fmt.Errorf("there is already a token named %q", t.Name)

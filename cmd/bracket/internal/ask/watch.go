@@ -13,7 +13,8 @@ import (
 
 type watchCommand struct {
 	questionFlags
-	Every time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
+	Every       time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
+	ChangesOnly bool          `help:"Print a reply only if its verdict differs from the last one printed, or its interval reaches outside that one's."`
 	cli.ConnectionFlags
 }
 
@@ -23,12 +24,16 @@ func (w *watchCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	var printed *api.Reply
 	for answer, err := range cluster.Watch(ctx, w.request(), w.Every) {
 		reply, err := withRefusal(answer, err)
 		if err != nil {
 			return err
 		}
-		if w.JSON {
+		if w.ChangesOnly && printed.Covers(reply) {
+			continue
+		}
+		if printed = reply; w.JSON {
 			err = json.NewEncoder(os.Stdout).Encode(reply)
 		} else {
 			_, err = fmt.Print(watchText(reply))

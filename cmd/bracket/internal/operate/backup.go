@@ -37,7 +37,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err := durable.WriteFile(c.File, saved); err != nil {
 		return err
 	}
-	fmt.Printf("Saved the inventory and the tokens to %s.\n", c.File)
+	fmt.Printf("Saved the inventory, the standing questions and the tokens to %s.\n", c.File)
 	return nil
 }
 
@@ -54,7 +54,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	return c.send(ctx, http.MethodPut, "/v1/backup", parameters)
 }
 
-func printTokens(a *httpapi.Applied) {
+func printRestored(a *httpapi.Applied) {
+	if len(a.QuestionsRestored) > 0 {
+		fmt.Printf("Standing questions brought back: %s.\n", strings.Join(a.QuestionsRestored, ", "))
+	}
 	if len(a.TokensRestored) > 0 {
 		fmt.Printf("Tokens brought back: %s.\n", strings.Join(a.TokensRestored, ", "))
 	}

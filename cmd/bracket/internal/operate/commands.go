@@ -9,6 +9,6 @@ type Commands struct {
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, or put it back."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
-	Backup    backupCommand    `cmd:"" help:"Save the inventory and the tokens to a file."`
+	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions and the tokens to a file."`
 	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the tokens that you name."`
 }

@@ -47,7 +47,7 @@ func (f *replaceFlags) send(ctx context.Context, method, path string, parameters
 	} else if err := cli.PrintJSON(applied); err != nil {
 		return err
 	}
-	return confirmed(applied.Changed)
+	return cli.Confirmed(applied.Changed)
 }
 
 func printApplied(a *httpapi.Applied) {
@@ -56,7 +56,7 @@ func printApplied(a *httpapi.Applied) {
 	} else {
 		fmt.Printf("Inventory version %d: %v, leaving %d sensors.\n", a.InventoryVersion, a.Changes, a.Sensors)
 	}
-	printTokens(a)
+	printRestored(a)
 	cli.PrintTable("CHANGE\tSENSOR\tDETAIL", slices.Concat(
 		cli.RowsOf(a.Changes.Added, cli.ShownRows, func(id string) []any { return []any{"added", id} }),
 		cli.RowsOf(a.Changes.Edited, cli.ShownRows, func(e inventory.Edit) []any { return []any{"edited", e.ID, strings.Join(e.Columns, ", ")} }),

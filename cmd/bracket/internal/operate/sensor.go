@@ -26,7 +26,7 @@ func (f *sensorFlags) mark(ctx context.Context, method string, body any, state s
 		return err
 	}
 	fmt.Printf("Inventory version %d: %s is %s.\n", changed.InventoryVersion, f.ID, state)
-	return confirmed(changed)
+	return cli.Confirmed(changed)
 }
 
 type sensorOutCommand struct {

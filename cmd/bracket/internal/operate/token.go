@@ -32,7 +32,7 @@ func (c *tokenAddCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println(issued.Secret)
-	return confirmed(issued.Changed)
+	return cli.Confirmed(issued.Changed)
 }
 
 type tokenRevokeCommand struct {
@@ -46,7 +46,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Revoked %s.\n", c.Name)
-	return confirmed(changed)
+	return cli.Confirmed(changed)
 }
 
 type tokenListCommand struct{ cli.ConnectionFlags }

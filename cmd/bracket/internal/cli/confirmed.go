@@ -1,18 +1,17 @@
-package operate
+package cli
 
 import (
 	"fmt"
 	"os"
 
-	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
-// confirmed warns if a change is in force, but some server does not have it yet.
-func confirmed(c httpapi.Changed) error {
+// Confirmed warns if a change is in force, but some server does not have it yet.
+func Confirmed(c httpapi.Changed) error {
 	if len(c.Unconfirmed) == 0 {
 		return nil
 	}
 	fmt.Fprintf(os.Stderr, "Not confirmed: the change is in force, but servers %v do not have it yet. They get it when they return.\n", c.Unconfirmed)
-	return cli.FellShort
+	return FellShort
 }

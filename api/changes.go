@@ -1,0 +1,19 @@
+package api
+
+import "slices"
+
+// Covers reports whether r, an earlier reply to the same question, still says all that next does. For a decision
+// that is the verdict. For any other question it is an interval that holds next's, so r is as true now as it was.
+func (r *Reply) Covers(next *Reply) bool {
+	whole := func(r *Reply) Group { return Group{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High} }
+	if r == nil || r.Reason != next.Reason || !slices.Equal(r.Certain, next.Certain) || !slices.Equal(r.Possible, next.Possible) ||
+		!slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) {
+		return false
+	}
+	return len(r.Groups) > 0 || whole(r).covers(whole(next))
+}
+
+func (g Group) covers(next Group) bool {
+	return g.Value == next.Value && g.Status == next.Status && g.Verdict == next.Verdict &&
+		(g.Verdict != "" || g.Low <= next.Low && next.High <= g.High)
+}

@@ -1,0 +1,31 @@
+package api
+
+import "testing"
+
+func TestWhatCountsAsAChange(t *testing.T) {
+	value := func(low, high float64) *Reply { return &Reply{Status: Answer, Low: low, High: high} }
+	decision := func(v Verdict, low float64) *Reply {
+		return &Reply{Status: Answer, Verdict: v, Low: low, High: low + 1}
+	}
+	groups := func(a, b Verdict) *Reply {
+		return &Reply{Groups: []Group{{Value: "a", Verdict: a}, {Value: "b", Verdict: b}}}
+	}
+	for name, c := range map[string]struct {
+		last, next *Reply
+		changed    bool
+	}{
+		"the first reply":   {nil, value(1, 2), true},
+		"inside the last":   {value(1, 4), value(2, 3), false},
+		"partly outside":    {value(1, 4), value(3, 5), true},
+		"now a refusal":     {value(1, 4), &Reply{Status: Refusal, Low: 2, High: 3}, true},
+		"the same verdict":  {decision(Yes, 10), decision(Yes, 20), false},
+		"another verdict":   {decision(Yes, 10), decision(No, 10), true},
+		"the same groups":   {groups(Yes, No), groups(Yes, No), false},
+		"one group changed": {groups(Yes, No), groups(Yes, Unknown), true},
+		"other sensors":     {&Reply{Certain: []string{"a"}}, &Reply{Certain: []string{"b"}}, true},
+	} {
+		if c.last.Covers(c.next) == c.changed {
+			t.Errorf("%s: want changed to be %v", name, c.changed)
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package api
+
+// Standing is a question that the cluster itself repeats.
+type Standing struct {
+	Name string `json:"name,omitempty"`
+	Request
+	EveryMs int `json:"every_ms"`
+	// ForMs is how long a decision must have been yes before it holds.
+	ForMs int `json:"for_ms,omitempty"`
+}
+
+// State is where a standing question, or one of its groups, stands now.
+type State string
+
+// A decision is StateNo, StatePending or StateHolds, and any other question StateAnswered, unless it is StateUnknown.
+const (
+	StateAnswered State = "answered"
+	StateNo       State = "no"
+	// StatePending is yes, but not yet for long enough.
+	StatePending State = "pending"
+	StateHolds   State = "holds"
+	// StateUnknown is "cannot tell": the latest reply is a refusal, or is too old.
+	StateUnknown State = "unknown"
+)
+
+// StandingStatus is a standing question with its latest result.
+type StandingStatus struct {
+	Standing
+	// Server is the one that made the result.
+	Server int `json:"server,omitempty"`
+	// Parts has one entry, or one for each group.
+	Parts []Part `json:"parts"`
+	// Reply is nil if there is no recent one, and Problem then says why.
+	Reply   *Reply `json:"reply,omitempty"`
+	Problem string `json:"problem,omitempty"`
+}
+
+// Part is the state of a whole question, or of one of its groups.
+type Part struct {
+	Group string `json:"group,omitempty"`
+	State State  `json:"state"`
+	// YesMs is how long every reply has said yes.
+	YesMs int64 `json:"yes_ms,omitempty"`
+}

@@ -1,0 +1,95 @@
+package ask
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+type questionCommand struct {
+	Add    questionAddCommand    `cmd:"" help:"Have the cluster repeat a question, and show it in /metrics. This replaces one of the same name."`
+	List   questionListCommand   `cmd:"" help:"Show each standing question and its latest reply."`
+	Remove questionRemoveCommand `cmd:"" help:"Stop repeating a question."`
+}
+
+func questionPath(name string) string { return "/v1/questions/" + url.PathEscape(name) }
+
+type questionAddCommand struct {
+	Name string `arg:"" help:"Its label in /metrics."`
+	questionFlags
+	Every time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
+	For   time.Duration `help:"How long a decision must have been yes before it holds."`
+	cli.ConnectionFlags
+}
+
+func (c *questionAddCommand) Run(ctx context.Context) error {
+	wanted := api.Standing{Request: c.request(), EveryMs: int(c.Every.Milliseconds()), ForMs: int(c.For.Milliseconds())}
+	var changed httpapi.Changed
+	if err := c.CallJSON(ctx, http.MethodPut, questionPath(c.Name), wanted, &changed); err != nil {
+		return err
+	}
+	fmt.Printf("The cluster now asks %s every %v.\n", c.Name, c.Every)
+	return cli.Confirmed(changed)
+}
+
+type questionRemoveCommand struct {
+	Name string `arg:""`
+	cli.ConnectionFlags
+}
+
+func (c *questionRemoveCommand) Run(ctx context.Context) error {
+	var changed httpapi.Changed
+	if err := c.CallJSON(ctx, http.MethodDelete, questionPath(c.Name), nil, &changed); err != nil {
+		return err
+	}
+	fmt.Printf("Removed %s.\n", c.Name)
+	return cli.Confirmed(changed)
+}
+
+type questionListCommand struct {
+	JSON bool `name:"json" help:"Print JSON."`
+	cli.ConnectionFlags
+}
+
+func (c *questionListCommand) Run(ctx context.Context) error {
+	var list httpapi.QuestionList
+	if err := c.CallJSON(ctx, http.MethodGet, "/v1/questions", nil, &list); err != nil {
+		return err
+	}
+	if c.JSON {
+		return cli.PrintJSON(list)
+	}
+	fmt.Printf("Standing questions: %d.\n", len(list.Questions))
+	cli.PrintTable("NAME\tSTATE\tLATEST\tEVERY\tFOR\tQUERY", cli.RowsOf(list.Questions, len(list.Questions), func(s api.StandingStatus) []any {
+		latest := s.Problem
+		if s.Reply != nil {
+			latest = replyHeadline(s.Reply)
+		}
+		return []any{s.Name, statesText(s.Parts), latest, milliseconds(s.EveryMs), milliseconds(s.ForMs), s.Query}
+	}))
+	return nil
+}
+
+func milliseconds(ms int) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// statesText counts the groups in each state, if there are several.
+func statesText(parts []api.Part) string {
+	counts := map[string]int{}
+	for _, part := range parts {
+		counts[strings.Replace(string(part.State), string(api.StateUnknown), "cannot tell", 1)]++
+	}
+	states := slices.Sorted(maps.Keys(counts))
+	for i := 0; i < len(states) && len(parts) > 1; i++ {
+		states[i] = fmt.Sprint(counts[states[i]], " ", states[i])
+	}
+	return strings.Join(states, ", ")
+}

@@ -1,0 +1,130 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/standing"
+)
+
+// maxStandingGroups bounds the series that one question adds to /metrics.
+const maxStandingGroups = 1000
+
+// standingCaller shares a server's time with the tokens, as one of them. No token can have this name.
+var standingCaller = &registry.Token{Name: "(standing)", Role: registry.Reader, Priority: registry.High}
+
+// QuestionList is the result of GET /v1/questions.
+type QuestionList struct {
+	Questions []api.StandingStatus `json:"questions"`
+}
+
+// AskStanding makes one round of a standing question. It is an ordinary query, with all its promises.
+func (h *Handler) AskStanding(ctx context.Context, question *api.Standing) (reply *api.Reply, err error) {
+	now := clock.Now()
+	q := &inquiry{request: question.Request, who: standingCaller, conn: new(connection), sent: now, received: now}
+	q.request.Client = question.Name
+	if err := h.await(ctx, q); err != nil {
+		return nil, err
+	}
+	h.conclude(q)
+	h.finish(q, q.lateAt(clock.Now()))
+	return q.reply, nil
+}
+
+// Serving reports whether this server should take its share of the standing questions.
+func (h *Handler) Serving() bool { return h.unready() == nil }
+
+// board has the registry's latest questions, so that one is shown as soon as its change is confirmed.
+func (h *Handler) board() *standing.Board {
+	h.Standing.Use(func() []api.Standing { return h.Registry.State().Questions })
+	return h.Standing
+}
+
+func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+	if _, err := h.currentState(r); err != nil {
+		return err
+	}
+	writeJSON(w, QuestionList{h.board().Statuses(clock.Now())})
+	return nil
+}
+
+func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
+	if _, err := h.currentState(r); err != nil {
+		return err
+	}
+	status, found := h.board().Status(clock.Now(), r.PathValue("name"))
+	if !found {
+		return noSuchQuestion(r.PathValue("name"))
+	}
+	writeJSON(w, status)
+	return nil
+}
+
+func noSuchQuestion(name string) error {
+	return fail(http.StatusNotFound, "not_found", "there is no standing question named %.70q", name)
+}
+
+func (h *Handler) putQuestion(ctx context.Context, call *Call) (any, error) {
+	wanted := api.Standing{Name: call.Name, Request: api.Request{DeadlineMs: 1000}, EveryMs: 1000}
+	if err := decodeJSON(call.Body, &wanted); err != nil {
+		return nil, err
+	}
+	if wanted.Name != call.Name {
+		return nil, mistake("bad_question", "the body names %.70q, and the path %.70q", wanted.Name, call.Name)
+	}
+	if err := h.checkStanding(&wanted); err != nil {
+		return nil, err
+	}
+	return h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		if had, found := state.Question(wanted.Name); found && *had == wanted {
+			return nil, nil
+		}
+		change := &registry.Change{PutQuestions: []api.Standing{wanted}}
+		if err := state.CheckQuestions(change); err != nil {
+			return nil, mistake("bad_question", "%v", err)
+		}
+		return change, nil
+	})
+}
+
+func (h *Handler) checkStanding(wanted *api.Standing) error {
+	now := clock.Now()
+	q := inquiry{request: wanted.Request, who: standingCaller, conn: new(connection), sent: now}
+	question, err := h.check(&q, q.resolveBy())
+	switch {
+	case err != nil:
+		return err
+	case wanted.ForMs != 0 && question.Decision == nil:
+		return mistake("bad_question", "for_ms needs a decision, such as max(temperature) > 110")
+	case wanted.Explain || wanted.SpentMs != 0 || wanted.SampledAfter != "" && wanted.SampledAfter != "now":
+		return mistake("bad_question", "explain, spent_ms and a reply's id in sampled_after are for a single query")
+	case len(question.Sets) > maxStandingGroups:
+		return mistake("bad_question", "a standing question may have %d groups, and this has %d", maxStandingGroups, len(question.Sets))
+	}
+	return nil
+}
+
+func (h *Handler) removeQuestion(ctx context.Context, call *Call) (any, error) {
+	return h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		if _, found := state.Question(call.Name); !found {
+			return nil, noSuchQuestion(call.Name)
+		}
+		return &registry.Change{RemoveQuestion: call.Name}, nil
+	})
+}
+
+// restoreQuestions brings back those that the cluster lacks. It changes and removes none, since each may guard something.
+func (r *replacement) restoreQuestions(state *registry.State, saved []api.Standing, change *registry.Change) error {
+	for _, q := range saved {
+		if _, found := state.Question(q.Name); !found {
+			change.PutQuestions, r.QuestionsRestored = append(change.PutQuestions, q), append(r.QuestionsRestored, q.Name)
+		}
+	}
+	if err := state.CheckQuestions(change); err != nil {
+		return conflict("%v; nothing was changed", err)
+	}
+	return nil
+}

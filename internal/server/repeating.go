@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/standing"
+)
+
+// repeatQuestions asks this server's share of the standing questions, and trades results with the other servers.
+func (s *server) repeatQuestions(ctx context.Context) {
+	post := gobStream(s.mesh, "standing", func(from int, b *standing.Bulletin) { s.standing.Receive(clock.Now(), from, b) })
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for clock.Sleep(ctx, standing.TickEvery) {
+		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
+		rounds, posts := s.standing.Tick(clock.Now(), s.handler.Serving(), s.others())
+		for _, round := range rounds {
+			asking.Go(func() {
+				reply, err := s.handler.AskStanding(ctx, &round.Question)
+				s.standing.Finish(round, reply, err)
+			})
+		}
+		for server, bulletin := range posts {
+			post(server, bulletin)
+		}
+	}
+}
+
+func (s *server) others() (servers []int) {
+	for _, member := range s.cluster.Applied().Servers {
+		if member.Server != s.engine.self {
+			servers = append(servers, member.Server)
+		}
+	}
+	return servers
+}

@@ -1,0 +1,229 @@
+// Package standing repeats the registry's standing questions, and keeps their latest results on every server.
+//
+// One server asks each question, and posts the result to the others. That is the ready server which ranks first by a
+// hash of the query, so nothing is elected. While servers disagree about who is ready, a question is asked twice or
+// late, and every result is still true. A result that is too old is not shown: the question's state is then unknown.
+package standing
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// TickEvery is how often to call Tick.
+	TickEvery = 25 * time.Millisecond
+	postEvery = 100 * time.Millisecond
+	// lostAfter is the silence after which a server's questions go to the others.
+	lostAfter = 500 * time.Millisecond
+	// settleFor lets a server hear the others' results before it takes any question, so that no run of yes is lost.
+	settleFor = 500 * time.Millisecond
+	// grace is how long a result outlasts the time when the next was due. It covers a change of server.
+	grace = 2 * time.Second
+)
+
+// Bulletin is what one server posts to another. It may be lost.
+type Bulletin struct {
+	// Edition changes when the server starts and when its questions change, which is when it may lack results.
+	Edition uint64
+	// Asking says that the server takes its share of the questions.
+	Asking  bool
+	Results []Result
+}
+
+// Round is one asking of a question. Its outcome goes to Board.Finish.
+type Round struct {
+	Question api.Standing
+	entry    *entry
+	asked    clock.Time
+}
+
+// Board is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
+type Board struct {
+	self int
+
+	mu        sync.Mutex
+	edition   uint64
+	questions []api.Standing
+	entries   []*entry // in the order of questions
+	byName    map[string]*entry
+	peers     map[int]*peer
+	// asking is the servers that share the questions, sorted.
+	asking               []int
+	readySince, postedAt clock.Time
+	unposted             []*entry
+}
+
+type peer struct {
+	edition uint64
+	asking  bool
+	heardAt clock.Time
+	// behind says that it may lack results.
+	behind bool
+}
+
+type entry struct {
+	question api.Standing
+	// hash is of the query, so that questions which differ only in accuracy are asked together and share their probes.
+	hash       uint64
+	own, begun bool
+	latest     *result
+}
+
+// NewBoard takes a random number.
+func NewBoard(self int, edition uint64) *Board {
+	return &Board{self: self, edition: edition, peers: map[int]*peer{}, readySince: clock.Never, postedAt: -clock.Never}
+}
+
+// Use takes the registry's list, which is never changed. A question that is as it was keeps its result.
+// The list is fetched under the board's lock, so that a slow caller cannot bring back an older one.
+func (b *Board) Use(latest func() []api.Standing) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	questions := latest()
+	if len(questions) == len(b.questions) && (len(questions) == 0 || &questions[0] == &b.questions[0]) {
+		return
+	}
+	before := b.byName
+	b.edition++
+	b.questions, b.entries, b.byName = questions, make([]*entry, len(questions)), make(map[string]*entry, len(questions))
+	for i, q := range questions {
+		e := before[q.Name]
+		if e == nil || e.question != q {
+			e = &entry{question: q, hash: xxhash.Sum64String(q.Query)}
+			e.own = first(e.hash, b.asking) == b.self
+		}
+		b.entries[i], b.byName[q.Name] = e, e
+	}
+}
+
+// Tick returns the rounds to begin, and a bulletin for each of the other servers if one is due.
+// A server that is not ready is silent, so the others send it everything once it is.
+func (b *Board) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Bulletin) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.readySince = min(b.readySince, now); !ready {
+		b.readySince = clock.Never
+	}
+	b.share(now)
+	for _, e := range b.entries {
+		if e.own && !e.begun && e.due(now) {
+			e.begun = true
+			rounds = append(rounds, Round{e.question, e, now})
+		}
+	}
+	if ready && now.Sub(b.postedAt) >= postEvery {
+		b.postedAt, posts = now, b.bulletins(now, others)
+	}
+	return rounds, posts
+}
+
+func (b *Board) share(now clock.Time) {
+	var asking []int
+	if now.Sub(b.readySince) >= settleFor {
+		asking = append(asking, b.self)
+	}
+	maps.DeleteFunc(b.peers, func(_ int, p *peer) bool { return now.Sub(p.heardAt) > lostAfter })
+	for server, p := range b.peers {
+		if p.asking {
+			asking = append(asking, server)
+		}
+	}
+	if slices.Sort(asking); !slices.Equal(asking, b.asking) {
+		b.asking = asking
+		for _, e := range b.entries {
+			e.own = first(e.hash, asking) == b.self
+		}
+	}
+}
+
+// first is rendezvous hashing: a server's loss moves only its own questions. It gives 0 if there are no servers.
+func first(hash uint64, servers []int) (chosen int) {
+	var highest uint64
+	for _, server := range servers {
+		if rank := rand.NewPCG(hash, uint64(server)).Uint64(); rank >= highest {
+			chosen, highest = server, rank
+		}
+	}
+	return chosen
+}
+
+// due spreads the questions over their periods. One that has missed its turn is asked at once.
+func (e *entry) due(now clock.Time) bool {
+	every := milliseconds(e.question.EveryMs)
+	phase := time.Duration(e.hash % uint64(every))
+	return e.latest == nil || now.Add(phase).Sample(every) > e.latest.asked.Add(phase).Sample(every)
+}
+
+func (b *Board) bulletins(now clock.Time, others []int) map[int]*Bulletin {
+	posts, news := map[int]*Bulletin{}, results(now, b.unposted)
+	b.unposted = nil
+	for _, server := range others {
+		posts[server] = &Bulletin{Edition: b.edition, Asking: slices.Contains(b.asking, b.self), Results: news}
+		if p := b.peers[server]; p != nil && p.behind {
+			p.behind, posts[server].Results = false, results(now, b.entries)
+		}
+	}
+	return posts
+}
+
+// Finish takes a round's reply or, if there is none, the reason.
+func (b *Board) Finish(r Round, reply *api.Reply, problem error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := r.entry
+	if e.begun = false; e.latest == nil || e.latest.asked < r.asked {
+		e.latest = e.next(b.self, r.asked, reply, problem)
+		b.unposted = append(b.unposted, e)
+	}
+}
+
+// Receive takes another server's bulletin.
+func (b *Board) Receive(now clock.Time, from int, post *Bulletin) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p := b.peers[from]
+	if p == nil || p.edition != post.Edition {
+		p = &peer{edition: post.Edition, behind: true}
+		b.peers[from] = p
+	}
+	p.asking, p.heardAt = post.Asking, now
+	for _, r := range post.Results {
+		e, asked := b.byName[r.Question.Name], now.Add(-r.Age)
+		// One server's results come in order, even when a delay has made the earlier ones look newer than they are.
+		if e != nil && e.question == r.Question && (e.latest == nil || e.latest.asked < asked || e.latest.Server == from && r.Server == from) {
+			e.latest = &result{r.Outcome, asked}
+		}
+	}
+}
+
+// Statuses gives every question, in the order of their names.
+func (b *Board) Statuses(now clock.Time) []api.StandingStatus {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	all := make([]api.StandingStatus, len(b.entries))
+	for i, e := range b.entries {
+		all[i] = e.status(now)
+	}
+	return all
+}
+
+// Status gives one question, if there is one of that name.
+func (b *Board) Status(now clock.Time, name string) (api.StandingStatus, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e := b.byName[name]; e != nil {
+		return e.status(now), true
+	}
+	return api.StandingStatus{}, false
+}
+
+func milliseconds(ms int) time.Duration { return time.Duration(ms) * time.Millisecond }

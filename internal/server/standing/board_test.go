@@ -1,0 +1,166 @@
+package standing
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+// room is three boards in virtual time. Their clocks differ by hours.
+type room struct {
+	t         *testing.T
+	now       clock.Time
+	questions []api.Standing
+	boards    map[int]*Board
+	unready   map[int]bool
+	starts    uint64
+	reply     *api.Reply
+	rounds    map[int]int
+}
+
+var (
+	yes    = &api.Reply{Status: api.Answer, Verdict: api.Yes}
+	no     = &api.Reply{Status: api.Answer, Verdict: api.No}
+	unsure = &api.Reply{Status: api.Refusal, Verdict: api.Unknown}
+)
+
+func newRoom(t *testing.T, questions int) *room {
+	r := &room{t: t, boards: map[int]*Board{}, unready: map[int]bool{}, reply: yes}
+	for i := range questions {
+		request := api.Request{Query: fmt.Sprint("sum(load) > ", i), DeadlineMs: 200}
+		r.questions = append(r.questions, api.Standing{Name: fmt.Sprintf("q%03d", i), Request: request, EveryMs: 1000, ForMs: 5000})
+	}
+	for server := 1; server <= 3; server++ {
+		r.start(server)
+	}
+	return r
+}
+
+func (r *room) start(server int) {
+	r.starts += 1000
+	r.boards[server] = NewBoard(server, r.starts)
+}
+
+func (r *room) clock(server int) clock.Time { return r.now.Add(time.Duration(server) * time.Hour) }
+
+// run calls each of the checks after every tick.
+func (r *room) run(d time.Duration, checks ...func()) {
+	r.rounds = map[int]int{}
+	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(TickEvery) {
+		for server := 1; server <= 3; server++ {
+			if r.boards[server] != nil {
+				r.tick(server)
+			}
+		}
+		for _, check := range checks {
+			check()
+		}
+	}
+}
+
+func (r *room) tick(server int) {
+	b := r.boards[server]
+	b.Use(func() []api.Standing { return r.questions })
+	rounds, posts := b.Tick(r.clock(server), !r.unready[server], []int{server%3 + 1, (server+1)%3 + 1})
+	for _, round := range rounds {
+		r.rounds[server]++
+		b.Finish(round, r.reply, errors.New("no sensor matches"))
+	}
+	for to, post := range posts {
+		if r.boards[to] != nil {
+			r.boards[to].Receive(r.clock(to), server, post)
+		}
+	}
+}
+
+func (r *room) want(state api.State, servers ...int) {
+	r.t.Helper()
+	for _, server := range servers {
+		statuses := r.boards[server].Statuses(r.clock(server))
+		if len(statuses) != len(r.questions) {
+			r.t.Fatalf("server %d has %d questions", server, len(statuses))
+		}
+		for _, s := range statuses {
+			if s.Parts[0].State != state {
+				r.t.Fatalf("at %v server %d has %+v, want %s", time.Duration(r.now), server, s, state)
+			}
+		}
+	}
+}
+
+func TestEachQuestionIsAskedByOneServerAndShownOnAll(t *testing.T) {
+	r := newRoom(t, 300)
+	r.run(2 * time.Second)
+	r.want(api.StatePending, 1, 2, 3)
+	r.run(10 * time.Second)
+	r.want(api.StateHolds, 1, 2, 3)
+	if total := r.rounds[1] + r.rounds[2] + r.rounds[3]; total != 3000 || min(r.rounds[1], r.rounds[2], r.rounds[3]) < 750 {
+		t.Errorf("300 questions in 10 s took these rounds: %v", r.rounds)
+	}
+}
+
+func TestAnAlarmHoldsThroughTheLossAndReturnOfEachServer(t *testing.T) {
+	r := newRoom(t, 30)
+	r.run(8 * time.Second)
+	for server := 1; server <= 3; server++ {
+		others := func() { r.want(api.StateHolds, server%3+1, (server+1)%3+1) }
+		for _, away := range []time.Duration{0, 10 * time.Second} {
+			delete(r.boards, server)
+			r.run(away, others)
+			r.start(server)
+			r.run(2*postEvery, others)
+			r.run(5*time.Second, others, func() { r.want(api.StateHolds, server) })
+		}
+	}
+}
+
+func TestCannotTellIsNeitherYesNorNoAndEndsARun(t *testing.T) {
+	for name, spoil := range map[string]func(r *room){
+		"a refusal": func(r *room) { r.reply = unsure },
+		"a mistake": func(r *room) { r.reply = nil },
+		"no quorum": func(r *room) { r.unready = map[int]bool{1: true, 2: true, 3: true} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoom(t, 10)
+			r.run(8 * time.Second)
+			spoil(r)
+			r.run(4 * time.Second)
+			r.want(api.StateUnknown, 1, 2, 3)
+			r.reply, r.unready = yes, nil
+			r.run(4 * time.Second)
+			r.want(api.StatePending, 1, 2, 3)
+			r.reply = no
+			r.run(2 * time.Second)
+			r.want(api.StateNo, 1, 2, 3)
+		})
+	}
+}
+
+func TestAChangedQuestionStartsAfresh(t *testing.T) {
+	r := newRoom(t, 1)
+	r.run(8 * time.Second)
+	changed := r.questions[0]
+	changed.Query = "sum(load) > 7"
+	r.questions = []api.Standing{changed}
+	r.run(time.Second)
+	r.want(api.StatePending, 1, 2, 3)
+}
+
+func TestEachGroupHasItsOwnRun(t *testing.T) {
+	r := newRoom(t, 1)
+	group := func(name string, like *api.Reply) api.Group {
+		return api.Group{Value: name, Status: like.Status, Verdict: like.Verdict}
+	}
+	r.reply = &api.Reply{Groups: []api.Group{group("a", yes), group("b", no), group("c", yes)}}
+	r.run(8 * time.Second)
+	r.reply = &api.Reply{Groups: []api.Group{group("a", yes), group("b", yes), group("c", unsure)}}
+	r.run(2 * time.Second)
+	s, _ := r.boards[1].Status(r.clock(1), "q000")
+	if got := fmt.Sprint(s.Parts[0].State, " ", s.Parts[1].State, " ", s.Parts[2].State); got != "holds pending unknown" {
+		t.Errorf("the groups are %s", got)
+	}
+}
