@@ -113,7 +113,7 @@ func TestEachRule(t *testing.T) {
 	cutC := []workload.Fault{{Kind: workload.Cut, At: 10 * time.Second, For: 10 * time.Second, Sensors: []string{"c"}}}
 	slowA := []workload.Fault{{Kind: workload.Slow, At: 10 * time.Second, For: time.Second, Stations: []string{"s1"}, Latency: 400 * ms}}
 	kill := []workload.Fault{{Kind: workload.Kill, At: 10 * time.Second, For: 5 * time.Second}}
-	two := append(kill, workload.Fault{Kind: workload.Pause, At: 12 * time.Second, For: time.Second, Server: 2})
+	two := []workload.Fault{kill[0], {Kind: workload.Pause, At: 12 * time.Second, For: time.Second, Server: 2}}
 	blackout := []workload.Fault{{Kind: workload.Blackout, At: 10 * time.Second, For: 5 * time.Second}}
 	acked := []Ack{{At: 2 * time.Second, Sensor: 2, Incarnation: 4, Seq: 9}}
 	usual := asked(100, sum, 5, 88, 92, deadline(200))
