@@ -23,6 +23,18 @@ type Probe struct {
 	SentAt         clock.Time
 	From, Through  int64
 	Sent, InFlight bool
+	// The probe before it, if that was still in flight, left at earlierAt and asked through earlierThrough.
+	overtakes      bool
+	earlierAt      clock.Time
+	earlierThrough int64
+}
+
+// LeftAt is when the first probe left that is in flight and speaks about an instant. The latest must be one.
+func (p *Probe) LeftAt(view *View, instant clock.Time) clock.Time {
+	if p.overtakes && (p.earlierThrough >= view.Last || p.earlierAt >= instant) {
+		return p.earlierAt
+	}
+	return p.SentAt
 }
 
 // Covers reports whether the probe's reply speaks about an instant.
@@ -75,7 +87,10 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry {
 		return false
 	}
-	*p = Probe{SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true}
+	*p = Probe{
+		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
+		overtakes: p.InFlight && p.Through < r.Through, earlierAt: p.SentAt, earlierThrough: p.Through,
+	}
 	bank := &s.Banks[sensor.Bank]
 	bank.LastProbe.join(p)
 	s.Revisions[bank.Station]++

@@ -45,9 +45,6 @@ type waiter struct {
 	payer   payer
 	// The instant must not be before notBefore, which is never before arrived.
 	arrived, notBefore, replyBy clock.Time
-	// refusal is what an earlier round found, about refusedAt. It is sent if no other round is in time.
-	refusal   *api.Reply
-	refusedAt clock.Time
 
 	probed          int
 	cost            float64

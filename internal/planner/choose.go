@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"slices"
+"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// safetyPremium is how many times dearer a plan may be, for using only sensors that are sure to reply in time.
-	safetyPremium = 2
+	// latePrice is what a refusal for one late reply is worth, in probes of that sensor.
+	latePrice = 300
+	// tripSpread is the standard deviation of the logarithm of a round trip.
+	tripSpread = 0.2
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
 	maxPlan = 1 << 16
 )
@@ -20,7 +22,7 @@ const (
 func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, batches int) (chosen []cover.Candidate, partial bool) {
 	left, a := r.replyBy.Sub(now), r.lane.arithmetic
 	p.candidates, p.contenders = p.candidates[:0], p.contenders[:0]
-	safe, safeGain, gain, need := 0, 0.0, 0.0, g.total.expected.Width()-target
+	gain, need := 0.0, g.total.expected.Width()-target
 	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 		if o.prospect > vouching {
 			return true
@@ -35,11 +37,7 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 			p.contenders = append(p.contenders, cover.Contender{Sensor: sensor, Lo: term.Lo, Hi: term.Hi, Cost: cost})
 			return true
 		}
-		p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: term.Width(), Cost: cost})
-		if last := len(p.candidates) - 1; scaled(trip, tailTrip)+2*time.Millisecond <= left {
-			p.candidates[safe], p.candidates[last] = p.candidates[last], p.candidates[safe]
-			safe, safeGain = safe+1, safeGain+term.Width()
-		}
+		p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: term.Width(), Cost: cost * (1 + latePrice*lateOdds(trip, left))})
 		gain += term.Width()
 		partial = len(p.candidates) >= maxPlan && gain < need
 		return !partial
@@ -53,30 +51,21 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 	if target == 0 || partial {
 		return p.candidates, partial
 	}
-	return coverSafely(p.candidates, safe, safeGain, need), false
+	chosen, _ = cover.Cheapest(p.candidates, need)
+	return chosen, false
 }
 
-// coverSafely picks from candidates, of which the first safe are sure to reply in time, and the rest only likely to.
-func coverSafely(candidates []cover.Candidate, safe int, safeGain, need float64) []cover.Candidate {
-	if safeGain < need {
-		risky, _ := cover.Cheapest(candidates[safe:], need-safeGain)
-		return append(candidates[:safe], risky...)
+// lateOdds is the chance that a round trip, which is taken to be log-normal, does not fit the time left.
+func lateOdds(trip, left time.Duration) float64 {
+	if left > 3*trip {
+		return 0
 	}
-	sure, price := cover.Cheapest(candidates[:safe], need)
-	if !slices.ContainsFunc(candidates[safe:], func(c cover.Candidate) bool { return safetyPremium*c.Cost < price*min(c.Gain, need) }) {
-		return sure
-	}
-	// Making up for one wide, slow sensor can take hundreds of probes, and again in every sample until it is probed.
-	sure = slices.Clone(sure)
-	if cheapest, _ := cover.Cheapest(candidates, need); safetyPremium*costOf(cheapest) < costOf(sure) {
-		return cheapest
-	}
-	return sure
+	return math.Erfc(math.Log(float64(max(left, 1))/float64(max(trip, 1)))/(tripSpread*math.Sqrt2)) / 2
 }
 
-func costOf(chosen []cover.Candidate) (cost float64) {
+func (p *Planner) costOf(chosen []cover.Candidate) (cost float64) {
 	for _, c := range chosen {
-		cost += c.Cost
+		cost += p.store.Sensors[c.Sensor].Cost
 	}
 	return cost
 }

@@ -76,7 +76,7 @@ func (p *Planner) readChanged(now clock.Time, r *round) (changed bool) {
 		g := &r.groups[i]
 		before := g.total
 		p.readLoose(now, r, g)
-		changed = changed || g.total.blockers < before.blockers || g.total.unreachable < before.unreachable || g.total.waiting() && !before.waiting()
+		changed = changed || g.total.blockers != before.blockers || g.total.unreachable < before.unreachable || g.total.waiting() && !before.waiting()
 	}
 	return changed
 }

@@ -91,11 +91,9 @@ func (p *Planner) screen(now clock.Time, l *lane, inTouch bool) (ready bool) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
 		switch expired := now >= w.replyBy; {
-		case expired && w.refusal != nil:
-			p.send(w, w.refusal, w.refusedAt)
 		case unconfirmed && (expired || !inTouch):
 			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
-		case !unconfirmed && w.refusal == nil && w.notBefore >= w.replyBy:
+		case !unconfirmed && w.notBefore >= w.replyBy:
 			p.refuseUnsampled(now, w)
 		case expired && w.notBefore > w.arrived:
 			p.refuseUnsampled(now, w)

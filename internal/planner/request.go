@@ -12,7 +12,7 @@ import (
 
 const (
 	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
-	probeBackoff = 1500 * time.Millisecond
+	probeBackoff = 2 * time.Second
 	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
 	smallDoubt = 10 * time.Millisecond
 	// decisionShare of the distance to its limit is the width that a decision asks promises for.
@@ -38,8 +38,9 @@ func (p *Planner) probe(now, instant clock.Time, sensor int32) {
 func (p *Planner) Renew(now clock.Time, sensor int32) {
 	state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
 	bank := &p.store.Banks[state.Bank]
-	// A sensor that samples often shows by its signals when it is back, and need not be tried.
-	knownSilent := state.SilentSince != clock.Never && bank.Period <= probeBackoff
+	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
+	knownSilent := state.SilentSince != clock.Never &&
+		now.Sub(p.store.View(state.Bank, evidence.Instant{At: now}).Began) < probeBackoff
 	if silentAt, _ := p.store.SilentAt(bank.Station); knownSilent || state.OutOfService || now >= silentAt {
 		return
 	}

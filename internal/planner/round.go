@@ -1,6 +1,7 @@
 package planner
 
 import (
+"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +10,6 @@ import (
 )
 
 const (
-	// maxRounds bounds how often a query is given a new instant.
-	maxRounds = 16
 	// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
 	lookSpacing = 20 * time.Microsecond
 )
@@ -19,19 +18,22 @@ const (
 type round struct {
 	lane    *lane
 	instant evidence.Instant
+	// nextInstant is later than the instant while the round waits to move there.
+	nextInstant clock.Time
 	// clockLosses is the store's when the round began.
 	clockLosses int
 	groups      []group
 	waiters     []*waiter
 	payers      []payer
-	// replyBy is the earliest of the waiters'.
-	replyBy, nextLook clock.Time
+	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
+	replyBy, lastReplyBy, nextLook clock.Time
 	probed            []int32
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
-	r := &round{lane: l, instant: p.confirmed, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
+	r := &round{lane: l, instant: p.confirmed, nextInstant: p.confirmed.At, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
 	l.rounds++
+	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, holdUntil: r.instant.At}
@@ -42,6 +44,9 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	for _, w := range waiters {
 		w.rounds++
 		r.payers = append(r.payers, w.payer)
+	}
+	if p.settle(now, r, false); len(r.waiters) > 0 {
+		r.nextInstant = p.clearInstant(r)
 	}
 	if p.advance(now, r, true); len(r.waiters) > 0 {
 		p.rounds = append(p.rounds, r)
@@ -71,10 +76,15 @@ func (p *Planner) advanceRounds(now clock.Time) (behind bool) {
 // look takes in what has arrived for a round, and acts on it.
 func (p *Planner) look(now clock.Time, r *round) {
 	if r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory {
-		p.retry(now, r, func(*waiter) bool { return true }) // The evidence about its instant can no longer be told.
+		// The evidence about its instant can no longer be told.
+		for _, w := range r.waiters {
+			w.notBefore = now
+			p.enqueue(now, w)
+		}
+		r.waiters = nil
 		return
 	}
-	changed := false
+	changed := r.moving() && p.move(now, r)
 	for i := range r.groups {
 		g := &r.groups[i]
 		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
@@ -87,19 +97,15 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	if changed || now >= r.replyBy {
 		p.settle(now, r, false)
 	}
-	for i := 0; changed && len(r.waiters) > 0 && i < len(r.groups); i++ {
+	for i := 0; changed && len(r.waiters) > 0 && !r.moving() && i < len(r.groups); i++ {
 		p.tighten(now, r, &r.groups[i])
 	}
-	if len(r.waiters) > 0 && !r.waiting(now) {
+	if len(r.waiters) > 0 && !r.moving() && !r.waiting(now) {
 		// Other rounds may have sent probes, and sensors that this one gave up on may be back.
 		if p.readChanged(now, r) {
 			p.advance(now, r, true)
 			return
 		}
-		unlucky := slices.ContainsFunc(r.groups, func(g group) bool { return g.total.spent > 0 && g.total.spent == g.total.blockers })
-		p.retry(now, r, func(w *waiter) bool {
-			return unlucky && !w.overdrawn && w.rounds < maxRounds && w.replyBy.Sub(now) > r.lane.deadline/20 && !w.met(r)
-		})
 		p.settle(now, r, true)
 	}
 	open := 0
@@ -120,22 +126,6 @@ func (r *round) waiting(now clock.Time) bool {
 		}
 	}
 	return false
-}
-
-// retry gives a new instant to some waiters. Each keeps the refusal that this round has for it.
-func (p *Planner) retry(now clock.Time, r *round, again func(*waiter) bool) {
-	replier := replier{Planner: p, now: now, round: r}
-	readable := r.clockLosses == p.store.ClockLosses && now.Sub(r.instant.At) <= evidence.Memory
-	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
-		if !again(w) {
-			return false
-		}
-		if w.notBefore = now; readable {
-			w.refusal, w.refusedAt = replier.reply(w, true), r.instant.At
-		}
-		p.enqueue(now, w)
-		return true
-	})
 }
 
 // settle replies to every waiter that is met or out of time, and with final to all the others too.

@@ -44,6 +44,8 @@ type status struct {
 	silentSince clock.Time
 	// changes is when the status will differ, if nothing is heard by then.
 	changes clock.Time
+	// late says that a sensor blocks only this round, as its probe left too late.
+	late bool
 	// askVouch says that the station should be asked for a vouch.
 	askVouch bool
 }
@@ -57,7 +59,7 @@ func (o *status) blocks() bool { return o.prospect >= doubtful }
 // setting is one bank at one instant, as seen now by questions with one deadline.
 type setting struct {
 	store        *evidence.Store
-	now, instant clock.Time
+	now, instant, replyBy clock.Time
 	deadline     time.Duration
 	bank         *evidence.Bank
 	station      *evidence.Station
@@ -79,6 +81,7 @@ func (s *setting) set(p *Planner, now clock.Time, r *round, bank int32) {
 // complete sets all but the view.
 func (s *setting) complete(p *Planner, now clock.Time, r *round, bank int32) {
 	s.store, s.now, s.instant, s.deadline, s.bank = p.store, now, r.instant.At, r.lane.deadline, &p.store.Banks[bank]
+	s.replyBy = r.lastReplyBy
 	s.station, s.large = &p.store.Stations[s.bank.Station], r.lane.parts > manyParts
 	if s.silentAt, s.silentSince = p.store.SilentAt(s.bank.Station); s.station.Synced {
 		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
@@ -108,24 +111,20 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return s.silentStation()
 	case !s.view.Known:
 		return s.awaitingVouch(state, have) // Any frame will relate the clocks.
-	case state.SilentSince != clock.Never && (!last.InFlight || s.now >= s.probeDue(state, last)):
-		return s.silent(state.SilentSince)
+	case state.SilentSince != clock.Never:
+		return s.hoping(s.silent(state.SilentSince), state, last)
 	case state.Bad:
-		o := blocked(hopeless, api.WhyBadReading)
-		// The push that told of its recovery may have been lost.
-		if due := s.probeDue(state, last); last.InFlight && s.now < due {
-			o.prospect, o.changes = doubtful, due
-		}
-		return o
+		return s.hoping(blocked(hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
 	case basis == evidence.Read:
 		return blocked(spent, api.WhyTooSlow)
 	}
 	if last.Covers(&s.view, s.instant) {
-		if !last.InFlight {
+		if !last.InFlight && last.From <= s.view.First {
 			return blocked(spent, api.WhyTooSlow)
 		}
-		if retry := s.probeDue(state, last).Add(probeBackoff); s.now < retry {
-			return s.awaitingProbe(state, last, retry)
+		sentAt := last.LeftAt(&s.view, s.instant)
+		if retry := s.probeDue(state, sentAt).Add(probeBackoff); last.InFlight && s.now < retry {
+			return s.awaitingProbe(state, sentAt, retry)
 		}
 	}
 	if basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start && (s.view.Last > state.LatestSample || state.Latest == state.Limits) {
@@ -135,6 +134,14 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
+}
+
+// hoping waits for a blocker while a probe is finding out whether it has recovered.
+func (s *setting) hoping(o status, state *evidence.Sensor, last *evidence.Probe) status {
+	if due := s.probeDue(state, last.SentAt); last.InFlight && s.now < due {
+		o.prospect, o.changes = doubtful, min(o.changes, due)
+	}
+	return o
 }
 
 func (s *setting) silentStation() status {
@@ -162,19 +169,21 @@ func (s *setting) silent(since clock.Time) status {
 }
 
 // probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.
-func (s *setting) probeDue(state *evidence.Sensor, last *evidence.Probe) clock.Time {
-	return max(last.SentAt, s.resumed).Add(max(scaled(s.roundTrip(state), overdueTrip)+evidence.Slack, s.deadline/3))
+func (s *setting) probeDue(state *evidence.Sensor, sentAt clock.Time) clock.Time {
+	return max(sentAt, s.resumed).Add(max(scaled(s.roundTrip(state), overdueTrip)+evidence.Slack, s.deadline/3))
 }
 
-func (s *setting) awaitingProbe(state *evidence.Sensor, last *evidence.Probe, retry clock.Time) status {
-	due := s.probeDue(state, last)
-	switch lucky := scaled(s.roundTrip(state), luckyTrip); {
+func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time) status {
+	due := s.probeDue(state, sentAt)
+	switch trip := s.roundTrip(state); {
 	case s.now >= due:
-		o := s.silent(last.SentAt)
+		o := s.silent(sentAt)
 		o.askVouch, o.changes = s.station.AskedAt < due && s.station.OwedSince == clock.Never, min(o.changes, retry)
 		return o
-	case lucky > s.deadline:
-		return s.slow(last.SentAt.Add(lucky), due)
+	case sentAt.Add(trip) > s.replyBy:
+		o := s.slow(sentAt.Add(scaled(trip, luckyTrip)), due)
+		o.late = trip < s.deadline
+		return o
 	default:
 		return status{prospect: probing, changes: min(due, s.silentAt)}
 	}
@@ -183,10 +192,8 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, last *evidence.Probe, re
 // slow is for evidence that is on its way, but on a link too slow to count on.
 func (s *setting) slow(soonest, changes clock.Time) status {
 	o := status{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
-	if s.large {
+	if s.large || soonest > s.replyBy {
 		o.prospect = hopeless
-	} else if inReach := soonest.Add(-s.deadline); s.now < inReach {
-		o.prospect, o.changes = hopeless, min(changes, inReach)
 	}
 	return o
 }

@@ -21,8 +21,8 @@ type tally struct {
 	expected interval.Interval
 	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
 	atLimits float64
-	// straddled is the width that those of them have which are spent.
-	straddled float64
+	// straddled joins those of them that are spent.
+	straddled interval.Interval
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
@@ -30,20 +30,21 @@ type tally struct {
 }
 
 func (a arithmetic) empty() tally {
-	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none()}
+	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none(), straddled: a.none()}
 }
 
 func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
 	t.atLimits += u.atLimits
-	t.straddled += u.straddled
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
 	t.blockers += u.blockers
 	t.unreachable += u.unreachable
-	t.spent += u.spent
+	if u.spent > 0 {
+		t.straddled, t.spent = a.join(t.straddled, u.straddled), t.spent+u.spent
+	}
 	if u.awaitedSensors > 0 {
 		t.awaited, t.awaitedSensors = a.join(t.awaited, u.awaited), t.awaitedSensors+u.awaitedSensors
 	}
@@ -109,7 +110,9 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
 				out.include(a, now, term, &o)
-				if o.blocks() && !a.extreme {
+				if o.late && !a.extreme {
+ out.atLimits += term.Width()
+} else if o.blocks() && o.prospect != spent && !a.extreme {
 					out.atLimits += a.term(p.store.Sensors[sensor].Limits).Width()
 				}
 				continue
@@ -137,10 +140,7 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 		case doubtful:
 			t.doubtful++
 		case spent:
-			t.spent++
-			if !a.extreme {
-				t.straddled += term.Width()
-			}
+			t.straddled, t.spent = a.join(t.straddled, term), t.spent+1
 		default:
 		}
 		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {

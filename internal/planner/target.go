@@ -24,7 +24,7 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	t := &g.total
 	joined := a.join(t.expected, t.blocked)
 	expected := a.result(joined, t.magnitude, len(g.members))
-	if w.meets(expected) || t.blockers == int32(len(g.members)) {
+	if w.meets(expected) || t.blockers-t.spent == int32(len(g.members)) {
 		return math.Inf(1)
 	}
 	if w.question.Decision != nil {
@@ -54,12 +54,16 @@ const smallFavour = 0.15
 // it works only at this instant, because a slow sensor happened to be heard: that can cost a probe of
 // nearly all of them in every sample. Without an answer, they must still be tight for the refusal.
 func (t *tally) room(a arithmetic, allowed float64) float64 {
-	taken := a.join(t.expected, t.blocked).Width() - t.expected.Width()
-	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed || t.spent == t.blockers) {
-		return allowed - taken
+	if a.extreme {
+		// A sensor that may be within the accuracy of the lowest blocker could yet give an answer.
+		if enough := t.blocked.Lo + allowed; t.blockers > t.spent && t.expected.Lo <= enough && enough < t.expected.Hi {
+			return min(allowed, math.Nextafter(t.expected.Hi-enough, 0))
+		}
+		return allowed
 	}
-	if t.straddled <= allowed {
-		return allowed - t.straddled // Spent sensors are within reach, so they are no excuse for a wider refusal.
+	taken := max(0, t.blocked.Width()-t.straddled.Width())
+	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed) {
+		return allowed - taken
 	}
 	return allowed
 }
@@ -70,7 +74,7 @@ func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interv
 		return d.Decide(a.result(a.join(interval.Point(v), t.blocked), t.magnitude, len(g.members))) == api.Unknown
 	}
 	switch {
-	case t.blockers > 0 && undecidedAt(t.expected.Lo) && undecidedAt(t.expected.Hi):
+	case t.blockers > t.spent && undecidedAt(t.expected.Lo) && undecidedAt(t.expected.Hi):
 		return math.Inf(1) // whatever the others read, the blockers keep it open
 	case a.extreme:
 		// Every sensor that may be beyond the limit, or on it.

@@ -21,6 +21,11 @@ const (
 
 // tighten sends what a group still needs: probes, and requests for vouches.
 func (p *Planner) tighten(now clock.Time, r *round, g *group) {
+	if r.spoiled(g) {
+		if r.nextInstant = p.pastSpent(now, r, g); r.moving() {
+			return
+		}
+	}
 	sent := false
 	if now >= g.holdUntil || g.total.coming == 0 {
 		g.holdUntil = r.instant.At
@@ -46,6 +51,18 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 	}
 }
 
+// spoiled reports whether the sensors that are too near a boundary leave some waiter no room.
+func (r *round) spoiled(g *group) bool {
+	if g.total.spent == 0 {
+		return false
+	}
+	_, target := r.strictest(g, 1)
+	if r.lane.extreme {
+		return min(g.total.expected.Hi, g.total.straddled.Hi)-g.total.straddled.Lo > target
+	}
+	return g.total.straddled.Width() > target
+}
+
 // strictest returns the waiter that needs the narrowest width, and that width.
 func (r *round) strictest(g *group, batches int) (strictest *waiter, target float64) {
 	target = math.Inf(1)
@@ -57,15 +74,23 @@ func (r *round) strictest(g *group, batches int) (strictest *waiter, target floa
 	return strictest, target
 }
 
+// aim is the width that probes must bring the sensors that do not block to, and the waiter that needs it.
+func (r *round) aim(g *group, batches int) (payer *waiter, target float64) {
+	if payer, target = r.strictest(g, batches); !r.lane.extreme {
+		target = max(0, target-g.total.straddled.Width())
+	}
+	return payer, target
+}
+
 func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	batchTime := batchTimeOf(g.slowest)
 	batches := max(1, min(int(r.replyBy.Sub(now)/batchTime)-1, maxBatches-g.plans))
-	if _, target := r.strictest(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
+	if _, target := r.aim(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
 		return false
 	}
 	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
 	for {
-		payer, target := r.strictest(g, batches)
+		payer, target := r.aim(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {
 			return false
 		}
@@ -74,14 +99,14 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			g.planned, g.holdUntil = 0, until
 			return false
 		}
-		cost, dearest := costOf(chosen), 0.0
+		cost, dearest := p.costOf(chosen), 0.0
 		if !p.spend(payer, cost) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
 		}
 		for _, c := range chosen {
 			p.probe(now, r.instant.At, c.Sensor)
-			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, c.Cost/c.Gain)
+			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
 		}
 		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 {
 			p.note(payer, g, evidence.Asked{Dearest: dearest})

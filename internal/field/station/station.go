@@ -78,7 +78,7 @@ func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
 // heardFrom arranges to tell the server, soon, of a sensor that it has given up on and that is back,
 // or that it must probe while the vouch is still waiting for others.
 func (s *station) heardFrom(m *member, sampling clock.Time) {
-	if s.waiting && m.lapsed() {
+	if m.lapsed() && m.missing(s.beat) {
 		s.speakBy = min(s.speakBy, s.beat.Add(s.patience/2))
 	}
 	if m.recovered(sampling) {

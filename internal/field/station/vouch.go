@@ -74,7 +74,8 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 		limit := s.beat.Add(s.patience)
 		return sampling >= limit || s.punctualHeard(), limit
 	}
-	if s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
+	// A sensor that was given up on has no follow-up to wait for, so it gets one with the news of its return.
+	if sampling >= s.speakBy || s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
 		return true, sampling
 	}
 	return false, min(s.nextWave, s.nextBeat())
