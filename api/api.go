@@ -99,6 +99,8 @@ type Reply struct {
 	ID   string  `json:"id,omitempty"`
 	// InstantMs is the instant that the reply speaks of, in Unix milliseconds on the server's wall clock.
 	InstantMs int64 `json:"instant_ms,omitempty"`
+	// SampleAgeMs is the age of the oldest sample behind the reply, or zero if it rests on none. One that was vouched for counts as read.
+	SampleAgeMs int64 `json:"sample_age_ms"`
 
 	// Blockers names up to MaxBlockers of the sensors that could not be tightened in time.
 	Blockers        []string         `json:"blockers,omitempty"`

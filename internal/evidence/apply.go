@@ -40,7 +40,11 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		if r.Seq > s.Sensors[index].Seq {
 			stretch(index, r.Values[len(r.Values)-1])
 		}
-		s.report(index, r)
+		if s.Layout.RequestOf(index) != nil {
+			s.recordLive(index, r, f.Sampling)
+		} else {
+			s.report(index, r)
+		}
 		s.redraw(index)
 		healthChanged = healthChanged || s.Sensors[index].Bad != wasBad || wasOutOfRange
 	}

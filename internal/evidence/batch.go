@@ -97,7 +97,7 @@ type Offer struct {
 	Promise wire.Promise
 }
 
-// Asked is what a round needed of one set of a question. It is one of two cases.
+// Asked is what a round needed of one set of a question. It is one of two cases, or else it is for the planners.
 type Asked struct {
 	Query            string
 	SkipOutOfService bool
@@ -107,6 +107,8 @@ type Asked struct {
 	Deadline time.Duration
 	// Otherwise probes were sent, and Dearest is the most that a unit of width cost.
 	Dearest float64
+	// Ahead says that Width is for on-demand sensors to be read ahead for, and not for the policy.
+	Ahead bool
 
 	// Question saves the server that made the note from looking it up.
 	Question *query.Question `msg:"-"`

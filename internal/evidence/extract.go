@@ -116,7 +116,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 // restore is for a station that stands at its limits.
 func (s *Store) restore(at Moment, station int32, x *Extract) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
-	state.Synced, state.Vouched = true, x.Vouched
+	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest
 	if x.Timed && at.Earliest >= at.TrustedFrom {
 		state.sampling.Observe(clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, x.Earliest)
 	}

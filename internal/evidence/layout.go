@@ -17,6 +17,8 @@ type Layout struct {
 	// StreamingCost is the field cost per second of sending every sample.
 	StreamingCost float64
 	digests       []uint64
+	// requestOf is nil unless some sensor is live.
+	requestOf []*DeviceRequest
 }
 
 // LayoutOf takes time in proportion to the inventory's size.
@@ -32,6 +34,7 @@ func LayoutOf(inv *inventory.Inventory) *Layout {
 			rest = binary.AppendVarint(binary.BigEndian.AppendUint64(rest, math.Float64bits(sensor.Cost)), int64(sensor.Latency))
 			l.StreamingCost += sensor.StreamingCost()
 		}
+		l.groupLive(inv, station)
 		l.digests[n] = max(xxhash.Sum64(specs), 1) // A station with no sensors has zero.
 		_, _ = whole.Write(binary.BigEndian.AppendUint64(rest, l.digests[n]))
 	}

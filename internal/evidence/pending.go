@@ -55,6 +55,8 @@ type Link struct {
 	// OwedSince is when it was first asked for a reply that has not come, and ReplyDue is when that is overdue.
 	// Both are Never if it owes none.
 	OwedSince, ReplyDue, AskedAt clock.Time
+	// SpokeAt is when its last frame was applied.
+	SpokeAt clock.Time
 	// HopedUntil is how long to wait for a silent station that has been asked again after a pause.
 	HopedUntil clock.Time
 	// It vouches unasked once in Every, until LeaseUntil, and waits for missing signals with this Patience.
@@ -83,6 +85,9 @@ func (s *Store) NoteLease(at clock.Time, lease Lease) {
 
 // NoteProbe notes a request for a probe, and reports whether it asks for more than a recent one did.
 func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
+	if request := s.Layout.RequestOf(r.Sensor); request != nil {
+		return s.noteRead(at, r, request)
+	}
 	p, sensor := &s.Probes[r.Sensor], &s.Sensors[r.Sensor]
 	if p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry {
 		return false
@@ -123,10 +128,10 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 // answered notes that a station has spoken.
 func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	state, own := &s.Stations[station], &s.Inventory.Stations[station]
-	if s.Revisions[station]++; now.Sub(state.OwedSince) >= Overdue {
+	if s.Revisions[station]++; now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt) >= Overdue {
 		s.changed(station)
 	}
-	state.OwedSince, state.ReplyDue = clock.Never, clock.Never
+	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now
 	if f.Snapshot {
 		clear(s.Probes[own.First:own.End])
 		for b := state.FirstBank; b < state.EndBank; b++ {
@@ -136,7 +141,9 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	for i := range f.Reports {
 		r := &f.Reports[i]
 		sensor := own.First + int32(r.Sensor)
-		if p := &s.Probes[sensor]; p.InFlight && r.Sample >= p.Through {
+		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
+			p.readAnswered(now, f.Sampling)
+		} else if p.InFlight && r.Sample >= p.Through {
 			p.InFlight, p.Through = false, r.Sample
 			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
 		}
@@ -151,6 +158,10 @@ func (s *Store) SilentAt(station int32) (at, since clock.Time) {
 	}
 	p := state.Process
 	at = max(state.ReplyDue, s.Resumed(p).Add(2*p.RoundTrip+Slack))
+	// The link was lost at some time since the last heartbeat, which is taken to be halfway to the next.
+	if overdue := state.SpokeAt.Add(wire.Heartbeat + time.Second); state.OnDemand && overdue < at {
+		return overdue, min(state.OwedSince, state.SpokeAt.Add(wire.Heartbeat/2))
+	}
 	if overdue := p.OverdueAt(); overdue < at {
 		return overdue, min(state.OwedSince, p.HeardAt.Add(wire.IdlePing))
 	}

@@ -20,11 +20,13 @@ type Sides struct {
 	Above, Below uint32
 	// Margin is how near to the cut any sensor is whose evidence rests on a vouch, or will. It is +Inf if there is none.
 	Margin float64
+	// Oldest is the oldest sample that placed a sensor, or NoSample.
+	Oldest int64
 }
 
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
 func (v *View) Sides(sensors []int32, cut float64) Sides {
-	sides, sketches, oldest := Sides{Margin: math.Inf(1)}, v.store.sketches, v.Last-v.bank.trusted
+	sides, sketches, oldest := Sides{Margin: math.Inf(1), Oldest: NoSample}, v.store.sketches, v.Last-v.bank.trusted
 	for i, sensor := range sensors {
 		k := &sketches[sensor]
 		over, under, reach, vouched := float64(k.lo)-cut, cut-float64(k.hi), 0.0, !k.read
@@ -34,6 +36,9 @@ func (v *View) Sides(sensors []int32, cut float64) Sides {
 		if oldest <= k.sample && k.sample <= v.First {
 			sides.Above |= bit(over > reach) << (i & 31)
 			sides.Below |= bit(under > reach) << (i & 31)
+			if k.sample < sides.Oldest && max(over, under) > reach {
+				sides.Oldest = k.sample
+			}
 		}
 		if vouched && over < sides.Margin && under < sides.Margin {
 			sides.Margin = max(over, under)

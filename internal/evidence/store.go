@@ -36,10 +36,11 @@ type Store struct {
 	// Revisions rises with every change to what is known or expected of each station.
 	Revisions []uint32
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
-	ClockLosses int
-	trouble     Trouble
-	cells       []cell
-	sketches    []sketch
+	ClockLosses   int
+	trouble       Trouble
+	cells         []cell
+	sketches      []sketch
+	onDemandBanks []int32
 }
 
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
@@ -92,11 +93,13 @@ func (sensor *Sensor) Expected() *wire.Promise {
 // Offered notes an offer on its way to the sensor.
 func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
 
-// Bank is the sensors of one station that share a period, and so take each sample together.
+// Bank is the sensors of one station that share a period and a kind, and so take each sample together.
 type Bank struct {
 	Station    int32
 	First, End int32
-	Period     time.Duration
+	Kind       wire.Kind
+	// SampleLength is the Period, unless the sensors are live.
+	Period, SampleLength time.Duration
 	// Troubled says that some sensor is silent, bad or out of service. SlowestLag is the longest Lag of any.
 	Troubled   bool
 	SlowestLag time.Duration
@@ -118,6 +121,8 @@ type Station struct {
 	// Vouched is the latest time on the sampling clock that a vouch has spoken of.
 	Vouched            clock.Time
 	FirstBank, EndBank int32
+	// OnDemand says that some of its sensors are.
+	OnDemand bool
 	// sampling relates its clock to this server's. Before jumpedAt, when a round trip contradicted that, earlier may have held.
 	sampling, earlier clock.Relation
 	jumpedAt          clock.Time
@@ -140,12 +145,17 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), sketches: make([]sketch, len(inv.Sensors)),
 	}
 	for n, station := range inv.Stations {
-		firstBank := int32(len(s.Banks))
+		firstBank, onDemand := int32(len(s.Banks)), false
 		for first := station.First; first < station.End; {
 			bank := s.newBank(int32(n), first, station.End)
+			if bank.Kind != wire.Periodic {
+				s.onDemandBanks, onDemand = append(s.onDemandBanks, int32(len(s.Banks))), true
+			}
 			s.Banks, first = append(s.Banks, bank), bank.End
 		}
-		s.Stations[n] = Station{WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks))}
+		s.Stations[n] = Station{
+			WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks)), OnDemand: onDemand,
+		}
 	}
 	s.layOutCells()
 	return s
@@ -171,9 +181,13 @@ func (s *Store) layOutCells() {
 }
 
 func (s *Store) newBank(station, first, stationEnd int32) Bank {
-	bank := Bank{Station: station, First: first, End: first, Period: s.Inventory.Sensors[first].Period}
-	for ; bank.End < stationEnd && s.Inventory.Sensors[bank.End].Period == bank.Period; bank.End++ {
+	spec := s.Inventory.Sensors[first].Spec()
+	bank := Bank{Station: station, First: first, End: first, Kind: spec.Kind, Period: spec.Period, SampleLength: spec.SampleLength()}
+	for ; bank.End < stationEnd; bank.End++ {
 		row := &s.Inventory.Sensors[bank.End]
+		if row.Period != bank.Period || row.Kind() != bank.Kind {
+			break
+		}
 		sensor := &s.Sensors[bank.End]
 		sensor.proof = proof{
 			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
@@ -184,6 +198,12 @@ func (s *Store) newBank(station, first, stationEnd int32) Bank {
 	}
 	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
 	bank.trusted = int64(Overdue / bank.Period)
+	if bank.Kind != wire.Periodic {
+		bank.trusted = wire.Forever / 2 // Lapse ends their evidence, and age does not.
+	}
+	if bank.Kind == wire.Live {
+		bank.rowMask = 0
+	}
 	s.summarize(&bank)
 	return bank
 }
@@ -233,8 +253,10 @@ func (c *cell) holds(k int64) bool { return c.sample == uint32(k) && c.mark != 0
 // widened is what the declared rate proves about sample k, given the latest evidence.
 func (sensor *Sensor) widened(k int64, bank *Bank) (interval.Interval, uint32) {
 	steps := max(k-sensor.LatestSample, sensor.LatestSample-k)
-	if sensor.latestSeq == 0 || math.IsInf(sensor.Step, 1) || steps > bank.trusted {
+	if sensor.latestSeq == 0 || steps > bank.trusted {
 		return sensor.Limits, 0
+	} else if math.IsInf(sensor.Step, 1) {
+		return sensor.withoutRate(steps, bank)
 	}
 	reach := sensor.Step * float64(steps)
 	return sensor.Limits.Meet(interval.Interval{Lo: sensor.Latest.Lo - reach, Hi: sensor.Latest.Hi + reach}), sensor.latestSeq

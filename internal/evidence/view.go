@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 // View is one bank at one instant of this server's clock. It is good until the next Take.
@@ -56,15 +57,15 @@ func (s *Store) View(bank int32, at Instant) View {
 	if !known {
 		return View{store: s, bank: b}
 	}
-	last := latest.Sample(b.Period)
-	began := clock.StartOf(last, b.Period)
+	last := latest.Sample(b.SampleLength)
+	began := clock.StartOf(last, b.SampleLength)
 	first, row := last, s.row(b, last)
 	if earliest < began {
-		first, row = earliest.Sample(b.Period), nil
+		first, row = earliest.Sample(b.SampleLength), nil
 	}
 	return View{
 		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
-		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.Period))),
+		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.SampleLength))),
 		store: s, bank: b, row: row,
 	}
 }
@@ -105,6 +106,11 @@ func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
 	state := &v.store.Sensors[sensor]
+	if v.Known && v.bank.Kind == wire.Live {
+		first, seq := state.widened(v.First, v.bank)
+		last, _ := state.widened(v.Last, v.bank)
+		return first.Hull(last), Missing, seq
+	}
 	if !v.Known || v.Last-v.First > v.bank.rowMask {
 		return state.Limits, Missing, 0
 	}

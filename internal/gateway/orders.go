@@ -65,11 +65,12 @@ func (g *Gateway) Probe(now clock.Time, p evidence.ProbeRequest) {
 	if !g.Holds(station) {
 		return
 	}
+	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through}
+	if g.store.Banks[g.store.Sensors[p.Sensor].Bank].Kind == wire.Periodic {
+		probe.Terms = g.policy.Terms(now, p.Sensor, false)
+	}
 	order := g.orderFor(station)
-	order.Commands = append(order.Commands, wire.Command{
-		Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First),
-		Probe:  true, From: p.From, Through: p.Through, Terms: g.policy.Terms(now, p.Sensor, false),
-	})
+	order.Commands = append(order.Commands, probe)
 }
 
 // AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.

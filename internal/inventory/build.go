@@ -165,5 +165,5 @@ func copySensors(count int, from func(i int) *Sensor) []Sensor {
 
 func (b *builder) compareWithinStation(i, j int32) int {
 	x, y := b.sensor(i), b.sensor(j)
-	return cmp.Or(cmp.Compare(x.Period, y.Period), strings.Compare(x.Quantity, y.Quantity), strings.Compare(x.ID, y.ID))
+	return cmp.Or(cmp.Compare(x.Period, y.Period), cmp.Compare(x.Kind(), y.Kind()), strings.Compare(x.Quantity, y.Quantity), strings.Compare(x.ID, y.ID))
 }

@@ -57,7 +57,9 @@ func (v *Inventory) digestWithoutMarks() Digest {
 	for i := range v.Sensors {
 		for _, f := range fields {
 			switch s := &v.Sensors[i]; {
-			case f.name == fieldOutOfService:
+			case f.name == fieldOutOfService, f.name == fieldRead && s.Read == "":
+			case f.name == fieldRead:
+				d.text(":" + s.Read) // No label's name begins so.
 			case f.text != nil:
 				d.text(*f.text(s))
 			case f.number != nil:

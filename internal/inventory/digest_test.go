@@ -24,7 +24,7 @@ func TestStampSurvivesASpreadsheet(t *testing.T) {
 		}
 	}
 	for cause, text := range map[string]string{
-		"line 2: column 14":     strings.Replace(export, "17,", "17,18", 1),
+		"line 2: column 15":     strings.Replace(export, "17,", "17,18", 1),
 		"line 1: there are two": strings.Replace(export, "\n", ","+stampPrefix+"0123456789abcdef\n", 1),
 	} {
 		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), cause) {

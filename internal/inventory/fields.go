@@ -20,6 +20,7 @@ const (
 	fieldCost         = "cost"
 	fieldLatency      = "latency_ms"
 	fieldSource       = "source"
+	fieldRead         = "read"
 	fieldOutOfService = "out_of_service"
 )
 
@@ -49,6 +50,7 @@ var fields = []*field{
 	{name: fieldCost, number: func(s *Sensor) *float64 { return &s.Cost }},
 	{name: fieldLatency, duration: func(s *Sensor) *time.Duration { return &s.Latency }},
 	{name: fieldSource, text: func(s *Sensor) *string { return &s.Source }},
+	{name: fieldRead, text: func(s *Sensor) *string { return &s.Read }},
 	{name: fieldOutOfService, text: func(s *Sensor) *string { return &s.OutOfService }},
 }
 
@@ -70,6 +72,9 @@ func columnName(heading string) string {
 
 // parse sets the field of s from a cell that is not empty.
 func (f *field) parse(s *Sensor, cell string, numbers *numberReader) error {
+	if f.name == fieldRead {
+		return s.parseRead(cell)
+	}
 	if f.text != nil {
 		*f.text(s) = unguard(cell)
 		return nil

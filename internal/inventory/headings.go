@@ -32,6 +32,7 @@ var otherNames = map[string]*regexp.Regexp{
 	fieldCost:         whole(`costs|(contact|probe|read|poll|message)(cost|price)|(cost|price)per(contact|probe|read|poll|message)|cost(eur|usd|gbp|cents)`),
 	fieldStation:      whole(`station(name|id|no|nr|number|code)|fieldstation`),
 	fieldSource:       whole(`source(url|uri|address)|(data|modbus|opcua)source`),
+	fieldRead:         whole(`(read|is)?ondemand`),
 	fieldOutOfService: whole(`(is)?(outofservice.*|outoforder|outofuse|oos|(not)?inservice|disabled|enabled|decommissioned)`),
 }
 

@@ -114,6 +114,8 @@ func (r *review) source(s *Sensor) error {
 		return fmt.Errorf("min and max are both %v, so the source could never change an answer; give the limits of what it can measure", s.Limits.Lo)
 	case s.MaxRate == 0:
 		return fmt.Errorf("%s is 0, which says that the source never changes; leave it empty if no rate is known", fieldMaxRate)
+	case s.Read == OnDemand && isBit(parsed):
+		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty", OnDemand, fieldRead)
 	}
 	for _, at := range originsOf(s.Station, parsed) {
 		if other, taken := r.readBy[at]; taken && other != s.ID {

@@ -41,6 +41,7 @@ func (s *Sensor) check() error {
 		checkRange(fieldPeriod, milliseconds(s.Period), milliseconds(minPeriod), milliseconds(maxDuration)),
 		checkRange(fieldLatency, milliseconds(s.Latency), 0, milliseconds(maxDuration)),
 		checkRange(fieldCost, s.Cost, 1, maxCost),
+		s.checkRead(),
 	)
 	switch {
 	case err != nil:

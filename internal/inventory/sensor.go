@@ -23,6 +23,8 @@ type Sensor struct {
 	Latency time.Duration
 	// Source names the device register or node to read. It is empty for a simulated sensor.
 	Source string
+	// Read is OnDemand, or empty for a sensor that is read each period.
+	Read string
 	// OutOfService is the reason given for taking the sensor out. It is empty while the sensor is in service.
 	OutOfService string
 }
@@ -38,5 +40,7 @@ func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
 
 // Spec returns the part of the sensor that the field needs to know.
 func (s *Sensor) Spec() wire.Spec {
-	return wire.Spec{ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source}
+	return wire.Spec{
+		ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source, Kind: s.Kind(),
+	}
 }

@@ -92,6 +92,8 @@ func (n *Node) resolveWaiting() {
 func (n *Node) noteDemand(asked evidence.Asked) {
 	switch q := asked.Question; {
 	case int(asked.Set) >= len(q.Sets): // The sender had other labels.
+	case asked.Ahead:
+		n.planner.Recurs(n.now, asked)
 	case asked.Deadline != 0:
 		n.policy.Asked(n.now, q, q.Sets[asked.Set], asked.Width, asked.Deadline)
 	default:
@@ -111,5 +113,6 @@ func (n *Node) shapePromises() {
 			n.planner.Renew(n.now, sensor)
 		}
 	}
+	n.tendOnDemand()
 	n.watchField()
 }

@@ -62,6 +62,8 @@ func (a arithmetic) expected(term interval.Interval, o *status) interval.Interva
 		return a.term(o.expect)
 	case probing:
 		return a.probed(term)
+	case reading:
+		return a.read(term, o.expect.Width())
 	default:
 		return term
 	}

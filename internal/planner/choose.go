@@ -1,7 +1,7 @@
 package planner
 
 import (
-"math"
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -23,8 +23,13 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 	left, a := r.replyBy.Sub(now), r.lane.arithmetic
 	p.candidates, p.contenders = p.candidates[:0], p.contenders[:0]
 	gain, need := 0.0, g.total.expected.Width()-target
+	p.reads.reset()
 	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 		if o.prospect > vouching {
+			return true
+		}
+		if s.widensOn() {
+			p.reads.consider(s, a, sensor, term)
 			return true
 		}
 		term, trip := a.expected(term, o), s.roundTrip(&p.store.Sensors[sensor])
@@ -42,8 +47,20 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 		partial = len(p.candidates) >= maxPlan && gain < need
 		return !partial
 	})
+	for _, o := range p.reads.usable(p.store, now, r, g, need-gain) {
+		if a.extreme {
+			p.contenders = append(p.contenders, cover.Contender{Sensor: o.Sensor, Lo: o.lowest.Lo, Hi: o.lowest.Hi, Cost: o.Cost})
+		} else {
+			o.Cost *= 1 + latePrice*lateOdds(o.trip, left)
+			p.candidates = append(p.candidates, o.Candidate)
+		}
+	}
 	if a.extreme {
-		for _, c := range cover.Lowest(p.contenders, g.total.expected.Hi, target, batches) {
+		ceiling := g.total.expected.Hi
+		if g.onDemand {
+			ceiling = min(ceiling, g.total.blocked.Hi) // One that has just been read counts as a blocker.
+		}
+		for _, c := range cover.Lowest(p.contenders, ceiling, target, batches) {
 			p.candidates = append(p.candidates, cover.Candidate{Sensor: c.Sensor, Cost: c.Cost})
 		}
 		return p.candidates, batches > 1
@@ -65,7 +82,7 @@ func lateOdds(trip, left time.Duration) float64 {
 
 func (p *Planner) costOf(chosen []cover.Candidate) (cost float64) {
 	for _, c := range chosen {
-		cost += p.store.Sensors[c.Sensor].Cost
+		cost += p.store.CostOf(c.Sensor)
 	}
 	return cost
 }

@@ -22,7 +22,7 @@ func (p *replier) explain() []api.Explanation {
 			if seq != 0 {
 				x.Incarnation = p.store.Stations[s.bank.Station].Incarnation
 			}
-			_, x.Probed = slices.BinarySearch(r.probed, sensor)
+			_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
 			if term := r.lane.term(have); x.Probed && have.Width() == 0 {
 				x.Why = api.WhyProbed
 			} else if have.Width() == 0 {

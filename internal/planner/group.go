@@ -99,6 +99,7 @@ func (p *Planner) read(now clock.Time, r *round, g *group, part int32) {
 	switch a := r.lane.arithmetic; {
 	case !p.tallyPart(now, r, g, part, &t):
 		g.exact.proven, g.exact.magnitude = a.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
+		g.exact.sampledAt = min(g.exact.sampledAt, t.sampledAt)
 	case t.waiting():
 		g.open = append(g.open, t)
 	default:

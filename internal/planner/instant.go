@@ -4,6 +4,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 // Near a boundary between samples either may be current, so a sensor is no tighter than the hull of two readings. No probe
@@ -21,7 +22,7 @@ func (p *Planner) clearInstant(r *round) clock.Time {
 		moved = false
 		for i := range r.groups {
 			for _, part := range r.groups[i].parts {
-				if view := p.store.View(part.bank, at); view.First != view.Last {
+				if view := p.store.View(part.bank, at); view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live {
 					if at.At, moved = pastBoundary(&view, at.At), true; at.At > latest {
 						return r.instant.At
 					}
@@ -35,9 +36,11 @@ func (p *Planner) clearInstant(r *round) clock.Time {
 // pastSpent is the first instant at which none of a group's spent sensors is near its boundary.
 func (p *Planner) pastSpent(now clock.Time, r *round, g *group) clock.Time {
 	past := r.instant.At
-	p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
 		if o.prospect == spent && s.view.First != s.view.Last {
 			past = max(past, pastBoundary(&s.view, s.instant))
+		} else if o.prospect == spent && s.bank.Kind == wire.Stepped && p.store.Sensors[sensor].LatestSample > s.view.Last {
+			past = max(past, s.view.Began.Add(s.bank.Period)) // Its read found the next sample, and it keeps no earlier ones.
 		}
 		return true
 	})

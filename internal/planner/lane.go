@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
 )
 
 // partSpacing sets the gap between a lane's rounds, so that one large question takes a bounded share of the time.
@@ -21,6 +22,8 @@ type laneKey struct {
 	caller caller
 }
 
+func classOf(deadline time.Duration) int { return int(4 * math.Log2(float64(deadline))) }
+
 // lane is the queries that ask one question with about one deadline. Those that wait together share a round.
 type lane struct {
 	arithmetic
@@ -30,7 +33,8 @@ type lane struct {
 	layouts []*layout
 	parts   int
 	// heard says that all its sensors have been heard from, or given up.
-	heard bool
+	heard  bool
+	survey survey
 
 	waiters         []*waiter
 	rounds          int
@@ -47,7 +51,7 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 		p.pending-- // The inventory no longer has its sensors. The server's own timer replies.
 		return
 	}
-	key := laneKey{question: q.Key, class: int(4 * math.Log2(float64(w.deadline())))}
+	key := laneKey{question: q.Key, class: classOf(w.deadline())}
 	if w.detailed() {
 		key.caller = caller{w.Client, w.Request.Client, true}
 	}
@@ -121,7 +125,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 	}
 	var waiters []*waiter
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
-		joins := w.notBefore <= p.confirmed.At && p.heardEnough(now, l, w)
+		joins := w.notBefore <= p.confirmed.At && p.readEnough(now, l, w) && p.heardEnough(now, l, w)
 		if joins {
 			waiters = append(waiters, w)
 		}
@@ -146,7 +150,7 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	for _, set := range l.layouts {
 		for _, sensor := range set.members {
 			state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
-			if state.Heard || state.OutOfService || state.SilentSince != clock.Never {
+			if state.Heard || state.OutOfService || state.SilentSince != clock.Never || p.store.Banks[state.Bank].Kind != wire.Periodic {
 				continue
 			}
 			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
@@ -165,5 +169,6 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool { return now.Sub(l.used) > idleLife })
+	p.forgetRecurring(func(h *recurring) bool { return now.Sub(h.last) > longestGap })
 	p.shares.fade(now)
 }

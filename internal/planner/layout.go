@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 // layout is a set of sensors, split into parts that each lie in one bank.
@@ -17,6 +18,8 @@ type layout struct {
 	slowest       time.Duration
 	streamingCost float64
 	used          clock.Time
+	// periodic and onDemand say that some member is.
+	periodic, onDemand bool
 }
 
 // part is members[first:end].
@@ -39,19 +42,24 @@ func (p *Planner) layoutOf(set *query.Set) *layout {
 	if l := p.layouts[set.Key]; l != nil {
 		return l
 	}
-	l := &layout{members: set.Members}
-	for i, sensor := range set.Members {
+	p.layouts[set.Key] = p.layOut(set.Members)
+	return p.layouts[set.Key]
+}
+
+func (p *Planner) layOut(members []int32) *layout {
+	l := &layout{members: members}
+	for i, sensor := range members {
 		state := &p.store.Sensors[sensor]
 		if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
 			bank := &p.store.Banks[state.Bank]
 			stride := max(1, min(evidence.MaxStride, int32(evidence.Overdue/bank.Period)))
 			l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
+			l.periodic, l.onDemand = l.periodic || bank.Kind == wire.Periodic, l.onDemand || bank.Kind != wire.Periodic
 		}
 		last, row := &l.parts[len(l.parts)-1], &p.store.Inventory.Sensors[sensor]
 		last.end, last.step = int32(i+1), max(last.step, state.Step)
 		l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
 	}
-	p.layouts[set.Key] = l
 	return l
 }
 

@@ -61,6 +61,10 @@ type Planner struct {
 
 	candidates []cover.Candidate
 	contenders []cover.Contender
+	reads      reads
+
+	recurring   []*recurring
+	recurringBy map[recurringKey]*recurring
 }
 
 // New returns a planner that has no evidence.
@@ -71,6 +75,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 	return &Planner{
 		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never,
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
+		recurringBy: map[recurringKey]*recurring{},
 	}
 }
 
@@ -89,6 +94,9 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 	p.catalog, p.store, p.queued = catalog, store, nil
 	clear(p.lanes)
 	clear(p.layouts)
+	for _, h := range p.recurring {
+		h.question = nil
+	}
 	for _, w := range waiters {
 		p.enqueue(now, w)
 	}

@@ -129,6 +129,7 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 			reply.Verdict = result.Verdict
 		}
 		reply.Sensors += result.Sensors
+		reply.SampleAgeMs = max(reply.SampleAgeMs, p.now.Sub(g.total.sampledAt).Milliseconds())
 	}
 	reply.Low, reply.High = span.Lo, span.Hi
 	for _, sensor := range q.Skipped {

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -34,19 +35,25 @@ func (p *Planner) probe(now, instant clock.Time, sensor int32) {
 	}
 }
 
-// Renew probes a sensor for the sake of later queries, unless that was tried lately or cannot work.
+// Renew probes a periodic sensor for the sake of later queries, unless that was tried lately or cannot work.
 func (p *Planner) Renew(now clock.Time, sensor int32) {
-	state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
+	state := &p.store.Sensors[sensor]
 	bank := &p.store.Banks[state.Bank]
 	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
 	knownSilent := state.SilentSince != clock.Never &&
 		now.Sub(p.store.View(state.Bank, evidence.Instant{At: now}).Began) < probeBackoff
-	if silentAt, _ := p.store.SilentAt(bank.Station); knownSilent || state.OutOfService || now >= silentAt {
-		return
-	}
-	if trip := 2*state.Lag + p.store.Stations[bank.Station].Process.RoundTrip; !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(trip, overdueTrip) {
+	if bank.Kind == wire.Periodic && !knownSilent && p.mayRenew(now, sensor) {
 		p.probe(now, now, sensor)
 	}
+}
+
+func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
+	state, last, station := &p.store.Sensors[sensor], &p.store.Probes[sensor], p.store.StationOf(sensor)
+	if silentAt, _ := p.store.SilentAt(station); state.OutOfService || now >= silentAt {
+		return false
+	}
+	trip := 2*state.Lag + p.store.Stations[station].Process.RoundTrip
+	return !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(trip, overdueTrip)
 }
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
@@ -76,6 +83,9 @@ func (p *Planner) note(w *waiter, g *group, asked evidence.Asked) {
 
 // noteDemand tells the policy the narrowest width, and the shortest deadline, that a round's new queries need.
 func (p *Planner) noteDemand(r *round, g *group) {
+	if p.noteRecurring(r, g); !g.periodic {
+		return
+	}
 	asked := evidence.Asked{Width: math.Inf(1), Deadline: math.MaxInt64}
 	var asker *waiter
 	for _, w := range r.waiters {
@@ -88,8 +98,9 @@ func (p *Planner) noteDemand(r *round, g *group) {
 	}
 }
 
-func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
-	joined := g.total.expected
+// wanted is the width of joined terms that w is likely to need, and what they are expected to be.
+func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.Interval) {
+	joined = g.total.expected
 	if !a.extreme || g.total.blockers == int32(len(g.members)) {
 		joined = a.join(joined, g.total.blocked)
 	}
@@ -105,7 +116,11 @@ func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
 			width /= 2
 		}
 	}
-	width *= a.scale(g)
+	return width * a.scale(g), joined
+}
+
+func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
+	width, joined := w.wanted(a, g)
 	if g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
 		width = g.total.room(a, width)
 	}

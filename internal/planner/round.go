@@ -1,7 +1,7 @@
 package planner
 
 import (
-"cmp"
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,7 +27,7 @@ type round struct {
 	payers      []payer
 	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
 	replyBy, lastReplyBy, nextLook clock.Time
-	probed            []int32
+	probed                         []int32
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {

@@ -18,6 +18,8 @@ const (
 	// vouching sensors will be vouched for soon, and can also be probed.
 	vouching
 	probing
+	// reading sensors are being probed too, but will keep some width.
+	reading
 	// doubtful sensors may still be heard from. They are planned around, but waited for before refusing.
 	doubtful
 	hopeless
@@ -37,7 +39,7 @@ const (
 // status is what to expect of one sensor in one round.
 type status struct {
 	prospect prospect
-	// expect is the interval that is on its way if the prospect is vouching.
+	// expect is the interval that is on its way if the prospect is vouching. If it is reading, only its width is known.
 	expect interval.Interval
 	// why explains a sensor that blocks, and silentSince says for how long if it is silent.
 	why         api.Why
@@ -58,12 +60,12 @@ func (o *status) blocks() bool { return o.prospect >= doubtful }
 
 // setting is one bank at one instant, as seen now by questions with one deadline.
 type setting struct {
-	store        *evidence.Store
+	store                 *evidence.Store
 	now, instant, replyBy clock.Time
-	deadline     time.Duration
-	bank         *evidence.Bank
-	station      *evidence.Station
-	view         evidence.View
+	deadline              time.Duration
+	bank                  *evidence.Bank
+	station               *evidence.Station
+	view                  evidence.View
 	// The station counts as silent from silentAt on. What was sent to it before resumed counts as sent then.
 	silentAt, silentSince, resumed clock.Time
 	linkTrip                       time.Duration
@@ -115,6 +117,8 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return s.hoping(s.silent(state.SilentSince), state, last)
 	case state.Bad:
 		return s.hoping(blocked(hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
+	case s.widensOn():
+		return s.readStatus(sensor, have)
 	case basis == evidence.Read:
 		return blocked(spent, api.WhyTooSlow)
 	}

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 // tally is the joined terms of some sensors at one instant.
@@ -23,6 +24,8 @@ type tally struct {
 	atLimits float64
 	// straddled joins those of them that are spent.
 	straddled interval.Interval
+	// sampledAt is when the oldest sample behind it was taken, or Never.
+	sampledAt clock.Time
 
 	coming, doubtful, unsolicited int32
 	blockers, unreachable, spent  int32
@@ -30,12 +33,13 @@ type tally struct {
 }
 
 func (a arithmetic) empty() tally {
-	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none(), straddled: a.none()}
+	return tally{proven: a.none(), expected: a.none(), blocked: a.none(), awaited: a.none(), straddled: a.none(), sampledAt: clock.Never}
 }
 
 func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
+	t.sampledAt = min(t.sampledAt, u.sampledAt)
 	t.atLimits += u.atLimits
 	t.coming += u.coming
 	t.doubtful += u.doubtful
@@ -69,16 +73,17 @@ type partTally struct {
 }
 
 // tallyPart reads the evidence about one part. It reports false if all its terms are exact, and then sets only
-// proven and magnitude.
+// proven, magnitude and sampledAt.
 func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (unsettled bool) {
 	part, a := &g.parts[index], r.lane.arithmetic
 	s := setting{view: p.store.View(part.bank, r.instant)}
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
 	// plain joins the terms that will stay as they are unless they are probed.
-	plain, stride := a.none(), int32(0)
+	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
 	if counting && s.view.Known {
 		sides := s.view.Sides(members, a.cut)
 		passing := sides.Above
+		oldest = sides.Oldest
 		if a.question.Test.Operator >= query.Below {
 			passing = sides.Below
 		}
@@ -88,6 +93,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 	}
 	if out.proven = plain; unread == 0 {
+		out.sampledAt = s.view.TakenAt(oldest)
 		return false
 	}
 	s.complete(p, now, r, part.bank)
@@ -95,9 +101,11 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.view.Held(sensor)
+		sample := s.view.Last
 		if !held {
-			have, basis, _ = s.view.At(sensor)
+			have, basis, sample = s.view.Dated(sensor)
 		}
+		oldest = min(oldest, sample)
 		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
@@ -110,9 +118,10 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
 				out.include(a, now, term, &o)
-				if o.late && !a.extreme {
- out.atLimits += term.Width()
-} else if o.blocks() && o.prospect != spent && !a.extreme {
+				// An on-demand sensor that is only slow widens by no more than its rate, in later rounds too.
+				if (o.late || o.why == api.WhyTooSlow && o.prospect != spent && s.bank.Kind != wire.Periodic) && !a.extreme {
+					out.atLimits += term.Width()
+				} else if o.blocks() && o.prospect != spent && !a.extreme {
 					out.atLimits += a.term(p.store.Sensors[sensor].Limits).Width()
 				}
 				continue
@@ -121,7 +130,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		}
 		plain = a.join(plain, term)
 	}
-	out.proven, out.expected = a.join(out.proven, plain), a.join(out.expected, plain)
+	out.proven, out.expected, out.sampledAt = a.join(out.proven, plain), a.join(out.expected, plain), s.view.TakenAt(oldest)
 	if stride > 0 && s.view.Known {
 		p.need(evidence.Need{Bank: part.bank, Stride: stride, Sample: s.view.Last, Deadline: r.lane.deadline})
 	}

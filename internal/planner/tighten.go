@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -108,7 +109,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			p.probe(now, r.instant.At, c.Sensor)
 			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
 		}
-		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 {
+		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 && g.periodic {
 			p.note(payer, g, evidence.Asked{Dearest: dearest})
 		}
 		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost
@@ -116,6 +117,8 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		g.plans++
 		if g.planned = 0; len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
 			g.holdUntil = now.Add(batchTime)
+		} else if p.reads.heldBack {
+			g.holdUntil = now.Add(evidence.Slack)
 		} else {
 			g.planned = g.total.expected.Width() - target
 		}
@@ -157,7 +160,9 @@ func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 		matters := !a.extreme || term.Lo < g.total.expected.Lo
 		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
 			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
-		if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
+		if matters && s.bank.Kind != wire.Periodic {
+			p.recheckBlocker(s, sensor, o)
+		} else if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
 			p.Renew(now, sensor)
 		}
 		visits++

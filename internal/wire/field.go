@@ -16,6 +16,8 @@ import (
 const (
 	// IdlePing is how often a field process that has nothing to say shows that it is there.
 	IdlePing = 3 * time.Second
+	// Heartbeat is how often a station with on-demand sensors does, since nothing else would show the loss of its link.
+	Heartbeat = 3 * time.Second
 	// GenerationShift is where the generation that gave an incarnation stands in it, so that later ones are higher.
 	GenerationShift = 32
 )
@@ -171,15 +173,41 @@ type Spec struct {
 	// MaxRate is +Inf if none is declared.
 	MaxRate float64
 	Source  string
+	Kind    Kind
+}
+
+// Kind is how a sensor comes to be read.
+type Kind uint8
+
+// The kinds. The last two are on demand: they give no signal, make no promise, and are read only when probed.
+const (
+	// Periodic sensors take a sample each period.
+	Periodic Kind = iota
+	// Stepped sensors are simulated. A read gives the sample that is current when it arrives.
+	Stepped
+	// Live sensors are real, and have no samples of their own. Their reports and probes count in LiveSample instead,
+	// and a report's Sample is the earliest that its value can have been true. The latest is when its frame left.
+	Live
+)
+
+// LiveSample is the unit of time for a Live sensor.
+const LiveSample = time.Millisecond
+
+// SampleLength is how long each of the sensor's numbered samples lasts.
+func (s Spec) SampleLength() time.Duration {
+	if s.Kind == Live {
+		return LiveSample
+	}
+	return s.Period
 }
 
 // SampleGap is the most time between the measurements of two samples in a row. A real device measures at some time
 // between a request and its reply, which may be early in one period and late in the next.
 func (s Spec) SampleGap() time.Duration {
-	if s.Source != "" {
+	if s.Source != "" && s.Kind == Periodic {
 		return 2 * s.Period
 	}
-	return s.Period
+	return s.SampleLength()
 }
 
 // MaxStep is the most that a value can move between two samples. It leans high by a little more than

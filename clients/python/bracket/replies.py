@@ -88,6 +88,7 @@ class _Reply:
     cost: float = 0
     id: str | None = None
     instant_ms: int | None = None
+    sample_age_ms: int = 0
     certain: list[str] = field(default_factory=list)
     possible: list[str] = field(default_factory=list)
     skipped: list[str] = field(default_factory=list)

@@ -60,6 +60,8 @@ type Reply struct {
 	Asked, Answered clock.Time
 	// Readings[i] is of the request's Sensors[i]. Callers share it, and must not change it.
 	Readings []Reading
+	// Unanswered says that the request as a whole failed, so that the readings tell nothing about their values.
+	Unanswered bool
 }
 
 // HasValue reports whether any of the readings is known.
@@ -183,5 +185,5 @@ func (r *Reader) Read(ctx context.Context) Reply {
 
 func (r *Reader) unasked(cause error) Reply {
 	now := clock.Now()
-	return Reply{now, now, allUnknown(&r.request, cause)}
+	return Reply{Asked: now, Answered: now, Readings: allUnknown(&r.request, cause), Unanswered: true}
 }

@@ -99,7 +99,7 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 		reply.Readings = allUnknown(request, errUnread)
 		err = l.attempt(ask, &reply)
 	}
-	reply.Answered = clock.Now()
+	reply.Answered, reply.Unanswered = clock.Now(), err != nil && !reply.HasValue()
 	for i, r := range reply.Readings {
 		if err != nil && errors.Is(r.Err, errUnread) {
 			reply.Readings[i].Err = err

@@ -11,7 +11,11 @@ import (
 
 // channel is one sensor of a station's roster.
 type channel struct {
+	// Sensor is nil for one that is read on demand, through poller.
 	*sensor.Sensor
+	onDemand *sensor.OnDemand
+	poller   *poller
+
 	id      string
 	station int
 	index   uint16
@@ -19,6 +23,13 @@ type channel struct {
 	// next is the earliest sample that the sensor has not been given.
 	next    int64
 	spacing spacing
+}
+
+func newChannel(station int, spec wire.Spec) *channel {
+	if spec.Kind != wire.Periodic {
+		return &channel{onDemand: sensor.NewOnDemand(spec), id: spec.ID, station: station}
+	}
+	return &channel{Sensor: sensor.New(0, spec), id: spec.ID, station: station, spacing: spacingOf(spec)}
 }
 
 // spacing keeps the samples of a sensor with a max_rate as close together as servers take them to be when they widen by it.

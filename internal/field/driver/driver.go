@@ -2,6 +2,7 @@
 //
 // It samples each device over the local network and keeps the sensor's promise on its behalf,
 // so the costly uplink carries only what it would for a sensor that could do so itself.
+// A sensor that is read on demand is not sampled: each probe is one request to its device.
 package driver
 
 import (
@@ -15,7 +16,6 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
-	"halden.example/bracket/internal/field/sensor"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/inventory/source"
@@ -85,6 +85,10 @@ func Run(ctx context.Context, config Config) {
 }
 
 func (d *driver) take(s sample) {
+	if s.asker != nil {
+		d.takeRead(s)
+		return
+	}
 	now := clock.Now()
 	for i, c := range s.channels {
 		// Around a change of roster, an old poller and a new one can both read the same sample.
@@ -120,10 +124,12 @@ func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		if kept[i] >= 0 {
 			channels[i] = old[kept[i]]
 		} else {
-			channels[i] = &channel{Sensor: sensor.New(uint16(i), spec), id: spec.ID, station: station, spacing: spacingOf(spec)}
+			channels[i] = newChannel(station, spec)
 		}
 		channels[i].index, channels[i].retired = uint16(i), false
-		channels[i].Renumber(uint16(i))
+		if spec.Kind == wire.Periodic {
+			channels[i].Renumber(uint16(i))
+		}
 	}
 	d.channels[station] = channels
 	d.replacePollers(station, roster)
@@ -143,7 +149,11 @@ func (d *driver) replacePollers(station int, roster []wire.Spec) {
 		} else {
 			ctx, stop := context.WithCancel(d.ctx)
 			p.reader, p.stop = d.Devices.Open(request), stop
-			d.running.Go(func() { p.run(ctx, d.samples) })
+			if p.channels[0].onDemand != nil {
+				d.standBy(ctx, p)
+			} else {
+				d.running.Go(func() { p.run(ctx, d.samples) })
+			}
 		}
 		d.pollers[station] = append(d.pollers[station], p)
 	}
@@ -154,7 +164,9 @@ func (d *driver) replacePollers(station int, roster []wire.Spec) {
 
 // Command implements station.Driver.
 func (d *driver) Command(station int, c *wire.Command) {
-	if report := d.channels[station][c.Sensor].Obey(c); report != nil {
+	if channel := d.channels[station][c.Sensor]; channel.onDemand != nil {
+		d.read(channel.poller)
+	} else if report := channel.Obey(c); report != nil {
 		d.replies = append(d.replies, reply{station, report})
 	}
 }

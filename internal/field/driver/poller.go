@@ -16,6 +16,8 @@ type sample struct {
 	device.Reply
 	number   int64
 	channels []*channel
+	// asker is set for a read on demand, which has no number.
+	asker *poller
 }
 
 // poller makes one request at the start of each period, on a goroutine of its own.
@@ -27,6 +29,10 @@ type poller struct {
 	stop     context.CancelFunc
 	// failing is the sensors that were unknown at the last read.
 	failing []string
+
+	// A poller that reads on demand does not run. It belongs to the driver's goroutine, and is busy during a read.
+	ctx  context.Context
+	busy bool
 }
 
 func (p *poller) run(ctx context.Context, samples chan<- sample) {
@@ -45,7 +51,7 @@ func (p *poller) run(ctx context.Context, samples chan<- sample) {
 			number = reply.Asked.Sample(p.period)
 		}
 		select {
-		case samples <- sample{reply, number, p.channels}:
+		case samples <- sample{Reply: reply, number: number, channels: p.channels}:
 		case <-ctx.Done():
 			return
 		}

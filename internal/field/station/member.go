@@ -53,18 +53,23 @@ type member struct {
 
 	probedFrom, probedThrough int64
 	probedAt                  clock.Time
+	demand
 }
 
 func newMember(spec wire.Spec, sampling clock.Time) member {
 	return member{
-		period: spec.Period, limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
+		demand: demand{kind: spec.Kind, askedAt: clock.Never},
+		period: spec.SampleLength(), limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
 		heard: sampling.Sample(spec.Period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64,
 	}
 }
 
 // learnLag notes that sample k was heard of at the given time.
 func (m *member) learnLag(k int64, sampling clock.Time) {
-	lag := max(0, sampling.Sub(clock.StartOf(k, m.period)))
+	m.noteLag(max(0, sampling.Sub(clock.StartOf(k, m.period))))
+}
+
+func (m *member) noteLag(lag time.Duration) {
 	ratio := float64(lag+lagFloor) / float64(m.lag+lagFloor)
 	odd := int8(0)
 	if ratio > oddLag {
@@ -145,9 +150,12 @@ func (m *member) repeats(c *wire.Command, sampling clock.Time) bool {
 	return false
 }
 
-// silentFor is how long the sensor's next signal has been missing, or zero while lag can explain it.
+// silentFor is how long the sensor's next signal, or its reply to a read, has been missing, or zero while lag can explain it.
 func (m *member) silentFor(sampling clock.Time) time.Duration {
 	overdue := sampling.Sub(clock.StartOf(m.heard+1, m.period))
+	if m.kind != wire.Periodic {
+		overdue = sampling.Sub(m.askedAt)
+	}
 	if overdue < max(minSilence, 3*m.lag) {
 		return 0
 	}

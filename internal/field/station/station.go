@@ -29,7 +29,9 @@ type station struct {
 	digest              uint64
 	roster              []wire.Spec
 	members             []member
-	periods             []time.Duration
+	// periods is those of the periodic members. onDemand says that there are others.
+	periods  []time.Duration
+	onDemand bool
 	vouching
 
 	sent, acked, snapshotSeq uint64
@@ -66,12 +68,13 @@ func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
 			members[i], was = newMember(spec, sampling), -1
 		}
 		kept = append(kept, was)
-		if !slices.Contains(s.periods, spec.Period) {
+		if spec.Kind == wire.Periodic && !slices.Contains(s.periods, spec.Period) {
 			s.periods = append(s.periods, spec.Period)
 		}
 	}
 	s.roster, s.digest, s.members = roster.Sensors, roster.Digest, members
 	s.reports, s.snapshotDue = nil, true
+	s.groupRequests()
 	return kept
 }
 
@@ -110,7 +113,11 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			continue
 		}
 		m := &s.members[c.Sensor]
-		if c.Probe {
+		if m.kind != wire.Periodic {
+			if !c.Probe || !s.wantsRead(m, &c, sampling) {
+				continue
+			}
+		} else if c.Probe {
 			c.Through = max(c.Through, sampling.Sample(m.period))
 			if m.repeats(&c, sampling) {
 				continue
@@ -189,7 +196,7 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 	if vouch != nil || mustSpeak {
 		frame = s.frame(sampling)
 		frame.Vouch = vouch
-		if due || len(frame.Reports) == 0 || sampling >= s.speakBy {
+		if due || len(frame.Reports) == 0 || sampling >= s.speakBy || s.onDemand {
 			s.tell(frame, sampling)
 		}
 	}
@@ -208,7 +215,9 @@ func (s *station) frame(sampling clock.Time) *wire.Frame {
 
 // tell adds the changes of promise and of health that the server has not been told of.
 func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
-	s.speakBy = clock.Never
+	if s.speakBy = clock.Never; s.onDemand {
+		s.speakBy = sampling.Add(wire.Heartbeat)
+	}
 	for i := range s.members {
 		m := &s.members[i]
 		if m.promiseChanged || frame.Snapshot && m.seq > 0 {

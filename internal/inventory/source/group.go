@@ -24,7 +24,7 @@ type batch struct {
 // Request is the sensors that one question to a device reads.
 type Request struct {
 	Line Line
-	// Period is that of all its sensors.
+	// Period is that of all its sensors. They are also of one kind.
 	Period time.Duration
 	// Sensors[i] is the index, among the specs given to Group, of the sensor that Sources[i] reads.
 	Sensors []int
@@ -39,6 +39,7 @@ func Group(specs []wire.Spec) []Request {
 	type key struct {
 		batch
 		period time.Duration
+		kind   wire.Kind
 	}
 	var requests []Request
 	var keys []key
@@ -52,7 +53,7 @@ func Group(specs []wire.Spec) []Request {
 			requests = append(requests, Request{Period: spec.Period, Sensors: []int{i}, Err: err})
 			continue
 		}
-		k := key{parsed.batch(), spec.Period}
+		k := key{parsed.batch(), spec.Period, spec.Kind}
 		if batches[k] == nil {
 			keys = append(keys, k)
 		}

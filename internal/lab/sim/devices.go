@@ -15,10 +15,12 @@ import (
 const delaySigma = 0.25
 
 // device is a simulated sensor. Its series is nil, and it never speaks,
-// if the servers' inventory puts a sensor on a station where the workload has none.
+// if the servers' inventory puts a sensor on a station where the workload has none, or has it read on demand from a real device.
 type device struct {
-	sensor *sensor.Sensor
-	series *workload.Series
+	// One of sensor and onDemand is nil.
+	sensor   *sensor.Sensor
+	onDemand *sensor.OnDemand
+	series   *workload.Series
 	// period is what the roster asks for, and truePeriod that of the series.
 	period, truePeriod time.Duration
 	taken              int64
@@ -34,6 +36,7 @@ const (
 	sampleDue eventKind = iota
 	signalArrives
 	reportArrives
+	readArrives
 	commandArrives
 	faultsChange
 )
@@ -45,6 +48,7 @@ type event struct {
 	enrolment uint32
 	promise   uint32
 	sample    int64
+	askedAt   clock.Time
 	report    *wire.Report
 	command   *wire.Command
 }
@@ -59,7 +63,7 @@ func (f driver) Sampling(station int, now clock.Time) clock.Time {
 func (f driver) Command(station int, c *wire.Command) {
 	f.meter.command(station, c)
 	carried := *c
-	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried})
+	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried, askedAt: f.now})
 }
 
 func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
@@ -78,7 +82,9 @@ func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		k := f.now.Add(-s.phase).Sample(spec.Period)
 		if kept[i] >= 0 {
 			*d, accounts[i] = old[kept[i]], oldAccounts[kept[i]]
-			d.sensor.Renumber(uint16(i))
+			if d.sensor != nil {
+				d.sensor.Renumber(uint16(i))
+			}
 		} else {
 			*d, accounts[i] = f.newDevice(s, uint16(i), spec), sensorAccount{cost: bareCost, period: spec.Period}
 		}
@@ -90,15 +96,20 @@ func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		if signal, ok := f.take(station, uint16(i), k); ok && kept[i] >= 0 {
 			f.signal(station, uint16(i), signal)
 		}
-		if i == 0 || spec.Period != roster[i-1].Period {
+		if d.sensor != nil && (i == 0 || spec.Period != roster[i-1].Period) {
 			f.scheduleSample(station, uint16(i), k+1)
 		}
 	}
 }
 
 func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
-	d := device{sensor: sensor.New(index, spec), period: spec.Period, taken: math.MinInt64}
-	if id, ok := f.config.Inventory.Find(spec.ID); ok && s.First <= id && id < s.End {
+	d := device{period: spec.Period, taken: math.MinInt64}
+	if spec.Kind == wire.Periodic {
+		d.sensor = sensor.New(index, spec)
+	} else {
+		d.onDemand = sensor.NewOnDemand(spec)
+	}
+	if id, ok := f.config.Inventory.Find(spec.ID); ok && spec.Kind != wire.Live && s.First <= id && id < s.End {
 		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.Sensors[id].Period
 		f.afflict(&d)
 	}
@@ -114,20 +125,23 @@ func (f *Field) scheduleSample(station int, first uint16, k int64) {
 // take hands a sensor sample k, and sends its push. If it makes none, take returns its signal.
 func (f *Field) take(station int, index uint16, k int64) (signal wire.Signal, signals bool) {
 	d := &f.sites[station].devices[index]
-	if d.series == nil || k <= d.taken {
+	if d.series == nil || d.sensor == nil || k <= d.taken {
 		return wire.Signal{}, false
 	}
 	d.taken = k
-	inSeries := k
-	if d.period != d.truePeriod {
-		inSeries = clock.StartOf(k, d.period).Sample(d.truePeriod)
-	}
-	signal, push := d.sensor.Sample(k, d.series.At(inSeries))
+	signal, push := d.sensor.Sample(k, d.valueOf(k))
 	if push != nil {
 		f.meter.report(station, index, true)
 		f.carry(station, event{kind: reportArrives, sensor: index, report: push})
 	}
 	return signal, push == nil
+}
+
+func (d *device) valueOf(k int64) float64 {
+	if d.period != d.truePeriod {
+		k = clock.StartOf(k, d.period).Sample(d.truePeriod)
+	}
+	return d.series.At(k)
 }
 
 // carry sends a message between a sensor and its station, either way.
@@ -159,8 +173,14 @@ func (f *Field) handle(now clock.Time, e *event) {
 		f.host.Signal(now, station, e.sensor, wire.Signal{Sample: e.sample, Promise: e.promise})
 	case reportArrives:
 		f.host.Report(now, station, e.report)
+	case readArrives:
+		f.host.Read(now, station, e.report, now.Sub(e.askedAt))
 	default:
-		f.obey(station, e.command)
+		if s.devices[e.sensor].onDemand != nil {
+			f.read(station, e)
+		} else {
+			f.obey(station, e.command)
+		}
 	}
 }
 
@@ -173,7 +193,7 @@ func (s *site) renumber(e *event) bool {
 	if e.enrolment != s.enrolment-1 || e.kind == sampleDue || index < 0 {
 		return false
 	}
-	if e.sensor = uint16(index); e.kind == reportArrives {
+	if e.sensor = uint16(index); e.kind == reportArrives || e.kind == readArrives {
 		e.report.Sensor = e.sensor
 	} else if e.kind == commandArrives {
 		e.command.Sensor = e.sensor

@@ -18,6 +18,7 @@ import (
 type Host interface {
 	Signal(now clock.Time, station int, sensor uint16, s wire.Signal)
 	Report(now clock.Time, station int, r *wire.Report)
+	Read(now clock.Time, station int, r *wire.Report, took time.Duration)
 	Receive(now clock.Time, server int, d *wire.Down)
 	Tick(now clock.Time) (next clock.Time)
 	Restart(now clock.Time, station int)

@@ -15,6 +15,7 @@ interface Reply {
   unit: string;
   sensors: number;
   unreachable: number;
+  sample_age_ms?: number;
   probed: number;
   cost: number;
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];

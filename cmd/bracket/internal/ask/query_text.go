@@ -50,6 +50,9 @@ func describeReply(r *api.Reply) string {
 
 const replyTimeLayout = "15:04:05.000"
 
+// oldSample is the age beyond which a reader would not expect a sample to be.
+const oldSample = 2 * time.Second
+
 func replyHeadline(r *api.Reply) string {
 	var outcome string
 	switch {
@@ -65,6 +68,9 @@ func replyHeadline(r *api.Reply) string {
 	bound := intervalText(r.Low, r.High, r.Unit)
 	if len(r.Groups) > 0 {
 		bound = fmt.Sprintf("%d groups, all within %s", len(r.Groups), bound)
+	}
+	if age := time.Duration(r.SampleAgeMs) * time.Millisecond; age > oldSample {
+		bound += fmt.Sprintf(" (oldest sample %s old)", age.Round(100*time.Millisecond))
 	}
 	return outcome + ": " + bound
 }

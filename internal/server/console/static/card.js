@@ -7,6 +7,8 @@ import { watch } from "./watch.js";
 const REPLY_EVERY_MS = 500;
 // Explaining 48,000 sensors takes megabytes.
 const EXPLAIN_EVERY_MS = 2000;
+// A reader would not expect a sample to be older than this.
+const OLD_SAMPLE_MS = 2000;
 
 /** @type {Record<string, string>} */
 const REASONS = {
@@ -66,6 +68,8 @@ export class Card {
     if (this.reply && this.#ageMs() > this.#lastsMs) this.#show(undefined, "ASKING", "The last reply is too old to show.");
     const { accuracy, deadline_ms } = this.question;
     const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && `asked ${duration(this.#ageMs())} ago`];
+    const sampleAgeMs = this.reply?.sample_age_ms ?? 0;
+    if (sampleAgeMs > OLD_SAMPLE_MS) terms.push(`oldest sample ${duration(sampleAgeMs)} old`);
     setText(".terms", terms.filter(Boolean).join(" · "), this.element);
   }
 

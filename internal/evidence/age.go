@@ -1,0 +1,38 @@
+package evidence
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// NoSample is later than every sample. It stands for none, where the oldest is sought.
+const NoSample int64 = wire.Forever
+
+// Dated is At with the oldest sample that the interval rests on, or NoSample.
+func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
+	have, basis, seq := v.At(sensor)
+	switch latest := v.store.Sensors[sensor].LatestSample; {
+	case seq == 0:
+		return have, basis, NoSample
+	case v.bank.Kind == wire.Live:
+		return have, basis, latest
+	default:
+		return have, basis, min(latest, v.First)
+	}
+}
+
+// TakenAt is the earliest that a sample was taken, on this server's clock, or Never for NoSample.
+// For a live sensor it is about when the device was asked.
+func (v *View) TakenAt(sample int64) clock.Time {
+	if sample == NoSample {
+		return clock.Never
+	}
+	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.bank.SampleLength)
+	if v.bank.Kind == wire.Live {
+		return at.Add(v.bank.Period/2 - v.bank.SlowestLag)
+	}
+	return at
+}

@@ -1,0 +1,77 @@
+package evidence
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// An on-demand sensor's evidence is its latest read, which its rate widens for as long as nobody asks.
+//
+// A live value was true at some time in a span. Widening from the far end of that span is the same as widening
+// from its middle, by half its length more. So that is what is kept, and it is then evidence like any other.
+
+// recordLive keeps the read of a live sensor, whose frame left at the given time.
+func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
+	sensor, reading := &s.Sensors[index], r.Values[len(r.Values)-1]
+	if r.Seq <= sensor.Seq {
+		return
+	}
+	until := left.Add(wire.Tick).Sample(wire.LiveSample)
+	from := min(r.Sample, until)
+	middle := from + (until-from)/2
+	if sensor.latestSeq != 0 {
+		middle = max(middle, sensor.LatestSample) // The later read must replace the earlier, whatever its age.
+	}
+	declared, value := s.Inventory.Sensors[index].Limits, interval.Point(reading)
+	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
+		value = declared.Stretch(reading)
+	} else if !math.IsInf(sensor.Step, 1) {
+		reach := sensor.Step * float64(max(middle-from, until-middle)+1)
+		value = declared.Meet(interval.Interval{Lo: reading - reach, Hi: reading + reach})
+	}
+	s.record(index, middle, value, 2*r.Seq)
+}
+
+// withoutRate is for a sensor whose rate bounds nothing. A live one that has broken its rate is then like one that
+// declares none: its read stands as its sample, for about a period.
+func (sensor *Sensor) withoutRate(steps int64, bank *Bank) (interval.Interval, uint32) {
+	if bank.Kind == wire.Live && steps <= int64((bank.Period+sensor.Lag)/wire.LiveSample) {
+		return sensor.Latest, sensor.latestSeq
+	}
+	return sensor.Limits, 0
+}
+
+// WidthAfterRead is the most that an on-demand sensor's width will be at an instant, if it is read between two times.
+func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time) float64 {
+	sensor := &s.Sensors[index]
+	bank := &s.Banks[sensor.Bank]
+	switch {
+	case math.IsInf(sensor.Step, 1):
+		return 0
+	case bank.Kind == wire.Stepped:
+		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(bank.SampleLength))
+	default:
+		return 2 * sensor.Step * float64(max(instant.Sub(asked)+bank.Period, answered.Sub(instant))) / float64(bank.SampleLength)
+	}
+}
+
+// Lapse puts the on-demand sensors that are unreachable at their limits, since no age does. It visits those that are silent.
+func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
+	for _, b := range s.onDemandBanks {
+		bank := &s.Banks[b]
+		lost := s.Lost(now, bank.Station)
+		for i := bank.First; i < bank.End && (lost || bank.Troubled); i++ {
+			sensor := &s.Sensors[i]
+			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) {
+				s.forgetSensor(i)
+				s.changed(bank.Station)
+			}
+			if !lost && sensor.SilentSince != clock.Never {
+				silent(i)
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package driver
+
+import (
+	"context"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// standBy opens a poller that reads only when it is asked to. It holds no goroutine in between.
+func (d *driver) standBy(ctx context.Context, p *poller) {
+	p.ctx = ctx
+	for _, c := range p.channels {
+		c.poller = p
+	}
+	d.running.Add(1)
+	context.AfterFunc(ctx, func() {
+		defer d.running.Done()
+		p.reader.Close()
+	})
+}
+
+// read makes a request, unless it is being made. Its reply then serves all who have asked.
+func (d *driver) read(p *poller) {
+	if p.busy {
+		return
+	}
+	p.busy = true
+	d.running.Go(func() {
+		reply := p.reader.Read(p.ctx)
+		select {
+		case d.samples <- sample{Reply: reply, channels: p.channels, asker: p}:
+		case <-p.ctx.Done():
+		}
+	})
+}
+
+// takeRead reports all that a reply holds. A device that gave none stays overdue, and widens by its rate meanwhile.
+func (d *driver) takeRead(s sample) {
+	p := s.asker
+	if p.busy = false; p.ctx.Err() != nil {
+		return
+	}
+	p.logChange(s.Readings)
+	for i := 0; i < len(s.channels) && !s.Unanswered; i++ {
+		// A device may show a value up to a period late.
+		c, from := s.channels[i], s.Asked.Add(-s.Readings[i].Age-p.period).Sample(wire.LiveSample)
+		report := c.onDemand.Report(c.index, from, s.Answered.Sample(wire.LiveSample)+1, s.Readings[i].Value)
+		d.host.Read(clock.Now(), c.station, report, s.Answered.Sub(s.Asked))
+	}
+}

@@ -1,0 +1,160 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cover"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+// maxBacklog keeps a request's wait for its line well short of the time after which its sensors are unreachable.
+const maxBacklog = 3 * time.Second
+
+// widensOn reports whether a read will leave the bank's sensors with some width: a live value has one even when it is
+// read, and any has at an instant that is yet to come.
+func (s *setting) widensOn() bool { return s.bank.Kind == wire.Live || s.instant > s.now }
+
+// readStatus is status for such a sensor.
+func (s *setting) readStatus(sensor int32, have interval.Interval) status {
+	state, last := &s.store.Sensors[sensor], &s.store.Probes[sensor]
+	if retry := s.probeDue(state, last.SentAt).Add(probeBackoff); last.InFlight && s.now < retry {
+		o := s.awaitingProbe(state, last.SentAt, retry)
+		if o.prospect == probing {
+			o.prospect, o.expect.Hi = reading, s.widthAfterRead(sensor, last.SentAt)
+		}
+		return o
+	}
+	// A device shows a new value only once a period, so a second read this soon would tell little.
+	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.bank.Period/2
+	if last.Sent && !last.InFlight && fresh || scaled(s.roundTrip(state), luckyTrip) > s.deadline {
+		return blocked(hopeless, api.WhyTooSlow)
+	}
+	return status{prospect: idle, changes: s.silentAt}
+}
+
+func (s *setting) widthAfterRead(sensor int32, asked clock.Time) float64 {
+	answered := asked.Add(scaled(s.roundTrip(&s.store.Sensors[sensor]), tailTrip))
+	return s.store.WidthAfterRead(sensor, s.instant, asked.Add(-s.view.Doubt), answered)
+}
+
+// read stands in for a read on its way that will leave some width. A count hopes that it settles the sensor.
+func (a arithmetic) read(term interval.Interval, width float64) interval.Interval {
+	switch at := a.probed(term); {
+	case a.question.Aggregate == query.Count:
+		return at
+	case a.extreme:
+		return term.Meet(interval.Interval{Lo: at.Hi - width, Hi: at.Hi})
+	default:
+		return term.Meet(interval.Interval{Lo: at.Lo - width/2, Hi: at.Hi + width/2})
+	}
+}
+
+// reads gathers a plan's sensors into the requests that would read them.
+type reads struct {
+	offers []offer
+	// slots has one more than the index in offers of each request.
+	slots map[int32]int
+	// heldBack says that the last plan left out requests whose line will have room later.
+	heldBack bool
+}
+
+// offer is what one request would do for a plan.
+type offer struct {
+	cover.Candidate
+	// lowest joins its sensors' terms, for a min.
+	lowest interval.Interval
+	// request is nil for a simulated sensor, which has a line to itself.
+	request *evidence.DeviceRequest
+	// trip includes the wait for the line.
+	trip time.Duration
+	// recent says that it was read within a period.
+	recent bool
+}
+
+func (rs *reads) reset() {
+	rs.offers, rs.heldBack = rs.offers[:0], false
+	if len(rs.slots) > 0 {
+		clear(rs.slots)
+	}
+}
+
+// consider takes an idle sensor for which widensOn holds.
+func (rs *reads) consider(s *setting, a arithmetic, sensor int32, term interval.Interval) {
+	state, width := &s.store.Sensors[sensor], s.widthAfterRead(sensor, s.now)
+	if have, _, _ := s.view.At(sensor); have.Width() <= width {
+		return
+	}
+	first := s.store.Layout.ProbedAs(sensor)
+	if rs.slots[first] == 0 {
+		last := &s.store.Probes[first]
+		o := offer{
+			Candidate: cover.Candidate{Sensor: first, Cost: s.store.CostOf(sensor)}, lowest: term, request: s.store.Layout.RequestOf(sensor),
+			trip: s.roundTrip(state), recent: last.Sent && s.now.Sub(last.SentAt) < s.bank.Period-evidence.Slack,
+		}
+		if rs.offers = append(rs.offers, o); rs.slots == nil {
+			rs.slots = map[int32]int{}
+		}
+		rs.slots[first] = len(rs.offers)
+	}
+	o := &rs.offers[rs.slots[first]-1]
+	o.Gain += term.Width() - a.read(term, width).Width()
+	o.lowest = interval.Interval{Lo: min(o.lowest.Lo, term.Lo), Hi: min(o.lowest.Hi, term.Hi)}
+}
+
+// usable returns the offers that their lines can carry in time, the best first. need is the gain that is wanted of them.
+func (rs *reads) usable(store *evidence.Store, now clock.Time, r *round, g *group, need float64) []offer {
+	if len(rs.offers) == 0 {
+		return nil
+	}
+	gain := 0.0
+	for i := range rs.offers {
+		gain += rs.offers[i].Gain
+	}
+	// An accuracy that is out of reach must not cost more than reading each period would.
+	outOfReach := !r.lane.extreme && gain < need
+	slices.SortStableFunc(rs.offers, func(x, y offer) int {
+		if r.lane.extreme {
+			return cmp.Compare(x.lowest.Lo, y.lowest.Lo)
+		}
+		return cmp.Compare(x.Cost*y.Gain, y.Cost*x.Gain)
+	})
+	type queue struct {
+		expected, atMost time.Duration
+		joined           bool
+	}
+	queues, usable := map[*evidence.Line]queue{}, rs.offers[:0]
+	for _, o := range rs.offers {
+		if o.recent && outOfReach {
+			continue
+		}
+		if o.request != nil {
+			q, seen := queues[o.request.Line]
+			if !seen {
+				q.expected, q.atMost = store.Backlog(now, o.request.Line)
+				queues[o.request.Line] = q
+			}
+			if o.trip += q.expected; scaled(o.trip, luckyTrip) > r.lane.deadline {
+				continue
+			}
+			// A group with nothing on its way would be refused, so it may always have one place.
+			if !hasRoom(store, o.request, q.atMost) && (q.joined || g.total.coming > 0 || r.instant.At > now) {
+				rs.heldBack = true
+				continue
+			}
+			queues[o.request.Line] = queue{q.expected + store.LineTime(o.request), q.atMost + store.LongestLineTime(o.request), true}
+		}
+		usable = append(usable, o)
+	}
+	return usable
+}
+
+func hasRoom(store *evidence.Store, request *evidence.DeviceRequest, backlog time.Duration) bool {
+	return backlog == 0 || backlog+store.LongestLineTime(request) <= maxBacklog
+}
