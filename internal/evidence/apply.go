@@ -79,11 +79,27 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 	for b := state.FirstBank; b < state.EndBank && healthChanged; b++ {
 		s.summarize(&s.Banks[b])
 	}
+	for _, row := range f.Rows {
+		for _, reading := range row.Readings {
+			s.carry(first+int32(reading.Sensor), reading.Promise(row.Sample))
+		}
+	}
 	if f.Vouch == nil {
 		return 0
 	}
 	state.Vouched = max(state.Vouched, f.Vouch.Through)
 	return s.vouch(station, f.Vouch)
+}
+
+// carry takes the promise of a reading in a row, which is evidence of its first sample even without a vouch.
+func (s *Store) carry(index int32, promise wire.Promise) {
+	if sensor := &s.Sensors[index]; sensor.Seq > 0 && sensor.Limits.Contains(promise.Lo) {
+		sensor.Promise = promise
+		s.record(index, promise.Start, interval.Point(promise.Lo), 2*sensor.Seq)
+	} else {
+		sensor.Promise = wire.Promise{}
+	}
+	s.redraw(index)
 }
 
 // stretch has a sensor stand at its declared limits, stretched to hold its latest reading.
@@ -187,6 +203,10 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 		// Filling the whole memory would be most of a new generation's work, for instants before it had any query.
 		from = max(from, through-max(1, int64(time.Second/bank.Period)))
 	}
+	mark := 2*sensor.Seq + 1
+	if sensor.Carried() {
+		mark-- // A probe could add nothing.
+	}
 	for k := from; k <= through; k++ {
 		band := sensor.Promise.At(k).Meet(sensor.Limits)
 		byRate, _ := sensor.widened(k, bank)
@@ -194,7 +214,7 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 			band = both
 		}
 		if band.Lo <= band.Hi {
-			s.record(index, k, band, 2*sensor.Seq+1)
+			s.record(index, k, band, mark)
 		}
 	}
 	s.redraw(index)

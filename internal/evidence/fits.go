@@ -36,6 +36,11 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 		check(health.Sensor, 0)
 		ok = ok && health.Lag >= 0 && isSpan(health.SilentFor)
 	}
+	for _, row := range f.Rows {
+		for _, reading := range row.Readings {
+			check(reading.Sensor, row.Sample)
+		}
+	}
 	for _, sensor := range f.Resent {
 		check(sensor, 0)
 	}

@@ -59,7 +59,7 @@ func (s *Store) redraw(index int32) {
 	sensor := &s.Sensors[index]
 	k := sketch{
 		lo: -above(-sensor.Latest.Lo), hi: above(sensor.Latest.Hi), step: above(sensor.Step),
-		promised: sensor.Promise.Live(), read: sensor.latestRead, sample: sensor.LatestSample,
+		promised: sensor.Promise.Live(), read: sensor.latestRead && !sensor.Carried(), sample: sensor.LatestSample,
 	}
 	if sensor.latestSeq == 0 {
 		k.sample = -wire.Forever

@@ -90,6 +90,9 @@ func (sensor *Sensor) Expected() *wire.Promise {
 	return &sensor.Promise
 }
 
+// Carried reports whether the sensor's station sends its readings with each vouch, so that it needs no contacts.
+func (sensor *Sensor) Carried() bool { return sensor.Promise.Number == wire.Carried }
+
 // Offered notes an offer on its way to the sensor.
 func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
 

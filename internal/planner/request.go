@@ -42,7 +42,7 @@ func (p *Planner) Renew(now clock.Time, sensor int32) {
 	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
 	knownSilent := state.SilentSince != clock.Never &&
 		now.Sub(p.store.View(state.Bank, evidence.Instant{At: now}).Began) < probeBackoff
-	if bank.Kind == wire.Periodic && !knownSilent && p.mayRenew(now, sensor) {
+	if bank.Kind == wire.Periodic && !knownSilent && !state.Carried() && p.mayRenew(now, sensor) {
 		p.probe(now, now, sensor)
 	}
 }

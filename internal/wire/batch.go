@@ -6,7 +6,13 @@ import "iter"
 const BatchEntries = 2048
 
 // Entries is about how many sensors the frame speaks of.
-func (f *Frame) Entries() int { return 1 + len(f.Reports) + len(f.Promises) + len(f.Health) }
+func (f *Frame) Entries() int {
+	entries := 1 + len(f.Reports) + len(f.Promises) + len(f.Health)
+	for _, row := range f.Rows {
+		entries += len(row.Readings)
+	}
+	return entries
+}
 
 func (o *Order) entries() int {
 	if o.Roster != nil {

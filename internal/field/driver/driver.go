@@ -100,6 +100,7 @@ func (d *driver) take(s sample) {
 		if r.Err == nil && !c.spacing.admits(s.number, s.Asked.Add(-r.Age), s.Answered) {
 			r.Value = math.NaN()
 		}
+		d.host.Reading(now, c.station, c.index, s.number, r.Value)
 		if signal, report := c.Sample(s.number, r.Value); report != nil {
 			d.host.Report(now, c.station, report)
 		} else {

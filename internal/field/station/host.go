@@ -86,12 +86,23 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 	if r.Seq >= lastReport {
 		h.Restart(now, station) // A new incarnation numbers its reports from 1.
-	} else if s, m, sampling := h.member(now, station, r.Sensor); m != nil && r.Seq >= m.oldestUseful {
+		return
+	}
+	s, m, sampling := h.member(now, station, r.Sensor)
+	switch {
+	case m == nil || r.Seq < m.oldestUseful:
+		return
+	case m.needless(r):
+		m.signal(wire.Signal{Sample: r.Sample}, sampling)
+	default:
 		s.reports = append(s.reports, *r)
 		m.report(&s.reports[len(s.reports)-1], sampling)
 		s.followUp(m, sampling)
-		s.heardFrom(m, sampling)
+		if s.reportBy = min(s.reportBy, sampling.Add(gatherPushes)); !s.local || !r.Pushed {
+			s.reportBy = sampling
+		}
 	}
+	s.heardFrom(m, sampling)
 }
 
 // member finds a sensor that has just been heard, and has its station looked at in the next Tick.
@@ -137,6 +148,9 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 		}
 		s.incarnation, s.welcomed, s.displaced, s.snapshotDue = o.Incarnation, true, false, true
 	case o.Incarnation == 0:
+		if o.VouchNow {
+			s.recent = sampling.Add(-h.waits.patience())
+		}
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
 	}
 }

@@ -54,6 +54,7 @@ type member struct {
 	probedFrom, probedThrough int64
 	probedAt                  clock.Time
 	demand
+	readings
 }
 
 func newMember(spec wire.Spec, sampling clock.Time) member {
@@ -118,9 +119,10 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 		r.Promise = wire.Promise{} // it was overtaken, and vouches will not speak for it
 		return
 	}
-	m.seq, m.promise, m.offer = r.Seq, r.Promise, wire.Promise{}
-	m.through, m.told = r.Sample, r.Sample
-	m.follow(m.newest)
+	if m.seq = r.Seq; !m.carried() {
+		m.promise, m.offer, m.through, m.told = r.Promise, wire.Promise{}, r.Sample, r.Sample
+		m.follow(m.newest)
+	}
 	r.Promise, m.promiseChanged = m.promise, false
 	reading := r.Values[len(r.Values)-1]
 	m.bad, m.rateBroken, m.outOfRange = !m.limits.Contains(reading), r.RateBroken, nil
@@ -134,7 +136,7 @@ func (m *member) lapsed() bool { return m.promiseChanged && !m.promise.Live() }
 
 // offered remembers an offer on its way to the sensor. A number must never name two promises, so a repeat is blanked.
 func (m *member) offered(offer *wire.Promise) {
-	if offer.Number != 2*m.seq+1 || offer.Number == m.lastOffer {
+	if m.carried() || offer.Number != 2*m.seq+1 || offer.Number == m.lastOffer {
 		*offer = wire.Promise{}
 		return
 	}

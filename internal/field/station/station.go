@@ -26,13 +26,16 @@ type station struct {
 	incarnation uint64
 	// A station that is not welcomed sends only hellos.
 	welcomed, displaced bool
-	digest              uint64
-	roster              []wire.Spec
-	members             []member
+	// spent says that a sensor has run out of report numbers. They begin again with the next incarnation.
+	spent   bool
+	digest  uint64
+	roster  []wire.Spec
+	members []member
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
 	vouching
+	carrying
 
 	sent, acked, snapshotSeq uint64
 	snapshotDue              bool
@@ -42,13 +45,15 @@ type station struct {
 	resendDue int
 	resentAt  clock.Time
 	// speakBy is when a frame must leave even if there is nothing to vouch for, on the sampling clock.
-	speakBy, knockAt clock.Time
+	// The reports must by reportBy.
+	speakBy, knockAt, reportBy clock.Time
 }
 
 func newStation(name string) station {
 	return station{
-		name: name, speakBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never,
+		name: name, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never,
 		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
+		carrying: carrying{recent: clock.Never},
 	}
 }
 
@@ -136,6 +141,9 @@ func (s *station) acknowledged(frame uint64) {
 	s.keepOnly(func(f *wire.Frame) bool { return f.Seq > s.acked })
 }
 
+// settled reports whether the servers have acknowledged all that the station has to say.
+func (s *station) settled() bool { return s.welcomed && !s.snapshotDue && s.acked == s.sent }
+
 func (s *station) keepOnly(wanted func(*wire.Frame) bool) {
 	s.unacked = slices.DeleteFunc(s.unacked, func(f wire.Frame) bool { return !wanted(&f) })
 	s.resendDue = min(s.resendDue, len(s.unacked))
@@ -184,23 +192,26 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 // speak returns a new frame, if one is due.
 func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
 	var vouch *wire.Vouch
-	mustSpeak := len(s.reports) > 0 || sampling >= min(s.speakBy, s.knockAt)
+	var rows []wire.Row
+	mustSpeak := sampling >= min(s.speakBy, s.knockAt, s.reportBy)
 	due, wake := s.vouchDue(sampling)
 	if due {
 		// A lapse is news even when it leaves nothing to vouch for.
 		mustSpeak = mustSpeak || s.asked || slices.ContainsFunc(s.members, func(m member) bool { return m.lapsed() })
 		// A reply to VouchNow is owed until a beat reaches the newest sample.
 		s.asked = s.asked && s.beat < s.latestBoundary(sampling)
-		vouch, wake = s.vouch(sampling), sampling
+		rows = s.rows((*member).carried)
+		vouch, wake, s.recent = s.vouch(sampling), sampling, clock.Never
 	}
-	if vouch != nil || mustSpeak {
+	if vouch != nil || rows != nil || mustSpeak {
 		frame = s.frame(sampling)
-		frame.Vouch = vouch
+		frame.Rows, frame.Vouch = rows, vouch
 		if due || len(frame.Reports) == 0 || sampling >= s.speakBy || s.onDemand {
 			s.tell(frame, sampling)
 		}
+		s.weigh(frame, sampling)
 	}
-	return frame, min(wake, s.speakBy, s.knockAt)
+	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy)
 }
 
 func (s *station) frame(sampling clock.Time) *wire.Frame {
@@ -209,7 +220,7 @@ func (s *station) frame(sampling clock.Time) *wire.Frame {
 	for i := range s.reports {
 		s.members[s.reports[i].Sensor].reportFrame = s.sent
 	}
-	s.reports, s.knockAt = nil, sampling.Add(knockEvery)
+	s.reports, s.reportBy, s.knockAt = nil, clock.Never, sampling.Add(knockEvery)
 	return frame
 }
 
@@ -221,8 +232,11 @@ func (s *station) tell(frame *wire.Frame, sampling clock.Time) {
 	for i := range s.members {
 		m := &s.members[i]
 		if m.promiseChanged || frame.Snapshot && m.seq > 0 {
-			frame.Promises = append(frame.Promises, wire.Standing{Sensor: uint16(i), Seq: m.seq, Promise: m.promise})
-			m.promiseChanged = false
+			standing := wire.Standing{Sensor: uint16(i), Seq: m.seq}
+			if !m.carried() {
+				standing.Promise = m.promise
+			}
+			frame.Promises, m.promiseChanged = append(frame.Promises, standing), false
 		}
 		if health, changed := m.health(i, sampling, frame.Snapshot); changed {
 			frame.Health = append(frame.Health, health)
@@ -238,13 +252,14 @@ func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 			resent = append(resent, uint16(i))
 			m.reportFrame = s.sent + 1
 		}
-		m.told, m.probedThrough, m.oldestUseful = m.promise.Start-1, math.MinInt64, m.seq
+		m.told, m.probedThrough, m.oldestUseful, m.listed = m.promise.Start-1, math.MinInt64, m.seq, false
 	}
 	s.reports = slices.DeleteFunc(s.reports, func(r wire.Report) bool { return r.Seq < s.members[r.Sensor].oldestUseful })
 	frame := s.frame(sampling)
 	frame.Snapshot, frame.Digest, frame.Resent = true, s.digest, resent
 	s.snapshotDue, s.snapshotSeq = false, s.sent
 	s.beat, s.waiting, s.asked = s.latestBoundary(sampling), true, false
+	frame.Rows = s.rows((*member).carried)
 	frame.Vouch = s.vouch(sampling)
 	// A snapshot waits for nobody. The punctual sensors that it left behind must not wait for the late ones.
 	s.waiting = sampling < s.beat.Add(s.patience) && !s.punctualHeard()

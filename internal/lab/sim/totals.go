@@ -20,7 +20,7 @@ type Totals struct {
 	// DoubleProbes reached a sensor that had already been probed for the same sample.
 	DoubleProbes uint64 `json:"double_probes"`
 	Signals      uint64 `json:"signals"`
-	// Bytes is the links' messages, both ways, without TCP and TLS.
+	// Bytes is the links' messages, both ways. Over real sockets it is all that those carry, which adds TLS.
 	Bytes uint64 `json:"bytes"`
 }
 

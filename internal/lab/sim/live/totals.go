@@ -14,6 +14,7 @@ func (p *Process) read() sim.Reading {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	totals := p.field.Totals()
+	totals.Bytes = p.links.Bytes()
 	return sim.Reading{At: time.Duration(p.now()), Totals: &totals}
 }
 
