@@ -33,7 +33,7 @@ c,south,load,0,10,200,5,2
 
 // site is servers and a simulated field in this process, joined by real sockets.
 type site struct {
-	t       *testing.T
+	t       testing.TB
 	dir     string
 	configs map[int]Config
 	stops   map[int]func()
@@ -42,7 +42,7 @@ type site struct {
 	admin     *client.Client
 }
 
-func freeAddresses(t *testing.T, n int) (addresses []string) {
+func freeAddresses(t testing.TB, n int) (addresses []string) {
 	t.Helper()
 	first := testtool.Ports(t)
 	for i := range n {
@@ -51,7 +51,7 @@ func freeAddresses(t *testing.T, n int) (addresses []string) {
 	return addresses
 }
 
-func newSite(t *testing.T, servers int, secured bool) *site {
+func newSite(t testing.TB, servers int, secured bool) *site {
 	t.Helper()
 	s := &site{t: t, dir: t.TempDir(), configs: map[int]Config{}, stops: map[int]func(){}}
 	seed := filepath.Join(s.dir, "sensors.csv")
@@ -148,7 +148,18 @@ func (s *site) status(n int) (status httpapi.Status) {
 
 func (s *site) follower() int { return s.status(1).Leader%len(s.configs) + 1 }
 
+func (s *site) fieldAddresses() (addresses []string) {
+	for n := 1; n <= len(s.configs); n++ {
+		addresses = append(addresses, s.configs[n].Field)
+	}
+	return addresses
+}
+
 func (s *site) dialField(party string) *fieldlink.Links {
+	return s.dialFieldAt(s.t.Context(), party, s.fieldAddresses())
+}
+
+func (s *site) dialFieldAt(ctx context.Context, party string, addresses []string) *fieldlink.Links {
 	s.t.Helper()
 	var secure func() *tls.Config
 	if s.authority != nil {
@@ -156,11 +167,7 @@ func (s *site) dialField(party string) *fieldlink.Links {
 		testtool.Must(s.t, err)
 		secure = identity.Dialing
 	}
-	var addresses []string
-	for n := 1; n <= len(s.configs); n++ {
-		addresses = append(addresses, s.configs[n].Field)
-	}
-	return fieldlink.Dial(s.t.Context(), addresses, secure)
+	return fieldlink.Dial(ctx, addresses, secure)
 }
 
 // startField returns once the servers give exact answers.
