@@ -152,9 +152,10 @@ func (z *Asked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Second)
+	o = msgp.AppendUint64(o, z.Bytes)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
 	for za0001 := range z.Arrivals {
 		o, err = z.Arrivals[za0001].MarshalMsg(o)
@@ -183,13 +184,18 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Second, bts, err = msgp.ReadUint32Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Second")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
 		return
 	}
 	var zb0002 uint32
@@ -232,7 +238,7 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Batch) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrivals {
 		s += z.Arrivals[za0001].Msgsize()
 	}

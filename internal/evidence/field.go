@@ -18,6 +18,10 @@ type Field struct {
 	// Second is the highest of the applied batches'.
 	Second uint32
 
+	// byteRate was the recent bytes a second at countedAt.
+	byteRate  float64
+	countedAt clock.Time
+
 	byName map[string]*Cursor
 	byKey  map[uint64]*Process
 	// stalled is when each server was last found to be silent.
@@ -28,6 +32,20 @@ type Field struct {
 type Totals struct {
 	Probes, Pushes, Vouches uint64
 	SensorCost, StationCost float64
+	Bytes                   uint64
+}
+
+// rateHalfLife is how quickly ByteRate forgets.
+const rateHalfLife = 5 * time.Second
+
+// ByteRate is the recent bytes a second of all field links.
+func (f *Field) ByteRate(now clock.Time) float64 {
+	return clock.Faded(f.byteRate, max(0, now.Sub(f.countedAt)), rateHalfLife)
+}
+
+func (f *Field) countBytes(now clock.Time, bytes uint64) {
+	f.Totals.Bytes += bytes
+	f.byteRate, f.countedAt = f.ByteRate(now)+float64(bytes)*math.Ln2/rateHalfLife.Seconds(), now
 }
 
 // Process is one start of a field process.

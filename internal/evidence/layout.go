@@ -14,16 +14,16 @@ import (
 type Layout struct {
 	// ID is the same on every server.
 	ID uint64
-	// StreamingCost is the field cost per second of sending every sample.
-	StreamingCost float64
-	digests       []uint64
+	// StreamingCost is the field cost per second of sending every sample, and StreamBytes the bytes.
+	StreamingCost, StreamBytes float64
+	digests                    []uint64
 	// requestOf is nil unless some sensor is live.
 	requestOf []*DeviceRequest
 }
 
 // LayoutOf takes time in proportion to the inventory's size.
 func LayoutOf(inv *inventory.Inventory) *Layout {
-	l, whole := &Layout{digests: make([]uint64, len(inv.Stations))}, xxhash.New()
+	l, whole := &Layout{StreamBytes: inv.StreamBytes(), digests: make([]uint64, len(inv.Stations))}, xxhash.New()
 	var specs, rest []byte
 	for n, station := range inv.Stations {
 		specs, rest = specs[:0], append(rest[:0], station.Name...)

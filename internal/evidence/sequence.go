@@ -59,6 +59,7 @@ type Listener interface {
 // Take applies a server's batch, which must be stable.
 func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Listener) {
 	s.Second = max(s.Second, b.Second)
+	s.countBytes(now, b.Bytes)
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		echo := clock.After(sealed.Earliest, -a.EchoAge)

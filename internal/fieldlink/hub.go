@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,6 +47,7 @@ type Hub struct {
 	writers  writers
 	turns    chan struct{}
 	complain rate.Sometimes
+	bytes    atomic.Uint64
 }
 
 type link struct {
@@ -77,6 +79,9 @@ func (h *Hub) Send(number uint64, down *wire.Down) {
 		return c.AppendDown(to, &sent)
 	})
 }
+
+// Bytes counts what the sockets have carried in both directions, TLS included.
+func (h *Hub) Bytes() uint64 { return h.bytes.Load() }
 
 // Serve accepts links until ctx ends, and returns when all are closed. Link numbers start at 1 and are never reused.
 func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
@@ -119,9 +124,10 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
 	if err := giveUpWhenUnheard(socket); err != nil {
 		return nil, err
 	}
-	conn, l := socket, &link{allow: func([]wire.Frame) error { return nil }}
+	var conn net.Conn = countingConn{socket, &h.bytes}
+	l := &link{allow: func([]wire.Frame) error { return nil }}
 	if h.guard != nil {
-		patient := takeTurns(socket, h.turns)
+		patient := takeTurns(conn, h.turns)
 		defer patient.finish()
 		conn = tls.Server(patient, h.guard.TLS)
 	}

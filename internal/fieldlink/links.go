@@ -79,7 +79,7 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 	for gap := redialAfter; ; gap = min(gap+gap/4, slowestRedial) {
 		began := time.Now()
 		err := l.connect(ctx, server, addr)
-		if time.Since(began) > greetTimeout {
+		if time.Since(began) > 2*dialTimeout {
 			gap = redialAfter
 		}
 		if !clock.Sleep(ctx, gap/2+rand.N(gap)) {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	magic        = "BRKF"
-	version      = 5
-	greetTimeout = 5 * time.Second
+	magic   = "BRKF"
+	version = 5
+	// greetTimeout leaves time for the TLS handshakes of five links, at about 6 kB each, to share 2 kB/s.
+	greetTimeout = 30 * time.Second
 )
 
 // greet exchanges preambles. On a TLS connection that also completes the handshake.

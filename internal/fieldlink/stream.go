@@ -29,9 +29,9 @@ const (
 
 	writeTimeout = 10 * time.Second
 	unheardLimit = 4 * time.Second
-	// The kernel checks an idle link after between once and twice keepAliveAfter.
-	keepAliveAfter = 15 * time.Second
-	recheckEvery   = time.Second
+	// The kernel checks an idle link within keepAliveSpread of keepAliveAfter. Some networks forget a path in 25 s.
+	keepAliveAfter, keepAliveSpread = 18 * time.Second, 6 * time.Second
+	recheckEvery                    = time.Second
 )
 
 // message appends itself, in the form that the connection's codec gives it.
@@ -71,7 +71,7 @@ func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
 
 func giveUpWhenUnheard(conn net.Conn) error {
 	// One lost check now ends a link. Links that opened together must not all be checked together, and overflow a queue.
-	if err := conn.(*net.TCPConn).SetKeepAlivePeriod(keepAliveAfter + rand.N(keepAliveAfter)); err != nil {
+	if err := conn.(*net.TCPConn).SetKeepAlivePeriod(keepAliveAfter + rand.N(keepAliveSpread)); err != nil {
 		return err
 	}
 	raw, err := conn.(*net.TCPConn).SyscallConn()

@@ -115,3 +115,11 @@ func (v *Inventory) clone() *Inventory {
 	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })
 	return &next
 }
+
+// StreamBytes is what a plain stream of every sample, at 4 bytes each, carries in a second.
+func (v *Inventory) StreamBytes() (perSecond float64) {
+	for i := range v.Sensors {
+		perSecond += 4 / v.Sensors[i].Period.Seconds()
+	}
+	return perSecond
+}

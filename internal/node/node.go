@@ -57,6 +57,8 @@ type Config struct {
 	Out    Outputs
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
+	// FieldBytes, unless it is nil, is what this server's field links have carried.
+	FieldBytes func() uint64
 }
 
 // Members is the cluster as the registry's log has it.
@@ -81,6 +83,8 @@ type Node struct {
 	planner *planner.Planner
 	// requests is this server's since its last batch.
 	requests evidence.Requests
+	// toldBytes is how many of FieldBytes its batches have told of.
+	toldBytes uint64
 	// unresolved is other servers' notes of questions that the catalog has yet to find.
 	unresolved []unresolved
 	copying
@@ -241,6 +245,10 @@ func (n *Node) awaitsField() bool {
 
 func (n *Node) append(b *evidence.Batch) {
 	b.Second = uint32(max(0, n.unixMs(n.now)/1000))
+	if n.FieldBytes != nil {
+		b.Bytes = n.FieldBytes() - n.toldBytes
+		n.toldBytes += b.Bytes
+	}
 	n.replica.Append(n.now, b)
 }
 

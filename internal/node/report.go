@@ -11,9 +11,9 @@ const maxListed = 1000
 // Report is the whole field, as any server that is ready sees it.
 type Report struct {
 	evidence.Totals
-	Generation               uint64
-	StreamingCost            float64
-	Stations, StationsSynced int
+	Generation                           uint64
+	StreamingCost, StreamBytes, ByteRate float64
+	Stations, StationsSynced             int
 	// StationsAt is how many stations talk through each server.
 	StationsAt map[int]int
 	// Unreachable counts the sensors that are 5 s overdue, and Silent lists the first of them.
@@ -38,7 +38,7 @@ func (n *Node) Report(now clock.Time) *Report {
 	}
 	s := n.store
 	r := &Report{
-		Totals: s.Totals, Generation: n.replica.Generation(), StreamingCost: s.Layout.StreamingCost,
+		Totals: s.Totals, Generation: n.replica.Generation(), StreamingCost: s.Layout.StreamingCost, StreamBytes: s.Layout.StreamBytes, ByteRate: s.ByteRate(now),
 		Stations: len(s.Stations), StationsAt: map[int]int{}, Pending: n.Pending(),
 	}
 	for i := range int32(len(s.Stations)) {

@@ -69,6 +69,7 @@ func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 		OutOfRange: report.OutOfRange, OutOfRangeSensors: append([]string{}, report.OutOfRangeSensors...), StationsAt: report.StationsAt,
 		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
 		SensorCost: report.SensorCost, StationCost: report.StationCost,
+		Bytes: report.Bytes, BytesPerS: report.ByteRate, StreamBytesPerS: report.StreamBytes,
 		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,
 	}
 	for _, silent := range report.Silent {

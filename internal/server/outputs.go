@@ -13,9 +13,11 @@ import (
 
 func (s *server) Reply(ticket uint64, r *api.Reply)  { s.handler.Settle(ticket, r) }
 func (s *server) ToPeer(server int, m *node.Message) { s.peers.send(server, m) }
-func (s *server) ToField(link uint64, d *wire.Down)  { s.hub.Send(link, d) }
-func (s *server) Renew(above uint64)                 { s.cluster.Renew(above) }
-func (s *server) Using(grid *node.Grid)              { s.engine.grid.Store(grid) }
+func (s *server) fieldBytes() uint64                 { return s.hub.Bytes() }
+
+func (s *server) ToField(link uint64, d *wire.Down) { s.hub.Send(link, d) }
+func (s *server) Renew(above uint64)                { s.cluster.Renew(above) }
+func (s *server) Using(grid *node.Grid)             { s.engine.grid.Store(grid) }
 
 func (s *server) Resolve(grid *node.Grid, query string, skipOutOfService bool) {
 	select {

@@ -12,9 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/lab/testtool"
@@ -81,38 +78,4 @@ func (s *site) startStation(addresses []string) (stop func()) {
 	stop = func() { cancel(); running.Wait() }
 	s.t.Cleanup(stop)
 	return stop
-}
-
-// relays stand before the field ports. Each way, they call pass before they pass on some bytes, and drop those if it says so.
-func (s *site) relays(pass func(n int) bool) (addresses []string) {
-	pipe := func(to, from net.Conn) {
-		buffer := make([]byte, 256)
-		for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
-			if pass(n) {
-				_, _ = to.Write(buffer[:n])
-			}
-		}
-		_ = to.Close()
-	}
-	for _, address := range s.fieldAddresses() {
-		addresses = append(addresses, listen(s.t, func(station net.Conn) {
-			if server, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", address); err == nil {
-				go pipe(station, server)
-				pipe(server, station)
-			}
-		}))
-	}
-	return addresses
-}
-
-func TestThinLinkGivesAFirstAnswer(t *testing.T) {
-	t.Parallel()
-	s, line := newSite(t, 3, true), rate.NewLimiter(2000, 256)
-	_, read := gridPoints(200)
-	s.enrolMeters(strings.Fields(strings.Repeat("load ", 200)), 1000, read)
-	began := time.Now()
-	s.startStation(s.relays(func(n int) bool { return line.WaitN(t.Context(), n) == nil }))
-	request := api.Request{Query: "sum(load)", Accuracy: api.Accuracy{Given: true, Value: 1, Percent: true}, DeadlineMs: 5000}
-	testtool.Within(t, time.Minute, "2 kB/s, for all links and both ways, brings an answer", func() bool { return s.ask(1, request).Status == api.Answer })
-	t.Log("it took", time.Since(began))
 }

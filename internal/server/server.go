@@ -137,7 +137,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnRevoked(guards.revoke)
 	e.built = node.Prepare(query.NewCatalog(s.registry.State().Inventory), 0, nil)
 	e.grid.Store(e.built)
-	if e.node, err = node.New(clock.Now(), node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Stopwatch: clock.Now, Out: s}); err != nil {
+	if e.node, err = node.New(clock.Now(), node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}); err != nil {
 		return err
 	}
 	s.hub, s.peers = fieldlink.NewHub(e, guards.field), newPeers(s.mesh, e)

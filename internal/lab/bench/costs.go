@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -75,12 +74,4 @@ func costs(m Meter, from, until time.Duration) Costs {
 		}
 	}
 	return c
-}
-
-func streamBytes(v *inventory.Inventory) (perSecond float64) {
-	const bytesPerSample = 4
-	for i := range v.Sensors {
-		perSecond += bytesPerSample / v.Sensors[i].Period.Seconds()
-	}
-	return math.Round(perSecond)
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -80,7 +81,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
 	}
-	report.StreamBytes = streamBytes(run.Inventory)
+	report.StreamBytes = math.Round(run.Inventory.StreamBytes())
 	report.Faults = faultEffects(r.Records, run.Faults, &report.Costs, from)
 	if r.Witnessed {
 		report.LongestFreezeMs = new(0.0)

@@ -64,6 +64,9 @@ interface Field {
   sensor_cost: number;
   station_cost: number;
   streaming_cost_per_s: number;
+  bytes: number;
+  bytes_per_s: number;
+  stream_bytes_per_s: number;
 }
 
 interface Status {

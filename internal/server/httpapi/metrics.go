@@ -113,6 +113,8 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("sensors_out_of_range", "Sensors whose latest reading is outside their limits.", float64(field.OutOfRange))
 	gauge("pending_queries", "Queries that this server is working on.", float64(field.PendingQueries))
 	gauge("streaming_cost_per_second", "What sending every sample would cost.", field.StreamingCostPerS)
+	gauge("stream_bytes_per_second", "What a plain stream of 4 bytes a sample would carry.", field.StreamBytesPerS)
+	counter("field_bytes_total", "Bytes of all field links, both ways, with TLS and without the headers of TCP and IP.", float64(field.Bytes))
 	counter("probes_total", "Probes of the whole field.", float64(field.Probes))
 	counter("pushes_total", "Pushes of the whole field.", float64(field.Pushes))
 	counter("vouches_total", "Vouches of the whole field.", float64(field.Vouches))

@@ -60,6 +60,9 @@ type Field struct {
 	SensorCost         float64        `json:"sensor_cost"`
 	StationCost        float64        `json:"station_cost"`
 	StreamingCostPerS  float64        `json:"streaming_cost_per_s"`
+	Bytes              uint64         `json:"bytes"`
+	BytesPerS          float64        `json:"bytes_per_s"`
+	StreamBytesPerS    float64        `json:"stream_bytes_per_s"`
 	PendingQueries     int            `json:"pending_queries"`
 	// StationsAt is shown as Member.Stations.
 	StationsAt map[int]int `json:"-"`

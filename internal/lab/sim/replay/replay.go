@@ -75,6 +75,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	if err != nil {
 		return nil, err
 	}
+	result.StreamBytes = w.Inventory.StreamBytes()
 	result.tally(r.desk.Records)
 	if !o.Unchecked {
 		result.Verdict = check.Judge(check.Run{

@@ -22,6 +22,8 @@ const stretchSeconds = 10
 type Result struct {
 	// Seconds holds the field's running totals at time zero and after each second.
 	Seconds []sim.Totals
+	// StreamBytes is what a plain stream would carry in a second.
+	StreamBytes float64
 	// Classes covers the queries after the warm-up.
 	Classes map[Class]*Replies
 	// Unanswered counts the queries that the server let run out of time.
@@ -81,7 +83,7 @@ func (r *Result) tally(records []check.Record) {
 func (r *Result) Print(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	r.printCosts(table)
-	fmt.Fprintln(table)
+	fmt.Fprintf(table, "A plain stream would carry %.0f bytes a second.\n\n", r.StreamBytes)
 	r.printReplies(table)
 	fmt.Fprintf(table, "\n%d double probes; %d queries got no reply from the engine in time\n", r.Seconds[len(r.Seconds)-1].DoubleProbes, r.Unanswered)
 	if r.Verdict != nil {

@@ -49,7 +49,7 @@ function showCost(status) {
     readings.push({ at, field });
     streaming = field.streaming_cost_per_s;
   }
-  /** @param {"sensor_cost" | "station_cost" | "probes" | "pushes" | "vouches"} total */
+  /** @param {"sensor_cost" | "station_cost" | "probes" | "pushes" | "vouches" | "bytes"} total */
   const rate = (total) => (field && first ? ((field[total] - first.field[total]) * 1000) / (at - first.at) : NaN);
   const figure = (/** @type {number} */ value, decimals = 0, unit = "") => (Number.isFinite(value) ? number(value, decimals) + unit : "–");
   const cost = rate("sensor_cost") + rate("station_cost");
@@ -57,6 +57,8 @@ function showCost(status) {
     "Field cost per second": figure(cost),
     "Streaming would cost": figure(field ? streaming : NaN),
     "Share of streaming": figure((100 * cost) / streaming, 2, "%"),
+    "Field bytes per second": figure(rate("bytes")),
+    "A plain stream would carry": figure(field?.stream_bytes_per_s ?? NaN),
     "Probes per second": figure(rate("probes")),
     "Pushes per second": figure(rate("pushes")),
     "Vouches per second": figure(rate("vouches")),
