@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -51,9 +52,11 @@ func TestServerMatchesItsDescription(t *testing.T) {
 	d.call(t, 200, "POST /v1/tokens", `{"name": "scada", "priority": "high", "budget": 100}`)
 	d.call(t, 200, "PUT /v1/questions/hot", `{"query": "max(temperature) > 0", "every_ms": 100, "for_ms": 1}`)
 	testtool.Eventually(t, "it holds", func() bool { return strings.Contains(d.call(t, 200, "GET /v1/questions/hot", ""), `"holds"`) })
-	for _, path := range []string{"/v1/questions", "/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
+	for _, path := range []string{"/v1/costs", "/v1/questions", "/v1/status", "/v1/catalog", "/v1/refusals?since=1h", "/v1/tokens", "/metrics", "/healthz", "/readyz"} {
 		d.call(t, 200, "GET "+path, "")
 	}
+	id := regexp.MustCompile(`"id":"(.+?)"`).FindStringSubmatch(d.call(t, 200, "GET /v1/replies?status=refusal", ""))[1]
+	d.call(t, 200, "GET /v1/replies/"+id, "")
 	if events := d.call(t, 200, "GET /v1/watch?query=max(load)&accuracy=5%25&every_ms=100", ""); !strings.Contains(events, "event: reply") {
 		t.Errorf("want a reply event, got %s", events)
 	}

@@ -50,6 +50,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} missed deadlines. It may be short of CPU."
+      - alert: BracketRepliesUnrecorded
+        expr: increase(bracket_unrecorded_replies_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not record some replies. Its disk may be full or too slow."
       - alert: BracketStationsMissing
         expr: max(bracket_stations - bracket_stations_synced) > 0
         for: 2m

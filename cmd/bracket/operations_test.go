@@ -67,6 +67,9 @@ func TestAnOperatorsDay(t *testing.T) {
 		{"refusals", 0, "No refusals"},
 		{"query sum(load) --accuracy 1 --deadline 500ms", 3, ""},
 		{"refusals --since 1h", 0, "CLIENT REFUSALS local"},
+		{"history --client local --refused", 0, "local sum(load) REFUSED (unreachable)"},
+		{"history --at 2001-01-01T00:00:00Z", 0, "found: 0"},
+		{"costs", 0, "sum(load)"},
 		{"member remove 1", 1, "majority"},
 	} {
 		if out, status := operate(step.line); status != step.status || !strings.Contains(out, step.says) {

@@ -113,7 +113,7 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 		return false
 	}
 	s.Revisions[station]++
-	s.Totals.StationCost++
+	s.spendAtStation(station, 1)
 	state.Patience = min(state.Patience, patience)
 	due := max(at, s.View(r.Bank, Instant{At: at}).Began.Add(state.Patience)).Add(2*state.Process.RoundTrip + Slack)
 	if !owes {

@@ -194,17 +194,15 @@ func (state *Station) observe(now clock.Time, left Moment, sampling clock.Time) 
 }
 
 func (s *Store) count(station int32, f *wire.Frame, vouchCost float64) {
-	t := &s.Totals
 	if vouchCost > 0 {
-		t.Vouches++
-		t.StationCost += vouchCost
+		s.Totals.Vouches++
+		s.spendAtStation(station, vouchCost)
 	} else if len(f.Reports) == 0 {
-		t.StationCost++
+		s.spendAtStation(station, 1)
 	}
 	for i := range f.Reports {
 		if r := &f.Reports[i]; r.Pushed {
-			t.Pushes++
-			t.SensorCost += s.Sensors[s.Inventory.Stations[station].First+int32(r.Sensor)].Cost
+			s.spendOnPush(s.Inventory.Stations[station].First + int32(r.Sensor))
 		}
 	}
 }

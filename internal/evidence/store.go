@@ -41,6 +41,7 @@ type Store struct {
 	cells         []cell
 	sketches      []sketch
 	onDemandBanks []int32
+	shared        SharedCost
 }
 
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
@@ -161,6 +162,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		}
 	}
 	s.layOutCells()
+	s.TakeSharedCost()
 	return s
 }
 

@@ -1,13 +1,11 @@
 package node
 
 import (
-	"strconv"
-	"strings"
-
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/wire"
 )
 
 // Ask takes a client's query. A ticket is never used twice.
@@ -24,9 +22,8 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 func (n outputs) Reply(ticket uint64, r *api.Reply, instant clock.Time) {
 	if n.replica != nil {
 		n.replies++
-		id := strconv.AppendUint(make([]byte, 0, 40), n.origin(n.replica.Self()), 36)
-		id = strconv.AppendUint(append(id, '-'), uint64(n.now), 36)
-		r.ID, r.Version = string(strconv.AppendUint(append(id, '-'), n.replies, 36)), n.replica.Generation()<<32|uint64(n.store.Second)
+		r.ID = wire.ReplyID{Origin: n.origin(n.replica.Self()), Made: n.now, Serial: n.replies}.String()
+		r.Version = n.replica.Generation()<<32 | uint64(n.store.Second)
 	}
 	if instant != clock.Never {
 		r.InstantMs = n.unixMs(instant)
@@ -41,14 +38,9 @@ func (n *Node) origin(id replica.Identity) uint64 {
 
 // madeAt is the latest that a reply can have been made. It is Never for "now", and if that reply's server has restarted.
 func (n *Node) madeAt(id string) clock.Time {
-	fields := strings.Split(id, "-")
-	if n.replica == nil || len(fields) != 3 {
-		return clock.Never
-	}
-	origin, badOrigin := strconv.ParseUint(fields[0], 36, 64)
-	number, badTime := strconv.ParseUint(fields[1], 36, 62)
-	server, made := int(uint8(origin)), clock.Time(number)
-	if badOrigin != nil || badTime != nil || origin != n.origin(n.replica.Latest(server)) {
+	parsed, ok := wire.ParseReplyID(id)
+	server, made := parsed.Server(), parsed.Made
+	if !ok || n.replica == nil || parsed.Origin != n.origin(n.replica.Latest(server)) {
 		return clock.Never
 	} else if server == n.Self {
 		return made

@@ -72,6 +72,14 @@ func (n *Node) Report(now clock.Time) *Report {
 	return r
 }
 
+// TakeSharedCost returns the pushes and vouches since it was last called, in the order of the present grid.
+func (n *Node) TakeSharedCost() evidence.SharedCost {
+	if n.store == nil {
+		return evidence.SharedCost{}
+	}
+	return n.store.TakeSharedCost()
+}
+
 // EachClock visits the bounds that this server puts on the stations' sampling clocks.
 func (n *Node) EachClock(now clock.Time, visit func(station int32, earliest, latest clock.Time)) {
 	for station := int32(0); n.store != nil && int(station) < len(n.store.Stations); station++ {

@@ -23,7 +23,7 @@ import (
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/httpapi"
-	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/standing"
 	"halden.example/bracket/internal/socket"
@@ -39,6 +39,7 @@ type Config struct {
 	Inventory   string
 	Policy      string
 	Credentials string
+	RecordMiB   uint32
 	Sandbox     *url.URL
 }
 
@@ -50,7 +51,7 @@ func (c *Config) peerListen() string { return cmp.Or(c.PeerListen, c.Peers[c.ID]
 type server struct {
 	engine   *engine
 	registry *registry.Registry
-	refusals *refusals.Log
+	record   *record.Log
 	standing *standing.Board
 	cluster  *cluster.Server
 	mesh     *peer.Mesh
@@ -77,7 +78,7 @@ func Run(stop context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	s := &server{engine: newEngine(ctx, c.ID), refusals: refusals.Open(filepath.Join(c.Data, "refusals")), alarms: make(chan alarm, alarmQueue)}
+	s := &server{engine: newEngine(ctx, c.ID), alarms: make(chan alarm, alarmQueue)}
 	if err := s.listen(ctx, &c, guards); err != nil {
 		return err
 	}
@@ -150,9 +151,12 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 
 	s.standing = standing.NewBoard(c.ID, rand.Uint64())
+	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
+		return err
+	}
 	calls := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
 	web := httpapi.Config{
-		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Refusals: s.refusals, Standing: s.standing,
+		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Record: s.record, Standing: s.standing,
 		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
@@ -177,7 +181,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.logAlarms(ctx) })
 	parts.Go(func() { s.peers.run(ctx) })
 	parts.Go(s.engine.resolveForPeers)
-	parts.Go(func() { s.refusals.Run(ctx) })
+	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })

@@ -190,8 +190,8 @@ func TestRefusalsOfAllServersSurviveARestart(t *testing.T) {
 	s.awaitReady(2)
 	var report httpapi.Refusals
 	s.do(2, "GET /v1/refusals?since=1h", "", &report)
-	if report.Refusals != 3 || len(report.MissingServers) > 0 || report.Clients[0].Name != "local" {
-		t.Errorf("got %+v, missing %v", report.Summary, report.MissingServers)
+	if report.Refusals.Refusals != 3 || len(report.MissingServers) > 0 || report.Clients[0].Name != "local" {
+		t.Errorf("got %+v, missing %v", report.Refusals, report.MissingServers)
 	}
 }
 

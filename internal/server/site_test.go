@@ -64,7 +64,7 @@ func newSite(t testing.TB, servers int, secured bool) *site {
 	free, peers := freeAddresses(t, 3*servers), map[int]string{}
 	for n := 1; n <= servers; n++ {
 		name := fmt.Sprint("server-", n)
-		c := Config{ID: n, HTTP: free[3*n-3], Field: free[3*n-2], Peers: peers, Data: filepath.Join(s.dir, name), Inventory: seed}
+		c := Config{ID: n, HTTP: free[3*n-3], Field: free[3*n-2], Peers: peers, Data: filepath.Join(s.dir, name), Inventory: seed, RecordMiB: 64}
 		peers[n] = free[3*n-1]
 		if secured {
 			testtool.Must(t, s.authority.Issue(creds.Party{Name: name, Server: true, Hosts: []string{"127.0.0.1"}}))

@@ -90,3 +90,24 @@ interface Label {
   distinct: number;
   values: string[];
 }
+
+interface Cost {
+  name: string;
+  replies: number;
+  probe_cost: number;
+  shared_cost: number;
+}
+
+interface Costs {
+  from_ms?: number;
+  until_ms?: number;
+  all: Cost;
+  questions: Cost[];
+  clients: Cost[];
+  missing_servers: number[];
+}
+
+interface Refusals {
+  refusals: number;
+  sensors: { name: string; refusals: number; alone?: number }[];
+}

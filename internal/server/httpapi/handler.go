@@ -15,7 +15,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/console"
-	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/share"
@@ -56,7 +56,7 @@ type Config struct {
 	Engine   Engine
 	Cluster  Cluster
 	Registry *registry.Registry
-	Refusals *refusals.Log
+	Record   *record.Log
 	Resolver *resolver.Resolver
 	Standing *standing.Board
 	// CallPeer has another server's Handler Perform a call.
@@ -78,6 +78,7 @@ type Handler struct {
 	lag         lag
 	connections *connections
 	unsettled   unsettled
+	ids         replyIDs
 	operations  map[string]operation
 
 	draining atomic.Bool
@@ -97,6 +98,7 @@ type Handler struct {
 func New(c Config) *Handler {
 	h := &Handler{Config: c, mux: http.NewServeMux(), ledger: c.Resolver.Ledger, connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
+	h.ids.origin = randomOrigin(c.Self)
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	h.mux.HandleFunc("GET /readyz", h.readyz)
@@ -108,7 +110,10 @@ func New(c Config) *Handler {
 	h.route("GET /v1/watch", registry.Reader, h.watch)
 	h.route("GET /v1/status", registry.Reader, h.status)
 	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
-	h.route("GET /v1/refusals", registry.Reader, h.allRefusals)
+	h.route("GET /v1/replies", registry.Reader, h.searchReplies)
+	h.route("GET /v1/replies/{name}", registry.Reader, h.showReply)
+	h.route("GET /v1/refusals", registry.Reader, h.summary(refusalsOf))
+	h.route("GET /v1/costs", registry.Reader, h.summary(costsOf))
 	h.route("GET /v1/questions", registry.Reader, h.listQuestions)
 	h.route("GET /v1/questions/{name}", registry.Reader, h.showQuestion)
 	h.route("GET /v1/inventory", registry.Reader, h.exportInventory)
@@ -132,7 +137,9 @@ func New(c Config) *Handler {
 	h.routeToLeader("DELETE /v1/servers/{name}", registry.Admin, 0, h.removeServer)
 
 	h.operations[statusOperation] = h.leaderStatus
-	h.operations[refusalsOperation] = h.ownRefusals
+	h.operations[findOperation] = h.findOwnReply
+	h.operations[searchOperation] = h.searchOwnReplies
+	h.operations[summaryOperation] = h.sumOwnReplies
 	h.operations[revisionOperation] = h.awaitRevision
 	h.operations[revokeOperation] = h.recordRevocations
 	if c.Sandbox != nil {

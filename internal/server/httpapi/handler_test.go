@@ -14,8 +14,9 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/standing"
@@ -64,11 +65,14 @@ func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	engine := &stuckEngine{tickets: make(chan uint64, 100)}
 	engine.asked = func(ticket uint64) { engine.tickets <- ticket }
 	engine.leader.Store(1)
-	state, err := registry.New(func(v *inventory.Inventory, _ uint64) { engine.catalog = query.NewCatalog(v) }, func(err error) { t.Error(err) })
+	state, err := registry.New(func(v *inventory.Inventory, version uint64) {
+		engine.catalog = query.NewCatalog(v)
+		engine.catalog.Version = version
+	}, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Refusals: refusals.Open(t.TempDir()), Resolver: resolver.New(), Standing: standing.NewBoard(1, 1), Sandbox: sandbox})
+	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Record: testtool.MustGet(record.Open(t.TempDir(), 1<<20)), Resolver: resolver.New(), Standing: standing.NewBoard(1, 1), Sandbox: sandbox})
 	if err := h.SeedInventory(t.Context(), []byte(csv)); err != nil {
 		t.Fatal(err)
 	}
@@ -113,6 +117,10 @@ func TestStuckEngineStillGivesATrueRefusal(t *testing.T) {
 		if status != http.StatusOK || reply.Status != api.Refusal || reply.Reason != reason || reply.Low > 0 || reply.High < 30 || reply.Sensors != 2 {
 			t.Errorf("with leader %d: status %d, %+v", leader, status, reply)
 		}
+		var kept record.Record
+		if exchange(t, h, "GET /v1/replies/"+reply.ID, "", &kept); kept.Reason != reason || kept.Query != "sum(load)" || kept.InventoryVersion != 1 {
+			t.Errorf("%+v is recorded as %+v", reply, kept)
+		}
 	}
 }
 
@@ -149,6 +157,9 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"GET /v1/nothing", ``, 404, "not_found", "/v1/nothing"},
 		{"POST /sandbox/kill?server=1", ``, 404, "not_found", "/sandbox/kill"},
 		{"GET /v1/watch?query=sum(load)&accuracy=1&every_ms=1", ``, 400, "bad_parameter", "every_ms"},
+		{"GET /v1/replies?status=late", ``, 400, "bad_parameter", "refusal"},
+		{"GET /v1/replies/7", ``, 404, "not_found", "not the id"},
+		{"GET /v1/replies/1-1-1", ``, 404, "not_found", "no record"},
 		{"GET /v1/refusals?since=yesterday", ``, 400, "bad_parameter", "since"},
 		{"PUT /v1/inventory?dryrun=true", "id,quantity,min,max\nc,load,0,1\n", 400, "unknown_parameter", "dry_run"},
 		{"PUT /v1/inventory", "id,quantity,min,max\nc,load,2,1\n", 400, "bad_inventory", "line 2"},

@@ -174,7 +174,7 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 	}
 }
 
-// conclude makes the reply final. It falls back on the physical limits, which are true without the engine.
+// conclude makes the reply final, and records it. It falls back on the physical limits, which are true without the engine.
 func (h *Handler) conclude(q *inquiry) {
 	if q.reply == nil {
 		reason := api.Overloaded
@@ -187,6 +187,11 @@ func (h *Handler) conclude(q *inquiry) {
 	if len(q.reply.Explain) > 0 && q.sent.Add(q.times.Deadline).Sub(clock.Now()) < q.times.Work/3 {
 		q.reply = unexplained(*q.reply)
 	}
+	if q.reply.ID == "" {
+		q.reply.ID = h.ids.next()
+	}
+	made := recordOf(q, q.reply)
+	h.Record.Add(&made)
 }
 
 func (h *Handler) encode(q *inquiry) ([]byte, error) {
@@ -216,9 +221,6 @@ func (q *inquiry) lateAt(ready clock.Time) bool {
 func (h *Handler) finish(q *inquiry, late bool) {
 	h.release(q)
 	h.metrics.replied(q.reply, clock.Now().Sub(q.sent), late)
-	if q.reply.Status == api.Refusal {
-		h.Refusals.Record(time.Now(), q.who.Name, q.reply, 1)
-	}
 }
 
 func (h *Handler) release(q *inquiry) {

@@ -85,6 +85,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	defer cancel()
 	field, _ := c.h.Engine.Field(ctx) // A stuck engine shows as strain, with no field series.
 	status := c.h.ownStatus(c.h.Engine.Leader())
+	counter("unrecorded_replies_total", "Replies that are not in the record, because the disk was full or too slow.", float64(c.h.Record.Lost()))
 	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
 	gauge("leading", "1 if this server leads the registry.", oneIf(status.Leader == c.h.Self))
 	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))

@@ -42,6 +42,8 @@ func parseInto(target any, text string) (err error) {
 		*target, err = strconv.ParseBool(text)
 	case *int:
 		*target, err = strconv.Atoi(text)
+	case *int64:
+		*target, err = strconv.ParseInt(text, 10, 64)
 	case *time.Duration:
 		*target, err = time.ParseDuration(text)
 	default:

@@ -2,11 +2,11 @@ package httpapi
 
 import (
 	"net/http"
-	"time"
+	"slices"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/tagged"
 )
 
@@ -23,6 +23,8 @@ type stock struct {
 
 type stocked struct {
 	request api.Request
+	reply   *api.Reply
+	// refusal is the reply as JSON, with no id and no closing brace.
 	refusal []byte
 }
 
@@ -39,32 +41,53 @@ func (s *stream) restock(q inquiry, body []byte) (*stocked, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := &stocked{request: q.request}
-	if made.refusal, err = question.AtLimits(api.Overloaded).MarshalJSON(); err != nil {
+	made := &stocked{request: q.request, reply: question.AtLimits(api.Overloaded)}
+	if made.refusal, err = made.reply.MarshalJSON(); err != nil {
 		return nil, err
 	}
+	made.refusal = made.refusal[:len(made.refusal)-1]
 	s.stock.byRequest[string(body)] = made
-	s.stock.bytes += 2*len(body) + len(made.refusal)
+	s.stock.bytes += 2 * (len(body) + len(made.refusal))
 	return made, nil
 }
 
 // shedLines is the refusals of one chunk, which are written and counted as one.
+// Equal requests get one id and one record between them, so that a flood does not fill the record.
 type shedLines struct {
-	lines []byte
-	count int
+	lines   []byte
+	count   int
+	replies map[*stocked]*shedReply
 }
 
-func (s *shedLines) add(tag uint64, refusal []byte) {
-	s.lines = tagged.Line{Tag: tag, Number: http.StatusOK, Body: refusal}.Append(s.lines)
-	s.count++
+type shedReply struct {
+	body   []byte
+	record record.Record
 }
 
-func (s *stream) oweShed(shed *shedLines, who *registry.Token) {
+func (s *stream) shed(shed *shedLines, q *inquiry, tag uint64, known *stocked) {
+	reply := shed.replies[known]
+	if reply != nil {
+		reply.record.Repeats++
+	} else {
+		reply = &shedReply{record: recordOf(q, known.reply)}
+		reply.record.ID = s.ids.next()
+		if reply.body = slices.Concat(known.refusal, []byte(`,"id":"`+reply.record.ID+`"}`)); shed.replies == nil {
+			shed.replies = map[*stocked]*shedReply{}
+		}
+		shed.replies[known] = reply
+	}
+	shed.lines = tagged.Line{Tag: tag, Number: http.StatusOK, Body: reply.body}.Append(shed.lines)
+	shed.count++
+}
+
+func (s *stream) oweShed(shed *shedLines) {
 	if shed.count == 0 {
 		return
 	}
 	s.metrics.refusals.WithLabelValues(string(api.Overloaded)).Add(float64(shed.count))
-	s.Refusals.Record(time.Now(), who.Name, &api.Reply{Reason: api.Overloaded}, shed.count)
+	for _, reply := range shed.replies {
+		s.Record.Add(&reply.record)
+	}
 	s.owed.Add(1)
 	s.ready(&response{shed: shed.lines, lines: shed.count})
 }

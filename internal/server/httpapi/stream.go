@@ -101,7 +101,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk) error {
 	queued := clock.Now().Sub(c.waitingSince)
 	s.conn.needed(c.read)
 	var shed shedLines
-	defer s.oweShed(&shed, who)
+	defer s.oweShed(&shed)
 	for text := range bytes.Lines(c.lines) {
 		if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
 			continue
@@ -144,7 +144,7 @@ func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *
 				return err
 			}
 		}
-		shed.add(line.Tag, known.refusal)
+		s.shed(shed, q, line.Tag, known)
 		return nil
 	}
 	s.owed.Add(1)

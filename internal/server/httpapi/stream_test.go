@@ -164,8 +164,8 @@ func flood(t *testing.T, lines, deadlineMs int) (answers, refusals int, took tim
 			t.Error("the mistake was not reported")
 		}
 	})
-	if logged, err := h.Refusals.Since(time.Time{}); err != nil || logged.Refusals != refusals || h.Busy() {
-		t.Errorf("of %d refusals, the log has %+v, %v; busy %v", refusals, logged, err, h.Busy())
+	if kept, _ := h.Record.Since(t.Context(), 0); kept.Refusals.Refusals != refusals || h.Busy() {
+		t.Errorf("of %d refusals, the record has %+v; busy %v", refusals, kept, h.Busy())
 	}
 	return answers, refusals, took
 }

@@ -3,8 +3,9 @@ package operate
 
 // Commands are in the order of the help.
 type Commands struct {
-	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if no server leads."`
-	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station and client, and which repair would help most."`
+	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if no server leads, or the one asked is not ready."`
+	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station, sensor and client, and which repair would help most."`
+	Costs     costsCommand     `cmd:"" help:"Show the field cost that each question and each client has caused."`
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
 	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, or put it back."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`

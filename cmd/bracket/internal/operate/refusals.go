@@ -9,40 +9,49 @@ import (
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/httpapi"
-	"halden.example/bracket/internal/server/refusals"
+	"halden.example/bracket/internal/server/record"
 )
 
-type refusalsCommand struct {
+// sinceFlags is embedded by the commands that add up the record of replies.
+type sinceFlags struct {
 	cli.ConnectionFlags
 	Since time.Duration `default:"12h" help:"How far back to look."`
 	JSON  bool          `name:"json" help:"Print JSON."`
 }
 
-func (c *refusalsCommand) Run(ctx context.Context) error {
-	report := httpapi.Refusals{Summary: new(refusals.Summary)}
-	if err := c.CallJSON(ctx, http.MethodGet, "/v1/refusals?since="+url.QueryEscape(c.Since.String()), nil, &report); err != nil {
+// report fetches a summary, and prints it as JSON or else by describe.
+func (f *sinceFlags) report(ctx context.Context, path string, into any, gaps *httpapi.Gaps, describe func()) error {
+	if err := f.CallJSON(ctx, http.MethodGet, path+"?since="+url.QueryEscape(f.Since.String()), nil, into); err != nil {
 		return err
 	}
-	if c.JSON {
-		return cli.PrintJSON(report)
+	if f.JSON {
+		return cli.PrintJSON(into)
 	}
-	if len(report.MissingServers) > 0 {
-		fmt.Printf("Servers %v did not answer, so their refusals are not counted.\n", report.MissingServers)
-	}
-	if report.Refusals == 0 {
-		fmt.Printf("No refusals in the last %v.\n", c.Since)
-		return nil
-	}
-	fmt.Printf("%d refusals, from %s to %s.\n", report.Refusals,
-		time.UnixMilli(report.FromMs).Format(time.DateTime), time.UnixMilli(report.UntilMs).Format(time.DateTime))
-	if len(report.Stations) > 0 && report.Stations[0].Alone > 0 {
-		fmt.Printf("Repair station %q first: it alone blocked %d of them.\n", report.Stations[0].Name, report.Stations[0].Alone)
-	}
-	plain := func(n refusals.Count) []any { return []any{n.Name, n.Refusals} }
-	cli.PrintTable("CAUSE\tREFUSALS", cli.RowsOf(report.Causes, cli.ShownRows, plain))
-	cli.PrintTable("STATION\tBLOCKED ALONE\tBLOCKED IN ALL", cli.RowsOf(report.Stations, cli.ShownRows, func(n refusals.Count) []any {
-		return []any{n.Name, n.Alone, n.Refusals}
-	}))
-	cli.PrintTable("CLIENT\tREFUSALS", cli.RowsOf(report.Clients, cli.ShownRows, plain))
+	cli.PrintGaps(*gaps, time.Now().Add(-f.Since))
+	describe()
 	return nil
+}
+
+type refusalsCommand struct{ sinceFlags }
+
+func (c *refusalsCommand) Run(ctx context.Context) error {
+	var report httpapi.Refusals
+	return c.report(ctx, "/v1/refusals", &report, &report.Gaps, func() { c.print(&report.Refusals) })
+}
+
+func (c *refusalsCommand) print(r *record.Refusals) {
+	if r.Refusals == 0 {
+		fmt.Printf("No refusals in the last %v.\n", c.Since)
+		return
+	}
+	fmt.Printf("%d refusals, from %s to %s.\n", r.Refusals, cli.DateText(r.FromMs), cli.DateText(r.UntilMs))
+	if len(r.Stations) > 0 && r.Stations[0].Alone > 0 {
+		fmt.Printf("Repair station %q first: it alone blocked %d of them.\n", r.Stations[0].Name, r.Stations[0].Alone)
+	}
+	plain := func(n record.Count) []any { return []any{n.Name, n.Refusals} }
+	blocker := func(n record.Count) []any { return []any{n.Name, n.Alone, n.Refusals} }
+	cli.PrintTable("CAUSE\tREFUSALS", cli.RowsOf(r.Causes, cli.ShownRows, plain))
+	cli.PrintTable("STATION\tBLOCKED ALONE\tBLOCKED IN ALL", cli.RowsOf(r.Stations, cli.ShownRows, blocker))
+	cli.PrintTable("SENSOR\tBLOCKED ALONE\tBLOCKED IN ALL", cli.RowsOf(r.Sensors, cli.ShownRows, blocker))
+	cli.PrintTable("CLIENT\tREFUSALS", cli.RowsOf(r.Clients, cli.ShownRows, plain))
 }

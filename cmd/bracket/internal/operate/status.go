@@ -26,7 +26,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	} else {
 		printStatus(&status)
 	}
-	if err == nil && status.Leader == 0 {
+	if err == nil && (status.Leader == 0 || !status.Ready) {
 		return cli.FellShort
 	}
 	return err

@@ -17,6 +17,7 @@ type serverCommand struct {
 	Inventory   string         `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
 	Policy      string         `placeholder:"NAME" help:"How promises are shaped. Leave it out for the default."`
 	Credentials string         `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
+	RecordMiB   uint32         `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
 	Sandbox     *url.URL       `placeholder:"URL" help:"The fault controls of 'bracket up', which sets this."`
 }
 

@@ -10,6 +10,7 @@ import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
 import { hashOf, readPlace } from "./link.js";
 import { offerQuestions, onQuestion } from "./question.js";
+import { showRankings } from "./rankings.js";
 import { enableRepairs, resetRepairs } from "./repairs.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
 
@@ -58,6 +59,7 @@ async function pollStatus() {
     showElsewhere(status);
     if (!status) continue;
     showSandbox(status);
+    showRankings();
     if (status.inventory_version === offeredFor) continue;
     /** @type {Catalog | undefined} */
     const catalog = await getJSON("v1/catalog").catch(() => undefined);

@@ -157,6 +157,15 @@ test("the cluster view compares field cost with streaming", async () => {
   await shows("#servers", "leader");
 });
 
+test("the cluster view ranks questions and clients by cost", async () => {
+  const text = "<b>night desk</b>";
+  await page.request.post(`${home}/v1/query`, { data: { query: "sum(load)", accuracy: 0, deadline_ms: 2000, client: text } });
+  await page.click('nav a[data-view="cluster"]');
+  await shows("#dear-questions td", /^sum\(load\)$/);
+  await shows("#dear-clients", `local/${text}`);
+  await shows("#rankings-note", /replies and \d+ refusals/);
+});
+
 test("no rate is taken across totals that started again", async () => {
   const status = await (await page.request.get(`${home}/v1/status`)).json();
   let [cost, step] = [1e9, 1e6];

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+// DateText is Unix milliseconds in this machine's time zone.
+func DateText(ms int64) string { return time.UnixMilli(ms).Format(time.DateTime) }
+
+// PrintGaps says what a look at the record of replies, from that time on, may have missed.
+func PrintGaps(g httpapi.Gaps, from time.Time) {
+	if len(g.MissingServers) > 0 {
+		fmt.Printf("Servers %v did not answer, so their replies are missing until they return.\n", g.MissingServers)
+	}
+	if g.Damaged {
+		fmt.Println("Some records are damaged, as by a loss of power, and are left out.")
+	}
+	if g.StoppedAtMs != 0 {
+		fmt.Printf("There was time to look back only to %s.\n", DateText(g.StoppedAtMs))
+	} else if g.KeptFromMs > from.UnixMilli() {
+		fmt.Printf("Not every server's record reaches back before %s.\n", DateText(g.KeptFromMs))
+	}
+}

@@ -1,0 +1,207 @@
+// Package costs divides the field cost that no one query asked for between the questions that caused it.
+//
+// A sensor pushes because its promise is narrow, so its pushes go to the questions over it by how tight each is.
+// A station vouches because it is asked about, so its vouches go to the questions over it by how often each is asked.
+// Every server sees all of that cost, and hears what the others were asked. It charges only its own replies' part,
+// so the servers' records add up. The division is a rule of thumb: shared causes have no exact one.
+package costs
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/record"
+)
+
+const (
+	// Promises outlast the questions that shaped them, so a question's weight only fades, by this factor for each block
+	// of the record. It is forgotten below faint.
+	fade, faint = 0.7, 0.001
+	// mostTightness is that of an exact question, which would otherwise be infinite.
+	mostTightness = 1e4
+)
+
+// Key is a question, as a catalog finds it.
+type Key struct {
+	Query            string
+	SkipOutOfService bool
+}
+
+// Use is how a question was asked in one block of a server's record.
+type Use struct {
+	Replies float64
+	// Tightness is how many times narrower than its physical limits it was wanted, at most.
+	Tightness float64
+}
+
+// Uses is what a server tells the others.
+type Uses map[Key]Use
+
+// Spending is the pushes of each sensor and the other exchanges of each station, as field cost, in a catalog's order.
+type Spending struct {
+	Catalog          *query.Catalog
+	Pushes, Stations []float32
+}
+
+type account struct {
+	// Use is of all servers, and own is this server's part of its replies.
+	Use
+	own float64
+	// owed waits for this server's next replies to the question.
+	owed     float64
+	question *query.Question
+	catalog  *query.Catalog
+}
+
+// Accounts is one server's. Hear may be called at any time, and Charge by one goroutine.
+type Accounts struct {
+	mu    sync.Mutex
+	heard []Uses
+
+	byKey map[Key]*account
+}
+
+// Hear takes what another server's Charge returned.
+func (a *Accounts) Hear(uses Uses) {
+	const mostWaiting = 64 // Charge has stopped, with the disk.
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.heard) < mostWaiting {
+		a.heard = append(a.heard, uses)
+	}
+}
+
+// Charge takes what was spent since it was last called, sets the records' SharedCost, and returns what to tell the others.
+func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
+	a.mu.Lock()
+	heard := a.heard
+	a.heard = nil
+	a.mu.Unlock()
+	for key, c := range a.byKey {
+		if c.Replies, c.own, c.Tightness = fade*c.Replies, fade*c.own, fade*c.Tightness; c.Replies < faint {
+			delete(a.byKey, key)
+		}
+	}
+	own, charged := Uses{}, make([]*account, len(records))
+	for i := range records {
+		r := &records[i]
+		if r.InstantMs == 0 {
+			continue // It was refused without a look at the field.
+		}
+		key := Key{r.Query, r.SkipOutOfService}
+		charged[i] = a.account(key, spent.Catalog)
+		if q := charged[i].question; q != nil {
+			own[key] = Use{own[key].Replies + 1, max(own[key].Tightness, tightness(q, r))}
+			charged[i].own++
+		}
+	}
+	for _, uses := range append(heard, own) {
+		for key, use := range uses {
+			c := a.account(key, spent.Catalog)
+			c.Replies, c.Tightness = c.Replies+use.Replies, max(c.Tightness, use.Tightness)
+		}
+	}
+	a.divide(spent)
+	for i, c := range charged {
+		if r := &records[i]; c != nil && c.question != nil {
+			r.SharedCost = rounded(c.owed / own[Key{r.Query, r.SkipOutOfService}].Replies)
+		}
+	}
+	for key := range own {
+		a.byKey[key].owed = 0
+	}
+	return own
+}
+
+// account has no question if the catalog cannot give it at once. The node has looked up all that are asked.
+func (a *Accounts) account(key Key, catalog *query.Catalog) *account {
+	c := a.byKey[key]
+	if c == nil {
+		if c = new(account); a.byKey == nil {
+			a.byKey = map[Key]*account{}
+		}
+		a.byKey[key] = c
+	}
+	if c.catalog != catalog || c.question == nil {
+		c.question, c.catalog = catalog.Quickly(key.Query, key.SkipOutOfService), catalog
+	}
+	return c
+}
+
+// tightness is zero if the limits are enough. A decision needs the width that keeps it clear of its limit.
+func tightness(q *query.Question, r *record.Record) float64 {
+	wanted, limits := r.Accuracy.Allows(r.Low, r.High), q.Limits[0].Width()
+	if q.Decision != nil {
+		wanted = max(math.Abs(r.Low-q.Decision.Limit), math.Abs(r.High-q.Decision.Limit))
+	}
+	if wanted >= limits {
+		return 0
+	}
+	return min(limits/wanted, mostTightness)
+}
+
+// rounded keeps three or four digits, so that it takes few bytes in the record.
+func rounded(cost float64) float64 {
+	fraction, exponent := math.Frexp(cost)
+	return math.Ldexp(math.Round(fraction*2048)/2048, exponent)
+}
+
+// claim is the weights of all questions over one set, and then what a unit of each weight costs there.
+type claim struct{ onPushes, onStations float64 }
+
+// divide visits each set twice, however many questions share it.
+func (a *Accounts) divide(spent Spending) {
+	claims := map[*query.Set]claim{}
+	for _, c := range a.byKey {
+		if c.question != nil && c.catalog == spent.Catalog && c.Tightness > 0 {
+			for _, set := range c.question.Sets {
+				claims[set] = claim{claims[set].onPushes + c.Tightness, claims[set].onStations + c.Replies}
+			}
+		}
+	}
+	if len(claims) == 0 || len(spent.Pushes) == 0 {
+		return
+	}
+	stations := spent.Catalog.Inventory().Stations
+	bySensor, byStation := make([]float32, len(spent.Pushes)), make([]float32, len(stations))
+	for set, c := range claims {
+		for _, sensor := range set.Members {
+			bySensor[sensor] += float32(c.onPushes)
+		}
+		eachStation(stations, set, func(station int) { byStation[station] += float32(c.onStations) })
+	}
+	prices := make(map[*query.Set]claim, len(claims))
+	for set := range claims {
+		var price claim
+		for _, sensor := range set.Members {
+			if cost := spent.Pushes[sensor]; cost > 0 {
+				price.onPushes += float64(cost / bySensor[sensor])
+			}
+		}
+		eachStation(stations, set, func(station int) { price.onStations += float64(spent.Stations[station] / byStation[station]) })
+		prices[set] = price
+	}
+	for _, c := range a.byKey {
+		if c.question != nil && c.catalog == spent.Catalog && c.Tightness > 0 {
+			for _, set := range c.question.Sets {
+				c.owed += (prices[set].onPushes*c.Tightness + prices[set].onStations*c.Replies) * c.own / c.Replies
+			}
+		}
+	}
+}
+
+// eachStation relies on each station's sensors being together in the inventory.
+func eachStation(stations []inventory.Station, set *query.Set, visit func(station int)) {
+	for members := set.Members; len(members) > 0; {
+		next := sort.Search(len(stations), func(i int) bool { return stations[i].First > members[0] })
+		if visit(next - 1); next == len(stations) {
+			return
+		}
+		past, _ := slices.BinarySearch(members, stations[next].First)
+		members = members[past:]
+	}
+}

@@ -1,0 +1,124 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// Neither fails with these options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(2))
+)
+
+// span bounds the records of a block or a segment, by the wall clock and by the time in their ids.
+type span struct {
+	FromMs, UntilMs     int64
+	FirstMade, LastMade clock.Time
+}
+
+var noSpan = span{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64}
+
+func (s span) with(t span) span {
+	return span{min(s.FromMs, t.FromMs), max(s.UntilMs, t.UntilMs), min(s.FirstMade, t.FirstMade), max(s.LastMade, t.LastMade)}
+}
+
+// header comes before each block, little-endian, and is followed by its own CRC-32. The block is columns, as gob, in zstd.
+type header struct {
+	Span  span
+	Bytes uint32
+}
+
+var headerBytes = binary.Size(header{}) + crc32.Size
+
+// columns sets apart the fields that differ in every record, so that what is left repeats and compresses to little.
+// Gob skips fields that it does not know, so a Record may gain some.
+type columns struct {
+	// These hold the difference from the record before.
+	Origin, Made, Serial, AtMs, Version []int64
+	// Age is AtMs less InstantMs.
+	Age                   []int64
+	Low, High, SharedCost []float64
+	Rest                  []Record
+}
+
+func (c *columns) rising() [][]int64 { return [][]int64{c.Origin, c.Made, c.Serial, c.AtMs, c.Version} }
+
+// encodeBlock takes the records apart as it goes.
+func encodeBlock(records []Record) (block []byte, _ span, _ error) {
+	c, covered := columns{Rest: records}, noSpan
+	for i := range records {
+		r := &records[i]
+		id, _ := wire.ParseReplyID(r.ID) // Every reply has been given one.
+		covered = covered.with(span{r.AtMs, r.AtMs, id.Made, id.Made})
+		c.Origin, c.Made, c.Serial = append(c.Origin, int64(id.Origin)), append(c.Made, int64(id.Made)), append(c.Serial, int64(id.Serial))
+		c.AtMs, c.Age, c.Version = append(c.AtMs, r.AtMs), append(c.Age, r.AtMs-r.InstantMs), append(c.Version, int64(r.Version))
+		c.Low, c.High, c.SharedCost = append(c.Low, r.Low), append(c.High, r.High), append(c.SharedCost, r.SharedCost)
+		r.ID, r.AtMs, r.InstantMs, r.Version, r.Low, r.High, r.SharedCost = "", 0, 0, 0, 0, 0, 0
+	}
+	for _, column := range c.rising() {
+		for i := len(column) - 1; i > 0; i-- {
+			column[i] -= column[i-1]
+		}
+	}
+	var plain bytes.Buffer
+	encodeErr := gob.NewEncoder(&plain).Encode(&c)
+	packed := compressor.EncodeAll(plain.Bytes(), nil)
+	block, headerErr := binary.Append(nil, binary.LittleEndian, header{covered, uint32(len(packed))})
+	block = binary.LittleEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
+	return append(block, packed...), covered, errors.Join(encodeErr, headerErr)
+}
+
+// block is one that is still compressed.
+type block struct {
+	span   span
+	packed []byte
+}
+
+// splitBlocks stops at a block that a crash cut short, or whose header is damaged, and then reports false.
+func splitBlocks(data []byte) (blocks []block, whole bool) {
+	for len(data) >= headerBytes {
+		var h header
+		n, err := binary.Decode(data, binary.LittleEndian, &h)
+		if err != nil || crc32.ChecksumIEEE(data[:n]) != binary.LittleEndian.Uint32(data[n:]) || int(h.Bytes) > len(data)-headerBytes {
+			break
+		}
+		end := headerBytes + int(h.Bytes)
+		blocks, data = append(blocks, block{h.Span, data[headerBytes:end]}), data[end:]
+	}
+	return blocks, len(data) == 0
+}
+
+// decode gives no records if the block lacks one of the words, which takes a fraction of the time.
+func (b block) decode(words []string) ([]Record, error) {
+	plain, err := decompressor.DecodeAll(b.packed, nil) // It checks the block's own checksum.
+	if err != nil || slices.ContainsFunc(words, func(word string) bool { return !bytes.Contains(plain, []byte(word)) }) {
+		return nil, err
+	}
+	var c columns
+	if err := gob.NewDecoder(bytes.NewReader(plain)).Decode(&c); err != nil {
+		return nil, err
+	}
+	for _, column := range c.rising() {
+		for i := 1; i < len(column); i++ {
+			column[i] += column[i-1]
+		}
+	}
+	for i := range c.Rest {
+		r := &c.Rest[i]
+		r.ID = wire.ReplyID{Origin: uint64(c.Origin[i]), Made: clock.Time(c.Made[i]), Serial: uint64(c.Serial[i])}.String()
+		r.AtMs, r.InstantMs, r.Version = c.AtMs[i], c.AtMs[i]-c.Age[i], uint64(c.Version[i])
+		r.Low, r.High, r.SharedCost = c.Low[i], c.High[i], c.SharedCost[i]
+	}
+	return c.Rest, nil
+}

@@ -1,0 +1,97 @@
+// Package record keeps a server's replies on its disk, within a bound, and adds them up.
+//
+// Replies gather in memory and are written as one compressed block every few seconds, so no reply waits for the disk.
+// Blocks fill numbered segment files. A full segment gets a summary beside it, and the oldest segments are deleted.
+package record
+
+import (
+	"strings"
+
+	"halden.example/bracket/api"
+)
+
+// maxListed bounds each list in a record, so that one client's long replies cannot push the night out of the log.
+const maxListed = 1000
+
+// Reply is api.Reply without its methods, so that its fields stand beside the record's own in JSON.
+type Reply api.Reply
+
+// Record is one reply, with who asked and for what. Its Query is always set.
+type Record struct {
+	Reply
+	// AtMs is when the reply left, in Unix milliseconds on the server's wall clock.
+	AtMs int64 `json:"at_ms"`
+	// Token is the name of the caller's token, Client what the caller called itself, and Address where it called from.
+	Token   string `json:"token"`
+	Client  string `json:"client,omitempty"`
+	Address string `json:"address,omitempty"`
+	// Question is the name of the standing question, if the cluster itself asked.
+	Question string `json:"question,omitempty"`
+
+	Accuracy         api.Accuracy `json:"accuracy,omitzero"`
+	DeadlineMs       int          `json:"deadline_ms"`
+	SkipOutOfService bool         `json:"skip_out_of_service,omitempty"`
+	SampledAfter     string       `json:"sampled_after,omitempty"`
+
+	// SharedCost is the reply's part of the pushes and vouches that its question caused. It is set when the record is written.
+	SharedCost float64 `json:"shared_cost"`
+	// Repeats counts the further replies that had the same id. Equal queries that are shed together get one reply.
+	Repeats int `json:"repeats,omitempty"`
+	// Abridged says that the reply had an explanation, or longer lists.
+	Abridged bool `json:"abridged,omitempty"`
+}
+
+// Of begins the record of a reply. It shares the reply's lists, which are never changed.
+func Of(request *api.Request, reply *api.Reply) Record {
+	r := Record{
+		Reply: Reply(*reply), Accuracy: request.Accuracy, DeadlineMs: request.DeadlineMs,
+		SkipOutOfService: request.SkipOutOfService, SampledAfter: request.SampledAfter, Abridged: len(reply.Explain) > 0,
+	}
+	r.Query, r.Explain = request.Query, nil
+	abridge(&r, &r.Groups)
+	abridge(&r, &r.Certain)
+	abridge(&r, &r.Possible)
+	abridge(&r, &r.Skipped)
+	return r
+}
+
+func abridge[T any](r *Record, list *[]T) {
+	if len(*list) > maxListed {
+		*list, r.Abridged = append([]T(nil), (*list)[:maxListed]...), true // The copy lets the rest be freed.
+	}
+}
+
+// bytes is about how much memory the record holds.
+func (r *Record) bytes() int {
+	names := len(r.Certain) + len(r.Possible) + len(r.Skipped) + 2*len(r.Blockers) + len(r.OutOfRange)
+	return 512 + len(r.Query) + len(r.Client) + 80*len(r.Groups) + 16*names
+}
+
+// Caller names the token and, if the caller gave one, its own name.
+func (r *Record) Caller() string {
+	if r.Client == "" {
+		return r.Token
+	}
+	return r.Token + "/" + r.Client
+}
+
+// Filter chooses records. Its zero fields choose all, except UntilMs.
+type Filter struct {
+	FromMs, UntilMs int64
+	// Client is a token's name, a caller's own, or both as Caller gives them.
+	Client string
+	// Question is the name of a standing question, or a part of a query's text.
+	Question string
+	Status   api.Status
+}
+
+func (f *Filter) takes(r *Record) bool {
+	return f.FromMs <= r.AtMs && r.AtMs <= f.UntilMs && (f.Status == "" || f.Status == r.Status) &&
+		(f.Client == "" || f.Client == r.Token || f.Client == r.Client || f.Client == r.Caller()) &&
+		(f.Question == r.Question || strings.Contains(r.Query, f.Question))
+}
+
+// words is text that every record which the filter takes has in one of its fields.
+func (f *Filter) words() []string {
+	return append(strings.Split(f.Client, "/"), f.Question, string(f.Status))
+}

@@ -1,0 +1,136 @@
+package record
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"halden.example/bracket/internal/wire"
+)
+
+// Find gives the record of one reply, or nil.
+func (l *Log) Find(id wire.ReplyID) *Record {
+	text := id.String()
+	mayHold := func(s span) bool { return s.FirstMade <= id.Made && id.Made <= s.LastMade }
+	v := l.view(false, func(r *Record) bool { return r.ID == text })
+	if len(v.waiting) > 0 {
+		return &v.waiting[0]
+	}
+	for _, s := range slices.Backward(v.segments) {
+		for records := range s.read(mayHold, nil, new(bool)) {
+			if i := slices.IndexFunc(records, func(r Record) bool { return r.ID == text }); i >= 0 {
+				return &records[i]
+			}
+		}
+	}
+	return nil
+}
+
+// read yields the records of each block that is wanted, newest block first, and sets damaged if it cannot read one.
+func (s *segment) read(wanted func(span) bool, words []string, damaged *bool) iter.Seq[[]Record] {
+	return func(yield func([]Record) bool) {
+		if !wanted(s.span) {
+			return
+		}
+		blocks, whole := s.blocks()
+		*damaged = *damaged || !whole
+		for _, b := range slices.Backward(blocks) {
+			if !wanted(b.span) {
+				continue
+			}
+			records, err := b.decode(words)
+			if *damaged = *damaged || err != nil; !yield(records) {
+				return
+			}
+		}
+	}
+}
+
+func (f *Filter) overlaps(s span) bool { return f.FromMs <= s.UntilMs && s.FromMs <= f.UntilMs }
+
+// Coverage says what a search could not see.
+type Coverage struct {
+	// KeptFromMs is the time of the oldest record that is kept, or 0 if there is none.
+	KeptFromMs int64 `json:"kept_from_ms,omitempty"`
+	// StoppedAtMs is set if the search ran out of time. Nothing before it was looked at.
+	StoppedAtMs int64 `json:"stopped_at_ms,omitempty"`
+	// Damaged says that some records could not be read, as after a loss of power.
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+// With is the coverage of two searches together.
+func (c Coverage) With(d Coverage) Coverage {
+	return Coverage{max(c.KeptFromMs, d.KeptFromMs), max(c.StoppedAtMs, d.StoppedAtMs), c.Damaged || d.Damaged}
+}
+
+// eachSegment visits those that the filter overlaps, newest first, until visit reports false or ctx ends.
+func (l *Log) eachSegment(ctx context.Context, v *view, f *Filter, c *Coverage, visit func(s *segment, last bool) bool) {
+	if len(v.segments) == 0 {
+		return
+	}
+	if oldest := v.segments[0].span; oldest != noSpan {
+		c.KeptFromMs = oldest.FromMs
+	}
+	select {
+	case l.searching <- struct{}{}:
+		defer func() { <-l.searching }()
+	case <-ctx.Done():
+	}
+	for i, s := range slices.Backward(v.segments) {
+		switch {
+		case !f.overlaps(s.span):
+		case ctx.Err() != nil:
+			c.StoppedAtMs = min(s.span.UntilMs, f.UntilMs)
+			return
+		case !visit(&s, i == len(v.segments)-1):
+			return
+		}
+	}
+}
+
+// Search gives the newest records that the filter takes, newest first.
+func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, c Coverage) {
+	v := l.view(false, f.takes)
+	take := func(records []Record) (more bool) {
+		for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
+			if f.takes(&records[i]) {
+				found = append(found, records[i])
+			}
+		}
+		return len(found) < limit
+	}
+	more := take(v.waiting)
+	l.eachSegment(ctx, &v, &f, &c, func(s *segment, _ bool) bool {
+		for records := range s.read(f.overlaps, f.words(), &c.Damaged) {
+			if more = take(records); !more {
+				break
+			}
+		}
+		return more
+	})
+	return found, c
+}
+
+// Since adds up the replies from that time on. It decodes only the segment in which that time lies.
+func (l *Log) Since(ctx context.Context, fromMs int64) (_ *Summary, c Coverage) {
+	f := Filter{FromMs: fromMs, UntilMs: math.MaxInt64}
+	v := l.view(true, f.takes)
+	var total Tally
+	total.count(v.waiting)
+	l.eachSegment(ctx, &v, &f, &c, func(s *segment, last bool) bool {
+		var saved Summary
+		switch whole := fromMs <= s.span.FromMs; {
+		case whole && last && v.open != nil:
+			total.Add(v.open)
+		case whole && s.readSummary(&saved) == nil:
+			total.Add(&saved)
+		default:
+			for records := range s.read(f.overlaps, nil, &c.Damaged) {
+				total.count(slices.DeleteFunc(records, func(r Record) bool { return r.AtMs < fromMs }))
+			}
+		}
+		return true
+	})
+	return total.Summary(), c
+}
