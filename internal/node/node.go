@@ -59,6 +59,8 @@ type Config struct {
 	Stopwatch func() clock.Time
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
 	FieldBytes func() uint64
+	// Witness is nil except in a simulation.
+	Witness func(*evidence.Store) planner.Witness
 }
 
 // Members is the cluster as the registry's log has it.
@@ -109,7 +111,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, chores: now, lost: map[string]bool{}}
 	n.gateway = gateway.New(config.Self, &n.requests, outputs{n})
-	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stopwatch: config.Stopwatch}, config.Grid.Catalog)
+	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
 
@@ -195,7 +197,10 @@ func (n *Node) Ready(now clock.Time) bool {
 }
 
 // Answering reports whether a query would be begun now.
-func (n *Node) Answering(now clock.Time) bool { return n.Ready(now) && !n.awaitsField() }
+// It fails long before Ready does, so that callers try another server in time while this one keeps their queries.
+func (n *Node) Answering(now clock.Time) bool {
+	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField()
+}
 
 // Pending is the number of queries in hand.
 func (n *Node) Pending() int { return n.planner.Pending() }

@@ -30,9 +30,18 @@ type Outputs interface {
 	Confirm()
 }
 
+// Witness is told what a round's bounds are computed from, so that a simulation can check that.
+type Witness interface {
+	// Tallied replaces what these sensors gave before.
+	Tallied(view evidence.View, sensors []int32)
+	Replied(reply *api.Reply)
+}
+
 // Config describes a Planner.
 type Config struct {
-	Out Outputs
+	// Witness, unless it is nil, makes one for each round.
+	Witness func(*evidence.Store) Witness
+	Out     Outputs
 	// Requests is added to. The store has been told of them already.
 	Requests *evidence.Requests
 	// Stopwatch times the planner's own work, to share it out. Without one, work takes no time.

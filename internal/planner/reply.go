@@ -45,6 +45,9 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 		}
 		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
 	}
+	if r.witness != nil {
+		r.witness.Replied(reply)
+	}
 	trouble := p.troubled()
 	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
 	if w.Request.Explain {

@@ -28,11 +28,14 @@ type round struct {
 	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
 	replyBy, lastReplyBy, nextLook clock.Time
 	probed                         []int32
+	witness                        Witness
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r := &round{lane: l, instant: p.confirmed, nextInstant: p.confirmed.At, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
-	l.rounds++
+	if l.rounds++; p.Witness != nil {
+		r.witness = p.Witness(p.store)
+	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	for i, layout := range l.layouts {
 		g := &r.groups[i]

@@ -78,6 +78,9 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	part, a := &g.parts[index], r.lane.arithmetic
 	s := setting{view: p.store.View(part.bank, r.instant)}
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
+	if r.witness != nil {
+		r.witness.Tallied(s.view, members)
+	}
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
 	if counting && s.view.Known {

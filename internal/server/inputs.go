@@ -23,7 +23,7 @@ func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	grid := node.Prepare(catalog, version, e.built)
 	e.built = grid
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
-	for until := time.Now().Add(agreeWithin); e.ready.Load() && e.grid.Load() != grid && time.Now().Before(until); {
+	for until := time.Now().Add(agreeWithin); e.caughtUp.Load() && e.grid.Load() != grid && time.Now().Before(until); {
 		if !clock.Sleep(e.ctx, tickEvery) {
 			return
 		}

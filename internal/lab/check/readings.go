@@ -33,13 +33,13 @@ func (j *judge) findSpells() {
 func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 	spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
 	limits := span{spec.Limits.Lo, spec.Limits.Hi}
-	for k := range sampleAt(end, truth.Phase, spec.Period) + 1 {
+	for k := range truth.SampleAt(end, spec.Period) + 1 {
 		v := truth.At(k)
 		if limits.low <= v && v <= limits.high {
 			continue
 		}
-		from := truth.Phase + time.Duration(k)*spec.Period
-		next := spell{period{from, from + spec.Period}, limits, limits, math.Abs(v) <= math.MaxFloat32}
+		from := truth.TakenAt(k, spec.Period)
+		next := spell{period{from, truth.TakenAt(k+1, spec.Period)}, limits, limits, math.Abs(v) <= math.MaxFloat32}
 		if k == 0 {
 			next.from = 0
 		}

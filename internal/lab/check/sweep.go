@@ -36,7 +36,7 @@ type cohort struct {
 	track         *track
 	number, first int
 	series        []*workload.Series
-	phase, period time.Duration
+	period        time.Duration
 	sampled       bool
 	next          time.Duration
 }
@@ -67,8 +67,8 @@ func (j *judge) cohorts(t *track) []*cohort {
 		if j.spells != nil && j.spells[sensor] != nil {
 			t.spoiled = append(t.spoiled, int32(i))
 		}
-		if c == nil || c.phase != truth.Phase || c.period != spec.Period || len(c.series) == largest {
-			c = &cohort{track: t, number: len(cohorts), first: i, phase: truth.Phase, period: spec.Period, next: -never}
+		if c == nil || c.series[0].Phase != truth.Phase || len(truth.Times) > 0 || c.period != spec.Period || len(c.series) == largest {
+			c = &cohort{track: t, number: len(cohorts), first: i, period: spec.Period, next: -never}
 			cohorts = append(cohorts, c)
 		}
 		c.series = append(c.series, truth)
@@ -83,7 +83,8 @@ func (s *sweep) nextChange() time.Duration { return s.due[0].next }
 func (s *sweep) advance(now time.Duration) {
 	for s.nextChange() <= now {
 		c := s.due[0]
-		k, lingering := sampleAt(now, c.phase, c.period), sampleAt(now-s.skew, c.phase, c.period)
+		timing := c.series[0]
+		k, lingering := timing.SampleAt(now, c.period), timing.SampleAt(now-s.skew, c.period)
 		values := c.track.values[c.first : c.first+len(c.series)]
 		var old []float64
 		if c.sampled {
@@ -98,14 +99,9 @@ func (s *sweep) advance(now time.Duration) {
 			}
 		}
 		c.track.gauge.update(c.number, old, values)
-		c.sampled, c.next = true, c.phase+min(time.Duration(k+1)*c.period, time.Duration(lingering+1)*c.period+s.skew)
+		c.sampled, c.next = true, min(timing.TakenAt(k+1, c.period), timing.TakenAt(lingering+1, c.period)+s.skew)
 		heap.Fix(&s.due, 0)
 	}
-}
-
-// sampleAt numbers the sample that is current now. The first one also covers all time before it.
-func sampleAt(now, phase, period time.Duration) int64 {
-	return int64(max(0, (now-phase)/period))
 }
 
 type cohortHeap []*cohort

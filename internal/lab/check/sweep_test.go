@@ -28,7 +28,7 @@ func naive(run *Run, q *question, now time.Duration) (truth float64, sensors int
 		if s.Quantity != q.quantity {
 			continue
 		}
-		v := run.Truth[i].At(sampleAt(now, run.Truth[i].Phase, s.Period))
+		v := run.Truth[i].At(run.Truth[i].SampleAt(now, s.Period))
 		values = append(values, v)
 		if q.aggregate != "count" {
 			truth += v

@@ -162,7 +162,7 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 	for i, sensor := range in.explained {
 		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.Sensors[sensor], &h.Truth[sensor]
 		at := func(t time.Duration) span {
-			v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(sampleAt(t, truth.Phase, spec.Period)))
+			v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(truth.SampleAt(t, spec.Period)))
 			return span{v, v}
 		}
 		if said := (span{e.Low, e.High}); !said.covers(at(now), 0) && !said.covers(at(now-h.skew), 0) {

@@ -1,17 +1,41 @@
 package workload
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Series is one sensor's true values. Sample k holds from Phase + k*period until the next.
 type Series struct {
 	Phase time.Duration
 	// Values is empty for a generated series, which never ends.
 	Values []float64
+	// Times, unless it is empty, says when each of Values was really taken, by a clock that was not exact.
+	Times []time.Duration
 
 	family *family
 	// gridSeed and place, a share of the way along the network, decide which events strike the sensor.
 	seed, gridSeed uint64
 	place          float64
+}
+
+// SampleAt numbers the sample that is current now. The first one also covers all time before it.
+func (s *Series) SampleAt(now, period time.Duration) int64 {
+	if len(s.Times) == 0 {
+		return int64(max(0, (now-s.Phase)/period))
+	} else if last := len(s.Times) - 1; now >= s.Times[last] {
+		return int64(last) + int64((now-s.Times[last])/period)
+	}
+	taken, _ := slices.BinarySearch(s.Times, now+1)
+	return int64(max(0, taken-1))
+}
+
+// TakenAt is the time of sample k.
+func (s *Series) TakenAt(k int64, period time.Duration) time.Duration {
+	if last := int64(len(s.Times) - 1); last >= 0 {
+		return s.Times[min(k, last)] + time.Duration(max(0, k-last))*period
+	}
+	return s.Phase + time.Duration(k)*period
 }
 
 // At returns sample k. Before its first value a series has the first, and after its last the last.

@@ -17,6 +17,10 @@ type replayCommand struct {
 	Until        time.Duration `help:"Leave out the queries from this time on, such as 60s."`
 	ExplainEvery int           `help:"Have one reply in N explained, so that stale readings can be found." placeholder:"N"`
 	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
+	Servers      int           `help:"Number of servers. A lone one is spared the workload's faults of servers." default:"1"`
+	Processes    int           `help:"Number of field processes. The default is 1 for a lone server, and otherwise 20." placeholder:"N"`
+	ServerFaults bool          `help:"Play the faults of servers. Without them, their times are still reported on." default:"true" negatable:""`
+	Trace        bool          `help:"Print every fault and reply on standard error."`
 	CPUProfile   string        `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
 }
 
@@ -36,9 +40,14 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	result, err := replay.Run(ctx, w, replay.Options{
+	options := replay.Options{
 		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
-	})
+		Servers: c.Servers, Processes: c.Processes, SpareServers: !c.ServerFaults,
+	}
+	if c.Trace {
+		options.Trace = os.Stderr
+	}
+	result, err := replay.Run(ctx, w, options)
 	if err != nil {
 		return err
 	}

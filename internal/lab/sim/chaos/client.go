@@ -6,13 +6,10 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/check"
-	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/timetable"
 )
-
-// Send asks a server, counted from 1, without waiting. It returns the query's ticket.
-func (w *World) Send(server int, request api.Request) uint64 {
-	return w.SendAs(Client{Name: "client"}, server, request)
-}
 
 // Client is who asks. Its Budget is field cost per second, or zero for no limit.
 type Client struct {
@@ -20,40 +17,91 @@ type Client struct {
 	Budget float64
 }
 
+// call is one query, from its client's side.
+type call struct {
+	// number is its place in the world's records.
+	number   uint64
+	client   Client
+	request  api.Request
+	question *query.Question
+	sent     time.Duration
+	done     bool
+	// floor is what its reply may not be older than.
+	floor floor
+}
+
+// Send asks one server, counted from 1, without waiting. It returns the number of the query's record.
+func (w *World) Send(server int, request api.Request) uint64 {
+	return w.SendAs(Client{Name: "client"}, server, request)
+}
+
 // SendAs is Send for a named client.
 func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
 	request.Client = client.Name
-	ticket, ok := w.desk.Send(w.now, &workload.Query{Request: request})
-	ticket.Ask.Budget = client.Budget
-	s := w.servers[server-1]
-	l := s.life
-	if !ok || l == nil {
-		return ticket.Number
+	c := w.begin(client, request)
+	if l := w.servers[server-1].life; l != nil && !c.done {
+		l.ask(c, func(reply *api.Reply) { w.finish(c, reply) })
 	}
-	l.take(func(now clock.Time) { l.node.Ask(now, ticket.Number, ticket.Ask) })
-	w.agenda.Add(ticket.GiveUp, func() {
-		if s.life != l || !s.running() {
-			return
-		}
-		reason := api.Overloaded
-		if !l.node.Ready(s.now()) {
-			reason = api.NoQuorum
-		}
-		w.replied(ticket.Number, w.desk.AtLimits(ticket.Number, reason))
-	})
-	return ticket.Number
-}
-
-// replied hands a reply to its client, who has stopped listening if the deadline has passed.
-func (w *World) replied(ticket uint64, reply *api.Reply) {
-	r := w.Record(ticket)
-	if r.Reply != nil || w.Now()-r.Sent > time.Duration(r.Request.DeadlineMs)*time.Millisecond {
-		return
-	}
-	w.desk.Reply(w.now, ticket, reply)
-	w.tracef("%s within %v, sent at %.3f: %s %s [%g, %g] version %d",
-		r.Request.Query, r.Request.Accuracy, r.Sent.Seconds(), reply.Status, reply.Reason, reply.Low, reply.High, reply.Version)
+	return c.number
 }
 
 // Record returns a query, and its reply if it has had one.
-func (w *World) Record(ticket uint64) check.Record { return w.desk.Records[ticket] }
+func (w *World) Record(number uint64) check.Record { return w.Records[number] }
+
+// begin records a query. A mistake is done at once, since no node is asked it.
+func (w *World) begin(client Client, request api.Request) *call {
+	c := &call{number: uint64(len(w.Records)), client: client, request: request, sent: w.Now(), floor: w.floor.clone()}
+	record := check.Record{Sent: w.Now(), Request: request}
+	var err error
+	if c.question, err = w.catalog.Check(&c.request); err != nil {
+		c.done, record.Received, record.Failure = true, w.Now(), err.Error()
+	}
+	w.Records = append(w.Records, record)
+	return c
+}
+
+func (c *call) deadline() time.Duration {
+	return time.Duration(c.request.DeadlineMs) * time.Millisecond
+}
+
+// finish hands a reply to its client, who has stopped listening if the deadline has passed.
+func (w *World) finish(c *call, reply *api.Reply) {
+	if c.done || w.Now()-c.sent > c.deadline() {
+		return
+	}
+	r := &w.Records[c.number]
+	c.done, r.Received, r.Reply = true, w.Now(), reply
+	if w.Trace != nil {
+		w.tracef("%s within %v, sent at %.3f: %s %s [%g, %g] version %d",
+			r.Request.Query, r.Request.Accuracy, r.Sent.Seconds(), reply.Status, reply.Reason, reply.Low, reply.High, reply.Version)
+	}
+	w.checkBasis(c, reply)
+}
+
+// ask stands in for the HTTP handler. It calls replied at most once.
+func (l *life) ask(c *call, replied func(*api.Reply)) {
+	w, times := l.world, timetable.For(&c.request, c.question)
+	l.tickets++
+	ticket := l.tickets
+	l.asked[ticket] = replied
+	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Client: c.client.Name, Budget: c.client.Budget}
+	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
+	w.at(c.sent+times.GiveUp, func() {
+		if l.asked[ticket] == nil || l.server.life != l || !l.running() {
+			return
+		}
+		reason := api.Overloaded
+		if !l.node.Answering(l.now()) {
+			reason = api.NoQuorum
+		}
+		w.Unanswered++
+		l.reply(ticket, c.question.AtLimits(reason))
+	})
+}
+
+func (l *life) reply(ticket uint64, reply *api.Reply) {
+	if replied := l.asked[ticket]; replied != nil {
+		delete(l.asked, ticket)
+		replied(reply)
+	}
+}

@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/query"
@@ -20,6 +22,25 @@ const (
 	Reload workload.Kind = "reload"
 	// WallStep sets its wall clock an hour ahead or back, until the fault ends.
 	WallStep workload.Kind = "wall step"
+	// OneWay cuts one of its routes to or from another server.
+	OneWay workload.Kind = "one way"
+	// Suspend pauses it, and its clock too.
+	Suspend workload.Kind = "suspend"
+	// Add starts a spare and makes it a member. Remove takes a member out, and soon switches it off. Neither ends.
+	Add    workload.Kind = "add"
+	Remove workload.Kind = "remove"
+	// SlowBuild is Reload, but this server has the inventory only when the fault ends.
+	SlowBuild workload.Kind = "slow build"
+)
+
+// These strike the field machine whose index is Fault.Server.
+const (
+	// SuspendField stops its processes, its sensors and its clock.
+	SuspendField workload.Kind = "suspend field"
+	// KillField ends its processes, and starts a new one when the fault ends.
+	KillField workload.Kind = "kill field"
+	// SecondCopy runs another process with the same stations.
+	SecondCopy workload.Kind = "second copy"
 )
 
 // rewindAge is the most by which a rewound disk is out of date.
@@ -31,9 +52,11 @@ func (w *World) Inject(f workload.Fault) {
 	switch {
 	case f.Kind.InField():
 		w.fieldFaults = append(w.fieldFaults, f)
-		for _, p := range w.processes {
-			p.field.Inject(f)
+		for _, m := range w.machines {
+			m.inject(f)
 		}
+	case f.Kind == SuspendField || f.Kind == KillField || f.Kind == SecondCopy:
+		w.at(f.At, func() { w.after(f.For, w.machines[f.Server].strike(f)) })
 	case f.Kind == workload.Blackout:
 		for _, s := range w.servers {
 			w.Inject(workload.Fault{At: f.At, For: f.For + w.upTo(time.Second/2), Kind: workload.Kill, Server: s.number})
@@ -41,18 +64,20 @@ func (w *World) Inject(f workload.Fault) {
 	case f.Kind == workload.Rewind:
 		w.at(f.At-w.upTo(rewindAge), func() { w.rewindLater(f) })
 	default:
-		w.at(f.At, func() { w.after(f.For, w.strike(f.Kind, w.server(f.Server))) })
+		w.at(f.At, func() { w.after(f.For, w.strike(f, w.server(f.Server))) })
 	}
 }
 
-// server finds a fault's victim. If that is the leader and none leads, any will do.
+// server finds a fault's victim. If that is a leader and none leads, any will do.
 func (w *World) server(number int) *server {
-	if number != workload.Leader {
+	if number > 0 {
 		return w.servers[number-1]
+	} else if number == workload.RaftLeader {
+		return cmp.Or(w.raftLeader(), w.servers[0])
 	}
 	found := w.servers[0]
 	for _, s := range w.servers {
-		if s.life == nil {
+		if !s.running() {
 			continue
 		}
 		if report := s.life.node.Report(s.now()); report != nil {
@@ -68,20 +93,23 @@ func (w *World) server(number int) *server {
 }
 
 func (w *World) rewindLater(f workload.Fault) {
-	s := w.server(f.Server)
-	old := s.disk.Copy()
+	var old []*cluster.MemDisk
+	for _, s := range w.servers {
+		old = append(old, s.disk.Copy())
+	}
 	w.at(f.At, func() {
-		w.after(f.For, w.strike(workload.Kill, s))
-		s.disk = old
+		s := w.server(f.Server)
+		w.after(f.For, w.strike(f, s))
+		s.disk = old[s.number-1]
 		s.disk.Crash()
 	})
 }
 
 // strike begins a fault, and returns what ends it.
-func (w *World) strike(kind workload.Kind, s *server) (mend func()) {
-	w.tracef("%s server %d", kind, s.number)
-	switch kind {
-	case workload.Kill:
+func (w *World) strike(f workload.Fault, s *server) (mend func()) {
+	w.tracef("%s server %d", f.Kind, s.number)
+	switch f.Kind {
+	case workload.Kill, workload.Rewind:
 		s.kill()
 		return s.revive
 	case workload.Wipe:
@@ -90,31 +118,70 @@ func (w *World) strike(kind workload.Kind, s *server) (mend func()) {
 	case workload.Pause:
 		s.paused++
 		return func() { s.paused-- }
+	case Suspend:
+		w.timeLost += f.For + step
+		s.suspend(1)
+		return func() { s.suspend(-1) }
 	case workload.Isolate, Partition:
-		return w.sever(w.routesOf(s, kind))
+		return w.sever(w.routesOf(s, f.Kind))
+	case OneWay:
+		other := 1 + (s.number+w.random.IntN(len(w.servers)-1))%len(w.servers)
+		return w.sever([]route{oneOf(dice{w.random}, route{s.number, other}, route{other, s.number})})
 	case Reconnect:
 		for _, p := range w.processes {
 			p.hangUp(s.number-1, w.upTo(2*time.Second))
 		}
 	case Reload:
-		w.catalog, w.version = w.editedCatalog(), w.version+1
-		for _, s := range w.servers {
-			w.after(w.upTo(time.Second/2), func() {
-				if s.life != nil {
-					s.life.loadGrid()
-				}
-			})
-		}
+		w.reload(nil, 0)
+	case SlowBuild:
+		w.reload(s, f.For)
 	case WallStep:
 		s.setWallClock(time.Duration(2*w.random.IntN(2)-1) * time.Hour)
 		return func() { s.setWallClock(0) }
 	case workload.Drain:
-		if s.life != nil {
-			s.life.drain()
-		}
-		return func() { w.strike(workload.Kill, s)() }
+		return s.drain()
+	case Add, Remove:
+		w.changeServers(change{s, f.Kind == Add})
 	}
 	return func() {}
+}
+
+func (m *machine) strike(f workload.Fault) (mend func()) {
+	switch f.Kind {
+	case SuspendField:
+		m.world.timeLost += f.For + step
+		m.suspend(1)
+		return func() { m.suspend(-1) }
+	case KillField:
+		for _, p := range m.processes() {
+			p.end()
+		}
+		return func() { m.startProcess() }
+	default:
+		p := m.startProcess()
+		return func() {
+			if len(m.processes()) > 1 {
+				p.end()
+			}
+		}
+	}
+}
+
+// reload makes a new version of the inventory. Each server takes a moment to build it, and the slow one longer.
+func (w *World) reload(slow *server, extra time.Duration) {
+	w.catalog, w.version = w.editedCatalog(), w.version+1
+	catalog, version := w.catalog, w.version
+	for _, s := range w.servers {
+		building := w.upTo(time.Second / 2)
+		if s == slow {
+			building += extra
+		}
+		w.after(building, func() {
+			if s.life != nil {
+				s.life.build(catalog, version)
+			}
+		})
+	}
 }
 
 // editedCatalog changes only what leaves the truth as it is. A new cost concerns only the servers. A new rate
@@ -144,7 +211,7 @@ func (w *World) editedCatalog() *query.Catalog {
 
 func (w *World) routesOf(s *server, kind workload.Kind) []route {
 	var routes []route
-	for other := -w.Processes; other <= w.Servers; other++ {
+	for other := -w.Processes; other <= len(w.servers); other++ {
 		for _, r := range []route{{s.number, other}, {other, s.number}} {
 			if kind == workload.Isolate && other > 0 || kind == Partition && w.chance(0.5) {
 				routes = append(routes, r)

@@ -4,7 +4,10 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/planner"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/members"
 	"halden.example/bracket/internal/wire"
 )
@@ -17,21 +20,33 @@ type life struct {
 	connections map[uint64]*connection
 	// inbox waits for the node's loop, and mail for the member's. Nothing orders one against the other.
 	inbox, mail []func(now clock.Time)
-	grid        *node.Grid
+	// grid is the newest that it has built, and using the version that it answers from.
+	grid  *node.Grid
+	using uint64
+	// asked holds what to do with the reply to each of its tickets.
+	asked    map[uint64]func(*api.Reply)
+	tickets  uint64
+	draining bool
 	// applied is what the node was last told of the members.
 	applied cluster.Applied
 }
 
 func newLife(s *server) (*life, error) {
 	w := s.world
-	l := &life{server: s, connections: map[uint64]*connection{}}
+	l := &life{server: s, connections: map[uint64]*connection{}, asked: map[uint64]func(*api.Reply){}, using: w.version}
 	var err error
-	seed := w.random.Uint64()
 	l.grid = node.Prepare(w.catalog, w.version, nil)
-	if l.node, err = node.New(s.now(), node.Config{Self: s.number, Policy: w.Policy, Grid: l.grid, Out: nodeOutputs{l}, Stopwatch: newStopwatch(seed)}); err != nil {
+	config := node.Config{Self: s.number, Policy: w.Policy, Grid: l.grid, Out: nodeOutputs{l}}
+	if !w.Quick {
+		config.Stopwatch = newStopwatch(w.random.Uint64())
+		config.Witness = func(store *evidence.Store) planner.Witness {
+			return &basis{life: l, store: store, inventory: l.using, terms: map[int32]term{}}
+		}
+	}
+	if l.node, err = node.New(s.now(), config); err != nil {
 		return nil, err
 	}
-	servers := map[int]string{}
+	servers := map[int]string{s.number: ""}
 	for n := 1; n <= w.Servers; n++ {
 		servers[n] = ""
 	}
@@ -45,18 +60,12 @@ func newLife(s *server) (*life, error) {
 	return l, nil
 }
 
-// loadGrid builds the world's inventory.
-func (l *life) loadGrid() {
-	if w := l.world; l.grid.Version < w.version {
-		grid := node.Prepare(w.catalog, w.version, l.grid)
+func (l *life) build(catalog *query.Catalog, version uint64) {
+	if l.grid.Version < version {
+		grid := node.Prepare(catalog, version, l.grid)
 		l.grid = grid
 		l.take(func(now clock.Time) { l.node.Built(now, grid) })
 	}
-}
-
-func (l *life) drain() {
-	l.take(l.node.Leave)
-	l.member.HandOver(0)
 }
 
 func (l *life) take(input func(now clock.Time)) { l.inbox = append(l.inbox, input) }
@@ -75,14 +84,8 @@ func (l *life) tickNode(now clock.Time) {
 		l.node.SetMembers(now, members.Of(l.number, applied))
 	}
 	l.node.Tick(now)
-	l.node.EachClock(now, l.checkClock)
-}
-
-func (l *life) checkClock(station int32, earliest, latest clock.Time) {
-	w := l.world
-	sampling := w.now.Add(-w.Truth[w.Inventory.Stations[station].First].Phase)
-	if miss := max(earliest.Sub(sampling), sampling.Sub(latest)); miss > 0 {
-		w.breachf("server %d's bounds on the clock of station %d miss it by %v", l.number, station, miss)
+	if !l.world.Quick {
+		l.node.EachClock(now, l.checkClock)
 	}
 }
 
@@ -102,7 +105,7 @@ func drain(queue *[]func(clock.Time), now clock.Time) {
 // nodeOutputs carries out what the node decides.
 type nodeOutputs struct{ *life }
 
-func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.world.replied(ticket, r) }
+func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.reply(ticket, r) }
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
 	send(l.world, route{l.number, to}, m, func(m *node.Message) {
@@ -128,6 +131,7 @@ func (l nodeOutputs) Resolve(grid *node.Grid, text string, skipOutOfService bool
 }
 
 func (l nodeOutputs) Using(grid *node.Grid) {
+	l.using = grid.Version
 	l.world.tracef("server %d uses inventory %d", l.number, grid.Version)
 }
 

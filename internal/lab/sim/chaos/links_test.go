@@ -14,7 +14,7 @@ func TestBusyProcessLeavesAPartedServerWithinATenthOfASecond(t *testing.T) {
 		s := sceneOf(t, 1, meters...)
 		snapshots := s.countSnapshots()
 		s.pester(1, 30)
-		cut := route{s.processes[0].machine, s.leader()}
+		cut := route{s.processes[0].machine.number, s.leader()}
 		if outwards {
 			cut.from, cut.to = cut.to, cut.from
 		}
@@ -35,7 +35,7 @@ func TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare(t *testing.T) {
 		s.request(request)
 	}
 	for _, p := range s.processes[:5] {
-		s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+		s.sever([]route{{p.machine.number, s.leader()}, {s.leader(), p.machine.number}})
 	}
 	for s.Now() < 30*time.Second {
 		if reply := s.request(request); reply.Status != api.Answer {
@@ -55,7 +55,7 @@ func TestProcessesReachTheirSparesAlthoughTheFieldHasJustSlowed(t *testing.T) {
 	snapshots := s.countSnapshots()
 	s.wait(0.1)
 	for _, p := range s.processes {
-		s.sever([]route{{s.leader(), p.machine}})
+		s.sever([]route{{s.leader(), p.machine.number}})
 	}
 	s.wait(0.3)
 	if reply := s.request(request); reply.Status != api.Answer || *snapshots > 0 {
@@ -68,7 +68,7 @@ func TestProcessReturnsFromItsSpareWithNoSnapshotAndNoRefusal(t *testing.T) {
 		s := sceneOf(t, 1, loneMeters(100, 0, jumping(50))...)
 		s.pester(1, 30)
 		p, leader, snapshots := s.processes[0], s.leader(), s.countSnapshots()
-		mend := s.sever([]route{{p.machine, leader}, {leader, p.machine}})
+		mend := s.sever([]route{{p.machine.number, leader}, {leader, p.machine.number}})
 		if s.pester(1, 3); linkEnds {
 			p.hangUp(leader-1, 0)
 		}
@@ -77,7 +77,7 @@ func TestProcessReturnsFromItsSpareWithNoSnapshotAndNoRefusal(t *testing.T) {
 		// With the spares cut off, only a process that has returned goes on without a pause.
 		for server := 1; server <= s.Servers; server++ {
 			if server != leader {
-				s.sever([]route{{p.machine, server}, {server, p.machine}})
+				s.sever([]route{{p.machine.number, server}, {server, p.machine.number}})
 			}
 		}
 		if refused = append(refused, s.pester(1, 2)...); len(refused) > 0 || *snapshots > 0 {

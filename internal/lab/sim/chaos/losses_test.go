@@ -87,7 +87,7 @@ func TestFieldThatIsPartedFromItsServerMoves(t *testing.T) {
 	s := restless(t)
 	s.pester(1, 5)
 	for _, p := range s.processes {
-		s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+		s.sever([]route{{p.machine.number, s.leader()}, {s.leader(), p.machine.number}})
 	}
 	if refused := s.pester(1, 5); len(refused) == 0 || refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
 		t.Errorf("queries were refused at %v", refused)
@@ -110,7 +110,7 @@ func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
 func TestIdleFieldIsFoundAgainAfterItsSpareLinkIsReplaced(t *testing.T) {
 	s := newScene(t, meter{id: "a", station: "s", reads: steady(40)})
 	p := s.processes[0]
-	s.sever([]route{{p.machine, s.leader()}, {s.leader(), p.machine}})
+	s.sever([]route{{p.machine.number, s.leader()}, {s.leader(), p.machine.number}})
 	s.wait(10)
 	s.reconnectEverything()
 	s.wait(5)

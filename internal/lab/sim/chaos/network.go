@@ -69,6 +69,10 @@ type message[T any] interface {
 
 // send carries a message through its real encoding.
 func send[T any, M message[T]](w *World, r route, m M, arrive func(M)) {
+	if w.Quick {
+		w.carry(r, func() { arrive(m) })
+		return
+	}
 	data, err := m.MarshalMsg(nil)
 	if err != nil {
 		w.breachf("a message cannot be encoded: %v", err)

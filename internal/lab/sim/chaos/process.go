@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/sim/record"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -13,10 +14,15 @@ const redialAfter = 100 * time.Millisecond
 // process is a field process, with one connection to each server.
 type process struct {
 	world   *World
-	machine int
+	machine *machine
 	field   *sim.Field
 	// connections holds nil for a server that it has no connection to.
 	connections []*connection
+	// inbox waits while the machine is suspended.
+	inbox []func(now clock.Time)
+	// key is the one in its messages.
+	key   uint64
+	ended bool
 }
 
 // connection joins a process to one start of a server.
@@ -26,28 +32,67 @@ type connection struct {
 	life    *life
 }
 
-func newProcess(w *World, index int) *process {
-	p := &process{world: w, machine: -1 - index, connections: make([]*connection, w.Servers)}
-	p.field = sim.NewField(w.now, sim.Config{
-		Inventory: w.Inventory, Truth: w.Readings, Servers: w.Servers, Uplink: p, Seed: w.random.Uint64(),
-		Hosts:        func(station int) bool { return station%w.Processes == index },
-		Acknowledged: w.desk.Acknowledged,
-		Intercept: func(host sim.Host) sim.Host {
+func (m *machine) startProcess() *process {
+	w := m.world
+	p := &process{world: w, machine: m, connections: make([]*connection, len(w.servers))}
+	config := sim.Config{
+		Inventory: w.Inventory, Truth: w.Readings, Faults: m.faults, Servers: len(w.servers), Uplink: p,
+		Seed:  w.Seed + uint64(len(w.processes))<<32,
+		Hosts: func(station int) bool { return w.machineOf(station) == m },
+	}
+	if !w.Unacknowledged {
+		config.Acknowledged = p.acknowledged
+	}
+	if !w.Quick {
+		config.Intercept = func(host sim.Host) sim.Host {
 			if w.Seams.Host != nil {
 				host = w.Seams.Host(host)
 			}
 			return lossyHost{host, w}
-		},
-	})
+		}
+	}
+	p.field, w.processes = sim.NewField(m.now(), config), append(w.processes, p)
 	p.dial()
 	return p
+}
+
+func (p *process) acknowledged(r record.Report) {
+	w := p.world
+	r.Acked = w.Now()
+	if w.Acks = append(w.Acks, r.Ack()); !w.Quick {
+		raise(&w.floor.acknowledged[r.Sensor], report{r.Incarnation, p.key, r.Seq})
+	}
+}
+
+// end kills the process. The servers learn of that only after a while.
+func (p *process) end() {
+	p.ended = true
+	for server := range p.connections {
+		p.hangUp(server, p.world.upTo(2*time.Second))
+	}
+}
+
+func (p *process) running() bool { return !p.ended && p.machine.suspended == 0 }
+
+func (p *process) tick() {
+	if p.running() {
+		drain(&p.inbox, p.machine.now())
+		p.field.Advance(p.machine.now())
+	}
+}
+
+func (p *process) receive(server int, down *wire.Down) {
+	p.inbox = append(p.inbox, func(now clock.Time) { p.field.Receive(now, server, down) })
 }
 
 // dial connects to each server that it lacks a connection to, now and for ever after.
 func (p *process) dial() {
 	w := p.world
+	if p.ended {
+		return
+	}
 	for i, s := range w.servers {
-		if c := p.connections[i]; s.life == nil || c != nil && c.life == s.life || w.severed[route{p.machine, s.number}] > 0 {
+		if c := p.connections[i]; !p.running() || s.life == nil || c != nil && c.life == s.life || w.severed[route{p.machine.number, s.number}] > 0 {
 			continue
 		}
 		p.hangUp(i, 0)
@@ -66,7 +111,7 @@ func (p *process) hangUp(server int, noticedAfter time.Duration) {
 		return
 	}
 	p.connections[server] = nil
-	p.field.Receive(p.world.now, server, nil)
+	p.receive(server, nil)
 	p.world.after(noticedAfter, func() {
 		c.life.take(func(now clock.Time) {
 			delete(c.life.connections, c.link)
@@ -79,10 +124,10 @@ func (p *process) Redial(server int) { p.world.after(0, func() { p.hangUp(server
 
 func (p *process) Send(server int, up *wire.Up) {
 	w, c := p.world, p.connections[server]
-	if c == nil {
+	if p.key = up.Process; c == nil {
 		return
 	}
-	send(w, route{p.machine, server + 1}, &upMessage{up}, func(m *upMessage) {
+	send(w, route{p.machine.number, server + 1}, &upMessage{up}, func(m *upMessage) {
 		up := m.Up
 		if w.Seams.Up == nil {
 			c.deliver(up)
@@ -102,9 +147,9 @@ func (c *connection) deliver(up *wire.Up) {
 
 func (c *connection) sendDown(down *wire.Down) {
 	p, server := c.process, c.life.number
-	send(p.world, route{server, p.machine}, &downMessage{down}, func(m *downMessage) {
+	send(p.world, route{server, p.machine.number}, &downMessage{down}, func(m *downMessage) {
 		if p.connections[server-1] == c {
-			p.field.Receive(p.world.now, server-1, m.Down)
+			p.receive(server-1, m.Down)
 		}
 	})
 }

@@ -80,7 +80,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Trace: sceneTrace(t), Seed: 1, Servers: 3, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Trace: sceneTrace(t), Seed: 1, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
 	}
 	for _, m := range meters {
@@ -144,12 +144,9 @@ func (s scene) wait(seconds float64) {
 }
 
 // spent is the field cost so far.
-func (s scene) spent() (cost float64) {
-	for _, p := range s.processes {
-		totals := p.field.Totals()
-		cost += totals.FieldCost()
-	}
-	return cost
+func (s scene) spent() float64 {
+	totals := s.Totals()
+	return totals.FieldCost()
 }
 
 // strike begins a fault now.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -13,32 +14,43 @@ type server struct {
 	world  *World
 	number int
 	disk   *cluster.MemDisk
-	clock  sim.DriftingClock
+	clock  *sim.DriftingClock
+	// member says that callers know of it.
+	member bool
+	health health
 	// life is nil while the process is dead.
 	life *life
-	// killed and paused count the faults that hold it so.
-	killed, paused int
-	// syncedAt is when the write in progress becomes durable, or zero if there is none.
+	// killed, paused and suspended count the faults that hold it so. It last ran at ranAt.
+	killed, paused, suspended int
+	ranAt                     time.Duration
+	// syncedAt is when the write in progress becomes durable, if it is syncing.
+	syncing  bool
 	syncedAt time.Duration
 	// networkFreeAt is when the last message that has queued here is through.
 	networkFreeAt time.Duration
 }
 
-func newServer(w *World, number int) *server {
-	s := &server{world: w, number: number, disk: cluster.NewMemDisk()}
-	s.start()
-	return s
-}
-
 func (s *server) start() {
 	w := s.world
-	s.clock = sim.NewDriftingClock(w.now, w.random)
-	s.clock.SetDrift(w.now, driftPPM(w.random))
+	// Its reading says nothing of true time, or of any other clock.
+	s.clock = sim.NewDriftingClock(w.now, clock.Time(1+w.upTo(24*time.Hour)))
+	if w.Drifting {
+		s.clock.SetDrift(w.now, driftPPM(w.random))
+	}
+	s.suspend(0)
 	var err error
 	if s.life, err = newLife(s); err != nil {
 		w.breachf("server %d cannot start: %v", s.number, err)
 	}
 	s.setWallClock(0)
+}
+
+// suspend stops the process and its clock, or lets both go on.
+func (s *server) suspend(change int) {
+	s.paused, s.suspended = s.paused+change, s.suspended+change
+	if s.clock != nil {
+		s.clock.SetStopped(s.world.now, s.suspended > 0)
+	}
 }
 
 func (s *server) setWallClock(wrongBy time.Duration) {
@@ -51,8 +63,32 @@ func (s *server) setWallClock(wrongBy time.Duration) {
 // kill loses the process and whatever it had not synced.
 func (s *server) kill() {
 	s.killed++
-	s.life, s.syncedAt = nil, 0
+	s.life, s.syncing = nil, false
 	s.disk.Crash()
+}
+
+// drain sends the field and the callers elsewhere, and ends the process once it is idle. The result starts the next.
+func (s *server) drain() (restart func()) {
+	const quietPeriod = 150 * time.Millisecond
+	l, stop := s.life, sync.OnceFunc(s.kill)
+	var stopIfIdle func()
+	stopIfIdle = func() {
+		if s.life == l && len(l.asked) == 0 {
+			stop()
+		} else if s.life == l {
+			s.world.after(quietPeriod, stopIfIdle)
+		}
+	}
+	if l != nil {
+		l.draining = true
+		l.take(l.node.Leave)
+		l.member.HandOver(0)
+		s.world.after(quietPeriod, stopIfIdle)
+	}
+	return func() {
+		stop()
+		s.revive()
+	}
 }
 
 func (s *server) wipe() {
@@ -75,12 +111,13 @@ func (s *server) tick() {
 		return
 	}
 	w := s.world
-	if s.syncedAt != 0 && s.syncedAt <= w.Now() {
+	s.ranAt = w.Now()
+	if s.syncing && s.syncedAt <= w.Now() {
 		s.disk.Sync()
-		s.syncedAt = 0
+		s.syncing = false
 	}
 	s.life.tick(s.now())
-	if s.syncedAt == 0 && s.disk.Dirty() {
-		s.syncedAt = w.Now() + w.upTo(w.Weather.Sync)
+	if !s.syncing && s.disk.Dirty() {
+		s.syncing, s.syncedAt = true, w.Now()+w.upTo(w.Weather.Sync)
 	}
 }

@@ -6,31 +6,43 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
-	"halden.example/bracket/internal/lab/sim/desk"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
-// step is how often every running process is ticked.
+// step is how often every running process is ticked, or twice that in a quick world.
 const step = 2 * time.Millisecond
 
 // Site is what a world is made of.
 type Site struct {
-	Seed      uint64
-	Servers   int
+	Seed    uint64
+	Servers int
+	// Spares is how many more servers there are to be added. They are numbered after the others.
+	Spares    int
 	Policy    string
 	Inventory *inventory.Inventory
 	// Readings is what the sensors read. Truth differs from it only under a bad reading.
 	Readings, Truth []workload.Series
 	// Processes is how many field processes share the stations.
 	Processes int
+	// Start is the true time at which every machine starts.
+	Start time.Duration
+	// Drifting makes clocks run fast or slow. Samples, and so the truth, then follow their machine's clock.
+	Drifting bool
+	// Quick is for large sites. Messages are not encoded and take one step, work takes no time, and only replies are checked.
+	Quick bool
+	// Unacknowledged leaves Acks empty, which saves memory if no reply is to be explained.
+	Unacknowledged bool
 	// Trace, if set, is told of every fault, change of leader and reply.
 	Trace io.Writer
 	Seams Seams
@@ -49,37 +61,59 @@ type World struct {
 	Site
 	// Weather may be changed at any time.
 	Weather Weather
+	Records []check.Record
+	Acks    []check.Ack
+	// Unanswered counts the times that a node let a query run out of time.
+	Unanswered int
 
 	now       clock.Time
 	random    *rand.Rand
 	agenda    *sim.Wheel[func()]
 	catalog   *query.Catalog
 	version   uint64
-	desk      *desk.Desk
 	servers   []*server
+	machines  []*machine
 	processes []*process
 	// severed counts the faults that stop messages from one machine to another.
 	severed map[route]int
 	links   uint64
 
+	// races is the queries that may yet go to another server, and turn the index of the one that had the last.
+	races   []*race
+	turn    int
+	changes []change
+
 	fieldFaults []workload.Fault
+	// timeLost is the most by which any clock has stood still.
+	timeLost time.Duration
+	floor    floor
+	bases    map[*api.Reply]basis
 	// leaders holds the server that led each epoch.
 	leaders  map[uint64]int
 	breaches []string
 }
 
-// NewWorld starts every machine at time zero, with empty disks and in calm weather.
+// NewWorld starts every machine with an empty disk, in calm weather.
 func NewWorld(site Site) *World {
+	start := clock.Time(site.Start)
 	w := &World{
-		Site: site, Weather: Calm, random: rand.New(rand.NewPCG(site.Seed, 1)), agenda: sim.NewWheel[func()](0),
-		catalog: query.NewCatalog(site.Inventory), severed: map[route]int{}, leaders: map[uint64]int{},
+		Site: site, now: start, random: rand.New(rand.NewPCG(site.Seed, 1)), agenda: sim.NewWheel[func()](start),
+		catalog: query.NewCatalog(site.Inventory), severed: map[route]int{}, leaders: map[uint64]int{}, bases: map[*api.Reply]basis{},
 	}
-	w.desk = desk.New(w.catalog)
-	for n := 1; n <= site.Servers; n++ {
-		w.servers = append(w.servers, newServer(w, n))
+	if !site.Quick {
+		w.Weather, w.floor = Calm, floor{acknowledged: make([]report, len(site.Truth)), used: make([]report, len(site.Truth))}
+	}
+	for n := 1; n <= site.Servers+site.Spares; n++ {
+		w.servers = append(w.servers, &server{world: w, number: n, disk: cluster.NewMemDisk(), killed: 1, member: n <= site.Servers})
+	}
+	for _, s := range w.servers[:site.Servers] {
+		s.revive()
 	}
 	for i := range site.Processes {
-		w.processes = append(w.processes, newProcess(w, i))
+		w.machines = append(w.machines, newMachine(w, i))
+	}
+	for _, m := range w.machines {
+		m.startProcess()
 	}
 	return w
 }
@@ -90,15 +124,33 @@ func (w *World) Now() time.Duration { return time.Duration(w.now) }
 // RunUntil lets time pass.
 func (w *World) RunUntil(until time.Duration) {
 	for w.Now() < until {
-		w.now = w.now.Add(step)
-		w.agenda.Run(w.now, func(_ clock.Time, do *func()) { (*do)() })
-		for _, s := range w.servers {
-			s.tick()
-		}
-		for _, p := range w.processes {
-			p.field.Advance(w.now)
-		}
+		w.Step(nil)
 	}
+}
+
+// Step lets the least time pass. The queries that send sends, unless it is nil, reach their servers within the step.
+func (w *World) Step(send func()) {
+	if w.now = w.now.Add(step); w.Quick {
+		w.now = w.now.Add(-step / 2)
+	}
+	w.agenda.Run(w.now, func(_ clock.Time, do *func()) { (*do)() })
+	if w.checkHealth(); send != nil {
+		send()
+	}
+	for _, s := range w.servers {
+		s.tick()
+	}
+	for _, p := range w.processes {
+		p.tick()
+	}
+}
+
+// Totals is what the whole field has cost so far.
+func (w *World) Totals() (totals sim.Totals) {
+	for _, p := range w.processes {
+		totals.Add(p.field.Totals())
+	}
+	return totals
 }
 
 func (w *World) after(d time.Duration, do func()) { w.agenda.Add(w.now.Add(d), do) }
@@ -124,10 +176,13 @@ func (w *World) breachf(format string, args ...any) {
 // Judge checks every reply so far against the five promises. It returns the checker's counts,
 // and an error that describes what was broken.
 func (w *World) Judge() (*check.Result, error) {
-	run := check.Run{Inventory: w.Inventory, Truth: w.Truth, Faults: w.fieldFaults, Acks: w.desk.Acks, WarmUp: w.Now()}
-	for _, r := range w.desk.Records {
-		// A query to a server that was dead or paused has no reply. A real client would have asked another.
-		if r.Reply != nil || r.Failure != "" {
+	run := check.Run{Inventory: w.Inventory, Truth: w.Truth, Faults: w.fieldFaults, Acks: w.Acks, WarmUp: w.Now()}
+	if w.Drifting {
+		run.Truth, run.Faults = w.truthAsSampled(), w.faultsAsFelt()
+	}
+	for _, r := range w.Records {
+		// Here any number of servers may be lost, so a query that reached none breaks no promise.
+		if r.Reply != nil && r.Reply.Reason != api.NoServer || r.Failure != "" {
 			run.Records = append(run.Records, r)
 		}
 	}
@@ -139,4 +194,24 @@ func (w *World) Judge() (*check.Result, error) {
 		return result, fmt.Errorf("promises were broken:\n%s", result)
 	}
 	return result, nil
+}
+
+func (w *World) truthAsSampled() []workload.Series {
+	truth := slices.Clone(w.Truth)
+	for i := range truth {
+		for k := range truth[i].Values {
+			truth[i].Times = append(truth[i].Times, w.takenAt(int32(i), int64(k)))
+		}
+	}
+	return truth
+}
+
+// faultsAsFelt keeps the part of each fault that surely held, although the field timed it by its own clocks.
+func (w *World) faultsAsFelt() []workload.Fault {
+	faults, drift := slices.Clone(w.fieldFaults), w.Now()*2*workload.MaxDriftPPM/1e6
+	for i := range faults {
+		faults[i].At += drift + w.timeLost
+		faults[i].For -= 2*drift + w.timeLost
+	}
+	return faults
 }

@@ -27,10 +27,22 @@ type Result struct {
 	// Classes covers the queries after the warm-up.
 	Classes map[Class]*Replies
 	// Unanswered counts the queries that the server let run out of time.
-	Unanswered int
+	Unanswered   int
+	ServerFaults []ServerFault
 	// Verdict is nil if the run was not judged.
 	Verdict *check.Result
 }
+
+// ServerFault is what happened from the start of a server's fault until faultTail after its end.
+type ServerFault struct {
+	workload.Fault
+	Refusals map[api.Reason]int
+}
+
+// faultTail is long enough for a server to come back.
+const faultTail = 3 * time.Second
+
+func (f *ServerFault) end() time.Duration { return f.At + f.For + faultTail }
 
 // Class is one aggregate with one deadline.
 type Class struct {
@@ -58,6 +70,7 @@ func (r *Result) tally(records []check.Record) {
 	r.Classes = map[Class]*Replies{}
 	for i := range records {
 		record := &records[i]
+		r.tallyFaults(record)
 		if record.Reply == nil || record.Sent < time.Duration(r.measuredFrom())*time.Second {
 			continue
 		}
@@ -79,12 +92,33 @@ func (r *Result) tally(records []check.Record) {
 	}
 }
 
+func (r *Result) tallyFaults(record *check.Record) {
+	for i := 0; i < len(r.ServerFaults) && record.Reply != nil && record.Reply.Status != api.Answer; i++ {
+		if f := &r.ServerFaults[i]; record.Received >= f.At && record.Sent < f.end() {
+			if f.Refusals == nil {
+				f.Refusals = map[api.Reason]int{}
+			}
+			f.Refusals[record.Reply.Reason]++
+		}
+	}
+}
+
+// worstSecond is the highest field cost of any second between two.
+func (r *Result) worstSecond(from, to int) (worst float64) {
+	for s := from; s < min(to, len(r.Seconds)-1); s++ {
+		second := r.Seconds[s+1].Since(r.Seconds[s])
+		worst = max(worst, second.FieldCost())
+	}
+	return worst
+}
+
 // Print writes the costs per second, the replies and the verdict.
 func (r *Result) Print(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	r.printCosts(table)
 	fmt.Fprintf(table, "A plain stream would carry %.0f bytes a second.\n\n", r.StreamBytes)
 	r.printReplies(table)
+	r.printServerFaults(table)
 	fmt.Fprintf(table, "\n%d double probes; %d queries got no reply from the engine in time\n", r.Seconds[len(r.Seconds)-1].DoubleProbes, r.Unanswered)
 	if r.Verdict != nil {
 		fmt.Fprintf(table, "%svalid      %t\n", r.Verdict, r.Verdict.Valid)
@@ -97,11 +131,7 @@ func (r *Result) printCosts(table io.Writer) {
 	quantities := slices.Sorted(maps.Keys(r.Seconds[last].ByQuantity))
 	fmt.Fprintf(table, "per second\tfield\tworst\tsensor\tstation\tprobes\tpushes\tretries\tvouches\tbare frames\tbare orders\tbytes\t%s\t\n", strings.Join(quantities, "\t"))
 	row := func(name string, from, to int) {
-		spent, worst := r.Seconds[to].Since(r.Seconds[from]), 0.0
-		for s := from; s < to; s++ {
-			second := r.Seconds[s+1].Since(r.Seconds[s])
-			worst = max(worst, second.FieldCost())
-		}
+		spent, worst := r.Seconds[to].Since(r.Seconds[from]), r.worstSecond(from, to)
 		seconds := float64(max(1, to-from))
 		cells := []float64{
 			spent.FieldCost(), worst * seconds, spent.SensorCost, spent.StationCost, float64(spent.Probes),
@@ -134,9 +164,24 @@ func (r *Result) printReplies(table io.Writer) {
 		for _, perMille := range []int{500, 990, 999} {
 			fmt.Fprintf(table, "%d\t", replies.Times[n*perMille/1000].Milliseconds())
 		}
-		for _, reason := range slices.Sorted(maps.Keys(replies.Refusals)) {
-			fmt.Fprintf(table, "  %d %s", replies.Refusals[reason], reason)
-		}
-		fmt.Fprintln(table)
+		printRefusals(table, replies.Refusals)
 	}
+}
+
+func (r *Result) printServerFaults(table io.Writer) {
+	if len(r.ServerFaults) > 0 {
+		fmt.Fprintln(table, "\nserver fault\tfrom\tto\tfirst second's cost\tworst second's\t  refusals")
+	}
+	for _, f := range r.ServerFaults {
+		from, to := int(f.At.Seconds()), int(f.end().Seconds())
+		fmt.Fprintf(table, "%s\t%v\t%v\t%.0f\t%.0f\t", f.Kind, f.At, f.end(), r.worstSecond(from, from+1), r.worstSecond(from, to+1))
+		printRefusals(table, f.Refusals)
+	}
+}
+
+func printRefusals(table io.Writer, refusals map[api.Reason]int) {
+	for _, reason := range slices.Sorted(maps.Keys(refusals)) {
+		fmt.Fprintf(table, "  %d %s", refusals[reason], reason)
+	}
+	fmt.Fprintln(table)
 }

@@ -1,0 +1,104 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// As in the client library, a server is checked after checkEvery, and is silent if that gets no reply by silentAfter.
+const checkEvery, silentAfter = 10 * time.Millisecond, 30 * time.Millisecond
+
+// health is what callers know of a server, best first.
+type health uint8
+
+const (
+	ready health = iota
+	unready
+	silent
+	down
+)
+
+// race is one query's tour of the servers. It keeps a request running on the healthiest to be had.
+type race struct {
+	*call
+	first int
+	// running holds the start of each server that has the query. refused says that it has replied without evidence.
+	running []*life
+	refused []bool
+	// best is the tightest refusal of that kind.
+	best *api.Reply
+}
+
+// Ask sends a query as a client library does: to each server in turn, and to another if that one fails.
+// It returns the number of the query's record.
+func (w *World) Ask(request api.Request) uint64 {
+	c := w.begin(Client{Name: request.Client}, request)
+	if c.done {
+		return c.number
+	}
+	r := &race{call: c, running: make([]*life, len(w.servers)), refused: make([]bool, len(w.servers)), best: api.NoServerReply()}
+	for range w.servers {
+		if w.turn = (w.turn + 1) % len(w.servers); w.servers[w.turn].health == ready {
+			break
+		}
+	}
+	r.first, w.races = w.turn, append(w.races, r)
+	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, r.best) })
+	w.advance(r)
+	return c.number
+}
+
+func (w *World) advance(r *race) {
+	holder, choice := down, (*server)(nil)
+	for offset := range w.servers {
+		s := w.servers[(r.first+offset)%len(w.servers)]
+		switch i := s.number - 1; {
+		case s.life == nil:
+		case r.running[i] == s.life:
+			holder = min(holder, s.health)
+		case s.health != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
+		case choice == nil || s.health < choice.health:
+			choice = s
+		}
+	}
+	if r.done || choice == nil || choice.health >= holder {
+		return
+	}
+	r.running[choice.number-1] = choice.life
+	choice.life.ask(r.call, func(reply *api.Reply) {
+		if reply.Reason != api.NoQuorum {
+			w.finish(r.call, reply)
+			return
+		}
+		r.running[choice.number-1], r.refused[choice.number-1], r.best, choice.health = nil, true, reply, unready
+		w.advance(r)
+	})
+}
+
+// checkHealth moves the queries in hand if a server's health has changed.
+func (w *World) checkHealth() {
+	due, changed := w.Now()%checkEvery == 0, false
+	for _, s := range w.servers {
+		was := s.health
+		switch {
+		case s.life == nil:
+			s.health = down
+		case !s.running() && w.Now()-s.ranAt >= silentAfter:
+			s.health = silent
+		case !s.running() || !due:
+		case s.life.node.Answering(s.now()) && !s.life.draining:
+			s.health = ready
+		default:
+			s.health = unready
+		}
+		changed = changed || s.health != was
+	}
+	if due {
+		w.races = slices.DeleteFunc(w.races, func(r *race) bool { return r.done })
+	}
+	for i := 0; changed && i < len(w.races); i++ {
+		w.advance(w.races[i])
+	}
+}

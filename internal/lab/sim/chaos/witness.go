@@ -1,0 +1,129 @@
+package chaos
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// report names one of a sensor's reports. Two processes can be given the same incarnation, and their keys then decide.
+type report struct {
+	incarnation, process uint64
+	seq                  uint32
+}
+
+func (r report) olderThan(other report) bool {
+	return cmp.Or(cmp.Compare(r.incarnation, other.incarnation), cmp.Compare(r.process, other.process), cmp.Compare(r.seq, other.seq)) < 0
+}
+
+// floor is the newest report of each sensor that has been acknowledged, or used in a reply, and the newest inventory in one.
+// It is empty in a quick world.
+type floor struct {
+	acknowledged, used []report
+	inventory          uint64
+}
+
+func (f floor) clone() floor {
+	return floor{slices.Clone(f.acknowledged), slices.Clone(f.used), f.inventory}
+}
+
+func raise(newest *report, r report) {
+	if newest.olderThan(r) {
+		*newest = r
+	}
+}
+
+// term is what one sensor gave to a reply's bounds.
+type term struct {
+	// report is zero if it stood at its limits.
+	report
+	// It was taken to be one of the samples first to last, if sampled.
+	sampled     bool
+	first, last int64
+}
+
+// basis is what a round's bounds were computed from. A reply's own explanation will not do, since that is read afresh.
+type basis struct {
+	life      *life
+	store     *evidence.Store
+	inventory uint64
+	terms     map[int32]term
+}
+
+func (b *basis) Tallied(view evidence.View, sensors []int32) {
+	for _, sensor := range sensors {
+		have, restsOn, seq := view.At(sensor)
+		t, station := term{}, &b.store.Stations[b.store.StationOf(sensor)]
+		if limits := b.store.Inventory.Sensors[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
+			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.First, view.Last}
+		}
+		b.terms[sensor] = t
+	}
+}
+
+func (b *basis) Replied(reply *api.Reply) {
+	b.life.world.bases[reply] = basis{life: b.life, inventory: b.inventory, terms: maps.Clone(b.terms)}
+}
+
+// checkBasis holds a reply's basis to promises 1, 3 and 4. That finds faults which the values happen to hide.
+func (w *World) checkBasis(c *call, reply *api.Reply) {
+	b, found := w.bases[reply]
+	if !found {
+		if reply.Status == api.Answer && !w.Quick {
+			w.breachf("unfounded: %s was answered from no evidence", c.request.Query)
+		}
+		return
+	}
+	delete(w.bases, reply)
+	breachf := func(format string, args ...any) {
+		w.breachf(format+" (server %d, %s, sent at %v)", append(args, b.life.number, c.request.Query, c.sent)...)
+	}
+	if len(b.terms) != reply.Sensors {
+		breachf("unfounded: %d of %d sensors were read", len(b.terms), reply.Sensors)
+	}
+	if b.inventory < c.floor.inventory {
+		breachf("old inventory: version %d was used after %d", b.inventory, c.floor.inventory)
+	}
+	w.floor.inventory = max(w.floor.inventory, b.inventory)
+	from, until := c.sent, w.Now()
+	for _, sensor := range slices.Sorted(maps.Keys(b.terms)) {
+		t, id := b.terms[sensor], w.Inventory.Sensors[sensor].ID
+		if t.report == (report{}) {
+			continue
+		}
+		if newest := c.floor.acknowledged[sensor]; t.olderThan(newest) {
+			breachf("stale: report %v of %s was used after %v was acknowledged", t.report, id, newest)
+		}
+		if newest := c.floor.used[sensor]; t.olderThan(newest) {
+			breachf("backwards: report %v of %s was used after %v", t.report, id, newest)
+		}
+		raise(&w.floor.used[sensor], t.report)
+		if t.sampled {
+			from, until = max(from, w.takenAt(sensor, t.first)), min(until, w.takenAt(sensor, t.last+1))
+		}
+	}
+	if from > until {
+		breachf("no instant: one sample began at %v, and another ended at %v", from, until)
+	}
+}
+
+// takenAt is the true time of a sensor's sample.
+func (w *World) takenAt(sensor int32, sample int64) time.Duration {
+	reading := clock.StartOf(sample, w.Inventory.Sensors[sensor].Period).Add(w.Truth[sensor].Phase)
+	station, _ := w.Inventory.Station(w.Inventory.Sensors[sensor].Station)
+	return time.Duration(w.machineOf(int(station)).clock.When(reading))
+}
+
+// checkClock holds a server's bounds on a station's clock to the truth. Lost time is allowed for only at a barrier.
+func (l *life) checkClock(station int32, earliest, latest clock.Time) {
+	w := l.world
+	sampling := w.machineOf(int(station)).now().Add(-w.Truth[w.Inventory.Stations[station].First].Phase)
+	if miss := max(earliest.Sub(sampling), sampling.Sub(latest)); miss > 0 && w.timeLost == 0 {
+		w.breachf("clock: server %d's bounds on the clock of station %d miss it by %v", l.number, station, miss)
+	}
+}
