@@ -57,10 +57,17 @@ type Process struct {
 	MovedAt, HeardAt clock.Time
 	// RoundTrip is the usual time from an order until its answer is applied here.
 	RoundTrip time.Duration
+	// AnswerDue is when it should have spoken, if any order since it was last heard has reached it.
+	AnswerDue clock.Time
 }
 
 // OverdueAt is when the process counts as silent, unless it is heard again.
 func (p *Process) OverdueAt() clock.Time { return p.HeardAt.Add(wire.IdlePing + time.Second) }
+
+// expect notes an order that the station can answer from the given time on.
+func (p *Process) expect(from clock.Time) {
+	p.AnswerDue = min(p.AnswerDue, from.Add(2*p.RoundTrip+Slack))
+}
 
 // learnTrip rises slowly and falls at once: one slow trip may be a stray, but a quick one proves that the link can be quick.
 func (p *Process) learnTrip(trip time.Duration) {
@@ -140,7 +147,7 @@ func (f *Field) cursor(name string) *Cursor {
 func (f *Field) process(key uint64) *Process {
 	p := f.byKey[key]
 	if p == nil {
-		p = &Process{Key: key, MovedAt: -clock.Never, HeardAt: -clock.Never}
+		p = &Process{Key: key, MovedAt: -clock.Never, HeardAt: -clock.Never, AnswerDue: clock.Never}
 		f.byKey[key], f.Processes = p, append(f.Processes, p)
 	}
 	return p

@@ -98,6 +98,9 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	}
 	bank := &s.Banks[sensor.Bank]
 	bank.LastProbe.join(p)
+	if station := &s.Stations[bank.Station]; station.Synced && sensor.SilentSince == clock.Never {
+		station.Process.expect(at.Add(3 * sensor.Lag))
+	}
 	s.Revisions[bank.Station]++
 	s.Totals.Probes++
 	s.Totals.SensorCost += sensor.Cost
@@ -115,7 +118,9 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 	s.Revisions[station]++
 	s.spendAtStation(station, 1)
 	state.Patience = min(state.Patience, patience)
-	due := max(at, s.View(r.Bank, Instant{At: at}).Began.Add(state.Patience)).Add(2*state.Process.RoundTrip + Slack)
+	ready := max(at, s.View(r.Bank, Instant{At: at}).Began.Add(state.Patience))
+	state.Process.expect(ready)
+	due := ready.Add(2*state.Process.RoundTrip + Slack)
 	if !owes {
 		state.OwedSince = at
 	} else if at.Sub(state.AskedAt) > 2*AskAgainAfter {

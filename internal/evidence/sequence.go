@@ -68,6 +68,7 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 		if echo < sealed.TrustedFrom {
 			left.TrustedFrom = clock.Never
 		}
+		p.AnswerDue = clock.Never
 		if p.HeardAt = max(p.HeardAt, left.Latest); a.Move > p.Move {
 			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
 			to.Moved(p)

@@ -124,17 +124,21 @@ func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
 }
 
 // Call brings over the processes whose gateway no longer serves, if this is the first of their choices that does.
+// One that is late to answer is called too, but only once. Its link may be cut, which an idle process cannot notice.
 func (g *Gateway) Call(now clock.Time, serving []int) {
 	if now < g.nextCall || !g.serving {
 		return
 	}
 	g.nextCall = now.Add(lookEvery)
 	for _, p := range g.store.Processes {
-		if slices.Contains(serving, p.Gateway) || now >= p.OverdueAt() {
+		served := slices.Contains(serving, p.Gateway)
+		if served && now < p.AnswerDue || p.Gateway == g.self || now >= p.OverdueAt() {
 			continue
 		}
-		next := !slices.ContainsFunc(serving, func(server int) bool { return wire.Rank(p.Key, server) > wire.Rank(p.Key, g.self) })
-		if l := g.byProcess[p.Key]; next && l != nil && now.Sub(l.calledAt) >= callAgain {
+		next := !slices.ContainsFunc(serving, func(server int) bool {
+			return server != p.Gateway && wire.Rank(p.Key, server) > wire.Rank(p.Key, g.self)
+		})
+		if l := g.byProcess[p.Key]; next && l != nil && now.Sub(l.calledAt) >= callAgain && (!served || l.calledAt < p.HeardAt) {
 			l.calledAt = now
 			call := g.status(now)
 			call.Call = true

@@ -87,6 +87,8 @@ type Node struct {
 	requests evidence.Requests
 	// toldBytes is how many of FieldBytes its batches have told of.
 	toldBytes uint64
+	// peerRequests waits until the frames that came with it are applied, or a request made since those would seem a repeat.
+	peerRequests []replica.Entry
 	// unresolved is other servers' notes of questions that the catalog has yet to find.
 	unresolved []unresolved
 	copying
@@ -220,6 +222,10 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if n.takeGrid() {
 		r.Advance(now)
 	}
+	for _, e := range n.peerRequests {
+		n.actOnPeers(e.Sealed.Latest, e.Batch.Requests)
+	}
+	n.peerRequests = nil
 	n.watchPeers()
 	var confirmed evidence.Instant
 	confirmed.At, confirmed.Hidden = r.Confirmed()
@@ -285,7 +291,5 @@ func (n *Node) watchPeers() {
 			n.store.Stall(now, server)
 		}
 	}
-	if len(serving) < len(r.Servers()) {
-		n.gateway.Call(now, serving)
-	}
+	n.gateway.Call(now, serving)
 }

@@ -29,7 +29,7 @@ func (n outputs) Confirm() {
 
 func (n outputs) Held(_ replica.Identity, e replica.Entry) {
 	if e.Batch.Requests != nil {
-		n.actOnPeers(e.Sealed.Latest, e.Batch.Requests)
+		n.peerRequests = append(n.peerRequests, e)
 	}
 }
 

@@ -230,7 +230,8 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
 func (s *setting) vouchDue() (due clock.Time, coming bool) {
 	l, began := &s.station.Link, s.view.Began
-	asked := s.view.Known && l.AskedAt >= began.Add(-s.view.Doubt)
+	// A request from before the sample had surely begun may have been answered for the last one.
+	asked := s.view.Known && l.AskedAt >= began
 	due = max(began.Add(l.Patience), s.resumed).Add(s.linkTrip + evidence.Slack)
 	if l.ReplyDue != clock.Never {
 		due, asked = s.silentAt, true

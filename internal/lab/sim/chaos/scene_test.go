@@ -80,7 +80,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Trace: sceneTrace(t), Seed: 1, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Trace: sceneTrace(t), Seed: *firstSeed, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
 	}
 	for _, m := range meters {
