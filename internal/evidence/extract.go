@@ -102,7 +102,8 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 		return
 	}
 	s.unsync(now, c)
-	c.Incarnation, c.Seq, c.Process, c.Digest = x.Incarnation, x.Seq, p, x.Digest
+	c.moveTo(x.Incarnation, x.Seq, p)
+	c.Digest = x.Digest
 	if c.station >= 0 && c.Digest == s.Stations[c.station].WantedDigest && len(x.Sensors) > 0 {
 		s.restore(at, c.station, x)
 		state := &s.Stations[c.station]

@@ -59,6 +59,8 @@ type Process struct {
 	RoundTrip time.Duration
 	// AnswerDue is when it should have spoken, if any order since it was last heard has reached it.
 	AnswerDue clock.Time
+	// Stations is how many of the inventory's it has.
+	Stations int
 }
 
 // OverdueAt is when the process counts as silent, unless it is heard again.
@@ -89,10 +91,15 @@ func (s *Store) bind(now clock.Time, f *Field) {
 	for _, c := range f.Cursors {
 		c.station, c.Synced = -1, false
 	}
+	for _, p := range f.Processes {
+		p.Stations = 0
+	}
 	for i := range s.Stations {
 		state := &s.Stations[i]
 		state.Cursor = f.cursor(s.Inventory.Stations[i].Name)
-		state.station = int32(i)
+		if state.station = int32(i); state.Process != nil {
+			state.Process.Stations++
+		}
 		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
 	}
 }
@@ -135,6 +142,14 @@ func (f *Field) Find(name string) (station int32, listed bool) {
 	return -1, false
 }
 
+// StationsOf is how many stations the process with this key has.
+func (f *Field) StationsOf(key uint64) int {
+	if p := f.byKey[key]; p != nil {
+		return p.Stations
+	}
+	return 0
+}
+
 func (f *Field) cursor(name string) *Cursor {
 	c := f.byName[name]
 	if c == nil {
@@ -162,9 +177,7 @@ func (f *Field) ForgetProcesses(now clock.Time) {
 		}
 	}
 	for i := 0; i < len(f.Cursors) && len(gone) > 0; i++ {
-		c := f.Cursors[i]
-		delete(gone, c.Process)
-		delete(gone, c.Rival)
+		delete(gone, f.Cursors[i].Process)
 	}
 	f.Processes = slices.DeleteFunc(f.Processes, func(p *Process) bool {
 		if gone[p] {

@@ -18,8 +18,8 @@ const maxWaiting = 64
 type Cursor struct {
 	Name             string
 	Incarnation, Seq uint64
-	// Process is the one that has this incarnation, and Rival the one that had the last.
-	Process, Rival *Process
+	// Process is the one that has this incarnation. Only moveTo changes it.
+	Process *Process
 	// Digest is that of the latest snapshot.
 	Digest uint64
 	Synced bool
@@ -89,6 +89,15 @@ func (c *Cursor) compare(incarnation, process uint64) int {
 	return cmp.Or(cmp.Compare(incarnation, c.Incarnation), cmp.Compare(process, c.Process.Key))
 }
 
+func (c *Cursor) moveTo(incarnation, seq uint64, p *Process) {
+	if c.station >= 0 {
+		if p.Stations++; c.Process != nil {
+			c.Process.Stations--
+		}
+	}
+	c.Incarnation, c.Seq, c.Process = incarnation, seq, p
+}
+
 func (c *Cursor) judge(r *received) Outcome {
 	switch order := c.compare(r.Incarnation, r.from.Key); {
 	case order < 0:
@@ -146,7 +155,8 @@ func (c *Cursor) furthest() Cursor {
 
 func (s *Store) dropWaiting(now clock.Time, c *Cursor) {
 	at := c.furthest()
-	c.Incarnation, c.Seq, c.Process, c.waiting = at.Incarnation, at.Seq, at.Process, nil
+	c.moveTo(at.Incarnation, at.Seq, at.Process)
+	c.waiting = nil
 	s.unsync(now, c)
 }
 
@@ -161,11 +171,8 @@ func (s *Store) unsync(now clock.Time, c *Cursor) {
 func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 	if c.compare(r.Incarnation, r.from.Key) != 0 {
 		s.unsync(now, c) // A station that has restarted may number its samples anew.
-		if c.Process != r.from {
-			c.Rival = c.Process
-		}
 	}
-	c.Incarnation, c.Seq, c.Process = r.Incarnation, r.Seq, r.from
+	c.moveTo(r.Incarnation, r.Seq, r.from)
 	if r.Snapshot {
 		c.Digest = r.Digest
 	}

@@ -20,6 +20,7 @@ type Outputs interface {
 	Confirm()
 	// FieldAhead says that a field process has seen this generation, which the cluster, confirmed since, knows nothing of.
 	FieldAhead(generation uint64)
+	Alarm(name, text string)
 }
 
 // Gateway is not safe for concurrent use.
@@ -41,18 +42,18 @@ type Gateway struct {
 	// unlisted is the stations that have asked for sensors, but that the inventory does not name.
 	unlisted map[string]*link
 	// moved says that some process has come to this server since the last flush.
-	moved            map[*evidence.Process]bool
-	needs            []vouchNeed
-	outbox           outbox
-	requests         *evidence.Requests
-	nextCall, chores clock.Time
+	moved                     map[*evidence.Process]bool
+	needs                     []vouchNeed
+	outbox                    outbox
+	requests                  *evidence.Requests
+	nextCall, chores, askedAt clock.Time
 }
 
 // New returns a gateway that turns the field away. It adds what other servers should know of its orders to requests.
 func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 	return &Gateway{
 		self: self, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
-		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, chores: -clock.Never,
+		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, chores: -clock.Never, askedAt: -clock.Never,
 	}
 }
 

@@ -21,10 +21,10 @@ const (
 type link struct {
 	number uint64
 	// process is zero until its first message, and then fixed.
-	process  uint64
-	calledAt clock.Time
-	unlisted int
-	closed   bool
+	process               uint64
+	calledAt, contestedAt clock.Time
+	unlisted              int
+	closed                bool
 }
 
 type arrival struct {
@@ -40,7 +40,7 @@ type claim struct {
 
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	g.links[number] = &link{number: number, calledAt: -clock.Never}
+	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never}
 	g.out.ToField(number, g.status(now))
 }
 
@@ -86,7 +86,11 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		g.byProcess[l.process] = l
 	}
 	if up.Ping {
-		g.out.ToField(number, g.status(now))
+		answer := g.status(now)
+		if g.store != nil {
+			answer.Stations = g.store.StationsOf(l.process)
+		}
+		g.out.ToField(number, answer)
 	}
 	if up.Generation > g.generation && up.Generation > g.ahead.generation {
 		g.ahead = claim{up.Generation, now}

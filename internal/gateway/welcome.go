@@ -1,15 +1,24 @@
 package gateway
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/wire"
 )
 
-// maxUnlisted bounds the names that one link can have remembered.
-const maxUnlisted = 1 << 16
+const (
+	// maxUnlisted bounds the names that one link can have remembered.
+	maxUnlisted = 1 << 16
+	// Two processes with one station's name are told of once in contestEvery.
+	contestEvery = time.Minute
+	// A station that owes a reply is asked again after askAgain, even if no question needs it.
+	askAgain = 2 * time.Second
+)
 
 // hello is a station's request for an incarnation and its sensors. It is answered after a barrier, so that the
 // incarnation is above any that a server has applied, and the sensors are those of the newest inventory.
@@ -34,8 +43,8 @@ func (g *Gateway) welcome(now, confirmed clock.Time) {
 	}
 	answered := map[hello]bool{}
 	for _, h := range g.hellos[:due] {
-		if h.at = 0; !answered[h] && !h.link.closed {
-			answered[h] = true
+		if who := (hello{station: h.station, link: h.link}); !answered[who] && !h.link.closed {
+			answered[who] = true
 			g.answer(now, &h)
 		}
 	}
@@ -53,6 +62,9 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 		return
 	}
 	s := &g.store.Stations[station]
+	if h.displaced && now.Sub(h.link.contestedAt) >= contestEvery {
+		g.reportContest(now, h.link, s)
+	}
 	// A new start always takes over, since the last may have died unnoticed. One that was displaced waits until its
 	// rival has gone, or the two would take turns for ever.
 	if h.displaced && s.Process != nil && s.Process.Key != h.link.process && now < s.Process.OverdueAt() {
@@ -64,6 +76,15 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 		order.Roster = g.store.Roster(station)
 	}
 	g.outbox.add(h.link, order)
+}
+
+// reportContest tells the log, and the process that has the station, that a displaced one is still running.
+func (g *Gateway) reportContest(now clock.Time, displaced *link, s *evidence.Station) {
+	displaced.contestedAt = now
+	g.out.Alarm("", fmt.Sprintf("two field processes have run station %q at once; the one that started last has it until it ends", s.Name))
+	if s.Process != nil && s.Process.Key != displaced.process && g.byProcess[s.Process.Key] != nil {
+		g.outbox.add(g.byProcess[s.Process.Key], wire.Order{Station: s.Name, Contested: true})
+	}
 }
 
 // welcomeChanged gives their new sensors to the stations that an inventory has added, changed or removed.
@@ -86,18 +107,18 @@ func (g *Gateway) welcomeChanged(now clock.Time) {
 
 // mendStations looks after the stations that would otherwise never speak again.
 func (g *Gateway) mendStations(now clock.Time) {
-	for i := range g.store.Stations {
-		s := &g.store.Stations[i]
-		if s.Process == nil {
-			continue
-		}
-		if now >= s.Process.OverdueAt() {
-			if l := g.linkOf(s.Rival); l != nil && now < s.Rival.OverdueAt() {
-				g.outbox.add(l, wire.Order{Station: s.Name, Displaced: true})
-			}
-		} else if !s.Synced {
-			g.requests.Snapshots = append(g.requests.Snapshots, int32(i))
-			g.AskSnapshot(now, int32(i))
+	asking := now.Sub(g.askedAt) >= askAgain
+	if asking {
+		g.askedAt = now
+	}
+	for i := range int32(len(g.store.Stations)) {
+		switch s := &g.store.Stations[i]; {
+		case s.Process == nil || now >= s.Process.OverdueAt():
+		case !s.Synced:
+			g.requests.Snapshots = append(g.requests.Snapshots, i)
+			g.AskSnapshot(now, i)
+		case asking && s.OwedSince != clock.Never && now.Sub(s.AskedAt) >= askAgain && g.Holds(i):
+			g.orderFor(i).VouchNow = true
 		}
 	}
 }

@@ -45,6 +45,8 @@ type Down struct {
 	Server     int
 	// Serving says that the link may be used, and Call that it should be, because the one in use has failed.
 	Serving, Call bool
+	// Stations, in the answer to a ping, is how many the servers hear through this process.
+	Stations int
 	// Sent is the server's clock, to be echoed.
 	Sent   clock.Time
 	Orders []Order
@@ -141,7 +143,8 @@ type Order struct {
 	Incarnation uint64
 	Roster      *Roster
 	// Unlisted says that the inventory does not name the station, and Displaced that another process has its name.
-	Unlisted, Displaced bool
+	// Contested says that another process has asked for its name.
+	Unlisted, Displaced, Contested bool
 
 	// Resend asks for the frames from Rejected on. Resync asks for a snapshot, unless one has been sent since that frame.
 	Resend, Resync bool

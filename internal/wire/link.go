@@ -124,6 +124,7 @@ func (c *Codec) codeDown(down Down) Down {
 		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
 	}
 	down.Generation, down.Server, down.Serving = last.Generation, last.Server, last.Serving
+	down.Stations = int(c.gamma(uint64(down.Stations)))
 	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	return down
 }

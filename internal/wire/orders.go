@@ -19,7 +19,7 @@ func (c *Codec) order(o *Order) {
 		welcomes, roster   = o.Incarnation != 0, o.Roster != nil
 		rejects            = o.Rejected != 0
 	)
-	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced)
+	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced, &o.Contested)
 	if skips {
 		s.seq += uint64(c.int(int64(o.Ack - s.seq)))
 	} else if !noAck {

@@ -59,7 +59,7 @@ type driver struct {
 func Run(ctx context.Context, config Config) {
 	n := len(config.Stations)
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
-	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(), Displaced: logDisplaced})
+	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(), Contested: logContest})
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -109,8 +109,12 @@ func (d *driver) take(s sample) {
 	}
 }
 
-func logDisplaced(station string) {
-	slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
+func logContest(station string, displaced bool) {
+	if displaced {
+		slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
+	} else {
+		slog.Warn("another process is running with this station's name; this one has it, since it started last", "station", station)
+	}
 }
 
 // Enrol implements station.Driver.

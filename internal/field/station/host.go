@@ -34,8 +34,8 @@ type Config struct {
 	Uplink   Uplink
 	// Seed must be secret, and differ at every start.
 	Seed uint64
-	// Displaced, unless it is nil, is told when another process has taken a station's name.
-	Displaced func(station string)
+	// Contested, unless it is nil, is told when another process runs with a station's name, and whether that one has it.
+	Contested func(station string, displaced bool)
 }
 
 // lastReport is far enough below 2^31 that twice a report's number still fits a promise's.
@@ -84,14 +84,12 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 
 // Report takes a sensor's push, or its reply to a probe.
 func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
-	if r.Seq >= lastReport {
-		h.Restart(now, station) // A new incarnation numbers its reports from 1.
-		return
-	}
 	s, m, sampling := h.member(now, station, r.Sensor)
 	switch {
 	case m == nil || r.Seq < m.oldestUseful:
 		return
+	case r.Seq >= lastReport:
+		s.spent = true
 	case m.needless(r):
 		m.signal(wire.Signal{Sample: r.Sample}, sampling)
 	default:
@@ -138,10 +136,12 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 		h.Driver.Enrol(index, nil, s.enrol(&wire.Roster{}, sampling))
 		s.welcomed, s.knockAt = false, clock.Never
 	case o.Displaced:
-		if !s.displaced && h.Displaced != nil {
-			h.Displaced(s.name)
+		if !s.displaced {
+			h.contested(s.name, true)
+			s.welcomed, s.displaced, s.knockAt = false, true, sampling
 		}
-		s.welcomed, s.displaced, s.knockAt = false, true, min(s.knockAt, sampling.Add(knockEvery))
+	case o.Contested:
+		h.contested(s.name, false)
 	case o.Incarnation > s.incarnation:
 		if o.Roster != nil {
 			h.Driver.Enrol(index, o.Roster.Sensors, s.enrol(o.Roster, sampling))
@@ -152,6 +152,27 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 			s.recent = sampling.Add(-h.waits.patience())
 		}
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
+	}
+}
+
+func (h *Host) contested(station string, displaced bool) {
+	if h.Contested != nil {
+		h.Contested(station, displaced)
+	}
+}
+
+// checkStations has every station speak if the servers hear fewer than they have acknowledged.
+// So one that is idle learns that another process has taken its name.
+func (h *Host) checkStations(now clock.Time, heard int) {
+	for i := range h.stations {
+		if h.stations[i].settled() {
+			heard--
+		}
+	}
+	for i := 0; i < len(h.stations) && heard < 0; i++ {
+		if s := &h.stations[i]; s.settled() {
+			s.knockAt, h.due[i] = -clock.Never, now
+		}
 	}
 }
 
@@ -191,6 +212,9 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 }
 
 func (h *Host) look(now clock.Time, index int) *wire.Frame {
+	if h.stations[index].spent {
+		h.Restart(now, index)
+	}
 	s, sampling := &h.stations[index], h.Driver.Sampling(index, now)
 	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index])
 	switch {

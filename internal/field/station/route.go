@@ -89,6 +89,9 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 			h.answeredAt, h.pingAt, h.pings, l.pingedAt = now, clock.Never, 0, clock.Never
 			h.waits.end(now, !bare)
 		}
+		if h.usable(l) && bare && wasPinged && !down.Call {
+			h.checkStations(now, down.Stations)
+		}
 	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 || now <= h.homeBy)):
 		h.move(now, index)
 	case greets || down.Generation < h.generation && down.Serving && !wasPinged:

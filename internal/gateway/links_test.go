@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+func TestIdleProcessPingsOneLinkAndLeavesTheSparesAlone(t *testing.T) {
+	s := newSite(t, stations{"a": 1, "b": 1})
+	p := s.start(10, "a", "b")
+	p.traffic()
+	s.pass(20 * wire.IdlePing)
+	for link, c := range p.connections {
+		if want := map[bool]int{true: 40}[link == s.inUse()]; c.messages > want || c.bytes > 8*want {
+			t.Errorf("link %d carried %d messages, of %d bytes in all", link, c.messages, c.bytes)
+		}
+	}
+	if s.store().Lost(s.now, 0) {
+		t.Error("the station is lost")
+	}
+}
+
+func TestCalledProcessSendsItsLostPushAgainAndNothingElse(t *testing.T) {
+	s := newSite(t, stations{"a": 1, "b": 1})
+	p := s.start(10, "a", "b")
+	s.probe("a")
+	p.reads(50)
+	p.traffic()
+	lost := s.inUse()
+	p.connections[lost].muteUp = true
+	s.pass(period - time.Duration(s.now)%period + 5*time.Millisecond)
+	s.servers[lost].dead = true
+	s.pass(10 * time.Millisecond)
+	// The push, a call, a ping and its answer, the push again and its acknowledgement.
+	if messages, _, snapshots := p.traffic(); s.bounds("a", 0, s.now) != interval.Point(50) || messages > 6 || snapshots > 0 {
+		t.Errorf("the sensor is in %v, after %d messages and %d snapshots", s.bounds("a", 0, s.now), messages, snapshots)
+	}
+}
+
+func TestOrdersThatALostServerHeldAreRepeatedByTheNext(t *testing.T) {
+	s := newSite(t, stations{"a": 1, "b": 1})
+	p := s.start(10, "a", "b")
+	s.probe("b")
+	s.pass(period)
+	lost := s.inUse()
+	p.connections[lost].muteDown = true
+	s.probe("a")
+	s.askVouch("b")
+	s.servers[lost].dead = true
+	s.pass(15 * time.Millisecond)
+	if probed, vouched := s.bounds("a", 0, s.now), s.bounds("b", 0, s.now); probed != interval.Point(10) || vouched.Width() != 2 {
+		t.Errorf("the probed sensor is in %v, and the other in %v", probed, vouched)
+	}
+}
+
+func TestLinkThatCarriesNothingIsLeftAndDialledAgain(t *testing.T) {
+	for _, upward := range []bool{true, false} {
+		s := newSite(t, stations{"a": 1})
+		p := s.start(10, "a")
+		s.probe("a")
+		home := s.inUse()
+		p.connections[home].muteUp, p.connections[home].muteDown = upward, !upward
+		p.reads(50)
+		p.traffic()
+		s.pass(period)
+		if _, _, snapshots := p.traffic(); s.inUse() == home || s.bounds("a", 0, s.now) != interval.Point(50) || snapshots > 0 {
+			t.Errorf("it uses link %d, sent %d snapshots, and the sensor is in %v", s.inUse(), snapshots, s.bounds("a", 0, s.now))
+		}
+		if s.pass(time.Minute); p.redials != 1 || s.inUse() != home {
+			t.Errorf("after %d redials it uses link %d, not %d", p.redials, s.inUse(), home)
+		}
+	}
+}
+
+func TestProcessGoesHomeMoreSlowlyEachTimeThatFails(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a")
+	home := s.inUse()
+	for try := range 4 {
+		s.servers[home].dead = true
+		s.pass(10 * time.Millisecond)
+		s.servers[home].dead = false
+		away := time.Duration(0)
+		for ; s.inUse() != home && away < 10*time.Minute; away += period {
+			s.pass(period)
+		}
+		if least := 4 * time.Second << try; away < least || away > 2*least+period {
+			t.Errorf("on try %d it stayed away for %v, want from %v to twice that", try, away, least)
+		}
+	}
+	if _, _, snapshots := p.traffic(); snapshots != 1 {
+		t.Errorf("it sent %d snapshots", snapshots)
+	}
+}
+
+func TestFrameThatIsLostOnALinkIsAskedForAgain(t *testing.T) {
+	s := newSite(t, stations{"a": 1, "b": 1})
+	p := s.start(10, "a", "b")
+	p.traffic()
+	p.says = func(up *wire.Up) { up.Frames, p.says = nil, nil }
+	s.probe("a")
+	s.askVouch("a")
+	if _, _, snapshots := p.traffic(); s.bounds("a", 0, s.now) != interval.Point(10) || snapshots > 0 {
+		t.Errorf("the sensor is in %v, after %d snapshots", s.bounds("a", 0, s.now), snapshots)
+	}
+}

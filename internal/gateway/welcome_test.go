@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+func TestSecondCopyHasAStationUntilItEndsAndAllThreeAreTold(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	first := s.start(10, "a")
+	second := s.start(20, "a")
+	for range 20 {
+		s.pass(period)
+		s.expect("a", 0, 20)
+	}
+	if !slices.Equal(first.contests, []bool{true}) || !slices.Equal(second.contests, []bool{false}) || len(s.alarms) != 1 {
+		t.Errorf("the first was told %v, the second %v, and the servers %q", first.contests, second.contests, s.alarms)
+	}
+	second.stop()
+	s.pass(6 * time.Second)
+	s.expect("a", 0, 10)
+}
+
+func TestIdleStationReturnsAfterCopiesThatItNeverHeardOf(t *testing.T) {
+	s := newSite(t, stations{"a": 1, "b": 1})
+	first := s.start(10, "a", "b")
+	for _, c := range first.connections {
+		c.muteUp, c.muteDown = true, true
+	}
+	s.start(20, "a").stop()
+	s.start(30, "a").stop()
+	s.pass(30 * time.Second)
+	s.expect("a", 0, 10)
+	s.expect("b", 0, 10)
+}
+
+func TestRestartTakesOverAtOnceAndRaisesNoAlarm(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	s.start(10, "a").dead = true
+	s.start(20, "a")
+	s.expect("a", 0, 20)
+	if s.pass(10 * time.Second); len(s.alarms) > 0 {
+		t.Errorf("the servers logged %q", s.alarms)
+	}
+}
+
+func TestReportNumbersBeginAgainInANewIncarnationLongBeforeTheyWrap(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a")
+	s.expect("a", 0, 10)
+	_, state := s.station("a")
+	before := state.Incarnation
+	p.Report(s.now, 0, &wire.Report{Seq: 1 << 30, Pushed: true, Sample: s.now.Sample(period), Values: []float64{10}})
+	p.reads(20)
+	s.pass(period)
+	if s.expect("a", 0, 20); state.Incarnation <= before || s.store().Sensors[0].Seq != 1 {
+		t.Errorf("incarnation %d follows %d, with report %d", state.Incarnation, before, s.store().Sensors[0].Seq)
+	}
+}
+
+func TestStationFollowsTheInventory(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a", "b")
+	s.expect("a", 0, 10)
+	quiet := func(when string) {
+		p.traffic()
+		s.pass(3 * wire.IdlePing)
+		if messages, _, _ := p.traffic(); messages > 6 {
+			t.Errorf("%s, three idle pings came with %d messages", when, messages)
+		}
+	}
+	quiet("before b is listed")
+
+	s.list(stations{"a": 1, "b": 1})
+	s.pass(period)
+	s.expect("b", 0, 10)
+
+	kept := p.sensors[1][0]
+	s.list(stations{"a": 1, "b": 2})
+	s.pass(period)
+	if s.expect("b", 1, 10); p.sensors[1][0] != kept {
+		t.Error("a sensor that had not changed was started afresh")
+	}
+
+	s.list(stations{"a": 1})
+	if s.pass(10 * time.Millisecond); len(p.sensors[1]) > 0 {
+		t.Error("a station that was removed still reads its sensors")
+	}
+	quiet("once b is removed")
+
+	s.list(stations{"a": 1, "b": 3})
+	s.pass(period)
+	s.expect("b", 2, 10)
+}
+
+func TestStationThatOwesAReplyStopsBeingLostAlthoughNobodyAsks(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a")
+	p.hears = func(down *wire.Down) { down.Orders = nil }
+	s.askVouch("a")
+	if s.pass(8 * time.Second); !s.store().Lost(s.now, 0) {
+		t.Fatal("a station that hears no orders is not lost")
+	}
+	p.hears = nil
+	if s.pass(3 * time.Second); s.store().Lost(s.now, 0) {
+		t.Error("it is still lost")
+	}
+}
+
+func TestStationThatLiesHarmsOnlyItself(t *testing.T) {
+	frames := func(lie func(*wire.Frame)) func(*wire.Up) {
+		return func(up *wire.Up) {
+			for i := range up.Frames {
+				lie(&up.Frames[i])
+			}
+		}
+	}
+	row := func(sample int64, sensor uint16, value float64) func(*wire.Up) {
+		return frames(func(f *wire.Frame) {
+			f.Rows = []wire.Row{{Sample: sample, Readings: []wire.Reading{{Sensor: sensor, Value: value}}}}
+		})
+	}
+	for name, lie := range map[string]func(*wire.Up){
+		"a report of the next station's sensor":  frames(func(f *wire.Frame) { f.Reports = []wire.Report{{Sensor: 1, Seq: 9, Sample: 3, Values: []float64{0}}} }),
+		"a reading of the next station's sensor": row(3, 1, 0),
+		"a reading outside the limits":           row(3, 0, 1e9),
+		"a reading that is no number":            row(3, 0, math.NaN()),
+		"a reading at the end of time":           row(math.MaxInt64, 0, 0),
+		"the last incarnation":                   frames(func(f *wire.Frame) { f.Incarnation, f.Snapshot = math.MaxUint64, true }),
+		"the last frame":                         frames(func(f *wire.Frame) { f.Seq, f.Snapshot = math.MaxUint64, true }),
+		"a clock at the end of time":             frames(func(f *wire.Frame) { f.Sampling = clock.Never }),
+		"an echo from the future":                func(up *wire.Up) { up.Echo = clock.Never },
+		"a negative wait":                        func(up *wire.Up) { up.Held = math.MinInt64 },
+		"the last move":                          func(up *wire.Up) { up.Move = math.MaxUint64 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, stations{"a": 1, "b": 1})
+			liar, honest := s.start(10, "a"), s.start(20, "b")
+			s.expect("b", 0, 20)
+			honest.traffic()
+			liar.says = lie
+			s.probe("a")
+			s.pass(period - 20*time.Millisecond)
+			s.askVouch("b")
+			s.askVouch("a")
+			if _, _, snapshots := honest.traffic(); s.bounds("b", 0, s.now) != (interval.Interval{Lo: 19, Hi: 21}) || snapshots > 0 {
+				t.Errorf("the honest sensor is in %v, after %d snapshots", s.bounds("b", 0, s.now), snapshots)
+			}
+			if own := s.bounds("a", 0, s.now); !(0 <= own.Lo && own.Hi <= 100) {
+				t.Errorf("its own sensor is in %v", own)
+			}
+			liar.stop()
+			s.start(30, "a")
+			s.expect("a", 0, 30)
+		})
+	}
+}
+
+func TestManyHellosInOneMessageGetOneRoster(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p, rosters := s.start(10, "a"), 0
+	p.hears = func(down *wire.Down) {
+		rosters += len(slices.DeleteFunc(slices.Clone(down.Orders), func(o wire.Order) bool { return o.Roster == nil }))
+	}
+	p.says = func(up *wire.Up) {
+		for digest := range uint64(100) {
+			up.Frames = append(up.Frames, wire.Frame{Station: "a", Hello: true, Digest: digest})
+		}
+		p.says = nil
+	}
+	if s.askVouch("a"); rosters != 1 {
+		t.Errorf("it got %d", rosters)
+	}
+}
