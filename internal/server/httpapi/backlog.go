@@ -49,8 +49,7 @@ func (b *backlog) fill(body io.Reader, conn *connection) {
 	var c chunk
 	for full := false; reads.Scan(); b.chunks <- c {
 		c.lines, c.read = bytes.Clone(reads.Bytes()), clock.Now()
-		waited, trips := conn.age(c.read)
-		c.age = waited + trips
+		c.age = conn.age(c.read)
 		conn.requests.Add(1)
 		if !full {
 			c.waitingSince = c.read

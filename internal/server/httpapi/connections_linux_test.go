@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/testtool"
-	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/socket"
 )
 
@@ -48,25 +46,8 @@ func TestTimeInTheSocketIsCounted(t *testing.T) {
 	time.Sleep(100 * ms) // The server is paused.
 	accepted := testtool.MustGet(listener.Accept())
 	c := connectionOf(new(http.Request).WithContext(newConnections().accept(t.Context(), accepted)))
-	if age, _ := c.age(clock.Now()); age < 80*ms {
+	if age := c.age(clock.Now()); age < 80*ms {
 		t.Errorf("the request seems %v old", age)
 	}
 	testtool.Must(t, errors.Join(listener.Close(), caller.Close(), accepted.Close()))
-}
-
-func TestFloodOfRequestsIsNotReadForAWhile(t *testing.T) {
-	h, _ := newHandler(t, nil)
-	h.ledger = share.NewLedger(1, 0) // Every caller is over its share.
-	listener := testtool.MustGet(socket.Listen(t.Context(), "127.0.0.1:0", socket.ResendToAnyone))
-	conn := testtool.MustGet(net.Dial("tcp", listener.Addr().String()))
-	post(conn, goodQuery)
-	time.Sleep(3 * longWait)
-	web, began := h.Server(), time.Now()
-	go func() { _ = web.Serve(listener) }()
-	first := responseOn(t, conn)
-	post(conn, goodQuery)
-	if responseOn(t, conn); !strings.Contains(first, "overloaded") || time.Since(began) < floodPause {
-		t.Errorf("after %s, the next request was read within %v", first, time.Since(began))
-	}
-	testtool.Must(t, errors.Join(conn.Close(), web.Close()))
 }

@@ -23,14 +23,15 @@ const (
 
 // age is how much of its deadline a request that has just been read has lost: in the socket, and to trips
 // on the network, with the one back. The first on a connection has waited for the handshakes too.
-func (c *connection) age(now clock.Time) (waited, trips time.Duration) {
+func (c *connection) age(now clock.Time) time.Duration {
+	var waited, trips time.Duration
 	if c.raw != nil {
 		waited, trips = socket.Delays(c.raw)
 	}
 	if opening := now.Sub(c.accepted); c.requests.Load() == 1 && opening < longestOpening {
-		return max(waited, opening), 2 * trips
+		return max(waited, opening) + 2*trips
 	}
-	return waited, trips
+	return waited + trips
 }
 
 // transit finds how much longer than the quickest of late a stream's line took to be read, from the client's own clock.

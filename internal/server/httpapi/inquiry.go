@@ -16,7 +16,7 @@ import (
 
 const (
 	// What a small query costs a server, engine included, by each way of asking.
-	lineCost, requestCost = 15 * time.Microsecond, 80 * time.Microsecond
+	lineCost, requestCost = 15 * time.Microsecond, 60 * time.Microsecond
 	// A reply that takes longer than this to make is lengthy work.
 	longestBriefReply = time.Millisecond
 	// workPerMemory makes a large reply hold more of the ledger's memory, up to mostMemory, which an idle server has room for.
@@ -37,7 +37,7 @@ type inquiry struct {
 	// watched says that the reply is to name its question.
 	watched bool
 
-	// The query may go to the engine at startAt.
+	// Work that holds memory was admitted. The query may go to the engine at startAt.
 	work, lengthyWork share.Work
 	startAt           clock.Time
 
@@ -74,8 +74,6 @@ func (h *Handler) admit(q *inquiry, cost time.Duration, memory int) bool {
 	return h.reserve(q, &q.work)
 }
 
-func (q *inquiry) admitted() bool { return q.work.Memory > 0 }
-
 // reserve lets work wait for a quarter of the time that its query has left.
 func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
 	left := time.Duration(min(q.request.DeadlineMs-q.request.SpentMs, api.MaxDeadlineMs)) * time.Millisecond
@@ -101,7 +99,7 @@ func (q *inquiry) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve
 
 // begin either returns an error, or sees to it that q is settled. A query that was not admitted is settled at once.
 func (h *Handler) begin(q *inquiry) (err error) {
-	admitted, giveUp := q.admitted(), q.received
+	admitted, giveUp := q.work.Memory > 0, q.received
 	if admitted {
 		giveUp = q.resolveBy()
 	}

@@ -3,17 +3,11 @@ package httpapi
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/registry"
-	"halden.example/bracket/internal/server/share"
 )
-
-// A request costs nearly as much to refuse as to answer, so enough of them make everyone late. So once requests wait
-// in their sockets, a caller that is over its share pays for refusals too, and that connection is not read for floodPause.
-const longWait, floodPause = 30 * time.Millisecond, time.Second
 
 func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 	began := clock.Now()
@@ -22,18 +16,11 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	q := &inquiry{who: who, conn: connectionOf(r), received: clock.Now()}
-	waited, trips := q.conn.age(began)
-	q.sent = began.Add(-waited - trips)
+	q.sent = began.Add(-q.conn.age(began))
 	if q.request, err = decodeRequest(body); err != nil {
 		return err
 	}
-	err = h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
-	if err == nil && !q.admitted() && waited > longWait && r.ProtoMajor == 1 {
-		h.ledger.Admit(clock.Now(), &share.Work{Caller: q.caller(), Cost: requestCost}, floodPause)
-		_ = http.NewResponseController(w).Flush() // A closed connection ends the wait.
-		clock.Sleep(r.Context(), floodPause)
-	}
-	return err
+	return h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 }
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.
