@@ -75,6 +75,7 @@ type Handler struct {
 	mux         *http.ServeMux
 	metrics     *metrics
 	ledger      *share.Ledger
+	planned     *selections
 	lag         lag
 	connections *connections
 	unsettled   unsettled
@@ -96,7 +97,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), ledger: c.Resolver.Ledger, connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), ledger: c.Resolver.Ledger, planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
 	h.ids.origin = randomOrigin(c.Self)
 

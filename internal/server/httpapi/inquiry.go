@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -12,15 +11,6 @@ import (
 	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/server/timetable"
-)
-
-const (
-	// What a small query costs a server, engine included, by each way of asking.
-	lineCost, requestCost = 15 * time.Microsecond, 60 * time.Microsecond
-	// A reply that takes longer than this to make is lengthy work.
-	longestBriefReply = time.Millisecond
-	// workPerMemory makes a large reply hold more of the ledger's memory, up to mostMemory, which an idle server has room for.
-	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
 )
 
 // inquiry is one query's life in this server, however it came: admit, begin, Settle, encode and finish.
@@ -38,8 +28,8 @@ type inquiry struct {
 	watched bool
 
 	// Work that holds memory was admitted. The query may go to the engine at startAt.
-	work, lengthyWork share.Work
-	startAt           clock.Time
+	work, replyWork share.Work
+	startAt         clock.Time
 
 	question *query.Question
 	times    timetable.Timetable
@@ -60,30 +50,6 @@ func (u *unsettled) any() bool {
 	u.Lock()
 	defer u.Unlock()
 	return len(u.byTicket) > 0
-}
-
-// caller is also what the engine is told: the token's name and request.Client.
-func (q *inquiry) caller() share.Caller {
-	q.request.Client = cmp.Or(q.request.Client, q.conn.name)
-	return share.Caller{Owner: q.who.Name, Rank: q.who.Priority.Rank(), Name: q.request.Client}
-}
-
-// admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
-func (h *Handler) admit(q *inquiry, cost time.Duration, memory int) bool {
-	q.work = share.Work{Caller: q.caller(), Cost: cost, Memory: memory}
-	return h.reserve(q, &q.work)
-}
-
-// reserve lets work wait for a quarter of the time that its query has left.
-func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
-	left := time.Duration(min(q.request.DeadlineMs-q.request.SpentMs, api.MaxDeadlineMs)) * time.Millisecond
-	now := clock.Now()
-	wait, ok := h.ledger.Admit(now, work, max(0, left-now.Sub(q.sent))/4)
-	if !ok {
-		work.Memory = 0
-	}
-	q.startAt = now.Add(wait)
-	return ok
 }
 
 // check looks a new selector up only until giveUp.
@@ -108,10 +74,7 @@ func (h *Handler) begin(q *inquiry) (err error) {
 		return err
 	}
 	q.times = timetable.For(&q.request, q.question)
-	if work := q.times.Work; admitted && work > workPerMemory {
-		q.lengthyWork = share.Work{Caller: q.work.Caller, Cost: work, Lengthy: work > longestBriefReply, Memory: min(int(work/workPerMemory), mostMemory)}
-		admitted = h.reserve(q, &q.lengthyWork)
-	}
+	admitted = admitted && h.admitQuestion(q)
 	q.sent = q.sent.Add(-time.Duration(q.request.SpentMs) * time.Millisecond)
 	if !admitted {
 		q.settled()
@@ -225,7 +188,7 @@ func (h *Handler) release(q *inquiry) {
 	if q.timer != nil {
 		q.timer.Stop()
 	}
-	for _, work := range [...]*share.Work{&q.work, &q.lengthyWork} {
+	for _, work := range [...]*share.Work{&q.work, &q.replyWork} {
 		if work.Memory > 0 {
 			h.ledger.Release(work)
 		}

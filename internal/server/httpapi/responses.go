@@ -31,7 +31,7 @@ type response struct {
 	err   error
 }
 
-func (p *response) weight() int64 { return int64(max(1, p.lines, p.lengthyWork.Memory)) }
+func (p *response) weight() int64 { return int64(max(1, p.lines, p.replyWork.Memory)) }
 
 func (s *stream) owe(tag uint64, err error) {
 	s.owed.Add(1)

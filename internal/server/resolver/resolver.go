@@ -50,7 +50,7 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 	}()
 	chargeOverrun := func() {
 		if over := time.Since(paidUntil); over > 0 && !paidUntil.IsZero() {
-			r.Ledger.Charge(clock.Now(), &share.Work{Caller: caller.Caller, Cost: over, Lengthy: true})
+			r.Ledger.Charge(clock.Now(), &share.Work{Caller: caller.Caller, Cost: over, Kind: share.Search})
 		}
 		paidUntil = time.Time{}
 	}
@@ -76,7 +76,7 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 }
 
 func (r *Resolver) awaitSlice(caller Caller, giveUp time.Time) bool {
-	work := &share.Work{Caller: caller.Caller, Cost: slice, Lengthy: true}
+	work := &share.Work{Caller: caller.Caller, Cost: slice, Kind: share.Search}
 	for left := time.Until(giveUp); left > 0; left = time.Until(giveUp) {
 		wait, admitted := r.Ledger.Admit(clock.Now(), work, left)
 		if !admitted {

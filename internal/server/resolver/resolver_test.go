@@ -36,7 +36,7 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 		}
 		hog, other := Caller{Caller: share.Caller{Name: "hog"}}, Caller{}
 		testtool.Must(t, check(`sum(q)`, hog))
-		r.Ledger.Charge(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Lengthy: true})
+		r.Ledger.Charge(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Kind: share.Search})
 		gone := make(chan struct{})
 		close(gone)
 		err := errors.Join(check(`count(q > 3)`, hog), check(`sum(q{station="st7"})`, hog), check(`sum(q{id=~".*8"})`, other))
@@ -53,7 +53,7 @@ func TestSelectorIsChargedToItsCaller(t *testing.T) {
 	r, caller := &Resolver{share.NewLedger(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
 	request := &api.Request{Query: `sum(q{id=~".*7"})`, Accuracy: api.Within(1), DeadlineMs: 200}
 	_, _ = r.Check(fleet(), request, caller, time.Now().Add(time.Second)) // Either outcome has used its slice.
-	if _, admitted := r.Ledger.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: slice, Lengthy: true}, time.Second); admitted {
+	if _, admitted := r.Ledger.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: slice, Kind: share.Search}, time.Second); admitted {
 		t.Error("the caller owes nothing")
 	}
 }

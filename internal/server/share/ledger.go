@@ -35,12 +35,23 @@ type Caller struct {
 	Name string
 }
 
+// Kind is a sort of work. Each has its own account under a name, so that it does not delay even that caller's other work.
+type Kind int
+
+// All but Brief are lengthy: they keep a core for long enough to hold others up.
+const (
+	Brief Kind = iota
+	LongReply
+	// Search is finding a selector's sensors, and FirstPlan is preparing to answer about them.
+	Search
+	FirstPlan
+)
+
 // Work is one request for the server's time and memory.
 type Work struct {
 	Caller
 	Cost time.Duration
-	// Lengthy work has an account of its own, so that it does not delay even its own caller's brief work.
-	Lengthy bool
+	Kind Kind
 	// Memory is held until Release, in the unit of the ledger's own.
 	Memory int
 }
@@ -51,12 +62,12 @@ type ownerKey struct {
 }
 
 type accountKey struct {
-	name    string
-	lengthy bool
+	name string
+	kind Kind
 }
 
 func (w *Work) charge() time.Duration {
-	if w.Lengthy {
+	if w.Kind != Brief {
 		return lengthyFactor * w.Cost
 	}
 	return w.Cost
@@ -88,7 +99,7 @@ func (l *Ledger) Admit(now clock.Time, w *Work, patience time.Duration) (wait ti
 	defer l.mu.Unlock()
 	l.pay(now)
 	account, cost, lead := l.account(w), w.charge(), briefLead
-	if w.Lengthy {
+	if w.Kind != Brief {
 		lead = lengthyLead
 	}
 	wait = max(0, time.Duration(float64(account.paidBeforeClear(cost)-cost)/l.cores)-lead)
@@ -123,7 +134,7 @@ func (l *Ledger) Held() int {
 }
 
 func (l *Ledger) account(w *Work) *node {
-	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, 1<<(w.Rank+1)), accountKey{w.Name, w.Lengthy}, 1)
+	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, 1<<(w.Rank+1)), accountKey{w.Name, w.Kind}, 1)
 }
 
 // room is the most that one of an owner's names may hold. It shrinks with what is free, so there is

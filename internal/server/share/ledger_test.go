@@ -72,10 +72,10 @@ func checkSums(t *testing.T, n *node) {
 }
 
 func TestHeavyCallerDelaysOnlyItself(t *testing.T) {
-	explain := Work{Cost: 190 * ms, Lengthy: true}
+	explain := Work{Cost: 190 * ms, Kind: LongReply}
 	for name, heavy := range map[string]*load{
 		"a flood under another name":      steady(500_000, Work{Caller: Caller{Name: "script"}, Cost: brief}),
-		"explanations under the same one": steady(50, Work{Caller: Caller{Name: "desk"}, Cost: explain.Cost, Lengthy: true}),
+		"explanations under the same one": steady(50, Work{Caller: Caller{Name: "desk"}, Cost: explain.Cost, Kind: LongReply}),
 		"explanations on 30 connections": {perSecond: 100, ends: time.Hour, work: func(i int) Work {
 			explain.Name = fmt.Sprint(i % 30)
 			return explain
@@ -84,7 +84,7 @@ func TestHeavyCallerDelaysOnlyItself(t *testing.T) {
 			return Work{Caller: Caller{Owner: "script", Name: fmt.Sprint(i)}, Cost: 10 * brief}
 		}},
 		"explanations under invented names": {perSecond: 1000, ends: time.Hour, work: func(i int) Work {
-			return Work{Caller: Caller{Owner: "script", Name: fmt.Sprint(i)}, Cost: 190 * ms, Lengthy: true}
+			return Work{Caller: Caller{Owner: "script", Name: fmt.Sprint(i)}, Cost: 190 * ms, Kind: LongReply}
 		}},
 	} {
 		const length = 3 * time.Second
