@@ -47,6 +47,7 @@ func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
 	wait, ok := h.ledger.Admit(now, work, max(0, left-now.Sub(q.sent))/4)
 	if !ok {
 		work.Memory = 0
+		h.metrics.shed.Inc()
 	}
 	q.startAt = max(q.startAt, now.Add(wait))
 	return ok

@@ -18,6 +18,7 @@ type metrics struct {
 	answers   prometheus.Counter
 	refusals  *prometheus.CounterVec
 	late      prometheus.Counter
+	shed      prometheus.Counter
 	alarms    prometheus.Counter
 	durations prometheus.Histogram
 }
@@ -36,6 +37,9 @@ func newMetrics(h *Handler) *metrics {
 		}, []string{"reason"}),
 		late: with.NewCounter(prometheus.CounterOpts{
 			Name: "bracket_late_replies_total", Help: "Replies that left this server after their deadline.",
+		}),
+		shed: with.NewCounter(prometheus.CounterOpts{
+			Name: "bracket_shed_total", Help: "Queries that this server refused because their caller was over its share.",
 		}),
 		alarms: with.NewCounter(prometheus.CounterOpts{
 			Name: "bracket_sensor_alarms_total", Help: "Alarms about sensors, such as a broken max_rate. The log names each.",
