@@ -39,13 +39,13 @@ func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error)
 
 // Quickly is Resolve for a caller that cannot wait. It returns nil if the query is mistaken, or would take a while.
 func (c *Catalog) Quickly(text string, skipOutOfService bool) *Question {
-	q, _ := c.resolve(text, skipOutOfService, func() error { return errLengthy })
+	q, _ := c.resolve(text, skipOutOfService, func(time.Duration) error { return errLengthy })
 	return q
 }
 
 var errLengthy = errors.New("the selector would take a while")
 
-func neverPause() error { return nil }
+func neverPause(time.Duration) error { return nil }
 
 func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Question, error) {
 	if len(text) > maxTextBytes {
@@ -86,8 +86,8 @@ func (c *Catalog) selected(s *selector, pause Pause) *entry {
 	}
 	var stopped error
 	e := &entry{key: key}
-	e.selection, e.err = s.selection(c.fleet, &meter{pause: func() error {
-		stopped = pause()
+	e.selection, e.err = s.selection(c.fleet, &meter{pause: func(cost time.Duration) error {
+		stopped = pause(cost)
 		if found = c.cache.get(key); found != nil {
 			return errFoundMeanwhile
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
@@ -116,7 +117,7 @@ func alternatives(count int, form string) string {
 func TestListOfNamesIsALookUp(t *testing.T) {
 	c, pauses := gridCatalog(t, 100_000, risingLimits), 0
 	r := &api.Request{Query: `sum(q{id=~"` + alternatives(500, "s%d") + `"})`, Accuracy: api.Within(1), DeadlineMs: 20}
-	q, err := c.CheckPausing(r, func() error { pauses++; return nil })
+	q, err := c.CheckPausing(r, func(time.Duration) error { pauses++; return nil })
 	if err != nil || len(q.Sets[0].Members) != 500 || !slices.IsSorted(q.Sets[0].Members) || pauses > 2 {
 		t.Errorf("paused %d times, with error %v", pauses, err)
 	}
@@ -125,7 +126,7 @@ func TestListOfNamesIsALookUp(t *testing.T) {
 func TestPatternEndsWhenAPauseFailsAndCanBeTriedAgain(t *testing.T) {
 	c, pauses, late := gridCatalog(t, 20_000, risingLimits), 0, errors.New("late")
 	r := &api.Request{Query: `sum(q{id=~"` + alternatives(100, ".*s%d.*") + `"})`, Accuracy: api.Within(1), DeadlineMs: 20}
-	_, err := c.CheckPausing(r, func() error {
+	_, err := c.CheckPausing(r, func(time.Duration) error {
 		if pauses++; pauses >= 5 {
 			return late
 		}

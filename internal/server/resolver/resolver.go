@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// slice is how much work is paid for at a time.
-	slice = 250 * time.Microsecond
 	// memory is what a selector holds of the ledger's while it is being looked up, which bounds their number.
 	memory = 16
-	// retryAfter is for a selector that would get no slice in time. Slices that were promised may go unused.
+	// A search that costs no more than grace goes on after its time is up, as on a last try: it is not the caller's mistake.
+	grace = 5 * time.Millisecond
+	// retryAfter is for a selector that would get no turn in time.
 	retryAfter = 20 * time.Millisecond
 )
 
@@ -39,57 +39,40 @@ func New() *Resolver { return &Resolver{share.ForThisMachine()} }
 var errTooSlow = &api.Error{Code: query.CodeSelectorTooSlow, Message: "the selector's sensors could not be found within the deadline; " +
 	"list the names, use a label, send fewer new selectors at once, or allow more time"}
 
-// Check is Catalog.Check, which stops working and returns by giveUp.
+// Check is Catalog.Check, which stops working and returns at about giveUp.
 func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
-	var paidUntil time.Time
-	holding := &share.Work{Caller: caller.Caller}
+	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
 	defer func() {
 		if holding.Memory > 0 {
-			r.Ledger.Release(holding)
+			r.Ledger.Release(&holding)
 		}
 	}()
-	chargeOverrun := func() {
-		if over := time.Since(paidUntil); over > 0 && !paidUntil.IsZero() {
-			r.Ledger.Charge(clock.Now(), &share.Work{Caller: caller.Caller, Cost: over, Kind: share.Search})
-		}
-		paidUntil = time.Time{}
-	}
-	defer chargeOverrun()
-	return catalog.CheckPausing(request, func() error {
-		if time.Now().Before(paidUntil) {
-			return nil
-		}
-		chargeOverrun()
-		if holding.Memory == 0 {
-			holding.Memory = memory
-			if _, ok := r.Ledger.Admit(clock.Now(), holding, time.Until(giveUp)); !ok {
-				holding.Memory = 0
-				return errTooSlow
-			}
-		}
-		if !r.awaitSlice(caller, giveUp) {
+	var spent time.Duration
+	// The cost is counted and not timed. A clock would charge a stall of the server to whoever it caught.
+	return catalog.CheckPausing(request, func(cost time.Duration) error {
+		if spent += cost; spent > grace && !time.Now().Before(giveUp) {
 			return errTooSlow
 		}
-		paidUntil = time.Now().Add(slice)
+		work := share.Work{Caller: caller.Caller, Cost: cost, Kind: share.Search, Memory: memory - holding.Memory}
+		admitted, wait := r.await(&work, caller.Gone, giveUp)
+		if admitted {
+			holding.Memory = memory
+		}
+		if !admitted || !pause(wait, caller.Gone) {
+			return errTooSlow
+		}
 		return nil
 	})
 }
 
-func (r *Resolver) awaitSlice(caller Caller, giveUp time.Time) bool {
-	work := &share.Work{Caller: caller.Caller, Cost: slice, Kind: share.Search}
-	for left := time.Until(giveUp); left > 0; left = time.Until(giveUp) {
-		wait, admitted := r.Ledger.Admit(clock.Now(), work, left)
-		if !admitted {
-			wait = min(retryAfter, left)
-		}
-		if !pause(wait, caller.Gone) {
-			return false
-		}
-		if admitted {
-			return true
+// await returns once the work is admitted, or cannot be.
+func (r *Resolver) await(work *share.Work, gone <-chan struct{}, giveUp time.Time) (admitted bool, wait time.Duration) {
+	for {
+		left := max(0, time.Until(giveUp))
+		if wait, admitted = r.Ledger.Admit(clock.Now(), work, left); admitted || left == 0 || !pause(min(retryAfter, left), gone) {
+			return admitted, wait
 		}
 	}
-	return false
 }
 
 // pause reports false once gone is closed.

@@ -36,15 +36,18 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 		}
 		hog, other := Caller{Caller: share.Caller{Name: "hog"}}, Caller{}
 		testtool.Must(t, check(`sum(q)`, hog))
-		r.Ledger.Charge(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Kind: share.Search})
+		r.Ledger.Admit(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Kind: share.Search}, 0)
 		gone := make(chan struct{})
 		close(gone)
 		err := errors.Join(check(`count(q > 3)`, hog), check(`sum(q{station="st7"})`, hog), check(`sum(q{id=~".*8"})`, other))
-		if check(`sum(q{id=~".*7"})`, Caller{Gone: gone}) == nil || err != nil || time.Since(began) != 0 {
+		if check(`sum(q{id=~".*7"})`, Caller{Gone: gone}) == nil || err != nil || time.Since(began) > grace {
 			t.Errorf("known, small, abandoned and others' selectors took %v, with error %v", time.Since(began), err)
 		}
 		if err := check(`sum(q{id=~".*7"})`, hog); !errors.Is(err, errTooSlow) || time.Since(began) != allowed {
 			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+		if err := check(`sum(q{station!="st7"})`, other); err != nil {
+			t.Errorf("a cheap selector with no time left gave %v", err)
 		}
 	})
 }
@@ -52,8 +55,11 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 func TestSelectorIsChargedToItsCaller(t *testing.T) {
 	r, caller := &Resolver{share.NewLedger(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
 	request := &api.Request{Query: `sum(q{id=~".*7"})`, Accuracy: api.Within(1), DeadlineMs: 200}
-	_, _ = r.Check(fleet(), request, caller, time.Now().Add(time.Second)) // Either outcome has used its slice.
-	if _, admitted := r.Ledger.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: slice, Kind: share.Search}, time.Second); admitted {
+	_, _ = r.Check(fleet(), request, caller, time.Now().Add(time.Second)) // Either outcome has been charged.
+	if _, admitted := r.Ledger.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: time.Microsecond, Kind: share.Search}, time.Second); admitted {
 		t.Error("the caller owes nothing")
+	}
+	if held := r.Ledger.Held(); held != 0 {
+		t.Errorf("the search still holds %d", held)
 	}
 }

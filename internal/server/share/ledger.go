@@ -111,14 +111,6 @@ func (l *Ledger) Admit(now clock.Time, w *Work, patience time.Duration) (wait ti
 	return wait, true
 }
 
-// Charge adds work that has been done already.
-func (l *Ledger) Charge(now clock.Time, w *Work) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.pay(now)
-	l.account(w).add(w.charge(), 0)
-}
-
 // Release frees the memory of work that was admitted.
 func (l *Ledger) Release(w *Work) {
 	l.mu.Lock()
