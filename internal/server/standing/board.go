@@ -106,7 +106,7 @@ func (b *Board) Use(latest func() []api.Standing) {
 }
 
 // Tick returns the rounds to begin, and a bulletin for each of the other servers if one is due.
-// A server that is not ready is silent, so the others send it everything once it is.
+// A server that is not ready, or has no questions, is silent. The others send it everything once it speaks.
 func (b *Board) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Bulletin) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -120,7 +120,7 @@ func (b *Board) Tick(now clock.Time, ready bool, others []int) (rounds []Round, 
 			rounds = append(rounds, Round{e.question, e, now})
 		}
 	}
-	if ready && now.Sub(b.postedAt) >= postEvery {
+	if ready && len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
 		b.postedAt, posts = now, b.bulletins(now, others)
 	}
 	return rounds, posts
