@@ -4,6 +4,7 @@ package lab
 // Commands are in the order of the help.
 type Commands struct {
 	Up       upCommand       `cmd:"" help:"Run servers and a simulated grid on this machine, until Ctrl-C."`
+	Estimate estimateCommand `cmd:"" help:"Say what Bracket would cost at a site, from its inventory, a historian's export and some questions."`
 	Bench    benchCommand    `cmd:"" help:"Run a workload on this machine, and check every reply against the truth."`
 	Load     loadCommand     `cmd:"" help:"Send a workload's queries to a running cluster, and check every reply."`
 	Judge    judgeCommand    `cmd:"" help:"Check again the replies that 'load --save' kept."`

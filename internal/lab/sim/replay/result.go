@@ -24,6 +24,8 @@ type Result struct {
 	Seconds []sim.Totals
 	// StreamBytes is what a plain stream would carry in a second.
 	StreamBytes float64
+	// Records is every query, with its reply.
+	Records []check.Record
 	// Classes covers the queries after the warm-up.
 	Classes map[Class]*Replies
 	// Unanswered counts the queries that the server let run out of time.
@@ -66,8 +68,14 @@ func (r *Result) measuredFrom() int {
 	return 0
 }
 
+// Measured is what was spent after the warm-up, and in how many seconds.
+func (r *Result) Measured() (spent sim.Totals, seconds float64) {
+	from, last := r.measuredFrom(), len(r.Seconds)-1
+	return r.Seconds[last].Since(r.Seconds[from]), float64(max(1, last-from))
+}
+
 func (r *Result) tally(records []check.Record) {
-	r.Classes = map[Class]*Replies{}
+	r.Records, r.Classes = records, map[Class]*Replies{}
 	for i := range records {
 		record := &records[i]
 		r.tallyFaults(record)

@@ -1,0 +1,83 @@
+package estimate
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+var site = testtool.MustGet(inventory.Read(strings.NewReader(`id,station,quantity,min,max,period_ms,cost,feeder
+a,north,load,0,100,1000,2,1
+b,north,load,0,100,1000,1,1
+c,south,load,0,100,1000,1,2
+`)))
+
+func TestEveryFormOfAnExportReadsAlike(t *testing.T) {
+	const long = "time,tag,value\n2027-01-06 23:59:59,a,1.5\n2027-01-06 23:59:59,b,2\n2027-01-07 00:00:01,a,Bad\n2027-01-07 00:00:01,z,1\n"
+	for name, text := range map[string]string{
+		"long":         long,
+		"UTF-16":       testtool.MustGet(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(long)),
+		"newest first": "TagName,DateTime,Value,Quality\nz,1799280001,1,Good\na,1799280001,7,Bad\nb,1799279999,2,192\na,1799279999,1.5,Good\n",
+		"wide":         "Timestamp (UTC),a,b,z\n2027-01-06T23:59:59Z,1.5,2,\n2027-01-07T01:00:01.000+01:00,I/O Timeout,,1\n",
+		"German":       "\ufeffBericht\r\n\r\nDate;Time;z;b;a\r\n06.01.2027;23:59:59;;2;1,5\r\n07.01.2027;00:00:01;1;;NaN\r\n;;;;\r\n",
+		"American":     "time\ta\tb\tz\n1/13/2027 11:59:59 PM\t1.5\t2\n1/14/2027 12:00:01 AM\tBad\t\t1\n",
+		"no heading":   ",a,b,z\n1799279999000,1.5,2\n1799280001000,Bad,,1\n",
+	} {
+		e, err := ReadExport(strings.NewReader(text), site)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if got := fmt.Sprint(e.readings, e.Length, e.Bad, e.Strangers); got != "[[{0 1.5} {2000000000 NaN}] [{0 2}] []] 2s 1 [z]" {
+			t.Errorf("%s: got %s", name, got)
+		}
+	}
+}
+
+func TestAnExportThatCouldBeMisreadIsRefused(t *testing.T) {
+	for text, cause := range map[string]string{
+		"when,a\n1,2\n":                                       "no header",
+		"time,tag,value\n1799280001,PLANT.A,1\n":              "PLANT.A",
+		"time,a\n1/2/2027 23:59,1\n1/3/2027 00:01,1\n":        "day or the month",
+		"time,a\n2027-01-06 03:12,1\nyesterday,1\n":           `line 3: cannot read the time "yesterday"`,
+		"time,a\n46393.13,1\n":                                "cannot read the time",
+		"time,a\n2027-01-06 03:12,1,5\n":                      "line 2: the header has 2 columns",
+		"time;a\n2027-01-06 03:12;1.234\n":                    "could mean",
+		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n": "no reading is a number",
+	} {
+		if _, err := ReadExport(strings.NewReader(text), site); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q: got %v, want %s", text, err, cause)
+		}
+	}
+}
+
+func TestALooseQuestionCostsLessThanAnExactOne(t *testing.T) {
+	// Sensor a swings by about 2 in every sample, b stands still, and c is not in the export.
+	var text strings.Builder
+	text.WriteString("time,a,b\n")
+	random := rand.New(rand.NewPCG(1, 2))
+	for s := range 301 {
+		fmt.Fprintf(&text, "%d,%.2f,7\n", 1799280000+s, float64(50+2*(s%2))+random.Float64()/2)
+	}
+	export := testtool.MustGet(ReadExport(strings.NewReader(text.String()), site))
+	estimate := func(text string, accuracy float64) (*Result, error) {
+		asked := Question{api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: 1000}, time.Second}
+		return Run(t.Context(), site, export, []Question{asked}, Options{Deadband: 0.01})
+	}
+	loose, exact := testtool.MustGet(estimate(`sum(load{feeder="1"})`, 30)), testtool.MustGet(estimate("sum(load)", 0))
+	if loose.Sensors != 2 || loose.Streaming != (Rates{2, 3, 8}) || loose.Deadband != (Rates{1, 2, 6}) || loose.Gap != 1 {
+		t.Errorf("got %+v", loose)
+	}
+	if loose.Answered[0] != 1 || exact.Answered[0] != 1 || exact.Bracket.Contacts < 0.9 || loose.Bracket.Contacts > exact.Bracket.Contacts/2 {
+		t.Errorf("a loose question gives %+v, and an exact one %+v", loose, exact)
+	}
+	if _, err := estimate(`sum(load{feeder="2"})`, 1); err == nil {
+		t.Error("a question about sensors with no readings was estimated")
+	}
+}

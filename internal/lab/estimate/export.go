@@ -1,0 +1,229 @@
+package estimate
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+const (
+	maxTitleLines = 50
+	maxReadings   = 20_000_000
+)
+
+// Export is a historian's readings of an inventory's sensors.
+type Export struct {
+	// readings has each sensor's, in the order of their times, which count from the first in the file.
+	readings [][]reading
+	Length   time.Duration
+	// Readings counts them all, and Bad those that are not a good number.
+	Readings, Bad int
+	// Strangers is the file's names that the inventory lacks.
+	Strangers []string
+}
+
+type reading struct {
+	// at is an index of exportReader.times until the file has been read.
+	at    time.Duration
+	value float64
+}
+
+// The headings are matched without their case, spaces and signs.
+var (
+	notLetters  = regexp.MustCompile(`\(.*\)|[^a-z]`)
+	timeHeading = regexp.MustCompile(`^((date|event|local|utc|sample)?time(stamp)?(utc|local|ms|s)?|date|ts)$`)
+	nameHeading = regexp.MustCompile(`^((tag|sensor|point|item)(name|id|path)?|id|name)$`)
+	// goodQuality has OPC Classic's 192 and OPC UA's 0.
+	goodQuality = regexp.MustCompile(`(?i)^(good.*|ok|valid|192|0|)$`)
+	switches    = map[string]float64{"true": 1, "on": 1, "false": 0, "off": 0}
+)
+
+// layout is where a file keeps what. A wide one has a column for each sensor, and then name is -1.
+type layout struct {
+	separator            rune
+	headings             []string
+	times                []int
+	name, value, quality int
+}
+
+func (l *layout) rows(r io.Reader) *csv.Reader {
+	rows := csv.NewReader(r)
+	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord, rows.TrimLeadingSpace = l.separator, -1, true, l.separator != '\t'
+	return rows
+}
+
+// layoutOf reports false unless the line is a header: a time, and either a name and a value, or some sensor's id.
+func layoutOf(line string, separator rune, sensors map[string]int) (layout, bool) {
+	l, wide := layout{separator: separator, name: -1, value: -1, quality: -1}, false
+	l.headings, _ = l.rows(strings.NewReader(line)).Read() // A title need not be valid CSV.
+	for i, heading := range l.headings {
+		_, isSensor := sensors[strings.TrimSpace(heading)]
+		switch plain := notLetters.ReplaceAllString(strings.ToLower(heading), ""); {
+		case isSensor:
+			wide = true
+		case timeHeading.MatchString(plain) || i == 0 && plain == "":
+			l.times = append(l.times, i)
+		case nameHeading.MatchString(plain) && l.name < 0:
+			l.name = i
+		case plain == "value":
+			l.value = i
+		case plain == "quality" || plain == "status":
+			l.quality = i
+		}
+	}
+	if wide {
+		l.name = -1
+	}
+	return l, len(l.times) > 0 && (wide || l.name >= 0 && l.value >= 0)
+}
+
+type exportReader struct {
+	Export
+	layout
+	sensors   map[string]int
+	strangers map[string]bool
+	numbers   *inventory.Numbers
+	times     times
+}
+
+// ReadExport reads CSV that is long, with a row for each reading, or wide, with a column for each sensor.
+func ReadExport(file io.Reader, v *inventory.Inventory) (*Export, error) {
+	r := &exportReader{sensors: map[string]int{}, strangers: map[string]bool{}}
+	r.readings = make([][]reading, len(v.Sensors))
+	for i := range v.Sensors {
+		r.sensors[v.Sensors[i].ID] = i
+	}
+	in := bufio.NewReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	skipped, err := r.findHeader(in)
+	if err != nil {
+		return nil, err
+	}
+	r.numbers = inventory.NewNumbers(r.separator)
+	for rows := r.rows(in); ; {
+		cells, err := rows.Read()
+		if errors.Is(err, io.EOF) {
+			return &r.Export, r.finish()
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", skipped+bad.StartLine, bad.Err)
+		} else if err != nil {
+			return nil, err
+		}
+		line, _ := rows.FieldPos(0)
+		if err := r.takeRow(skipped+line, cells); err != nil {
+			return nil, fmt.Errorf("line %d: %w", skipped+line, err)
+		}
+	}
+}
+
+func (r *exportReader) findHeader(in *bufio.Reader) (lines int, _ error) {
+	for lines = 1; lines <= maxTitleLines; lines++ {
+		line, _ := in.ReadString('\n')
+		for _, separator := range ",;\t" {
+			if l, ok := layoutOf(line, separator, r.sensors); ok {
+				r.layout = l
+				return lines, nil
+			}
+		}
+	}
+	return 0, errors.New("no header row: the file must be CSV with a column named time, and either columns named tag and value, or one named for each sensor's id")
+}
+
+func (r *exportReader) takeRow(line int, cells []string) error {
+	cell := func(column int) string {
+		if column < 0 || column >= len(cells) {
+			return ""
+		}
+		return strings.TrimSpace(cells[column])
+	}
+	var when string
+	for _, column := range r.layout.times {
+		when = strings.TrimSpace(when + " " + cell(column)) // A date and a time may each have a column.
+	}
+	switch {
+	case strings.TrimSpace(strings.Join(cells, "")) == "":
+		return nil
+	case len(cells) > len(r.headings) && cell(len(r.headings)) != "":
+		return fmt.Errorf("the header has %d columns but this row has %d; quote a number that has a comma", len(r.headings), len(cells))
+	case r.Readings > maxReadings:
+		return fmt.Errorf("the file has more than %d readings; export a shorter time", maxReadings)
+	}
+	at := r.times.add(line, when)
+	if r.name >= 0 {
+		r.take(line, at, cell(r.name), cell(r.value), goodQuality.MatchString(cell(r.quality)))
+		return nil
+	}
+	for column, heading := range r.headings {
+		// An empty cell is a time at which only other sensors were read.
+		if value := cell(column); value != "" && !slices.Contains(r.layout.times, column) {
+			r.take(line, at, strings.TrimSpace(heading), value, true)
+		}
+	}
+	return nil
+}
+
+func (r *exportReader) take(line, at int, name, cell string, good bool) {
+	sensor, known := r.sensors[name]
+	if !known {
+		if !r.strangers[name] {
+			name = strings.Clone(name)
+			r.strangers[name], r.Strangers = true, append(r.Strangers, name)
+		}
+		return
+	}
+	value, err := r.numbers.Read(line, name, cell)
+	if err != nil {
+		var isSwitch bool
+		value, isSwitch = switches[strings.ToLower(cell)]
+		good = good && isSwitch
+	}
+	if r.Readings++; !good {
+		r.Bad, value = r.Bad+1, math.NaN()
+	}
+	r.readings[sensor] = append(r.readings[sensor], reading{time.Duration(at), value})
+}
+
+func (r *exportReader) finish() error {
+	switch {
+	case r.Readings == 0:
+		return fmt.Errorf("no reading is of a sensor in the inventory; the file's first names are %.40q", r.Strangers[:min(3, len(r.Strangers))])
+	case r.Bad == r.Readings:
+		return errors.New("no reading is a number of good quality")
+	}
+	offsets, err := r.times.offsets()
+	if err := cmp.Or(err, r.numbers.Settle()); err != nil {
+		return err
+	}
+	r.Length = slices.Max(offsets)
+	for _, readings := range r.readings {
+		for i := range readings {
+			readings[i].at = offsets[readings[i].at]
+		}
+		slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
+	}
+	return nil
+}
+
+// samples holds each reading until the next, as a historian that keeps only changes means it.
+func samples(readings []reading, from, length, period time.Duration) []float64 {
+	values := make([]float64, length/period+1)
+	for k := range values {
+		for len(readings) > 1 && readings[1].at <= from+time.Duration(k)*period {
+			readings = readings[1:]
+		}
+		values[k] = readings[0].value
+	}
+	return values
+}

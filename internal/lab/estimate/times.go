@@ -1,0 +1,97 @@
+package estimate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// times is a file's distinct times, as text. Which way they are written shows only in all of them together.
+type times struct {
+	index map[string]int
+	texts []string
+	lines []int
+}
+
+func (t *times) add(line int, text string) int {
+	i, seen := t.index[text]
+	if !seen {
+		if t.index == nil {
+			t.index = map[string]int{}
+		}
+		i, text = len(t.texts), strings.Clone(text)
+		t.index[text], t.texts, t.lines = i, append(t.texts, text), append(t.lines, line)
+	}
+	return i
+}
+
+var (
+	dateLayouts  = []string{"2006-01-02T", "2006-01-02 ", "2006/01/02 ", "2.1.2006 ", "2-Jan-06 ", "2-Jan-2006 ", "1/2/2006 ", "2/1/2006 "}
+	clockLayouts = []string{"15:04:05", "15:04:05Z07:00", "15:04:05Z0700", "15:04:05Z07", "15:04:05 MST", "15:04", "3:04:05 PM", "3:04 PM"}
+)
+
+type timeReader func(text string) (time.Time, error)
+
+func timeReaders() []timeReader {
+	readers := []timeReader{unixTime}
+	for _, date := range dateLayouts {
+		for _, clock := range clockLayouts {
+			readers = append(readers, func(text string) (time.Time, error) { return time.Parse(date+clock, text) })
+		}
+	}
+	return readers
+}
+
+// unixTime takes seconds or milliseconds since 2001. A smaller number may be a spreadsheet's days, or anything.
+func unixTime(text string) (time.Time, error) {
+	n, err := strconv.ParseFloat(text, 64)
+	switch {
+	case err == nil && 1e9 <= n && n < 1e10:
+		return time.UnixMicro(int64(n * 1e6)), nil
+	case err == nil && 1e12 <= n && n < 1e13:
+		return time.UnixMicro(int64(n * 1e3)), nil
+	}
+	return time.Time{}, errors.New("not a Unix time")
+}
+
+// offsets gives each time's distance from the earliest.
+func (t *times) offsets() (found []time.Duration, _ error) {
+	furthest := 0
+	for _, read := range timeReaders() {
+		offsets := t.readAll(read)
+		switch furthest = max(furthest, len(offsets)); {
+		case len(offsets) < len(t.texts):
+		case found != nil && !slices.Equal(found, offsets):
+			return nil, fmt.Errorf("in times such as %.40q, either the day or the month could come first; export them as 2027-01-06 03:12:00", t.texts[0])
+		default:
+			found = offsets
+		}
+	}
+	if found == nil {
+		return nil, fmt.Errorf("line %d: cannot read the time %.40q; export all as 2027-01-06 03:12:00, or as Unix seconds", t.lines[furthest], t.texts[furthest])
+	}
+	return found, nil
+}
+
+// readAll stops at the first that it cannot read.
+func (t *times) readAll(read timeReader) (offsets []time.Duration) {
+	var first time.Time
+	for i, text := range t.texts {
+		at, err := read(text)
+		if err != nil {
+			return offsets
+		}
+		if i == 0 {
+			first = at
+		}
+		offsets = append(offsets, at.Sub(first))
+	}
+	earliest := slices.Min(offsets)
+	for i := range offsets {
+		offsets[i] -= earliest
+	}
+	return offsets
+}
