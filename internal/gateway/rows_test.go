@@ -146,3 +146,20 @@ func TestRowsStayTrueThroughBadReadingsProbesAndLosses(t *testing.T) {
 		}
 	}
 }
+
+func TestSensorThatNoQuestionHasNeededIsNotCarried(t *testing.T) {
+	s, p := meterSite(t, true, restless)
+	s.list(stations{"a": meters + 2})
+	p.says = func(up *wire.Up) {
+		for _, f := range up.Frames {
+			for _, row := range f.Rows {
+				if last := row.Readings[len(row.Readings)-1]; last.Sensor >= meters {
+					t.Fatalf("%+v is carried", last)
+				}
+			}
+		}
+	}
+	if s.askFor(3); !s.store().Sensors[1].Carried() {
+		t.Error("the others are no longer carried")
+	}
+}

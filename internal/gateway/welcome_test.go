@@ -3,6 +3,7 @@ package gateway
 import (
 	"math"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -176,5 +177,42 @@ func TestManyHellosInOneMessageGetOneRoster(t *testing.T) {
 	}
 	if s.askVouch("a"); rosters != 1 {
 		t.Errorf("it got %d", rosters)
+	}
+}
+
+func TestIdleStationIsAskedForASnapshotUntilOneComes(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a")
+	p.hears = func(down *wire.Down) { down.Orders = nil }
+	s.list(stations{"a": 2})
+	s.pass(period)
+	p.hears = nil
+	s.pass(2 * period)
+	s.expect("a", 1, 10)
+}
+
+func TestHelloIsAnsweredAfterABarrierAndAboveItsLastIncarnation(t *testing.T) {
+	r := newRecorder(t)
+	const last = 1<<wire.GenerationShift + 7
+	r.say(1, wire.Frame{Station: "a", Hello: true, Incarnation: last, Digest: r.store.Stations[0].WantedDigest})
+	if r.Flush(r.now, r.now-1); len(r.orders()) > 0 {
+		t.Fatal("it was answered before the barrier")
+	}
+	r.Flush(r.now, r.now)
+	if orders := r.orders(); len(orders) != 1 || orders[0].Incarnation <= last || orders[0].Roster != nil {
+		t.Errorf("got %+v, want a higher incarnation and no roster", orders)
+	}
+}
+
+func TestLinkCannotHaveEndlessNamesRemembered(t *testing.T) {
+	r := newRecorder(t)
+	for i := range maxUnlisted + 9 {
+		r.say(1, wire.Frame{Station: strconv.Itoa(i), Hello: true})
+	}
+	if r.Flush(r.now, r.now); len(r.unlisted) != maxUnlisted {
+		t.Errorf("%d are remembered", len(r.unlisted))
+	}
+	if r.LinkDown(1); len(r.unlisted) > 0 {
+		t.Errorf("%d outlive the link", len(r.unlisted))
 	}
 }

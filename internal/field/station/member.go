@@ -136,7 +136,7 @@ func (m *member) lapsed() bool { return m.promiseChanged && !m.promise.Live() }
 
 // offered remembers an offer on its way to the sensor. A number must never name two promises, so a repeat is blanked.
 func (m *member) offered(offer *wire.Promise) {
-	if m.carried() || offer.Number != 2*m.seq+1 || offer.Number == m.lastOffer {
+	if offer.Number != 2*m.seq+1 || offer.Number == m.lastOffer {
 		*offer = wire.Promise{}
 		return
 	}

@@ -1,0 +1,146 @@
+package station
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+func (y *yard) push() {
+	y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Pushed: true, Values: []float64{1}})
+	y.pass(time.Millisecond)
+}
+
+// answerPings has every server answer at once, for so long.
+func (y *yard) answerPings(lasting time.Duration) {
+	for end := y.now.Add(lasting); y.now < end; y.pass(time.Millisecond) {
+		pinged := y.pinged()
+		y.sent, y.sentOn = nil, nil
+		for _, link := range pinged {
+			answer := status(link)
+			answer.Stations = 1
+			y.Receive(y.now, link, answer)
+		}
+	}
+}
+
+func TestHostStartsOnItsFirstChoiceAlthoughAnotherGreetsSooner(t *testing.T) {
+	home, y := newYard().inUse, &yard{}
+	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
+	for i := range 3 {
+		link := (home + 1 + i) % 3
+		y.Receive(y.now, link, status(link))
+		y.pass(5 * time.Millisecond)
+	}
+	if y.inUse != home || y.moves != 1 {
+		t.Errorf("it uses link %d after %d moves, and its first choice is %d", y.inUse, y.moves, home)
+	}
+}
+
+func TestHostThatNobodyGreetsKeepsAskingAndThenDialsAgain(t *testing.T) {
+	y := &yard{}
+	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
+	if y.pass(redialAfter + time.Second); !slices.Equal(y.redialed, []int{0, 1, 2}) {
+		t.Errorf("it dialled %v again", y.redialed)
+	}
+}
+
+func TestHostLeavesALinkAtOnceThatClosesOrStopsServing(t *testing.T) {
+	for _, closes := range []bool{true, false} {
+		y := newYard()
+		y.push()
+		first, news := y.inUse, status(y.inUse)
+		if news.Serving = false; closes {
+			news = nil
+		}
+		y.frames()
+		y.Receive(y.now, first, news)
+		if y.pass(time.Millisecond); y.inUse == first || len(y.frames()) != 1 {
+			t.Errorf("it uses link %d, or has not sent its frame again", y.inUse)
+		}
+	}
+}
+
+func TestLinkThatServesAgainGetsWhatItMayHaveDropped(t *testing.T) {
+	y := newYard()
+	y.push()
+	for link := range y.links {
+		y.Receive(y.now, link, nil)
+	}
+	y.pass(time.Millisecond)
+	y.frames()
+	y.Receive(y.now, y.inUse, status(y.inUse))
+	if y.pass(time.Millisecond); len(y.frames()) != 1 {
+		t.Error("the frame was not sent again")
+	}
+}
+
+func TestProbesAreNoSignThatTheHostIsHeard(t *testing.T) {
+	y := newYard()
+	y.push()
+	for range 100 {
+		y.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
+		y.pass(10 * time.Millisecond)
+	}
+	if len(y.pinged()) < 4 {
+		t.Errorf("it pinged only %v", y.pinged())
+	}
+}
+
+func TestServerOfAnOlderGenerationIsToldOfTheNewer(t *testing.T) {
+	y := newYard()
+	spare := (y.inUse + 1) % 3
+	restored := status(spare)
+	restored.Generation--
+	y.Receive(y.now, spare, restored)
+	if y.Receive(y.now, spare, restored); !slices.Equal(y.pinged(), []int{spare}) || y.sent[0].Generation != firstGeneration {
+		t.Errorf("it pinged %v", y.pinged())
+	}
+}
+
+func TestHostThatHasLongBeenHomeReturnsSoonAgain(t *testing.T) {
+	y := newYard()
+	home := y.inUse
+	y.homeGap = 16 * firstReturn
+	y.answerPings(5 * time.Minute)
+	call := status((home + 1) % 3)
+	call.Call = true
+	y.Receive(y.now, (home+1)%3, call)
+	if y.answerPings(2*firstReturn + time.Second); y.inUse != home || y.moves != 3 {
+		t.Errorf("it uses link %d after %d moves", y.inUse, y.moves)
+	}
+}
+
+func TestPatienceIsSwayedNeitherByOneOutageNorByALongSilence(t *testing.T) {
+	quick, slow := newYard(), newYard()
+	quick.converse(30*time.Second, 2*time.Millisecond)
+	if quick.converse(time.Millisecond, 5*time.Second); quick.waits.patience() > 200*time.Millisecond {
+		t.Errorf("one outage made a quick link's patience %v", quick.waits.patience())
+	}
+	slow.converse(5*time.Second, 600*time.Millisecond)
+	slow.answerPings(time.Minute)
+	if slow.converse(time.Millisecond, 100*time.Millisecond); slow.waits.patience() < 500*time.Millisecond {
+		t.Errorf("a silence made a slow link's patience %v", slow.waits.patience())
+	}
+}
+
+func TestManyStationsSayHelloInSeveralMessagesAndAgainAfterAMove(t *testing.T) {
+	y, names := &yard{}, []string(nil)
+	for i := range wire.BatchEntries + 1 {
+		names = append(names, strconv.Itoa(i))
+	}
+	y.Host = NewHost(Config{Stations: names, Servers: 2, Driver: y, Uplink: y})
+	for link := range 2 {
+		y.Receive(y.now, link, status(link))
+	}
+	for range 2 {
+		y.pass(5 * time.Millisecond)
+		if slices.ContainsFunc(y.sent, func(up *wire.Up) bool { return len(up.Frames) > wire.BatchEntries }) || len(y.frames()) != len(names) {
+			t.Fatal("a message is too large, or a station has not said hello")
+		}
+		y.Receive(y.now, y.inUse, nil)
+	}
+}
