@@ -15,11 +15,13 @@ import (
 func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm func(sensor int32, text string)) (vouchCost float64) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
 	if f.Snapshot {
+		s.upset(station)
 		s.forgetPromises(station)
 	}
 	loseRate := func(sensor int32, broken bool) {
 		if step := &s.Sensors[sensor].Step; broken && !math.IsInf(*step, 1) {
 			*step = math.Inf(1)
+			s.upset(station)
 			s.redraw(sensor)
 			alarm(sensor, "changed faster than its max_rate, which is no longer trusted")
 		}
@@ -162,6 +164,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 		value := interval.Point(v)
 		if bad = !declared.Contains(v); bad {
 			value = declared.Stretch(v)
+			s.upset(s.StationOf(index))
 		}
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
 	}

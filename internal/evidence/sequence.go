@@ -183,7 +183,9 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		s.unsync(now, c)
 	} else {
 		c.Synced = true
-		state.observe(now, r.left, r.Sampling)
+		if state.observe(now, r.left, r.Sampling); state.jumpedAt == now {
+			s.upset(c.station)
+		}
 		vouchCost := s.apply(r.left.Latest, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.Sensors[sensor].ID, text) })
 		s.answered(now, c.station, r.Frame)
 		s.count(c.station, r.Frame, vouchCost)

@@ -18,7 +18,7 @@ type sketch struct {
 type Sides struct {
 	// Above and Below have a bit for each sensor that is surely there. Only At can tell about the others.
 	Above, Below uint32
-	// Margin is how near to the cut any sensor is whose evidence rests on a vouch, or will. It is +Inf if there is none.
+	// Margin is how near to the cut any sensor is whose evidence rests on a vouch, or will. It is +Inf if there is none, and zero for one that straddles it.
 	Margin float64
 	// Oldest is the oldest sample that placed a sensor, or NoSample.
 	Oldest int64
@@ -26,25 +26,37 @@ type Sides struct {
 
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
 func (v *View) Sides(sensors []int32, cut float64) Sides {
-	sides, sketches, oldest := Sides{Margin: math.Inf(1), Oldest: NoSample}, v.store.sketches, v.Last-v.bank.trusted
+	return v.store.sides(v.First, v.Last, v.bank.trusted, sensors, cut)
+}
+
+// Sides is View.Sides for an instant at which only the row's sample can be current.
+func (s *Store) Sides(row Row, sensors []int32, cut float64) Sides {
+	return s.sides(row.Sample, row.Sample, int64(row.trusted), sensors, cut)
+}
+
+// sides avoids branches on which side a sensor is, since those would be mispredicted.
+func (s *Store) sides(first, last, trusted int64, sensors []int32, cut float64) Sides {
+	var above, below uint32
+	margin, sketches, oldest, oldestUsed := uint64(math.MaxInt64), s.sketches, last-trusted, NoSample
 	for i, sensor := range sensors {
 		k := &sketches[sensor]
-		over, under, reach, vouched := float64(k.lo)-cut, cut-float64(k.hi), 0.0, !k.read
-		if k.sample < v.Last {
-			reach, vouched = float64(k.step)*float64(v.Last-k.sample), k.promised
+		over, under := float64(k.lo)-cut, cut-float64(k.hi)
+		age, step, vouched := max(0, last-k.sample), math.Float32bits(k.step), bit(!k.read)
+		if promised := bit(k.promised); age == 0 {
+			step = 0 // It may be infinite.
+		} else {
+			vouched = promised
 		}
-		if oldest <= k.sample && k.sample <= v.First {
-			sides.Above |= bit(over > reach) << (i & 31)
-			sides.Below |= bit(under > reach) << (i & 31)
-			if k.sample < sides.Oldest && max(over, under) > reach {
-				sides.Oldest = k.sample
-			}
+		reach, known := float64(math.Float32frombits(step))*float64(age), bit(oldest <= k.sample)&bit(k.sample <= first)
+		isAbove, isBelow := bit(over > reach)&known, bit(under >= reach)&known
+		if above, below = above|isAbove<<(i&31), below|isBelow<<(i&31); isAbove|isBelow != 0 {
+			oldestUsed = min(oldestUsed, k.sample)
 		}
-		if vouched && over < sides.Margin && under < sides.Margin {
-			sides.Margin = max(over, under)
-		}
+		// The bits of floats that are not negative are in the order of their values.
+		distance := uint64(max(int64(math.Float64bits(over)), int64(math.Float64bits(under)), 0))
+		margin = min(margin, distance|(uint64(vouched)-1))
 	}
-	return sides
+	return Sides{Above: above, Below: below, Oldest: oldestUsed, Margin: math.Float64frombits(min(margin, math.Float64bits(math.Inf(1))))}
 }
 
 func bit(set bool) uint32 {
@@ -67,10 +79,11 @@ func (s *Store) redraw(index int32) {
 	s.sketches[index] = k
 }
 
-// above is a float32 that is no less than v. It errs by a few places, which is quicker than finding the nearest.
+// above is the least float32 that is no less than v. A band that ends on a threshold must not reach past it.
 func above(v float64) float32 {
-	if v < -math.MaxFloat32 {
-		return -math.MaxFloat32
+	f := float32(max(v, -math.MaxFloat32))
+	if float64(f) < v {
+		return math.Nextafter32(f, float32(math.Inf(1)))
 	}
-	return float32(v + math.Abs(v)*0x1p-22 + 0x1p-140)
+	return f
 }

@@ -35,6 +35,8 @@ type Store struct {
 	Probes []Probe
 	// Revisions rises with every change to what is known or expected of each station.
 	Revisions []uint32
+	// Upsets rises only with those that can take evidence away, such as a restart, a bad reading or a broken rate.
+	Upsets []uint32
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
 	ClockLosses   int
 	trouble       Trouble
@@ -146,7 +148,8 @@ type cell struct {
 func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	s := &Store{
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
-		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), sketches: make([]sketch, len(inv.Sensors)),
+		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
+		sketches: make([]sketch, len(inv.Sensors)),
 	}
 	for n, station := range inv.Stations {
 		firstBank, onDemand := int32(len(s.Banks)), false
@@ -240,9 +243,17 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 
 // changed notes a change that may also alter which sensors are in trouble.
 func (s *Store) changed(station int32) {
-	s.Revisions[station]++
+	s.upset(station)
 	s.trouble.listedAt = -clock.Never
 }
+
+func (s *Store) upset(station int32) {
+	s.Revisions[station]++
+	s.Upsets[station]++
+}
+
+// JumpedAt is when the station's clock last contradicted what was known of it.
+func (s *Station) JumpedAt() clock.Time { return s.jumpedAt }
 
 // StationOf returns a sensor's station.
 func (s *Store) StationOf(sensor int32) int32 { return s.Banks[s.Sensors[sensor].Bank].Station }

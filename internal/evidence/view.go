@@ -47,6 +47,7 @@ func (s *Store) ClockLost(d time.Duration) {
 	for i := range s.Stations {
 		s.Stations[i].sampling.Widen(d)
 		s.Stations[i].earlier.Widen(d)
+		s.upset(int32(i))
 	}
 }
 
@@ -103,6 +104,28 @@ func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
 	c := &v.row[sensor-v.bank.First]
 	return c.Interval, Basis(c.mark & 1), c.holds(v.Last)
 }
+
+// Row is where a bank keeps one sample. It is small, so that a reader can keep one for every bank.
+type Row struct {
+	Sample int64
+	// A sensor's cell is at its index plus offset. trusted is the bank's.
+	offset, trusted int32
+}
+
+// Row is that of sample Last. The view must be known.
+func (v *View) Row() Row {
+	b := v.bank
+	return Row{v.Last, int32(b.firstCell+int(v.Last&b.rowMask)*b.rowGap) - b.First, int32(b.trusted)}
+}
+
+// Held is View.Held for an instant at which only the row's sample can be current.
+func (s *Store) Held(row Row, sensor int32) (interval.Interval, Basis, bool) {
+	c := &s.cells[row.offset+sensor]
+	return c.Interval, Basis(c.mark & 1), c.holds(row.Sample)
+}
+
+// Touch brings a cell into the processor's cache. The row may be the zero one, or out of date.
+func (s *Store) Touch(row Row, sensor int32) uint32 { return s.cells[row.offset+sensor].mark }
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
 	state := &v.store.Sensors[sensor]

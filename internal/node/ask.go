@@ -19,14 +19,14 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 }
 
 // Reply labels a reply. Its version rests on what has been applied, so after a barrier it is as high as any before.
+// One that rests on no evidence may have had no barrier, and has no version.
 func (n outputs) Reply(ticket uint64, r *api.Reply, instant clock.Time) {
 	if n.replica != nil {
 		n.replies++
 		r.ID = wire.ReplyID{Origin: n.origin(n.replica.Self()), Made: n.now, Serial: n.replies}.String()
-		r.Version = n.replica.Generation()<<32 | uint64(n.store.Second)
 	}
 	if instant != clock.Never {
-		r.InstantMs = n.unixMs(instant)
+		r.InstantMs, r.Version = n.unixMs(instant), n.replica.Generation()<<32|uint64(n.store.Second)
 	}
 	n.Out.Reply(ticket, r)
 }

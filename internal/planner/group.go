@@ -14,10 +14,13 @@ import (
 type group struct {
 	*layout
 	index int
+	// counted is nil unless the question is a count that recurs.
+	counted []countedPart
 	// Each part is in one of these. exact joins those that nothing could tighten, and the open ones await something.
 	exact       tally
 	open, loose []partTally
-	// rested joins the loose parts, and total all.
+	idle        []idlePart
+	// rested joins the loose and the idle parts, and total all.
 	rested, total tally
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
@@ -33,8 +36,16 @@ type group struct {
 func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
 	g.exact, g.rested, g.open, g.loose = a.empty(), a.empty(), g.open[:0], g.loose[:0]
+	g.idle = g.idle[:0]
 	for i := range int32(len(g.parts)) {
-		p.read(now, r, g, i)
+		if i%prefetchParts == 0 && a.question.Aggregate != query.Count {
+			p.prefetch(g, g.parts[i:min(int(i)+prefetchParts, len(g.parts))])
+		}
+		if g.counted == nil || !p.recall(r, g, i) {
+			p.read(now, r, g, i)
+		} else {
+			p.showWitness(r, g, i)
+		}
 	}
 	p.sum(now, r, g)
 }
@@ -42,7 +53,7 @@ func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 	var unread []int32
-	if g.open, unread = p.withoutChanged(now, g.open, nil); len(unread) == 0 {
+	if g.open, unread = withoutChanged(p, now, g.open, nil); len(unread) == 0 {
 		return false
 	}
 	for _, i := range unread {
@@ -55,13 +66,17 @@ func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 // readLoose also brings up to date all that a probe, from any round, could have tightened.
 func (p *Planner) readLoose(now clock.Time, r *round, g *group) (changed bool) {
 	var unread []int32
-	g.loose, unread = p.withoutChanged(now, g.loose, nil)
-	if g.open, unread = p.withoutChanged(now, g.open, unread); len(unread) == 0 {
+	g.idle, unread = withoutChanged(p, now, g.idle, nil)
+	g.loose, unread = withoutChanged(p, now, g.loose, unread)
+	if g.open, unread = withoutChanged(p, now, g.open, unread); len(unread) == 0 {
 		return false
 	}
 	g.rested = r.lane.empty()
 	for i := range g.loose {
 		r.lane.add(&g.rested, &g.loose[i].tally)
+	}
+	for i := range g.idle {
+		g.rested.addIdle(r.lane.arithmetic, &g.idle[i])
 	}
 	for _, i := range unread {
 		p.read(now, r, g, i)
@@ -82,24 +97,38 @@ func (p *Planner) readChanged(now clock.Time, r *round) (changed bool) {
 }
 
 // withoutChanged moves the parts whose tallies no longer stand to the unread.
-func (p *Planner) withoutChanged(now clock.Time, parts []partTally, unread []int32) ([]partTally, []int32) {
+func withoutChanged[T any, P interface {
+	*T
+	read() *partRead
+}](p *Planner, now clock.Time, parts []T, unread []int32) ([]T, []int32) {
 	for i := 0; i < len(parts); {
-		if t := &parts[i]; t.revision == p.store.Revisions[t.station] && now < t.changes {
+		if t := P(&parts[i]).read(); t.revision == p.store.Revisions[t.station] && now < t.changes {
 			i++
 		} else {
 			unread = append(unread, t.part)
-			*t, parts = parts[len(parts)-1], parts[:len(parts)-1]
+			parts[i], parts = parts[len(parts)-1], parts[:len(parts)-1]
 		}
 	}
 	return parts, unread
 }
 
+func (t *partRead) read() *partRead { return t }
+
+func (p *Planner) showWitness(r *round, g *group, index int32) {
+	if r.witness != nil {
+		part := &g.parts[index]
+		r.witness.Tallied(p.store.View(part.bank, r.instant), g.members[part.first:part.end])
+	}
+}
+
 func (p *Planner) read(now clock.Time, r *round, g *group, part int32) {
+	if p.showWitness(r, g, part); p.readQuickly(now, r, g, part) {
+		return
+	}
 	var t partTally
 	switch a := r.lane.arithmetic; {
 	case !p.tallyPart(now, r, g, part, &t):
-		g.exact.proven, g.exact.magnitude = a.join(g.exact.proven, t.proven), g.exact.magnitude+t.magnitude
-		g.exact.sampledAt = min(g.exact.sampledAt, t.sampledAt)
+		a.add(&g.exact, &t.tally)
 	case t.waiting():
 		g.open = append(g.open, t)
 	default:
@@ -146,19 +175,25 @@ func (p *Planner) eachSensor(now clock.Time, r *round, g *group, visit func(s *s
 func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*setting, int32, interval.Interval, *status) bool) {
 	var s setting
 	var o status
-	for _, tallies := range [...][]partTally{g.loose, g.open} {
-		for i := range tallies {
-			part := &g.parts[tallies[i].part]
-			s.set(p, now, r, part.bank)
-			for rest := tallies[i].unsettled; rest != 0; rest &= rest - 1 {
-				sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
-				have, basis, _ := s.view.At(sensor)
-				if term := r.lane.term(have); term.Lo != term.Hi {
-					if o = s.status(sensor, have, basis); !visit(&s, sensor, term, &o) {
-						return
-					}
-				}
+	more := true
+	each := func(t *partRead) {
+		part := &g.parts[t.part]
+		s.set(p, now, r, part.bank)
+		for rest := t.unsettled; rest != 0 && more; rest &= rest - 1 {
+			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
+			have, basis, _ := s.view.At(sensor)
+			if term := r.lane.term(have); term.Lo != term.Hi {
+				o = s.status(sensor, have, basis)
+				more = visit(&s, sensor, term, &o)
 			}
+		}
+	}
+	for i := 0; i < len(g.idle) && more; i++ {
+		each(&g.idle[i].partRead)
+	}
+	for _, tallies := range [...][]partTally{g.loose, g.open} {
+		for i := 0; i < len(tallies) && more; i++ {
+			each(&tallies[i].partRead)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -168,7 +169,10 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 
 func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
-	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool { return now.Sub(l.used) > idleLife })
+	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool {
+		maps.DeleteFunc(l.counts, func(_ query.Comparison, c *count) bool { return now.Sub(c.used) > countLife })
+		return now.Sub(l.used) > idleLife
+	})
 	p.forgetRecurring(func(h *recurring) bool { return now.Sub(h.last) > longestGap })
 	p.shares.fade(now)
 }

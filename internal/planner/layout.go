@@ -20,6 +20,13 @@ type layout struct {
 	used          clock.Time
 	// periodic and onDemand say that some member is.
 	periodic, onDemand bool
+	counts             map[query.Comparison]*count
+}
+
+// count is what the rounds of one count share, whatever their deadlines.
+type count struct {
+	parts []countedPart
+	used  clock.Time
 }
 
 // part is members[first:end].
@@ -34,7 +41,11 @@ type part struct {
 // memberMask has a bit for each member of a part.
 type memberMask = uint32
 
-const maxPart = 32
+const (
+	maxPart = 32
+	// countLife is short, since what is kept of a count holds only for one sample.
+	countLife = 500 * time.Millisecond
+)
 
 func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
 
@@ -47,7 +58,7 @@ func (p *Planner) layoutOf(set *query.Set) *layout {
 }
 
 func (p *Planner) layOut(members []int32) *layout {
-	l := &layout{members: members}
+	l := &layout{members: members, counts: map[query.Comparison]*count{}}
 	for i, sensor := range members {
 		state := &p.store.Sensors[sensor]
 		if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
@@ -61,6 +72,23 @@ func (p *Planner) layOut(members []int32) *layout {
 		l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
 	}
 	return l
+}
+
+// countedFor returns the memory of a count, from its second round within countLife on.
+func (l *layout) countedFor(now clock.Time, q *query.Question) []countedPart {
+	if q.Aggregate != query.Count {
+		return nil
+	}
+	c := l.counts[q.Test]
+	if c == nil {
+		l.counts[q.Test] = &count{used: now}
+		return nil
+	}
+	if c.parts == nil && now.Sub(c.used) < countLife {
+		c.parts = make([]countedPart, len(l.parts))
+	}
+	c.used = now
+	return c.parts
 }
 
 // strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.

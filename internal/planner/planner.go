@@ -63,7 +63,10 @@ type Planner struct {
 	rounds  []*round
 	pending int
 	// needs is the last that was noted of each bank.
-	needs    []evidence.Need
+	needs []evidence.Need
+	banks []bankSummary
+	// touched keeps the compiler from dropping prefetches.
+	touched  uint32
 	accounts map[string]*account
 	shares   shares
 	chores   clock.Time
@@ -98,7 +101,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		for _, r := range p.rounds {
 			waiters = append(waiters, r.waiters...)
 		}
-		p.rounds, p.needs = nil, make([]evidence.Need, len(store.Banks))
+		p.rounds, p.needs, p.banks = nil, make([]evidence.Need, len(store.Banks)), make([]bankSummary, len(store.Banks))
 	}
 	p.catalog, p.store, p.queued = catalog, store, nil
 	clear(p.lanes)

@@ -40,7 +40,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, holdUntil: r.instant.At}
-		layout.used = now
+		layout.used, g.counted = now, layout.countedFor(now, l.question)
 		p.readAll(now, r, g)
 		p.noteDemand(r, g)
 	}

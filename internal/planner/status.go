@@ -89,7 +89,15 @@ func (s *setting) complete(p *Planner, now clock.Time, r *round, bank int32) {
 		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
 	}
 	s.probed = s.bank.LastProbe.Covers(&s.view, s.instant)
-	s.calm = now < s.silentAt && !s.bank.Troubled && scaled(2*s.bank.SlowestLag+s.linkTrip, luckyTrip) <= s.deadline
+	s.calm = now < s.silentAt && s.leastDeadline() <= s.deadline
+}
+
+// leastDeadline is the shortest for which no sensor's health or speed stands in the way of a probe.
+func (s *setting) leastDeadline() time.Duration {
+	if s.bank.Troubled {
+		return time.Duration(clock.Never)
+	}
+	return scaled(2*s.bank.SlowestLag+s.linkTrip, luckyTrip)
 }
 
 // roundTrip is the typical time that a probe of the sensor takes.

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"math/bits"
 
 	"halden.example/bracket/api"
@@ -62,45 +61,34 @@ func (t *tally) known(a arithmetic) interval.Interval {
 // waiting reports whether the tally may improve with nothing more being sent.
 func (t *tally) waiting() bool { return t.coming+t.doubtful+t.unsolicited > 0 }
 
-// partTally is the tally of one part. It stands until its station's revision moves or the time reaches changes.
-type partTally struct {
+// partRead is a read of one part. It stands until its station's revision moves or the time reaches changes.
+type partRead struct {
 	part, station int32
 	revision      uint32
 	// unsettled is the members whose terms are not exact.
 	unsettled memberMask
 	changes   clock.Time
+}
+
+type partTally struct {
+	partRead
 	tally
 }
 
-// tallyPart reads the evidence about one part. It reports false if all its terms are exact, and then sets only
-// proven, magnitude and sampledAt.
+// tallyPart reads the evidence about one part. It reports false if all its terms are exact.
 func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (unsettled bool) {
 	part, a := &g.parts[index], r.lane.arithmetic
 	s := setting{view: p.store.View(part.bank, r.instant)}
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
-	if r.witness != nil {
-		r.witness.Tallied(s.view, members)
-	}
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
 	if counting && s.view.Known {
 		sides := s.view.Sides(members, a.cut)
-		passing := sides.Above
+		plain, unread, stride = a.sides(part, sides)
 		oldest = sides.Oldest
-		if a.question.Test.Operator >= query.Below {
-			passing = sides.Below
-		}
-		plain, unread = interval.Point(float64(bits.OnesCount32(passing))), unread&^(sides.Above|sides.Below)
-		if !math.IsInf(sides.Margin, 1) {
-			p.need(evidence.Need{Bank: part.bank, Stride: part.strideAt(sides.Margin), Sample: s.view.Last, Deadline: r.lane.deadline})
-		}
-	}
-	if out.proven = plain; unread == 0 {
-		out.sampledAt = s.view.TakenAt(oldest)
-		return false
 	}
 	s.complete(p, now, r, part.bank)
-	*out = partTally{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never, tally: a.empty()}
+	*out = partTally{partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, a.empty()}
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.view.Held(sensor)

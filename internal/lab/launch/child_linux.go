@@ -7,3 +7,6 @@ import "syscall"
 func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
+
+// lowerPriority lets other processes run before all of a child's threads.
+func lowerPriority(pid int) error { return syscall.Setpriority(syscall.PRIO_PGRP, pid, 10) }

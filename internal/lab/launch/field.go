@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync/atomic"
 )
@@ -43,7 +44,12 @@ func (s *System) startPart(n int, cmd *exec.Cmd) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), partThreads, cmd); err != nil {
+	threads := min(max(1, runtime.GOMAXPROCS(0)/s.config.FieldProcesses), partThreads)
+	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), threads, cmd); err != nil {
+		return err
+	}
+	// The field stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.
+	if err := lowerPriority(cmd.Process.Pid); err != nil {
 		return err
 	}
 	s.parts = append(s.parts, p)

@@ -1,0 +1,164 @@
+package planner
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
+)
+
+// Most parts of most rounds await nothing and have nothing wrong. Reading one of those is a wait for memory and little
+// else, so this file reads it from two cache lines, and gives what tallyPart would.
+
+// prefetchParts is how many parts are asked of memory together.
+const prefetchParts = 32
+
+// bankSummary is what a setting has to say of a bank, for as long as its station's revision and its sample last.
+type bankSummary struct {
+	// The row's sample is surely current from from until until.
+	from, until clock.Time
+	// The bank is calm until silentAt, for deadlines of at least leastDeadline.
+	silentAt      clock.Time
+	leastDeadline time.Duration
+	// The sample was taken at takenAt, and the one before it a period earlier.
+	takenAt  clock.Time
+	period   time.Duration
+	row      evidence.Row
+	revision uint32
+	probed   bool
+}
+
+// idlePart is the tally of a part whose members are all exact or idle.
+type idlePart struct {
+	partRead
+	proven    interval.Interval
+	magnitude float64
+	sampledAt clock.Time
+}
+
+// countedPart is a part of a count that is settled for the rest of its sample, whatever frames come, short of an upset.
+type countedPart struct {
+	from, until, sampledAt clock.Time
+	upsets                 uint32
+	station                int32
+	// The need for vouches has been noted for this deadline.
+	deadlineMs uint16
+	count      uint8
+}
+
+// recall adds a part's count from an earlier round, if that still holds.
+func (p *Planner) recall(r *round, g *group, index int32) bool {
+	c := &g.counted[index]
+	holds := c.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < c.until && c.upsets == p.store.Upsets[c.station] &&
+		time.Duration(c.deadlineMs)*time.Millisecond <= r.lane.deadline
+	if holds {
+		g.exact.proven.Lo += float64(c.count)
+		g.exact.proven.Hi += float64(c.count)
+		g.exact.sampledAt = min(g.exact.sampledAt, c.sampledAt)
+	}
+	return holds
+}
+
+// summary is nil if more than one of the bank's samples may be current at the round's instant, or it is read on demand.
+func (p *Planner) summary(now clock.Time, r *round, part *part) *bankSummary {
+	b, at := &p.banks[part.bank], r.instant.At
+	if b.revision == p.store.Revisions[part.station] && b.from <= at && at.Add(r.instant.Hidden) < b.until {
+		return b
+	}
+	var s setting
+	if s.set(p, now, r, part.bank); !s.view.Known || s.view.First != s.view.Last || s.bank.Kind != wire.Periodic {
+		return nil
+	}
+	*b = bankSummary{
+		from: min(at, max(pastBoundary(&s.view, at), s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
+		silentAt: s.silentAt, leastDeadline: s.leastDeadline(),
+		takenAt: s.view.TakenAt(s.view.Last), period: s.bank.Period,
+		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.bank.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
+	}
+	return b
+}
+
+// prefetch starts the reads of some parts. Nothing here waits for another, so the processor overlaps them.
+func (p *Planner) prefetch(g *group, parts []part) {
+	for i := range parts {
+		p.touched += p.store.Touch(p.banks[parts[i].bank].row, g.members[parts[i].first])
+	}
+}
+
+// readQuickly reports false, having changed nothing, unless the part is one of those.
+func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) bool {
+	part, a := &g.parts[index], r.lane.arithmetic
+	b := p.summary(now, r, part)
+	if b == nil {
+		return false
+	}
+	members, need := g.members[part.first:part.end], evidence.Need{Bank: part.bank, Sample: b.row.Sample, Deadline: r.lane.deadline}
+	if a.question.Aggregate == query.Count {
+		sides := p.store.Sides(b.row, members, a.cut)
+		count, unread, stride := a.sides(part, sides)
+		if unread != 0 {
+			return false
+		}
+		sampledAt := b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * b.period)
+		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.counted != nil {
+			g.counted[index] = countedPart{b.from, b.until, sampledAt, p.store.Upsets[part.station], part.station, uint16(r.lane.deadline.Milliseconds()), uint8(count.Lo)}
+		}
+		if need.Stride = stride; stride > 0 {
+			p.need(need)
+		}
+		return true
+	}
+	if now >= b.silentAt || r.lane.deadline < b.leastDeadline {
+		return false
+	}
+	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
+	for i, sensor := range members {
+		have, basis, held := p.store.Held(b.row, sensor)
+		if !held {
+			return false
+		}
+		if basis == evidence.Vouched || p.store.Sensors[sensor].Carried() {
+			need.Stride = 1
+		}
+		if have.Lo != have.Hi {
+			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
+				return false
+			}
+			t.unsettled |= 1 << i
+		}
+		t.proven = a.join(t.proven, a.mirror(have))
+		t.magnitude += max(have.Hi, -have.Lo)
+	}
+	if need.Stride > 0 {
+		p.need(need)
+	}
+	if t.unsettled == 0 {
+		g.exact.addIdle(a, &t)
+	} else {
+		g.idle = append(g.idle, t)
+		g.rested.addIdle(a, &t)
+	}
+	return true
+}
+
+func (t *tally) addIdle(a arithmetic, u *idlePart) {
+	t.proven, t.expected, t.magnitude = a.join(t.proven, u.proven), a.join(t.expected, u.proven), t.magnitude+u.magnitude
+	t.sampledAt = min(t.sampledAt, u.sampledAt)
+}
+
+// sides is the count of a part's members that surely pass, those that may, and how often they need a vouch, if at all.
+func (a arithmetic) sides(part *part, sides evidence.Sides) (count interval.Interval, unread memberMask, stride int32) {
+	passing := sides.Above
+	if a.question.Test.Operator >= query.Below {
+		passing = sides.Below
+	}
+	if !math.IsInf(sides.Margin, 1) {
+		stride = part.strideAt(sides.Margin)
+	}
+	return interval.Point(float64(bits.OnesCount32(passing))), part.everyone() &^ (sides.Above | sides.Below), stride
+}
