@@ -236,6 +236,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		behind = n.planner.Tick(now, confirmed, n.Ready(now))
 	}
 	n.shapePromises()
+	n.readAhead()
 	n.actOnOwn()
 	n.gateway.Flush(now, confirmed.At)
 	if n.requests.Size() > 0 {

@@ -2,7 +2,7 @@ package node
 
 import "slices"
 
-// tendOnDemand does for on-demand sensors what no query in hand would.
+// tendOnDemand looks after the on-demand sensors that have stopped answering.
 func (n *Node) tendOnDemand() {
 	if !n.Ready(n.now) {
 		return
@@ -12,8 +12,11 @@ func (n *Node) tendOnDemand() {
 			n.planner.Recheck(n.now, silent)
 		}
 	})
-	// One server reads ahead for all, since two could choose different reads for the same need.
-	if !slices.ContainsFunc(n.replica.Servers(), func(server int) bool { return server < n.Self && n.replica.Serving(n.now, server) }) {
+}
+
+// readAhead is done by one server for all, since two could choose different reads for the same need.
+func (n *Node) readAhead() {
+	if n.planner.AheadDue(n.now) && n.Ready(n.now) && !slices.ContainsFunc(n.replica.Servers(), func(server int) bool { return server < n.Self && n.replica.Serving(n.now, server) }) {
 		n.planner.ReadAhead(n.now)
 	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,11 +16,14 @@ import (
 // when such questions are asked. One of them runs a round with no query, about the instant at which the next is expected.
 
 const (
-	// AheadEvery is how often ReadAhead must be called.
-	AheadEvery = 100 * time.Millisecond
+	aheadEvery = 25 * time.Millisecond
+	// A query may come tolerance later than its gaps suggest. Those that come closer together than half that are one occasion.
+	tolerance = 100 * time.Millisecond
 	// A question recurs if it comes again within longestGap. Its next time is judged from the last gapsKept gaps.
 	longestGap = 15*time.Minute + 10*time.Second
 	gapsKept   = 8
+	// readShare of a deadline is left for reads, once the query and its reply have been allowed for.
+	readShare = 0.6
 	// maxRecurring bounds the questions that are remembered.
 	maxRecurring = 4096
 )
@@ -40,6 +44,9 @@ type recurring struct {
 	deadline time.Duration
 	width    float64
 	last     clock.Time
+	// slow is found again from surveyAt on.
+	slow     slowSet
+	surveyAt clock.Time
 	gaps     []time.Duration
 }
 
@@ -64,7 +71,7 @@ func (p *Planner) noteRecurring(r *round, g *group) {
 
 func (p *Planner) mayBeSlow(part *part, deadline time.Duration) bool {
 	bank := &p.store.Banks[part.bank]
-	return bank.Kind == wire.Live || bank.Kind == wire.Stepped && p.allowFor(part.station, 2*bank.SlowestLag) > deadline
+	return bank.Kind == wire.Live || bank.Kind == wire.Stepped && p.allowFor(part.station, 2*bank.SlowestLag) > scaled(deadline, readShare)
 }
 
 // allowFor is how long to allow from a probe until its reply, if the station is busy with it for that long.
@@ -79,7 +86,7 @@ func (p *Planner) allowFor(station int32, busy time.Duration) time.Duration {
 func (p *Planner) Recurs(now clock.Time, asked evidence.Asked) {
 	key := recurringKey{asked.Query, asked.SkipOutOfService, asked.Set, classOf(asked.Deadline), 0}
 	if asked.Question.Decision == nil {
-		_, key.widthClass = math.Frexp(asked.Width)
+		key.widthClass = math.Ilogb(asked.Width)
 	}
 	h := p.recurringBy[key]
 	if h == nil {
@@ -89,10 +96,11 @@ func (p *Planner) Recurs(now clock.Time, asked evidence.Asked) {
 		if len(p.recurring) == maxRecurring {
 			return
 		}
-		h = &recurring{recurringKey: key, width: asked.Width}
-		p.recurring, p.recurringBy[key] = append(p.recurring, h), h
-	} else if gap := now.Sub(h.last); gap < AheadEvery/2 {
-		now = h.last // Queries that come together are one occasion.
+		h = &recurring{recurringKey: key, width: asked.Width, surveyAt: now}
+		at, _ := slices.BinarySearchFunc(p.recurring, key.widthClass, func(h *recurring, class int) int { return cmp.Compare(h.widthClass, class) })
+		p.recurring, p.recurringBy[key] = slices.Insert(p.recurring, at, h), h
+	} else if gap := now.Sub(h.last); gap < tolerance/2 {
+		now = h.last
 	} else {
 		if _, until := h.expected(); len(h.gaps) > 1 && now > until.Add(2*until.Sub(h.last)) {
 			h.gaps = h.gaps[:0] // It had stopped, and that pause says nothing of its pace.
@@ -112,7 +120,7 @@ func (h *recurring) expected() (from, until clock.Time) {
 		return clock.Never, h.last
 	}
 	shortest, longest := slices.Min(h.gaps), slices.Max(h.gaps)
-	return h.last.Add(shortest), h.last.Add(longest + 4*(longest-shortest) + AheadEvery)
+	return h.last.Add(shortest), h.last.Add(longest + 4*(longest-shortest) + tolerance)
 }
 
 func (p *Planner) forgetRecurring(unwanted func(*recurring) bool) {
@@ -125,11 +133,18 @@ func (p *Planner) forgetRecurring(unwanted func(*recurring) bool) {
 	})
 }
 
+// AheadDue reports whether ReadAhead has anything to look at.
+func (p *Planner) AheadDue(now clock.Time) bool { return len(p.recurring) > 0 && now >= p.nextAhead }
+
 // ReadAhead sends the reads that recurring questions will need, and that could not wait for its next call.
 func (p *Planner) ReadAhead(now clock.Time) {
+	p.nextAhead = now.Add(aheadEvery)
+	// The narrowest come first, and one that is due now makes wider ones of the same question needless.
+	due := map[recurringKey]bool{}
 	for _, h := range p.recurring {
 		from, until := h.expected()
-		if from == clock.Never || now > until {
+		anyWidth := h.recurringKey
+		if anyWidth.widthClass = 0; from == clock.Never || now > until || due[anyWidth] {
 			continue
 		}
 		if h.question == nil {
@@ -137,31 +152,44 @@ func (p *Planner) ReadAhead(now clock.Time) {
 		}
 		if h.question != nil && int(h.set) < len(h.question.Sets) {
 			p.readAheadFor(now, h, from, until)
+			due[anyWidth] = from <= now
 		}
 	}
 }
 
 func (p *Planner) readAheadFor(now clock.Time, h *recurring, from, until clock.Time) {
-	set := h.question.Sets[h.set]
-	slow, one, all := p.slowMembers(set, h.deadline)
-	if len(slow) == 0 || from.Sub(now) > all+AheadEvery {
+	set, slow := h.question.Sets[h.set], &h.slow
+	if now >= h.surveyAt {
+		h.slow, h.surveyAt = p.slowMembers(set, h.deadline), now.Add(surveyEvery)
+	}
+	if len(slow.barely.members) > 0 && from.Sub(now) <= h.deadline {
+		p.tightenAhead(now, h, slow.barely, now, h.deadline, h.width)
+	}
+	if len(slow.late.members) == 0 || from.Sub(now) > slow.line+aheadEvery {
 		return
 	}
 	// Where a reply takes longer than the wait for the next query, the reads are for the queries after that.
-	instant := max(from, now.Add(one+AheadEvery))
-	if one+AheadEvery < from.Sub(h.last) {
+	lead := slow.one + aheadEvery
+	instant := max(from, now.Add(lead))
+	if lead < from.Sub(h.last) {
 		instant = max(min(instant, until), now+1)
 	}
-	l := &lane{arithmetic: arithmeticOf(h.question), deadline: max(instant.Sub(now), one)}
-	r := &round{lane: l, instant: evidence.Instant{At: instant}, groups: []group{{layout: p.layOut(slow)}}}
-	r.replyBy, r.lastReplyBy = now.Add(l.deadline), now.Add(l.deadline)
+	width := h.width
+	if !arithmeticOf(h.question).extreme {
+		width *= float64(len(slow.late.members)) / float64(len(set.Members))
+	}
+	p.tightenAhead(now, h, slow.late, instant, max(instant.Sub(now), slow.one), width)
+}
+
+// tightenAhead is a round with no query. It sends the reads that bring some members to a width at an instant.
+func (p *Planner) tightenAhead(now clock.Time, h *recurring, members *layout, instant clock.Time, within time.Duration, width float64) {
+	r := &round{
+		lane: &lane{arithmetic: arithmeticOf(h.question), deadline: within}, instant: evidence.Instant{At: instant},
+		replyBy: now.Add(within), lastReplyBy: now.Add(within), groups: []group{{layout: members}},
+	}
 	g := &r.groups[0]
 	p.readAll(now, r, g)
-	width := h.width
-	if !l.extreme {
-		width *= float64(len(slow)) / float64(len(set.Members))
-	}
-	if target := g.total.room(l.arithmetic, width); g.total.expected.Width() > target {
+	if target := g.total.room(r.lane.arithmetic, width); g.total.expected.Width() > target {
 		chosen, _ := p.choose(now, r, g, target, 1)
 		for _, c := range chosen {
 			p.probe(now, now, c.Sensor)
@@ -169,20 +197,30 @@ func (p *Planner) readAheadFor(now clock.Time, h *recurring, from, until clock.T
 	}
 }
 
-// slowMembers returns the on-demand sensors that may not all be read within a deadline,
-// with how long to allow for the slowest of them, and for all that share a line.
-func (p *Planner) slowMembers(set *query.Set, deadline time.Duration) (slow []int32, one, all time.Duration) {
+// slowSet is the on-demand sensors of a set that may not all be read within a deadline.
+type slowSet struct {
+	// barely is the simulated ones that usually can be. Each sample of theirs is exact, if it is read as soon as it begins.
+	barely, late *layout
+	// one is how long to allow for the slowest of the late, and line for all those that share a line.
+	one, line time.Duration
+}
+
+func (p *Planner) slowMembers(set *query.Set, deadline time.Duration) (slow slowSet) {
+	var barely, late []int32
 	for _, sensor := range set.Members {
 		state := &p.store.Sensors[sensor]
-		bank, sharers := &p.store.Banks[state.Bank], 1
-		if bank.Kind == wire.Periodic {
-			continue
-		} else if request := p.store.Layout.RequestOf(sensor); request != nil {
+		bank, trip, sharers := &p.store.Banks[state.Bank], 2*state.Lag, 1
+		if request := p.store.Layout.RequestOf(sensor); request != nil {
 			sharers = len(request.Line.Requests)
 		}
-		if whole := p.allowFor(bank.Station, time.Duration(sharers)*2*state.Lag); whole > deadline {
-			slow, one, all = append(slow, sensor), max(one, p.allowFor(bank.Station, 2*state.Lag)), max(all, whole)
+		switch line := p.allowFor(bank.Station, time.Duration(sharers)*trip); {
+		case bank.Kind == wire.Periodic || line <= scaled(deadline, readShare):
+		case bank.Kind == wire.Stepped && trip <= scaled(deadline, luckyTrip):
+			barely = append(barely, sensor)
+		default:
+			late, slow.one, slow.line = append(late, sensor), max(slow.one, p.allowFor(bank.Station, trip)), max(slow.line, line)
 		}
 	}
-	return slow, one, all
+	slow.barely, slow.late = p.layOut(barely), p.layOut(late)
+	return slow
 }

@@ -75,7 +75,9 @@ type Planner struct {
 	contenders []cover.Contender
 	reads      reads
 
+	// recurring is in order of width.
 	recurring   []*recurring
+	nextAhead   clock.Time
 	recurringBy map[recurringKey]*recurring
 }
 
@@ -85,7 +87,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stopwatch = func() clock.Time { return 0 }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never,
+		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never, nextAhead: -clock.Never,
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}
@@ -107,7 +109,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 	clear(p.lanes)
 	clear(p.layouts)
 	for _, h := range p.recurring {
-		h.question = nil
+		h.question, h.surveyAt = nil, now
 	}
 	for _, w := range waiters {
 		p.enqueue(now, w)

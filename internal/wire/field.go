@@ -186,7 +186,7 @@ type Kind uint8
 const (
 	// Periodic sensors take a sample each period.
 	Periodic Kind = iota
-	// Stepped sensors are simulated. A read gives the sample that is current when it arrives.
+	// Stepped sensors are simulated. A read gives their samples exactly.
 	Stepped
 	// Live sensors are real, and have no samples of their own. Their reports and probes count in LiveSample instead,
 	// and a report's Sample is the earliest that its value can have been true. The latest is when its frame left.

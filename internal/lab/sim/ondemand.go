@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"slices"
+
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 )
 
-// read has an on-demand sensor give the sample that is current when a probe arrives. It keeps no earlier ones.
+// read has an on-demand sensor give the samples from the probe's instant to its arrival. Exact values that all
+// hold at one instant, which a valid run demands, could not otherwise be had where a round trip nears the period.
 func (f *Field) read(station int, e *event) {
 	s := &f.sites[station]
 	d := &s.devices[e.sensor]
@@ -18,5 +22,9 @@ func (f *Field) read(station int, e *event) {
 	}
 	f.meter.probeArrived(station, e.command)
 	f.meter.report(station, e.sensor, false)
-	f.carry(station, event{kind: readArrives, sensor: e.sensor, askedAt: e.askedAt, report: d.onDemand.Report(e.sensor, k, k, d.valueOf(k))})
+	report := d.onDemand.Report(e.sensor, k, k, d.valueOf(k))
+	for j := k - 1; j >= max(e.command.From, k-int64(evidence.Memory/d.period)); j-- {
+		report.Values = slices.Insert(report.Values, 0, d.valueOf(j))
+	}
+	f.carry(station, event{kind: readArrives, sensor: e.sensor, askedAt: e.askedAt, report: report})
 }
