@@ -27,6 +27,7 @@ type sensor struct {
 	cells         map[string]string
 	limits        span
 	rate, latency float64
+	onDemand      bool
 	period, phase int64
 	values        []float64
 	faults        []*fault
@@ -39,7 +40,15 @@ func (s *sensor) takenAt(sample int64) int64 { return s.phase + sample*s.period 
 
 // truth is what a reply must allow for at t: the sample, or the physical limits if the sample is bad.
 func (s *sensor) truth(t int64) span {
-	v := s.values[min(s.sampleAt(t), int64(len(s.values)-1))]
+	k := min(s.sampleAt(t), int64(len(s.values)-1))
+	// Nobody need have read an on-demand sensor's bad sample. Its last good one will do, or the limit that it has passed.
+	for s.onDemand && k > 0 && !(math.Abs(s.values[k]) <= math.MaxFloat32) {
+		k--
+	}
+	v := s.values[k]
+	if s.onDemand {
+		v = min(max(v, s.limits.low), s.limits.high)
+	}
 	if v >= s.limits.low && v <= s.limits.high {
 		return span{v, v}
 	}
@@ -77,10 +86,11 @@ func readSensors(r io.Reader) (*grid, error) {
 		}
 		s := &sensor{
 			id: cells["id"], station: cells["station"], cells: cells,
-			limits:  span{numberOr(cells["min"], math.NaN()), numberOr(cells["max"], math.NaN())},
-			rate:    numberOr(cells["max_rate"], math.Inf(1)),
-			latency: numberOr(cells["latency_ms"], 50),
-			period:  int64(numberOr(cells["period_ms"], 1000)),
+			limits:   span{numberOr(cells["min"], math.NaN()), numberOr(cells["max"], math.NaN())},
+			rate:     numberOr(cells["max_rate"], math.Inf(1)),
+			onDemand: cells["read"] == "on_demand",
+			latency:  numberOr(cells["latency_ms"], 50),
+			period:   int64(numberOr(cells["period_ms"], 1000)),
 		}
 		if !(s.limits.low <= s.limits.high) || s.period <= 0 {
 			return nil, fmt.Errorf("sensor %q has bad limits or a bad period", s.id)

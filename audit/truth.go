@@ -66,7 +66,9 @@ func (a *audit) required(s *sensor, t int64, silences []*fault) span {
 		if now <= lastHeard {
 			continue
 		}
-		if float64(s.takenAt(now)-s.takenAt(lastHeard+1)) > unreachableAfterMs+noticeMs+s.latency {
+		// An on-demand sensor whose station is still linked is overdue only from a read, which cannot be seen here.
+		noticed := !s.onDemand || slices.Contains(f.Stations, s.station)
+		if noticed && float64(s.takenAt(now)-s.takenAt(lastHeard+1)) > unreachableAfterMs+noticeMs+s.latency {
 			return s.limits
 		}
 		// The slightly short reach allows for the rounding of this arithmetic.

@@ -39,6 +39,8 @@ type fieldFault struct {
 	silences bool
 	latency  time.Duration
 	struck   map[int32]bool
+	// unnoticed is the on-demand sensors that are struck apart from their station. Each is overdue only once it is read.
+	unnoticed map[int32]bool
 	// unreachableFrom is when even the slowest struck sensor has been overdue for long enough.
 	unreachableFrom time.Duration
 }
@@ -47,7 +49,7 @@ type fieldFault struct {
 type circumstances struct {
 	// faults lists each fault that matters as a varint: twice its index, plus one if it lasts throughout.
 	faults string
-	// deadline is zero if latency does not matter.
+	// deadline is zero if only unreachable sensors are meant.
 	deadline   time.Duration
 	roundTrips int
 }
@@ -87,7 +89,7 @@ func (run *Run) majorityLostUntil(at time.Duration) (until time.Duration, lost b
 }
 
 func newFieldFault(f workload.Fault, v *inventory.Inventory) fieldFault {
-	ff := fieldFault{period: period{f.At, f.At + f.For}, silences: f.Kind != workload.Slow, latency: f.Latency, struck: map[int32]bool{}}
+	ff := fieldFault{period: period{f.At, f.At + f.For}, silences: f.Kind != workload.Slow, latency: f.Latency, struck: map[int32]bool{}, unnoticed: map[int32]bool{}}
 	strike := func(sensor int32) {
 		ff.struck[sensor] = true
 		s := &v.Sensors[sensor]
@@ -96,6 +98,7 @@ func newFieldFault(f workload.Fault, v *inventory.Inventory) fieldFault {
 	for _, id := range f.Sensors {
 		if sensor, known := v.Find(id); known {
 			strike(sensor)
+			ff.unnoticed[sensor] = v.Sensors[sensor].Read == inventory.OnDemand && !slices.Contains(f.Stations, v.Sensors[sensor].Station)
 		}
 	}
 	for _, name := range f.Stations {
@@ -156,7 +159,7 @@ func (fs *faults) outOfReach(c circumstances, sensor int32) bool {
 		code, size := binary.Uvarint(list)
 		list = list[size:]
 		f := &fs.field[code/2]
-		if !f.struck[sensor] {
+		if !f.struck[sensor] || c.deadline == 0 && f.unnoticed[sensor] {
 			continue
 		}
 		if f.silences {

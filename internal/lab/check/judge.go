@@ -53,6 +53,7 @@ func Judge(run Run) *Result {
 	j.judgeVersions()
 	j.judgeReadings()
 	j.findSpells()
+	j.holdUnread()
 	j.judgeTruth()
 	return j.result()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 )
 
 // spell is a run of one sensor's samples that are all bad, or all beyond the same limit.
@@ -58,6 +59,23 @@ func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 	return spells
 }
 
+// holdUnread gives an on-demand sensor's bad samples the last good value, since nobody need have read them.
+func (j *judge) holdUnread() {
+	j.Truth = slices.Clone(j.Truth)
+	for i := range j.Truth {
+		if j.Inventory.Sensors[i].Read != inventory.OnDemand || j.spells[i] == nil {
+			continue
+		}
+		values := slices.Clone(j.Truth[i].Values)
+		for k := 1; k < len(values); k++ {
+			if !(math.Abs(values[k]) <= math.MaxFloat32) {
+				values[k] = values[k-1]
+			}
+		}
+		j.Truth[i].Values = values
+	}
+}
+
 // unreadable adds to the sensors that are not prompt those whose readings are bad or out of range around the query.
 func (h hearing) unreadable(in *inquiry, t *track, unknown []bound) []bound {
 	around := h.faults.widened(in.Sent-recovery, in.Sent+in.deadline())
@@ -72,6 +90,7 @@ func (h hearing) unreadable(in *inquiry, t *track, unknown []bound) []bound {
 }
 
 // outOfRange is the sensors that have read outside their limits for so long, with no fault in the way, that every server must know.
+// An on-demand sensor is never among them, since no query may have needed it.
 func (h hearing) outOfRange(in *inquiry, t *track) (known []bound) {
 	if !in.ordered() || in.excused {
 		return nil
@@ -83,7 +102,7 @@ func (h hearing) outOfRange(in *inquiry, t *track) (known []bound) {
 			return f.struck[sensor] && (period{f.from, f.until + h.Inventory.Sensors[sensor].Period}).touches(lately)
 		}
 		for _, s := range h.spells[sensor] {
-			if s.outside && s.covers(lately) && !slices.ContainsFunc(h.faults.field, struck) {
+			if s.outside && s.covers(lately) && h.Inventory.Sensors[sensor].Read != inventory.OnDemand && !slices.ContainsFunc(h.faults.field, struck) {
 				known = append(known, bound{place, s.least})
 			}
 		}

@@ -31,7 +31,8 @@ var quantities = []struct {
 const zones = 3
 
 // site draws a small grid whose values last until end, and whose readings are good from healthy on.
-func (d dice) site(healthy, end time.Duration) (Site, error) {
+// With onDemand, the sensors that declare a rate are read so.
+func (d dice) site(healthy, end time.Duration, onDemand bool) (Site, error) {
 	const ms = time.Millisecond
 	var sensors []inventory.Sensor
 	labels := map[string][]string{}
@@ -45,6 +46,9 @@ func (d dice) site(healthy, end time.Duration) (Site, error) {
 				Quantity: quantity.name, Limits: quantity.limits, Period: oneOf(d, periods...),
 				MaxRate: oneOf(d, math.Inf(1), math.Inf(1), 0.5, 10), Cost: float64(1 + d.IntN(9)), Latency: d.between(2*ms, 300*ms),
 			})
+			if last := &sensors[len(sensors)-1]; onDemand && !math.IsInf(last.MaxRate, 1) {
+				last.Read = inventory.OnDemand
+			}
 			labels["zone"] = append(labels["zone"], fmt.Sprint(d.IntN(zones)))
 		}
 	}

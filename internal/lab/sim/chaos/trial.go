@@ -18,6 +18,9 @@ const (
 	examDeadline = 2 * time.Second
 )
 
+// OnDemandSeeds is the first seed whose site has on-demand sensors.
+const OnDemandSeeds = 1_000_000_000
+
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
 // five promises. Then it heals everything and demands answers, because refusing all would keep the promises too.
 func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
@@ -25,7 +28,7 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	healed := d.between(4*time.Second, 16*time.Second)
 	exam := healed + recovery
 	end := exam + examFor + examDeadline
-	site, err := d.site(healed, end)
+	site, err := d.site(healed, end, seed >= OnDemandSeeds)
 	if err != nil {
 		return nil, err
 	}

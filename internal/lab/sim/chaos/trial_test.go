@@ -30,16 +30,22 @@ func survive(seed uint64, seams Seams, trace io.Writer) (result *check.Result, e
 	return Trial(seed, seams, trace)
 }
 
-func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+func TestPromisesHoldUnderRandomFaults(t *testing.T) { runTrials(t, *firstSeed, *seeds) }
+
+func TestPromisesHoldWithSensorsOnDemand(t *testing.T) {
+	runTrials(t, OnDemandSeeds+*firstSeed, *seeds/3)
+}
+
+func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
-	if *seeds == 1 {
+	if count == 1 {
 		trace = t.Output()
 	}
 	var trials errgroup.Group
 	trials.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	var answers, refusals int
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := first; seed < first+count; seed++ {
 		trials.Go(func() error {
 			result, err := survive(seed, Seams{}, trace)
 			if err != nil {
@@ -53,7 +59,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		})
 	}
 	_ = trials.Wait()
-	t.Logf("%d seeds: %d answers and %d refusals were judged", *seeds, answers, refusals)
+	t.Logf("%d seeds: %d answers and %d refusals were judged", count, answers, refusals)
 }
 
 // In this seed a station with no standing order is sent acknowledgements in nearly every sample.
