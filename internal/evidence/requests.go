@@ -85,10 +85,8 @@ func (s *Store) LineTime(request *DeviceRequest) time.Duration {
 // Backlog is how long a line is expected to be busy with the requests of all servers, and how long it well may be.
 func (s *Store) Backlog(now clock.Time, line *Line) (expected, atMost time.Duration) {
 	for _, request := range line.Requests {
-		p, takes := &s.Probes[request.Sensors[0]], s.LineTime(request)
-		longest := s.LongestLineTime(request)
-		if p.InFlight && now < p.SentAt.Add(2*longest) {
-			expected, atMost = expected+min(takes, max(0, p.SentAt.Add(takes).Sub(now))), atMost+longest
+		if p, takes := &s.Probes[request.Sensors[0]], s.LineTime(request); p.InFlight && now < s.onLineUntil[request] {
+			expected, atMost = expected+min(takes, max(0, p.SentAt.Add(takes).Sub(now))), atMost+s.LongestLineTime(request)
 		}
 	}
 	return expected, atMost
@@ -107,7 +105,8 @@ func (s *Store) noteRead(at clock.Time, r ProbeRequest, request *DeviceRequest) 
 	if p := &s.Probes[r.Sensor]; p.InFlight && at.Sub(p.SentAt) < ProbeRetry || p.Sent && !p.InFlight && r.Through <= p.Through {
 		return false
 	}
-	backlog, _ := s.Backlog(at, request.Line)
+	backlog, atMost := s.Backlog(at, request.Line)
+	s.onLineUntil[request] = at.Add(atMost + 2*s.LongestLineTime(request))
 	for _, sensor := range request.Sensors {
 		s.Probes[sensor] = Probe{SentAt: at.Add(backlog), From: r.From, Through: r.Through, Sent: true, InFlight: true}
 	}

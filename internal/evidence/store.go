@@ -43,7 +43,9 @@ type Store struct {
 	cells         []cell
 	sketches      []sketch
 	onDemandBanks []int32
-	shared        SharedCost
+	// onLineUntil is when an unanswered request no longer counts as keeping its line busy.
+	onLineUntil map[*DeviceRequest]clock.Time
+	shared      SharedCost
 }
 
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
@@ -149,7 +151,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	s := &Store{
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
-		sketches: make([]sketch, len(inv.Sensors)),
+		sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
 		firstBank, onDemand := int32(len(s.Banks)), false

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+const (
+	ms      = time.Millisecond
+	average = "avg(level)"
+	// eachPeriod is the reads a minute if none were on demand.
+	eachPeriod = 60 * meterCount
+)
+
+func TestReadsFollowWhatIsAsked(t *testing.T) {
+	for _, c := range []struct {
+		name               string
+		lines              int
+		trip, gap, timeout time.Duration
+		query              string
+		accuracy, most     float64
+	}{
+		{"loose", meterCount, 300 * ms, time.Second, time.Second, average, 2, 40},
+		{"tight", meterCount, 300 * ms, time.Second, time.Second, average, 0.35, 260},
+		{"max", meterCount, 300 * ms, time.Second, time.Second, "max(level)", 0.35, 40},
+		{"count", meterCount, 300 * ms, time.Second, time.Second, "count(level > 45)", 2, 100},
+		{"one line", 1, 300 * ms, time.Second, time.Second, average, 2, 50},
+		{"one line, seldom", 1, 300 * ms, 30 * time.Second, time.Second, average, 2, 40},
+		{"shorter than the round trip", meterCount, 300 * ms, time.Second, 100 * ms, average, 0.35, 400},
+		{"round trip of 3 s", meterCount, 3 * time.Second, time.Second, time.Second, average, 2, 60},
+		{"round trip of 3 s, max", meterCount, 3 * time.Second, time.Second, time.Second, "max(level)", 1, 40},
+		{"round trip of 3 s, seldom", meterCount, 3 * time.Second, time.Minute, time.Second, average, 1, 30},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			m := newMeters(t, c.lines, c.trip)
+			m.repeat(max(3, int(40*time.Second/c.gap)), c.gap, c.query, c.accuracy, c.timeout)
+			refused, reads := m.repeat(max(4, int(2*time.Minute/c.gap)), c.gap, c.query, c.accuracy, c.timeout)
+			if t.Logf("%.0f reads a minute", reads); refused > 0 || reads > c.most {
+				t.Errorf("%d were refused, with %.0f reads a minute; want at most %v", refused, reads, c.most)
+			}
+			if m.longestQueue > 4*time.Second {
+				t.Errorf("a request waited %v for its line", m.longestQueue)
+			}
+			if m.pass(c.gap + 10*time.Second); m.readsDuring(3*time.Minute) > 0 {
+				t.Error("the meters are still read, though nobody asks")
+			}
+		})
+	}
+}
+
+func TestOneRequestIsOneContactAndServesAllItsPoints(t *testing.T) {
+	m := newMeters(t, meterCount, 300*ms)
+	if reply := m.ask(`avg(level{id=~"p00[12]"})`, 0.2, time.Second); reply.Status != api.Answer || reply.Cost > 1 || m.reads != 1 {
+		t.Errorf("%d reads gave %+v", m.reads, reply)
+	}
+	m.pass(3 * time.Second)
+	reply := m.ask(`avg(level{meter="0"})`, 1, time.Second)
+	if reply.Status != api.Answer || m.reads != 1 || m.node.Report(m.now).Probes != 1 {
+		t.Errorf("%d reads gave %+v", m.reads, reply)
+	}
+	if reply.SampleAgeMs < 3300 || reply.SampleAgeMs > 3500 {
+		t.Errorf("a read that was asked for 3.35 s ago is said to be %d ms old", reply.SampleAgeMs)
+	}
+}
+
+func TestAccuracyFinerThanAPeriodAllowsIsRefusedAndCostsNoMoreThanPolling(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	if reply := m.ask(average, 0, time.Second); reply.Reason != api.TooSlow || reply.High-reply.Low > 2*rate*1.1 {
+		t.Errorf("got %+v", reply)
+	}
+	if _, reads := m.repeat(300, 100*ms, average, 0, time.Second); reads > 1.05*eachPeriod {
+		t.Errorf("%.0f reads a minute", reads)
+	}
+	if refused, _ := m.repeat(10, time.Second, average, 2*rate*1.2, time.Second); refused > 1 {
+		t.Errorf("an accuracy within reach was refused %d times", refused)
+	}
+}
+
+func TestLongDeadlineGivesASharedLineTimeForAllItsMeters(t *testing.T) {
+	m := newMeters(t, 1, 300*ms)
+	for range 2 {
+		if reply := m.ask(average, 1, 20*time.Second); reply.Status != api.Answer || reply.Unreachable > 0 {
+			t.Errorf("got %+v", reply)
+		}
+		m.pass(20 * time.Minute)
+	}
+	if m.reads > 2*meterCount+4 || m.longestQueue > 4*time.Second {
+		t.Errorf("%d reads, of which one waited %v", m.reads, m.longestQueue)
+	}
+}
+
+func TestSensorIsReadBeforeItsLimitsSettleAQuestionAndThenOnceAMinute(t *testing.T) {
+	const never = "count(level > 150)"
+	m := newMeters(t, meterCount, 300*ms)
+	m.offset = 200
+	if reply := m.ask(never, 0, time.Second); reply.Status == api.Answer && reply.High == 0 || len(reply.OutOfRange) == 0 {
+		t.Errorf("readings beyond the limits gave %+v", reply)
+	}
+	m.offset = 0
+	m.repeat(5, time.Second, never, 0, time.Second)
+	if refused, reads := m.repeat(180, time.Second, never, 0, time.Second); refused > 0 || reads < meterCount/2 || reads > meterCount {
+		t.Errorf("%d were refused, with %.0f reads a minute", refused, reads)
+	}
+}
+
+func TestSensorIsOverdueFromAnUnansweredRead(t *testing.T) {
+	const first = `avg(level{meter="0"})`
+	m := newMeters(t, meterCount, 300*ms)
+	m.ask(first, 0.2, time.Second)
+	m.dead[0] = true
+	m.pass(time.Minute)
+	if reply := m.ask(first, 10, time.Second); reply.Status != api.Answer || reply.Unreachable > 0 {
+		t.Errorf("with no read needed: %+v", reply)
+	}
+	if reply := m.ask(first, 1, time.Second); reply.Reason != api.Unreachable || reply.High-reply.Low > 7 {
+		t.Errorf("with a read just unanswered: %+v", reply)
+	}
+	m.pass(4500 * ms)
+	if reply := m.ask(first, 10, time.Second); reply.Low > 0 || reply.High < 100 || reply.Unreachable != pointsEach {
+		t.Errorf("5 s later: %+v", reply)
+	}
+	m.pass(10 * time.Second)
+	if reads := m.readsDuring(5 * time.Minute); reads > 5 {
+		t.Errorf("a dead meter that nobody asks about was tried %d times in five minutes", reads)
+	}
+	m.dead[0] = false
+	if m.pass(time.Minute + time.Second); m.node.Report(m.now).Unreachable > 0 {
+		t.Error("the meter is back, but still unreachable")
+	}
+}
+
+func TestSensorIsOverdueFromTheLossOfItsLink(t *testing.T) {
+	m := newMeters(t, meterCount, 300*ms)
+	m.ask(average, 1, time.Second)
+	m.pass(time.Second)
+	m.linkDown = true
+	m.pass(6 * time.Second)
+	if reply := m.ask(average, 10, time.Second); reply.Low > 0 || reply.High < 100 || reply.Unreachable != meterCount*pointsEach {
+		t.Errorf("got %+v", reply)
+	}
+	m.linkDown = false
+	m.pass(3 * time.Second)
+	if reply := m.ask(average, 1, time.Second); reply.Status != api.Answer || reply.Unreachable > 0 {
+		t.Errorf("once the link is back: %+v", reply)
+	}
+}
+
+func TestBrokenRateIsNoLongerReliedOn(t *testing.T) {
+	const point = `avg(level{id="p000"})`
+	m := newMeters(t, meterCount, 300*ms)
+	m.ask(point, 0.2, time.Second)
+	for _, offset := range []float64{30, 60, 10} {
+		m.offset = offset
+		m.pass(5 * time.Second)
+		reply := m.ask(point, map[bool]float64{true: 0.2, false: 5}[offset == 30], time.Second)
+		if live := m.value(0, m.now); reply.Status != api.Answer || !slices.IsSorted([]float64{reply.Low - 2*rate, live, reply.High + 2*rate}) {
+			t.Errorf("after a jump to %v: %+v", live, reply)
+		}
+	}
+}
