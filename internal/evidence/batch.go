@@ -45,6 +45,8 @@ type Arrival struct {
 	Process, Move      uint64
 	Age, EchoAge, Held time.Duration
 	Frames             wire.Frames
+	// DeviceRequests and DeviceBytes are its wire.Traffic.
+	DeviceRequests, DeviceBytes uint64
 }
 
 // Requests is what a server wants of the field, or has told it. Every server notes them, and each station's gateway acts.

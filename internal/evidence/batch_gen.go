@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Process)
 	o = msgp.AppendUint64(o, z.Move)
 	o = msgp.AppendDuration(o, z.Age)
@@ -22,6 +22,8 @@ func (z *Arrival) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Frames")
 		return
 	}
+	o = msgp.AppendUint64(o, z.DeviceRequests)
+	o = msgp.AppendUint64(o, z.DeviceBytes)
 	return
 }
 
@@ -33,8 +35,8 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Process, bts, err = msgp.ReadUint64Bytes(bts)
@@ -67,13 +69,23 @@ func (z *Arrival) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Frames")
 		return
 	}
+	z.DeviceRequests, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DeviceRequests")
+		return
+	}
+	z.DeviceBytes, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DeviceBytes")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Arrival) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + z.Frames.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + z.Frames.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

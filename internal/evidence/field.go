@@ -32,7 +32,9 @@ type Field struct {
 type Totals struct {
 	Probes, Pushes, Vouches uint64
 	SensorCost, StationCost float64
-	Bytes                   uint64
+	// Devices is counted by the field processes, each since it started.
+	Devices wire.Traffic
+	Bytes   uint64
 }
 
 // rateHalfLife is how quickly ByteRate forgets.
@@ -57,6 +59,7 @@ type Process struct {
 	MovedAt, HeardAt clock.Time
 	// RoundTrip is the usual time from an order until its answer is applied here.
 	RoundTrip time.Duration
+	devices   wire.Traffic
 	// AnswerDue is when it should have spoken, if any order since it was last heard has reached it.
 	AnswerDue clock.Time
 	// Stations is how many of the inventory's it has.

@@ -75,6 +75,7 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 		} else {
 			p.learnTrip(max(0, now.Sub(left.Earliest)))
 		}
+		s.countDevices(p, a)
 		for j := range a.Frames {
 			s.take(now, s.cursor(a.Frames[j].Station), received{&a.Frames[j], p, left}, to)
 		}
@@ -201,6 +202,14 @@ func (state *Station) observe(now clock.Time, left Moment, sampling clock.Time) 
 	if gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling); gained != 0 {
 		state.earlier, state.jumpedAt = before, now
 	}
+}
+
+// countDevices takes totals, which may be repeated or overtaken, so that a lost message loses nothing.
+func (s *Store) countDevices(p *Process, a *Arrival) {
+	latest := wire.Traffic{Requests: max(p.devices.Requests, a.DeviceRequests), Bytes: max(p.devices.Bytes, a.DeviceBytes)}
+	s.Totals.Devices.Requests += latest.Requests - p.devices.Requests
+	s.Totals.Devices.Bytes += latest.Bytes - p.devices.Bytes
+	p.devices = latest
 }
 
 func (s *Store) count(station int32, f *wire.Frame, vouchCost float64) {

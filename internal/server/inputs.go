@@ -69,6 +69,7 @@ func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 		OutOfRange: report.OutOfRange, OutOfRangeSensors: append([]string{}, report.OutOfRangeSensors...), StationsAt: report.StationsAt,
 		Probes: report.Probes, Pushes: report.Pushes, Vouches: report.Vouches,
 		SensorCost: report.SensorCost, StationCost: report.StationCost,
+		DeviceRequests: report.Devices.Requests, DeviceBytes: report.Devices.Bytes,
 		Bytes: report.Bytes, BytesPerS: report.ByteRate, StreamBytesPerS: report.StreamBytes,
 		StreamingCostPerS: report.StreamingCost, PendingQueries: report.Pending,
 	}

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:tuple Roster Spec
-//msgp:ignore Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
+//msgp:ignore ReplyID Traffic Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
 //msgp:limit arrays:65536 maps:16
 
 const (
@@ -36,6 +36,17 @@ type Up struct {
 	Echo   clock.Time
 	Held   time.Duration
 	Frames []Frame
+	// Devices is zero unless it is news.
+	Devices Traffic
+}
+
+// Traffic is what a process has exchanged with real devices since it started.
+type Traffic struct {
+	// Requests counts each read or interrogation that was sent, answered or not. Retries, heartbeats,
+	// and the parts of a request that a device found too large each count.
+	Requests uint64
+	// Bytes is all that the connections carried, both ways, without the headers of TCP and IP.
+	Bytes uint64
 }
 
 // Down is one message from a server to a field process. One without orders greets a link or answers a ping.

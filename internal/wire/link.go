@@ -103,9 +103,13 @@ func (c *Codec) head(at clock.Time, unusual bool) (clock.Time, bool) {
 func (c *Codec) codeUp(up Up) Up {
 	last := &c.up
 	changed := up.Generation != last.Generation || up.Process != last.Process || up.Move != last.Move
+	devices := up.Devices != Traffic{}
 	var unusual bool
-	if up.Echo, unusual = c.head(up.Echo, changed || up.Ping); unusual {
-		if c.flags(&up.Ping, &changed); changed {
+	if up.Echo, unusual = c.head(up.Echo, changed || up.Ping || devices); unusual {
+		if c.flags(&up.Ping, &changed, &devices); devices {
+			up.Devices = Traffic{c.uint(up.Devices.Requests), c.uint(up.Devices.Bytes)}
+		}
+		if changed {
 			last.Generation, last.Process, last.Move = c.uint(up.Generation), c.bits(up.Process, 64), c.uint(up.Move)
 		}
 	}

@@ -23,6 +23,7 @@ import (
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
 )
 
 // openRTU takes what follows the RTU's address in each source.
@@ -79,7 +80,7 @@ func TestRTUTypesAndQualities(t *testing.T) {
 		}
 		s := openRTU(t, rtu.Address, patience, sources...)
 		expect(t, s.read(), want...)
-		if got := s.readers[0].network.Traffic(); got.Requests != int64(requests) || got.Bytes < int64(16*len(cases)) {
+		if got := s.readers[0].network.Traffic(); got.Requests != uint64(requests) || got.Bytes < uint64(16*len(cases)) {
 			t.Errorf("%s took %+v, want %d requests", ask, got, requests)
 		}
 	}
@@ -201,7 +202,7 @@ func TestStationLeavesAnRTUToItsSCADAUntilAFirstConnectionIsChosen(t *testing.T)
 	scada, dir, object := connectSCADA(), t.TempDir(), "iec104://"+rtu.Address+"/1/1"
 	station := open(t, NewNetwork(Options{Dir: dir, Wait: patience, FirstConnections: []string{"another:2404"}}), object)
 	expect(t, station.read(), "--first-connection "+rtu.Address)
-	if n := station.readers[0].network; n.Traffic() != (Traffic{}) || len(rtu.Sessions()) != 1 || scada.State() != iec104.StateStarted {
+	if n := station.readers[0].network; n.Traffic() != (wire.Traffic{}) || len(rtu.Sessions()) != 1 || scada.State() != iec104.StateStarted {
 		t.Fatal("the station connected")
 	}
 

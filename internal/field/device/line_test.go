@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"halden.example/bracket/internal/wire"
 )
 
 func TestStationsAndUnitsShareOneConnectionAndTakeTurns(t *testing.T) {
@@ -24,7 +26,7 @@ func TestStationsAndUnitsShareOneConnectionAndTakeTurns(t *testing.T) {
 		}
 		reads.Wait()
 		g.expectCounts(t, 1, 3)
-		if got, want := g.network.Traffic(), (Traffic{Requests: 3, Bytes: 3 * (12 + 11)}); got != want {
+		if got, want := g.network.Traffic(), (wire.Traffic{Requests: 3, Bytes: 3 * (12 + 11)}); got != want {
 			t.Errorf("counted %+v, want %+v", got, want)
 		}
 	})

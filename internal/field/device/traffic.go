@@ -4,19 +4,14 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+
+	"halden.example/bracket/internal/wire"
 )
 
-// Traffic is running totals of what has really been exchanged with devices.
-type Traffic struct {
-	// Requests counts each read or interrogation that was sent, answered or not. Retries, heartbeats,
-	// and the parts of a request that a device found too large each count.
-	Requests int64
-	// Bytes is all that the connections carried, both ways, without the headers of TCP and IP.
-	Bytes int64
-}
-
 // Traffic returns the totals since the Network was made.
-func (n *Network) Traffic() Traffic { return Traffic{n.requests.Load(), n.bytes.Load()} }
+func (n *Network) Traffic() wire.Traffic {
+	return wire.Traffic{Requests: uint64(n.requests.Load()), Bytes: uint64(n.bytes.Load())}
+}
 
 func (n *Network) dialCounted(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.dialer.DialContext(ctx, "tcp", address)

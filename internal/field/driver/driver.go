@@ -59,7 +59,10 @@ type driver struct {
 func Run(ctx context.Context, config Config) {
 	n := len(config.Stations)
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
-	d.host = station.NewHost(station.Config{Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(), Contested: logContest})
+	d.host = station.NewHost(station.Config{
+		Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
+		Contested: logContest, Traffic: config.Devices.Traffic,
+	})
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()

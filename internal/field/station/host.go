@@ -36,6 +36,8 @@ type Config struct {
 	Seed uint64
 	// Contested, unless it is nil, is told when another process runs with a station's name, and whether that one has it.
 	Contested func(station string, displaced bool)
+	// Traffic is nil unless there are real devices.
+	Traffic func() wire.Traffic
 }
 
 // lastReport is far enough below 2^31 that twice a report's number still fits a promise's.
@@ -50,6 +52,7 @@ type Host struct {
 	due, spokeAt []clock.Time
 	random       *rand.Rand
 	route
+	traffic trafficNews
 }
 
 // NewHost returns a host whose stations have no sensors until a server sends their rosters.

@@ -130,7 +130,7 @@ func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
 		up.Echo, up.Held = l.last.Sent, now.Sub(l.heardAt)
 	}
 	if index == h.inUse && l.last.Server != 0 {
-		up.Move = h.moves
+		up.Move, up.Devices = h.moves, h.trafficNews(now)
 	}
 	if up.Ping {
 		l.pingedAt = min(l.pingedAt, now)

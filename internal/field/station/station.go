@@ -118,16 +118,17 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			continue
 		}
 		m := &s.members[c.Sensor]
-		if m.kind != wire.Periodic {
+		switch {
+		case m.kind != wire.Periodic:
 			if !c.Probe || !s.wantsRead(m, &c, sampling) {
 				continue
 			}
-		} else if c.Probe {
+		case c.Probe:
 			c.Through = max(c.Through, sampling.Sample(m.period))
 			if m.repeats(&c, sampling) {
 				continue
 			}
-		} else {
+		default:
 			m.offered(&c.Offer)
 		}
 		relay(&c)

@@ -125,6 +125,8 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	counter("vouches_total", "Vouches of the whole field.", float64(field.Vouches))
 	counter("sensor_cost_total", "Cost of the whole field's contacts.", field.SensorCost)
 	counter("station_cost_total", "Cost of the whole field's other exchanges.", field.StationCost)
+	counter("device_requests_total", "Requests that stations have sent to real devices.", float64(field.DeviceRequests))
+	counter("device_bytes_total", "Bytes to and from real devices, without the headers of TCP and IP.", float64(field.DeviceBytes))
 }
 
 func oneIf(condition bool) float64 {

@@ -59,6 +59,8 @@ type Field struct {
 	Vouches            uint64         `json:"vouches"`
 	SensorCost         float64        `json:"sensor_cost"`
 	StationCost        float64        `json:"station_cost"`
+	DeviceRequests     uint64         `json:"device_requests"`
+	DeviceBytes        uint64         `json:"device_bytes"`
 	StreamingCostPerS  float64        `json:"streaming_cost_per_s"`
 	Bytes              uint64         `json:"bytes"`
 	BytesPerS          float64        `json:"bytes_per_s"`

@@ -47,7 +47,7 @@ type columns struct {
 	// These hold the difference from the record before.
 	Origin, Made, Serial, AtMs, Version []int64
 	// Age is AtMs less InstantMs.
-	Age                   []int64
+	Age, SampleAgeMs      []int64
 	Low, High, SharedCost []float64
 	Rest                  []Record
 }
@@ -64,7 +64,8 @@ func encodeBlock(records []Record) (block []byte, _ span, _ error) {
 		c.Origin, c.Made, c.Serial = append(c.Origin, int64(id.Origin)), append(c.Made, int64(id.Made)), append(c.Serial, int64(id.Serial))
 		c.AtMs, c.Age, c.Version = append(c.AtMs, r.AtMs), append(c.Age, r.AtMs-r.InstantMs), append(c.Version, int64(r.Version))
 		c.Low, c.High, c.SharedCost = append(c.Low, r.Low), append(c.High, r.High), append(c.SharedCost, r.SharedCost)
-		r.ID, r.AtMs, r.InstantMs, r.Version, r.Low, r.High, r.SharedCost = "", 0, 0, 0, 0, 0, 0
+		c.SampleAgeMs = append(c.SampleAgeMs, r.SampleAgeMs)
+		r.ID, r.AtMs, r.InstantMs, r.SampleAgeMs, r.Version, r.Low, r.High, r.SharedCost = "", 0, 0, 0, 0, 0, 0, 0
 	}
 	for _, column := range c.rising() {
 		for i := len(column) - 1; i > 0; i-- {
@@ -118,7 +119,7 @@ func (b block) decode(words []string) ([]Record, error) {
 		r := &c.Rest[i]
 		r.ID = wire.ReplyID{Origin: uint64(c.Origin[i]), Made: clock.Time(c.Made[i]), Serial: uint64(c.Serial[i])}.String()
 		r.AtMs, r.InstantMs, r.Version = c.AtMs[i], c.AtMs[i]-c.Age[i], uint64(c.Version[i])
-		r.Low, r.High, r.SharedCost = c.Low[i], c.High[i], c.SharedCost[i]
+		r.Low, r.High, r.SharedCost, r.SampleAgeMs = c.Low[i], c.High[i], c.SharedCost[i], c.SampleAgeMs[i]
 	}
 	return c.Rest, nil
 }

@@ -45,6 +45,9 @@ func printStatus(s *httpapi.Status) {
 	fmt.Printf("Server %d leads, in epoch %d, with policy %s.\n", s.Leader, s.Epoch, s.Policy)
 	fmt.Printf("%d of %d stations are in step, and %d sensors are unreachable.\n", s.Field.StationsSynced, s.Field.Stations, s.Field.Unreachable)
 	fmt.Printf("Field links carry %.0f bytes a second; a plain stream would carry %.0f.\n", s.Field.BytesPerS, s.Field.StreamBytesPerS)
+	if s.Field.DeviceRequests > 0 {
+		fmt.Printf("Stations have sent their devices %d requests, and exchanged %d bytes with them.\n", s.Field.DeviceRequests, s.Field.DeviceBytes)
+	}
 	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATIONS\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
 		state := "UNREACHABLE"
 		if m.Reachable {
