@@ -34,6 +34,14 @@ largest flood, but not to none, and made a flood late that could have been refus
 runtime. Our own parser on a hijacked connection could save at most about half, so it was not built. Two cores turn over about 25,000 requests a second, answered or not, and beyond that everyone is late.
 The ledger first charged 80 µs, and so shed a third of 20,000 a second that the server could answer. It now charges 60.
 
+The final code (`82b53b6`) ran once more, for 10 s each, while other work took the load from 50 to 66, so the servers did not have their cores. **No rate has been shown to have nothing late on a quiet machine.**
+
+| servers | sent a second | late |
+| --- | --- | --- |
+| three, `GOMAXPROCS=4`, the whole grid | 30,000 POSTs for one feeder | 2.4%, nearly all in the first 5 s; 1.3 cores for each server |
+| one, `GOMAXPROCS=2` | 700,000 lines | 30%, and 3.7% of the desk's |
+| the same | 15,000 and 20,000 POSTs | 11% and 27%, and 9% and 25% of the desk's |
+
 ## Heavy clients
 
 Three servers with `GOMAXPROCS=4` and the whole grid, at a load of 30 to 65. The share of a desk's 1,000 queries a second that was refused:
