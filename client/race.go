@@ -78,10 +78,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 }
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
-// While a ready server owes the only reply, it is well inside that server's own margin, so that the reply comes first.
-// Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
+// While a server owes the only reply, it is well inside that server's own margin, so that the reply comes first. One that seems
+// silent may only be busy. Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
 func (r *race) margin(holder health) time.Duration {
-	if holder == ready && r.best == nil {
+	if holder != down && r.best == nil {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
 	return min(r.allowed/4, longestMargin)

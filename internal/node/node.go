@@ -213,12 +213,12 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.now = now
 	r := n.replica
 	if r == nil {
-		return n.planner.Tick(now, evidence.Instant{At: -clock.Never}, false)
+		return n.planner.Tick(now, evidence.Instant{At: -clock.Never}, -clock.Never)
 	}
 	if arrivals := n.gateway.Arrivals(now); len(arrivals) > 0 {
 		n.append(&evidence.Batch{Arrivals: arrivals})
 	}
-	r.Advance(now)
+	behind = r.Advance(now)
 	if n.takeGrid() {
 		r.Advance(now)
 	}
@@ -230,11 +230,14 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	var confirmed evidence.Instant
 	confirmed.At, confirmed.Hidden = r.Confirmed()
 	n.copy(confirmed.At)
+	instant, touchedAt := confirmed, n.touchedAt
 	if n.awaitsField() {
-		behind = n.planner.Tick(now, evidence.Instant{At: -clock.Never}, n.Ready(now))
-	} else {
-		behind = n.planner.Tick(now, confirmed, n.Ready(now))
+		instant = evidence.Instant{At: -clock.Never}
 	}
+	if !n.Ready(now) {
+		touchedAt = -clock.Never
+	}
+	behind = n.planner.Tick(now, instant, touchedAt) || behind
 	n.shapePromises()
 	n.readAhead()
 	n.actOnOwn()

@@ -68,12 +68,12 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 }
 
 // openRounds takes the lanes whose callers have used the least time first, and reports whether any had to wait.
-func (p *Planner) openRounds(now clock.Time, inTouch bool) (behind bool) {
+func (p *Planner) openRounds(now clock.Time, touchedAt clock.Time) (behind bool) {
 	var ready []*lane
 	queued := p.queued
 	p.queued = make([]*lane, 0, len(queued))
 	for _, l := range queued {
-		if p.screen(now, l, inTouch) && now >= l.nextRound {
+		if p.screen(now, l, touchedAt) && now >= l.nextRound {
 			ready = append(ready, l)
 		} else if len(l.waiters) > 0 {
 			p.queued = append(p.queued, l)
@@ -92,15 +92,15 @@ func (p *Planner) openRounds(now clock.Time, inTouch bool) (behind bool) {
 }
 
 // screen refuses a lane's waiters that are out of time. It reports whether a round could take any now, and sets the turn.
-func (p *Planner) screen(now clock.Time, l *lane, inTouch bool) (ready bool) {
+func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (ready bool) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
 		switch expired := now >= w.replyBy; {
-		case unconfirmed && (expired || !inTouch):
+		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/2)):
 			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
 		case !unconfirmed && w.notBefore >= w.replyBy:
 			p.refuseUnsampled(now, w)
-		case expired && w.notBefore > w.arrived:
+		case expired && !unconfirmed && w.notBefore > w.arrived:
 			p.refuseUnsampled(now, w)
 		case expired:
 			p.send(w, w.question.AtLimits(api.Overloaded), clock.Never)

@@ -120,12 +120,12 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 func (p *Planner) Pending() int { return p.pending }
 
 // Tick does what is due, for about one slice of time, and reports whether it left any of that undone.
-// Rounds may speak of the confirmed instant. Unless inTouch, no later one is expected soon.
-func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, inTouch bool) (behind bool) {
+// Rounds may speak of the confirmed instant. A majority last answered at touchedAt, which is -Never if none is expected to soon.
+func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clock.Time) (behind bool) {
 	p.confirmed = confirmed
 	p.shares.begin(p.Stopwatch())
 	behind = p.advanceRounds(now)
-	behind = p.openRounds(now, inTouch) || behind
+	behind = p.openRounds(now, touchedAt) || behind
 	if now >= p.chores {
 		p.chores = now.Add(choreEvery)
 		p.forgetIdle(now)

@@ -20,8 +20,10 @@ const (
 // peer is the newest known start of another server.
 type peer struct {
 	Identity
-	// latest is nil until it has been heard.
-	latest *Beat
+	// latest is nil until it has been heard. It reached this machine at arrivedAt, and was read at heardAt.
+	// Silence counts from the reading, or a server that was behind would blame its peers.
+	latest    *Beat
+	arrivedAt clock.Time
 	// echoed is the latest of this server's beats that it has had, as was learned at answeredAt.
 	heardAt, echoed, answeredAt clock.Time
 	clock                       clock.Relation

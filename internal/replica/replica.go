@@ -103,7 +103,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	if r.outdated || p == nil || p.Identity != b.From || p.latest != nil && b.Sent <= p.latest.Sent {
 		return
 	}
-	p.latest, p.heardAt, p.owed = b, arrived, p.owed || b.Urgent
+	p.latest, p.arrivedAt, p.heardAt, p.owed = b, arrived, now, p.owed || b.Urgent
 	r.learnRetired(b.Retired)
 	if b.EchoOf != r.self.Start {
 		p.owed = true
@@ -111,7 +111,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	}
 	hidden := r.checkClocks(now, arrived, p, b)
 	if b.Echo > p.echoed {
-		p.echoed, p.answeredAt = b.Echo, arrived
+		p.echoed, p.answeredAt = b.Echo, now
 	}
 	for i := range b.Runs {
 		r.take(now, p, &b.Runs[i])
@@ -119,20 +119,21 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	r.noteAnswer(p, b, hidden)
 }
 
-// Advance applies what has become stable, and passes the barriers that it can.
-func (r *Replica) Advance(now clock.Time) {
+// Advance applies what has become stable, and passes the barriers that it can. It reports whether it left some for later.
+func (r *Replica) Advance(now clock.Time) (behind bool) {
 	if r.outdated {
-		return
+		return false
 	}
 	r.catchUp(now)
 	for _, s := range r.streams {
-		r.applyStable(s)
+		behind = r.applyStable(s) || behind
 		r.trim(now, s)
 	}
 	r.agreeOnInventory(now)
 	r.passBarriers()
 	r.settleLists()
 	r.retireStreams()
+	return behind
 }
 
 // Append adds a batch to this server's stream. The caller must not change it afterwards.
@@ -166,7 +167,7 @@ func (r *Replica) Beat(now clock.Time) {
 		b := *common
 		b.Runs, b.Urgent = runs, urgent
 		if p.latest != nil {
-			b.Echo, b.Held, b.EchoOf = p.latest.Sent, now.Sub(p.heardAt), p.Start
+			b.Echo, b.Held, b.EchoOf = p.latest.Sent, now.Sub(p.arrivedAt), p.Start
 		}
 		p.sentAt, p.told, p.owed = now, r.news, false
 		r.out.Send(p.Server, &b)

@@ -12,6 +12,8 @@ const (
 	keepFor = 5 * time.Second
 	// beatSize bounds the work in one beat, in sensors spoken of, so that catching up starves nothing else.
 	beatSize = 8192
+	// applySize bounds what is applied of a stream at a time, so that a server that is behind still beats.
+	applySize = 1024
 )
 
 // stream is this server's unbroken prefix of one stream.
@@ -81,9 +83,9 @@ func (r *Replica) take(now clock.Time, from *peer, run *Run) {
 	}
 }
 
-func (r *Replica) applyStable(s *stream) {
+func (r *Replica) applyStable(s *stream) (behind bool) {
 	if s.applied == s.held() {
-		return
+		return false
 	}
 	stable := r.agreed(r.lists, s.held(), heldIn(s.Identity))
 	for _, p := range r.peers {
@@ -91,12 +93,17 @@ func (r *Replica) applyStable(s *stream) {
 			stable = max(stable, p.latest.position(s.Identity).Applied)
 		}
 	}
-	for s.applied < min(stable, s.held()) {
+	for room := applySize; s.applied < min(stable, s.held()); {
+		if room <= 0 {
+			return true
+		}
 		s.applied++
 		e := s.at(s.applied).Entry
+		room -= e.Batch.Size()
 		e.Sealed.TrustedFrom = max(e.Sealed.TrustedFrom, r.trustedFrom)
 		r.out.Apply(s.Identity, e)
 	}
+	return false
 }
 
 func (r *Replica) trim(now clock.Time, s *stream) {
