@@ -6,8 +6,10 @@
 package evidence
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -126,6 +128,8 @@ type Station struct {
 	Link
 	// WantedDigest is that of its sensors in the inventory.
 	WantedDigest uint64
+	// Cheapest is the lowest cost of any of its sensors, and so the least that a vouch costs.
+	Cheapest float64
 	// Vouched is the latest time on the sampling clock that a vouch has spoken of.
 	Vouched            clock.Time
 	FirstBank, EndBank int32
@@ -164,6 +168,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		}
 		s.Stations[n] = Station{
 			WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks)), OnDemand: onDemand,
+			Cheapest: slices.MinFunc(inv.Sensors[station.First:station.End], func(a, b inventory.Sensor) int { return cmp.Compare(a.Cost, b.Cost) }).Cost,
 		}
 	}
 	s.layOutCells()

@@ -15,22 +15,26 @@ func pastBoundary(view *evidence.View, instant clock.Time) clock.Time {
 	return clock.NoLater(instant, view.Began.Sub(instant)) + 1
 }
 
-// clearInstant is the first instant that is near no boundary of the round's sensors, or its own if none comes soon.
-func (p *Planner) clearInstant(r *round) clock.Time {
-	at, latest := r.instant, r.instant.At.Add(evidence.Slack)
-	for moved := true; moved; {
-		moved = false
-		for i := range r.groups {
-			for _, part := range r.groups[i].parts {
-				if view := p.store.View(part.bank, at); view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live {
-					if at.At, moved = pastBoundary(&view, at.At), true; at.At > latest {
-						return r.instant.At
-					}
-				}
+// pastBoundaries is the first instant that is past all the boundaries of the round's sensors that one is near.
+func (p *Planner) pastBoundaries(r *round, at clock.Time) clock.Time {
+	past := at
+	for i := range r.groups {
+		for _, part := range r.groups[i].parts {
+			if view := p.store.View(part.bank, evidence.Instant{At: at, Hidden: r.instant.Hidden}); view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live {
+				past = max(past, pastBoundary(&view, at))
 			}
 		}
 	}
-	return at.At
+	return past
+}
+
+// clearInstant is just after the round's own if that is near a boundary, and the later one is not.
+// Among many stations every instant is near one, and the round moves only if that turns out to matter.
+func (p *Planner) clearInstant(r *round) clock.Time {
+	if next := p.pastBoundaries(r, r.instant.At); next > r.instant.At && p.pastBoundaries(r, next) == next {
+		return next
+	}
+	return r.instant.At
 }
 
 // pastSpent is the first instant at which none of a group's spent sensors is near its boundary.

@@ -69,6 +69,7 @@ type Planner struct {
 	touched  uint32
 	accounts map[string]*account
 	shares   shares
+	recent   recent
 	chores   clock.Time
 
 	candidates []cover.Candidate

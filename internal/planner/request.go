@@ -58,15 +58,22 @@ func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
-	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: r.lane.deadline}
+	view := p.store.View(part.bank, r.instant)
+	deadline := r.vouchDeadline(r.samplesToWait(&p.store.Banks[part.bank], &view))
+	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
 	if p.store.NoteVouch(now, request) {
 		p.Requests.Vouches = append(p.Requests.Vouches, request)
 	}
 }
 
 // need tells the gateways that a question depends on a bank's vouches, unless that is no news.
-func (p *Planner) need(wanted evidence.Need) {
-	last := &p.needs[wanted.Bank]
+func (p *Planner) need(r *round, bank int32, view *evidence.View, stride int32) {
+	if r.needsNoted {
+		return
+	}
+	later := r.samplesToWait(&p.store.Banks[bank], view)
+	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: view.Last, Deadline: r.vouchDeadline(later)}
+	last := &p.needs[bank]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {
 			return

@@ -20,6 +20,8 @@ type round struct {
 	instant evidence.Instant
 	// nextInstant is later than the instant while the round waits to move there.
 	nextInstant clock.Time
+	// waitUntil is later than the instant if the round may wait for later samples.
+	waitUntil clock.Time
 	// clockLosses is the store's when the round began.
 	clockLosses int
 	groups      []group
@@ -28,7 +30,9 @@ type round struct {
 	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
 	replyBy, lastReplyBy, nextLook clock.Time
 	probed                         []int32
-	witness                        Witness
+	// needsNoted says that the gateways have been told which vouches the round depends on.
+	needsNoted bool
+	witness    Witness
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
@@ -37,6 +41,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 		r.witness = p.Witness(p.store)
 	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
+	r.waitUntil = p.waitUntil(now, r)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, holdUntil: r.instant.At}
@@ -44,6 +49,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 		p.readAll(now, r, g)
 		p.noteDemand(r, g)
 	}
+	r.needsNoted = true
 	for _, w := range waiters {
 		w.rounds++
 		r.payers = append(r.payers, w.payer)
@@ -115,7 +121,11 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	for i := range r.groups {
 		open += len(r.groups[i].open)
 	}
-	r.nextLook = min(r.replyBy, now.Add(1+min(time.Duration(open)*lookSpacing, r.lane.deadline/25)))
+	gap := 1 + min(time.Duration(open)*lookSpacing, r.lane.deadline/25)
+	if now < r.waitUntil {
+		gap = max(gap, evidence.Slack)
+	}
+	r.nextLook = min(r.replyBy, now.Add(gap))
 	p.shares.charge(p.Stopwatch(), r.payers)
 }
 

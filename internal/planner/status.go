@@ -60,6 +60,7 @@ func (o *status) blocks() bool { return o.prospect >= doubtful }
 
 // setting is one bank at one instant, as seen now by questions with one deadline.
 type setting struct {
+	round                 *round
 	store                 *evidence.Store
 	now, instant, replyBy clock.Time
 	deadline              time.Duration
@@ -83,7 +84,7 @@ func (s *setting) set(p *Planner, now clock.Time, r *round, bank int32) {
 // complete sets all but the view.
 func (s *setting) complete(p *Planner, now clock.Time, r *round, bank int32) {
 	s.store, s.now, s.instant, s.deadline, s.bank = p.store, now, r.instant.At, r.lane.deadline, &p.store.Banks[bank]
-	s.replyBy = r.lastReplyBy
+	s.round, s.replyBy = r, r.lastReplyBy
 	s.station, s.large = &p.store.Stations[s.bank.Station], r.lane.parts > manyParts
 	if s.silentAt, s.silentSince = p.store.SilentAt(s.bank.Station); s.station.Synced {
 		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
@@ -180,6 +181,16 @@ func (s *setting) silent(since clock.Time) status {
 	return o
 }
 
+// askedAfter has the station asked, once, about a sensor that was due to be heard, and waits for its reply.
+func (s *setting) askedAfter(due clock.Time, o status) status {
+	if s.station.OwedSince != clock.Never {
+		o.prospect, o.changes = doubtful, min(o.changes, s.silentAt)
+	} else {
+		o.askVouch = s.station.AskedAt < due
+	}
+	return o
+}
+
 // probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.
 func (s *setting) probeDue(state *evidence.Sensor, sentAt clock.Time) clock.Time {
 	return max(sentAt, s.resumed).Add(max(scaled(s.roundTrip(state), overdueTrip)+evidence.Slack, s.deadline/3))
@@ -189,8 +200,8 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time
 	due := s.probeDue(state, sentAt)
 	switch trip := s.roundTrip(state); {
 	case s.now >= due:
-		o := s.silent(sentAt)
-		o.askVouch, o.changes = s.station.AskedAt < due && s.station.OwedSince == clock.Never, min(o.changes, retry)
+		o := s.askedAfter(due, s.silent(sentAt))
+		o.changes = min(o.changes, retry)
 		return o
 	case sentAt.Add(trip) > s.replyBy:
 		o := s.slow(sentAt.Add(scaled(trip, luckyTrip)), due)
@@ -224,8 +235,8 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 			o.changes = s.now.Add(evidence.Slack)
 		}
 	} else if o.changes = heardBy; s.now >= heardBy {
-		// The station has vouched for the others, and follows up if it hears this one.
-		return s.silent(s.view.Began.Add(state.Lag))
+		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
+		return s.askedAfter(heardBy, s.silent(s.view.Began.Add(state.Lag)))
 	}
 	if 2*state.Lag > s.deadline {
 		askVouch := o.askVouch
@@ -237,19 +248,40 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
 func (s *setting) vouchDue() (due clock.Time, coming bool) {
-	l, began := &s.station.Link, s.view.Began
+	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.bank, &s.view)
 	// A request from before the sample had surely begun may have been answered for the last one.
 	asked := s.view.Known && l.AskedAt >= began
-	due = max(began.Add(l.Patience), s.resumed).Add(s.linkTrip + evidence.Slack)
+	last := began.Add(time.Duration(later) * s.bank.Period)
+	beat, leased := s.nextBeat()
+	switch leased = leased && beat <= max(began, s.round.waitFor(s.bank)); {
+	case asked:
+		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.bank.Period))
+	case leased:
+	case s.now < last && later > 0:
+		return last, true
+	default:
+		beat = began
+	}
+	due = max(beat.Add(l.Patience), s.resumed).Add(s.linkTrip + evidence.Slack)
 	if l.ReplyDue != clock.Never {
 		due, asked = s.silentAt, true
 	} else if asked {
 		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
 	}
 	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
-	if patience := evidence.PatienceFor(s.deadline); patience < l.Patience {
-		due = min(due, began.Add(patience-s.linkTrip))
+	if patience := evidence.PatienceFor(s.round.vouchDeadline(later)); patience < l.Patience {
+		due = min(due, beat.Add(patience-s.linkTrip))
 	}
-	leased := s.view.Known && l.Every > 0 && l.Every <= s.bank.Period && began < l.LeaseUntil
 	return due, s.now < due && (asked || leased)
+}
+
+// nextBeat is when the standing order next has the station vouch, from the start of the view's sample on.
+func (s *setting) nextBeat() (beat clock.Time, leased bool) {
+	l := &s.station.Link
+	if !s.view.Known || l.Every == 0 {
+		return 0, false
+	}
+	start := clock.StartOf(s.view.Last, s.bank.Period)
+	beat = s.view.Began.Add(clock.StartOf((start-1).Sample(l.Every)+1, l.Every).Sub(start))
+	return beat, beat < l.LeaseUntil
 }

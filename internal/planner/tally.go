@@ -123,7 +123,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	}
 	out.proven, out.expected, out.sampledAt = a.join(out.proven, plain), a.join(out.expected, plain), s.view.TakenAt(oldest)
 	if stride > 0 && s.view.Known {
-		p.need(evidence.Need{Bank: part.bank, Stride: stride, Sample: s.view.Last, Deadline: r.lane.deadline})
+		p.need(r, part.bank, &s.view, stride)
 	}
 	return out.unsettled != 0
 }

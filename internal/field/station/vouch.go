@@ -35,13 +35,13 @@ func (s *station) latestBoundary(sampling clock.Time) clock.Time {
 	return latest
 }
 
-// nextBeat is the first boundary after the current beat that the standing order covers.
+// nextBeat is the first after the current one that the standing order covers. Those are the multiples of its interval,
+// so that a server can tell when each is coming.
 func (s *station) nextBeat() clock.Time {
-	next := clock.Never
-	for _, period := range s.periods {
-		from := s.beat.Add(max(0, s.every-period))
-		next = min(next, clock.StartOf(from.Sample(period)+1, period))
+	if s.every <= 0 {
+		return clock.Never
 	}
+	next := clock.StartOf(s.beat.Sample(s.every)+1, s.every)
 	if next >= s.until {
 		return clock.Never
 	}
