@@ -148,7 +148,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		sensor := own.First + int32(r.Sensor)
 		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
-		} else if p.InFlight && r.Sample >= p.Through {
+		} else if p.InFlight && r.Sample >= p.Through && (!r.Pushed || r.Sample-int64(len(r.Values)) < p.From) {
 			p.InFlight, p.Through = false, r.Sample
 			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
 		}

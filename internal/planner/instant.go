@@ -10,9 +10,11 @@ import (
 // Near a boundary between samples either may be current, so a sensor is no tighter than the hull of two readings. No probe
 // helps with that. A few milliseconds later it is gone, and nearly all else that the round has gathered still applies.
 
-// pastBoundary is the first instant at which a view's last sample has surely begun.
-func pastBoundary(view *evidence.View, instant clock.Time) clock.Time {
-	return clock.NoLater(instant, view.Began.Sub(instant)) + 1
+// pastBoundary is an instant at which a view's last sample has surely begun. Clocks may drift, so doubt about an instant
+// grows on both sides as it ages.
+func (r *round) pastBoundary(view *evidence.View) clock.Time {
+	age := 2 * min(r.lane.deadline, evidence.Memory)
+	return clock.NoLater(view.Began, age).Add(-age)
 }
 
 // pastBoundaries is the first instant that is past all the boundaries of the round's sensors that one is near.
@@ -21,7 +23,7 @@ func (p *Planner) pastBoundaries(r *round, at clock.Time) clock.Time {
 	for i := range r.groups {
 		for _, part := range r.groups[i].parts {
 			if view := p.store.View(part.bank, evidence.Instant{At: at, Hidden: r.instant.Hidden}); view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live {
-				past = max(past, pastBoundary(&view, at))
+				past = max(past, r.pastBoundary(&view))
 			}
 		}
 	}
@@ -42,7 +44,7 @@ func (p *Planner) pastSpent(now clock.Time, r *round, g *group) clock.Time {
 	past := r.instant.At
 	p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
 		if o.prospect == spent && s.view.First != s.view.Last {
-			past = max(past, pastBoundary(&s.view, s.instant))
+			past = max(past, r.pastBoundary(&s.view))
 		}
 		return true
 	})

@@ -253,7 +253,7 @@ func (s *setting) vouchDue() (due clock.Time, coming bool) {
 	asked := s.view.Known && l.AskedAt >= began
 	last := began.Add(time.Duration(later) * s.bank.Period)
 	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= max(began, s.round.waitFor(s.bank)); {
+	switch leased = leased && beat <= s.round.waitFor(s.bank, &s.view); {
 	case asked:
 		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.bank.Period))
 	case leased:

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
 )
 
 // A vouch covers the samples before its own too. So a round that can wait for a later sample shares that sample's vouch,
@@ -59,17 +60,16 @@ func (r *round) vouchDeadline(later int32) time.Duration {
 }
 
 // waitFor is the latest that a bank's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
-func (r *round) waitFor(bank *evidence.Bank) clock.Time {
-	if r.waitUntil <= r.instant.At {
-		return -clock.Never
+// A push ends a promise that may not have been vouched for yet, so the view's sample must still be among those that it carries.
+func (r *round) waitFor(bank *evidence.Bank, view *evidence.View) clock.Time {
+	if r.waitUntil <= r.instant.At || !view.Known {
+		return view.Began
 	}
-	return min(r.waitUntil, r.lastReplyBy.Add(-scaled(bank.SlowestLag, signalTail)-batchTimeOf(2*bank.SlowestLag)))
+	until := min(r.waitUntil, view.Began.Add((wire.RecentSamples-1)*bank.Period), r.lastReplyBy.Add(-scaled(bank.SlowestLag, signalTail)-batchTimeOf(2*bank.SlowestLag)))
+	return max(until, view.Began)
 }
 
 // samplesToWait is how many samples after the view's the round can wait for.
 func (r *round) samplesToWait(bank *evidence.Bank, view *evidence.View) int32 {
-	if until := r.waitFor(bank); view.Known && until > view.Began {
-		return int32(until.Sub(view.Began) / bank.Period)
-	}
-	return 0
+	return int32(r.waitFor(bank, view).Sub(view.Began) / bank.Period)
 }

@@ -146,6 +146,9 @@ type Health struct {
 	OutOfRange *float64
 }
 
+// RecentSamples ride on every report, so that it also speaks about instants just past.
+const RecentSamples = 3
+
 // Order is what a server sends to one station. It is one of the cases below, each of which comes alone.
 type Order struct {
 	Station string

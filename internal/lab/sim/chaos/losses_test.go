@@ -86,10 +86,13 @@ func TestNewInventoryRefusesNothing(t *testing.T) {
 func TestFieldThatIsPartedFromItsServerMoves(t *testing.T) {
 	s := restless(t)
 	s.pester(1, 5)
+	parted := s.leader()
 	for _, p := range s.processes {
-		s.sever([]route{{p.machine.number, s.leader()}, {s.leader(), p.machine.number}})
+		s.sever([]route{{p.machine.number, parted}, {parted, p.machine.number}})
 	}
-	if refused := s.pester(1, 5); len(refused) == 0 || refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
+	if refused := s.pester(1, 5); s.leader() == parted {
+		t.Error("the field stayed where it was")
+	} else if len(refused) > 0 && refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
 		t.Errorf("queries were refused at %v", refused)
 	}
 }
