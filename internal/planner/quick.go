@@ -75,7 +75,7 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *bankSummary {
 		return nil
 	}
 	*b = bankSummary{
-		from: min(at, max(pastBoundary(&s.view, at), s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
+		from: min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
 		silentAt: s.silentAt, leastDeadline: s.leastDeadline(),
 		takenAt: s.view.TakenAt(s.view.Last), period: s.bank.Period,
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.bank.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
@@ -97,7 +97,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if b == nil {
 		return false
 	}
-	members, need := g.members[part.first:part.end], evidence.Need{Bank: part.bank, Sample: b.row.Sample, Deadline: r.lane.deadline}
+	members, vouched := g.members[part.first:part.end], false
 	if a.question.Aggregate == query.Count {
 		sides := p.store.Sides(b.row, members, a.cut)
 		count, unread, stride := a.sides(part, sides)
@@ -108,8 +108,8 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.counted != nil {
 			g.counted[index] = countedPart{b.from, b.until, sampledAt, p.store.Upsets[part.station], part.station, uint16(r.lane.deadline.Milliseconds()), uint8(count.Lo)}
 		}
-		if need.Stride = stride; stride > 0 {
-			p.need(need)
+		if stride > 0 {
+			p.need(r, part.bank, stride, b.row.Sample, b.takenAt)
 		}
 		return true
 	}
@@ -123,7 +123,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 			return false
 		}
 		if basis == evidence.Vouched || p.store.Sensors[sensor].Carried() {
-			need.Stride = 1
+			vouched = true
 		}
 		if have.Lo != have.Hi {
 			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
@@ -134,8 +134,8 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		t.proven = a.join(t.proven, a.mirror(have))
 		t.magnitude += max(have.Hi, -have.Lo)
 	}
-	if need.Stride > 0 {
-		p.need(need)
+	if vouched {
+		p.need(r, part.bank, 1, b.row.Sample, b.takenAt)
 	}
 	if t.unsettled == 0 {
 		g.exact.addIdle(a, &t)

@@ -59,7 +59,7 @@ func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
 	view := p.store.View(part.bank, r.instant)
-	deadline := r.vouchDeadline(r.samplesToWait(&p.store.Banks[part.bank], &view))
+	deadline := r.vouchDeadline(r.samplesToWait(&p.store.Banks[part.bank], view.Began))
 	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
 	if p.store.NoteVouch(now, request) {
 		p.Requests.Vouches = append(p.Requests.Vouches, request)
@@ -67,12 +67,12 @@ func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
 }
 
 // need tells the gateways that a question depends on a bank's vouches, unless that is no news.
-func (p *Planner) need(r *round, bank int32, view *evidence.View, stride int32) {
+func (p *Planner) need(r *round, bank, stride int32, sample int64, began clock.Time) {
 	if r.needsNoted {
 		return
 	}
-	later := r.samplesToWait(&p.store.Banks[bank], view)
-	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: view.Last, Deadline: r.vouchDeadline(later)}
+	later := r.samplesToWait(&p.store.Banks[bank], began)
+	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(later)}
 	last := &p.needs[bank]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {

@@ -248,12 +248,12 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
 func (s *setting) vouchDue() (due clock.Time, coming bool) {
-	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.bank, &s.view)
+	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.bank, s.view.Began)
 	// A request from before the sample had surely begun may have been answered for the last one.
 	asked := s.view.Known && l.AskedAt >= began
 	last := began.Add(time.Duration(later) * s.bank.Period)
 	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= s.round.waitFor(s.bank, &s.view); {
+	switch leased = leased && beat <= s.round.waitFor(s.bank, began); {
 	case asked:
 		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.bank.Period))
 	case leased:

@@ -123,7 +123,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	}
 	out.proven, out.expected, out.sampledAt = a.join(out.proven, plain), a.join(out.expected, plain), s.view.TakenAt(oldest)
 	if stride > 0 && s.view.Known {
-		p.need(r, part.bank, &s.view, stride)
+		p.need(r, part.bank, stride, s.view.Last, s.view.Began)
 	}
 	return out.unsettled != 0
 }

@@ -60,16 +60,16 @@ func (r *round) vouchDeadline(later int32) time.Duration {
 }
 
 // waitFor is the latest that a bank's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
-// A push ends a promise that may not have been vouched for yet, so the view's sample must still be among those that it carries.
-func (r *round) waitFor(bank *evidence.Bank, view *evidence.View) clock.Time {
-	if r.waitUntil <= r.instant.At || !view.Known {
-		return view.Began
+// A push ends a promise that may not have been vouched for yet, so the round's sample must still be among those that it carries.
+func (r *round) waitFor(bank *evidence.Bank, began clock.Time) clock.Time {
+	if r.waitUntil <= r.instant.At {
+		return began
 	}
-	until := min(r.waitUntil, view.Began.Add((wire.RecentSamples-1)*bank.Period), r.lastReplyBy.Add(-scaled(bank.SlowestLag, signalTail)-batchTimeOf(2*bank.SlowestLag)))
-	return max(until, view.Began)
+	until := min(r.waitUntil, began.Add((wire.RecentSamples-1)*bank.Period), r.lastReplyBy.Add(-scaled(bank.SlowestLag, signalTail)-batchTimeOf(2*bank.SlowestLag)))
+	return max(until, began)
 }
 
-// samplesToWait is how many samples after the view's the round can wait for.
-func (r *round) samplesToWait(bank *evidence.Bank, view *evidence.View) int32 {
-	return int32(r.waitFor(bank, view).Sub(view.Began) / bank.Period)
+// samplesToWait is how many samples the round can wait for, after its own one began.
+func (r *round) samplesToWait(bank *evidence.Bank, began clock.Time) int32 {
+	return int32(r.waitFor(bank, began).Sub(began) / bank.Period)
 }
