@@ -14,7 +14,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// Policy runs on the leader, and may read its evidence.
+// Policy runs on every server, and may read its evidence.
 type Policy interface {
 	// Asked notes demand: that q was asked over set, to within width. An average counts as its sum.
 	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
@@ -24,9 +24,12 @@ type Policy interface {
 	Terms(now clock.Time, sensor int32, pushed bool) wire.Terms
 	// Renewals are sensors to contact although no query needs them. It is called several times a second.
 	Renewals(now clock.Time) []int32
+	// Work does all that passes over the members of sets, for about budget visits to sensors, and returns how many it made.
+	// It carries on at the next call. Called after Asked, it lets a new question's first probes carry terms that suit it.
+	Work(now clock.Time, budget int) (spent int)
 }
 
-// Maker starts a policy afresh, as each new leader must.
+// Maker starts a policy afresh, for a new store.
 type Maker func(store *evidence.Store) Policy
 
 // Names lists the policies. The first is the default.
@@ -46,5 +49,7 @@ func Find(name string) (Maker, error) {
 
 // priceless is a policy that takes no notice of what probes cost.
 type priceless struct{ baseline.Policy }
+
+func (priceless) Work(clock.Time, int) int { return 0 }
 
 func (priceless) Probed(clock.Time, *query.Question, *query.Set, float64) {}

@@ -169,6 +169,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
 	}
 	if r.Seq > sensor.Seq {
+		sensor.Reading, sensor.ReadAt = r.Values[len(r.Values)-1], r.Sample
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Bad = r.Seq, usable(r.Promise), r.Profile, bad
 	}
 }

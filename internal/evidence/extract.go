@@ -40,6 +40,8 @@ type SensorExtract struct {
 	Seq     uint32
 	Promise wire.Promise
 	Profile wire.Profile
+	Reading float64
+	ReadAt  int64
 	// Lo and Hi are the evidence about sample Sample, if its Mark is not zero.
 	Lo, Hi                 float64
 	Sample                 int64
@@ -75,6 +77,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 		sensor := &s.Sensors[i]
 		one := SensorExtract{
 			Seq: sensor.Seq, Promise: sensor.Promise, Profile: sensor.Profile, Lo: sensor.Latest.Lo, Hi: sensor.Latest.Hi, Sample: sensor.LatestSample,
+			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
 			Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
 			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
 		}
@@ -126,7 +129,7 @@ func (s *Store) restore(at Moment, station int32, x *Extract) {
 		sensor := &s.Sensors[index]
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Step, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Step, from.Heard
 		sensor.Limits, sensor.OutOfRange = interval.Interval{Lo: from.Min, Hi: from.Max}, from.OutOfRange
-		sensor.Latest = sensor.Limits
+		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		if from.Mark != 0 {
 			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)

@@ -206,8 +206,8 @@ func (z *ProcessExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, z.Seq)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
@@ -219,6 +219,8 @@ func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Profile")
 		return
 	}
+	o = msgp.AppendFloat64(o, z.Reading)
+	o = msgp.AppendInt64(o, z.ReadAt)
 	o = msgp.AppendFloat64(o, z.Lo)
 	o = msgp.AppendFloat64(o, z.Hi)
 	o = msgp.AppendInt64(o, z.Sample)
@@ -242,8 +244,8 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint32Bytes(bts)
@@ -259,6 +261,16 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	bts, err = z.Profile.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Profile")
+		return
+	}
+	z.Reading, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reading")
+		return
+	}
+	z.ReadAt, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ReadAt")
 		return
 	}
 	z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -327,6 +339,6 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SensorExtract) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
+	s = 3 + msgp.Uint32Size + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.Float64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize
 	return
 }

@@ -55,6 +55,9 @@ type Sensor struct {
 	state
 	// Profile came with the latest report.
 	Profile wire.Profile
+	// Reading is the latest value that was reported, of sample ReadAt. It proves nothing about later samples.
+	Reading float64
+	ReadAt  int64
 }
 
 type state struct {
@@ -99,6 +102,12 @@ func (sensor *Sensor) Expected() *wire.Promise {
 
 // Carried reports whether the sensor's station sends its readings with each vouch, so that it needs no contacts.
 func (sensor *Sensor) Carried() bool { return sensor.Promise.Number == wire.Carried }
+
+// Guess is where the sensor most likely is. It reports false if it has no good reading to go by.
+func (sensor *Sensor) Guess() (float64, bool) {
+	v := sensor.Reading + float64(sensor.Promise.Slope)*float64(sensor.LatestSample-sensor.ReadAt)
+	return min(max(v, sensor.Latest.Lo), sensor.Latest.Hi), sensor.Profile.Known() && !sensor.Bad
+}
 
 // Offered notes an offer on its way to the sensor.
 func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }

@@ -138,7 +138,7 @@ func TestRestartedStationLosesItsSamples(t *testing.T) {
 
 func TestPromiseWithoutAFiniteBandCountsAsNone(t *testing.T) {
 	b := newBench(t)
-	b.hear(0, wire.Frame{Promises: []wire.Standing{{Sensor: unrated, Seq: 1, Promise: wire.Promise{Number: 3, Hi: 60, Slope: math.NaN()}}}})
+	b.hear(0, wire.Frame{Promises: []wire.Standing{{Sensor: unrated, Seq: 1, Promise: wire.Promise{Number: 3, Hi: 60, Slope: float32(math.NaN())}}}})
 	if b.Sensors[unrated].Promise.Live() {
 		t.Error("the promise was kept")
 	}

@@ -47,14 +47,15 @@ func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire
 	if state.Bad || r.Seq != state.Seq {
 		return ack
 	}
-	if offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); ok {
-		offer.Number = r.Promise.Number
-		if offer != r.Promise {
-			offer.Number = 2*r.Seq + 1
-			ack.Offer = offer
-			state.Offered(offer)
-			g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
-		}
+	switch offer, ok := shape.Choose(&ack.Terms, &r.Profile, state.Limits, r.Sample, r.Values[len(r.Values)-1]); {
+	case !ok:
+	case shape.AsGood(&r.Promise, &offer, &ack.Terms):
+		ack.Terms = wire.Terms{Rule: wire.Unchanged} // Those that the sensor holds evidently serve.
+	default:
+		offer.Number = 2*r.Seq + 1
+		ack.Offer = offer
+		state.Offered(offer)
+		g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
 	}
 	return ack
 }

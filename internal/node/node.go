@@ -95,6 +95,8 @@ type Node struct {
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, chores clock.Time
+	// repriced is how far the policy has used up its share of the time.
+	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
 	// fieldGeneration is a later one that it has told of.
 	fieldGeneration   uint64

@@ -13,6 +13,8 @@ const (
 	requestLife = time.Second
 	// maxUnresolved bounds the notes that wait for their questions. Losing one only costs money.
 	maxUnresolved = 4096
+	// The policy may visit one sensor in each visitShare, which takes about a fifth of that time.
+	visitShare, mostSavedVisits = 300 * time.Nanosecond, 50_000
 )
 
 type unresolved struct {
@@ -25,6 +27,7 @@ func (n *Node) actOnOwn() {
 	for _, asked := range n.requests.Asked {
 		n.noteDemand(asked)
 	}
+	n.reprice()
 	for _, need := range n.requests.Needs {
 		n.gateway.Need(n.now, need)
 	}
@@ -48,6 +51,7 @@ func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
 		}
 	}
 	n.resolveWaiting()
+	n.reprice()
 	for _, spent := range r.Spent {
 		n.planner.Spent(n.now, spent)
 	}
@@ -99,6 +103,12 @@ func (n *Node) noteDemand(asked evidence.Asked) {
 	default:
 		n.policy.Probed(n.now, q, q.Sets[asked.Set], asked.Dearest)
 	}
+}
+
+// reprice gives the policy its share of the time. What it leaves unused is saved for the next new question.
+func (n *Node) reprice() {
+	n.repriced = max(n.repriced, n.now.Add(-mostSavedVisits*visitShare))
+	n.repriced = n.repriced.Add(visitShare * time.Duration(n.policy.Work(n.now, int(n.now.Sub(n.repriced)/visitShare))))
 }
 
 // shapePromises does the policy's own work. Every server finds the same sensors to renew, and renews those that it holds.

@@ -13,67 +13,35 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendUint16(o, z.Sensor)
-	o = msgp.AppendBool(o, z.Probe)
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendInt64(o, z.Through)
-	o, err = z.Terms.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Terms")
-		return
-	}
-	o, err = z.Offer.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Offer")
-		return
-	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, z.Every)
+	o = msgp.AppendUint8(o, z.At)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
+	z.Every, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Sensor")
+		err = msgp.WrapError(err, "Every")
 		return
 	}
-	z.Probe, bts, err = msgp.ReadBoolBytes(bts)
+	z.At, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Probe")
-		return
-	}
-	z.From, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.Through, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Through")
-		return
-	}
-	bts, err = z.Terms.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Terms")
-		return
-	}
-	bts, err = z.Offer.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Offer")
+		err = msgp.WrapError(err, "At")
 		return
 	}
 	o = bts
@@ -81,65 +49,41 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Command) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + z.Terms.Msgsize() + z.Offer.Msgsize()
+func (z Beat) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Extreme) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Grain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendBool(o, z.Max)
-	o = msgp.AppendFloat64(o, z.Accuracy)
-	o = msgp.AppendFloat64(o, z.Cut)
-	o = msgp.AppendFloat64(o, z.Usual)
-	o = msgp.AppendFloat64(o, z.Bar)
-	o = msgp.AppendFloat64(o, z.Floor)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Units)
+	o = msgp.AppendUint8(o, z.Places)
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Extreme) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *Grain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
 		return
 	}
-	z.Max, bts, err = msgp.ReadBoolBytes(bts)
+	z.Units, bts, err = msgp.ReadUint16Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Max")
+		err = msgp.WrapError(err, "Units")
 		return
 	}
-	z.Accuracy, bts, err = msgp.ReadFloat64Bytes(bts)
+	z.Places, bts, err = msgp.ReadUint8Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Accuracy")
-		return
-	}
-	z.Cut, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cut")
-		return
-	}
-	z.Usual, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Usual")
-		return
-	}
-	z.Bar, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bar")
-		return
-	}
-	z.Floor, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
+		err = msgp.WrapError(err, "Places")
 		return
 	}
 	o = bts
@@ -147,20 +91,21 @@ func (z *Extreme) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Extreme) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
+func (z Grain) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint8Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Haunt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendFloat64(o, z.Lo)
-	o = msgp.AppendFloat64(o, z.Hi)
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendInt8(o, z.Lo)
+	o = msgp.AppendInt8(o, z.Hi)
 	o = msgp.AppendFloat32(o, z.Exits)
 	o = msgp.AppendUint32(o, uint32(z.Pattern))
+	o = msgp.AppendFloat32(o, z.Misses)
 	return
 }
 
@@ -172,50 +117,38 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Lo, bts, err = msgp.ReadInt8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lo")
+		return
+	}
+	z.Hi, bts, err = msgp.ReadInt8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hi")
+		return
+	}
+	z.Exits, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Exits")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Lo")
+			err = msgp.WrapError(err, "Pattern")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hi")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Exits, bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Exits")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pattern")
-				return
-			}
-			z.Pattern = Pattern(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+		z.Pattern = Pattern(zb0002)
+	}
+	z.Misses, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Misses")
+		return
 	}
 	o = bts
 	return
@@ -223,7 +156,7 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Haunt) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.Uint32Size
+	s = 1 + msgp.Int8Size + msgp.Int8Size + msgp.Float32Size + msgp.Uint32Size + msgp.Float32Size
 	return
 }
 
@@ -252,48 +185,6 @@ func (z *Kind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Kind) Msgsize() (s int) {
 	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Mark) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendFloat64(o, z.At)
-	o = msgp.AppendFloat32(o, z.Rate)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.At, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "At")
-		return
-	}
-	z.Rate, bts, err = msgp.ReadFloat32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Rate")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Mark) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float32Size
 	return
 }
 
@@ -328,23 +219,25 @@ func (z Pattern) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendFloat64(o, z.Trend)
-	o = msgp.AppendFloat64(o, z.Least)
-	o = msgp.AppendFloat64(o, z.Ratio)
-	o = msgp.AppendFloat32(o, z.Still)
-	o = msgp.AppendArrayHeader(o, uint32(Rungs))
-	for za0001 := range z.Exits {
-		o = msgp.AppendFloat32(o, z.Exits[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(3))
-	for za0002 := range z.Haunts {
-		o, err = z.Haunts[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Haunts", za0002)
-			return
-		}
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendFloat32(o, z.Level)
+	o = msgp.AppendFloat32(o, z.Slope)
+	o = msgp.AppendFloat32(o, z.Noise)
+	o = msgp.AppendFloat32(o, z.Wander)
+	o = msgp.AppendFloat32(o, z.Drift)
+	o = msgp.AppendFloat32(o, z.Jumps)
+	o = msgp.AppendFloat32(o, z.Jump)
+	o = msgp.AppendFloat32(o, z.Moves)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Grain.Units)
+	o = msgp.AppendUint8(o, z.Grain.Places)
+	o = msgp.AppendBool(o, z.Young)
+	o, err = z.Haunt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Haunt")
+		return
 	}
 	return
 }
@@ -357,63 +250,79 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 11 {
+		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
 		return
 	}
-	z.Trend, bts, err = msgp.ReadFloat64Bytes(bts)
+	z.Level, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Trend")
+		err = msgp.WrapError(err, "Level")
 		return
 	}
-	z.Least, bts, err = msgp.ReadFloat64Bytes(bts)
+	z.Slope, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Least")
+		err = msgp.WrapError(err, "Slope")
 		return
 	}
-	z.Ratio, bts, err = msgp.ReadFloat64Bytes(bts)
+	z.Noise, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Ratio")
+		err = msgp.WrapError(err, "Noise")
 		return
 	}
-	z.Still, bts, err = msgp.ReadFloat32Bytes(bts)
+	z.Wander, bts, err = msgp.ReadFloat32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Still")
+		err = msgp.WrapError(err, "Wander")
+		return
+	}
+	z.Drift, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Drift")
+		return
+	}
+	z.Jumps, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Jumps")
+		return
+	}
+	z.Jump, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Jump")
+		return
+	}
+	z.Moves, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Moves")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Exits")
+		err = msgp.WrapError(err, "Grain")
 		return
 	}
-	if zb0002 != uint32(Rungs) {
-		err = msgp.ArrayError{Wanted: uint32(Rungs), Got: zb0002}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 		return
 	}
-	for za0001 := range z.Exits {
-		z.Exits[za0001], bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Exits", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Grain.Units, bts, err = msgp.ReadUint16Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Haunts")
+		err = msgp.WrapError(err, "Grain", "Units")
 		return
 	}
-	if zb0003 != uint32(3) {
-		err = msgp.ArrayError{Wanted: uint32(3), Got: zb0003}
+	z.Grain.Places, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Grain", "Places")
 		return
 	}
-	for za0002 := range z.Haunts {
-		bts, err = z.Haunts[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Haunts", za0002)
-			return
-		}
+	z.Young, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Young")
+		return
+	}
+	bts, err = z.Haunt.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Haunt")
+		return
 	}
 	o = bts
 	return
@@ -421,10 +330,37 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Profile) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.ArrayHeaderSize + (Rungs * (msgp.Float32Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Haunts {
-		s += z.Haunts[za0002].Msgsize()
+	s = 1 + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + z.Haunt.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Promise) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o = msgp.AppendUint32(o, z.Number)
+	o = msgp.AppendInt64(o, z.Start)
+	o = msgp.AppendInt64(o, z.PushUntil)
+	o = msgp.AppendFloat64(o, z.Lo)
+	o = msgp.AppendFloat64(o, z.Hi)
+	o = msgp.AppendFloat32(o, z.Slope)
+	o = msgp.AppendFloat64(o, z.Shrink)
+	o = msgp.AppendUint32(o, uint32(z.Pattern))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Grain.Units)
+	o = msgp.AppendUint8(o, z.Grain.Places)
+	o = msgp.AppendArrayHeader(o, uint32(2))
+	for za0001 := range z.Fringe {
+		o = msgp.AppendUint8(o, z.Fringe[za0001])
 	}
+	o = msgp.AppendUint8(o, z.Ramp)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, z.Beat.Every)
+	o = msgp.AppendUint8(o, z.Beat.At)
+	o = msgp.AppendFloat32(o, z.Ease)
 	return
 }
 
@@ -436,90 +372,120 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
+		return
+	}
+	z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Number")
+		return
+	}
+	z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PushUntil")
+		return
+	}
+	z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lo")
+		return
+	}
+	z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hi")
+		return
+	}
+	z.Slope, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Slope")
+		return
+	}
+	z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shrink")
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Number")
+			err = msgp.WrapError(err, "Pattern")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Pattern = Pattern(zb0002)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Grain")
+		return
+	}
+	if zb0003 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		return
+	}
+	z.Grain.Units, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Grain", "Units")
+		return
+	}
+	z.Grain.Places, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Grain", "Places")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fringe")
+		return
+	}
+	if zb0004 != uint32(2) {
+		err = msgp.ArrayError{Wanted: uint32(2), Got: zb0004}
+		return
+	}
+	for za0001 := range z.Fringe {
+		z.Fringe[za0001], bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Start")
+			err = msgp.WrapError(err, "Fringe", za0001)
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Lo, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lo")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Hi, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hi")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Slope, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Slope")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shrink")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Ramp, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ramp")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.PushUntil, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PushUntil")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pattern")
-				return
-			}
-			z.Pattern = Pattern(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
+	}
+	z.Ramp, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ramp")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Beat")
+		return
+	}
+	if zb0005 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+		return
+	}
+	z.Beat.Every, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Beat", "Every")
+		return
+	}
+	z.Beat.At, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Beat", "At")
+		return
+	}
+	z.Ease, bts, err = msgp.ReadFloat32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ease")
+		return
 	}
 	o = bts
 	return
@@ -527,113 +493,7 @@ func (z *Promise) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Promise) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
-	o = msgp.AppendUint16(o, z.Sensor)
-	o = msgp.AppendUint32(o, z.Seq)
-	o = msgp.AppendBool(o, z.Pushed)
-	o = msgp.AppendInt64(o, z.Sample)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
-	for za0001 := range z.Values {
-		o = msgp.AppendFloat64(o, z.Values[za0001])
-	}
-	o, err = z.Promise.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Promise")
-		return
-	}
-	o, err = z.Profile.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Profile")
-		return
-	}
-	o = msgp.AppendBool(o, z.RateBroken)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.Sensor, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sensor")
-		return
-	}
-	z.Seq, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Seq")
-		return
-	}
-	z.Pushed, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pushed")
-		return
-	}
-	z.Sample, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sample")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Values")
-		return
-	}
-	if zb0002 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Values) >= int(zb0002) {
-		z.Values = (z.Values)[:zb0002]
-	} else {
-		z.Values = make([]float64, zb0002)
-	}
-	for za0001 := range z.Values {
-		z.Values[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Values", za0001)
-			return
-		}
-	}
-	bts, err = z.Promise.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Promise")
-		return
-	}
-	bts, err = z.Profile.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Profile")
-		return
-	}
-	z.RateBroken, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RateBroken")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Float64Size)) + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Float32Size + msgp.Float64Size + msgp.Uint32Size + 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (2 * (msgp.Uint8Size)) + msgp.Uint8Size + 1 + msgp.Uint8Size + msgp.Uint8Size + msgp.Float32Size
 	return
 }
 
@@ -703,34 +563,6 @@ func (z *Roster) Msgsize() (s int) {
 	for za0001 := range z.Sensors {
 		s += z.Sensors[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Rule(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Rule) Msgsize() (s int) {
-	s = msgp.Uint8Size
 	return
 }
 
@@ -813,147 +645,5 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.ID) + msgp.StringPrefixSize + len(z.Unit) + msgp.Float64Size + msgp.Float64Size + msgp.DurationSize + msgp.Float64Size + msgp.StringPrefixSize + len(z.Source) + msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Terms) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
-	o = msgp.AppendUint8(o, uint8(z.Rule))
-	o = msgp.AppendFloat64(o, z.Width)
-	o = msgp.AppendFloat64(o, z.Shrink)
-	o = msgp.AppendFloat64(o, z.Price)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-	for za0001 := range z.Marks {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendFloat64(o, z.Marks[za0001].At)
-		o = msgp.AppendFloat32(o, z.Marks[za0001].Rate)
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Extremes)))
-	for za0002 := range z.Extremes {
-		o, err = z.Extremes[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Extremes", za0002)
-			return
-		}
-	}
-	o = msgp.AppendInt64(o, z.PushFor)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint8
-		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Rule")
-			return
-		}
-		z.Rule = Rule(zb0002)
-	}
-	z.Width, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Width")
-		return
-	}
-	z.Shrink, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shrink")
-		return
-	}
-	z.Price, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Price")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Marks")
-		return
-	}
-	if zb0003 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Marks) >= int(zb0003) {
-		z.Marks = (z.Marks)[:zb0003]
-	} else {
-		z.Marks = make([]Mark, zb0003)
-	}
-	for za0001 := range z.Marks {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001)
-			return
-		}
-		if zb0004 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-			return
-		}
-		z.Marks[za0001].At, bts, err = msgp.ReadFloat64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001, "At")
-			return
-		}
-		z.Marks[za0001].Rate, bts, err = msgp.ReadFloat32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Marks", za0001, "Rate")
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Extremes")
-		return
-	}
-	if zb0005 > zf88ce922limitArrays {
-		err = msgp.ErrLimitExceeded
-		return
-	}
-	if cap(z.Extremes) >= int(zb0005) {
-		z.Extremes = (z.Extremes)[:zb0005]
-	} else {
-		z.Extremes = make([]Extreme, zb0005)
-	}
-	for za0002 := range z.Extremes {
-		bts, err = z.Extremes[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Extremes", za0002)
-			return
-		}
-	}
-	z.PushFor, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "PushFor")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Terms) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (9 + msgp.Float64Size + msgp.Float32Size)) + msgp.ArrayHeaderSize
-	for za0002 := range z.Extremes {
-		s += z.Extremes[za0002].Msgsize()
-	}
-	s += msgp.Int64Size
 	return
 }

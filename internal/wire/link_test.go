@@ -51,16 +51,9 @@ func (c *connection) down(down *Down) (got *Down, size int) {
 // fill gives every field of v a value, which is often zero and often one that it has had before.
 // It finds the fields by reflection, so one that the codec does not know of fails the test.
 func fill(random *rand.Rand, v reflect.Value) {
-	switch sample := random.Int64N(2000) - 1000; v.Interface().(type) {
-	case Report:
-		v.Set(reflect.ValueOf(Report{Sensor: uint16(random.IntN(300)), Seq: 1, Sample: sample, Values: []float64{1.5, 2}, Promise: Promise{Number: 2, Start: sample, Hi: 3}}))
-		return
-	case Command:
-		v.Set(reflect.ValueOf([]Command{{Sensor: 3, Probe: true, From: sample - 1, Through: sample}, {Offer: Promise{Number: 3, Start: sample, Hi: 3}}}[random.IntN(2)]))
-		return
-	case Promise:
-		v.Set(reflect.ValueOf([]Promise{{}, {Number: 2, Start: sample, Hi: 3, PushUntil: Forever}}[random.IntN(2)]))
-		return
+	switch v.Interface().(type) {
+	case Command, Terms, Promise:
+		defer dropUnused(v.Addr().Interface())
 	case time.Duration, clock.Time:
 		v.SetInt(random.Int64N(1<<random.IntN(40)) * int64(time.Millisecond))
 		return
@@ -78,6 +71,10 @@ func fill(random *rand.Rand, v reflect.Value) {
 			v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
 			fill(random, v.Index(i))
 		}
+	case v.Kind() == reflect.Array:
+		for _, item := range v.Seq2() {
+			fill(random, item)
+		}
 	case v.Kind() == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		fill(random, v.Elem())
@@ -91,6 +88,24 @@ func fill(random *rand.Rand, v reflect.Value) {
 		v.SetString(strconv.Itoa(random.IntN(9)))
 	default:
 		v.SetBool(true)
+	}
+}
+
+// dropUnused clears the fields that mean nothing beside the others, and so are not sent.
+func dropUnused(message any) {
+	switch m := message.(type) {
+	case *Command:
+		if !m.Probe {
+			m.From, m.Through = 0, 0
+		}
+	case *Terms:
+		if m.Rule == Unchanged {
+			*m = Terms{Rule: Unchanged}
+		}
+	case *Promise:
+		if !m.Live() {
+			*m = Promise{}
+		}
 	}
 }
 

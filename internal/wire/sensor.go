@@ -1,7 +1,6 @@
 package wire
 
-//msgp:tuple Report Command
-//msgp:ignore Signal
+//msgp:ignore Signal Report Command
 
 // Signal is a sensor's free supervision signal, one for each sample that it does not push.
 // It says only that sample Sample is inside promise Promise. Promise 0 is the physical limits.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"halden.example/bracket/internal/interval"
 )
 
@@ -20,8 +18,12 @@ func TestBandFollowsItsSchedule(t *testing.T) {
 		"still":                      {Promise{}, 1000, 10, 20},
 		"sloping":                    {Promise{Slope: -0.5}, 4, 8, 18},
 		"shrunk to half":             {Promise{Shrink: 0.25}, 4, 12.5, 17.5},
-		"a ramp starts at a fifth":   {Promise{Ramp: 4}, 0, 14, 16},
-		"a ramp is halfway at Ramp":  {Promise{Ramp: 4}, 4, 12, 18},
+		"a ramp starts narrow":       {Promise{Ramp: 3 * RampPace}, 1, 13.75, 16.25},
+		"a ramp is halfway":          {Promise{Ramp: 3 * RampPace}, 3, 12.5, 17.5},
+		"on its beat":                {Promise{Beat: Beat{5, 2}, Ease: 3}, 4, 10, 20},
+		"off its beat":               {Promise{Beat: Beat{5, 2}, Ease: 3}, 5, 7, 23},
+		"by whole grains":            {Promise{Slope: 0.125, Grain: Grain{Units: 1, Places: 1}}, 1, 10.2, 20.1},
+		"out to its fringe":          {Promise{Slope: 0.125, Grain: Grain{Units: 1, Places: 1}, Fringe: [2]uint8{4, 7}}, 1, 10.1, 20.2},
 		"a pattern's clear bit":      {Promise{Pattern: 0b101}, 1, 10, 10},
 		"a pattern's set bit":        {Promise{Pattern: 0b101}, 2, 20, 20},
 		"a pattern's last bit holds": {Promise{Pattern: 1 << (PatternBits - 1)}, 1000, 20, 20},
@@ -39,7 +41,8 @@ func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
 	starts := []int64{0, -5, 1 << 60, -1 << 60, math.MinInt64}
 	number := func() float64 { return numbers[random.IntN(len(numbers))] }
 	for range 50_000 {
-		p := Promise{Start: starts[random.IntN(len(starts))], Lo: number(), Hi: number(), Slope: number(), Shrink: number(), Ramp: number()}
+		p := Promise{Start: starts[random.IntN(len(starts))], Lo: number(), Hi: number(), Slope: float32(number()), Shrink: number(), Ease: float32(number())}
+		p.Beat, p.Ramp, p.Grain = Beat{2, 1}, uint8(random.Uint32()), Grain{uint16(random.IntN(3)), uint8(random.IntN(20))}
 		if !p.Sound() {
 			continue
 		}
@@ -52,26 +55,6 @@ func TestSoundPromiseHasAFiniteBandAtEveryAge(t *testing.T) {
 	}
 	if sound < 1000 {
 		t.Errorf("only %d promises were sound", sound)
-	}
-}
-
-func TestPatternOnABandThatMovesIsUnsound(t *testing.T) {
-	for _, p := range []Promise{{Slope: 1}, {Shrink: 1}, {Ramp: 1}} {
-		if p.Pattern = 1; p.Sound() {
-			t.Errorf("%+v is sound", p)
-		}
-	}
-}
-
-func TestPromiseKeepsTheFirstVersionsFieldsUnlessItHasAPattern(t *testing.T) {
-	for pattern, want := range map[Pattern]uint32{0: 8, 0b110: 9} {
-		sent := Promise{Number: 1, Start: 2, Lo: 3, Hi: 4, Slope: 5, Shrink: 6, Ramp: 7, PushUntil: 8, Pattern: pattern}
-		data, _ := sent.MarshalMsg(nil)
-		var got Promise
-		rest, err := got.UnmarshalMsg(data)
-		if fields, _, _ := msgp.ReadArrayHeaderBytes(data); err != nil || len(rest) > 0 || got != sent || fields != want {
-			t.Errorf("%+v took %d fields, and came back as %+v: %v", sent, fields, got, err)
-		}
 	}
 }
 

@@ -1,88 +1,75 @@
 package shaped
 
 import (
-	"cmp"
-	"iter"
-	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
-const (
-	// blockSize is how many neighbouring sensors share a list of claims. It is small and fixed, since a list for a
-	// whole station would fill up with sets that each have only a few of its sensors.
-	blockSize = 16
-	// maxClaims bounds a list, and so the demands that one sensor serves. The stalest give way.
-	maxClaims = 64
-)
+// maxClaims bounds the counts, the mins and the maxes that one sensor serves. The least weighty give way.
+const maxClaims = 4
 
-// claims finds the demands that a sensor serves. It has a list for each block of sensors.
-type claims [][]claim
+// claims has, for each sensor, the demands that do not add up to one price. A column is made when it is first needed.
+type claims map[query.Aggregate][]claimants
 
-// claim is a demand's part in one block, with a bit for each member.
-type claim struct {
-	*demand
-	bits uint16
+type claimants struct {
+	demands [maxClaims]*demand
+	weights [maxClaims]float32
 }
 
-func newClaims(sensors int) claims { return make(claims, (sensors+blockSize-1)/blockSize) }
+func (c claims) of(kind query.Aggregate, sensors int) []claimants {
+	if c[kind] == nil {
+		c[kind] = make([]claimants, sensors)
+	}
+	return c[kind]
+}
 
-// blocksOf yields each block that has some of the members, which are in order, and a bit for each of those.
-func blocksOf(members []int32) iter.Seq2[int32, uint16] {
-	return func(yield func(int32, uint16) bool) {
-		for len(members) > 0 {
-			block, bits := members[0]/blockSize, uint16(0)
-			for ; len(members) > 0 && members[0]/blockSize == block; members = members[1:] {
-				bits |= 1 << (members[0] % blockSize)
-			}
-			if !yield(block, bits) {
-				return
-			}
+// enter gives a demand its weight, and takes it out if that is zero.
+func (c *claimants) enter(d *demand, weight float64) {
+	place := 0
+	for i, listed := range c.demands {
+		if listed == d {
+			place, c.demands[i], c.weights[i] = i, nil, 0
+			break
+		} else if c.weights[i] < c.weights[place] {
+			place = i
 		}
 	}
+	if float32(weight) > c.weights[place] {
+		c.demands[place], c.weights[place] = d, float32(weight)
+	}
 }
 
-// attach lists d wherever it is missing. A demand that gives way to it is marked as detached.
-// It returns the work of finding those.
-func (c claims) attach(d *demand) (visits int) {
-	d.attached = true
-	for block, bits := range blocksOf(d.members) {
-		switch list, wanted := c[block], (claim{d, bits}); {
-		case slices.Contains(list, wanted):
-		case len(list) < maxClaims:
-			c[block] = append(list, wanted)
-		default:
-			stalest := slices.MinFunc(list, func(a, b claim) int { return cmp.Compare(a.last, b.last) })
-			stalest.attached, list[slices.Index(list, stalest)] = false, wanted
-			visits += len(list) / 4
+// marks returns the thresholds near a sensor, and a price on width for those that are not listed.
+func (c claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
+	if c[query.Count] == nil {
+		return nil, 0
+	}
+	for _, d := range c[query.Count][sensor].demands {
+		if d != nil {
+			near, rest := d.thresholds.near(now, state, period)
+			marks, price = merged(marks, near), price+rest
 		}
 	}
-	return visits
-}
-
-func (c claims) remove(d *demand) {
-	for block := range blocksOf(d.members) {
-		c[block] = slices.DeleteFunc(c[block], func(listed claim) bool { return listed.demand == d })
+	for i := range marks {
+		marks[i].Rate = wire.Coarse(float64(marks[i].Rate))
 	}
+	return marks, price
 }
 
-// on yields the demands that the sensor serves.
-func (c claims) on(sensor int32) iter.Seq[*demand] {
-	return func(yield func(*demand) bool) {
-		for _, listed := range c[sensor/blockSize] {
-			if listed.bits>>(sensor%blockSize)&1 == 1 && !yield(listed.demand) {
-				return
+func (c claims) extremes(now clock.Time, sensor int32, period time.Duration) (extremes []wire.Extreme) {
+	for _, column := range [...][]claimants{c[query.Min], c[query.Max]} {
+		if column == nil {
+			continue
+		}
+		for _, d := range column[sensor].demands {
+			if d != nil {
+				extremes = append(extremes, d.extreme(now, sensor, period))
 			}
 		}
 	}
-}
-
-// anyStanding reports whether a standing demand has a member from first up to end.
-func (c claims) anyStanding(first, end int32) bool {
-	for block := first / blockSize; block*blockSize < end; block++ {
-		from, to := max(0, first-block*blockSize), min(blockSize, end-block*blockSize)
-		within := uint16(1<<to - 1<<from)
-		if slices.ContainsFunc(c[block], func(listed claim) bool { return listed.bits&within != 0 && listed.standing }) {
-			return true
-		}
-	}
-	return false
+	return extremes
 }

@@ -22,6 +22,8 @@ const (
 	costLevels, costRatio = 6, 3
 	// slackMemory is how many episodes the worth of slack is averaged over.
 	slackMemory = 8
+	// rateMemory is the most episodes that a threshold's rate rests on.
+	rateMemory = 40
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
 )
@@ -67,7 +69,7 @@ func (t *thresholds) asked(now clock.Time, test query.Comparison) {
 		s.paid, s.dearest = s.shares(), 0
 		s.episodes++
 		// Keep the rate, and forget how long it has held, so that it can change.
-		if s.episodes > 2*window {
+		if s.episodes > rateMemory {
 			s.episodes, s.first = s.episodes/2, s.first+(now-s.first)/2
 		}
 	}
@@ -120,19 +122,16 @@ func (t *thresholds) price(now clock.Time, s *threshold, level float64) float64 
 	return t.rate(now, s) * max(share, 0.02)
 }
 
-// addTo adds the prices of the thresholds near a sensor to its terms.
-func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.Sensor, cost float64, period time.Duration) {
+// near returns the thresholds near a sensor, and a price on width for those that are not listed.
+func (t *thresholds) near(now clock.Time, sensor *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
 	near := sensor.Latest
 	low, _ := t.find(near.Lo)
 	high, _ := t.find(near.Hi)
 	foreseen, price := t.foresee(now, near, period)
-	terms.Marks, terms.Price = merged(terms.Marks, foreseen), terms.Price+price
-	level := math.Log(cost) / math.Log(costRatio)
+	level := math.Log(sensor.Cost) / math.Log(costRatio)
 	priceOf := func(i int) float64 { return min(1, t.price(now, &t.seen[i], level)*period.Seconds()) }
 	if high-low > maxMarks {
-		// Too many to list, so they count as a price on width.
-		terms.Price += float64(high-low) * priceOf((low+high)/2) / near.Width()
-		return
+		return foreseen, price + float64(high-low)*priceOf((low+high)/2)/near.Width()
 	}
 	// A band would not reach past thresholds that cost more than a contact in every sample.
 	for total, limit := 0.0, max(0, low-sideMarks); low > limit && total < 2; low-- {
@@ -141,11 +140,11 @@ func (t *thresholds) addTo(terms *wire.Terms, now clock.Time, sensor *evidence.S
 	for total, limit := 0.0, min(len(t.seen), high+sideMarks); high < limit && total < 2; high++ {
 		total += priceOf(high)
 	}
-	marks := make([]wire.Mark, 0, high-low)
+	marks = make([]wire.Mark, 0, high-low)
 	for i := low; i < high; i++ {
 		marks = append(marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
 	}
-	terms.Marks = merged(terms.Marks, marks)
+	return merged(foreseen, marks), price
 }
 
 // merged takes two lists of marks that are in order, and joins the marks at one place.

@@ -5,32 +5,37 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
 
 const (
-	// dipSamples is about how long a fall of the min must last before it counts as usual.
-	dipSamples = 10
-	// A sensor within witnessBar of the accuracy above the cut would soon cross it, so it becomes a witness instead.
-	witnessBar = 0.2
+	// Without a witness, the cut is cutShare of the accuracy below the likely min.
+	cutShare = 0.75
+	// A min that is asked in appointShare of the samples is worth a contact to give it a witness.
+	appointShare = 0.3
 )
 
-// cut is where a min stands, by its members' promises. A max is the min of the negated values.
+// cut is where a min stands. A max is the min of the negated values.
 type cut struct {
-	// ceilings and floors are promised. known is the upper ends of the latest evidence, readings included.
-	ceilings, floors, known lowestTwo
-	usual                   float64
-	witnessed, listed       bool
-	everSurveyed            bool
-	surveyed, due           clock.Time
+	// ceilings are promised. guesses is where the members most likely are.
+	ceilings, guesses lowestTwo
+	// sway is that of the lowest guess.
+	sway float64
 }
 
 // lowestTwo can give the lowest value of all the sensors but one.
 type lowestTwo struct {
 	sensor        int32
 	first, second float64
+}
+
+func noCut() cut {
+	none := lowestTwo{-1, math.Inf(1), math.Inf(1)}
+	return cut{ceilings: none, guesses: none}
 }
 
 func (l *lowestTwo) add(sensor int32, v float64) {
@@ -48,67 +53,77 @@ func (l *lowestTwo) without(sensor int32) float64 {
 	return l.first
 }
 
-func (p *Policy) survey(now clock.Time, d *demand) {
-	c := &d.cut
-	if now < c.due || c.everSurveyed && !p.surveying.allowed(now) {
-		return
+func (d *demand) oriented(v interval.Interval) interval.Interval {
+	if d.kind == query.Max {
+		return v.Negate()
 	}
-	p.surveying.spend(now, len(d.members))
-	c.everSurveyed = true
-	none := lowestTwo{-1, math.Inf(1), math.Inf(1)}
-	c.ceilings, c.floors, c.known = none, none, none
-	oriented := func(v interval.Interval) interval.Interval {
-		if d.kind == query.Max {
-			return v.Negate()
-		}
-		return v
+	return v
+}
+
+// guess is where the sensor most likely is, or +Inf if it was never read.
+func (d *demand) guess(state *evidence.Sensor) float64 {
+	v, ok := state.Guess()
+	if !ok {
+		return math.Inf(1)
 	}
-	for _, sensor := range d.members {
+	return d.oriented(interval.Point(v)).Lo
+}
+
+func (p *Policy) surveyCut(from, to int) (visits int) {
+	s := &p.pass
+	for _, sensor := range s.members[from:to] {
 		state := &p.store.Sensors[sensor]
-		if promise := state.Expected(); promise.Live() && state.SilentSince == clock.Never {
-			band := oriented(promise.At(max(state.LatestSample, promise.Start)))
-			c.ceilings.add(sensor, band.Hi)
-			c.floors.add(sensor, band.Lo)
-			c.known.add(sensor, oriented(state.Latest).Hi)
+		if blocks(state) {
+			continue
+		}
+		guess := s.guess(state)
+		s.low.guesses.add(sensor, guess)
+		// Its ceiling is above its guess, so most sensors need no closer look.
+		if promise := state.Expected(); guess < s.low.ceilings.second && promise.Live() {
+			s.low.ceilings.add(sensor, s.oriented(promise.At(max(state.LatestSample, promise.Start))).Hi)
 		}
 	}
-	c.witnessed = c.ceilings.first <= c.known.first+d.width && c.ceilings.sensor >= 0
-	if level := min(c.ceilings.first-d.width, c.known.first-d.width/2); level >= c.usual && !math.IsInf(level, 1) {
-		c.usual = level
-	} else if level < c.usual {
-		c.usual += (level - c.usual) * min(1, float64(now.Sub(c.surveyed))/float64(dipSamples*d.period))
-	}
-	c.surveyed, c.due = now, now.Add(d.refreshGap(10*time.Millisecond))
+	return to - from
 }
 
-func (p *Policy) extreme(now clock.Time, d *demand, sensor int32) wire.Extreme {
-	p.survey(now, d)
-	c, unknown := &d.cut, math.Inf(-1)
-	e := wire.Extreme{Max: d.kind == query.Max, Accuracy: d.width, Cut: unknown, Usual: unknown, Bar: unknown, Floor: c.floors.without(sensor)}
-	ceiling, known := c.ceilings.without(sensor), c.known.without(sensor)
-	switch {
-	case math.IsInf(ceiling, 1):
-		if len(d.members) == 1 {
-			e.Bar = ceiling
+// settleCut takes the survey, and reports whether the min has moved enough to change who is near it.
+// It appoints a witness if there is none, which saves finding one in every episode.
+func (p *Policy) settleCut(now clock.Time) (moved bool) {
+	s, c := &p.pass, &p.pass.low
+	if lowest := c.guesses.sensor; lowest >= 0 {
+		c.sway = shape.Sway(&p.store.Sensors[lowest].Profile)
+		if c.ceilings.first > c.guesses.first+s.width && s.expected*s.period.Seconds() > appointShare && now.Sub(s.last) < s.period {
+			p.renewals = append(p.renewals, lowest)
 		}
-		return e
-	case ceiling <= known+d.width && c.witnessed && sensor != c.ceilings.sensor:
-		e.Cut = ceiling - d.width
-		e.Bar = e.Cut + witnessBar*d.width
+	}
+	moved, s.cut = math.Abs(c.guesses.first-s.cut.guesses.first) > s.width+c.sway, *c
+	return moved
+}
+
+// nearness is how much a min may matter to a sensor, against the others that it serves.
+func (d *demand) nearness(state *evidence.Sensor) float64 {
+	lead := d.guess(state) - d.cut.guesses.first
+	if !(lead < math.MaxFloat32) {
+		lead = state.Limits.Width()
+	}
+	return 1 / (max(lead, 0) + d.width + d.cut.sway + tiny)
+}
+
+// extreme tells a sensor where the min stands without it.
+func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
+	e := wire.Extreme{
+		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
+		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Sway: wire.Coarse(d.cut.sway),
+	}
+	switch level, ceiling := d.cut.guesses.without(sensor), d.cut.ceilings.without(sensor); {
+	case len(d.members) == 1:
+		e.Cut, e.Vacant = math.MaxFloat32, true
+	case math.IsInf(level, 1):
+		e.Cut = math.Inf(-1)
+	case ceiling <= level+d.width:
+		e.Cut = wire.Shorten(ceiling-d.width, 1, d.width/2)
 	default:
-		e.Cut, e.Bar = min(ceiling-d.width, known-d.width/2), known+d.width/4
-		if sensor != c.ceilings.sensor || !c.witnessed {
-			e.Cut = min(e.Cut, c.known.first-d.width/2)
-		}
+		e.Cut, e.Vacant = wire.Shorten(level-cutShare*d.width, 1, d.width/2), true
 	}
-	e.Usual = max(e.Cut, c.usual)
 	return e
-}
-
-// bestWitness is the sensor that read lowest, if the min stands and nobody's promise bounds it closely.
-// One contact with it saves probing, at the next sample, every sensor under some loose ceiling.
-func (p *Policy) bestWitness(now clock.Time, d *demand) (int32, bool) {
-	d.review(now)
-	p.survey(now, d)
-	return d.cut.known.sensor, !d.cut.witnessed && d.cut.known.sensor >= 0
 }

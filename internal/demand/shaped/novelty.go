@@ -54,7 +54,7 @@ func (n *novelty) grain(i int) grain {
 func (n *novelty) note(now clock.Time, test query.Comparison) {
 	fade := n.fade(now)
 	place, weight := test.Limit-n.limits.Lo, 1.0
-	if now.Sub(n.born) < often*n.period {
+	if now.Sub(n.born) < warmSamples*n.period {
 		weight = firstSightings
 	}
 	n.weight, n.at = n.weight*fade+weight, now

@@ -4,223 +4,255 @@ import (
 	"math"
 	"time"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
 
+// A sum's price is the worth of a unit of width at which its members' bands, and the probes that are cheaper still,
+// just fill its accuracy. Each sum is solved in turn with the others' prices held, so overlapping sums settle jointly.
+
 const (
-	// maxPanel bounds the sensors whose profiles a price is solved from.
-	maxPanel = 512
-	// A first price needs the profile of one member in fewestKnown.
-	fewestKnown = 32
-	// repriceGap, for each sensor of the site, keeps all the sums' prices together to a small share of the time.
-	repriceGap = 4 * time.Microsecond
-	// Promises start by aiming at firstFill of the accuracy. That moves by fillStep in a sample without probes,
-	// and by up to fillClamp times as much the other way in one with dear probes.
-	firstFill, fillStep, fillClamp = 0.95, 0.002, 2
-	// probeWaste is the share of a probe's cost that is not made good by the fresh promise it leaves.
-	probeWaste = 0.8
-	// blindFill is the share that is handed out before any profile is known. It is too much on purpose:
-	// plans then probe the widest again, and those get promises that fit.
-	blindFill = 2
-	// The price leans against the widths that sensors already hold: by this power of their excess, up to maxLean times.
-	correction, maxLean = 6, 2.0
-	// The excess is averaged over excessMemory samples, each taken as at most maxExcess. Restless sensors follow a price
-	// within a sample or two, and would overshoot one that chased every swing.
-	excessMemory, maxExcess = 6, 0.3
-	// Past renewLean, stale promises are narrowed if that pays within renewHorizon samples.
-	renewLean, renewHorizon = 1.1, 50
+	// fill is the share of the accuracy that promises aim to take up.
+	fill = 0.95
+	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
+	probeWaste = 0.6
+	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
+	probeLags = 4
+	// The aim leans against the width that is really held, averaged over leanMemory samples: by leanPower of its excess, up to mostLean.
+	leanMemory, leanPower, mostLean = 3.0, 2.0, 0.4
+	// A sum that is asked in renewShare of the samples renews the promises that would repay it within its age, up to mostHorizon samples.
+	renewShare, mostHorizon = 0.6, 80.0
+	// A promise that was only a guess is renewed once the sensor has grownUp samples more to go by.
+	grownUp = 10
+	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
+	trials, mostSurveys = 5, 3
+	// Drawing a sensor's curve takes as long as curveVisits.
+	curveVisits = 16
 )
 
-// price is what a unit of width costs a sum, in field cost per second.
+// price is what a unit of width is worth to each episode of a sum, in field cost.
 type price struct {
-	// steady is the price at which the members would choose widths that just fill the accuracy, or zero if unknown.
-	steady, asked float64
-	width, ranges float64
-	due, leanedAt clock.Time
+	worth float64
 	// excess is the logarithm of the width that the members have lately held, against their budget.
 	excess float64
-	// fill is the share of the accuracy that promises aim to take up, and dearest the price of this sample's probes.
-	fill, dearest float64
+	// charges has one for each member, unless none is charged.
+	charges []charge
 }
 
-// endSample moves the fill towards where width costs the same from promises as it does, on average, from probes.
-func (c *price) endSample() {
-	if c.asked > 0 {
-		c.fill = min(max(c.fill*(1-fillStep*min(probeWaste*c.dearest/c.asked-1, fillClamp)), 0.7), 1.1)
+// sumSurvey adds up what the members would show the sum at each of several worths, of which the first is zero.
+type sumSurvey struct {
+	worths, shown [trials + 1]float64
+	// tried is how many of the worths this survey tries.
+	tried, surveys int
+	// known and unknown add up the ranges of the members with and without a profile, and held is what the known showed the last episode.
+	known, unknown, held float64
+
+	// The rest is about the bank of the member last visited. chance is that of an episode in one of its samples.
+	bank        int32
+	beat        wire.Beat
+	chance      float64
+	asked, next int64
+}
+
+func (p *Policy) beginSum() {
+	if s := &p.pass; s.price.worth > 0 {
+		s.sum.restart(s.price.worth, 1.8)
+	} else {
+		// Most sums are kept narrow by others, which one trial shows.
+		s.sum = sumSurvey{tried: 1, bank: -1}
 	}
-	c.dearest = 0
 }
 
-// panelist is one member's part in solving for a price. Its prices are per sample and in its own contacts.
-type panelist struct {
-	profile      *wire.Profile
-	scale, other float64
-	limit        float64
-}
-
-func (p *Policy) addPrice(terms *wire.Terms, now clock.Time, d *demand, sensor int32) {
-	if (now >= d.price.due || d.widthMoved()) && p.pricing.allowed(now) {
-		p.reprice(now, d)
+func (v *sumSurvey) restart(centre, ratio float64) {
+	*v = sumSurvey{tried: trials + 1, surveys: v.surveys + 1, bank: -1}
+	for i := range trials {
+		v.worths[i+1] = centre * math.Pow(ratio, float64(i-trials/2))
 	}
-	if d.price.steady > 0 {
-		terms.Price += d.price.asked * p.perSample(sensor)
+}
+
+// enterBank works out how the sum's episodes fall on a bank's samples.
+func (p *Policy) enterBank(bank int32) {
+	s, v := &p.pass, &p.pass.sum
+	if bank == v.bank {
 		return
 	}
-	share := max(math.SmallestNonzeroFloat32, blindFill*d.width*p.store.Sensors[sensor].Limits.Width()/d.price.ranges)
-	if terms.Width == 0 || share < terms.Width {
-		terms.Width = share
+	period, view := p.store.Banks[bank].Period, p.store.View(bank, evidence.Instant{At: s.began})
+	v.bank, v.beat, v.chance = bank, wire.Beat{}, min(s.expected*period.Seconds(), 1)
+	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
+	every := int64((s.lastGap + period/2) / period)
+	if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
+		p.store.View(bank, evidence.Instant{At: s.began.Add(-s.lastGap)}).Last == view.Last-every {
+		v.beat, v.next = wire.Beat{Every: uint8(every), At: uint8((view.Last%every + every) % every)}, view.Last+every
 	}
 }
 
-// perSample turns field cost per second into the sensor's contacts per sample.
-func (p *Policy) perSample(sensor int32) float64 {
-	return 1 / p.store.Inventory.Sensors[sensor].StreamingCost()
+// member is one sensor's part in a sum. Its prices are per sample, and in its own contacts.
+type member struct {
+	widths *shape.Widths
+	// others is what the other sums charge, and own what each unit of this one's worth adds.
+	others, own float64
+	// perCost is zero for a sensor that is too slow to be probed.
+	perCost float64
+	// ease is what the band gains at samples that are off the others' beat.
+	ease float64
+	// idle is how many samples pass from a lapse until the sensor is next needed.
+	idle float64
 }
 
-func (d *demand) widthMoved() bool { return math.Abs(d.price.width-d.width) > d.width/8 }
-
-// lean takes in the width that is held now, as a multiple of the budget, and returns what to multiply the price by.
-func (c *price) lean(now clock.Time, held float64, memory time.Duration) float64 {
-	excess := min(max(math.Log(held), -maxExcess), maxExcess)
-	c.excess, c.leanedAt = excess+(c.excess-excess)*math.Exp(-float64(now.Sub(c.leanedAt))/float64(memory+1)), now
-	return min(max(math.Exp(correction*c.excess), 1/maxLean), maxLean)
+func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
+	s, v := &p.pass, &p.pass.sum
+	p.enterBank(state.Bank)
+	others := a.price
+	if s.price.charges != nil {
+		others -= totalOf(s.price.charges[i].price)
+	}
+	m := member{widths: &a.widths, others: others.float() / state.Limits.Width(), own: v.chance / state.Cost}
+	if probeLags*state.Lag <= s.deadline {
+		m.perCost = 1 / state.Cost
+	}
+	if beat, share := a.beat(); share > 0 && !within(v.beat, beat) {
+		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
+	}
+	// The wait for a rare event is about the inverse of its hazard, less half a sample.
+	if hazard := (a.asked - s.booked + s.hazard).float(); hazard < 2 && v.beat.Every == 0 {
+		m.idle = 1/hazard - 0.5
+	}
+	return m
 }
 
-func (p *Policy) reprice(now clock.Time, d *demand) {
-	memory := excessMemory * d.period
-	if d.widthMoved() {
-		memory = 0
-	}
-	d.price.due, d.price.width = now.Add(d.refreshGap(max(d.period/3, time.Duration(len(p.store.Sensors))*repriceGap))), d.width
-	panel, held, heldUnknown, known := p.panel(d)
-	p.pricing.spend(now, len(d.members)+len(panel)*maxClaims/8)
-	if len(panel) == 0 || fewestKnown*known < len(d.members) && d.price.steady == 0 {
-		return
-	}
-	// Members that are known bear only their share of any excess. After a failover they are the few that push most.
-	budget := d.price.fill * d.width
-	if heldUnknown > 0 {
-		budget = max(budget-heldUnknown, budget*held/(held+heldUnknown))
-	}
-	target := budget * float64(len(panel)) / float64(known)
-	if d.price.steady == 0 {
-		d.price.steady = 0.1 * float64(known) / max(budget, math.SmallestNonzeroFloat32)
-	}
-	open, tries := d.price.solve(panel, target, max(d.share, 0.1), 1e-6*float64(len(d.members))/d.price.ranges)
-	p.pricing.spend(now, len(panel)*tries*solveVisits)
-	lean := 1.0
-	if d.standing && budget > 0 {
-		lean = d.price.lean(now, held*open/budget, memory)
-	}
-	d.price.asked = d.price.steady * lean
-	if lean > renewLean && d.share >= pushShare {
-		p.narrowStale(d)
-		p.pricing.spend(now, len(d.members)*solveVisits)
-	}
+// kept is the share of a width that an episode would not probe away.
+func (m *member) kept(worth, width float64) float64 {
+	return min(1, max(0, 3-(2.5/probeWaste)*worth*width*m.perCost))
 }
 
-// solve finds the price at which the panel's widths add up to the target, and returns the share of them that counts.
-func (c *price) solve(panel []panelist, target, askedShare, least float64) (open float64, tries int) {
-	low, high, step := 0.0, math.Inf(1), 1.1
-	for tries < 24 {
-		tries++
-		var width float64
-		if width, open = widthAt(panel, c.steady, askedShare); width > target {
-			low = c.steady
-		} else {
-			high = c.steady
-		}
-		if math.Abs(width-target) <= 0.005*target || high < 1.02*low || high <= least || low >= math.MaxFloat32 {
-			break
-		}
-		switch step *= step; {
-		case low == 0:
-			c.steady = max(high/step, least)
-		case math.IsInf(high, 1):
-			c.steady = min(low*step, math.MaxFloat32)
-		default:
-			c.steady = math.Sqrt(low * high)
-		}
+// shown is the mean width that the member would show an episode.
+func (m *member) shown(worth float64) float64 {
+	price := m.others + worth*m.own
+	width, exits := m.widths.At(price)
+	if m.ease > 0 {
+		width += m.ease * m.others / (price + tiny)
 	}
-	return open, tries
+	return width * m.kept(worth, width) / (1 + m.idle*exits)
 }
 
-// narrowStale lists for renewal the sensors whose promises are so much wider than today's price warrants that one
-// contact will soon pay for itself. A plan would pass over them again in every sample, for cheaper ones.
-func (p *Policy) narrowStale(d *demand) {
-	horizon := min(float64(max(d.last.Sub(d.since)/d.period, window)), renewHorizon)
-	for _, sensor := range d.members {
-		state := &p.store.Sensors[sensor]
-		if !state.Expected().Live() || !shape.Known(&state.Profile) {
+// heldAt is the width that the sensor's promise gives a sample.
+func heldAt(state *evidence.Sensor, sample int64) float64 {
+	span := state.Limits.Width()
+	if promise := state.Expected(); promise.Live() {
+		return min(promise.At(max(sample, promise.Start)).Width(), span)
+	}
+	return span
+}
+
+func (p *Policy) surveySum(from, to int) (visits int) {
+	s, v := &p.pass, &p.pass.sum
+	for i := from; i < to; i++ {
+		state, a := &p.store.Sensors[s.members[i]], &p.accounts[s.members[i]]
+		span := state.Limits.Width()
+		if blocks(state) || span == 0 {
 			continue
 		}
-		price, held := d.price.asked*p.perSample(sensor), heldWidth(state)
-		option := shape.Cheapest(&state.Profile, price)
-		if held <= option.Width {
-			continue
-		}
-		heldExits := min(option.Exits, shape.ExitRate(&state.Profile, held/2))
-		if saving := (held-option.Width)*price + heldExits - option.Exits; saving > max(heldExits, 1/horizon) {
-			p.stale = append(p.stale, sensor)
-		}
-	}
-}
-
-// heldWidth is how wide the sensor's promise will be at its next sample.
-func heldWidth(state *evidence.Sensor) float64 {
-	promise := state.Expected()
-	return min(promise.At(max(promise.Start, state.LatestSample)+1).Width(), state.Limits.Width())
-}
-
-// panel returns a sample of the members whose profiles are known, how many those are,
-// and the widths that they and the others hold.
-func (p *Policy) panel(d *demand) (panel []panelist, held, heldUnknown float64, known int) {
-	stride := len(d.members)/maxPanel + 1
-	panel = make([]panelist, 0, len(d.members)/stride+1)
-	for _, sensor := range d.members {
-		state := &p.store.Sensors[sensor]
-		width := d.width * state.Limits.Width() / d.price.ranges
-		if state.Expected().Live() {
-			width = heldWidth(state)
-		}
-		if state.SilentSince != clock.Never || state.Bad || state.OutOfService {
-			continue // the engine has taken its share out of the width already
-		}
-		if !shape.Known(&state.Profile) {
-			heldUnknown += width
-			continue
-		}
-		held, known = held+width, known+1
-		if known%stride != 0 {
-			continue
-		}
-		member := panelist{profile: &state.Profile, scale: p.perSample(sensor), limit: state.Limits.Width()}
-		for other := range p.claims.on(sensor) {
-			if other != d && other.kind == query.Sum && other.standing {
-				member.other += other.price.steady * member.scale
+		if !a.drawn || a.drawnAt != state.ReadAt {
+			if a.drawn = state.Profile.Known(); !a.drawn {
+				v.unknown += span
+				continue
 			}
+			a.drawnAt, a.widths, visits = state.ReadAt, shape.Tabulate(&state.Profile, span), visits+curveVisits
 		}
-		panel = append(panel, member)
+		m := p.member(i, state, a)
+		for t, worth := range v.worths[:v.tried] {
+			v.shown[t] += m.shown(worth)
+		}
+		held := state.Latest.Width()
+		if state.LatestSample != v.asked {
+			held = heldAt(state, v.asked)
+		}
+		v.known, v.held = v.known+span, v.held+held*m.kept(s.price.worth, held)
 	}
-	return panel, held, heldUnknown, known
+	return visits + (to-from)*(1+v.tried/trials)
 }
 
-// widthAt is the width that the panel would show a question at a price. A sensor that has just left its promise
-// shows none, because its reading is exact, so open is the share of the promised width that counts.
-func widthAt(panel []panelist, price, askedShare float64) (width, open float64) {
-	promised := 0.0
-	for i := range panel {
-		m := &panel[i]
-		option := shape.Cheapest(m.profile, price*m.scale+m.other)
-		full, exits := min(option.Width, m.limit), option.Exits
-		promised, width = promised+full, width+full*(1-exits)/(1+exits*max(0, 1/askedShare-1))
+// solve takes the price from a survey. It returns false if that lies outside the trials, and another survey has begun.
+func (p *Policy) solve() bool {
+	s, v, c := &p.pass, &p.pass.sum, &p.pass.price
+	if v.known == 0 {
+		return true
 	}
-	if promised == 0 {
-		return 0, 1
+	budget, excess := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess
+	// Only the first pass of an episode sees what was held before its probes.
+	if s.episodes > 1 && s.passed < s.began {
+		excess = min(max(math.Log(v.held/budget), -0.3), 0.3)
+		if c.worth == 0 {
+			excess = max(excess, 0) // Others keep the promises narrow, and it pays nothing for that.
+		}
+		excess += (c.excess - excess) * math.Exp(-float64(s.lastGap)/float64(s.period)/leanMemory)
 	}
-	return width, width / promised
+	target := budget * math.Exp(-min(max(leanPower*excess, -mostLean), mostLean))
+	t := 0
+	for t < v.tried && v.shown[t] > target {
+		t++
+	}
+	worth, ratio := 0.0, v.worths[2]/v.worths[1]
+	switch {
+	case t == 0:
+	case v.tried == 1:
+		// At the optimum a member's width is worth some tenth of a contact.
+		v.restart(0.1*p.store.Sensors[s.members[0]].Cost*float64(len(s.members))/budget, 8)
+		return false
+	case t == v.tried:
+		worth = v.worths[trials]
+	case t == 1:
+		worth = v.worths[1] * (v.shown[0] - target) / (v.shown[0] - v.shown[1])
+	default:
+		worth = v.worths[t-1] * math.Pow(ratio, (v.shown[t-1]-target)/(v.shown[t-1]-v.shown[t]))
+	}
+	if t > 0 && v.surveys < mostSurveys {
+		if t == 1 || t == v.tried {
+			v.restart(worth, 6)
+			return false
+		} else if ratio > 2 {
+			v.restart(worth, 1.8)
+			return false
+		}
+	}
+	if c.worth, c.excess = min(worth, math.MaxFloat32), excess; worth > 0 && c.charges == nil {
+		c.charges = make([]charge, len(s.members))
+	}
+	return true
+}
+
+// bookSum charges one member, and returns any further visits that this took.
+//
+// It renews a promise that is far wider than today's price warrants, or has lapsed. A plan would pass over a dear one
+// in every episode, for cheaper ones.
+func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int) {
+	s, v, c := &p.pass, &p.pass.sum, &p.pass.price
+	span := state.Limits.Width()
+	if c.charges == nil {
+		return 0
+	} else if s.expected == 0 || c.worth == 0 || span == 0 {
+		a.recharge(&c.charges[i], charge{})
+		return 0
+	}
+	p.enterBank(state.Bank)
+	a.recharge(&c.charges[i], charge{float32(min(c.worth*v.chance/state.Cost*span, mostCharge)), v.beat})
+	live, young := state.Expected().Live(), state.Profile.Young && state.LatestSample-state.ReadAt > grownUp
+	if s.expected*s.period.Seconds() < renewShare || live && c.excess <= 0.02 && !young || !a.drawn || blocks(state) {
+		return 0
+	}
+	m, price := p.member(i, state, a), a.price.float()/span
+	usual, _ := a.widths.At(price)
+	held, horizon := heldAt(state, v.next)-m.ease, min(max(float64(s.episodes), mostHorizon/2), mostHorizon)
+	if young && held*price*horizon > 2 {
+		p.renewals = append(p.renewals, s.members[i])
+		return 1
+	}
+	if held < 1.5*usual || (held-usual)*price*horizon < 1 || !live && m.kept(c.worth, span) == 0 || !state.Profile.Known() {
+		return 1
+	}
+	if shape.WorthNarrowing(&state.Profile, price, held, horizon) {
+		p.renewals = append(p.renewals, s.members[i])
+	}
+	return curveVisits / 4
 }

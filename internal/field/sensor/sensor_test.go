@@ -55,11 +55,11 @@ func TestSignalNamesAPromiseOnlyWhileEverySampleHasKeptIt(t *testing.T) {
 					t.Fatalf("seed %d: the signal of sample %d names %+v, which sample %d broke", seed, k, promise, j)
 				}
 			}
-			terms := wire.Terms{Rule: wire.Rule(random.IntN(4)), Width: 9 * random.Float64(), Price: random.Float64() / 9, PushFor: random.Int64N(9)}
+			terms := wire.Terms{Rule: wire.Rule(random.IntN(4)), Width: 9 * random.Float64(), Price: random.Float32() / 9, PushFor: random.Int64N(9)}
 			if random.IntN(8) == 0 {
 				heard(s.Obey(&wire.Command{Probe: true, From: k - random.Int64N(9), Through: k + random.Int64N(2), Terms: terms}))
 			} else if number := 2*last.Seq + 1; promises[number].Number == 0 && random.IntN(4) == 0 {
-				promises[number] = wire.Promise{Number: number, Start: last.Sample, Lo: v - 2, Hi: v + 3, Slope: 0.1, Ramp: float64(random.IntN(3))}
+				promises[number] = wire.Promise{Number: number, Start: last.Sample, Lo: v - 2, Hi: v + 3, Slope: 0.1, Ramp: uint8(random.IntN(30))}
 				s.Obey(&wire.Command{Terms: terms, Offer: promises[number]})
 			}
 		}

@@ -83,12 +83,18 @@ func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *te
 	ask := func() *api.Reply {
 		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000, Explain: true})
 	}
+	// A sensor whose promise had lapsed would be probed in any case. This question needs no probes, and prevents that.
+	keepPushing := func() { s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1000), DeadlineMs: 1000, Hurry: true}) }
 	for ; s.Now() < 20*time.Second; s.wait(0.1) {
 		ask()
+		keepPushing()
 	}
 	// The first is known to be silent by the time that the second misses a signal, which holds up its station's vouch.
 	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}, At: 20500 * time.Millisecond, For: time.Minute})
 	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m60"}, At: 22500 * time.Millisecond, For: time.Minute})
+	for ; s.Now() < 22400*time.Millisecond; s.wait(0.1) {
+		keepPushing()
+	}
 	s.RunUntil(23050 * time.Millisecond)
 	reply := ask()
 	if reply.Status != api.Refusal || len(reply.Blockers) != 2 {

@@ -1,0 +1,226 @@
+package shaped
+
+import (
+	"container/heap"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+)
+
+const (
+	// The demands may hold mostHeld members for each sensor of the site, and leastHeld more. Each counts as demandSize itself.
+	mostHeld, leastHeld, demandSize = 128, 1 << 22, 64
+	// A demand is kept for remembered after its last question, so that a slow one is known when it returns.
+	remembered = time.Minute
+	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
+	likely, maxLease = 0.3, 10 * time.Minute
+	// Unless its price or its rate has moved, a demand is booked once in bookEvery of its gaps.
+	bookEvery = 8
+	// Starting a pass, or one of its stages, takes as long as passVisits.
+	passVisits = 8
+)
+
+// agenda is a heap of the demands, by when each is due for a pass.
+type agenda []*demand
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].due < a[j].due }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].place, a[j].place = i, j
+}
+
+func (a *agenda) Push(item any) {
+	d, _ := item.(*demand)
+	d.place, *a = len(*a), append(*a, d)
+}
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	d := (*a)[last]
+	(*a)[last], *a, d.place = nil, (*a)[:last], -1
+	return d
+}
+
+// pass is one demand's turn: a survey of its members, and then the booking of what it asks of each.
+// It may span many calls of Work.
+type pass struct {
+	*demand
+	next    int
+	booking bool
+	// expected is the demand's rate when the pass began, and hazard the same for a sample. Both are zero if it has ended.
+	expected float64
+	hazard   total
+	// late is how long the pass had been due.
+	late time.Duration
+	sum  sumSurvey
+	low  cut
+}
+
+// admit returns the demand with a key, or nil if that would take more memory than the policy may hold.
+func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
+	d := p.demands[k]
+	if d != nil && d.members != nil {
+		return d
+	} else if p.held+len(members)+demandSize > p.room() {
+		return nil
+	}
+	if d == nil {
+		first := &p.store.Sensors[members[0]]
+		d = &demand{key: k, period: p.store.Banks[first.Bank].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
+		if k.kind == query.Count {
+			d.thresholds = &thresholds{novelty: novelty{born: now, limits: first.Limits, period: d.period}}
+		}
+		p.demands[k], p.held = d, p.held+demandSize
+		heap.Push(&p.agenda, d)
+	}
+	d.members, p.held = members, p.held+len(members)
+	return d
+}
+
+func (p *Policy) room() int { return mostHeld*len(p.accounts) + leastHeld }
+
+// hasten brings a demand's pass forward for a new episode. One that is not booked goes before all but
+// the long overdue, so that its first probes carry its terms.
+func (p *Policy) hasten(now clock.Time, d *demand) {
+	due := max(now, d.passed.Add(d.period/4))
+	if d.booked == 0 {
+		due = now.Add(-time.Second)
+	}
+	if due < d.due && d.place >= 0 {
+		d.due = due
+		heap.Fix(&p.agenda, d.place)
+	}
+}
+
+// Work passes over the members of the demands that are due, for about budget visits, and returns how many it made.
+func (p *Policy) Work(now clock.Time, budget int) (spent int) {
+	p.born = min(p.born, now)
+	for s := &p.pass; spent < budget; {
+		if s.demand == nil {
+			if len(p.agenda) == 0 || p.agenda[0].due > now {
+				break
+			}
+			p.begin(now)
+		}
+		from, to := s.next, min(len(s.members), s.next+budget-spent, s.next+stageStep)
+		switch {
+		case s.booking:
+			spent += p.book(now, from, to)
+		case s.kind == query.Sum:
+			spent += p.surveySum(from, to)
+		default:
+			spent += p.surveyCut(from, to)
+		}
+		if s.next = to; to == len(s.members) {
+			s.next, spent = 0, spent+passVisits
+			p.endStage(now)
+		}
+	}
+	return spent
+}
+
+// stageStep bounds the members of one step, since a visit may turn out to cost many.
+const stageStep = 256
+
+func (p *Policy) begin(now clock.Time) {
+	d, _ := heap.Pop(&p.agenda).(*demand)
+	s := &p.pass
+	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), low: noCut()}
+	// A count's thresholds are worth knowing long after it was asked, while there is room.
+	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
+		s.expected = max(s.expected, leastRate)
+	}
+	if s.expected < leastRate {
+		s.expected = 0
+	} else {
+		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
+	}
+	if s.expected == 0 || d.kind == query.Count {
+		p.startBooking(now, false)
+	} else if d.kind == query.Sum {
+		p.beginSum()
+	}
+}
+
+func (p *Policy) endStage(now clock.Time) {
+	switch s := &p.pass; {
+	case s.booking:
+		p.finish(now)
+	case s.kind != query.Sum:
+		p.startBooking(now, p.settleCut(now))
+	case p.solve():
+		p.startBooking(now, s.price.worth > 0 || s.price.charges != nil)
+	}
+}
+
+// startBooking skips the booking if the accounts would hardly change.
+func (p *Policy) startBooking(now clock.Time, changed bool) {
+	s := &p.pass
+	moved := 4*max(s.hazard, s.booked) > 5*min(s.hazard, s.booked)
+	if s.booking = true; changed || moved || s.hazard > 0 && now.Sub(s.bookedAt).Seconds() > bookEvery*s.gap {
+		s.bookedAt = now
+	} else {
+		s.next, s.hazard = len(s.members), s.booked
+	}
+}
+
+// book enters the demand in the accounts of some of its members, and returns how many visits that took.
+func (p *Policy) book(now clock.Time, from, to int) (visits int) {
+	s := &p.pass
+	// Demand is expected to last about as long again as it already has.
+	wanted := now.Add(min(s.last.Sub(s.since), maxLease))
+	hurried := now.Add(time.Duration((bookEvery + 2) * s.gap * float64(time.Second)))
+	var column []claimants
+	if s.kind != query.Sum {
+		column = p.claims.of(s.kind, len(p.accounts))
+	}
+	for i, sensor := range s.members[from:to] {
+		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
+		a.asked += s.hazard - s.booked
+		s.period = min(s.period, p.store.Banks[state.Bank].Period)
+		if s.expected*s.gap > likely {
+			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
+				a.hurriedUntil = max(a.hurriedUntil, hurried)
+			}
+		}
+		switch s.kind {
+		case query.Sum:
+			visits += p.bookSum(from+i, state, a)
+		case query.Count:
+			s.thresholds.limits = s.thresholds.limits.Hull(state.Limits)
+			column[sensor].enter(s.demand, s.expected)
+		default:
+			column[sensor].enter(s.demand, s.expected*s.nearness(state))
+		}
+	}
+	return visits + to - from
+}
+
+// finish ends a pass, and puts the demand back on the agenda unless it is forgotten.
+func (p *Policy) finish(now clock.Time) {
+	s, d := &p.pass, p.pass.demand
+	s.demand, d.booked, d.passed = nil, s.hazard, now
+	if d.booked == 0 || d.price.worth == 0 {
+		d.price.charges = nil
+	}
+	switch {
+	case d.booked == 0 && d.rate(now) >= leastRate: // It was asked again during the pass.
+		d.due = now
+	case d.booked == 0:
+		p.held, d.members, d.due = p.held-len(d.members), nil, d.last.Add(remembered)
+		if now >= d.due || 2*p.held > p.room() {
+			delete(p.demands, d.key)
+			p.held -= demandSize
+			return
+		}
+	case d.kind != query.Count && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
+		d.due = now.Add(d.period / 3) // The episode's probes will have brought news.
+	default:
+		// When passes fall behind, rare demands give way to frequent ones.
+		d.due = now.Add(time.Duration(d.gap * float64(time.Second+s.late)))
+	}
+	heap.Push(&p.agenda, d)
+}
