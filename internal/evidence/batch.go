@@ -69,10 +69,11 @@ func (r *Requests) Size() int {
 	return len(r.Probes) + len(r.Vouches) + len(r.Snapshots) + len(r.Needs) + len(r.Leases) + len(r.Offers) + len(r.Asked) + len(r.Spent)
 }
 
-// ProbeRequest asks a sensor for its samples From to Through.
+// ProbeRequest asks a sensor for its samples From to Through. It leaves Wait after it was made.
 type ProbeRequest struct {
 	Sensor        int32
 	From, Through int64
+	Wait          time.Duration
 }
 
 // VouchRequest asks a bank's station to speak in time for a deadline, unless it has since its frame Seq.

@@ -471,13 +471,14 @@ func (z *Offer) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt32(o, z.Sensor)
 	o = msgp.AppendInt64(o, z.From)
 	o = msgp.AppendInt64(o, z.Through)
+	o = msgp.AppendDuration(o, z.Wait)
 	return
 }
 
@@ -489,8 +490,8 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Sensor, bts, err = msgp.ReadInt32Bytes(bts)
@@ -508,13 +509,18 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Through")
 		return
 	}
+	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wait")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ProbeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size
+func (z *ProbeRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
 
@@ -526,11 +532,11 @@ func (z *Requests) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Layout)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
 	for za0001 := range z.Probes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt32(o, z.Probes[za0001].Sensor)
-		o = msgp.AppendInt64(o, z.Probes[za0001].From)
-		o = msgp.AppendInt64(o, z.Probes[za0001].Through)
+		o, err = z.Probes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouches)))
 	for za0002 := range z.Vouches {
@@ -619,52 +625,32 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Probes = make([]ProbeRequest, zb0002)
 	}
 	for za0001 := range z.Probes {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Probes[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Probes", za0001)
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Probes[za0001].Sensor, bts, err = msgp.ReadInt32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0001, "Sensor")
-			return
-		}
-		z.Probes[za0001].From, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0001, "From")
-			return
-		}
-		z.Probes[za0001].Through, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0001, "Through")
-			return
-		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Vouches")
 		return
 	}
-	if cap(z.Vouches) >= int(zb0004) {
-		z.Vouches = (z.Vouches)[:zb0004]
+	if cap(z.Vouches) >= int(zb0003) {
+		z.Vouches = (z.Vouches)[:zb0003]
 	} else {
-		z.Vouches = make([]VouchRequest, zb0004)
+		z.Vouches = make([]VouchRequest, zb0003)
 	}
 	for za0002 := range z.Vouches {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Vouches", za0002)
 			return
 		}
-		if zb0005 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0005}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		z.Vouches[za0002].Bank, bts, err = msgp.ReadInt32Bytes(bts)
@@ -683,16 +669,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Snapshots")
 		return
 	}
-	if cap(z.Snapshots) >= int(zb0006) {
-		z.Snapshots = (z.Snapshots)[:zb0006]
+	if cap(z.Snapshots) >= int(zb0005) {
+		z.Snapshots = (z.Snapshots)[:zb0005]
 	} else {
-		z.Snapshots = make([]int32, zb0006)
+		z.Snapshots = make([]int32, zb0005)
 	}
 	for za0003 := range z.Snapshots {
 		z.Snapshots[za0003], bts, err = msgp.ReadInt32Bytes(bts)
@@ -701,16 +687,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Needs")
 		return
 	}
-	if cap(z.Needs) >= int(zb0007) {
-		z.Needs = (z.Needs)[:zb0007]
+	if cap(z.Needs) >= int(zb0006) {
+		z.Needs = (z.Needs)[:zb0006]
 	} else {
-		z.Needs = make([]Need, zb0007)
+		z.Needs = make([]Need, zb0006)
 	}
 	for za0004 := range z.Needs {
 		bts, err = z.Needs[za0004].UnmarshalMsg(bts)
@@ -719,26 +705,26 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Leases")
 		return
 	}
-	if cap(z.Leases) >= int(zb0008) {
-		z.Leases = (z.Leases)[:zb0008]
+	if cap(z.Leases) >= int(zb0007) {
+		z.Leases = (z.Leases)[:zb0007]
 	} else {
-		z.Leases = make([]Lease, zb0008)
+		z.Leases = make([]Lease, zb0007)
 	}
 	for za0005 := range z.Leases {
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Leases", za0005)
 			return
 		}
-		if zb0009 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+		if zb0008 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
 			return
 		}
 		z.Leases[za0005].Station, bts, err = msgp.ReadInt32Bytes(bts)
@@ -757,26 +743,26 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0010 uint32
-	zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0009 uint32
+	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Offers")
 		return
 	}
-	if cap(z.Offers) >= int(zb0010) {
-		z.Offers = (z.Offers)[:zb0010]
+	if cap(z.Offers) >= int(zb0009) {
+		z.Offers = (z.Offers)[:zb0009]
 	} else {
-		z.Offers = make([]Offer, zb0010)
+		z.Offers = make([]Offer, zb0009)
 	}
 	for za0006 := range z.Offers {
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offers", za0006)
 			return
 		}
-		if zb0011 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0011}
+		if zb0010 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
 			return
 		}
 		z.Offers[za0006].Sensor, bts, err = msgp.ReadInt32Bytes(bts)
@@ -790,16 +776,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0012 uint32
-	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Asked")
 		return
 	}
-	if cap(z.Asked) >= int(zb0012) {
-		z.Asked = (z.Asked)[:zb0012]
+	if cap(z.Asked) >= int(zb0011) {
+		z.Asked = (z.Asked)[:zb0011]
 	} else {
-		z.Asked = make([]Asked, zb0012)
+		z.Asked = make([]Asked, zb0011)
 	}
 	for za0007 := range z.Asked {
 		bts, err = z.Asked[za0007].UnmarshalMsg(bts)
@@ -808,26 +794,26 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0013 uint32
-	zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Spent")
 		return
 	}
-	if cap(z.Spent) >= int(zb0013) {
-		z.Spent = (z.Spent)[:zb0013]
+	if cap(z.Spent) >= int(zb0012) {
+		z.Spent = (z.Spent)[:zb0012]
 	} else {
-		z.Spent = make([]Spent, zb0013)
+		z.Spent = make([]Spent, zb0012)
 	}
 	for za0008 := range z.Spent {
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Spent", za0008)
 			return
 		}
-		if zb0014 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0014}
+		if zb0013 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0013}
 			return
 		}
 		z.Spent[za0008].Client, bts, err = msgp.ReadStringBytes(bts)
@@ -852,7 +838,11 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Requests) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Probes) * (21 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Vouches) * (19 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Probes {
+		s += z.Probes[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Vouches) * (19 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
 	for za0004 := range z.Needs {
 		s += z.Needs[za0004].Msgsize()
 	}

@@ -24,6 +24,8 @@ type Field struct {
 
 	byName map[string]*Cursor
 	byKey  map[uint64]*Process
+	// probesClearAt is when the probes that are known will have left.
+	probesClearAt clock.Time
 	// stalled is when each server was last found to be silent.
 	stalled [math.MaxUint8 + 1]clock.Time
 }
@@ -82,7 +84,7 @@ func (p *Process) learnTrip(trip time.Duration) {
 
 // Open starts a generation with this store.
 func (s *Store) Open(now clock.Time) {
-	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}}
+	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, probesClearAt: -clock.Never}
 	for i := range f.stalled {
 		f.stalled[i] = -clock.Never
 	}

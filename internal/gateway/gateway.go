@@ -45,6 +45,7 @@ type Gateway struct {
 	moved                     map[*evidence.Process]bool
 	needs                     []vouchNeed
 	outbox                    outbox
+	departures                departures
 	requests                  *evidence.Requests
 	nextCall, chores, askedAt clock.Time
 }
@@ -67,6 +68,7 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 		return
 	}
 	old := g.needs
+	g.departures = nil
 	g.store, g.needs, g.outbox = store, make([]vouchNeed, len(store.Banks)), outbox{slots: make([]int32, len(store.Stations))}
 	for bank, was := range from {
 		if was >= 0 {
@@ -101,6 +103,7 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 	}
 	g.welcome(now, confirmed)
 	g.repeatOrders(now)
+	g.depart(now)
 	if now >= g.chores && g.accepting {
 		g.chores = now.Add(choreEvery)
 		g.mendStations(now)

@@ -60,8 +60,7 @@ func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire
 	return ack
 }
 
-// Probe sends a probe that the store has found to be new, if its station is at this server.
-func (g *Gateway) Probe(now clock.Time, p evidence.ProbeRequest) {
+func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 	station := g.store.StationOf(p.Sensor)
 	if !g.Holds(station) {
 		return
@@ -103,8 +102,8 @@ func (g *Gateway) repeatOrders(now clock.Time) {
 			g.orderFor(i).VouchNow = true
 		}
 		for sensor := g.store.Inventory.Stations[i].First; sensor < g.store.Inventory.Stations[i].End; sensor++ {
-			if p := &g.store.Probes[sensor]; p.InFlight && now.Sub(p.SentAt) < evidence.ProbeRetry {
-				g.Probe(now, evidence.ProbeRequest{Sensor: sensor, From: p.From, Through: p.Through})
+			if p := &g.store.Probes[sensor]; p.InFlight && p.SentAt <= now && now.Sub(p.SentAt) < evidence.ProbeRetry {
+				g.sendProbe(now, evidence.ProbeRequest{Sensor: sensor, From: p.From, Through: p.Through})
 			}
 		}
 	}

@@ -22,10 +22,15 @@ const (
 )
 
 // probe asks a sensor for its samples from the instant on.
-func (p *Planner) probe(now, instant clock.Time, sensor int32) {
+func (p *Planner) probe(now, instant clock.Time, sensor int32) { p.probeAfter(now, instant, sensor, 0) }
+
+func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Duration) {
 	bank := p.store.Sensors[sensor].Bank
 	current := p.store.View(bank, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
 	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(bank, evidence.Instant{At: instant}).First, Through: current.First}
+	if p.store.Layout.RequestOf(sensor) == nil {
+		request.Wait = wait
+	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
 	if last := &p.store.Probes[sensor]; current.Doubt < smallDoubt || last.Sent && last.Through >= request.Through {
 		request.Through = current.Last

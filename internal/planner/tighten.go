@@ -16,6 +16,8 @@ import (
 const (
 	// maxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
 	maxBatches = 3
+	// The first urgentProbes of a plan leave at once, so that a small one never waits behind a large one.
+	urgentProbes = 320
 	// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
 	renewEvery = time.Second
 )
@@ -105,8 +107,12 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
 		}
-		for _, c := range chosen {
-			p.probe(now, r.instant.At, c.Sensor)
+		for i, c := range chosen {
+			if i < urgentProbes {
+				p.probe(now, r.instant.At, c.Sensor)
+			} else {
+				p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now))
+			}
 			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
 		}
 		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 && g.periodic {
