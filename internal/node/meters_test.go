@@ -41,7 +41,7 @@ type meters struct {
 	replies map[uint64]*api.Reply
 	tickets uint64
 
-	// trip is how long each request keeps its line busy. offset is added to every value.
+	// trip is about how long each request keeps its line busy. offset is added to every value.
 	trip     time.Duration
 	offset   float64
 	dead     map[int]bool
@@ -160,7 +160,7 @@ func (m *meters) Command(_ int, c *wire.Command) {
 	if m.busy[meter] {
 		return
 	}
-	request, trip := m.requests[meter], m.trip
+	request, trip := m.requests[meter], m.trip+m.trip*time.Duration(meter)/500
 	asked := max(m.now, m.freeAt[request.Line])
 	m.reads, m.longestQueue = m.reads+1, max(m.longestQueue, asked.Sub(m.now))
 	m.busy[meter], m.freeAt[request.Line] = true, asked.Add(trip)

@@ -47,15 +47,11 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 		partial = len(p.candidates) >= maxPlan && gain < need
 		return !partial
 	})
-	for _, o := range p.reads.usable(p.store, now, r, g, need-gain) {
-		if a.extreme {
-			p.contenders = append(p.contenders, cover.Contender{Sensor: o.Sensor, Lo: o.lowest.Lo, Hi: o.lowest.Hi, Cost: o.Cost})
-		} else {
-			o.Cost *= 1 + latePrice*lateOdds(o.trip, left)
-			p.candidates = append(p.candidates, o.Candidate)
-		}
-	}
+	offers := p.reads.usable(p.store, now, r, g, need-gain)
 	if a.extreme {
+		for _, o := range offers {
+			p.contenders = append(p.contenders, cover.Contender{Sensor: o.Sensor, Lo: o.lowest.Lo, Hi: o.lowest.Hi, Cost: o.Cost})
+		}
 		ceiling := g.total.expected.Hi
 		if g.onDemand {
 			ceiling = min(ceiling, g.total.blocked.Hi) // One that has just been read counts as a blocker.
@@ -65,6 +61,7 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, bat
 		}
 		return p.candidates, batches > 1
 	}
+	p.candidates = appendBest(p.candidates, offers, left, need)
 	if target == 0 || partial {
 		return p.candidates, partial
 	}

@@ -123,7 +123,7 @@ func (rs *reads) usable(store *evidence.Store, now clock.Time, r *round, g *grou
 		if r.lane.extreme {
 			return cmp.Compare(x.lowest.Lo, y.lowest.Lo)
 		}
-		return cmp.Compare(x.Cost*y.Gain, y.Cost*x.Gain)
+		return byPrice(x, y)
 	})
 	type queue struct {
 		expected, atMost time.Duration
@@ -154,6 +154,21 @@ func (rs *reads) usable(store *evidence.Store, now clock.Time, r *round, g *grou
 	}
 	return usable
 }
+
+// appendBest adds the offers that gain most for their cost, as far as they meet the need. What a read gains beyond the
+// need serves later queries, so one that is a little cheaper and only just suffices is no bargain.
+func appendBest(candidates []cover.Candidate, offers []offer, left time.Duration, need float64) []cover.Candidate {
+	for i := range offers {
+		offers[i].Cost *= 1 + latePrice*lateOdds(offers[i].trip, left)
+	}
+	slices.SortStableFunc(offers, byPrice)
+	for i := 0; i < len(offers) && need > 0; i++ {
+		candidates, need = append(candidates, offers[i].Candidate), need-offers[i].Gain
+	}
+	return candidates
+}
+
+func byPrice(x, y offer) int { return cmp.Compare(x.Cost*y.Gain, y.Cost*x.Gain) }
 
 func hasRoom(store *evidence.Store, request *evidence.DeviceRequest, backlog time.Duration) bool {
 	return backlog == 0 || backlog+store.LongestLineTime(request) <= maxBacklog
