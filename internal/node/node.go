@@ -92,10 +92,13 @@ type Node struct {
 	// unresolved is other servers' notes of questions that the catalog has yet to find.
 	unresolved []unresolved
 	copying
+	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
+	visits int
+	behind bool
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, chores clock.Time
-	// repriced is how far the policy has used up its share of the time.
+	// repriced is when the policy last worked.
 	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
 	// fieldGeneration is a later one that it has told of.
@@ -240,6 +243,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		touchedAt = -clock.Never
 	}
 	behind = n.planner.Tick(now, instant, touchedAt) || behind
+	n.behind = behind
 	n.shapePromises()
 	n.readAhead()
 	n.actOnOwn()

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// slice is about the longest that the planner keeps frames and beats waiting.
-	slice = 2 * time.Millisecond
+	// A slice is as long as the server's other work took since the last, within these bounds. So the planner
+	// gets at least half of a server that is behind, and keeps no beat waiting for long.
+	shortestSlice, longestSlice = 2 * time.Millisecond, 8 * time.Millisecond
 	// shareHalfLife is how long a caller's use of time is held against it.
 	shareHalfLife = time.Second
 )
@@ -22,6 +23,7 @@ type shares struct {
 	// The present slice began at began on the stopwatch, and has been charged for up to charged.
 	began, charged clock.Time
 	fadedAt        clock.Time
+	slice          time.Duration
 }
 
 // caller is a client, or one name of a client.
@@ -44,9 +46,12 @@ func (s *shares) of(client, name string) payer {
 	return payer{find(caller{client: client}), find(caller{client, name, true})}
 }
 
-func (s *shares) begin(stopwatch clock.Time) { s.began, s.charged = stopwatch, stopwatch }
+func (s *shares) begin(stopwatch clock.Time) {
+	s.slice = min(max(stopwatch.Sub(s.charged), shortestSlice), longestSlice)
+	s.began, s.charged = stopwatch, stopwatch
+}
 
-func (s *shares) spent() bool { return s.charged.Sub(s.began) >= slice }
+func (s *shares) spent() bool { return s.charged.Sub(s.began) >= s.slice }
 
 // charge splits the time since the last charge between the waiters that it served.
 func (s *shares) charge(stopwatch clock.Time, payers []payer) {

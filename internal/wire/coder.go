@@ -103,14 +103,24 @@ func (c *coder) bits(v uint64, n int) (coded uint64) {
 
 // unary codes n as so many ones, and a zero unless it is the most.
 func (c *coder) unary(n, most int) (coded int) {
-	for ; coded < most; coded++ {
-		one := uint64(0)
-		if coded < n {
-			one = 1
+	if !c.reading {
+		if n = min(n, most); n < most {
+			c.bits(^uint64(1), n+1)
+		} else {
+			c.bits(^uint64(0), n)
 		}
-		if c.bits(one, 1) == 0 {
+		return n
+	}
+	for coded < most && !c.failed {
+		// The ones that are left in the open byte are taken together.
+		ones := 0
+		if c.spare > 0 {
+			ones = min(bits.LeadingZeros8(^(c.data[c.open] << (8 - c.spare))), most-coded)
+		}
+		if coded, c.spare = coded+ones, c.spare-ones; coded == most || c.bits(0, 1) == 0 {
 			break
 		}
+		coded++
 	}
 	return coded
 }

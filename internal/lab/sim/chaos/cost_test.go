@@ -84,7 +84,9 @@ func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *te
 		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000, Explain: true})
 	}
 	// A sensor whose promise had lapsed would be probed in any case. This question needs no probes, and prevents that.
-	keepPushing := func() { s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1000), DeadlineMs: 1000, Hurry: true}) }
+	keepPushing := func() {
+		s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1000), DeadlineMs: 1000, Hurry: true})
+	}
 	for ; s.Now() < 20*time.Second; s.wait(0.1) {
 		ask()
 		keepPushing()
