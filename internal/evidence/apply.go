@@ -96,7 +96,7 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 // carry takes the promise of a reading in a row, which is evidence of its first sample even without a vouch.
 func (s *Store) carry(index int32, promise wire.Promise) {
 	if sensor := &s.Sensors[index]; sensor.Seq > 0 && sensor.Limits.Contains(promise.Lo) {
-		sensor.Promise = promise
+		sensor.Promise, sensor.Heard = promise, true
 		s.record(index, promise.Start, interval.Point(promise.Lo), 2*sensor.Seq)
 	} else {
 		sensor.Promise = wire.Promise{}

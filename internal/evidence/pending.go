@@ -161,6 +161,14 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
 		}
 	}
+	for _, row := range f.Rows {
+		for _, r := range row.Readings {
+			// A reading that has not changed since the sample before is listed under that one.
+			if p := &s.Probes[own.First+int32(r.Sensor)]; p.Through <= row.Sample+1 {
+				p.InFlight = false
+			}
+		}
+	}
 }
 
 // SilentAt returns when a station counts as silent unless it is heard, and since when it will then have been.

@@ -140,3 +140,18 @@ func TestSilentCallerHoldsNoTurn(t *testing.T) {
 		t.Errorf("the read gave %v, and left %d turns taken", err, len(turns))
 	}
 }
+
+func TestPingIsNotSentAgainUntilSomethingHasComeBack(t *testing.T) {
+	hub, events, addr, _ := serve(t, "127.0.0.1:0")
+	links := Dial(t.Context(), []string{addr}, nil)
+	events.expect(t, "up 1")
+	roundTrip(t, hub, events, links, 1)
+	for generation, move := range []uint64{0, 0, 1} {
+		links.Send(0, &wire.Up{Generation: uint64(generation), Move: move, Ping: true})
+	}
+	events.expect(t, "generation 0 on 1")
+	events.expect(t, "generation 2 on 1")
+	roundTrip(t, hub, events, links, 3)
+	links.Send(0, &wire.Up{Generation: 4, Move: 1, Ping: true})
+	events.expect(t, "generation 4 on 1")
+}

@@ -1,6 +1,7 @@
 package fieldlink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -121,9 +122,6 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 }
 
 func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
-	if err := giveUpWhenUnheard(socket); err != nil {
-		return nil, err
-	}
 	var conn net.Conn = countingConn{socket, &h.bytes}
 	l := &link{allow: func([]wire.Frame) error { return nil }}
 	if h.guard != nil {
@@ -137,7 +135,7 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		l.allow = h.guard.Rights(secured.ConnectionState())
 	}
-	if err := l.allow(nil); err != nil {
+	if err := cmp.Or(l.allow(nil), giveUpWhenUnheard(socket)); err != nil {
 		return nil, err
 	}
 	l.stream = newStream(ctx, conn, &h.writers)

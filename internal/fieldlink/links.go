@@ -27,6 +27,8 @@ const (
 type Incoming struct {
 	Server int
 	Down   *wire.Down
+	// Handshake is how long that took, with a connection's first message.
+	Handshake time.Duration
 }
 
 // Links is a field process's end: one connection to each server.
@@ -55,7 +57,9 @@ func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Li
 
 // Send never blocks. The message is lost if the link is down or full. The caller must not change it afterwards.
 func (l *Links) Send(server int, up *wire.Up) {
-	if s := l.streams[server].Load(); s != nil {
+	s := l.streams[server].Load()
+	// TCP is still trying to deliver the last ping, so another would only lengthen the queue of a thin link.
+	if s != nil && (!up.Ping || s.pinged.Swap(up.Move+1) != up.Move+1) {
 		s.send(func(c *wire.Codec, to []byte) []byte { return c.AppendUp(to, up) })
 	}
 }
@@ -100,11 +104,13 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		return err
 	}
 	defer func() { _ = tcp.Close() }()
-	if err := giveUpWhenUnheard(tcp); err != nil {
+	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
+	began := time.Now()
+	if err := greet(ctx, conn); err != nil {
 		return err
 	}
-	conn, stillTrusted := l.secure(countingConn{tcp, &l.bytes}, addr)
-	if err := greet(ctx, conn); err != nil {
+	handshake := time.Since(began)
+	if err := giveUpWhenUnheard(tcp); err != nil {
 		return err
 	}
 	s := newStream(ctx, conn, &l.writers)
@@ -118,7 +124,8 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 	l.streams[server].Store(s)
 	deliver := func(down *wire.Down) error {
 		select {
-		case l.inbox <- Incoming{server, down}:
+		case l.inbox <- Incoming{server, down, handshake}:
+			handshake = 0
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -129,6 +136,7 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		if err != nil {
 			return err
 		}
+		s.pinged.Store(0)
 		return deliver(down)
 	})
 	l.streams[server].Store(nil)

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/socket"
@@ -55,6 +56,8 @@ type stream struct {
 	ctx  context.Context
 	// in belongs to run, and out to the one writer that has the stream.
 	in, out wire.Codec
+	// pinged is one more than the Move of a ping that was sent since the last message came, or zero.
+	pinged atomic.Uint64
 
 	mu    sync.Mutex
 	queue []message

@@ -85,8 +85,8 @@ func TestProcessOfALostServerIsCalledOnceInAWhile(t *testing.T) {
 	r := newRecorder(t)
 	r.say(1)
 	r.arrivedAt(2)
-	for ms := range 2 * callAgain / time.Millisecond {
-		r.Call(r.now.Add(ms*time.Millisecond), []int{r.self})
+	for now := r.now; now < r.now.Add(2*callAgain); now = now.Add(time.Millisecond) {
+		r.Call(now, []int{r.self})
 	}
 	if calls := len(r.sent[1]) - 1; calls != 2 {
 		t.Errorf("it was called %d times", calls)

@@ -163,3 +163,23 @@ func TestSensorThatNoQuestionHasNeededIsNotCarried(t *testing.T) {
 		t.Error("the others are no longer carried")
 	}
 }
+
+func TestStationOnASlowLinkAnswersItsFirstProbesWithARow(t *testing.T) {
+	s := newSite(t, stations{"a": meters})
+	p := s.start(0, "a")
+	p.local, p.value = true, restless
+	p.Connected(3 * time.Second)
+	s.pass(period)
+	p.says = func(up *wire.Up) {
+		if len(up.Frames) > 0 && len(up.Frames[0].Reports) > 0 {
+			t.Errorf("it sent %d reports", len(up.Frames[0].Reports))
+		}
+	}
+	for range 2 {
+		s.expect("a", 1, restless(1, s.now.Sample(period)))
+		if s.store().Probes[0].InFlight || !s.store().Sensors[0].Heard {
+			t.Error("a sensor is still awaited")
+		}
+		s.pass(period)
+	}
+}

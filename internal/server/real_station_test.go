@@ -9,9 +9,13 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/lab/testtool"
@@ -67,15 +71,68 @@ func (s *site) enrolMeters(quantities []string, periodMs int, read func(point in
 	s.do(1, "PUT /v1/inventory?if_version=1&retire=3", csv.String(), nil)
 }
 
-func (s *site) startStation(addresses []string) (stop func()) {
-	ctx, cancel := context.WithCancel(s.t.Context())
+func (s *site) startStation(addresses []string) {
 	config := driver.Config{
-		Stations: []string{"north"}, Servers: len(addresses), Links: s.dialFieldAt(ctx, "field", addresses),
+		Stations: []string{"north"}, Servers: len(addresses), Links: s.dialFieldAt("field", addresses),
 		Devices: device.NewNetwork(device.Options{Dir: s.t.TempDir()}),
 	}
 	var running sync.WaitGroup
-	running.Go(func() { driver.Run(ctx, config) })
-	stop = func() { cancel(); running.Wait() }
-	s.t.Cleanup(stop)
-	return stop
+	running.Go(func() { driver.Run(s.t.Context(), config) })
+	s.t.Cleanup(running.Wait)
+}
+
+// relays stand before the field ports. opened gives each connection a test, which is asked before any bytes are passed on.
+func (s *site) relays(opened func() (pass func(n int) bool)) (addresses []string) {
+	pipe := func(to, from net.Conn, pass func(int) bool) {
+		buffer := make([]byte, 256)
+		for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+			if pass(n) {
+				_, _ = to.Write(buffer[:n])
+			}
+		}
+		_ = to.Close()
+	}
+	for _, address := range s.fieldAddresses() {
+		addresses = append(addresses, listen(s.t, func(station net.Conn) {
+			if server, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", address); err == nil {
+				pass := opened()
+				go pipe(station, server, pass)
+				pipe(server, station, pass)
+			}
+		}))
+	}
+	return addresses
+}
+
+func TestThinLinkGivesAFirstAnswer(t *testing.T) {
+	t.Parallel()
+	s, line := newSite(t, 3, true), rate.NewLimiter(2000, 256)
+	_, read := gridPoints(200)
+	s.enrolMeters(strings.Fields(strings.Repeat("load ", 200)), 1000, read)
+	began := time.Now()
+	s.startStation(s.relays(func() func(int) bool {
+		return func(n int) bool { return line.WaitN(t.Context(), n) == nil }
+	}))
+	request := api.Request{Query: "sum(load)", Accuracy: api.Accuracy{Given: true, Value: 1, Percent: true}, DeadlineMs: 5000}
+	testtool.Within(t, time.Minute, "2 kB/s, for all links and both ways, brings an answer", func() bool { return s.ask(1, request).Status == api.Answer })
+	t.Log("it took", time.Since(began))
+}
+
+func TestLinkThatTakesBytesAndDeliversNoneIsDialledAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	s.enrolMeters([]string{"load"}, 200, func(int) float64 { return 7 })
+	var opened, muteThrough atomic.Int64
+	s.startStation(s.relays(func() func(int) bool {
+		number := opened.Add(1)
+		return func(int) bool { return number > muteThrough.Load() }
+	}))
+	for muted := range int64(2) {
+		muteThrough.Store(muted)
+		time.Sleep(400 * time.Millisecond) // The evidence that came before runs out.
+		testtool.Within(t, time.Minute, "the station is heard", func() bool { return answers(s.ask(1, totalLoad), 7) })
+	}
+	if opened.Load() != 2 {
+		t.Errorf("it made %d connections", opened.Load())
+	}
 }

@@ -156,10 +156,10 @@ func (s *site) fieldAddresses() (addresses []string) {
 }
 
 func (s *site) dialField(party string) *fieldlink.Links {
-	return s.dialFieldAt(s.t.Context(), party, s.fieldAddresses())
+	return s.dialFieldAt(party, s.fieldAddresses())
 }
 
-func (s *site) dialFieldAt(ctx context.Context, party string, addresses []string) *fieldlink.Links {
+func (s *site) dialFieldAt(party string, addresses []string) *fieldlink.Links {
 	s.t.Helper()
 	var secure func() *tls.Config
 	if s.authority != nil {
@@ -167,7 +167,7 @@ func (s *site) dialFieldAt(ctx context.Context, party string, addresses []string
 		testtool.Must(s.t, err)
 		secure = identity.Dialing
 	}
-	return fieldlink.Dial(ctx, addresses, secure)
+	return fieldlink.Dial(s.t.Context(), addresses, secure)
 }
 
 // startField returns once the servers give exact answers.

@@ -77,14 +77,23 @@ func Run(ctx context.Context, config Config) {
 				d.take(<-d.samples)
 			}
 		case in := <-config.Links.Inbox():
-			d.host.Receive(clock.Now(), in.Server, in.Down)
-			for _, r := range d.replies {
-				d.host.Report(clock.Now(), r.station, r.report)
+			// Orders that came together get one frame.
+			d.receive(in)
+			for range len(config.Links.Inbox()) {
+				d.receive(<-config.Links.Inbox())
 			}
-			d.replies = nil
 		}
 		timer.Reset(d.host.Tick(clock.Now()).Sub(clock.Now()))
 	}
+}
+
+func (d *driver) receive(in fieldlink.Incoming) {
+	d.host.Connected(in.Handshake)
+	d.host.Receive(clock.Now(), in.Server, in.Down)
+	for _, r := range d.replies {
+		d.host.Report(clock.Now(), r.station, r.report)
+	}
+	d.replies = nil
 }
 
 func (d *driver) take(s sample) {

@@ -15,6 +15,8 @@ const (
 	exchangeBytes, contactBytes = 200, 35
 	// Promises are tried again once rows have taken retryAfter times the credit that the trial can lose.
 	retryAfter = 16
+	// A link that takes slowLink to answer may be too thin for the contacts with which promises begin.
+	slowLink = time.Second
 	// gatherPushes is how long a push waits for the rest of its sample, if the station reads the devices itself.
 	gatherPushes = 40 * time.Millisecond
 )
@@ -71,15 +73,27 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 func (m *member) choosePromise(carries bool) {
 	if carries && m.run.Live() && m.seq > 0 {
 		m.listed = m.listed && m.carried()
-		m.promise, m.through, m.offer, m.promiseChanged = m.run, m.readThrough, wire.Promise{}, false
+		m.promise, m.through, m.offer = m.run, m.readThrough, wire.Promise{}
 	} else if m.carried() {
 		m.promise, m.promiseChanged = wire.Promise{}, true
 	}
 }
 
-// needless reports whether a push says nothing that the next row will not.
-func (m *member) needless(r *wire.Report) bool {
-	return r.Pushed && m.carried() && !m.bad && m.outOfRange == nil && m.rateBroken == r.RateBroken
+// putInRow reports whether a row can say all that a report does, and if so sees to it that one will.
+// A row reaches only one sample back. On a slow link a question about an older one is over by now.
+func (s *station) putInRow(m *member, r *wire.Report, slow bool) bool {
+	news := m.bad || m.outOfRange != nil || m.rateBroken != r.RateBroken
+	if !s.carries || !m.run.Live() || news || !r.Pushed && m.probedFrom < r.Sample-1 && !slow {
+		return false
+	}
+	if m.seq == 0 {
+		m.seq, m.promiseChanged = r.Seq, true
+	}
+	if m.choosePromise(true); !r.Pushed {
+		m.listed, m.told = false, min(m.told, r.Sample-2)
+		s.asked, s.recent = true, min(s.recent, clock.StartOf(max(m.probedFrom, r.Sample-1), m.period))
+	}
+	return true
 }
 
 // rows lists the runs that have begun since the last call, for the sensors that pass a test.
@@ -134,7 +148,11 @@ func (s *station) weigh(f *wire.Frame, sampling clock.Time) {
 			return
 		}
 	}
-	s.carries, s.overspent = !s.carries, 0
+	s.carry(!s.carries)
+}
+
+func (s *station) carry(carries bool) {
+	s.carries, s.overspent = carries, 0
 	for i := range s.members {
 		s.members[i].choosePromise(s.carries)
 	}

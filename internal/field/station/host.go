@@ -93,8 +93,10 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 		return
 	case r.Seq >= lastReport:
 		s.spent = true
-	case m.needless(r):
-		m.signal(wire.Signal{Sample: r.Sample}, sampling)
+	case s.putInRow(m, r, h.waits.patience() > slowLink):
+		if r.Pushed {
+			m.signal(wire.Signal{Sample: r.Sample}, sampling)
+		}
 	default:
 		s.reports = append(s.reports, *r)
 		m.report(&s.reports[len(s.reports)-1], sampling)
@@ -115,6 +117,9 @@ func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *me
 	h.due[station] = now
 	return s, &s.members[sensor], h.Driver.Sampling(station, now)
 }
+
+// Connected says how long the two round trips of a new link's handshake took, which is the first sign of a thin one.
+func (h *Host) Connected(took time.Duration) { h.waits.slowest = max(h.waits.slowest, took/2) }
 
 // Receive takes a message from a server, or nil if the link has closed.
 // Orders count from any link, since one that was left may still bring some.
@@ -153,6 +158,9 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 	case o.Incarnation == 0:
 		if o.VouchNow {
 			s.recent = sampling.Add(-h.waits.patience())
+		}
+		if s.local && h.waits.patience() > slowLink {
+			s.carry(true)
 		}
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
 	}
@@ -219,7 +227,7 @@ func (h *Host) look(now clock.Time, index int) *wire.Frame {
 		h.Restart(now, index)
 	}
 	s, sampling := &h.stations[index], h.Driver.Sampling(index, now)
-	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index])
+	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index] && now.Add(-2*h.waits.patience()) >= h.spokeAt[index])
 	switch {
 	case s.resendDue > 0 && s.welcomed:
 	case wake == clock.Never:

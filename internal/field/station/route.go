@@ -73,6 +73,7 @@ func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never}
 func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 	l, bare := &h.links[index], len(down.Orders) == 0
 	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, h.usable(l)
+	took := now.Sub(l.pingedAt)
 	l.last, l.heardAt = *down, now
 	if l.last.Orders = nil; bare {
 		l.pingedAt = clock.Never
@@ -92,11 +93,16 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 		if h.usable(l) && bare && wasPinged && !down.Call {
 			h.checkStations(now, down.Stations)
 		}
-	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 || now <= h.homeBy)):
-		h.move(now, index)
+	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 && 2*took < h.waited(now) || now <= h.homeBy)):
+		h.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
 	case greets || down.Generation < h.generation && down.Serving && !wasPinged:
 		h.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
 	}
+}
+
+// waited is how long the link in use has owed an answer.
+func (r *route) waited(now clock.Time) time.Duration {
+	return now.Sub(min(r.waits.since, r.links[r.inUse].pingedAt))
 }
 
 // chooseLink leaves a link that no longer serves, if another does.

@@ -144,3 +144,17 @@ func TestManyStationsSayHelloInSeveralMessagesAndAgainAfterAMove(t *testing.T) {
 		y.Receive(y.now, y.inUse, nil)
 	}
 }
+
+func TestHostMovesOnlyToALinkThatIsMuchQuicker(t *testing.T) {
+	for took, moves := range map[time.Duration]bool{time.Millisecond: true, 600 * time.Millisecond: false} {
+		y := newYard()
+		first, spare := y.inUse, (y.inUse+1)%3
+		for y.push(); !slices.Contains(y.pinged(), spare); {
+			y.pass(time.Millisecond)
+		}
+		y.pass(took)
+		if y.Receive(y.now, spare, status(spare)); (y.inUse != first) != moves {
+			t.Errorf("after an answer in %v, whether it moved is not %t", took, moves)
+		}
+	}
+}

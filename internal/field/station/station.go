@@ -160,7 +160,7 @@ func (s *station) resend(sampling clock.Time) {
 }
 
 // next returns the frame to send now, if any, and the latest time to look again.
-// mayKnock says that the link has answered since the station last spoke, so that trying again would add to no queue.
+// mayKnock says that the link has answered since the station last spoke, and long since, so that trying again would add to no queue.
 func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, wake clock.Time) {
 	if sampling >= s.knockAt && !mayKnock {
 		s.knockAt = sampling.Add(knockEvery / 4)

@@ -100,3 +100,13 @@ func TestCarriedSensorPushesOnlyNews(t *testing.T) {
 		}
 	}
 }
+
+func TestStationOnASlowLinkWaitsLongerToSpeakAgain(t *testing.T) {
+	y := newYard()
+	y.Connected(4 * time.Second)
+	y.push()
+	y.Receive(y.now, y.inUse, status(y.inUse))
+	if y.pass(3 * time.Second); len(y.frames()) != 1 {
+		t.Error("it spoke again")
+	}
+}

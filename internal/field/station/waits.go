@@ -9,7 +9,7 @@ import (
 const (
 	// A host pings after leastPatience plus its slowest recent acknowledgement, and after mostPatience at the latest.
 	// The other servers call it when its own is lost, but only the host can notice that its link is.
-	leastPatience, mostPatience = 30 * time.Millisecond, 2 * time.Second
+	leastPatience, mostPatience = 30 * time.Millisecond, 8 * time.Second
 	// A new link is taken to need unknownWait. The slowest wait counts half as much after each waitHalfLife.
 	unknownWait, waitHalfLife = 200 * time.Millisecond, 5 * time.Second
 )
