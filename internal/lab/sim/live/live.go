@@ -37,7 +37,7 @@ type Process struct {
 // New makes a field that talks over links, and whose workload begins at start.
 // Unless recordPath is empty, it notes acknowledged reports in that file.
 func New(c sim.Config, links *fieldlink.Links, start time.Time, recordPath string) (*Process, error) {
-	p := &Process{links: links, start: clock.Now().Add(time.Until(start)), wake: make(chan struct{}, 1)}
+	p := &Process{links: links, start: clock.FromWall(start), wake: make(chan struct{}, 1)}
 	if recordPath != "" {
 		var err error
 		if p.record, err = record.Create(recordPath); err != nil {
