@@ -108,7 +108,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 	c.moveTo(x.Incarnation, x.Seq, p)
 	c.Digest = x.Digest
 	if c.station >= 0 && c.Digest == s.Stations[c.station].WantedDigest && len(x.Sensors) > 0 {
-		s.restore(at, c.station, x)
+		s.restore(now, at, c.station, x)
 		state := &s.Stations[c.station]
 		if state.OwedSince, state.ReplyDue = clock.Never, clock.Never; x.OwedFor > 0 {
 			state.OwedSince, state.ReplyDue = at.Latest.Add(-x.OwedFor), now.Add(time.Second-x.OwedFor)
@@ -118,11 +118,11 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 }
 
 // restore is for a station that stands at its limits.
-func (s *Store) restore(at Moment, station int32, x *Extract) {
+func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest
 	if x.Timed && at.Earliest >= at.TrustedFrom {
-		state.sampling.Observe(clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, x.Earliest)
+		state.observe(now, Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, -clock.Never}, x.Earliest)
 	}
 	for i := range x.Sensors {
 		from, index := &x.Sensors[i], first+int32(i)

@@ -128,7 +128,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
 			continue
 		}
 		last.extract(now, was, &x)
-		s.restore(Moment{now, now, -clock.Never}, i, &x)
+		s.restore(now, Moment{now, now, -clock.Never}, i, &x)
 		old := &last.Stations[was]
 		state.Link = old.Link
 		copy(s.Probes[s.Inventory.Stations[i].First:s.Inventory.Stations[i].End], last.Probes[last.Inventory.Stations[was].First:])

@@ -199,8 +199,8 @@ func (state *Station) observe(now clock.Time, left Moment, sampling clock.Time) 
 		return
 	}
 	before := state.sampling
-	if gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling); gained != 0 {
-		state.earlier, state.jumpedAt = before, now
+	if gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling); gained != 0 || !before.Known() {
+		state.earlier, state.jumpedAt = before, max(state.jumpedAt, min(now, left.Latest))
 	}
 }
 

@@ -144,7 +144,7 @@ type Station struct {
 	FirstBank, EndBank int32
 	// OnDemand says that some of its sensors are.
 	OnDemand bool
-	// sampling relates its clock to this server's. Before jumpedAt, when a round trip contradicted that, earlier may have held.
+	// sampling relates its clock to this server's. It was begun at jumpedAt, and replaced earlier if a round trip contradicted that.
 	sampling, earlier clock.Relation
 	jumpedAt          clock.Time
 }

@@ -35,8 +35,11 @@ func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest 
 	state := &s.Stations[station]
 	earliest, latest = state.sampling.Theirs(instant.At)
 	if instant.At < state.jumpedAt {
-		from, to := state.earlier.Theirs(instant.At)
-		earliest, latest = min(earliest, from), max(latest, to)
+		// Its clock may have stood still since the instant, or this server's may have.
+		_, latest = state.sampling.Theirs(state.jumpedAt)
+		if from, _ := state.earlier.Theirs(instant.At); state.earlier.Known() {
+			earliest = min(earliest, from)
+		}
 	}
 	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
 }
@@ -44,6 +47,11 @@ func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest 
 // ClockLost allows for this server's clock having stood still for up to d. New round trips narrow the doubt again.
 func (s *Store) ClockLost(d time.Duration) {
 	s.ClockLosses++
+	for _, c := range s.Cursors {
+		for i := range c.waiting {
+			c.waiting[i].left.TrustedFrom = clock.Never
+		}
+	}
 	for i := range s.Stations {
 		s.Stations[i].sampling.Widen(d)
 		s.Stations[i].earlier.Widen(d)

@@ -45,7 +45,7 @@ func (n *Node) madeAt(id string) clock.Time {
 	} else if server == n.Self {
 		return made
 	}
-	if local, ok := n.replica.Localize(server, evidence.Moment{Earliest: made, Latest: made, TrustedFrom: -clock.Never}); ok {
+	if local, ok := n.replica.Localize(n.now, server, evidence.Moment{Earliest: made, Latest: made, TrustedFrom: -clock.Never}); ok {
 		return local.Latest
 	}
 	return clock.Never

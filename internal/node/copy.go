@@ -70,7 +70,7 @@ func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
 
 func (n *Node) takeCopy(from int, c *Copy) {
 	source, attempt := n.replica.Source()
-	at, ok := n.replica.Localize(from, c.At)
+	at, ok := n.replica.Localize(n.now, from, c.At)
 	if from != source || c.Request != n.asked || attempt != n.asked.Attempt || !ok {
 		return
 	}

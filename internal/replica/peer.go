@@ -71,14 +71,16 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	return max(0, most)
 }
 
-// Localize puts a moment of a peer's clock on this server's.
-func (r *Replica) Localize(server int, m evidence.Moment) (local evidence.Moment, ok bool) {
+// Localize puts a past moment of a peer's clock on this server's.
+func (r *Replica) Localize(now clock.Time, server int, m evidence.Moment) (local evidence.Moment, ok bool) {
 	p := r.peer(server)
 	if p == nil || !p.clock.Known() {
 		return m, false
 	}
 	local.Earliest, _ = p.clock.Ours(m.Earliest)
 	_, local.Latest = p.clock.Ours(m.Latest)
+	// After a loss of time that has yet to show, it would seem to be in the future, and so to come after the loss.
+	local.Earliest = min(local.Earliest, now)
 	local.TrustedFrom = max(p.trustedFrom, r.trustedFrom)
 	if m.TrustedFrom != -clock.Never {
 		_, from := p.clock.Ours(m.TrustedFrom)

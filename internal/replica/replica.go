@@ -114,7 +114,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 		p.echoed, p.answeredAt = b.Echo, now
 	}
 	for i := range b.Runs {
-		r.take(now, p, &b.Runs[i])
+		r.take(now, p, &b.Runs[i], b.Echo >= r.trustedFrom)
 	}
 	r.noteAnswer(p, b, hidden)
 }
@@ -164,14 +164,19 @@ func (r *Replica) Beat(now clock.Time) {
 		if common == nil {
 			common = r.describe(now)
 		}
-		b := *common
+		b := p.address(now, *common)
 		b.Runs, b.Urgent = runs, urgent
-		if p.latest != nil {
-			b.Echo, b.Held, b.EchoOf = p.latest.Sent, now.Sub(p.arrivedAt), p.Start
-		}
 		p.sentAt, p.told, p.owed = now, r.news, false
-		r.out.Send(p.Server, &b)
+		r.out.Send(p.Server, b)
 	}
+}
+
+// address gives a beat its echo of this peer's last.
+func (p *peer) address(now clock.Time, b Beat) *Beat {
+	if p.latest != nil {
+		b.Echo, b.Held, b.EchoOf = p.latest.Sent, now.Sub(p.arrivedAt), p.Start
+	}
+	return &b
 }
 
 func (r *Replica) describe(now clock.Time) *Beat {

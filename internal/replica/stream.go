@@ -63,7 +63,8 @@ func heldIn(stream Identity) func(*Beat) uint64 {
 	return func(b *Beat) uint64 { return b.position(stream).Held }
 }
 
-func (r *Replica) take(now clock.Time, from *peer, run *Run) {
+// take adds what is new in a run. Unless timed, its beat spans a loss of time, and the clocks have yet to be related again.
+func (r *Replica) take(now clock.Time, from *peer, run *Run, timed bool) {
 	// Retiring a stream asks only the listed servers what they hold of it.
 	if r.isRetired(run.Stream) || run.Stream != from.Identity && !r.listed(from.Server) {
 		return
@@ -74,8 +75,10 @@ func (r *Replica) take(now clock.Time, from *peer, run *Run) {
 			continue
 		}
 		var ok bool
-		if e.Sealed, ok = r.Localize(from.Server, e.Sealed); !ok {
+		if e.Sealed, ok = r.Localize(now, from.Server, e.Sealed); !ok {
 			return
+		} else if !timed {
+			e.Sealed.TrustedFrom = clock.Never
 		}
 		s.add(now, e)
 		r.news++

@@ -195,7 +195,8 @@ func (h *Host) moved(now clock.Time, afresh bool) {
 		case !s.welcomed:
 			s.knockAt = -clock.Never
 		case afresh:
-			s.snapshotDue = true
+			// The servers no longer know of any second copy that displaced it, so it must rank above all that they took then.
+			s.snapshotDue, s.incarnation = true, max(s.incarnation, h.generation<<wire.GenerationShift)
 		default:
 			s.resend(h.Driver.Sampling(i, now))
 		}

@@ -124,7 +124,11 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 				continue
 			}
 		case c.Probe:
-			c.Through = max(c.Through, sampling.Sample(m.period))
+			current := sampling.Sample(m.period)
+			if c.From > current+1 {
+				c.From, c.Through = current, current // This clock has stood still. The reply shows the servers that.
+			}
+			c.Through = max(c.Through, current)
 			if m.repeats(&c, sampling) {
 				continue
 			}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/sim"
@@ -17,6 +18,7 @@ type machine struct {
 	// faults is on its own clock, for the processes that it has yet to start.
 	faults    []workload.Fault
 	suspended int
+	resumedAt time.Duration
 }
 
 func newMachine(w *World, index int) *machine {
@@ -30,6 +32,13 @@ func newMachine(w *World, index int) *machine {
 func (m *machine) now() clock.Time { return m.clock.Read(m.world.now) }
 
 func (w *World) machineOf(station int) *machine { return w.machines[station%len(w.machines)] }
+
+func (w *World) machineOfSensor(sensor int32) *machine {
+	station, _ := w.Inventory.Station(w.Inventory.Sensors[sensor].Station)
+	return w.machineOf(int(station))
+}
+
+func (m *machine) stoodStillSince(t time.Duration) bool { return m.suspended > 0 || m.resumedAt > t }
 
 func (m *machine) processes() []*process {
 	return slices.DeleteFunc(slices.Clone(m.world.processes), func(p *process) bool { return p.machine != m || p.ended })
@@ -54,6 +63,6 @@ func (m *machine) inject(f workload.Fault) {
 }
 
 func (m *machine) suspend(change int) {
-	m.suspended += change
+	m.suspended, m.resumedAt = m.suspended+change, m.world.Now()
 	m.clock.SetStopped(m.world.now, m.suspended > 0)
 }

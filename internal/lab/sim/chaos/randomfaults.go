@@ -19,17 +19,42 @@ func (d dice) weather() Weather {
 func (d dice) faults(site *Site, healed time.Duration) []workload.Fault {
 	// Only these servers lose their disks. If a majority did, no cluster could know what it had promised.
 	fragile := d.Perm(site.Servers)[:site.Servers/2]
+	// Only one machine's clock loses time, since the others must tell it so.
+	suspension := workload.Fault{Kind: Suspend, Server: 1 + d.IntN(site.Servers)}
+	if site.Servers == 1 || d.IntN(3) == 0 {
+		suspension = workload.Fault{Kind: SuspendField, Server: d.IntN(site.Processes)}
+	}
 	var faults []workload.Fault
 	for range d.IntN(16) {
 		var f workload.Fault
-		if d.IntN(2) == 0 {
+		switch n := d.IntN(20); {
+		case n < 7:
 			f = d.fieldFault(site.Inventory)
-		} else {
-			f = d.serverFault(site.Servers, fragile)
+		case n < 9:
+			f = workload.Fault{Kind: oneOf(d, KillField, SecondCopy), Server: d.IntN(site.Processes)}
+		case n < 10:
+			f = suspension
+		default:
+			f = d.serverFault(site.Servers+site.Spares, fragile)
 		}
 		f.At = time.Duration(d.Int64N(int64(healed)))
 		f.For = min(healed-f.At, oneOf(d, d.between(10*time.Millisecond, time.Second), d.between(time.Second/2, 12*time.Second)))
 		faults = append(faults, f)
+	}
+	return append(faults, d.changes(site, healed)...)
+}
+
+// changes adds each spare, and may then remove a server for it.
+func (d dice) changes(site *Site, healed time.Duration) (faults []workload.Fault) {
+	at, leaving := time.Duration(0), d.Perm(site.Servers)
+	next := func(kind workload.Kind, server int) {
+		at += time.Duration(d.Int64N(int64(healed-at) / 2))
+		faults = append(faults, workload.Fault{At: at, Kind: kind, Server: server})
+	}
+	for i := range site.Spares {
+		if next(Add, site.Servers+1+i); i < len(leaving) && d.IntN(3) > 0 {
+			next(Remove, 1+leaving[i])
+		}
 	}
 	return faults
 }
@@ -52,22 +77,23 @@ func (d dice) fieldFault(v *inventory.Inventory) workload.Fault {
 
 func (d dice) serverFault(servers int, fragile []int) workload.Fault {
 	f := workload.Fault{
-		Kind: oneOf(d, workload.Kill, workload.Kill, workload.Pause, workload.Pause, workload.Isolate, Partition, Partition,
-			workload.Wipe, workload.Rewind, workload.Blackout, Reconnect, Reload, WallStep, workload.Drain),
-		Server: oneOf(d, workload.Leader, 1+d.IntN(servers)),
+		Kind: oneOf(d, workload.Kill, workload.Kill, workload.Pause, workload.Pause, workload.Isolate, Partition, Partition, OneWay, OneWay,
+			workload.Wipe, workload.Rewind, workload.Blackout, Reconnect, Reload, SlowBuild, WallStep, workload.Drain),
+		Server: oneOf(d, workload.Leader, workload.RaftLeader, 1+d.IntN(servers), 1+d.IntN(servers)),
 	}
-	if f.Kind == workload.Wipe || f.Kind == workload.Rewind {
+	if lossy := f.Kind == workload.Wipe || f.Kind == workload.Rewind; len(fragile) == 0 && (lossy || f.Kind == OneWay) {
+		f.Kind = workload.Kill
+	} else if lossy {
 		f.Server = 1 + oneOf(d, fragile...)
 	}
 	return f
 }
 
-// handovers draws a drain or a new inventory for the leader every second or so. Among the other faults
-// they are too rare, and too short, for many to be completed.
-func (d dice) handovers(healed time.Duration) (faults []workload.Fault) {
+// restarts draws a restart or a new inventory every second or so. Among the other faults they are too rare for many to overlap.
+func (d dice) restarts(servers int, healed time.Duration) (faults []workload.Fault) {
 	for at := time.Second; at < healed; at += d.between(time.Second/4, 3*time.Second) {
-		f := workload.Fault{At: at, Kind: oneOf(d, workload.Drain, workload.Drain, Reload), Server: workload.Leader}
-		f.For = min(healed-at, d.between(time.Second/2, 4*time.Second))
+		f := workload.Fault{At: at, Kind: oneOf(d, workload.Drain, workload.Kill, Reload), Server: 1 + d.IntN(servers)}
+		f.For = min(healed-at, d.between(10*time.Millisecond, 2*time.Second))
 		faults = append(faults, f)
 	}
 	return faults

@@ -56,7 +56,7 @@ func (d dice) site(healthy, end time.Duration, onDemand bool) (Site, error) {
 	if err != nil {
 		return Site{}, err
 	}
-	site := Site{Drifting: true, Servers: oneOf(d, 3, 3, 5), Policy: d.policy(), Inventory: v, Processes: 1 + d.IntN(min(3, stations))}
+	site := Site{Drifting: true, Servers: oneOf(d, 1, 3, 3, 3, 3, 5, 5), Spares: oneOf(d, 0, 0, 0, 1, 2), Policy: d.policy(), Inventory: v, Processes: 1 + d.IntN(min(3, stations))}
 	for _, station := range v.Stations {
 		phase := time.Duration(d.Int64N(int64(time.Second)))
 		for i := station.First; i < station.End; i++ {

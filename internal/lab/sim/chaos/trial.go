@@ -35,12 +35,12 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	site.Seed, site.Seams, site.Trace = seed, seams, trace
 	w := NewWorld(site)
 	w.Weather = d.weather()
-	w.tracef("%d servers, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Policy, len(w.Truth), w.Weather, healed)
+	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
 		w.Inject(f)
 	}
 	if seed%3 == 0 {
-		for _, f := range d.handovers(healed) {
+		for _, f := range d.restarts(site.Servers, healed) {
 			w.Inject(f)
 		}
 	}
@@ -55,7 +55,11 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 			if d.IntN(10) == 0 {
 				question = d.question(site.Inventory)
 			}
-			tickets = append(tickets, w.Send(1+d.IntN(w.Servers), shape(question)))
+			server := 1 + d.IntN(len(w.servers))
+			if w.Now() >= healed {
+				server = oneOf(d, w.Members()...)
+			}
+			tickets = append(tickets, w.Send(server, shape(question)))
 		}
 		return tickets
 	}

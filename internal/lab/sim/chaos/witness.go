@@ -103,8 +103,12 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 			breachf("backwards: report %v of %s was used after %v", t.report, id, newest)
 		}
 		raise(&w.floor.used[sensor], t.report)
-		if t.sampled {
-			from, until = max(from, w.takenAt(sensor, t.first)), min(until, w.takenAt(sensor, t.last+1))
+		if !t.sampled {
+			continue
+		}
+		// No server can tell a field machine that stood still from a slow link, so its sample may be later than the others.
+		if until = min(until, w.takenAt(sensor, t.last+1)); !w.machineOfSensor(sensor).stoodStillSince(c.sent) {
+			from = max(from, w.takenAt(sensor, t.first))
 		}
 	}
 	if from > until {
@@ -115,8 +119,7 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 // takenAt is the true time of a sensor's sample.
 func (w *World) takenAt(sensor int32, sample int64) time.Duration {
 	reading := clock.StartOf(sample, w.Inventory.Sensors[sensor].Period).Add(w.Truth[sensor].Phase)
-	station, _ := w.Inventory.Station(w.Inventory.Sensors[sensor].Station)
-	return time.Duration(w.machineOf(int(station)).clock.When(reading))
+	return time.Duration(w.machineOfSensor(sensor).clock.When(reading))
 }
 
 // checkClock holds a server's bounds on a station's clock to the truth. Lost time is allowed for only at a barrier.

@@ -186,6 +186,9 @@ func (w *World) Judge() (*check.Result, error) {
 			run.Records = append(run.Records, r)
 		}
 	}
+	if len(w.processes) > len(w.machines) {
+		hideReports(&run)
+	}
 	result := check.Judge(run)
 	if len(w.breaches) > 0 {
 		return result, fmt.Errorf("%s (first of %d)", w.breaches[0], len(w.breaches))
@@ -214,4 +217,14 @@ func (w *World) faultsAsFelt() []workload.Fault {
 		faults[i].For -= 2*drift + w.timeLost
 	}
 	return faults
+}
+
+// hideReports is for a run in which two processes may have had one incarnation. Only checkBasis can tell their reports apart.
+func hideReports(run *check.Run) {
+	run.Acks = nil
+	for _, r := range run.Records {
+		for i := 0; r.Reply != nil && i < len(r.Reply.Explain); i++ {
+			r.Reply.Explain[i].Incarnation, r.Reply.Explain[i].Seq = 0, 0
+		}
+	}
 }
