@@ -29,7 +29,7 @@ type wantedCopy struct {
 	at     clock.Time
 }
 
-// takeCopyRequest waits for a barrier, which tests the clock that the copy's times will rest on.
+// takeCopyRequest waits for a barrier. That brings in all that the asker has skipped, and tests the clock that the copy's times rest on.
 func (n *Node) takeCopyRequest(from int, r *CopyRequest) {
 	n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
 	n.replica.Confirm()

@@ -42,7 +42,12 @@ func (r *Replica) Confirmed() (asOf clock.Time, hidden time.Duration) {
 
 // openBarrier reports whether the peers should answer at once.
 func (r *Replica) openBarrier(now clock.Time) bool {
-	if !r.requested && (len(r.open) > 0 || r.live && (len(r.lists) == 1 || r.settling != nil)) {
+	wanted := !r.live || len(r.lists) > 1 && r.settling == nil
+	if len(r.open) > 0 {
+		// One that began before this server was live, or under a list whose servers have gone, may never pass.
+		wanted = now.Sub(r.open[len(r.open)-1].at) > SuspectAfter
+	}
+	if !wanted && !r.requested {
 		return false
 	}
 	b := &barrier{at: now, lists: r.lists, hidden: evidence.Memory}

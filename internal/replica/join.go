@@ -26,7 +26,8 @@ func (r *Replica) Source() (server int, attempt uint64) {
 	return r.source.Server, r.attempt
 }
 
-// Copied says that all the source's evidence has been copied.
+// Copied says that all the source's evidence has been copied. The source must first have passed a barrier, since this
+// server may have skipped to where an earlier source had got.
 func (r *Replica) Copied() { r.copied = true }
 
 func (r *Replica) startOver() {
