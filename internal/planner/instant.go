@@ -42,9 +42,11 @@ func (p *Planner) clearInstant(r *round) clock.Time {
 // pastSpent is the first instant at which none of a group's spent sensors is near its boundary.
 func (p *Planner) pastSpent(now clock.Time, r *round, g *group) clock.Time {
 	past := r.instant.At
-	p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
 		if o.prospect == spent && s.view.First != s.view.Last {
 			past = max(past, r.pastBoundary(&s.view))
+		} else if o.prospect == spent && s.bank.Kind != wire.Live && p.store.Sensors[sensor].LatestSample > s.view.Last {
+			past = max(past, s.view.Began.Add(s.bank.Period)) // It has told of later samples only.
 		}
 		return true
 	})
