@@ -43,5 +43,8 @@ func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f 
 
 func (n outputs) LostTime(most time.Duration) {
 	n.store.ClockLost(most)
+	if most == replica.AnyLoss {
+		return // No peer is left that could tell.
+	}
 	n.Out.Alarm("", "this server's clock stood still for up to "+most.String())
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
 )
 
 // maxBarriers bounds those that wait while there is no majority. A later one serves for all before it.
@@ -50,7 +49,7 @@ func (r *Replica) openBarrier(now clock.Time) bool {
 	if !wanted && !r.requested {
 		return false
 	}
-	b := &barrier{at: now, lists: r.lists, hidden: evidence.Memory}
+	b := &barrier{at: now, lists: r.lists, hidden: AnyLoss}
 	if r.live {
 		b.answers = append(b.answers, &Beat{From: r.self, Positions: r.positions(), Wanted: r.wanted})
 	}
@@ -96,7 +95,7 @@ func (r *Replica) passBarriers() {
 			return
 		}
 		r.confirmed, r.hidden = b.at, b.hidden
-		if len(b.answers) == 1 && b.answers[0].From == r.self {
+		if r.hidden == AnyLoss {
 			r.hidden = 0 // A lone server has no witness.
 		}
 		if r.settling == nil && len(b.lists) > 1 {
@@ -111,6 +110,9 @@ func (r *Replica) passes(b *barrier) bool {
 	// A list that was settled since the barrier began may have been answered for before it held what it should.
 	lists := slices.Concat(b.lists, r.lists)
 	if b.target(lists, wantedIn) > r.using || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live {
+		return false
+	}
+	if alone := len(b.answers) == 1 && b.answers[0].From == r.self; b.hidden == AnyLoss && !alone {
 		return false
 	}
 	for _, answer := range b.answers {

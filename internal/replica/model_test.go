@@ -125,6 +125,10 @@ func (s *state) touch(index int, change func(*modelServer)) {
 	s.servers[index] = server
 	s.now++
 	had, attempt := server.evidence, server.attempt
+	for _, p := range server.peers {
+		p.witness = true // The one clock loses no time.
+	}
+	server.related = false
 	change(server)
 	if server.Advance(s.now); server.built > server.using && server.built <= server.Agreed() {
 		server.Using(server.built)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
 )
 
 const (
@@ -27,8 +26,10 @@ type peer struct {
 	// echoed is the latest of this server's beats that it has had, as was learned at answeredAt.
 	heardAt, echoed, answeredAt clock.Time
 	clock                       clock.Relation
-	// trustedFrom is when its clock last turned out to have lost time.
+	// trustedFrom is when its clock was first related to this server's, or last turned out to have lost time.
 	trustedFrom clock.Time
+	// witness says that any time that this server's clock has lost unseen would show against this peer's.
+	witness bool
 
 	sentAt clock.Time
 	// told is the replica's news at the last beat, and owed says that the peer wants another.
@@ -51,43 +52,6 @@ func newPeer(id Identity) *peer {
 func (p *peer) live() bool { return p.latest != nil && p.latest.Live }
 
 func (p *peer) heardWithin(now clock.Time, d time.Duration) bool { return p.heardAt >= now.Add(-d) }
-
-// checkClocks tests the two clocks against each other, and returns the most time that this server's could have lost unseen.
-// A clock can stand still but never leaps, so the one that has fallen behind is at fault.
-func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden time.Duration) {
-	if b.Echo < r.trustedFrom {
-		return evidence.Memory // The round trip spans the loss.
-	}
-	gained, most := p.clock.Observe(clock.After(b.Echo, b.Held), arrived, b.Sent)
-	if gained < 0 {
-		p.trustedFrom = now
-	} else if gained > 0 {
-		r.trustedFrom = now
-		for _, other := range r.peers {
-			other.clock.Widen(most)
-		}
-		r.out.LostTime(most)
-	}
-	return max(0, most)
-}
-
-// Localize puts a past moment of a peer's clock on this server's.
-func (r *Replica) Localize(now clock.Time, server int, m evidence.Moment) (local evidence.Moment, ok bool) {
-	p := r.peer(server)
-	if p == nil || !p.clock.Known() {
-		return m, false
-	}
-	local.Earliest, _ = p.clock.Ours(m.Earliest)
-	_, local.Latest = p.clock.Ours(m.Latest)
-	// After a loss of time that has yet to show, it would seem to be in the future, and so to come after the loss.
-	local.Earliest = min(local.Earliest, now)
-	local.TrustedFrom = max(p.trustedFrom, r.trustedFrom)
-	if m.TrustedFrom != -clock.Never {
-		_, from := p.clock.Ours(m.TrustedFrom)
-		local.TrustedFrom = max(local.TrustedFrom, from)
-	}
-	return local, true
-}
 
 // InTouch reports whether a majority of live servers has answered this one within the given time.
 func (r *Replica) InTouch(now clock.Time, within time.Duration) bool {
@@ -117,6 +81,3 @@ func (r *Replica) Serving(now clock.Time, server int) bool {
 		return p.heardWithin(now, SuspectAfter) && slices.Contains(p.latest.Suspects, server)
 	})
 }
-
-// TrustedFrom is when this server's clock last turned out to have lost time.
-func (r *Replica) TrustedFrom() clock.Time { return r.trustedFrom }

@@ -52,8 +52,7 @@ type Replica struct {
 	barriers
 	joining
 	inventories
-	// trustedFrom is when this server's clock last turned out to have lost time.
-	trustedFrom clock.Time
+	clocks
 	// news counts the changes that peers should hear of at once.
 	news uint64
 }
@@ -61,7 +60,8 @@ type Replica struct {
 // New returns a replica that holds nothing, on a server that is using the given version of the inventory.
 func New(m Members, inventory uint64, out Outputs) *Replica {
 	r := &Replica{
-		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder, trustedFrom: -clock.Never,
+		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder,
+		clocks:      clocks{trustedFrom: -clock.Never},
 		members:     members{lists: []List{m.Founders}},
 		barriers:    barriers{confirmed: -clock.Never},
 		inventories: inventories{built: inventory, wanted: inventory, using: inventory},
@@ -124,6 +124,7 @@ func (r *Replica) Advance(now clock.Time) (behind bool) {
 	if r.outdated {
 		return false
 	}
+	r.replaceWitnesses(now)
 	r.catchUp(now)
 	for _, s := range r.streams {
 		behind = r.applyStable(s) || behind

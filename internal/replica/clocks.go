@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// A suspended machine's clock stands still, and its server would then take an old sample for the current one. Only its peers
+// can tell it so, and only those whose clocks it had related to its own before the loss.
+
+// AnyLoss stands for a loss of time that nothing bounds.
+const AnyLoss = 1000 * time.Hour
+
+// witnessWait is longer than any round trip between servers that answer each other.
+const witnessWait = time.Second
+
+type clocks struct {
+	// trustedFrom is when this server's clock last turned out to have lost time.
+	trustedFrom clock.Time
+	// related says that some peer's clock has been related to it.
+	related bool
+}
+
+// checkClocks tests the two clocks against each other, and returns the most time that this server's could have lost unseen.
+// A clock can stand still but never leaps, so the one that has fallen behind is at fault.
+func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden time.Duration) {
+	if b.Echo < r.trustedFrom {
+		return AnyLoss // The round trip spans the loss.
+	}
+	if !p.clock.Known() {
+		p.trustedFrom, p.witness, r.related = now, !r.related, true
+	}
+	gained, most := p.clock.Observe(clock.After(b.Echo, b.Held), arrived, b.Sent)
+	if gained < 0 {
+		p.trustedFrom = now
+	} else if gained > 0 {
+		r.loseTime(now, most)
+	}
+	if !p.witness {
+		return AnyLoss
+	}
+	for _, other := range r.peers {
+		other.witness = other.witness || other.clock.Known() && other.trustedFrom <= b.Echo
+	}
+	return max(0, most)
+}
+
+func (r *Replica) loseTime(now clock.Time, most time.Duration) {
+	r.trustedFrom = now
+	for _, p := range r.peers {
+		p.clock.Widen(most)
+	}
+	r.out.LostTime(most)
+}
+
+// replaceWitnesses assumes the worst if no witness has answered since a new peer was first heard, and then relies on the new ones.
+func (r *Replica) replaceWitnesses(now clock.Time) {
+	if !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.witness && p.clock.Known() && now.Sub(p.trustedFrom) > witnessWait }) {
+		return
+	}
+	r.loseTime(now, AnyLoss)
+	for _, p := range r.peers {
+		p.clock, p.witness = clock.Relation{}, false
+	}
+	r.related = false
+}
+
+// Localize puts a past moment of a peer's clock on this server's.
+func (r *Replica) Localize(now clock.Time, server int, m evidence.Moment) (local evidence.Moment, ok bool) {
+	p := r.peer(server)
+	if p == nil || !p.clock.Known() {
+		return m, false
+	}
+	local.Earliest, _ = p.clock.Ours(m.Earliest)
+	_, local.Latest = p.clock.Ours(m.Latest)
+	// After a loss of time that has yet to show, it would seem to be in the future, and so to come after the loss.
+	local.Earliest = min(local.Earliest, now)
+	local.TrustedFrom = max(p.trustedFrom, r.trustedFrom)
+	if m.TrustedFrom == clock.Never {
+		local.TrustedFrom = clock.Never
+	} else if m.TrustedFrom != -clock.Never {
+		_, from := p.clock.Ours(m.TrustedFrom)
+		local.TrustedFrom = max(local.TrustedFrom, from)
+	}
+	return local, true
+}
+
+// TrustedFrom is when this server's clock last turned out to have lost time.
+func (r *Replica) TrustedFrom() clock.Time { return r.trustedFrom }
