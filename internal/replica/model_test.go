@@ -229,7 +229,7 @@ func (s *state) trim(i, _ int) {
 	s.left.trims--
 	s.touch(i, func(server *modelServer) {
 		for _, stream := range server.streams {
-			server.Replica.trim(s.now.Add(2*keepFor), stream)
+			server.trim(s.now.Add(2*keepFor), stream)
 		}
 	})
 }

@@ -160,7 +160,7 @@ func (p *path) shortened(b bounds, cause error) (moves []move) {
 	}
 	for length := 0; length != len(moves); {
 		length = len(moves)
-		for i := len(moves) - 1; i >= 0; i-- {
+		for i := range slices.Backward(moves) {
 			fewer := slices.Delete(slices.Clone(moves), i, i+1)
 			if err := replay(b, fewer); err != nil && err.Error() == cause.Error() {
 				moves = fewer

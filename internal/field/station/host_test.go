@@ -122,7 +122,7 @@ func TestNewGenerationGetsEveryPromiseAndAnOlderOneIsIgnored(t *testing.T) {
 	y.Receive(y.now, old, older)
 	y.pass(gatherFor + time.Millisecond)
 	up, link := y.sent[len(y.sent)-1], y.sentOn[len(y.sent)-1]
-	if f := up.Frames[0]; link != other || up.Generation != newer.Generation || !f.Snapshot || f.Incarnation != firstIncarnation || len(f.Promises) != 2 || len(y.commands) > 0 {
+	if f := up.Frames[0]; link != other || up.Generation != newer.Generation || !f.Snapshot || f.Incarnation != newer.Generation<<wire.GenerationShift || len(f.Promises) != 2 || len(y.commands) > 0 {
 		t.Errorf("link %d got %+v, and the sensors %+v", link, up, y.commands)
 	}
 }

@@ -87,7 +87,7 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Client: c.client.Name, Budget: c.client.Budget}
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
 	w.at(c.sent+times.GiveUp, func() {
-		if l.asked[ticket] == nil || l.server.life != l || !l.running() {
+		if l.asked[ticket] == nil || l.life != l || !l.running() {
 			return
 		}
 		reason := api.Overloaded
