@@ -49,7 +49,7 @@ func TestSiteGuide(t *testing.T) {
 	meter := devicetest.Modbus(t)
 	meter.Do("set 1 holding 0 float32 abcd 231.5")
 	meter.Do("set 1 holding 2 uint16 abcd 1000")
-	rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 4001, Value: 10.9}))
+	rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 4001, Value: 61.5}))
 
 	blocks, port, bin := guideBlocks(t), testtool.Ports(t), t.TempDir()
 	script := blocks[0] + `cd "$EMPTY"` + "\n" + strings.Join(blocks[1:], "")
@@ -61,7 +61,7 @@ func TestSiteGuide(t *testing.T) {
 		script = strings.ReplaceAll(script, written, used)
 	}
 	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir(), "BRACKET_DEVICE_DIR="+t.TempDir())
-	wantOutput(t, out, "231.5 kW", "100 kW", "10.9 kV")
+	wantOutput(t, out, "231.5 kW", "100 kW", "61.5 C", "yes: 61.")
 
 	replies := regexp.MustCompile(`(?m)^(?:first|last): .*"low":([\d.]+),"high":([\d.]+)`).FindAllStringSubmatch(out, -1)
 	if len(replies) != 2 {

@@ -166,7 +166,7 @@ func (d *driver) replacePollers(station int, roster []wire.Spec) {
 		} else {
 			ctx, stop := context.WithCancel(d.ctx)
 			p.reader, p.stop = d.Devices.Open(request), stop
-			if p.channels[0].onDemand != nil {
+			if request.Kind != wire.Periodic {
 				d.standBy(ctx, p)
 			} else {
 				d.running.Go(func() { p.run(ctx, d.samples) })

@@ -41,10 +41,10 @@ func (l *cluster) Send(_ int, up *wire.Up) {
 	}
 }
 
-func startStation(t *testing.T) *cluster {
+func startStation(t *testing.T, rtus ...string) *cluster {
 	l := &cluster{t: t, inbox: make(chan fieldlink.Incoming, 10), frames: make(chan wire.Frame, 1000)}
 	ctx, stop := context.WithCancel(t.Context())
-	l.devices = device.NewNetwork(device.Options{Dir: t.TempDir()})
+	l.devices = device.NewNetwork(device.Options{Dir: t.TempDir(), FirstConnections: rtus})
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
@@ -182,35 +182,5 @@ func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
 	server.Do("set oil Double 100.0 %d", uint32(ua.StatusUncertainLastUsableValue))
 	if r := l.await(0, math.NaN(), nil); r.Promise.Live() {
 		t.Errorf("a value of bad quality still has a promise: %+v", r)
-	}
-}
-
-func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
-	t.Parallel()
-	server, l := devicetest.Modbus(t), startStation(t)
-	server.Do("set 1 holding 0 uint16 abcd 10")
-	server.Do("set 1 holding 1 uint16 abcd 11")
-	server.Do("delay %f", period.Seconds())
-	roster := &wire.Roster{Digest: 1}
-	for _, point := range []string{"0?type=uint16", "1?type=uint16"} {
-		roster.Sensors = append(roster.Sensors,
-			wire.Spec{ID: point, Max: 1000, Period: period, MaxRate: 1, Source: "modbus://" + server.Address + "/holding/" + point, Kind: wire.Live})
-	}
-	l.order(wire.Order{Incarnation: 1, Roster: roster})
-	time.Sleep(3 * period)
-	if traffic := l.devices.Traffic(); traffic != (wire.Traffic{}) {
-		t.Errorf("nobody asked, but the device saw %+v", traffic)
-	}
-	before := clock.Now()
-	probe := wire.Command{Probe: true, Through: before.Sample(wire.LiveSample)}
-	l.order(wire.Order{Commands: []wire.Command{probe, probe}})
-	r := l.await(1, 11, nil)
-	if from := clock.StartOf(r.Sample, wire.LiveSample); from > clock.Now().Add(-2*period) || from < before.Add(-period-wire.LiveSample) {
-		t.Errorf("a read that took a period is said to be true from %v after its probe", from.Sub(before))
-	}
-	l.order(wire.Order{Commands: []wire.Command{probe}}) // as another server would, before it had heard the reply
-	time.Sleep(3 * period)
-	if traffic := l.devices.Traffic(); traffic.Requests != 1 {
-		t.Errorf("three probes for one instant made %d requests", traffic.Requests)
 	}
 }

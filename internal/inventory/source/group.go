@@ -24,8 +24,9 @@ type batch struct {
 // Request is the sensors that one question to a device reads.
 type Request struct {
 	Line Line
-	// Period is that of all its sensors. They are also of one kind.
+	// Period and Kind are those of all its sensors.
 	Period time.Duration
+	Kind   wire.Kind
 	// Sensors[i] is the index, among the specs given to Group, of the sensor that Sources[i] reads.
 	Sensors []int
 	Sources []Source
@@ -50,7 +51,7 @@ func Group(specs []wire.Spec) []Request {
 			err = errors.New("the inventory gives no source")
 		}
 		if err != nil {
-			requests = append(requests, Request{Period: spec.Period, Sensors: []int{i}, Err: err})
+			requests = append(requests, Request{Period: spec.Period, Kind: spec.Kind, Sensors: []int{i}, Err: err})
 			continue
 		}
 		k := key{parsed.batch(), spec.Period, spec.Kind}
@@ -61,7 +62,7 @@ func Group(specs []wire.Spec) []Request {
 	}
 	for _, k := range keys {
 		for _, points := range divide(batches[k]) {
-			r := Request{Line: k.line, Period: k.period}
+			r := Request{Line: k.line, Period: k.period, Kind: k.kind}
 			for _, p := range points {
 				r.Sensors, r.Sources = append(r.Sensors, p.sensor), append(r.Sources, p.source)
 			}

@@ -31,6 +31,8 @@ func TestDescribeReply(t *testing.T) {
 	for want, reply := range map[string]*api.Reply{
 		"answer: 15010.2 to 15388.9 kW\n":         {Status: api.Answer, Low: 15010.2345, High: 15388.8123, Unit: "kW"},
 		"yes: 7\n":                                {Status: api.Answer, Verdict: api.Yes, Low: 7, High: 7},
+		"answer: 7 (oldest sample 41.2s old)\n":   {Status: api.Answer, Low: 7, High: 7, SampleAgeMs: 41_230},
+		"answer: 8\n 0 sensors":                   {Status: api.Answer, Low: 8, High: 8, SampleAgeMs: 2000},
 		"REFUSED (no_server): nothing is known\n": api.NoServerReply(),
 		"s\uFFFD[2J  6.1s        a b\n": {
 			Status: api.Refusal, Reason: api.Unreachable,

@@ -45,7 +45,7 @@ type checkCommand struct {
 type checked struct {
 	device.Reading
 	took time.Duration
-	// load is the share of its line's time that reading all the line's sensors once a period would take.
+	// load is the share of its line's time that reading the line's periodic sensors once a period would take.
 	load float64
 }
 
@@ -150,7 +150,7 @@ func readLine(ctx context.Context, devices *device.Network, requests []source.Re
 			reply = reader.Read(ctx)
 		}
 		took := reply.Answered.Sub(reply.Asked)
-		if reply.HasValue() {
+		if reply.HasValue() && request.Kind == wire.Periodic {
 			load += took.Seconds() / request.Period.Seconds()
 		}
 		for i, sensor := range request.Sensors {

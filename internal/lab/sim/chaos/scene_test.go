@@ -23,6 +23,8 @@ type meter struct {
 	reads, truth func(second int) float64
 	outOfService string
 	phase        time.Duration
+	// declare, unless it is nil, changes its row of the inventory.
+	declare func(*inventory.Sensor)
 }
 
 func steady(value float64) func(int) float64 { return func(int) float64 { return value } }
@@ -74,6 +76,9 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 			ID: m.id, Station: m.station, Quantity: "load", Limits: interval.Interval{Hi: 100},
 			Period: time.Second, MaxRate: math.Inf(1), Cost: 1, Latency: 20 * time.Millisecond, OutOfService: m.outOfService,
 		})
+		if m.declare != nil {
+			m.declare(&sensors[len(sensors)-1])
+		}
 	}
 	v, err := inventory.New(sensors, nil)
 	if err != nil {

@@ -97,6 +97,15 @@ test("a label's value is browsed to and watched", async () => {
   await shows(CHOSEN, /sum\(load\{feeder="3"\}\).*ANSWER/s);
 });
 
+test("a card says when its oldest sample is old", async () => {
+  await page.route("**/v1/query", async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), sample_age_ms: 41_000 } });
+  });
+  await ask('sum(load{feeder="5"})', "1000");
+  await shows(`${CHOSEN} .terms`, /oldest sample 41(\.0)? s old/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("the repair list says why, and is copied as text", async () => {
   const body = { query: 'sum(load{feeder="4"})', accuracy: 1e9, deadline_ms: 5000, explain: true };
   const { sensor, station } = (await (await page.request.post(`${home}/v1/query`, { data: body })).json()).explain[0];

@@ -1,0 +1,90 @@
+package driver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/device/devicetest"
+	"halden.example/bracket/internal/wire"
+)
+
+// twoPoints start devices whose points read 10 and 11, and give their addresses and sources.
+var twoPoints = map[string]func(*testing.T) (string, []string){
+	"Modbus": func(t *testing.T) (string, []string) {
+		server := devicetest.Modbus(t)
+		server.Do("set 1 holding 0 uint16 abcd 10")
+		server.Do("set 1 holding 1 uint16 abcd 11")
+		at := "modbus://" + server.Address + "/holding/"
+		return server.Address, []string{at + "0?type=uint16", at + "1?type=uint16"}
+	},
+	"OPC UA": func(t *testing.T) (string, []string) {
+		server := devicetest.OPCUA(t, false)
+		server.Do("set a Double 10.0 0")
+		server.Do("set b Double 11.0 0")
+		at := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node=ns=2;s="
+		return server.Address, []string{at + "a", at + "b"}
+	},
+	"IEC 104": func(t *testing.T) (string, []string) {
+		rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 1, Value: 10}, asdu.MeasuredFloat{IOA: 2, Value: 11}))
+		return rtu.Address, []string{"iec104://" + rtu.Address + "/1/1", "iec104://" + rtu.Address + "/1/2"}
+	},
+}
+
+func (l *cluster) enrolOnDemand(sources ...string) {
+	roster := &wire.Roster{Digest: 1}
+	for _, s := range sources {
+		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: 1, Source: s, Kind: wire.Live})
+	}
+	l.order(wire.Order{Incarnation: 1, Roster: roster})
+}
+
+func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
+	for name, start := range twoPoints {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			address, sources := start(t)
+			l := startStation(t, address)
+			l.enrolOnDemand(sources...)
+			time.Sleep(3 * period)
+			if traffic := l.devices.Traffic(); traffic != (wire.Traffic{}) {
+				t.Errorf("nobody asked, but the device saw %+v", traffic)
+			}
+			before := clock.Now()
+			probe := wire.Command{Probe: true, Through: before.Sample(wire.LiveSample)}
+			l.order(wire.Order{Commands: []wire.Command{probe, probe}})
+			r := l.await(1, 11, nil)
+			if from := clock.StartOf(r.Sample, wire.LiveSample); from > clock.Now().Add(-period) || from < before.Add(-period-wire.LiveSample) {
+				t.Errorf("a value that may be a period late is said to be true from %v after its probe", from.Sub(before))
+			}
+			l.order(wire.Order{Commands: []wire.Command{probe}}) // as another server would, before it had heard the reply
+			time.Sleep(3 * period)
+			if traffic := l.devices.Traffic(); traffic.Requests != 1 {
+				t.Errorf("three probes for one instant made %d requests", traffic.Requests)
+			}
+		})
+	}
+}
+
+func TestUnansweredReadIsSilenceAndNotABadReading(t *testing.T) {
+	t.Parallel()
+	l := startStation(t)
+	l.enrolOnDemand("iec104://127.0.0.1/1/1") // It has no approval, so nothing is dialled.
+	l.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
+	for timeout := time.After(patience); ; {
+		select {
+		case frame := <-l.frames:
+			if len(frame.Reports) > 0 {
+				t.Fatalf("it reported %+v", frame.Reports)
+			}
+			if len(frame.Health) > 0 && frame.Health[0].SilentFor > 0 {
+				return
+			}
+			l.order(wire.Order{Ack: frame.Seq})
+		case <-timeout:
+			t.Fatal("the sensor was never said to be silent")
+		}
+	}
+}
