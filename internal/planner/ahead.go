@@ -16,7 +16,9 @@ import (
 // when such questions are asked. One of them runs a round with no query, about the instant at which the next is expected.
 
 const (
+	// A pass over the recurring questions begins once in aheadEvery, and pauses after each aheadParts.
 	aheadEvery = 25 * time.Millisecond
+	aheadParts = 2000
 	// A query may come tolerance later than its gaps suggest. Those that come closer together than half that are one occasion.
 	tolerance = 100 * time.Millisecond
 	// A question recurs if it comes again within longestGap. Its next time is judged from the last gapsKept gaps.
@@ -133,18 +135,31 @@ func (p *Planner) forgetRecurring(unwanted func(*recurring) bool) {
 	})
 }
 
-// AheadDue reports whether ReadAhead has anything to look at.
-func (p *Planner) AheadDue(now clock.Time) bool { return len(p.recurring) > 0 && now >= p.nextAhead }
-
-// ReadAhead sends the reads that recurring questions will need, and that could not wait for its next call.
-func (p *Planner) ReadAhead(now clock.Time) {
-	p.nextAhead = now.Add(aheadEvery)
+// aheadPass is one visit to every recurring question. A long one is spread out, so that it holds up no query.
+type aheadPass struct {
+	began, resumeAt clock.Time
+	// next is an index in Planner.recurring, and parts counts those that the present call has read.
+	next, parts int
 	// The narrowest come first, and one that is due now makes wider ones of the same question needless.
-	due := map[recurringKey]bool{}
-	for _, h := range p.recurring {
+	due map[recurringKey]bool
+}
+
+// AheadDue reports whether ReadAhead has anything to look at.
+func (p *Planner) AheadDue(now clock.Time) bool {
+	return len(p.recurring) > 0 && now >= p.ahead.resumeAt
+}
+
+// ReadAhead sends the reads that recurring questions will need, and that could not wait for its next pass.
+func (p *Planner) ReadAhead(now clock.Time) {
+	pass := &p.ahead
+	if pass.next == 0 {
+		pass.began, pass.due = now, map[recurringKey]bool{}
+	}
+	for pass.parts = 0; pass.next < len(p.recurring) && pass.parts < aheadParts; pass.next++ {
+		h := p.recurring[pass.next]
 		from, until := h.expected()
 		anyWidth := h.recurringKey
-		if anyWidth.widthClass = 0; from == clock.Never || now > until || due[anyWidth] {
+		if anyWidth.widthClass = 0; from == clock.Never || now > until || pass.due[anyWidth] {
 			continue
 		}
 		if h.question == nil {
@@ -152,8 +167,11 @@ func (p *Planner) ReadAhead(now clock.Time) {
 		}
 		if h.question != nil && int(h.set) < len(h.question.Sets) {
 			p.readAheadFor(now, h, from, until)
-			due[anyWidth] = from <= now
+			pass.due[anyWidth] = from <= now
 		}
+	}
+	if pass.resumeAt = now.Add(time.Duration(pass.parts) * partSpacing); pass.next >= len(p.recurring) {
+		pass.next, pass.resumeAt = 0, max(pass.resumeAt, pass.began.Add(aheadEvery))
 	}
 }
 
@@ -161,6 +179,7 @@ func (p *Planner) readAheadFor(now clock.Time, h *recurring, from, until clock.T
 	set, slow := h.question.Sets[h.set], &h.slow
 	if now >= h.surveyAt {
 		h.slow, h.surveyAt = p.slowMembers(set, h.deadline), now.Add(surveyEvery)
+		p.ahead.parts += len(set.Members) / maxPart
 	}
 	if len(slow.barely.members) > 0 && from.Sub(now) <= h.deadline {
 		p.tightenAhead(now, h, slow.barely, now, h.deadline, h.width)
@@ -188,6 +207,7 @@ func (p *Planner) tightenAhead(now clock.Time, h *recurring, members *layout, in
 		replyBy: now.Add(within), lastReplyBy: now.Add(within), groups: []group{{layout: members}},
 	}
 	g := &r.groups[0]
+	p.ahead.parts += len(members.parts)
 	p.readAll(now, r, g)
 	if target := g.total.room(r.lane.arithmetic, width); g.total.expected.Width() > target {
 		chosen, _ := p.choose(now, r, g, target, 1)

@@ -78,7 +78,7 @@ type Planner struct {
 
 	// recurring is in order of width.
 	recurring   []*recurring
-	nextAhead   clock.Time
+	ahead       aheadPass
 	recurringBy map[recurringKey]*recurring
 }
 
@@ -88,7 +88,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stopwatch = func() clock.Time { return 0 }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never, nextAhead: -clock.Never,
+		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}
