@@ -52,7 +52,11 @@ func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
 			if traffic := l.devices.Traffic(); traffic != (wire.Traffic{}) {
 				t.Errorf("nobody asked, but the device saw %+v", traffic)
 			}
-			before := clock.Now()
+			// Connecting may take requests of its own.
+			l.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
+			l.await(1, 11, nil)
+			time.Sleep(period)
+			before, connected := clock.Now(), l.devices.Traffic().Requests
 			probe := wire.Command{Probe: true, Through: before.Sample(wire.LiveSample)}
 			l.order(wire.Order{Commands: []wire.Command{probe, probe}})
 			r := l.await(1, 11, nil)
@@ -61,8 +65,8 @@ func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
 			}
 			l.order(wire.Order{Commands: []wire.Command{probe}}) // as another server would, before it had heard the reply
 			time.Sleep(3 * period)
-			if traffic := l.devices.Traffic(); traffic.Requests != 1 {
-				t.Errorf("three probes for one instant made %d requests", traffic.Requests)
+			if traffic := l.devices.Traffic(); traffic.Requests != connected+1 {
+				t.Errorf("three probes for one instant made %d requests", traffic.Requests-connected)
 			}
 		})
 	}
