@@ -11,7 +11,7 @@ import (
 
 const (
 	// latePrice is what a refusal for one late reply is worth, in probes of that sensor.
-	latePrice = 300
+	latePrice = 30
 	// tripSpread is the standard deviation of the logarithm of a round trip.
 	tripSpread = 0.2
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.

@@ -145,6 +145,9 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 	for i := range g.open {
 		a.add(&g.total, &g.open[i].tally)
 	}
+	if g.total.blockers > g.total.spent && !a.extreme {
+		g.total.atWorst += p.slowWidth(now, r.lane, g)
+	}
 	g.decimals = nil
 	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {
 		g.decimals = new(query.DecimalSum)

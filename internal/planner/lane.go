@@ -42,6 +42,8 @@ type lane struct {
 	nextRound, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
 	nextRenewal clock.Time
+	// slow has an entry for each layout, once a round has had blockers.
+	slow []slowPart
 	// turn orders the lanes that are ready to open a round.
 	turn turn
 }

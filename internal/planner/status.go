@@ -46,8 +46,6 @@ type status struct {
 	silentSince clock.Time
 	// changes is when the status will differ, if nothing is heard by then.
 	changes clock.Time
-	// late says that a sensor blocks only this round, as its probe left too late.
-	late bool
 	// askVouch says that the station should be asked for a vouch.
 	askVouch bool
 }
@@ -131,16 +129,21 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	case basis == evidence.Read:
 		return blocked(spent, api.WhyTooSlow)
 	}
+	promised := basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start &&
+		(s.view.Last > state.LatestSample || state.Latest == state.Limits)
 	if last.Covers(&s.view, s.instant) {
 		if !last.InFlight && last.From <= s.view.First {
 			return blocked(spent, api.WhyTooSlow)
 		}
 		sentAt := last.LeftAt(&s.view, s.instant)
 		if retry := s.probeDue(state, sentAt).Add(probeBackoff); last.InFlight && s.now < retry {
-			return s.awaitingProbe(state, sentAt, retry)
+			// A probe that left too late for this round does not stop its vouch.
+			if o := s.awaitingProbe(state, sentAt, retry); !promised || !o.blocks() || o.why != api.WhyTooSlow {
+				return o
+			}
 		}
 	}
-	if basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start && (s.view.Last > state.LatestSample || state.Latest == state.Limits) {
+	if promised {
 		return s.awaitingVouch(state, have)
 	}
 	if scaled(s.roundTrip(state), luckyTrip) > s.deadline {
@@ -204,9 +207,7 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time
 		o.changes = min(o.changes, retry)
 		return o
 	case sentAt.Add(trip) > s.replyBy:
-		o := s.slow(sentAt.Add(scaled(trip, luckyTrip)), due)
-		o.late = trip < s.deadline
-		return o
+		return s.slow(sentAt.Add(scaled(trip, luckyTrip)), due)
 	default:
 		return status{prospect: probing, changes: min(due, s.silentAt)}
 	}

@@ -8,7 +8,6 @@ import (
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/wire"
 )
 
 // tally is the joined terms of some sensors at one instant.
@@ -19,8 +18,8 @@ type tally struct {
 	blocked, awaited interval.Interval
 	// expected is what will be known of all that do not block, without more probes.
 	expected interval.Interval
-	// atLimits is the width that the blockers of a count or a sum would have at their physical limits.
-	atLimits float64
+	// atWorst is the width that the blockers of a count or a sum may have in later rounds, leaving out the slow members.
+	atWorst float64
 	// straddled joins those of them that are spent.
 	straddled interval.Interval
 	// sampledAt is when the oldest sample behind it was taken, or Never.
@@ -39,7 +38,7 @@ func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
 	t.sampledAt = min(t.sampledAt, u.sampledAt)
-	t.atLimits += u.atLimits
+	t.atWorst += u.atWorst
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
@@ -109,11 +108,8 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
 				out.include(a, now, term, &o)
-				// An on-demand sensor that is only slow widens by no more than its rate, in later rounds too.
-				if (o.late || o.why == api.WhyTooSlow && o.prospect != spent && s.bank.Kind != wire.Periodic) && !a.extreme {
-					out.atLimits += term.Width()
-				} else if o.blocks() && o.prospect != spent && !a.extreme {
-					out.atLimits += a.term(p.store.Sensors[sensor].Limits).Width()
+				if o.blocks() && o.prospect != spent && !a.extreme {
+					out.atWorst += s.atWorst(a, sensor, term, &o)
 				}
 				continue
 			}

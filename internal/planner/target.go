@@ -62,7 +62,7 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 		return allowed
 	}
 	taken := max(0, t.blocked.Width()-t.straddled.Width())
-	if taken <= allowed && (t.atLimits <= allowed || taken <= smallFavour*allowed) {
+	if taken <= allowed && (t.atWorst <= allowed || taken <= smallFavour*allowed) {
 		return allowed - taken
 	}
 	return allowed

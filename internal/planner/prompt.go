@@ -1,0 +1,68 @@
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// An answer is owed if the prompt sensors could give one whatever the others tell. This file finds how wide the others may be.
+
+// isPrompt is the published rule for whether a round trip fits a deadline.
+func isPrompt(trip, deadline time.Duration) bool { return trip*5/4+50*time.Millisecond <= deadline }
+
+// isSlow reports whether a periodic sensor is not prompt. A measured delay is noisy, so it counts against a sensor
+// only if it is far above the inventory's.
+func (s *setting) isSlow(sensor int32) bool {
+	trip := 2 * s.store.Sensors[sensor].Lag
+	if s.bank.Kind != wire.Periodic || isPrompt(trip, s.deadline) {
+		return false
+	}
+	declared := s.store.Inventory.Sensors[sensor].Latency
+	return trip > 2*declared || !isPrompt(declared, s.deadline)
+}
+
+// atWorst is how wide a blocker may be in later rounds. It is zero for one that slowWidth counts.
+func (s *setting) atWorst(a arithmetic, sensor int32, term interval.Interval, o *status) float64 {
+	switch {
+	case s.isSlow(sensor):
+		return 0
+	case o.why == api.WhyTooSlow:
+		return term.Width() // Its probe left too late, or it is read on demand and widens only by its rate.
+	default:
+		return a.term(s.store.Sensors[sensor].Limits).Width()
+	}
+}
+
+// slowPart is the width of a set's slow members at their limits, as it was found a moment ago.
+type slowPart struct {
+	width float64
+	until clock.Time
+}
+
+// slowWidth counts the slow members whether or not they have been heard this time.
+func (p *Planner) slowWidth(now clock.Time, l *lane, g *group) float64 {
+	for len(l.slow) <= g.index {
+		l.slow = append(l.slow, slowPart{until: now})
+	}
+	found := &l.slow[g.index]
+	if now < found.until {
+		return found.width
+	}
+	*found = slowPart{until: now.Add(choreEvery)}
+	for _, part := range g.parts {
+		s := setting{store: p.store, bank: &p.store.Banks[part.bank], deadline: l.deadline}
+		if isPrompt(2*s.bank.SlowestLag, l.deadline) {
+			continue
+		}
+		for _, sensor := range g.members[part.first:part.end] {
+			if s.isSlow(sensor) {
+				found.width += l.term(p.store.Sensors[sensor].Limits).Width()
+			}
+		}
+	}
+	return found.width
+}
