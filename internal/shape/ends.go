@@ -16,7 +16,7 @@ const (
 	// A sensor within witnessBar accuracies of the cut can be a witness. A question that has none costs witnessWorth contacts.
 	witnessBar, witnessWorth = 1.35, 1.4
 	// A witness pushes for at least witnessLease samples. If it lapsed, a question might have no time to find a new ceiling first.
-	witnessLease = 200
+	witnessLease, leaseRate = 200, 0.4
 	// Under a min that is asked in over hugRate of the samples, a floor gives up only hugShare of its lead.
 	hugRate, hugShare = 0.3, 0.4
 )
@@ -196,7 +196,7 @@ func (e *ends) cheapest() (best interval.Interval, least float64, witness bool) 
 			ceiling := e.short(-direction, e.value-direction*head*x.Accuracy)
 			floor := e.short(direction, ceiling+direction*(x.Accuracy+1e-15*math.Abs(e.value)))
 			if band := interval.Point(floor).Hull(interval.Point(ceiling)); cost(band) < least {
-				best, least, witness = band, cost(band), true
+				best, least, witness = band, cost(band), x.Vacant && float64(x.Rate) > leaseRate
 			}
 		}
 	}

@@ -20,22 +20,22 @@ const (
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
 	probeLags = 4
 	// The aim leans against the width that is really held, averaged over leanMemory samples: by leanPower of its excess, up to mostLean.
-	leanMemory, leanPower, mostLean = 3.0, 2.0, 0.4
+	leanMemory, leanPower, mostLean = 3.0, 1.0, 0.4
 	// A sum that is asked in renewShare of the samples renews the promises that would repay it within its age, up to mostHorizon samples.
 	renewShare, mostHorizon = 0.6, 80.0
-	// A promise that was only a guess is renewed once the sensor has grownUp samples more to go by.
-	grownUp = 10
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
 	trials, mostSurveys = 5, 3
 	// Drawing a sensor's curve takes as long as curveVisits.
 	curveVisits = 16
+	keptCharge = 1.0
+	biasGain, mostBias = 0.15, 0.7
 )
 
 // price is what a unit of width is worth to each episode of a sum, in field cost.
 type price struct {
 	worth float64
 	// excess is the logarithm of the width that the members have lately held, against their budget.
-	excess float64
+	excess, bias float64
 	// charges has one for each member, unless none is charged.
 	charges []charge
 }
@@ -179,16 +179,18 @@ func (p *Policy) solve() bool {
 	if v.known == 0 {
 		return true
 	}
-	budget, excess := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess
+	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.passed < s.began {
 		excess = min(max(math.Log(v.held/budget), -0.3), 0.3)
+		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
 		if c.worth == 0 {
+			bias = max(bias, min(c.bias, 0))
 			excess = max(excess, 0) // Others keep the promises narrow, and it pays nothing for that.
 		}
 		excess += (c.excess - excess) * math.Exp(-float64(s.lastGap)/float64(s.period)/leanMemory)
 	}
-	target := budget * math.Exp(-min(max(leanPower*excess, -mostLean), mostLean))
+	target := budget * math.Exp(-min(max(leanPower*excess, -mostLean), mostLean)-bias)
 	t := 0
 	for t < v.tried && v.shown[t] > target {
 		t++
@@ -216,6 +218,7 @@ func (p *Policy) solve() bool {
 			return false
 		}
 	}
+	c.bias = bias
 	if c.worth, c.excess = min(worth, math.MaxFloat32), excess; worth > 0 && c.charges == nil {
 		c.charges = make([]charge, len(s.members))
 	}
@@ -236,18 +239,20 @@ func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int)
 		return 0
 	}
 	p.enterBank(state.Bank)
-	a.recharge(&c.charges[i], charge{float32(min(c.worth*v.chance/state.Cost*span, mostCharge)), v.beat})
-	live, young := state.Expected().Live(), state.Profile.Young && state.LatestSample-state.ReadAt > grownUp
-	if s.expected*s.period.Seconds() < renewShare || live && c.excess <= 0.02 && !young || !a.drawn || blocks(state) {
+	own := c.worth * v.chance / state.Cost
+	if a.drawn && keptCharge > 0 {
+		m := p.member(i, state, a)
+		width, _ := a.widths.At(m.others + own)
+		own *= m.kept(c.worth, width+m.ease)
+	}
+	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
+	live := state.Expected().Live()
+	if s.expected*s.period.Seconds() < renewShare || live && c.excess <= 0.02 || !a.drawn || blocks(state) {
 		return 0
 	}
 	m, price := p.member(i, state, a), a.price.float()/span
 	usual, _ := a.widths.At(price)
 	held, horizon := heldAt(state, v.next)-m.ease, min(max(float64(s.episodes), mostHorizon/2), mostHorizon)
-	if young && held*price*horizon > 2 {
-		p.renewals = append(p.renewals, s.members[i])
-		return 1
-	}
 	if held < 1.5*usual || (held-usual)*price*horizon < 1 || !live && m.kept(c.worth, span) == 0 || !state.Profile.Known() {
 		return 1
 	}

@@ -19,6 +19,7 @@ const (
 	bookEvery = 8
 	// Starting a pass, or one of its stages, takes as long as passVisits.
 	passVisits = 8
+	grownUp, youngRate = 12.0, 0.15
 )
 
 // agenda is a heap of the demands, by when each is due for a pass.
@@ -184,6 +185,10 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 		if s.expected*s.gap > likely {
 			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
 				a.hurriedUntil = max(a.hurriedUntil, hurried)
+			}
+			if period := p.store.Banks[state.Bank].Period; state.Profile.Young && period <= 3*time.Second && s.expected > youngRate &&
+				(time.Duration(state.LatestSample-state.ReadAt)*period).Seconds() >= grownUp {
+				p.renewals = append(p.renewals, sensor)
 			}
 		}
 		switch s.kind {
