@@ -36,7 +36,6 @@ func (c *curve) free(o option, k int64, value float64) wire.Promise {
 	if math.Abs(float64(p.Slope))*life*c.stride > leastSlide*half {
 		promise.Slope = p.Slope
 	}
-	promise.Shrink = gustShrink * float64(p.Gusty)
 	if c.place(&promise, value, float64(p.Level), half); !promise.At(k).Contains(value) {
 		promise.Start++
 		c.place(&promise, value, float64(p.Level)+float64(promise.Slope), half)
@@ -54,7 +53,7 @@ func (c *curve) place(promise *wire.Promise, value, offset, half float64) {
 	lo := math.Ceil(below)
 	hi := max(lo, math.Floor(above))
 	promise.Lo, promise.Hi = c.p.Grain.Add(value, lo), c.p.Grain.Add(value, hi)
-	if promise.Ramp != 0 || promise.Slope != 0 || promise.Shrink != 0 {
+	if promise.Ramp != 0 || promise.Slope != 0 {
 		promise.Grain = c.p.Grain
 		promise.Fringe = [2]uint8{uint8((lo - below) * wire.FringeParts), uint8(max(0, above-hi) * wire.FringeParts)}
 	}

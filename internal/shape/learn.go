@@ -21,9 +21,7 @@ const (
 	// hiddenDrift of the wander, over the root of the samples, is a slope too weak to see.
 	hiddenDrift = 0.4
 	// quantised of a grain squared is the variance that rounding adds, less what its tails lack.
-	quantised                                                                                                 = 0.05
-	useMoods, mood0, mood1, mood2, moodFloor, moodPrior, moodRecency, freedom, tailShift, moodTrust, moodOdds = 1.0, 0.4, 0.7, 0.9, 0.08, 0.1, 0.95, 5.0, 1.0, 1.0, 2.0
-	calmSteps, gustShrink                                                                                     = 3.0, 0.0
+	quantised = 0.05
 )
 
 // smoothers are settings of Holt's method: each error moves the level by follow of itself, and the slope by turn of that.
@@ -85,7 +83,6 @@ func takeOutJumps(p *wire.Profile, steps []float64, typical float64) {
 func forecast(p *wire.Profile, steps []float64, typical float64) {
 	// Levels are kept relative to the latest sample.
 	var level, slope, squares, lately [len(smoothers)]float64
-	var misses [History][len(smoothers)]float32
 	count, recent, seen := 0.0, 0.0, 0.0
 	for _, step := range steps {
 		if math.IsNaN(step) {
@@ -99,42 +96,17 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 			if level[i] = (follow - 1) * miss; s.turn > 0 {
 				slope[i] += follow * max(s.turn, leastTurn) * miss
 			}
-			misses[int(seen)-1][i] = float32(miss * miss / (typical * typical))
 			squares[i], lately[i] = squares[i]*recency+miss*miss, lately[i]*gust+miss*miss
 		}
 	}
 	prior, least := priorSamples*typical*typical, math.Inf(1)
-	best := 0
-	for i, s := range squares {
-		if s+prior < least {
-			least, best = s+prior, i
-		}
+	for _, s := range squares {
+		least = min(least, s+prior)
 	}
-	var moods = [...]float64{mood0, mood1, mood2, recency}
-	var sums, weights, scores [len(moods)]float64
-	floor := moodFloor*p.Grain.Size()*p.Grain.Size()/(typical*typical) + 1e-6
-	for n := range int(seen) {
-		square := float64(misses[n][best]) + floor
-		for j, keep := range moods {
-			v := (sums[j] + moodPrior) / (weights[j] + moodPrior)
-			scores[j] = scores[j]*moodRecency - (log2(v)+(freedom+1)*log2(1+square/v/(freedom-tailShift)))/2
-			sums[j], weights[j] = sums[j]*keep+square, weights[j]*keep+1
-		}
-	}
-	top, mixed, all := max(scores[0], scores[1], scores[2], scores[3]), 0.0, 0.0
-	for j := range moods {
-		w := math.Exp2(moodTrust*(scores[j]-top)) * math.Pow(moodOdds, float64(j))
-		mixed, all = mixed+w*log2((sums[j]+moodPrior)/(weights[j]+moodPrior)), all+w
-	}
-	scale := math.Exp2(mixed/all) * (weights[3] + moodPrior) / (sums[3] + moodPrior)
-	p.Gusty = float32(max(0, 1-typical*calmSteps/math.Sqrt(math.Exp2(mixed/all)*typical*typical)))
 	var sum struct{ weight, level, slope, noise, wander, drift float64 }
 	for i, s := range smoothers {
 		weight := s.odds * math.Exp2(count/2*(log2(least)-log2(squares[i]+prior)))
 		variance := (1-gustShare)*(squares[i]+prior)/(count+priorSamples) + gustShare*(lately[i]+prior)/(recent+priorSamples)
-		if useMoods > 0 {
-			variance = scale * (squares[i] + prior) / (count + priorSamples)
-		}
 		lasting := variance * s.follow * s.follow
 		sum.weight += weight
 		sum.level += weight * level[i]

@@ -16,7 +16,6 @@ type Profile struct {
 	// Moves is the chance that a sample differs from the one before.
 	Moves float32
 	Grain Grain
-	Gusty float32
 	// Young says that it rests on too few samples to be more than a guess.
 	Young bool
 	Haunt Haunt
