@@ -32,6 +32,7 @@ var recipes = []recipe{
 	{"poll", nil, func(*evidence.Store, values) Policy { return poll{} }},
 	{"deadband", deadbandSettings, newDeadband},
 	{"filters", slices.Concat(filterSettings, adaptiveSettings), newFilters},
+	{"star", slices.Concat(starSettings, adaptiveSettings), newStar},
 }
 
 // Names lists the baselines.

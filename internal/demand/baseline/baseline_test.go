@@ -104,3 +104,19 @@ func TestFiltersMoveWidthToTheSensorThatPushes(t *testing.T) {
 		t.Errorf("a sensor whose sum is no longer asked got %+v", got)
 	}
 }
+
+func TestStarSplitsASumByTheCubeRootOfVariance(t *testing.T) {
+	p := start(t, "star:asks=1")
+	for i, wander := range []float32{1, 8} {
+		state := &p.(*star).store.Sensors[i]
+		state.Profile, state.Promise.Hi = wire.Profile{Wander: wander, Moves: 1}, 10
+	}
+	p.Asked(0, &query.Question{Aggregate: query.Sum}, &query.Set{Key: "both", Members: []int32{0, 1}}, 10, time.Second)
+	if told := p.Renewals(0); !slices.Equal(told, []int32{0}) {
+		t.Errorf("%v were told to narrow", told)
+	}
+	calm, wild, other := p.Terms(0, 0, true), p.Terms(0, 1, true), p.Terms(0, 2, true)
+	if !near(calm.Width, 2) || !near(wild.Width, 8) || !near(other.Width, 1) || calm.Rule != wire.Sloped || other.Rule != wire.Sloped {
+		t.Errorf("got %+v, %+v and %+v", calm, wild, other)
+	}
+}

@@ -27,16 +27,14 @@ var filterSettings = []setting{
 // sensors whose pushes cost most for their width.
 type filters struct {
 	*adaptive
+	standingSums
 	period                 time.Duration
 	growth, notify, budget float64
 	// shrinkRate is per second.
 	shrinkRate float64
-	asks       int
 
-	sums     []*standingSum
-	sumByKey map[string]*standingSum
-	members  []member
-	next     clock.Time
+	members []member
+	next    clock.Time
 }
 
 // member is one sensor's filter. It is in use while the sensor belongs to a standing sum.
@@ -54,21 +52,13 @@ func newFilters(store *evidence.Store, v values) Policy {
 	return &filters{
 		adaptive: newAdaptive(store, v),
 		period:   time.Duration(v["period"] * float64(time.Second)), shrinkRate: v["shrink"] / v["period"],
-		growth: v["growth"], notify: v["notify"], budget: v["budget"], asks: int(v["asks"]),
-		sumByKey: map[string]*standingSum{}, members: make([]member, len(store.Sensors)),
+		growth: v["growth"], notify: v["notify"], budget: v["budget"],
+		standingSums: newStandingSums(v), members: make([]member, len(store.Sensors)),
 	}
 }
 
 func (f *filters) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, _ time.Duration) {
-	if q.Aggregate != query.Sum && q.Aggregate != query.Avg {
-		return
-	}
-	s := f.sumByKey[set.Key]
-	if s == nil {
-		s = &standingSum{key: set.Key, members: set.Members}
-		f.sumByKey[set.Key], f.sums = s, append(f.sums, s)
-	}
-	s.asks = append(s.asks, ask{now, width})
+	f.note(now, q, set, width)
 }
 
 func (f *filters) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
@@ -112,15 +102,7 @@ func (f *filters) register(now clock.Time) (standing []*standingSum, covered []i
 		}
 		m.sums = m.sums[:0]
 	}
-	f.sums = slices.DeleteFunc(f.sums, func(s *standingSum) bool {
-		if width, ok := s.accuracy(now, f.asks); ok {
-			s.budget, standing = f.budget*width, append(standing, s)
-		}
-		if len(s.asks) == 0 {
-			delete(f.sumByKey, s.key)
-		}
-		return len(s.asks) == 0
-	})
+	standing = f.standing(now, f.budget)
 	for _, s := range standing {
 		for _, i := range s.members {
 			m := &f.members[i]

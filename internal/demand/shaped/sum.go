@@ -26,8 +26,8 @@ const (
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
 	trials, mostSurveys = 5, 3
 	// Drawing a sensor's curve takes as long as curveVisits.
-	curveVisits = 16
-	keptCharge = 1.0
+	curveVisits        = 16
+	keptCharge         = 1.0
 	biasGain, mostBias = 0.15, 0.7
 )
 

@@ -18,7 +18,7 @@ const (
 	// Unless its price or its rate has moved, a demand is booked once in bookEvery of its gaps.
 	bookEvery = 8
 	// Starting a pass, or one of its stages, takes as long as passVisits.
-	passVisits = 8
+	passVisits         = 8
 	grownUp, youngRate = 12.0, 0.15
 )
 
