@@ -15,10 +15,10 @@ const (
 	priorRate, priorReach, blindShare = 0.012, 25.0, 0.2
 	// A sensor within witnessBar accuracies of the cut can be a witness. A question that has none costs witnessWorth contacts.
 	witnessBar, witnessWorth = 1.35, 1.4
-	// A witness pushes for at least witnessLease samples. If it lapsed, a question might have no time to find a new ceiling first.
-	witnessLease, leaseRate = 200, 0.4
-	// Under a min that is asked in over hugRate of the samples, a floor gives up only hugShare of its lead.
-	hugRate, hugShare = 0.3, 0.4
+	// The witness of a busy min pushes for at least witnessLease samples. If it lapsed, a question might have no time to find a new ceiling first.
+	witnessLease = 200
+	// A min is busy if it is asked in over busyRate of the samples. A floor then gives up only hugShare of its lead.
+	busyRate, hugShare = 0.3, 0.4
 )
 
 // The directions from a value to the ends of its band.
@@ -141,7 +141,7 @@ func (e *ends) furthest(direction float64) float64 {
 	// A min that stands may drift for long, and would then overtake at once all the floors that hug it.
 	most := e.limits.Width()
 	for i := range e.terms.Extremes {
-		if x := &e.terms.Extremes[i]; floorOf(x) == direction && x.Rate > hugRate && lead(x, e.value) > x.Accuracy {
+		if x := &e.terms.Extremes[i]; floorOf(x) == direction && float64(x.Rate) > busyRate && lead(x, e.value) > x.Accuracy {
 			most = min(most, x.Accuracy+hugShare*(lead(x, e.value)-x.Accuracy))
 		}
 	}
@@ -196,7 +196,7 @@ func (e *ends) cheapest() (best interval.Interval, least float64, witness bool) 
 			ceiling := e.short(-direction, e.value-direction*head*x.Accuracy)
 			floor := e.short(direction, ceiling+direction*(x.Accuracy+1e-15*math.Abs(e.value)))
 			if band := interval.Point(floor).Hull(interval.Point(ceiling)); cost(band) < least {
-				best, least, witness = band, cost(band), x.Vacant && float64(x.Rate) > leaseRate
+				best, least, witness = band, cost(band), x.Vacant && float64(x.Rate) > busyRate
 			}
 		}
 	}

@@ -19,22 +19,22 @@ const (
 	probeWaste = 0.6
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
 	probeLags = 4
-	// The aim leans against the width that is really held, averaged over leanMemory samples: by leanPower of its excess, up to mostLean.
-	leanMemory, leanPower, mostLean = 3.0, 1.0, 0.4
+	// The aim leans against the excess that is really held, averaged over leanMemory samples, each taken as at most mostExcess.
+	leanMemory, mostExcess = 3.0, 0.3
+	// What the tables get wrong for long is learned, by biasGain of each episode's excess, up to mostBias.
+	biasGain, mostBias = 0.15, 0.7
 	// A sum that is asked in renewShare of the samples renews the promises that would repay it within its age, up to mostHorizon samples.
 	renewShare, mostHorizon = 0.6, 80.0
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
 	trials, mostSurveys = 5, 3
 	// Drawing a sensor's curve takes as long as curveVisits.
-	curveVisits        = 16
-	keptCharge         = 1.0
-	biasGain, mostBias = 0.15, 0.7
+	curveVisits = 16
 )
 
 // price is what a unit of width is worth to each episode of a sum, in field cost.
 type price struct {
 	worth float64
-	// excess is the logarithm of the width that the members have lately held, against their budget.
+	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
 	excess, bias float64
 	// charges has one for each member, unless none is charged.
 	charges []charge
@@ -182,15 +182,15 @@ func (p *Policy) solve() bool {
 	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.passed < s.began {
-		excess = min(max(math.Log(v.held/budget), -0.3), 0.3)
+		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
 		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
 		if c.worth == 0 {
-			bias = max(bias, min(c.bias, 0))
-			excess = max(excess, 0) // Others keep the promises narrow, and it pays nothing for that.
+			// Others keep the promises narrow, and it pays nothing for that.
+			excess, bias = max(excess, 0), max(bias, min(c.bias, 0))
 		}
 		excess += (c.excess - excess) * math.Exp(-float64(s.lastGap)/float64(s.period)/leanMemory)
 	}
-	target := budget * math.Exp(-min(max(leanPower*excess, -mostLean), mostLean)-bias)
+	target := budget * math.Exp(-excess-bias)
 	t := 0
 	for t < v.tried && v.shown[t] > target {
 		t++
@@ -240,7 +240,8 @@ func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int)
 	}
 	p.enterBank(state.Bank)
 	own := c.worth * v.chance / state.Cost
-	if a.drawn && keptCharge > 0 {
+	if a.drawn {
+		// A member that the sum would probe anyway gains nothing by a narrower band.
 		m := p.member(i, state, a)
 		width, _ := a.widths.At(m.others + own)
 		own *= m.kept(c.worth, width+m.ease)

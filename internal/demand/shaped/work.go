@@ -18,8 +18,10 @@ const (
 	// Unless its price or its rate has moved, a demand is booked once in bookEvery of its gaps.
 	bookEvery = 8
 	// Starting a pass, or one of its stages, takes as long as passVisits.
-	passVisits         = 8
-	grownUp, youngRate = 12.0, 0.15
+	passVisits = 8
+	// A demand of at least regrowRate renews a promise that was only a guess, once the sensor has had grownUp
+	// and a few samples to go by. A slower sensor keeps its guess until that lapses.
+	regrowRate, grownUp, fewSamples = 0.15, 12 * time.Second, 4
 )
 
 // agenda is a heap of the demands, by when each is due for a pass.
@@ -181,13 +183,13 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 	for i, sensor := range s.members[from:to] {
 		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
 		a.asked += s.hazard - s.booked
-		s.period = min(s.period, p.store.Banks[state.Bank].Period)
+		period := p.store.Banks[state.Bank].Period
+		s.period = min(s.period, period)
 		if s.expected*s.gap > likely {
 			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
 				a.hurriedUntil = max(a.hurriedUntil, hurried)
 			}
-			if period := p.store.Banks[state.Bank].Period; state.Profile.Young && period <= 3*time.Second && s.expected > youngRate &&
-				(time.Duration(state.LatestSample-state.ReadAt)*period).Seconds() >= grownUp {
+			if state.Profile.Young && s.expected > regrowRate && period <= grownUp/fewSamples && state.LatestSample-state.ReadAt >= int64(grownUp/period) {
 				p.renewals = append(p.renewals, sensor)
 			}
 		}
