@@ -3,7 +3,7 @@ package wire
 import "math"
 
 // Each of the first three takes the last sample number that the link has carried for the station, and moves it on.
-// All else is coded from the contact alone, and exactly.
+// All else but thresholds is coded from the contact alone, and exactly.
 
 func (c *coder) report(r *Report, sample *int64) {
 	promised, profiled := r.Promise.Live(), r.Profile != Profile{}
@@ -21,7 +21,7 @@ func (c *coder) report(r *Report, sample *int64) {
 	}
 }
 
-func (c *coder) command(command *Command, sample *int64) {
+func (c *Codec) command(command *Command, sample *int64) {
 	command.Sensor = uint16(c.sized(uint64(command.Sensor)))
 	if command.Probe = c.bit(command.Probe); command.Probe {
 		command.Through = c.delta(command.Through, sample)
@@ -103,7 +103,7 @@ func (c *coder) profile(p *Profile, near decimals) {
 	}
 }
 
-func (c *coder) terms(t *Terms) {
+func (c *Codec) terms(t *Terms) {
 	if c.bit(t.Rule == Unchanged) {
 		*t = Terms{Rule: Unchanged}
 		return
@@ -120,17 +120,8 @@ func (c *coder) terms(t *Terms) {
 	if widths {
 		t.Width, t.Shrink = c.decimal(t.Width, &near), c.decimal(t.Shrink, &near)
 	}
-	t.Marks = list(c, marks, t.Marks, func(m *Mark) {
-		// The cut of a comparison such as "< 5" is the float below a short decimal.
-		_, short := Places(m.At, 0)
-		if above := math.Nextafter(m.At, math.Inf(1)); c.bit(!short && above > m.At) {
-			m.At = math.Nextafter(c.decimal(above, &near), math.Inf(-1))
-		} else {
-			m.At = c.decimal(m.At, &near)
-		}
-		m.Rate = c.estimate(m.Rate, &chance)
-	})
-	t.Extremes = list(c, extremes, t.Extremes, func(e *Extreme) {
+	t.Marks = c.marks(marks, t.Marks)
+	t.Extremes = list(&c.coder, extremes, t.Extremes, func(e *Extreme) {
 		e.Max, e.Vacant = c.bit(e.Max), c.bit(e.Vacant)
 		if c.bit(math.IsInf(e.Cut, -1)) {
 			e.Cut = math.Inf(-1)

@@ -17,7 +17,7 @@ func TestUsualPushAndItsAcknowledgementTakeUnderThirtyBytes(t *testing.T) {
 			Jumps: Coarse(0.01), Jump: Coarse(4), Moves: Coarse(0.97), Grain: grain,
 		},
 	}
-	var c coder
+	var c Codec
 	c.report(&report, new(int64))
 	c.command(&Command{Sensor: 17, Terms: Terms{Rule: Unchanged}}, new(int64))
 	if len(c.data) >= 30 {
@@ -30,11 +30,11 @@ func TestThresholdsAndCutsCrossTheLinkExactly(t *testing.T) {
 	for _, at := range []float64{math.Inf(-1), -1e300, math.Nextafter(0, -1), 0, math.Nextafter(0.3, 0), 0.3, math.Pi, 95, math.MaxFloat64} {
 		sent.Marks = append(sent.Marks, Mark{At: at, Rate: 1})
 	}
-	var writer coder
+	var writer Codec
 	var got Terms
 	copied := sent
 	writer.terms(&copied)
-	reader := coder{reading: true, data: writer.data}
+	reader := Codec{coder: coder{reading: true, data: writer.data}}
 	if reader.terms(&got); !reader.finished() || !reflect.DeepEqual(got, sent) {
 		t.Errorf("sent %+v, and got %+v", sent, got)
 	}
@@ -52,7 +52,7 @@ func TestShortenMovesALittleOneWayAndForgivesRounding(t *testing.T) {
 func FuzzContact(f *testing.F) {
 	random := rand.New(rand.NewPCG(5, 5))
 	for range 20 {
-		var c coder
+		var c Codec
 		c.report(filled[Report](random), new(int64))
 		c.command(filled[Command](random), new(int64))
 		f.Add(c.data)
@@ -61,7 +61,7 @@ func FuzzContact(f *testing.F) {
 		again := func(data []byte) []byte {
 			var report Report
 			var command Command
-			reader, writer := coder{reading: true, data: data}, coder{}
+			reader, writer := Codec{coder: coder{reading: true, data: data}}, Codec{}
 			reader.report(&report, new(int64))
 			if reader.command(&command, new(int64)); !reader.finished() {
 				return nil

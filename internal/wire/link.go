@@ -27,6 +27,8 @@ type Codec struct {
 
 	stations []*stationState
 	byName   map[string]int
+	// knownMarks is in ascending order.
+	knownMarks []Mark
 	// remembered counts the sensors whose last readings are kept.
 	remembered int
 }

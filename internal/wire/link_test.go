@@ -256,3 +256,23 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestThresholdsThatALinkHasCarriedTakeUnderAByteEach(t *testing.T) {
+	const marks = 20
+	random, link, size := rand.New(rand.NewPCG(4, 4)), connection{t: t}, 0
+	for round := range 100 {
+		terms := Terms{Rule: Priced}
+		// The first rounds overfill the link's memory.
+		for i := range marks + 3*maxKnownMarks*max(0, 3-round) {
+			terms.Marks = append(terms.Marks, Mark{At: float64(2*i + random.IntN(2)), Rate: Coarse(0.01 * float64(1+i%5/4*random.IntN(2)))})
+		}
+		down := &Down{Orders: []Order{{Ack: uint64(round + 1), Commands: []Command{{Terms: terms}}}}}
+		var got *Down
+		if got, size = link.down(down); !reflect.DeepEqual(got, down) || len(link.reader.knownMarks) > 2*maxKnownMarks {
+			t.Fatalf("round %d: the marks changed, or %d are remembered", round, len(link.reader.knownMarks))
+		}
+	}
+	if size > marks+8 {
+		t.Errorf("a message of %d took %d", marks, size)
+	}
+}
