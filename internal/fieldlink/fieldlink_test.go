@@ -118,7 +118,7 @@ func TestStuckLinksKeepNoOtherWaiting(t *testing.T) {
 	var last net.Conn
 	for range 4 {
 		ours, theirs := net.Pipe()
-		newStream(t.Context(), ours, crew).send(func(_ *wire.Codec, to []byte) []byte { return append(to, "through"...) })
+		newStream(t.Context(), ours, crew).send(func(_ *wire.Connection, to []byte) []byte { return append(to, "through"...) })
 		last = theirs
 	}
 	if got, err := io.ReadAll(io.LimitReader(last, 7)); string(got) != "through" {

@@ -73,11 +73,11 @@ func (h *Hub) Send(number uint64, down *wire.Down) {
 		return
 	}
 	queued := clock.Now()
-	value.(*link).send(func(c *wire.Codec, to []byte) []byte {
+	value.(*link).send(func(c *wire.Connection, to []byte) []byte {
 		// Time in the queue would otherwise count as part of a round trip, and so as doubt about the station's clock.
 		sent := *down
 		sent.Sent = sent.Sent.Add(clock.Now().Sub(queued))
-		return c.AppendDown(to, &sent)
+		return c.Down.AppendDown(to, &sent)
 	})
 }
 
@@ -160,7 +160,7 @@ func (h *Hub) carry(number uint64, l *link) error {
 	h.handler.LinkUp(number)
 	defer h.handler.LinkDown(number)
 	return l.run(func(data []byte) error {
-		up, err := l.in.ReadUp(data)
+		up, err := l.codecs.Up.ReadUp(data)
 		if err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func (l *Links) Send(server int, up *wire.Up) {
 	s := l.streams[server].Load()
 	// TCP is still trying to deliver the last ping, so another would only lengthen the queue of a thin link.
 	if s != nil && (!up.Ping || s.pinged.Swap(up.Move+1) != up.Move+1) {
-		s.send(func(c *wire.Codec, to []byte) []byte { return c.AppendUp(to, up) })
+		s.send(func(c *wire.Connection, to []byte) []byte { return c.Up.AppendUp(to, up) })
 	}
 }
 
@@ -132,7 +132,7 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 		}
 	}
 	err = s.run(func(data []byte) error {
-		down, err := s.in.ReadDown(data)
+		down, err := s.codecs.Down.ReadDown(data)
 		if err != nil {
 			return err
 		}

@@ -35,8 +35,8 @@ const (
 	recheckEvery                    = time.Second
 )
 
-// message appends itself, in the form that the connection's codec gives it.
-type message func(c *wire.Codec, to []byte) []byte
+// message appends itself, in the form that the connection gives it.
+type message func(c *wire.Connection, to []byte) []byte
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
@@ -54,8 +54,8 @@ type stream struct {
 	// fail closes the connection, and run returns the first cause.
 	fail func(error)
 	ctx  context.Context
-	// in belongs to run, and out to the one writer that has the stream.
-	in, out wire.Codec
+	// One of the codecs belongs to run, and the other to the one writer that has the stream.
+	codecs *wire.Connection
 	// pinged is one more than the Move of a ping that was sent since the last message came, or zero.
 	pinged atomic.Uint64
 
@@ -66,7 +66,7 @@ type stream struct {
 }
 
 func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
-	s := &stream{conn: conn, writers: w}
+	s := &stream{conn: conn, writers: w, codecs: wire.NewConnection()}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 	return s
@@ -144,7 +144,7 @@ func (s *stream) write(messages []message) error {
 	batch := buffers.Get().(*bytes.Buffer)
 	defer recycle(batch)
 	for i, m := range messages {
-		batch.Write(m(&s.out, batch.AvailableBuffer()))
+		batch.Write(m(s.codecs, batch.AvailableBuffer()))
 		if batch.Len() < keptBuffer/4 && i < len(messages)-1 {
 			continue
 		}

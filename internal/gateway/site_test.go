@@ -46,7 +46,7 @@ type connection struct {
 	number                     uint64
 	process                    *process
 	link                       int
-	up, down                   [2]wire.Codec
+	atProcess, atServer        *wire.Connection
 	muteUp, muteDown           bool
 	messages, bytes, snapshots int
 }
@@ -223,10 +223,10 @@ func (s *server) ToField(link uint64, d *wire.Down) {
 	if c.messages++; c.muteDown {
 		return
 	}
-	message := c.down[0].AppendDown(nil, d)
+	message := c.atServer.Down.AppendDown(nil, d)
 	c.bytes += len(message)
 	s.site.later(func() {
-		down, p := testtool.MustGet(c.down[1].ReadDown(afterLength(message))), c.process
+		down, p := testtool.MustGet(c.atProcess.Down.ReadDown(afterLength(message))), c.process
 		if p.hears != nil {
 			p.hears(down)
 		}
@@ -241,10 +241,10 @@ func (p *process) Send(link int, up *wire.Up) {
 	if c.messages++; c.muteUp || to.dead {
 		return
 	}
-	message := c.up[0].AppendUp(nil, up)
+	message := c.atProcess.Up.AppendUp(nil, up)
 	c.bytes += len(message)
 	p.site.later(func() {
-		up := testtool.MustGet(c.up[1].ReadUp(afterLength(message)))
+		up := testtool.MustGet(c.atServer.Up.ReadUp(afterLength(message)))
 		if slices.ContainsFunc(up.Frames, func(f wire.Frame) bool { return f.Snapshot }) {
 			c.snapshots++
 		}
@@ -257,7 +257,7 @@ func (p *process) Send(link int, up *wire.Up) {
 
 func (p *process) dial(link int) {
 	p.site.links++
-	c, to := &connection{number: p.site.links, process: p, link: link}, p.site.servers[link]
+	c, to := &connection{number: p.site.links, process: p, link: link, atProcess: wire.NewConnection(), atServer: wire.NewConnection()}, p.site.servers[link]
 	if p.connections[link], to.ends[c.number] = c, c; !to.dead {
 		to.LinkUp(p.site.now, c.number)
 	}

@@ -17,7 +17,9 @@ func (c *Codec) frames(frames []Frame, left int64) []Frame {
 			moves, stays = &c.skew, s.ahead
 		}
 		f.Sampling, first = clock.Time(left+stays+c.delta(ticks(f.Sampling)-left-stays, moves))*clock.Time(Tick), false
-		c.frame(f, s)
+		if c.frame(f, s); c.log != nil {
+			c.log.add(f, c.reading)
+		}
 	})
 }
 

@@ -27,6 +27,9 @@ type Codec struct {
 
 	stations []*stationState
 	byName   map[string]int
+	// log is nil unless the codec is part of a Connection. answered is the frame there after the last that was acknowledged.
+	log      *frameLog
+	answered int64
 	// knownMarks is in ascending order.
 	knownMarks []Mark
 	// remembered counts the sensors whose last readings are kept.
@@ -147,12 +150,10 @@ func (c *Codec) station(name *string) *stationState {
 	*name = string(c.bytes([]byte(*name)))
 	s := &stationState{name: *name}
 	if len(c.stations) < maxNumbered {
-		if c.stations = append(c.stations, s); !c.reading {
-			if c.byName == nil {
-				c.byName = map[string]int{}
-			}
-			c.byName[*name] = len(c.stations)
+		if c.stations = append(c.stations, s); c.byName == nil {
+			c.byName = map[string]int{}
 		}
+		c.byName[*name] = len(c.stations)
 	}
 	return s
 }

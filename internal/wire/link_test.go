@@ -14,13 +14,15 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// connection is both ends of one direction of a link.
-type connection struct {
-	t              testing.TB
-	writer, reader Codec
+// ends is both ends of a link.
+type ends struct {
+	t               testing.TB
+	process, server *Connection
 }
 
-func (c *connection) body(message []byte) []byte {
+func connect(t testing.TB) *ends { return &ends{t, NewConnection(), NewConnection()} }
+
+func (c *ends) body(message []byte) []byte {
 	size, n := binary.Uvarint(message)
 	if int(size) != len(message)-n {
 		c.t.Fatalf("a message of %d bytes gives its length as %d", len(message)-n, size)
@@ -28,20 +30,20 @@ func (c *connection) body(message []byte) []byte {
 	return message[n:]
 }
 
-func (c *connection) up(up *Up) (got *Up, size int) {
+func (c *ends) up(up *Up) (got *Up, size int) {
 	c.t.Helper()
-	message := c.writer.AppendUp(nil, up)
-	got, err := c.reader.ReadUp(c.body(message))
+	message := c.process.Up.AppendUp(nil, up)
+	got, err := c.server.Up.ReadUp(c.body(message))
 	if err != nil {
 		c.t.Fatalf("%+v: %v", up, err)
 	}
 	return got, len(message)
 }
 
-func (c *connection) down(down *Down) (got *Down, size int) {
+func (c *ends) down(down *Down) (got *Down, size int) {
 	c.t.Helper()
-	message := c.writer.AppendDown(nil, down)
-	got, err := c.reader.ReadDown(c.body(message))
+	message := c.server.Down.AppendDown(nil, down)
+	got, err := c.process.Down.ReadDown(c.body(message))
 	if err != nil {
 		c.t.Fatalf("%+v: %v", down, err)
 	}
@@ -116,13 +118,13 @@ func filled[T any](random *rand.Rand) *T {
 }
 
 func TestEveryFieldSurvivesTheLink(t *testing.T) {
-	random, upward, downward := rand.New(rand.NewPCG(1, 1)), connection{t: t}, connection{t: t}
+	random, link := rand.New(rand.NewPCG(1, 1)), connect(t)
 	for range 1000 {
 		up, down := filled[Up](random), filled[Down](random)
-		if got, _ := upward.up(up); !reflect.DeepEqual(got, up) {
+		if got, _ := link.up(up); !reflect.DeepEqual(got, up) {
 			t.Fatalf("sent\n%+v\nand got\n%+v", up, got)
 		}
-		if got, _ := downward.down(down); !reflect.DeepEqual(got, down) {
+		if got, _ := link.down(down); !reflect.DeepEqual(got, down) {
 			t.Fatalf("sent\n%+v\nand got\n%+v", down, got)
 		}
 		var passed Frames
@@ -135,7 +137,7 @@ func TestEveryFieldSurvivesTheLink(t *testing.T) {
 
 func TestClocksAreRoundedDownAndLagsUp(t *testing.T) {
 	const tick = clock.Time(Tick)
-	got, _ := (&connection{t: t}).up(&Up{Echo: 3*tick - 1, Held: 2*Tick - 1, Frames: []Frame{
+	got, _ := connect(t).up(&Up{Echo: 3*tick - 1, Held: 2*Tick - 1, Frames: []Frame{
 		{Sampling: -1, Vouch: &Vouch{Through: -7}, Health: []Health{{Lag: 1, SilentFor: time.Second + 1}}},
 	}})
 	want := &Up{Echo: 2 * tick, Held: Tick, Frames: []Frame{
@@ -146,9 +148,9 @@ func TestClocksAreRoundedDownAndLagsUp(t *testing.T) {
 	}
 }
 
-func TestVouchAndItsAcknowledgementTakeFourBytes(t *testing.T) {
+func TestVouchAndItsAcknowledgementTakeUnderThreeBytes(t *testing.T) {
 	const stations = 4000
-	upward, downward, size := connection{t: t}, connection{t: t}, 0
+	link, size := connect(t), 0
 	for second := range int64(5) {
 		now := clock.StartOf(second+100, time.Second)
 		up, down := &Up{Generation: 1, Process: 1 << 63, Move: 1, Echo: now + clock.Time(second)*1e6}, &Down{Generation: 1, Server: 1, Sent: now}
@@ -157,11 +159,11 @@ func TestVouchAndItsAcknowledgementTakeFourBytes(t *testing.T) {
 			up.Frames = append(up.Frames, Frame{Station: name, Incarnation: 1 << 32, Seq: seq, Sampling: now + i*1e5, Vouch: &Vouch{Through: now}})
 			down.Orders = append(down.Orders, Order{Station: name, Ack: seq, VouchEvery: time.Second, VouchFor: 3 * time.Second, Patience: 1e8})
 		}
-		_, upSize := upward.up(up)
-		_, downSize := downward.down(down)
+		_, upSize := link.up(up)
+		_, downSize := link.down(down)
 		size = upSize + downSize
 	}
-	if size > 4*stations {
+	if size > 5*stations/2 {
 		t.Errorf("they took %.2f", float64(size)/stations)
 	}
 }
@@ -184,7 +186,7 @@ func TestReadingsAreExactAndTakeLittleMoreThanTheirChanges(t *testing.T) {
 		"leaps of every size": {func() float64 { return random.NormFloat64() * math.Pow(10, 600*random.Float64()-300) }, 146},
 	} {
 		const sensors, samples = 100, 60
-		link, bytes := connection{t: t}, 0
+		link, bytes := connect(t), 0
 		for k := range int64(2 * samples) {
 			row := Row{Sample: k}
 			for i := range uint16(sensors) {
@@ -203,19 +205,19 @@ func TestReadingsAreExactAndTakeLittleMoreThanTheirChanges(t *testing.T) {
 }
 
 func TestLinkCarriesMoreStationsThanItRemembers(t *testing.T) {
-	link, down := connection{t: t}, &Down{}
+	link, down := connect(t), &Down{}
 	for i := range maxNumbered + 9 {
 		down.Orders = append(down.Orders, Order{Station: strconv.Itoa(i), Ack: 5})
 	}
 	for range 2 {
-		if got, _ := link.down(down); !reflect.DeepEqual(got, down) || len(link.reader.stations) != maxNumbered {
-			t.Fatalf("the orders changed, or %d stations are remembered", len(link.reader.stations))
+		if got, _ := link.down(down); !reflect.DeepEqual(got, down) || len(link.process.Down.stations) != maxNumbered {
+			t.Fatalf("the orders changed, or %d stations are remembered", len(link.process.Down.stations))
 		}
 	}
 }
 
 func TestMessageThatIsCutShortOrTooLongIsRefused(t *testing.T) {
-	link := connection{t: t}
+	link := connect(t)
 	body := link.body(new(Codec).AppendUp(nil, &Up{Process: 7, Frames: []Frame{{Station: "s", Seq: 9, Vouch: &Vouch{}}}}))
 	crowded := link.body(new(Codec).AppendUp(nil, &Up{Frames: []Frame{{Resent: make([]uint16, maxEntries)}}}))
 	bad := [][]byte{append(body, 0), crowded}
@@ -231,21 +233,23 @@ func TestMessageThatIsCutShortOrTooLongIsRefused(t *testing.T) {
 
 // Whatever a link accepts can be passed on to the other servers.
 func FuzzRead(f *testing.F) {
-	random, link := rand.New(rand.NewPCG(3, 3)), connection{t: f}
+	random, link := rand.New(rand.NewPCG(3, 3)), connect(f)
 	for range 20 {
-		var upward, downward Codec
-		f.Add(link.body(upward.AppendUp(nil, filled[Up](random))), link.body(upward.AppendUp(nil, filled[Up](random))))
-		f.Add(link.body(downward.AppendDown(nil, filled[Down](random))), link.body(downward.AppendDown(nil, filled[Down](random))))
+		c := NewConnection()
+		up := func() []byte { return link.body(c.Up.AppendUp(nil, filled[Up](random))) }
+		down := func() []byte { return link.body(c.Down.AppendDown(nil, filled[Down](random))) }
+		f.Add(up(), up())
+		f.Add(down(), down())
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var upward, downward Codec
+		c := NewConnection()
 		for _, data := range [][]byte{first, second} {
-			if _, err := downward.ReadDown(data); err != nil {
-				downward = Codec{}
+			if _, err := c.Down.ReadDown(data); err != nil {
+				c.Down = Codec{log: c.Up.log}
 			}
-			up, err := upward.ReadUp(data)
+			up, err := c.Up.ReadUp(data)
 			if err != nil {
-				upward = Codec{}
+				c.Up = Codec{log: c.Down.log}
 				continue
 			}
 			var passed Frames
@@ -259,7 +263,7 @@ func FuzzRead(f *testing.F) {
 
 func TestThresholdsThatALinkHasCarriedTakeUnderAByteEach(t *testing.T) {
 	const marks = 20
-	random, link, size := rand.New(rand.NewPCG(4, 4)), connection{t: t}, 0
+	random, link, size := rand.New(rand.NewPCG(4, 4)), connect(t), 0
 	for round := range 100 {
 		terms := Terms{Rule: Priced}
 		// The first rounds overfill the link's memory.
@@ -268,11 +272,36 @@ func TestThresholdsThatALinkHasCarriedTakeUnderAByteEach(t *testing.T) {
 		}
 		down := &Down{Orders: []Order{{Ack: uint64(round + 1), Commands: []Command{{Terms: terms}}}}}
 		var got *Down
-		if got, size = link.down(down); !reflect.DeepEqual(got, down) || len(link.reader.knownMarks) > 2*maxKnownMarks {
-			t.Fatalf("round %d: the marks changed, or %d are remembered", round, len(link.reader.knownMarks))
+		if got, size = link.down(down); !reflect.DeepEqual(got, down) || len(link.process.Down.knownMarks) > 2*maxKnownMarks {
+			t.Fatalf("round %d: the marks changed, or %d are remembered", round, len(link.process.Down.knownMarks))
 		}
 	}
 	if size > marks+8 {
 		t.Errorf("a message of %d took %d", marks, size)
+	}
+}
+
+func TestAcknowledgementsSurviveInAnyOrderWhileFramesAreOnTheirWay(t *testing.T) {
+	random, link := rand.New(rand.NewPCG(6, 6)), connect(t)
+	var onTheirWay [][]byte
+	var arrived []Frame
+	for seq := range uint64(300) {
+		up := &Up{}
+		for i := range random.IntN(20) + maxLogged*int(seq%100/99) {
+			up.Frames = append(up.Frames, Frame{Station: strconv.Itoa(i), Seq: seq + 1})
+		}
+		onTheirWay = append(onTheirWay, link.process.Up.AppendUp(nil, up))
+		for ; len(onTheirWay) > random.IntN(4); onTheirWay = onTheirWay[1:] {
+			got, _ := link.server.Up.ReadUp(link.body(onTheirWay[0]))
+			arrived = append(arrived, got.Frames...)
+		}
+		down := &Down{}
+		for range min(len(arrived), random.IntN(20)) {
+			f := arrived[len(arrived)-1-random.IntN(min(len(arrived), 3*reachBack))]
+			down.Orders = append(down.Orders, Order{Station: f.Station, Ack: f.Seq})
+		}
+		if got, _ := link.down(down); !reflect.DeepEqual(got, down) || len(link.server.Up.log.frames) > maxLogged {
+			t.Fatalf("sent %+v, and got %+v, with %d frames logged", down, got, len(link.server.Up.log.frames))
+		}
 	}
 }

@@ -12,7 +12,14 @@ import (
 const maxRoster = 64 << 20
 
 func (c *Codec) order(o *Order) {
-	s, lease := c.station(&o.Station), [...]time.Duration{o.VouchEvery, o.VouchFor, o.Patience}
+	var s *stationState
+	if c.log != nil && c.answer(o) && c.byName[o.Station] != 0 {
+		s = c.stations[c.byName[o.Station]-1]
+		s.seq = o.Ack - 1
+	} else {
+		s = c.station(&o.Station)
+	}
+	lease := [...]time.Duration{o.VouchEvery, o.VouchFor, o.Patience}
 	var (
 		noAck, skips       = o.Ack == 0, o.Ack != 0 && o.Ack != s.seq+1
 		commands, newLease = len(o.Commands) > 0, lease != s.lease

@@ -26,8 +26,8 @@ type meter struct {
 // linkAccount lasts as long as a connection.
 type linkAccount struct {
 	// pinged counts the pings that have had no reply.
-	pinged   int
-	up, down wire.Codec
+	pinged int
+	*wire.Connection
 }
 
 type stationAccount struct {
@@ -115,7 +115,7 @@ func (m *meter) probeArrived(station int, c *wire.Command) {
 
 func (m *meter) link(index int) *linkAccount {
 	if m.links[index] == nil {
-		m.links[index] = &linkAccount{}
+		m.links[index] = &linkAccount{Connection: wire.NewConnection()}
 	}
 	return m.links[index]
 }
@@ -123,7 +123,7 @@ func (m *meter) link(index int) *linkAccount {
 // up counts a message's bytes, and prices the part that belongs to no station.
 func (m *meter) up(link int, up *wire.Up) {
 	l := m.link(link)
-	m.encoded = l.up.AppendUp(m.encoded[:0], up)
+	m.encoded = l.Up.AppendUp(m.encoded[:0], up)
 	if m.totals.Bytes += uint64(len(m.encoded)); up.Ping {
 		l.pinged++
 	}
@@ -135,7 +135,7 @@ func (m *meter) up(link int, up *wire.Up) {
 // down is like up. The reply to a ping is part of that exchange.
 func (m *meter) down(link int, down *wire.Down) {
 	l := m.link(link)
-	m.encoded = l.down.AppendDown(m.encoded[:0], down)
+	m.encoded = l.Down.AppendDown(m.encoded[:0], down)
 	if m.totals.Bytes += uint64(len(m.encoded)); len(down.Orders) > 0 {
 		return
 	}
