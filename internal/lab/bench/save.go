@@ -71,3 +71,28 @@ func ReadSaved(path string) (*Saved, error) {
 	}
 	return s, nil
 }
+
+// ReadAllSaved joins the files of all a run's senders, given in order, so that the run is judged as a whole.
+func ReadAllSaved(paths []string) (*Recording, error) {
+	all := &Recording{Witnessed: true}
+	for i, path := range paths {
+		s, err := ReadSaved(path)
+		if err != nil {
+			return nil, err
+		}
+		if s.Sender != i+1 || s.Senders != len(paths) {
+			return nil, fmt.Errorf("%s is of sender %d/%d, not %d/%d", path, s.Sender, s.Senders, i+1, len(paths))
+		}
+		for _, r := range s.Records {
+			r.Sender = s.Sender
+			all.Records = append(all.Records, r)
+		}
+		for _, f := range s.Freezes {
+			f.Sender = s.Sender
+			all.Freezes = append(all.Freezes, f)
+		}
+		all.Lags, all.Length = append(all.Lags, s.Lags...), max(all.Length, s.Length)
+		all.Servers, all.Witnessed = s.Servers, all.Witnessed && s.Witnessed
+	}
+	return all, nil
+}

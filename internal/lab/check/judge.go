@@ -50,8 +50,10 @@ func Judge(run Run) *Result {
 	}
 	j.judgeAlone()
 	j.markFamiliar()
-	j.judgeVersions()
-	j.judgeReadings()
+	for _, v := range j.views() {
+		j.judgeVersions(v)
+		j.judgeReadings(v)
+	}
 	j.findSpells()
 	j.holdUnread()
 	j.judgeTruth()
@@ -99,7 +101,7 @@ func (j *judge) judgeAlone() {
 
 // lateByLessThan counts only the part of the freeze that lies in the query's window.
 func (r *Record) lateByLessThan(f Freeze) bool {
-	return r.Received-r.Sent-r.deadline() < min(f.Until, r.Received)-max(f.From, r.Sent)
+	return f.Sender == r.Sender && r.Received-r.Sent-r.deadline() < min(f.Until, r.Received)-max(f.From, r.Sent)
 }
 
 // inParallel calls do for every item, on all cores.

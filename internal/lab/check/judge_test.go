@@ -67,6 +67,8 @@ func verdict(v api.Verdict) func(*Record) {
 	return func(r *Record) { r.Request.Accuracy, r.Reply.Verdict = api.Accuracy{}, v }
 }
 
+func bySecondSender(r *Record) { r.Sender = 2 }
+
 func percent(r *Record) { r.Request.Accuracy.Percent = true }
 
 func explaining(incarnation uint64, seq uint32, low, high float64) func(*Record) {
@@ -148,9 +150,13 @@ func TestEachRule(t *testing.T) {
 
 		{"on the deadline", "", Run{Records: only(asked(2000, sum, 5, 88, 92, taking(500)))}},
 		{"late", "late", Run{ClockError: time.Second, Records: only(asked(2000, sum, 5, 88, 92, taking(501)))}},
-		{"late by less than a freeze", "", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519)))}},
-		{"late by more than a freeze", "late", Run{Freezes: []Freeze{{2400 * ms, 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(521)))}},
-		{"late after a freeze before its window", "late", Run{Freezes: []Freeze{{1000 * ms, 2001 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(502)))}},
+		{"late by less than a freeze", "", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519)))}},
+		{"late in another sender's freeze", "late", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519), bySecondSender))}},
+		{"behind another sender's reply", "backwards", Run{ClockError: 5 * ms, Records: []Record{asked(2000, sum, 5, 88, 92), asked(2106, sum, 5, 88, 92, version(6), bySecondSender)}}},
+		{"behind it within the clocks' error", "", Run{ClockError: 5 * ms, Records: []Record{asked(2000, sum, 5, 88, 92), asked(2104, sum, 5, 88, 92, version(6), bySecondSender)}}},
+		{"as little behind the same sender's", "backwards", Run{ClockError: 5 * ms, Records: []Record{asked(1000, sum, 5, 88, 92, bySecondSender), asked(2000, sum, 5, 88, 92), asked(2104, sum, 5, 88, 92, version(6))}}},
+		{"late by more than a freeze", "late", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(521)))}},
+		{"late after a freeze before its window", "late", Run{Freezes: []Freeze{{From: 1000 * ms, Until: 2001 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(502)))}},
 		{"no server as one of three is lost", "late", Run{Servers: 3, Faults: kill, Records: only(asked(10000, sum, 5, -inf, inf, refused(api.NoServer)))}},
 		{"no quorum as one of three is lost", "bad refusal", Run{Servers: 3, Faults: kill, Records: only(asked(10000, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no server as the only one is lost", "", Run{Servers: 1, Faults: kill, Records: only(asked(10000, sum, 5, -inf, inf, refused(api.NoServer)))}},

@@ -14,11 +14,32 @@ func (r *Record) ordered() bool {
 	return r.bounded() && r.Reply.Reason != api.NoQuorum && (r.Reply.Reason != api.Overloaded || r.Reply.Version != 0)
 }
 
+// view is replies whose times can be compared, to within a margin.
+type view struct {
+	holds  func(*trial) bool
+	margin time.Duration
+}
+
+// views has an exact one for each sender, and then one of all senders together.
+func (j *judge) views() (views []view) {
+	seen := map[int]bool{}
+	for i := range j.Records {
+		if sender := j.Records[i].Sender; !seen[sender] {
+			seen[sender] = true
+			views = append(views, view{holds: func(t *trial) bool { return t.Sender == sender }})
+		}
+	}
+	if len(views) > 1 {
+		views = append(views, view{func(*trial) bool { return true }, j.ClockError})
+	}
+	return views
+}
+
 // replay visits the chosen trials in order of sending. Before each it calls heard for those received by then.
-func (j *judge) replay(chosen func(*trial) bool, heard, sent func(*trial)) {
+func (j *judge) replay(v view, chosen func(*trial) bool, heard, sent func(*trial)) {
 	var bySending []*trial
 	for i := range j.trials {
-		if t := &j.trials[i]; t.ordered() && chosen(t) {
+		if t := &j.trials[i]; t.ordered() && v.holds(t) && chosen(t) {
 			bySending = append(bySending, t)
 		}
 	}
@@ -28,7 +49,7 @@ func (j *judge) replay(chosen func(*trial) bool, heard, sent func(*trial)) {
 	}
 	receipts := make([]receipt, len(bySending))
 	for i, t := range bySending {
-		receipts[i] = receipt{t.Received, t}
+		receipts[i] = receipt{t.Received + v.margin, t}
 	}
 	slices.SortFunc(receipts, func(a, b receipt) int { return cmp.Compare(a.at, b.at) })
 	for _, t := range bySending {
@@ -39,9 +60,9 @@ func (j *judge) replay(chosen func(*trial) bool, heard, sent func(*trial)) {
 	}
 }
 
-func (j *judge) judgeVersions() {
+func (j *judge) judgeVersions(v view) {
 	var newest *trial
-	j.replay(func(*trial) bool { return true },
+	j.replay(v, func(*trial) bool { return true },
 		func(t *trial) {
 			if newest == nil || t.Reply.Version > newest.Reply.Version {
 				newest = t
@@ -75,11 +96,11 @@ func (n newestReports) note(sensor int32, r report) {
 }
 
 // judgeReadings compares the reports that explained replies used with those acknowledged, or seen in a reply, before.
-func (j *judge) judgeReadings() {
+func (j *judge) judgeReadings(v view) {
 	acks := slices.Clone(j.Acks)
 	slices.SortFunc(acks, func(a, b Ack) int { return cmp.Compare(a.At, b.At) })
 	acknowledged, seen := make(newestReports, len(j.Inventory.Sensors)), make(newestReports, len(j.Inventory.Sensors))
-	j.replay(func(t *trial) bool { return len(t.Reply.Explain) > 0 },
+	j.replay(v, func(t *trial) bool { return len(t.Reply.Explain) > 0 },
 		func(t *trial) { j.eachReport(t, seen.note) },
 		func(t *trial) {
 			for ; len(acks) > 0 && acks[0].At+j.ClockError < t.Sent; acks = acks[1:] {

@@ -25,8 +25,8 @@ type Run struct {
 	Freezes []Freeze
 	// WarmUp is the start of the run in which the promises hold but refusals are not judged.
 	WarmUp time.Duration
-	// ClockError is the most that the clock of Records can differ from the field's. It is zero on one machine.
-	// It widens the windows in which truth and faults are looked for, and never excuses a late or backward reply.
+	// ClockError is the most that a sender's clock can differ from the field's, or from another sender's. It is zero on one machine.
+	// It widens the windows in which truth and faults are looked for, and never excuses a late reply, or disorder among one sender's.
 	ClockError time.Duration
 	// Skew is the most that two field machines' clocks differ. A reply that is false on a single time line is heard
 	// again, with each sample allowed to outlast its time by that much.
@@ -41,12 +41,15 @@ type Record struct {
 	// Reply is nil if the query ended in an error, which Failure then describes.
 	Reply   *api.Reply `json:"reply,omitempty"`
 	Failure string     `json:"failure,omitempty"`
+	// Sender tells apart the machines of a run that had several, each with its own clock and freezes.
+	Sender int `json:"-"`
 }
 
 // Freeze is a time in which nothing ran.
 type Freeze struct {
-	From  time.Duration `json:"from_ns"`
-	Until time.Duration `json:"until_ns"`
+	From   time.Duration `json:"from_ns"`
+	Until  time.Duration `json:"until_ns"`
+	Sender int           `json:"-"`
 }
 
 // Ack is a station hearing that a sensor's report was acknowledged.

@@ -31,7 +31,7 @@ func (s *System) scheduleFaults() {
 func (s *System) schedule(f workload.Fault, copies string) {
 	s.tasks.Go(func() {
 		if err := s.play(f, copies); err != nil {
-			s.reportExit(fmt.Errorf("the %s fault at %v failed: %w", f.Kind, f.At, err))
+			s.exits.report(fmt.Errorf("the %s fault at %v failed: %w", f.Kind, f.At, err))
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (s *System) startPart(n int, cmd *exec.Cmd) (err error) {
 		return err
 	}
 	threads := min(max(1, runtime.GOMAXPROCS(0)/s.config.FieldProcesses), partThreads)
-	if p.process, err = s.spawn(fmt.Sprintf("field-%d", n), threads, cmd); err != nil {
+	if p.process, err = s.exits.spawn(s.config.Data, fmt.Sprintf("field-%d", n), threads, cmd); err != nil {
 		return err
 	}
 	// The field stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.

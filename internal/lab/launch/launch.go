@@ -1,5 +1,5 @@
 // Package launch runs a whole system on one machine: servers and a simulated field as separate processes
-// on loopback, and the faults that strike the servers.
+// on loopback, and the faults that strike the servers. It also runs one host's share of a system on many.
 package launch
 
 import (
@@ -58,7 +58,7 @@ type System struct {
 	client    *client.Client
 	controls  *http.Server
 	zero      time.Time
-	exits     chan error
+	exits     exits
 
 	// ctx ends with Stop.
 	ctx    context.Context
@@ -74,7 +74,7 @@ func Start(ctx context.Context, config Config) (*System, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &System{config: config, ports: ports(config.Port), exits: make(chan error, 1)}
+	s := &System{config: config, ports: ports(config.Port), exits: make(exits, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()

@@ -9,6 +9,8 @@ import (
 const (
 	maxParts        = 39
 	highestBasePort = 65535 - 99
+	// A server listens for the field and for its peers this far above its HTTP port.
+	fieldOffset, peerOffset = 20, 40
 )
 
 // ports lays out the hundred ports from a base. Servers and field parts are numbered from 1.
@@ -17,8 +19,8 @@ type ports int
 func (p ports) at(offset int) string { return fmt.Sprintf("127.0.0.1:%d", int(p)+offset) }
 
 func (p ports) http(n int) string  { return p.at(n - 1) }
-func (p ports) field(n int) string { return p.at(20 + n - 1) }
-func (p ports) peer(n int) string  { return p.at(40 + n - 1) }
+func (p ports) field(n int) string { return p.at(fieldOffset + n - 1) }
+func (p ports) peer(n int) string  { return p.at(peerOffset + n - 1) }
 func (p ports) part(n int) string  { return p.at(60 + n - 1) }
 func (p ports) controls() string   { return p.at(99) }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -25,9 +26,12 @@ type process struct {
 	expected atomic.Bool
 }
 
-// spawn starts cmd with its output added to NAME.log. If it ends unasked, Exits tells.
-func (s *System) spawn(name string, threads int, cmd *exec.Cmd) (*process, error) {
-	log, err := os.OpenFile(s.path("%s.log", name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+// exits holds the first failure that nobody has read yet.
+type exits chan error
+
+// spawn starts cmd with its output added to NAME.log in dir. If it ends unasked, that is reported.
+func (e exits) spawn(dir, name string, threads int, cmd *exec.Cmd) (*process, error) {
+	log, err := os.OpenFile(filepath.Join(dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -46,15 +50,15 @@ func (s *System) spawn(name string, threads int, cmd *exec.Cmd) (*process, error
 		_ = cmd.Wait()
 		close(p.ended)
 		if !p.expected.Load() {
-			s.reportExit(fmt.Errorf("%s ended (%v). Its log ends:\n%s", name, cmd.ProcessState, tail(log.Name())))
+			e.report(fmt.Errorf("%s ended (%v). Its log ends:\n%s", name, cmd.ProcessState, tail(log.Name())))
 		}
 	}()
 	return p, nil
 }
 
-func (s *System) reportExit(err error) {
+func (e exits) report(err error) {
 	select {
-	case s.exits <- err:
+	case e <- err:
 	default:
 	}
 }

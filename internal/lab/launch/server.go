@@ -60,7 +60,7 @@ func (v *server) start() (err error) {
 	if s.config.Policy != "" {
 		args = append(args, "--policy", s.config.Policy)
 	}
-	v.process, err = s.spawn(v.name(), serverThreads, exec.Command(s.config.Program, args...))
+	v.process, err = s.exits.spawn(s.config.Data, v.name(), serverThreads, exec.Command(s.config.Program, args...))
 	return err
 }
 
@@ -76,7 +76,7 @@ func (v *server) hold(count *int, change int) {
 	}
 	if v.down == 0 && v.process == nil {
 		if err := v.start(); err != nil {
-			v.system.reportExit(err)
+			v.system.exits.report(err)
 		}
 	}
 	switch {

@@ -11,6 +11,7 @@ import (
 
 type benchCommand struct {
 	trafficFlags
+	reportFlag
 	systemFlags
 	senderFlags
 	cli.StreamFlag

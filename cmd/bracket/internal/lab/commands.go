@@ -8,6 +8,7 @@ type Commands struct {
 	Bench    benchCommand    `cmd:"" help:"Run a workload on this machine, and check every reply against the truth."`
 	Load     loadCommand     `cmd:"" help:"Send a workload's queries to a running cluster, and check every reply."`
 	Judge    judgeCommand    `cmd:"" help:"Check again the replies that 'load --save' kept."`
+	Hosts    hostsCommand    `cmd:"" help:"Run a workload on many machines, from a list of their roles."`
 	Simulate simulateCommand `cmd:"" help:"Run simulated stations and sensors against real servers."`
 	Generate generateCommand `cmd:"" help:"Write a workload folder."`
 	Replay   replayCommand   `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"fmt"
 	"time"
 
 	"halden.example/bracket/internal/lab/workload"
@@ -19,4 +20,13 @@ func (f *gridFlags) choose(qps float64, duration time.Duration) (*workload.Workl
 		return workload.Open(f.Workload)
 	}
 	return workload.Builtin(f.Seed, workload.Options{Scale: f.Scale, QPS: qps, Duration: duration})
+}
+
+// arguments make another process choose the same workload.
+func (f *gridFlags) arguments() []string {
+	args := []string{"--seed", fmt.Sprint(f.Seed), "--scale", fmt.Sprint(f.Scale)}
+	if f.Workload != "" {
+		args = append(args, "--workload", f.Workload)
+	}
+	return args
 }

@@ -9,6 +9,7 @@ import (
 type judgeCommand struct {
 	Saved string `arg:"" help:"File from 'load --save'. Name the same workload as then." type:"existingfile"`
 	trafficFlags
+	reportFlag
 	evidenceFlags
 }
 

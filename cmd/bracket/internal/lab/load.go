@@ -2,7 +2,6 @@ package lab
 
 import (
 	"context"
-	"errors"
 
 	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -13,6 +12,7 @@ import (
 type loadCommand struct {
 	cli.ConnectionFlags
 	trafficFlags
+	reportFlag
 	evidenceFlags
 	senderFlags
 	StartAt int64    `help:"The workload's time zero, as the field was given it." required:"" placeholder:"UNIX_MS"`
@@ -26,11 +26,10 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own, _ := bench.Share(queries, c.Share.index, c.Share.of)
-	if len(own) == 0 {
-		return errors.New("this share of the workload has no queries")
+	own, err := c.share(w, queries, c.Share)
+	if err != nil {
+		return err
 	}
-	bench.Explain(own, w.Inventory, c.ExplainRate)
 	servers := client.Config{Servers: c.Server, Token: c.Token, CAFile: c.CA, NoStream: c.NoStream}
 	recording, err := c.send(ctx, servers, bench.Load{Queries: own, Zero: zero, FieldParts: c.Field}, c.Share)
 	if err != nil {

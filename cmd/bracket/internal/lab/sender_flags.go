@@ -2,18 +2,35 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/workload"
 )
+
+// callerFlags say how queries are asked.
+type callerFlags struct {
+	Plain       bool `help:"Call as a script with no client library would: HTTP/1.1, asking the next server after each fifth of the deadline."`
+	ExplainRate int  `help:"Sensors a second to have explained, for the check of stale and backward readings." default:"6000"`
+}
+
+// share returns the queries of one sender, with a few set to be explained.
+func (f *callerFlags) share(w *workload.Workload, queries []workload.Query, share part) ([]workload.Query, error) {
+	own, _ := bench.Share(queries, share.index, share.of)
+	if len(own) == 0 {
+		return nil, errors.New("this share of the workload has no queries")
+	}
+	bench.Explain(own, w.Inventory, f.ExplainRate)
+	return own, nil
+}
 
 // senderFlags are embedded by the commands that send queries.
 type senderFlags struct {
-	Plain       bool   `help:"Call as a script with no client library would: HTTP/1.1, asking the next server after each fifth of the deadline."`
-	ExplainRate int    `help:"Sensors a second to have explained, for the check of stale and backward readings." default:"6000"`
-	Save        string `help:"File in which to keep every reply, for 'bracket judge' and the audit." type:"path" placeholder:"FILE"`
+	callerFlags
+	Save string `help:"File in which to keep every reply, for 'bracket judge' and the audit." type:"path" placeholder:"FILE"`
 }
 
 // send makes one sender's share of a run, and saves it if asked to.

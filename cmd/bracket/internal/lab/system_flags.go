@@ -29,11 +29,8 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 	}
 	config := launch.Config{
 		Program: program, Inventory: w.Inventory, Faults: faults,
-		WorkloadFlags: []string{"--seed", fmt.Sprint(grid.Seed), "--scale", fmt.Sprint(grid.Scale)},
+		WorkloadFlags: grid.arguments(),
 		Servers:       f.Servers, FieldProcesses: f.FieldProcesses, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
-	}
-	if grid.Workload != "" {
-		config.WorkloadFlags = append(config.WorkloadFlags, "--workload", grid.Workload)
 	}
 	if f.StartAt != 0 {
 		config.Zero = time.UnixMilli(f.StartAt)

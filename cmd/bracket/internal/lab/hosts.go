@@ -1,0 +1,113 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"halden.example/bracket/client"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/lab/bench"
+	"halden.example/bracket/internal/lab/launch"
+)
+
+type hostsCommand struct {
+	Prepare hostsPrepare `cmd:"" help:"Write the credentials and the inventory that the hosts need."`
+	Run     hostsRun     `cmd:"" help:"Play this host's role. A sender ends with the workload, and the others on Ctrl-C or SIGTERM."`
+	Judge   hostsJudge   `cmd:"" help:"Check every reply, once all the hosts' results are in one folder."`
+}
+
+type hostsArgument struct {
+	List string `arg:"" type:"existingfile" help:"File with a line for each host: 'NAME server', 'NAME sender' or 'NAME field PROCESSES'."`
+}
+
+type hostsPrepare struct {
+	hostsArgument
+	gridFlags
+	Site string `help:"Folder to create." required:"" type:"path" placeholder:"DIR"`
+}
+
+func (c *hostsPrepare) Run() error {
+	hosts, errHosts := launch.ReadHosts(c.List)
+	w, errWorkload := c.choose(0, 0)
+	if err := errors.Join(errHosts, errWorkload); err != nil {
+		return err
+	}
+	return hosts.CreateSite(c.Site, w.Inventory)
+}
+
+type hostsRun struct {
+	hostsArgument
+	trafficFlags
+	callerFlags
+	As      string `help:"This host's name in the list." required:"" placeholder:"NAME"`
+	Site    string `help:"The folder from 'hosts prepare'." required:"" type:"existingdir" placeholder:"DIR"`
+	StartAt int64  `help:"The workload's time zero, the same on every host." required:"" placeholder:"UNIX_MS"`
+	Results string `help:"Folder for logs, and for the files that 'hosts judge' reads." default:"results" type:"path" placeholder:"DIR"`
+	Data    string `help:"A server's own folder." default:"data" type:"path" placeholder:"DIR"`
+	Listen  string `help:"The address at which a server listens. By default, all of this host's." placeholder:"HOST"`
+	Port    int    `help:"The servers' HTTP port. They also use the ports 20 and 40 above it." default:"7400"`
+}
+
+func (c *hostsRun) Run(ctx context.Context) error {
+	hosts, errHosts := launch.ReadHosts(c.List)
+	program, errProgram := os.Executable()
+	if err := errors.Join(errHosts, errProgram, os.MkdirAll(c.Results, 0o750)); err != nil {
+		return err
+	}
+	host, listed := hosts.Find(c.As)
+	if !listed {
+		return fmt.Errorf("%s does not list %q", c.List, c.As)
+	}
+	if host.Role == launch.Sender {
+		return c.sendShare(ctx, hosts, part{host.First, hosts.Count(launch.Sender)})
+	}
+	run := launch.HostRun{
+		Program: program, Hosts: hosts, Host: host, Site: c.Site, Data: c.Data, Results: c.Results,
+		Listen: c.Listen, Port: c.Port, WorkloadFlags: c.arguments(), ZeroUnixMs: c.StartAt,
+	}
+	return run.Run(ctx)
+}
+
+func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, share part) error {
+	zero, admin := launch.Zero(c.StartAt), filepath.Join(c.Site, creds.AdminFolder)
+	token, errToken := os.ReadFile(filepath.Join(admin, creds.TokenFile))
+	w, queries, errWorkload := c.open()
+	if err := errors.Join(errToken, errWorkload); err != nil {
+		return err
+	}
+	own, err := c.share(w, queries, share)
+	if err != nil {
+		return err
+	}
+	sender := senderFlags{callerFlags: c.callerFlags, Save: hosts.Files(c.Results, launch.Sender, launch.RepliesFile)[share.index-1]}
+	servers := client.Config{Servers: hosts.Servers(c.Port), Token: strings.TrimSpace(string(token)), CAFile: filepath.Join(admin, creds.AuthorityFile)}
+	_, err = sender.send(ctx, servers, bench.Load{Queries: own, Zero: zero}, share)
+	return err
+}
+
+type hostsJudge struct {
+	hostsArgument
+	gridFlags
+	reportFlag
+	outsideFlags
+	Results string `help:"Folder with the results of every host." default:"results" type:"existingdir" placeholder:"DIR"`
+}
+
+func (c *hostsJudge) Run() error {
+	hosts, errHosts := launch.ReadHosts(c.List)
+	w, errWorkload := c.choose(0, 0)
+	if err := errors.Join(errHosts, errWorkload); err != nil {
+		return err
+	}
+	recording, errRecording := bench.ReadAllSaved(hosts.Files(c.Results, launch.Sender, launch.RepliesFile))
+	j, errFaults := c.outside(w)
+	if err := errors.Join(errRecording, errFaults); err != nil {
+		return err
+	}
+	j.Records, j.Totals = hosts.Files(c.Results, launch.Field, launch.RecordFile), hosts.Files(c.Results, launch.Field, launch.TotalsFile)
+	return c.conclude(recording, j)
+}

@@ -1,0 +1,85 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// The extensions of the files that a run on many machines is judged from.
+const (
+	RecordFile  = ".record"
+	TotalsFile  = ".totals"
+	RepliesFile = ".replies"
+)
+
+// HostRun is the share of a run that falls to one server or field host.
+type HostRun struct {
+	// Program is the bracket binary.
+	Program string
+	Hosts   Hosts
+	Host    Host
+	// Site is the folder from CreateSite, Data a server's disk, and Results where logs and records go.
+	Site, Data, Results string
+	// Listen is a server's own address. If it is empty, that is every address of the host.
+	Listen        string
+	Port          int
+	WorkloadFlags []string
+	ZeroUnixMs    int64
+}
+
+// Run keeps the host's processes until ctx ends, or one of them does.
+func (r *HostRun) Run(ctx context.Context) error {
+	ended := make(exits, 1)
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	for n := r.Host.First; n < r.Host.First+r.Host.Count; n++ {
+		args := r.serverArguments
+		if r.Host.Role == Field {
+			args = r.fieldArguments
+		}
+		cmd := exec.Command(r.Program, append(args(n), "--credentials", filepath.Join(r.Site, r.Host.Name))...)
+		p, err := ended.spawn(r.Results, r.Host.Role.process(n), max(1, runtime.GOMAXPROCS(0)/r.Host.Count), cmd)
+		if err != nil {
+			return err
+		}
+		running.Go(func() {
+			<-ctx.Done()
+			p.terminate()
+		})
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (r *HostRun) serverArguments(n int) []string {
+	listen := func(offset int) string { return net.JoinHostPort(r.Listen, strconv.Itoa(r.Port+offset)) }
+	addresses := r.Hosts.Servers(r.Port + peerOffset)
+	peers := list(len(addresses), func(n int) string { return fmt.Sprintf("%d=%s", n, addresses[n-1]) })
+	return []string{
+		"server", "--id", strconv.Itoa(n), "--http", listen(0), "--field", listen(fieldOffset), "--peer-listen", listen(peerOffset),
+		"--peers", strings.Join(peers, ","), "--data", r.Data, "--inventory", filepath.Join(r.Site, workload.SensorsFile),
+	}
+}
+
+func (r *HostRun) fieldArguments(n int) []string {
+	results := filepath.Join(r.Results, Field.process(n))
+	return append([]string{
+		"simulate", "--server", strings.Join(r.Hosts.Servers(r.Port+fieldOffset), ","), "--part", fmt.Sprintf("%d/%d", n, r.Hosts.Count(Field)),
+		"--start-at", fmt.Sprint(r.ZeroUnixMs), "--record", results + RecordFile, "--totals", results + TotalsFile,
+	}, r.WorkloadFlags...)
+}

@@ -1,0 +1,142 @@
+package launch
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// Role is what a host does in a run on many machines.
+type Role string
+
+// A host has one of these roles.
+const (
+	Server Role = "server"
+	Field  Role = "field"
+	Sender Role = "sender"
+)
+
+// Host is one machine. The processes of each role are numbered from 1, in the order of the list.
+type Host struct {
+	Name         string
+	Role         Role
+	First, Count int
+}
+
+// Hosts is all the machines of a run.
+type Hosts []Host
+
+// ReadHosts reads lines of "NAME ROLE", where a field host may add its number of processes. A # starts a comment.
+func ReadHosts(path string) (Hosts, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var hosts Hosts
+	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		if words := strings.Fields(line); len(words) > 0 {
+			host, err := hosts.next(words)
+			if err != nil {
+				return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+			}
+			hosts = append(hosts, host)
+		}
+	}
+	if servers := hosts.Count(Server); servers < 1 || servers > cluster.MaxServers || hosts.Count(Field) == 0 || hosts.Count(Sender) == 0 {
+		return nil, fmt.Errorf("%s must list 1 to %d servers, a field host and a sender", path, cluster.MaxServers)
+	}
+	return hosts, nil
+}
+
+func (h Hosts) next(words []string) (host Host, err error) {
+	if len(words) < 2 || !slices.Contains([]Role{Server, Field, Sender}, Role(words[1])) {
+		return host, fmt.Errorf("%s needs a role: server, field or sender", words[0])
+	}
+	if _, listed := h.Find(words[0]); listed {
+		return host, fmt.Errorf("%s is listed twice", words[0])
+	}
+	host = Host{Name: words[0], Role: Role(words[1]), First: h.Count(Role(words[1])) + 1, Count: 1}
+	if len(words) > 2 {
+		if host.Count, err = strconv.Atoi(words[2]); err != nil || host.Count < 1 || host.Role != Field || len(words) > 3 {
+			return host, fmt.Errorf("only a field host's number of processes may follow the role, not %q", strings.Join(words[2:], " "))
+		}
+	}
+	return host, nil
+}
+
+// Find looks a host up by its name.
+func (h Hosts) Find(name string) (Host, bool) {
+	if i := slices.IndexFunc(h, func(host Host) bool { return host.Name == name }); i >= 0 {
+		return h[i], true
+	}
+	return Host{}, false
+}
+
+// Count is the number of processes that have a role.
+func (h Hosts) Count(role Role) (count int) {
+	for _, host := range h {
+		if host.Role == role {
+			count += host.Count
+		}
+	}
+	return count
+}
+
+// Servers has the HOST:PORT of each server.
+func (h Hosts) Servers(port int) (addresses []string) {
+	for _, host := range h {
+		if host.Role == Server {
+			addresses = append(addresses, net.JoinHostPort(host.Name, strconv.Itoa(port)))
+		}
+	}
+	return addresses
+}
+
+// Files names, in dir, one result file of each process that has a role.
+func (h Hosts) Files(dir string, role Role, extension string) []string {
+	return list(h.Count(role), func(n int) string { return filepath.Join(dir, role.process(n)+extension) })
+}
+
+func (r Role) process(n int) string { return fmt.Sprintf("%s-%d", r, n) }
+
+// CreateSite writes what a run's hosts need besides the workload: the inventory, and credentials in a folder named after each.
+// A field host may speak only for the stations of its own processes.
+func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
+	parts := h.Count(Field)
+	if parts > len(v.Stations) {
+		return fmt.Errorf("the list has %d field processes, but the workload has only %d stations", parts, len(v.Stations))
+	}
+	var parties []creds.Party
+	for _, host := range h {
+		switch host.Role {
+		case Server:
+			parties = append(parties, creds.Party{Name: host.Name, Server: true, Hosts: []string{host.Name}})
+		case Field:
+			party := creds.Party{Name: host.Name}
+			for i, station := range v.Stations {
+				if part := i%parts + 1; host.First <= part && part < host.First+host.Count {
+					party.Stations = append(party.Stations, station.Name)
+				}
+			}
+			parties = append(parties, party)
+		}
+	}
+	if _, err := creds.Create(dir, parties...); err != nil {
+		return err
+	}
+	var file strings.Builder
+	if err := v.Write(&file); err != nil {
+		return err
+	}
+	return creds.WriteFile(dir, workload.SensorsFile, []byte(file.String()))
+}
