@@ -58,6 +58,9 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	}
 }
 
+// lostSince is for an on-demand station that has missed its heartbeat. Its link may have gone just after the last.
+func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4) }
+
 // Lapse puts the on-demand sensors that are unreachable at their limits, since no age does. It visits those that are silent.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
 	for _, b := range s.onDemandBanks {

@@ -179,9 +179,8 @@ func (s *Store) SilentAt(station int32) (at, since clock.Time) {
 	}
 	p := state.Process
 	at = max(state.ReplyDue, s.Resumed(p).Add(2*p.RoundTrip+Slack))
-	// The link was lost at some time since the last heartbeat, so it counts as lost from soon after that.
 	if overdue := state.SpokeAt.Add(wire.Heartbeat + time.Second); state.OnDemand && overdue < at {
-		return overdue, min(state.OwedSince, state.SpokeAt.Add(wire.Heartbeat/4))
+		return overdue, min(state.OwedSince, state.lostSince())
 	}
 	if overdue := p.OverdueAt(); overdue < at {
 		return overdue, min(state.OwedSince, p.HeardAt.Add(wire.IdlePing))

@@ -45,6 +45,9 @@ func (s *Store) Trouble(now clock.Time) *Trouble {
 
 // Lost reports whether a station has been silent for so long that all its sensors are unreachable.
 func (s *Store) Lost(now clock.Time, station int32) bool {
+	if state := &s.Stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
+		return true // It may have been asked for a reply only much later.
+	}
 	at, since := s.SilentAt(station)
 	return now >= at && now.Sub(since) >= Overdue
 }

@@ -70,3 +70,14 @@ func TestReplyGivesTheAgeOfASlowSensorsSample(t *testing.T) {
 		}
 	}
 }
+
+// The station shares its process with another, so the process's link says nothing of it.
+func TestCutStationIsOverdueFromTheCutAndNotFromALaterQuestion(t *testing.T) {
+	s := sceneOf(t, 1, onDemandMeters(2, 20*time.Millisecond)...)
+	s.ask("sum(load)", 0)
+	s.strike(30, workload.Fault{Kind: workload.Cut, Stations: []string{"s0"}})
+	s.wait(2.5)
+	s.ask("sum(load)", 0)
+	s.RunUntil(8200 * time.Millisecond)
+	s.expectAtLimits(s.ask("sum(load)", 200), "m0")
+}
