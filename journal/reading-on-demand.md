@@ -53,6 +53,10 @@ sensors whose round trip is 120 ms. Each row adds to the one before. These are r
 | every 25 ms | 957 | 11, 8, 4, 5 | 3 of 4 |
 | "barely" begins at 0.7 of the deadline, not 0.8 | 955 | 6, 2, 6, 2 | 4 of 4 |
 | at **0.6** | 956 | 6, 3, 2, 1 | 4 of 4 |
+| those sensors get half the width, not all | 957 | 0, 2, 0, 1 | 4 of 4 |
+
+The last row came from a generated site with round trips of 600 ms and deadlines of 800 and 1,000 ms, where it raised the valid seeds from one of four to three.
+That remains a weakness: a promise spares most samples the trip, but on demand every sample that matters makes it, and one late reply refuses all the queries of that sample.
 
 I expected reading ahead to cost more, and it cost less. With real processes and a server killed, two runs cost 959 and 960 and were valid. The aim was 900.
 

@@ -182,7 +182,8 @@ func (p *Planner) readAheadFor(now clock.Time, h *recurring, from, until clock.T
 		p.ahead.parts += len(set.Members) / maxPart
 	}
 	if len(slow.barely.members) > 0 && from.Sub(now) <= h.deadline {
-		p.tightenAhead(now, h, slow.barely, now, h.deadline, h.width)
+		// With all the width, the other sensors would have to be exact, and one late reply would refuse the query.
+		p.tightenAhead(now, h, slow.barely, now, h.deadline, h.width/2)
 	}
 	if len(slow.late.members) == 0 || from.Sub(now) > slow.line+aheadEvery {
 		return
