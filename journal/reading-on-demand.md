@@ -58,6 +58,9 @@ sensors whose round trip is 120 ms. Each row adds to the one before. These are r
 The last row came from a generated site with round trips of 600 ms and deadlines of 800 and 1,000 ms, where it raised the valid seeds from one of four to three.
 That remains a weakness: a promise spares most samples the trip, but on demand every sample that matters makes it, and one late reply refuses all the queries of that sample.
 
+Nor does anything but a read show that a sensor has become slow. On a site with such faults, putting reads off until the last moment, as is done for probes, left two seeds
+of four valid. Reading at once left all four, narrowly, at the same cost.
+
 I expected reading ahead to cost more, and it cost less. With real processes and a server killed, two runs cost 959 and 960 and were valid. The aim was 900.
 
 The second row is kinder than a real device, which keeps no history. It stays because a valid run is judged by exact values at one instant, and without it those cannot be had

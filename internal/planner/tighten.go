@@ -134,8 +134,9 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 
 // putOffUntil is how long probes for a count or a sum that has blockers can wait for the evidence on its way. As a fault
 // spreads, that brings more blockers, and all that was spent to make up for the first ones would be wasted.
+// Reads on demand never wait, since only a read shows that a sensor has become slow.
 func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
-	if g.total.atWorst == 0 || g.total.coming == 0 || len(chosen) == 0 {
+	if g.total.atWorst == 0 || g.total.coming == 0 || len(chosen) == 0 || g.onDemand {
 		return r.instant.At
 	}
 	slowest := g.slowest
