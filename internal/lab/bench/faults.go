@@ -25,7 +25,7 @@ type FaultEffect struct {
 	AtS      float64 `json:"at_s"`
 	ForS     float64 `json:"for_s"`
 	Refusals int     `json:"refusals"`
-	// ExtraRefusals takes off as many as the run had in so long a time away from server faults.
+	// ExtraRefusals takes off as many as the run had in so long a time away from all faults.
 	ExtraRefusals int `json:"extra_refusals"`
 	// LongestRunMs is measured between the sending of a run's first and last query.
 	LongestRunMs float64 `json:"longest_refusal_run_ms"`
@@ -39,6 +39,13 @@ type FaultEffect struct {
 
 // faultEffects takes the usual rate of refusals from measuredFrom on.
 func faultEffects(records []check.Record, faults []workload.Fault, costs *Costs, measuredFrom time.Duration) []FaultEffect {
+	// A fault of the field has refusals of its own, which would hide those of a server's loss if they counted as usual.
+	var disturbed []FaultEffect
+	for _, f := range faults {
+		if f.Kind.InField() && f.Kind != workload.Clock {
+			disturbed = append(disturbed, FaultEffect{from: f.At, until: f.At + f.For + aftermath})
+		}
+	}
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f workload.Fault) bool { return f.Kind.InField() })
 	slices.SortFunc(faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
 	effects := []FaultEffect{}
@@ -50,10 +57,11 @@ func faultEffects(records []check.Record, faults []workload.Fault, costs *Costs,
 		e.LossCost, e.WorstCost = costs.dearest(e.from, e.from+time.Second), costs.dearest(e.from, e.until)
 		effects = append(effects, e)
 	}
+	disturbed = append(disturbed, effects...)
 	var calm, calmRefused float64
 	for i := range records {
 		r := &records[i]
-		if r.Sent >= measuredFrom && !slices.ContainsFunc(effects, func(e FaultEffect) bool { return e.covers(r) }) {
+		if r.Sent >= measuredFrom && !slices.ContainsFunc(disturbed, func(e FaultEffect) bool { return e.covers(r) }) {
 			if calm++; refused(r) {
 				calmRefused++
 			}

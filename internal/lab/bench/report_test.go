@@ -67,7 +67,11 @@ func TestRefusalsAndCostAroundEachServerFault(t *testing.T) {
 	for range 4 {
 		records = append(records, check.Record{Sent: 600 * ms, Received: 620 * ms, Reply: &api.Reply{Status: api.Answer}})
 	}
+	for range 5 {
+		records = append(records, check.Record{Sent: 21 * time.Second, Received: 21020 * ms, Reply: &api.Reply{Status: api.Refusal}})
+	}
 	got := faultEffects(records, []workload.Fault{
+		{Kind: workload.Slow, At: 20 * time.Second, For: 2 * time.Second},
 		{Kind: workload.Pause, Server: 2, At: 3 * time.Second, For: time.Second},
 		{Kind: workload.Cut, At: 2 * time.Second},
 		{Kind: workload.Kill, Server: 1, At: time.Second, For: time.Second},

@@ -152,7 +152,7 @@ func TestEachRule(t *testing.T) {
 		{"late", "late", Run{ClockError: time.Second, Records: only(asked(2000, sum, 5, 88, 92, taking(501)))}},
 		{"late by less than a freeze", "", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519)))}},
 		{"late in another sender's freeze", "late", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(519), bySecondSender))}},
-		{"behind another sender's reply", "backwards", Run{ClockError: 5 * ms, Records: []Record{asked(2000, sum, 5, 88, 92), asked(2106, sum, 5, 88, 92, version(6), bySecondSender)}}},
+		{"behind another sender's reply", "backwards", Run{ClockError: 5 * ms, Records: []Record{asked(2000, sum, 5, 88, 92), asked(2106, sum, 5, 88, 92, version(5), bySecondSender)}}},
 		{"behind it within the clocks' error", "", Run{ClockError: 5 * ms, Records: []Record{asked(2000, sum, 5, 88, 92), asked(2104, sum, 5, 88, 92, version(6), bySecondSender)}}},
 		{"as little behind the same sender's", "backwards", Run{ClockError: 5 * ms, Records: []Record{asked(1000, sum, 5, 88, 92, bySecondSender), asked(2000, sum, 5, 88, 92), asked(2104, sum, 5, 88, 92, version(6))}}},
 		{"late by more than a freeze", "late", Run{Freezes: []Freeze{{From: 2400 * ms, Until: 2420 * ms}}, Records: only(asked(2000, sum, 5, 88, 92, taking(521)))}},
