@@ -93,8 +93,10 @@ func (d *demand) rate(now clock.Time) float64 { return d.odds(now) / d.gap }
 
 // hurries reports whether the deadline leaves a sensor no time to lapse and be probed.
 func (d *demand) hurries(state *evidence.Sensor) bool {
+	// A question may spend half of a long deadline waiting for a shared instant.
+	left := max(d.deadline/2, min(d.deadline, time.Second))
 	// A declared rate keeps a lapsed sensor's interval narrow, and a count has slack for a few of those.
-	return lapseLags*state.Lag > d.deadline && (d.kind != query.Count || math.IsInf(state.Step, 1))
+	return lapseLags*state.Lag > left && (d.kind != query.Count || math.IsInf(state.Step, 1))
 }
 
 // blocks reports whether no promise of the sensor would count. The planner takes its share out of the widths that it asks for.

@@ -20,7 +20,7 @@ const (
 	widthStep = 1.15
 	// A sensor pushes if it is asked about in pushShare of its samples, for at least minLease of them.
 	// One that is too slow to lapse and be probed pushes for slowLease.
-	pushShare, minLease, slowLease = 0.95, 60, 1000
+	pushShare, minLease, slowLease = 0.6, 60, 1000
 	// A server that has just started needs warmSamples to see the demand that the sensors' terms came from.
 	warmSamples = 3
 )
@@ -108,8 +108,8 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	}
 	terms.Marks, terms.Price = marks, wire.Fine(price)
 
-	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is free
-	// while every sample is asked about, and is needed where a lapse and a probe would not fit a deadline.
+	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
+	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.
 	if now < a.hurriedUntil {
 		terms.PushFor = slowLease
 	} else if a.asked.chance() >= pushShare {
