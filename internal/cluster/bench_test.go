@@ -59,31 +59,3 @@ func BenchmarkCommitAtThousandPerSecond(b *testing.B) {
 	running.Wait()
 	reportTimes(b, "commit", times)
 }
-
-func BenchmarkConfirmDuring60MBProposal(b *testing.B) {
-	var confirms, proposals []time.Duration
-	for b.Loop() {
-		s := threeServers(b)
-		leader, data, result := s.settle(), make([]byte, 60<<20), make(chan time.Duration, 1)
-		go func() {
-			start := time.Now()
-			check(leader.Propose(b.Context(), data, true))
-			took := time.Since(start)
-			time.Sleep(time.Second) // Every server now takes a snapshot.
-			result <- took
-		}()
-		for token := uint64(1); len(result) == 0; token++ {
-			start := time.Now()
-			leader.Confirm(token)
-			<-leader.confirmed
-			confirms = append(confirms, time.Since(start))
-			time.Sleep(ms)
-		}
-		proposals = append(proposals, <-result)
-		for _, p := range s.processes {
-			p.stop()
-		}
-	}
-	reportTimes(b, "confirm", confirms)
-	reportTimes(b, "propose", proposals)
-}

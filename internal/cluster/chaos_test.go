@@ -198,7 +198,7 @@ func (c *chaos) heal() {
 	// A removal that a slow disk has held up must be through, or its server would not be readmitted below.
 	c.expect("a leader with no change of servers in hand", 10*time.Second, func() bool {
 		leader := c.leader()
-		return leader != nil && leader.answered > 20 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing
+		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing
 	})
 	whole := func() bool { return c.settled() && len(c.leader().member.seat.roster) == len(c.hosts) }
 	for try := 0; try < 10 && !c.until(time.Second, whole); try++ {

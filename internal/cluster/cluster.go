@@ -1,4 +1,4 @@
-// Package cluster keeps one leader and one replicated log among 1 to 9 servers.
+// Package cluster keeps the registry's replicated log among 1 to 9 servers. No query waits for it.
 //
 // A starting server cannot tell that its disk is old, and Raft loses committed entries if such a
 // server votes. So a Raft identity, here called a seat, lives in memory and ends with its process.
@@ -29,9 +29,6 @@ type Events interface {
 	Lead(epoch uint64)
 	// Follow names the leader. It is 0 when none is known, and while catching up.
 	Follow(leader int)
-	// Confirmed says that a quorum upheld this leadership at some time after Confirm(token),
-	// and so after every call with a lower token.
-	Confirmed(epoch, token uint64)
 }
 
 // LogReader is given a log. It must not change the bytes.

@@ -15,28 +15,27 @@ func settledWorld(t *testing.T, seed uint64, servers int) *world {
 	return w
 }
 
-func TestLeaderIsReplacedQuickly(t *testing.T) {
+func TestLeaderIsReplaced(t *testing.T) {
 	faults := []struct {
 		name   string
 		limit  time.Duration
 		inject func(*world, *host)
 	}{
-		{"killed", 50 * ms, func(w *world, h *host) {
+		{"killed", 3 * heartbeatInterval, func(w *world, h *host) {
 			h.kill()
 			for _, other := range w.hosts {
 				w.after(2*ms, func() { other.do(func() { other.member.Lost(h.server) }) })
 			}
 		}},
-		{"paused", 200 * ms, func(_ *world, h *host) { h.paused = true }},
-		{"isolated", 200 * ms, func(w *world, h *host) { w.isolate(h, true, true) }},
-		{"mute", 200 * ms, func(w *world, h *host) { w.isolate(h, false, true) }},
-		{"deaf", 200 * ms, func(w *world, h *host) { w.isolate(h, true, false) }},
-		{"draining", 30 * ms, func(_ *world, h *host) { h.member.HandOver(0) }},
+		{"paused", 2 * ElectionTimeout, func(_ *world, h *host) { h.paused = true }},
+		{"isolated", 2 * ElectionTimeout, func(w *world, h *host) { w.isolate(h, true, true) }},
+		{"mute", 2 * ElectionTimeout, func(w *world, h *host) { w.isolate(h, false, true) }},
+		{"deaf", 3 * ElectionTimeout, func(w *world, h *host) { w.isolate(h, true, false) }},
 	}
 	for _, fault := range faults {
 		t.Run(fault.name, func(t *testing.T) {
 			var times []time.Duration
-			for seed := range uint64(100) {
+			for seed := range uint64(30) {
 				w := settledWorld(t, seed, 3+2*int(seed%2))
 				old := w.leader()
 				epoch := old.epoch
@@ -51,30 +50,17 @@ func TestLeaderIsReplacedQuickly(t *testing.T) {
 	}
 }
 
-func TestHandOverPassesOverServersThatDrainToo(t *testing.T) {
-	w := settledWorld(t, 1, 5)
-	old, last := w.leader(), w.hosts[4]
-	forEach(w, func(h *host) {
-		if h != last {
-			h.member.HandOver(0)
-		}
-	})
-	check(w.call(time.Second, handOver(old)))
-	w.expect("a leader that is not draining", 50*ms, func() bool { return w.leader() == last })
-	check(w.call(time.Second, handOver(last)))
-}
-
 func TestTwoOfFiveFailAtOnce(t *testing.T) {
 	for seed := range uint64(30) {
 		w := settledWorld(t, seed, 5)
 		leader, next := w.leader(), w.follower()
 		leader.kill()
 		next.kill()
-		w.settle(220 * ms)
+		w.settle(2 * ElectionTimeout)
 		leader.disk = NewMemDisk()
 		leader.start()
 		next.start()
-		w.settle(200 * ms)
+		w.settle(time.Second)
 	}
 }
 
@@ -83,14 +69,14 @@ func TestIsolatedServersKnowOfNoLeader(t *testing.T) {
 	leader, follower := w.leader(), w.follower()
 	w.isolate(leader, true, true)
 	w.isolate(follower, true, true)
-	w.expect("a follower without a leader", 140*ms, func() bool { return follower.following == 0 })
-	w.expect("a leader that has stepped down", 20*ms, func() bool { return leader.following == 0 })
+	w.expect("a follower without a leader", ElectionTimeout+heartbeatInterval, func() bool { return follower.following == 0 })
+	w.expect("a leader that has stepped down", ElectionTimeout+3*heartbeatInterval, func() bool { return leader.following == 0 })
 }
 
 func TestLeaderOutlastsSmallTroubles(t *testing.T) {
 	troubles := map[string]func(*world){
 		"5% loss":                func(w *world) { w.loss = 0.05 },
-		"60 ms round trips":      func(w *world) { w.delay = 30 * ms },
+		"300 ms round trips":     func(w *world) { w.delay, w.quiet = 150*ms, true },
 		"a follower pauses":      func(w *world) { h := w.follower(); h.paused = true; w.after(4*time.Second, h.resume) },
 		"a follower restarts":    func(w *world) { h := w.follower(); h.kill(); w.after(time.Second, h.start) },
 		"a follower is deaf":     func(w *world) { w.isolate(w.follower(), true, false) },
@@ -108,9 +94,21 @@ func TestLeaderOutlastsSmallTroubles(t *testing.T) {
 			if leader.epoch != epoch {
 				w.fail("the leader was deposed")
 			}
-			asked := len(leader.floors)
-			w.expect("a confirmation", 100*ms, func() bool { return leader.answered > asked })
+			check(w.call(3*time.Second, func(done func(error)) { leader.propose(16, false, done) }))
 		})
+	}
+}
+
+func TestFoundingAndElectionOnASlowNetwork(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, 3+2*int(seed%2))
+		w.delay, w.quiet = 150*ms, true
+		w.settle(20 * time.Second)
+		old := w.leader()
+		old.kill()
+		w.settle(20 * time.Second)
+		old.start()
+		w.settle(20 * time.Second)
 	}
 }
 
@@ -118,10 +116,6 @@ func forEach(w *world, f func(*host)) {
 	for _, h := range w.hosts {
 		f(h)
 	}
-}
-
-func handOver(h *host) func(done func(error)) {
-	return func(done func(error)) { h.member.handOver(0, done) }
 }
 
 func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {

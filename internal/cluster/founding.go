@@ -26,7 +26,7 @@ const (
 // In round 1 each guest leaves its seat for one in the new group, and stores a promise to accept no
 // generation as low again. Round 2 finds them all still in those seats. So between the rounds there
 // was an instant when a majority of servers sat in no other group, and from then on no older group
-// can commit, confirm or admit anyone. One round would not do: a guest may give up and rejoin an
+// can commit or admit anyone. One round would not do: a guest may give up and rejoin an
 // older group before the last guest has left it.
 type founding struct {
 	roster   roster
@@ -49,7 +49,7 @@ func (m *Member) runFounding() {
 		latest, present := m.seekOf(guest)
 		first, seated := f.answers[guest]
 		elsewhere := latest.Group != m.seat.group && latest.Promised >= m.seat.generation
-		if !present || elsewhere || m.now > f.deadline.Add(2*m.slack()) {
+		if !present || elsewhere || m.now > f.deadline {
 			m.founding, m.freeAt = nil, m.within(patience)
 			return
 		}
@@ -79,7 +79,7 @@ func (m *Member) seekOf(server int) (seek, bool) {
 }
 
 func (m *Member) considerFounding() {
-	if !m.free() || m.now < m.seekAt || m.draining || m.mayBelongElsewhere() {
+	if !m.free() || m.now < m.seekAt || m.mayBelongElsewhere() {
 		return
 	}
 	own, r := m.ownSeek(), m.knownRoster()
@@ -99,7 +99,7 @@ func (m *Member) considerFounding() {
 			guests[server], promised = other, max(promised, other.Promised)
 		}
 	}
-	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing+patientSlacks*m.slack() {
+	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing {
 		return
 	}
 	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})

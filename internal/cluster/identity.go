@@ -57,7 +57,7 @@ func (m *Member) meet(server int, identity string) bool {
 // mayBelongElsewhere keeps an empty server out of a new cluster. It may belong to one that has grown
 // since its list of servers was made, and whose other servers will then call it.
 func (m *Member) mayBelongElsewhere() bool {
-	return m.stored.snapshot == nil && (m.now < clock.Time(m.config.ListenFirst) || m.claimant != 0 && m.now.Sub(m.claimedAt) < diskMemory+m.slack())
+	return m.stored.snapshot == nil && (m.now < clock.Time(m.config.ListenFirst) || m.claimant != 0 && m.now.Sub(m.claimedAt) < diskMemory)
 }
 
 // mayFoundWith takes the identity on a founder's disk.
@@ -71,7 +71,7 @@ func (m *Member) mayFoundWith(identity string) bool {
 // conflict tells an operator of disks that only they can choose between, or returns "".
 func (m *Member) conflict() string {
 	strangers := slices.DeleteFunc(slices.Sorted(maps.Keys(m.strangers)), func(server int) bool {
-		return m.now.Sub(m.strangers[server]) > diskMemory+m.slack()
+		return m.now.Sub(m.strangers[server]) > diskMemory
 	})
 	if len(strangers) > 0 {
 		return fmt.Sprintf("server %d has a disk of cluster %s, and servers %v have disks of another. No disk is overwritten. "+

@@ -29,7 +29,7 @@ func twoClusters(t *testing.T, restarts int) (w *world, own, other []*MemDisk) {
 // swap restarts a server on another disk. The world's checks know of one cluster, so it forgets the epochs that it has seen.
 func (h *host) swap(disk *MemDisk) {
 	h.kill()
-	h.disk, h.w.confirmed = disk, 0
+	h.disk, h.w.committed = disk, 0
 	clear(h.w.leaders)
 	clear(h.w.applied)
 	h.start()

@@ -1,12 +1,7 @@
 package cluster
 
 import (
-	"encoding/binary"
 	"fmt"
-	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"halden.example/bracket/internal/clock"
 )
@@ -18,11 +13,7 @@ type leadership struct {
 	started   bool // Events has been told
 	beatAt    clock.Time
 	callAt    clock.Time
-	askedAt   clock.Time // when a successor was last asked to take over
 	followers map[uint64]*follower
-
-	token   uint64
-	confirm bool // token waits for a round of heartbeats
 
 	proposals
 	changes
@@ -30,9 +21,6 @@ type leadership struct {
 
 type follower struct {
 	heardAt         clock.Time
-	asked           bool   // to take over
-	sentAfter       uint64 // the index before the entries last sent
-	resendAt        clock.Time
 	snapshotOverdue clock.Time // zero unless a snapshot is on its way
 }
 
@@ -45,24 +33,11 @@ func (l *leadership) follower(id uint64) *follower {
 	return f
 }
 
-// repeats reports whether the same entries were sent a moment ago. Raft probes a follower again on
-// every answer to a heartbeat, and Confirm makes those a thousand a second.
-func (f *follower) repeats(msg *raftpb.Message, now clock.Time, slack time.Duration) bool {
-	if len(msg.GetEntries()) == 0 {
-		return false
-	}
-	if msg.GetIndex() == f.sentAfter && now < f.resendAt {
-		return true
-	}
-	f.sentAfter, f.resendAt = msg.GetIndex(), now.Add(50*time.Millisecond+slack)
-	return false
-}
-
 func (m *Member) leading() bool { return m.lead != nil && m.lead.started }
 
 func (m *Member) reachable(id uint64) bool {
 	f := m.lead.followers[id]
-	return id == m.seat.id || f != nil && f.heardAt != 0 && m.now.Sub(f.heardAt) < m.timeout()
+	return id == m.seat.id || f != nil && f.heardAt != 0 && m.now.Sub(f.heardAt) < ElectionTimeout
 }
 
 func (m *Member) hears(p place) bool { return m.reachable(p.Voter) || m.reachable(p.Learner) }
@@ -94,45 +69,15 @@ func (m *Member) runLeadership() {
 	if l == nil {
 		return
 	}
-	if l.confirm {
-		l.confirm = false
-		m.seat.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.token))
-	}
 	if l.started {
 		m.submitProposals()
 		m.settleProposals()
 		m.changeRoster()
 		m.callAbsent()
 	}
-	if m.transferring() && m.now.Sub(l.askedAt) >= m.timeout() {
-		m.seat.node.TransferLeader(m.seat.id) // That calls the transfer off.
-	}
-	if m.draining {
-		m.transferLeadership()
-	}
 	if m.now >= l.beatAt {
-		l.beatAt = max(l.beatAt.Add(heartbeatInterval), m.now.Add(heartbeatInterval*2/3))
+		l.beatAt = m.now.Add(heartbeatInterval)
 		m.retrySnapshots()
 		m.seat.node.Tick()
 	}
-}
-
-// Confirm asks for Events.Confirmed, and is ignored unless this server leads. Tokens must rise.
-// Every heartbeat repeats the question until a quorum has answered it.
-func (m *Member) Confirm(token uint64) {
-	if m.leading() {
-		m.lead.token, m.lead.confirm = token, true
-	}
-}
-
-func (m *Member) reportConfirmed(reads []raft.ReadState) {
-	if len(reads) == 0 || !m.leading() {
-		return
-	}
-	l, token := m.lead, binary.BigEndian.Uint64(reads[len(reads)-1].RequestCtx)
-	m.later(func() {
-		if m.lead == l {
-			m.config.Events.Confirmed(l.term, token)
-		}
-	})
 }

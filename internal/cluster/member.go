@@ -10,10 +10,6 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// longestStep caps how far one call moves a member's timers. A process that was paused or starved
-// has not been listening, so the silence that it slept through says nothing about its peers.
-const longestStep = 30 * time.Millisecond
-
 // Config is what a Member is made of.
 type Config struct {
 	Self    int
@@ -30,7 +26,7 @@ type Config struct {
 }
 
 // Member is one server's part in the cluster. It is deterministic, and not safe for concurrent use.
-// Its callbacks may call Confirm and Propose.
+// Its callbacks may call Propose.
 type Member struct {
 	config Config
 	random *rand.Rand
@@ -49,12 +45,8 @@ type Member struct {
 	search
 	encounters
 	applied Applied
-	lag     lag
 
-	announced  int // the leader last named to Events
-	draining   bool
-	heir       int
-	handedOver []func(error)
+	announced int // the leader last named to Events
 }
 
 // NewMember starts a member from what its disk holds.
@@ -70,8 +62,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.Servers = maps.Clone(c.Servers)
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
-	m.seekers, m.met, m.lag.echoes = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}
-	m.strangers = map[int]clock.Time{}
+	m.seekers, m.met, m.strangers = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)
@@ -95,9 +86,7 @@ func (m *Member) Tick(now clock.Time) {
 			m.runLeadership()
 			m.advance()
 		}
-		m.runPings()
 		m.runSearch()
-		m.runHandOver()
 	}
 }
 
@@ -118,23 +107,15 @@ func (m *Member) Receive(now clock.Time, from int, msg []byte) {
 		handle(from, body, m.onWelcome)
 	case kindInvite:
 		handle(from, body, m.onInvite)
-	case kindPing:
-		handle(from, body, m.onPing)
-	case kindEcho:
-		handle(from, body, m.onEcho)
-	case kindSlow:
-		handle(from, body, m.onSlow)
 	}
 }
 
 // Err returns why the member has stopped for good, or nil.
 func (m *Member) Err() error { return m.err }
 
+// setClock counts one heartbeat of a pause. The silence that a process slept through says nothing about its peers.
 func (m *Member) setClock(now clock.Time) {
-	m.now = m.now.Add(min(now.Sub(m.caller), longestStep))
-	if now.Sub(m.caller) > quickTrip {
-		m.lag.awakeAt = m.now.Add(leastTimeout)
-	}
+	m.now = m.now.Add(min(now.Sub(m.caller), heartbeatInterval))
 	m.caller = now
 }
 

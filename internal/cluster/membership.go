@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"halden.example/bracket/internal/clock"
@@ -47,17 +48,21 @@ func (m *Member) RemoveServer(server int, done func(error)) {
 		}
 		r = maps.Clone(r)
 		delete(r, server)
-		left := slices.DeleteFunc(slices.Clone(m.seat.conf.GetVoters()), func(id uint64) bool { return id == p.Voter })
-		if !m.hearsMajority(left) {
+		left := r.voters()
+		heard := slices.DeleteFunc(slices.Clone(left), func(other int) bool { return !m.reachable(r[other].Voter) })
+		if !isMajority(len(heard), len(left)) {
 			return nil, nil, errors.New("the servers that would be left have no working majority")
 		}
 		if server == m.config.Self {
-			m.transferLeadership()
+			m.seat.node.TransferLeader(r[heard[m.random.IntN(len(heard))]].Voter)
 			return nil, nil, fmt.Errorf("server %d is passing leadership on so that it can be removed: %w", server, ErrNotLeader)
 		}
 		return r, removals(p.Voter, p.Learner), nil
 	})
 }
+
+// transferring reports whether a successor has been chosen. Raft drops proposals meanwhile.
+func (m *Member) transferring() bool { return m.seat.node.BasicStatus().LeadTransferee != raft.None }
 
 func isMajority(some, all int) bool { return 2*some > all }
 

@@ -2,11 +2,8 @@ package cluster
 
 import (
 	"encoding/json"
-	"time"
 
 	"google.golang.org/protobuf/proto"
-
-	"halden.example/bracket/internal/clock"
 )
 
 // messageKind is a message's first byte. The peer link's greeting carries the format's version.
@@ -19,9 +16,6 @@ const (
 	kindSeek
 	kindWelcome
 	kindInvite
-	kindPing
-	kindEcho
-	kindSlow
 )
 
 // seek is what a server without a leader keeps telling all the others.
@@ -54,16 +48,6 @@ type invite struct {
 	Group      uint64 `json:"group"`
 	Generation uint64 `json:"generation"`
 	Round      int    `json:"round"`
-}
-
-// ping comes straight back as an echo.
-type ping struct {
-	Sent clock.Time `json:"sent"`
-}
-
-// slow tells every server how long a leader's round trip to a majority has just taken.
-type slow struct {
-	RoundTrip time.Duration `json:"round_trip_ns"`
 }
 
 func encode(kind messageKind, body any) []byte {

@@ -71,12 +71,12 @@ func TestRewoundMajorityOutranksTheLeaderItForgot(t *testing.T) {
 		w.fail("the majority waited only %v", waited)
 	}
 	w.run(100 * ms)
-	old.resume() // The world checks that it is never confirmed again.
+	old.resume() // The world checks that it never commits again.
 	w.settle(2 * time.Second)
 }
 
 func TestSecondFaultRightAfterARestart(t *testing.T) {
-	for gap := time.Duration(0); gap < 60*ms; gap += ms {
+	for gap := time.Duration(0); gap < 300*ms; gap += 5 * ms {
 		w := settledWorld(t, uint64(gap), 3)
 		leader, follower := w.leader(), w.follower()
 		follower.kill()
@@ -84,7 +84,7 @@ func TestSecondFaultRightAfterARestart(t *testing.T) {
 		w.run(gap)
 		limit := 6 * time.Second
 		if follower.member.Ready() {
-			limit = 250 * ms
+			limit = 2 * ElectionTimeout
 		}
 		leader.kill()
 		w.settle(limit)
@@ -168,6 +168,6 @@ func TestLeaderResignsWhenAVoteIsStuckOnItsWay(t *testing.T) {
 	w.expect("a vote on its way", time.Second, leader.member.seat.joint)
 	third.kill()
 	third.start()
-	w.expect("a resignation", 200*ms, func() bool { return leader.epoch == 0 })
-	w.settle(time.Second)
+	w.expect("a resignation", 3*ElectionTimeout, func() bool { return leader.epoch == 0 })
+	w.settle(patience + ElectionTimeout)
 }

@@ -11,13 +11,10 @@ import (
 )
 
 const (
-	seekInterval = 25 * time.Millisecond
 	// seekMemory is how long a seek shows that its sender is there.
 	seekMemory = 300 * time.Millisecond
 	// patience is how long a seat without a leader hopes for one before it would join another group.
-	patience = 600 * time.Millisecond
-	// patientSlacks is what an election adds to that on a slow network: two turns, a poll, a vote and a heartbeat.
-	patientSlacks = 4
+	patience = 2 * ElectionTimeout
 )
 
 // search is the state of a server that is looking for a leader.
@@ -40,7 +37,7 @@ type seeker struct {
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }
 
 func (m *Member) free() bool {
-	return m.now >= m.freeAt.Add(patientSlacks*m.slack()) && m.founding == nil && !m.hasLeader()
+	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader()
 }
 
 func (m *Member) knownRoster() roster {
@@ -86,12 +83,12 @@ func (m *Member) runSearch() {
 		m.freeAt = m.now.Add(patience)
 		return
 	}
-	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory+m.slack() })
+	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory })
 	m.runFounding()
 	if m.now < m.seekAt {
 		return
 	}
-	m.seekAt = m.now.Add(seekInterval)
+	m.seekAt = m.now.Add(heartbeatInterval)
 	m.sendInvites() // First, or a guest would hear that the founder is not free, and begin to found without it.
 	m.broadcast(encode(kindSeek, m.ownSeek()))
 }

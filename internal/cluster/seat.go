@@ -24,7 +24,6 @@ type seat struct {
 	term, leader uint64
 	resigned     uint64
 	campaignAt   clock.Time
-	yielded      bool // it has put off its campaign for another's, in this term
 
 	roster   roster
 	renewal  Renewal
@@ -70,7 +69,7 @@ func (s *seat) startRaft() {
 	s.node = must(raft.NewRawNode(&raft.Config{
 		ID:                        s.id,
 		HeartbeatTick:             1,
-		ElectionTick:              quorumBeats,
+		ElectionTick:              int(ElectionTimeout / heartbeatInterval),
 		Storage:                   s.log,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             partBytes,
@@ -97,7 +96,7 @@ func (m *Member) onRaft(from int, body []byte) {
 	case kind == raftpb.MsgSnap:
 		s.offer = msg
 		m.acceptSnapshot()
-	case kind != raftpb.MsgTimeoutNow || !m.draining:
+	default:
 		s.step(msg)
 	}
 	m.observeRaft()
@@ -113,8 +112,7 @@ func (m *Member) advance() {
 	s := m.seat
 	for m.seat == s && s.node.HasReady() {
 		m.observeRaft()
-		ready := s.node.Ready()
-		for _, msg := range ready.Messages {
+		for _, msg := range s.node.Ready().Messages {
 			switch {
 			case m.seat != s: // It has applied its own removal.
 			case msg.GetTo() == raft.LocalAppendThread:
@@ -126,7 +124,6 @@ func (m *Member) advance() {
 				m.deliver(msg)
 			}
 		}
-		m.reportConfirmed(ready.ReadStates)
 	}
 	if m.seat == s {
 		m.compact()
@@ -180,12 +177,10 @@ func (m *Member) deliver(msg *raftpb.Message) {
 	case to == m.seat.id:
 		m.seat.step(msg)
 		return
-	case isLeaders(kind) && (m.lead == nil || m.lead.follower(to).repeats(msg, m.now, m.slack())):
+	case isLeaders(kind) && m.lead == nil:
 		return
 	case kind == raftpb.MsgSnap:
 		m.sendSnapshot(to)
-	case kind == raftpb.MsgPreVoteResp && !msg.GetReject():
-		m.yield()
 	}
 	m.config.Network.Send(serverOf(to), encodeRaft(msg), kind == raftpb.MsgApp || kind == raftpb.MsgSnap)
 }

@@ -192,9 +192,6 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 	return err
 }
 
-// Confirm is Member.Confirm.
-func (s *Server) Confirm(token uint64) { s.calls.Put(func() { s.member.Confirm(token) }) }
-
 // Renew is Member.Renew.
 func (s *Server) Renew(above uint64) { s.calls.Put(func() { s.member.Renew(above) }) }
 
@@ -211,24 +208,6 @@ func (s *Server) AddServer(ctx context.Context, server int, address string) erro
 // RemoveServer is Member.RemoveServer.
 func (s *Server) RemoveServer(ctx context.Context, server int) error {
 	return s.await(ctx, func(done func(error)) { s.member.RemoveServer(server, done) })
-}
-
-// HandOver is Member.HandOver. It returns once another server leads, or none can.
-func (s *Server) HandOver(ctx context.Context, heir int) error {
-	return s.await(ctx, func(done func(error)) { s.member.handOver(heir, done) })
-}
-
-// Heir is Member.Heir.
-func (s *Server) Heir(ctx context.Context) (int, error) {
-	heir := 0
-	err := s.await(ctx, func(done func(error)) {
-		heir = s.member.Heir()
-		done(nil)
-	})
-	if err != nil {
-		return 0, err
-	}
-	return heir, nil
 }
 
 func (s *Server) await(ctx context.Context, start func(done func(error))) error {
@@ -269,5 +248,3 @@ func (o outputs) Follow(leader int) {
 	o.s.publish()
 	o.s.options.Events.Follow(leader)
 }
-
-func (o outputs) Confirmed(epoch, token uint64) { o.s.options.Events.Confirmed(epoch, token) }

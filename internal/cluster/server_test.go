@@ -22,10 +22,9 @@ var noLog = slog.New(slog.DiscardHandler)
 // process is a Server on real sockets and files, whose state is all the data applied, joined.
 type process struct {
 	*Server
-	mesh      *peer.Mesh
-	stop      func()
-	epoch     atomic.Uint64
-	confirmed chan uint64
+	mesh  *peer.Mesh
+	stop  func()
+	epoch atomic.Uint64
 
 	mu    sync.Mutex
 	state [][]byte
@@ -33,13 +32,6 @@ type process struct {
 
 func (p *process) Lead(epoch uint64) { p.epoch.Store(epoch) }
 func (p *process) Follow(int)        { p.epoch.Store(0) }
-
-func (p *process) Confirmed(_, token uint64) {
-	select {
-	case p.confirmed <- token:
-	default:
-	}
-}
 
 func (p *process) Apply(data []byte) {
 	p.mu.Lock()
@@ -85,7 +77,7 @@ func threeServers(t testing.TB) *site {
 
 // start runs a server on a free port, and tells all the running ones of each other's.
 func (s *site) start(server int) {
-	p := &process{confirmed: make(chan uint64, 1)}
+	p := &process{}
 	p.mesh = must(peer.Listen(peer.Config{Self: server, Listen: "127.0.0.1:0", Log: noLog}))
 	servers := map[int]string{}
 	for other := range s.dirs {
@@ -165,10 +157,13 @@ func TestServerFindsALeaderAddedAfterItsListWasMade(t *testing.T) {
 	added := s.processes[4]
 	s.await("the server to be added", func() bool { return s.leaderAfter(0).AddServer(t.Context(), 4, added.mesh.Addr()) == nil })
 	s.settle()
-	for server := 1; server <= 3; server++ {
-		check(s.processes[server].HandOver(t.Context(), 0))
+	for leader := s.settle(); leader != added; leader = s.settle() {
+		epoch := leader.Status().Epoch
+		leader.mesh.Isolate(true)
+		s.leaderAfter(epoch)
+		leader.mesh.Isolate(false)
+		s.await("the old leader to follow", func() bool { return leader.Status().Epoch > epoch })
 	}
-	s.await("the added server to lead", func() bool { return added.epoch.Load() != 0 })
 
 	s.processes[2].stop()
 	delete(s.dirs, 4)
@@ -208,12 +203,4 @@ func TestRealClusterSurvivesEachFaultInTurn(t *testing.T) {
 	}
 	s.leaderAfter(epoch)
 	s.expectEverywhere([]byte("after the damage"))
-
-	leader = s.settle()
-	check(leader.HandOver(t.Context(), 0))
-	s.await("another server to be confirmed", func() bool {
-		next := s.leaderAfter(0)
-		next.Confirm(7)
-		return next != leader && len(next.confirmed) > 0
-	})
 }

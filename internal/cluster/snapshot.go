@@ -98,7 +98,7 @@ func (m *Member) compact() {
 func (m *Member) sendSnapshot(to uint64) {
 	const slowestBytesPerSecond = 10 << 20
 	encoded := m.stored.snapshot.encoded
-	allowed := time.Second + m.slack() + time.Duration(len(encoded))*time.Second/slowestBytesPerSecond
+	allowed := time.Second + time.Duration(len(encoded))*time.Second/slowestBytesPerSecond
 	m.lead.follower(to).snapshotOverdue = m.now.Add(allowed)
 	m.config.Network.Send(serverOf(to), encoded, true)
 }

@@ -83,5 +83,5 @@ func (m *Member) outlivesLearner(p place) bool {
 	if p.Learner == 0 || p.Voter == 0 || m.reachable(p.Learner) {
 		return false
 	}
-	return p.Voter == m.seat.id || m.reachable(p.Voter) && l.followers[p.Voter].heardAt.Sub(max(l.since, l.changedAt)) > m.timeout()
+	return p.Voter == m.seat.id || m.reachable(p.Voter) && l.followers[p.Voter].heardAt.Sub(max(l.since, l.changedAt)) > ElectionTimeout
 }

@@ -1,9 +1,6 @@
 package cluster
 
-import (
-	"cmp"
-	"time"
-)
+import "cmp"
 
 // Status is one server's view of the cluster.
 type Status struct {
@@ -17,8 +14,6 @@ type Status struct {
 	Commit     uint64         `json:"commit"`
 	Applied    uint64         `json:"applied"`
 	Members    []MemberStatus `json:"members"`
-	// Timeout is the silence after which a leader would now be given up.
-	Timeout time.Duration `json:"-"`
 	// Cluster is the identity on this server's disk, and is empty on an empty one.
 	Cluster string `json:"cluster"`
 	// Conflict, unless empty, tells an operator of disks that only they can choose between.
@@ -39,7 +34,7 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {
-	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Timeout: m.timeout()}
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
 	status.Cluster, status.Conflict = m.stored.identity(), m.conflict()
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied

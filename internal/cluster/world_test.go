@@ -25,15 +25,11 @@ type world struct {
 
 	loss, repeats float64
 	delay         time.Duration
-	// held, if set, is how much longer a message takes now. Each link then keeps its order, as TCP does.
-	held        func(from, to *host) time.Duration
-	lastArrival map[[2]int]clock.Time
-	cut         map[[2]int]bool // from, to
+	cut           map[[2]int]bool // from, to
 
 	leaders   map[uint64]int // by epoch
-	ledAt     clock.Time
-	confirmed uint64   // the highest epoch confirmed so far
-	kept      []uint64 // proposals that must be in every later leader's state
+	committed uint64         // the highest epoch in which a proposal has succeeded
+	kept      []uint64       // proposals that must be in every later leader's state
 	// forgetful is set once disks lose data, after which only proposals to every member are kept.
 	forgetful bool
 	keptByAll []uint64
@@ -56,15 +52,14 @@ type host struct {
 	state     []uint64 // the ids of the proposals applied
 	epoch     uint64   // zero unless it leads
 	following int
-	floors    []uint64 // by token: the highest epoch confirmed anywhere before that call
 	applied   Applied
-	answered  int // tokens confirmed
+	succeeded int // proposals in this epoch
 }
 
 func newWorld(t testing.TB, seed uint64, servers int) *world {
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: ms,
-		lastArrival: map[[2]int]clock.Time{}, cut: map[[2]int]bool{}, leaders: map[uint64]int{}, applied: map[Start][]Seated{},
+		cut: map[[2]int]bool{}, leaders: map[uint64]int{}, applied: map[Start][]Seated{},
 	}
 	for range servers {
 		w.addHost()
@@ -244,10 +239,6 @@ func (h *host) work() {
 	if h.epoch == 0 {
 		return
 	}
-	if h.w.random.IntN(3) == 0 {
-		h.floors = append(h.floors, h.w.confirmed)
-		h.member.Confirm(uint64(len(h.floors) - 1))
-	}
 	if h.w.random.IntN(8) == 0 && !h.w.quiet {
 		size := 16
 		if h.w.random.IntN(300) == 0 {
@@ -261,11 +252,15 @@ func (h *host) work() {
 func (h *host) propose(size int, everyMember bool, done func(error)) {
 	w, data := h.w, make([]byte, size)
 	w.serial++
-	id := w.serial
+	id, epoch, floor := w.serial, h.epoch, w.committed
 	binary.BigEndian.PutUint64(data, id)
 	binary.BigEndian.PutUint64(data[8:], uint64(size))
 	h.member.Propose(data, everyMember, func(err error) {
 		if err == nil {
+			if epoch < floor {
+				w.fail("server %d commits in epoch %d what was proposed after a commit in %d", h.server, epoch, floor)
+			}
+			w.committed, h.succeeded = max(w.committed, epoch), h.succeeded+1
 			if w.kept = append(w.kept, id); everyMember {
 				w.keptByAll = append(w.keptByAll, id)
 			}
@@ -285,10 +280,6 @@ func (h *host) Send(to int, msg []byte, _ bool) {
 			delay = w.upTo(3 * time.Second)
 		}
 		receiver := w.hosts[to-1]
-		if link := [2]int{h.server, to}; w.held != nil {
-			w.lastArrival[link] = max(w.lastArrival[link], w.now.Add(delay+w.held(h, receiver)))
-			delay = w.lastArrival[link].Sub(w.now)
-		}
 		w.after(delay, func() { receiver.do(func() { receiver.member.Receive(w.now, h.server, msg) }) })
 	}
 }
@@ -297,9 +288,9 @@ func (h *host) Lead(epoch uint64) {
 	if other, used := h.w.leaders[epoch]; used {
 		h.w.fail("server %d leads epoch %d, as server %d did", h.server, epoch, other)
 	}
-	h.w.leaders[epoch], h.w.ledAt = h.server, h.w.now
-	h.epoch, h.following, h.floors, h.answered = epoch, h.server, nil, 0
-	if epoch > h.w.confirmed && !h.w.superseded(epoch) {
+	h.w.leaders[epoch] = h.server
+	h.epoch, h.following, h.succeeded = epoch, h.server, 0
+	if epoch > h.w.committed && !h.w.superseded(epoch) {
 		h.checkNothingLost()
 	}
 }
@@ -337,13 +328,6 @@ func (h *host) Follow(leader int) {
 		h.w.fail("server %d follows itself", leader)
 	}
 	h.epoch, h.following = 0, leader
-}
-
-func (h *host) Confirmed(epoch, token uint64) {
-	if epoch != h.epoch || epoch < h.floors[token] {
-		h.w.fail("server %d in epoch %d is confirmed in %d, for a call made after %d was confirmed", h.server, h.epoch, epoch, h.floors[token])
-	}
-	h.w.confirmed, h.answered = max(h.w.confirmed, epoch), int(token)+1
 }
 
 func (h *host) Apply(data []byte) {

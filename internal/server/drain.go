@@ -10,14 +10,11 @@ import (
 
 const (
 	drainTimeout = 20 * time.Second
-	// electionTimeout passes in full only when no other server is left to lead.
-	electionTimeout = time.Second
 	// quietPeriod lets requests and frames that are already on their way arrive.
 	quietPeriod = 150 * time.Millisecond
 )
 
-// drain leaves without costing a client an answer: it sends the field and the registry's lead elsewhere while it still takes queries,
-// then sends clients away, and then finishes what it has in hand.
+// drain leaves without costing a client an answer: it sends the field and its clients elsewhere, and then finishes what it has in hand.
 func (s *server) drain(ctx context.Context) {
 	slog.Info("draining")
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
@@ -25,11 +22,6 @@ func (s *server) drain(ctx context.Context) {
 	s.handler.Drain()
 
 	s.engine.feed(s.engine.node.Leave)
-	election, elected := context.WithTimeout(ctx, electionTimeout)
-	defer elected()
-	if err := s.cluster.HandOver(election, 0); err != nil {
-		slog.Info("no other server took the lead", "cause", err)
-	}
 	// Shutdown tells HTTP/2 clients to go elsewhere. It is not waited for, because it gives every connection
 	// that has yet to send a request five seconds to do so.
 	go func() { _ = s.web.Shutdown(ctx) }()

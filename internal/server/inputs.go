@@ -30,10 +30,9 @@ func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	}
 }
 
-// Lead, Follow and Confirmed implement cluster.Events.
+// Lead and Follow implement cluster.Events.
 
-func (e *engine) Lead(uint64)           { e.Follow(e.self) }
-func (e *engine) Confirmed(_, _ uint64) {}
+func (e *engine) Lead(uint64) { e.Follow(e.self) }
 
 func (e *engine) Follow(leader int) {
 	if e.leader.Store(int64(leader)); leader != 0 {

@@ -58,6 +58,8 @@ func (h *Handler) Perform(ctx context.Context, call *Call) *Outcome {
 // routeToLeader adds a route that any server accepts and the leader carries out.
 func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit int64, perform operation) {
 	h.operations[pattern] = func(ctx context.Context, call *Call) (any, error) {
+		h.active.Add(1) // A leader that is stopping first finishes the changes that other servers sent.
+		defer h.active.Add(-1)
 		if h.Engine.Leader() != h.Self {
 			return nil, errNoLeader
 		}

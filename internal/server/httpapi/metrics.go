@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
 )
 
 type metrics struct {
@@ -93,7 +94,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
 	gauge("leading", "1 if this server leads the registry.", oneIf(status.Leader == c.h.Self))
 	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))
-	gauge("leader_timeout_seconds", "The silence after which a leader is given up. It rises while the servers' links are slow.", c.h.Cluster.Status().Timeout.Seconds())
+	gauge("leader_timeout_seconds", "The silence after which the registry's leader is given up.", cluster.ElectionTimeout.Seconds())
 	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
 	gauge("sensors", "Sensors in the inventory.", float64(status.Sensors))
 	gauge("sensors_out_of_service", "Sensors marked out of service.", float64(status.OutOfService))

@@ -163,8 +163,6 @@ func (l memberShell) Lead(epoch uint64) {
 
 func (l memberShell) Follow(leader int) { l.world.tracef("server %d follows %d", l.number, leader) }
 
-func (l memberShell) Confirmed(_, _ uint64) {}
-
 // The inventory is fixed, so the log holds nothing that must outlast its compaction.
 func (memberShell) Apply([]byte)     {}
 func (memberShell) Snapshot() []byte { return nil }

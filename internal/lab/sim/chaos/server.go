@@ -82,7 +82,6 @@ func (s *server) drain() (restart func()) {
 	if l != nil {
 		l.draining = true
 		l.take(l.node.Leave)
-		l.member.HandOver(0)
 		s.world.after(quietPeriod, stopIfIdle)
 	}
 	return func() {
