@@ -110,6 +110,6 @@ func TestSumWithTimeToSpareDoesNotMakeUpForABlockerWhileMoreAreAboutToShow(t *te
 		}
 	}
 	if width := reply.Reachable.High - reply.Reachable.Low; reply.Probed > 0 && width < 150-band || band > 5 {
-		t.Errorf("%d probes narrowed the others to %g", reply.Probed, width)
+		t.Errorf("%d probes narrowed the others to %g, with bands up to %g", reply.Probed, width, band)
 	}
 }
