@@ -68,7 +68,7 @@ func withRow(csv, id string, edit func(row string) string) (edited string) {
 }
 
 func TestOldExportUndoesNoEdit(t *testing.T) {
-	const addedRow = "d,south,load,,0,10,200,,1,5,,,2\n" // as a script that knows of no stamp writes it
+	const addedRow = "d,south,load,,0,10,200,,1,5,,,,2\n" // as a script that knows of no stamp writes it
 	for undone, edit := range map[string]func(string) string{
 		`max of sensor "a"`:     func(csv string) string { return withMax(csv, "a", 20) },
 		`max of sensor "b"`:     func(csv string) string { return withMax(csv, "b", 20) },
@@ -108,7 +108,7 @@ func TestOldExportUndoesNoReturnToService(t *testing.T) {
 	anyone, old := operator{s, s.admin}, s.export()
 	s.do(1, "DELETE /v1/out-of-service/a", "", nil)
 	anyone.isRefused(withMax(old, "b", 20), `out_of_service of sensor "a"`)
-	anyone.applies(strings.Replace(s.export(), "1,5,,,", "1,5,,flooded again,", 1))
+	anyone.applies(strings.Replace(s.export(), "1,5,,,,", "1,5,,,flooded again,", 1))
 }
 
 func TestOwnFileUndoesNoEditOfOthers(t *testing.T) {
