@@ -1,0 +1,133 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+func TestNodeRefusesUntilItIsAdmitted(t *testing.T) {
+	g := newRig(t, 1)
+	g.run(1)
+	if reply := g.ask(1); reply.Reason != api.NoQuorum || reply.Low != 0 || reply.High != 100*perStation {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestProbesOfOneServerAnswerTheOthers(t *testing.T) {
+	g := newRig(t, 2)
+	g.mustAnswer(1)
+	g.mustAnswer(2)
+	g.mustAnswer(3)
+	if probes := g.field.Totals().Probes; probes != 2*perStation {
+		t.Errorf("%d probes were sent", probes)
+	}
+}
+
+func TestRestartedServersCopyAllTheEvidenceAtNoCostToTheField(t *testing.T) {
+	g := newRig(t, 2*copySensors/perStation)
+	g.mustAnswer(1)
+	probes, snapshots, parts := g.field.Totals().Probes, g.snapshots, 0
+	g.lose = func(_, _ int, m *Message) bool {
+		if m.Copy != nil {
+			parts++
+		}
+		return m.Copy != nil && parts == 2
+	}
+	for server := 1; server <= 3; server++ {
+		g.restart(server)
+		g.pass(2 * askCopyAgain)
+		g.mustAnswer(server)
+	}
+	if more := g.field.Totals().Probes - probes; more > 0 || g.snapshots > snapshots || parts < 7 {
+		t.Errorf("copies in %d parts took %d probes and %d snapshots", parts, more, g.snapshots-snapshots)
+	}
+}
+
+func TestCopyWaitsForABarrier(t *testing.T) {
+	g := newRig(t, 1)
+	g.lose = func(from, to int, m *Message) bool {
+		if m.Copy != nil {
+			t.Fatalf("server %d sent a copy, although it cannot know what the other has applied", from)
+		}
+		return from != 3 && to != 3
+	}
+	g.restart(3)
+	g.pass(time.Second)
+}
+
+func TestNewGenerationStartsFromSnapshots(t *testing.T) {
+	g := newRig(t, 2)
+	before, snapshots := g.mustAnswer(1), g.snapshots
+	g.members.Generation++
+	if g.admit(1, true); g.ask(2).Reason != api.NoQuorum {
+		t.Error("a server went on in the old generation")
+	}
+	g.admit(2, true)
+	g.pass(200 * rigTick)
+	if after := g.mustAnswer(2); after.Version <= before.Version || g.snapshots != snapshots+2 {
+		t.Errorf("version %d came after %d, and %d snapshots", after.Version, before.Version, g.snapshots-snapshots)
+	}
+}
+
+func TestVersionNeverFallsBetweenServersWhoseWallClocksDiffer(t *testing.T) {
+	g := newRig(t, 1)
+	for i, s := range g.servers {
+		s.SetWallClock(g.now, 1_800_000_000_000-int64(i)*time.Hour.Milliseconds())
+	}
+	var last uint64
+	for i := range 6 {
+		reply := g.mustAnswer(1 + i%3)
+		if reply.Version < last || reply.Version >= 1<<53 {
+			t.Errorf("version %d came after %d", reply.Version, last)
+		}
+		last = reply.Version
+	}
+}
+
+func TestIsolatedServerWarnsCallersFirstAndAsksForAGenerationLast(t *testing.T) {
+	g := newRig(t, 1)
+	s := g.servers[0]
+	g.isolate(1)
+	if g.pass(50 * rigTick); s.Answering(g.now) || !s.Ready(g.now) {
+		t.Error("it should keep its queries, and send new ones elsewhere")
+	}
+	if g.pass(outOfTouch); s.Ready(g.now) || g.ask(1).Reason != api.NoQuorum || s.renewals > 0 {
+		t.Error("it should refuse, and no more")
+	}
+	if g.pass(renewAfter); s.renewals != 1 {
+		t.Errorf("it asked for %d generations", s.renewals)
+	}
+	g.mustAnswer(2)
+}
+
+func TestServerThatWakesAnswersAndAsksForNoGeneration(t *testing.T) {
+	g := newRig(t, 1)
+	s := g.servers[0]
+	s.stopped = true
+	g.pass(2 * renewAfter)
+	g.mustAnswer(2)
+	s.stopped = false
+	if g.mustAnswer(1); s.renewals > 0 {
+		t.Error("it held its own pause against the others")
+	}
+}
+
+func TestInventoryIsUsedOnceAllHaveBuiltItAndKeepsTheEvidence(t *testing.T) {
+	g := newRig(t, 1)
+	g.mustAnswer(1)
+	probes := g.field.Totals().Probes
+	for i, s := range g.servers {
+		if g.pass(100 * rigTick); g.servers[0].Grid.Version != 1 {
+			t.Fatalf("it was used when %d servers had built it", i)
+		}
+		s.Built(g.now, Prepare(g.catalog, 2, s.Grid))
+	}
+	g.pass(10 * rigTick)
+	for i, s := range g.servers {
+		if g.mustAnswer(i + 1); s.Grid.Version != 2 || g.field.Totals().Probes > probes {
+			t.Errorf("server %d uses version %d, after %d more probes", i+1, s.Grid.Version, g.field.Totals().Probes-probes)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func (g *rig) suspend(server int, d time.Duration) {
+	g.servers[server].suspended = true
+	g.pass(d)
+	g.servers[server].suspended = false
+}
+
+func TestLostTimeIsKnownOrAllowedForByTheNextBarrier(t *testing.T) {
+	for _, loss := range []time.Duration{tick, 3 * tick, 10 * tick, 90 * tick, 20 * time.Second} {
+		g := newRig(t, three...)
+		g.suspend(1, loss)
+		passed := g.confirms(1, 10*tick)
+		if _, hidden := g.servers[1].Confirmed(); !passed || g.servers[1].lost+hidden < loss {
+			t.Errorf("of %v, it knows of %v and allows for %v", loss, g.servers[1].lost, hidden)
+		}
+		if blamed := g.servers[2].lost + g.servers[3].lost; blamed != 0 {
+			t.Errorf("after a loss of %v, the others think that they lost %v", loss, blamed)
+		}
+	}
+}
+
+func TestPauseLosesNoTime(t *testing.T) {
+	g := newRig(t, three...)
+	g.servers[1].stopped = true
+	g.pass(3 * time.Second)
+	if g.servers[1].stopped = false; !g.confirms(1, 10*tick) || g.servers[1].lost != 0 {
+		t.Errorf("it thinks that it lost %v", g.servers[1].lost)
+	}
+}
+
+// unwitnessedLoss has server 1 lose a second that server 2 cannot tell it of, and then restarts server 3.
+func unwitnessedLoss(t *testing.T) *rig {
+	g := newRig(t, three...)
+	g.part(1, 2, true)
+	g.part(1, 3, true)
+	g.write(1, 7)
+	g.pass(BeatEvery)
+	g.suspend(1, time.Second)
+	g.start(3)
+	g.part(1, 3, false)
+	return g
+}
+
+func TestPeerThatStartedAfterALossOfTimeIsNoWitness(t *testing.T) {
+	g := unwitnessedLoss(t)
+	if g.pass(100 * tick); g.confirms(1, 100*tick) && g.servers[1].lost < time.Second {
+		t.Error("it passed a barrier with its clock a second behind")
+	}
+	if g.pass(witnessWait); !g.confirms(1, 100*tick) || g.servers[1].lost < time.Second {
+		t.Errorf("it never went on, or allows for only %v", g.servers[1].lost)
+	}
+}
+
+func TestTimesFromBeforeAPeerWasKnownAreNotTrusted(t *testing.T) {
+	g := unwitnessedLoss(t)
+	g.pass(100 * tick)
+	g.expect(3, 7)
+	for _, e := range g.servers[3].applied {
+		if e.Sealed.Earliest >= e.Sealed.TrustedFrom {
+			t.Errorf("a batch from before the loss has the time %+v", e.Sealed)
+		}
+	}
+}
