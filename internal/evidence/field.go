@@ -28,6 +28,8 @@ type Field struct {
 	probesClearAt clock.Time
 	// stalled is when each server was last found to be silent.
 	stalled [math.MaxUint8 + 1]clock.Time
+	// absent is when this server was last paused, or out of touch with the others.
+	absent clock.Time
 }
 
 // Totals is the field traffic that the servers have seen. They cannot see what was lost on the way.
@@ -84,7 +86,7 @@ func (p *Process) learnTrip(trip time.Duration) {
 
 // Open starts a generation with this store.
 func (s *Store) Open(now clock.Time) {
-	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, probesClearAt: -clock.Never}
+	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, absent: -clock.Never, probesClearAt: -clock.Never}
 	for i := range f.stalled {
 		f.stalled[i] = -clock.Never
 	}
@@ -194,6 +196,9 @@ func (f *Field) ForgetProcesses(now clock.Time) {
 
 // Stall says that a server is silent, so that its processes are about to move or to be heard again.
 func (f *Field) Stall(now clock.Time, server int) { f.stalled[server] = now }
+
+// Absent says that this server has been paused or out of touch, so that batches until now are late through no fault of the field.
+func (f *Field) Absent(now clock.Time) { f.absent = now }
 
 // Resumed is when the way to a process was last broken. What was sent before that counts as sent then, since it is sent again.
 func (f *Field) Resumed(p *Process) clock.Time { return max(p.MovedAt, f.stalled[p.Gateway]) }

@@ -72,7 +72,7 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 		if p.HeardAt = max(p.HeardAt, left.Latest); a.Move > p.Move {
 			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
 			to.Moved(p)
-		} else {
+		} else if sealed.Earliest > s.absent {
 			p.learnTrip(max(0, now.Sub(left.Earliest)))
 		}
 		s.countDevices(p, a)

@@ -223,6 +223,9 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if arrivals := n.gateway.Arrivals(now); len(arrivals) > 0 {
 		n.append(&evidence.Batch{Arrivals: arrivals})
 	}
+	if now.Sub(n.touchedAt) > replica.SuspectAfter {
+		n.store.Absent(now)
+	}
 	behind = r.Advance(now)
 	if n.takeGrid() {
 		r.Advance(now)

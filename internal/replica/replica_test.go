@@ -66,6 +66,26 @@ func TestRestartedServerCountsOnlyOnceAMajorityOfTheOthersHasHeardIt(t *testing.
 	g.expect(2, 7)
 }
 
+func TestServersThatRestartTogetherDoNotCopyFromEachOther(t *testing.T) {
+	g := newRig(t, five...)
+	g.write(3, 7)
+	g.pass(50 * tick)
+	g.start(1)
+	g.start(2)
+	for _, other := range five[2:] {
+		g.servers[other].stopped = true
+	}
+	if g.pass(50 * tick); g.servers[1].copies+g.servers[2].copies > 0 {
+		t.Error("one copied the other's empty memory")
+	}
+	for _, other := range five[2:] {
+		g.servers[other].stopped = false
+	}
+	g.pass(50 * tick)
+	g.expect(1, 7)
+	g.expect(2, 7)
+}
+
 func TestServerThatIsBehindWhatIsKeptCopiesAfresh(t *testing.T) {
 	for pause, copies := range map[time.Duration]int{keepFor / 2: 0, 2 * keepFor: 1} {
 		g := newRig(t, three...)
@@ -143,5 +163,30 @@ func TestInventoryWaitsForASlowServerButNotForEver(t *testing.T) {
 	}
 	if g.pass(2 * time.Second); g.servers[1].Agreed() != 1 || g.confirms(3, time.Second) {
 		t.Error("the slow server holds up the others, or goes on with the old inventory")
+	}
+}
+
+// Server 1 hears that 2 holds its batch. Then 2 restarts, and joins by way of three servers that lack it. One of those gets it later.
+func TestPositionIsNotCountedWithOneThatARestartHasLost(t *testing.T) {
+	g := newRig(t, five...)
+	for _, other := range five[2:] {
+		g.part(1, other, true)
+		g.part(2, other, true)
+	}
+	g.write(1, 7)
+	g.pass(10 * tick)
+	g.start(2)
+	clear(g.cut)
+	for _, other := range five[1:] {
+		g.part(1, other, true)
+	}
+	g.pass(50 * tick)
+	for _, other := range []int{2, 4, 5} {
+		g.part(3, other, true)
+	}
+	g.part(1, 3, false)
+	g.pass(50 * tick)
+	if g.expect(1); !g.confirms(2, 10*tick) {
+		t.Error("the three that lack the batch passed no barrier")
 	}
 }

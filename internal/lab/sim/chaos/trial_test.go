@@ -45,7 +45,8 @@ func runTrials(t *testing.T, first, count uint64) {
 	trials.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	var answers, refusals int
-	for seed := first; seed < first+count; seed++ {
+	failFast := flag.Lookup("test.failfast").Value.String() == "true"
+	for seed := first; seed < first+count && (!failFast || !t.Failed()); seed++ {
 		trials.Go(func() error {
 			result, err := survive(seed, Seams{}, trace)
 			if err != nil {

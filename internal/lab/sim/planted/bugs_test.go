@@ -1,0 +1,133 @@
+package planted
+
+func simulation(says string) catcher { return catcher{"lab/sim/chaos", "RandomFaults", says} }
+func model(says string) catcher      { return catcher{"replica", "EveryOrder|RandomWalks", says} }
+func test(pkg, name string) catcher  { return catcher{pkg, name, "--- FAIL: " + name} }
+
+const missedBatch, olderReport = "passed a barrier without a batch", "(stale|backwards): report"
+
+var bugs = []bug{
+	{
+		"a batch is applied before a majority holds it",
+		[]edit{{"replica/stream.go", "stable := r.agreed(r.lists, s.held(), heldIn(s.Identity))", "stable := s.held()"}},
+		simulation(olderReport),
+	},
+	{
+		"a barrier takes an answer from before it began",
+		[]edit{{"replica/barrier.go", "b.at <= beat.Echo && ", ""}},
+		model(missedBatch),
+	},
+	{
+		"a majority dissolves as it is counted",
+		[]edit{{"replica/replica.go", "r.learnStarts(b.Starts)", "r.learnStarts([]Identity{b.From})"}},
+		test("replica", "TestPositionIsNotCountedWithOneThatARestartHasLost"),
+	},
+	{
+		"a restarted server copies from one other",
+		[]edit{{"replica/join.go", "func (r *Replica) Copied() { r.copied = true }", "func (r *Replica) Copied() { r.copied, r.live = true, true }"}},
+		model(missedBatch),
+	},
+	{
+		"a restarted server copies nothing",
+		[]edit{{"replica/replica.go", "live: m.Founder", "live: true"}},
+		model(missedBatch),
+	},
+	{
+		"a server that holds nothing is counted as heard",
+		[]edit{{"replica/barrier.go", "beat.Live && ", ""}},
+		model(missedBatch),
+	},
+	{
+		"a server that holds nothing is copied from",
+		[]edit{{"replica/join.go", "return p.live() && p.heardWithin", "return p.latest != nil && p.heardWithin"}},
+		test("replica", "TestServersThatRestartTogetherDoNotCopyFromEachOther"),
+	},
+	{
+		"a copy is made without a barrier",
+		[]edit{{"node/copy.go", "n.replica.Confirm()", "n.sendCopy(n.now, &n.wanted[len(n.wanted)-1])"}},
+		test("node", "TestCopyWaitsForABarrier"),
+	},
+	{
+		"a round tallies before its barrier",
+		[]edit{
+			{"planner/lane.go", "case w.notBefore <= p.confirmed.At:", "case w.notBefore <= now:"},
+			{"planner/lane.go", "joins := w.notBefore <= p.confirmed.At", "joins := w.notBefore <= now"},
+			{"planner/round.go", "instant: p.confirmed, nextInstant: p.confirmed.At,", "instant: evidence.Instant{At: now}, nextInstant: now,"},
+			{"planner/round.go", "\tif changed || now >= r.replyBy {", `
+				if r.instant.At > p.confirmed.At {
+					p.Out.Confirm()
+					return
+				}
+				if changed = true; changed {`},
+		},
+		simulation(olderReport),
+	},
+	{
+		"a snapshot leaves older evidence in place",
+		[]edit{{"evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
+		simulation(olderReport),
+	},
+	{
+		"a replica goes on after it has heard of a later generation",
+		[]edit{{"replica/replica.go", "r.outdated = r.outdated || b.Generation > r.generation", ""}},
+		test("replica", "TestLaterGenerationEndsAReplica"),
+	},
+	{
+		"a station goes back to a lower generation",
+		[]edit{{"field/station/route.go", "down.Serving && down.Generation > h.generation", "down.Serving && down.Generation != h.generation"}},
+		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
+	},
+	{
+		"a restored cluster stays below the field's generation",
+		[]edit{{"node/node.go", "n.Out.Renew(n.fieldGeneration)", ""}},
+		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
+	},
+	{
+		"only the newest list of servers counts",
+		[]edit{{"replica/members.go", "r.learnLists([]List{r.lists[0], m.Voters})", "r.learnLists([]List{m.Voters})"}},
+		model(missedBatch),
+	},
+	{
+		"a list settles before it holds what was stable",
+		[]edit{{"replica/members.go", "b.target(r.lists, heldIn(s.Identity)) > r.agreed([]List{last}, s.held(), heldIn(s.Identity))", "s == nil"}},
+		model(missedBatch),
+	},
+	{
+		"the inventory does not pass the barrier",
+		[]edit{{"replica/barrier.go", "b.target(lists, wantedIn) > r.using || ", ""}},
+		model("old inventory"),
+	},
+	{
+		"an inventory is used as soon as it is built",
+		[]edit{
+			{"replica/inventory.go", "{ return r.agreed(r.lists, r.wanted, wantedIn) }", "{ return r.built }"},
+			{"replica/barrier.go", " || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live", ""},
+		},
+		simulation("old inventory"),
+	},
+	{
+		"the version counts the server's own seconds",
+		[]edit{{"node/ask.go", "uint64(n.store.Second)", "uint64(n.unixMs(n.now)/1000)"}},
+		simulation("backwards: .*version"),
+	},
+	{
+		"lost time leaves the stations' clocks as they were",
+		[]edit{{"node/outputs.go", "n.store.ClockLost(most)", ""}},
+		simulation("no instant|wrong:"),
+	},
+	{
+		"what a round trip could hide is no part of the doubt",
+		[]edit{{"replica/clocks.go", "return max(0, most)", "return 0"}},
+		test("replica", "TestLostTimeIsKnownOrAllowedForByTheNextBarrier"),
+	},
+	{
+		"a time from before a loss is composed with one from after",
+		[]edit{{"replica/clocks.go", "max(p.trustedFrom, r.trustedFrom)", "r.trustedFrom"}},
+		test("replica", "TestTimesFromBeforeAPeerWasKnownAreNotTrusted"),
+	},
+	{
+		"a peer that started after a loss of time is taken for a witness",
+		[]edit{{"replica/clocks.go", "now, !r.related, true", "now, true, true"}},
+		test("replica", "TestPeerThatStartedAfterALossOfTimeIsNoWitness"),
+	},
+}

@@ -1,0 +1,78 @@
+// Package planted proves that the tests notice what they are meant to. It builds them with one bug at a time written
+// into the real source, through an overlay, so that production code needs no switches.
+package planted
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+var plant = flag.Bool("plant", false, "build and run the tests with each bug, which takes minutes")
+
+const internal = "../../../"
+
+// edit replaces some text, which must occur exactly once in a file below internal.
+type edit struct{ file, right, wrong string }
+
+// catcher is a run of go test, and what its failure must say.
+type catcher struct{ pkg, tests, says string }
+
+type bug struct {
+	name   string
+	edits  []edit
+	caught catcher
+}
+
+// overlay writes the edited files, and returns the file that tells the compiler of them.
+func (b *bug) overlay(t *testing.T) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, e := range b.edits {
+		path := testtool.MustGet(filepath.Abs(internal + e.file))
+		from, edited := replaced[path]
+		if !edited {
+			from, replaced[path] = path, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		}
+		source := string(testtool.MustGet(os.ReadFile(from)))
+		if n := strings.Count(source, e.right); n != 1 {
+			t.Fatalf("%s has %q %d times: plant the bug anew in bugs_test.go", e.file, e.right, n)
+		}
+		testtool.Must(t, os.WriteFile(replaced[path], []byte(strings.Replace(source, e.right, e.wrong, 1)), 0o600))
+	}
+	path := filepath.Join(dir, "overlay.json")
+	testtool.Must(t, os.WriteFile(path, testtool.MustGet(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
+	return path
+}
+
+func TestEveryBugStillFitsTheSource(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
+	}
+}
+
+func TestEveryBugIsCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("run it with -plant")
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			test := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-failfast", "-run", b.caught.tests, internal+b.caught.pkg)
+			output, err := test.CombinedOutput()
+			lines := strings.Split(string(output), "\n")
+			i := slices.IndexFunc(lines, regexp.MustCompile(b.caught.says).MatchString)
+			if err == nil || i < 0 {
+				t.Fatalf("%s did not fail with %q:\n%.2000s", b.caught.tests, b.caught.says, output)
+			}
+			t.Logf("%.200s", strings.TrimSpace(lines[i]))
+		})
+	}
+}
