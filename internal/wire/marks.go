@@ -36,12 +36,12 @@ func (c *Codec) marks(some bool, marks []Mark) []Mark {
 			last, next = &c.knownMarks[place].Rate, place+1
 		}
 		// A rate is that of the threshold's last mention, or one of the last few in this list, or new.
-		i := slices.Index(rates[:], m.Rate)
-		if c.bit(m.Rate == *last) {
+		switch i := slices.Index(rates[:], m.Rate); {
+		case c.bit(m.Rate == *last):
 			m.Rate = *last
-		} else if c.bit(i >= 0) {
+		case c.bit(i >= 0):
 			m.Rate = rates[c.bits(uint64(i), 2)]
-		} else {
+		default:
 			m.Rate = c.estimate(m.Rate, &exponent)
 		}
 		if *last = m.Rate; !slices.Contains(rates[:], m.Rate) {
