@@ -1,15 +1,9 @@
 package gateway
 
 import (
-	"slices"
-	"time"
-
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
-
-// gatherAcks is how long after a link's last orders its next wait, if they only acknowledge.
-const gatherAcks = 10 * time.Millisecond
 
 // outbox gathers orders until a flush, so that a station gets one and a link one message.
 type outbox struct {
@@ -52,24 +46,14 @@ func (g *Gateway) sendOrders(now clock.Time) {
 		}
 		box.slots[station] = 0
 	}
-	box.links = slices.DeleteFunc(box.links, func(l *link) bool {
-		if now.Sub(l.orderedAt) < gatherAcks && !slices.ContainsFunc(box.byLink[l], pressing) {
-			return false
-		}
-		l.orderedAt = now
+	for _, l := range box.links {
 		for batch := range wire.Batches(box.byLink[l]) {
 			down := g.status(now)
 			down.Orders = batch
 			g.out.ToField(l.number, down)
 		}
 		delete(box.byLink, l)
-		return true
-	})
+	}
 	clear(box.orders)
-	box.orders, box.stations = box.orders[:0], box.stations[:0]
-}
-
-// pressing reports whether an order is more than an acknowledgement, so that a query may be waiting for it.
-func pressing(o wire.Order) bool {
-	return o.Ack == 0 || o.VouchNow || slices.ContainsFunc(o.Commands, func(c wire.Command) bool { return c.Probe })
+	box.orders, box.stations, box.links = box.orders[:0], box.stations[:0], box.links[:0]
 }
