@@ -1,0 +1,80 @@
+# Bytes on the field link
+
+**Problem.** Field cost counts contacts, but a site is billed for bytes. `day` carried 1,360 kB/s, where every value as a float would be 400.
+A real station of 100 points showed an elevenfold saving while it sent eight times a plain stream's bytes. Nobody had looked, since no figure showed them.
+So the simulation's meter now encodes every message, and `status`, the metrics and `replay` show the result.
+
+## The encoding
+
+Figures are `bracket replay` of `day` at full size, in kB/s, after the warm-up of a 40 s run. "Around" is what is left with the contacts taken out:
+message heads, frames and orders, for about 5,500 of each a second. We found the parts by encoding each message again with one part removed.
+
+| change, each on top of the last | all | around | commit |
+| --- | --- | --- | --- |
+| MessagePack, with names and 64-bit clocks in every frame (the release, on real sockets) | 1,360 | | |
+| Numbers for stations, differences, flags for what is unchanged; whole bytes | 730 | 44 | `03bb1c4` |
+| Flags and small numbers as bits; one clock error for a whole message | 711 | 27 | `8979720` |
+| Contacts in bits too, with the new policy, which made a third more of them | 113 | 31 | `ffb7e21` |
+| The connection remembers thresholds | 106 | 31 | `db899dd` |
+| An acknowledgement names its frame's place on the connection | 98 | 24 | `887aec7` |
+
+With the policy as tuned by then, a 60 s run gave 77 in replay. The running cluster gave 98, and was valid. It has 20 processes, so
+most messages hold one frame, and each pays about 3 bytes for its length and clocks.
+
+- Each layout is one function that both writes and reads. A test fills every field by reflection, so a new field that the codec lacks fails at once.
+- Bits and bytes share one stream: a byte stays open for bits although whole bytes have followed it. So nothing is padded but a message's end.
+- Thresholds were 23 kB/s, more than all else in the commands. We had guessed that prices would be the bulk. Each temperature sensor was told of the same twenty.
+- Rounding clocks to 0.1 ms makes a frame's reading up to that much older than its departure. The server widens its bounds by one unit. Drift adds ten times as much in a second.
+
+| not kept | why |
+| --- | --- |
+| Holding a busy link's acknowledgements for 10 ms (`a0fc763`) | 98.1 became 94.6 kB/s, and 14,900 packets a second 12,100. It slows the finding of a dead link by as much, and a real process is never busy enough to gain. Its one run was not valid, on an overloaded machine; we did not look further. |
+| An adaptive range coder | Not built. We put its gain at 8 kB/s before the bits went in, which took 17. It would also let a few bytes stand for a huge message. |
+| Deltas against each sensor's last profile | Not built. Profiles are the largest part, 22 kB/s, but a sensor is contacted once in 50 samples, and by then its profile is new. |
+
+The aim of 50 kB/s is missed. Contacts are now three quarters of the bytes.
+
+## Promises or rows
+
+For a real station, packets come first. A frame, its acknowledgement and TCP's own cost 200 bytes before they hold anything, and a plain stream of 100 points is 534 a second.
+Figures are `BenchmarkStationBytes`, in bytes a second with all headers, and as a share of that stream.
+
+| | 100 points, a dozen questions | 1,000 points, a dozen | 100 points, exact sums |
+| --- | --- | --- | --- |
+| compact promises | 1,365 (2.6) | 5,666 (1.37) | |
+| and pushes wait 40 ms for the rest of their sample | 1,290 (2.4) | 5,311 (1.28) | 3,860 (7.2) |
+| and rows, when they are fewer bytes | **308 (0.58)** | **942 (0.23)** | **308 (0.58)** |
+
+We expected promises to win at 1,000 points. They do not: a contact is 35 bytes and a reading under 6 bits, so promises must save 49 contacts in 50, and a sum to 1% does not allow that.
+They remain for loose questions, where `TestStationSendsRowsOnlyIfItReadsItsDevicesAndThatIsFewerBytes` shows them kept.
+
+A reading in a row is a promise to stay at that value. So the planner waits for it as for any vouch, a vouch speaks for the unchanged sensors, and rows stop
+when the questions do, with no rule for that. The station chooses, since it alone can price both ways: it encodes the rows that it does not send.
+While it sends rows it learns nothing of the demand, so it returns to promises by trial.
+
+- A first design carried every sensor. One that has never reported does not push a bad reading, so a server would have widened it by its rate instead.
+- A question that arrives just before a sample ends needs that sample, when the station already has the next. Rows therefore reach one sample back, or each such question would probe everything.
+- Scales such as 0.003616898 make long decimals of small registers. Dividing by the common divisor of the changes recovers the register, with nothing added to the inventory.
+
+The aim of 0.1 for 1,000 points would leave 1.5 bits a reading. That needs readings rounded to what the questions allow, and so terms for each sensor without a contact. It is not built.
+
+## A thin link
+
+At 2 kB/s the release gave no answer in four minutes, as its handshakes timed out after 5 s and began again. We took that for the whole fault.
+With 30 s for a handshake, and the compact form, the link still carried 100 kB before an answer that needs 25. A trace showed why: everything that was only queued was sent again.
+Pings took half the link. Each quick answer on a spare caused a move, each move a snapshot or a roster, and each repeated probe 200 more reports.
+
+Three servers, TLS, 200 sensors, and the kernel's traffic shaper in a network namespace. Cells are seconds to the first answer, with queues of 4 and of 30 kB. Runs scatter by a third.
+
+| | 2 kB/s each way | 2 kB/s for both |
+| --- | --- | --- |
+| compact form, 30 s for a handshake | 16; 51 | 35; over 70 |
+| and TCP does not give up during the handshake | 18; 9 | 21; over 50 |
+| the same, giving up after 10 s, not 4, later on (not kept) | 12; 19 | 30; 45 |
+| the same, with no post-quantum key exchange and slower resends (not kept) | 20; 8 | 29; over 50 |
+| one ping at a time on a connection; move only to a much quicker link; rows on a slow one | 15 to 23; 17 to 20 | 35 to 46; 21 to 30 |
+| and probes are answered by a row; the handshake sets the first patience | **7 to 10; 10 to 11** | **13 to 18; 19 to 24** |
+| the same, learning from every ping's round trip (not kept) | 5; 8 to 10 | 19; 17 to 26 |
+
+Learning from pings gained little, and on uneven links made a process too slow to leave a cut one: `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` failed.
+Dropping the post-quantum key exchange saves 2 to 8 s more. We kept it, since that would weaken every site for the sake of the thinnest.
