@@ -1,8 +1,7 @@
 package cluster
 
 import (
-	"bytes"
-	"encoding/gob"
+	"encoding/json"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -21,40 +20,38 @@ const (
 
 // seek is what a server without a leader keeps telling all the others.
 type seek struct {
-	Cluster  string // the identity on its disk
-	Address  string // its own, if it was added later and so may be unknown
-	Group    uint64
-	Seat     uint64
-	Resigned uint64 // the last term that this seat led
-	Round    int    // the last round of the group's invitation that it has answered
-	Free     bool   // it would accept an invitation
-	Voter    bool   // its own log counts it as a voter
-	Hears    []int
-	Promised uint64
-	Log      logStamp
+	Cluster  string   `json:"cluster"` // the identity on its disk
+	Address  string   `json:"address"` // its own, if it was added later and so may be unknown
+	Group    uint64   `json:"group"`
+	Seat     uint64   `json:"seat"`
+	Resigned uint64   `json:"resigned"` // the last term that this seat led
+	Round    int      `json:"round"`    // the last round of the group's invitation that it has answered
+	Free     bool     `json:"free"`     // it would accept an invitation
+	Voter    bool     `json:"voter"`    // its own log counts it as a voter
+	Hears    []int    `json:"hears"`
+	Promised uint64   `json:"promised"`
+	Log      logStamp `json:"log"`
 }
 
 // welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
 type welcome struct {
-	Cluster    string
-	Address    string // as in seek
-	Group      uint64
-	Generation uint64
-	Listed     bool // the seeker is one of the cluster's servers
+	Cluster    string `json:"cluster"`
+	Address    string `json:"address"` // as in seek
+	Group      uint64 `json:"group"`
+	Generation uint64 `json:"generation"`
+	Listed     bool   `json:"listed"` // the seeker is one of the cluster's servers
 }
 
 // invite asks a seeker to leave its group for one that is being founded.
 type invite struct {
-	Cluster    string // empty if the founder's disk is, and so the cluster will be new
-	Group      uint64
-	Generation uint64
-	Round      int
+	Cluster    string `json:"cluster"` // empty if the founder's disk is, and so the cluster will be new
+	Group      uint64 `json:"group"`
+	Generation uint64 `json:"generation"`
+	Round      int    `json:"round"`
 }
 
 func encode(kind messageKind, body any) []byte {
-	out := bytes.NewBuffer([]byte{byte(kind)})
-	check(gob.NewEncoder(out).Encode(body))
-	return out.Bytes()
+	return append([]byte{byte(kind)}, must(json.Marshal(body))...)
 }
 
 func encodeRaft(msg proto.Message) []byte {
@@ -63,7 +60,7 @@ func encodeRaft(msg proto.Message) []byte {
 
 func handle[T any](from int, body []byte, handler func(int, T)) {
 	var msg T
-	if gob.NewDecoder(bytes.NewReader(body)).Decode(&msg) == nil {
+	if json.Unmarshal(body, &msg) == nil {
 		handler(from, msg)
 	}
 }
