@@ -16,7 +16,7 @@ Only the last was built.
 | Finish the queries in hand, and hold new ones | The held ones lose as much time as the others did. |
 | Let both leaders answer, with stations sending to both | One could answer from a report that the other has yet to get, which is backwards. It also changes the field protocol. |
 | Keep a standby engine at all times | It doubles the engine's work. After a silent loss most refusals fall in the 130 ms before anyone knows, so it would save few. |
-| Run an [understudy](../docs/replication.md#handing-over) for 2 s | Chosen. The engine needed only a way to copy a station, and the same code serves a new inventory. |
+| Run an understudy for 2 s | Chosen. The engine needed only a way to copy a station, and the same code serves a new inventory. |
 
 The understudy's probes are really sent, so it needs no mode of its own. The station drops most of them as repeats.
 

@@ -9,7 +9,7 @@ import (
 const stallAfter = 5 * time.Millisecond
 
 // writers writes for any number of streams with a few goroutines. With one for each stream, a message to
-// thousands would put them all ahead of the heartbeats in the scheduler's queue, and depose the leader.
+// thousands would put them all ahead of the beats in the scheduler's queue, and the other servers would find this one silent.
 type writers struct {
 	mu    sync.Mutex
 	ready []*stream

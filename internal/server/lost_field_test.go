@@ -13,7 +13,7 @@ var settledByLimits = api.Request{Query: "sum(load) > 30", DeadlineMs: 300}
 
 func TestLimitsSettleNothingBeforeTheSensorsAreHeard(t *testing.T) {
 	s := newSite(t, 1, false)
-	time.Sleep(1100 * time.Millisecond) // Until then a new leader gives no answer at all.
+	time.Sleep(1100 * time.Millisecond) // Until then a new generation gives no answer at all.
 	if reply := s.ask(1, settledByLimits); reply.Status != api.Refusal {
 		t.Errorf("with no field yet, got %+v", reply)
 	}

@@ -21,7 +21,7 @@ const (
 	retryAfter    = 20 * time.Millisecond
 )
 
-var errNoLeader = unavailable("no server leads at the moment, so nothing was changed")
+var errNoLeader = unavailable("no server leads the registry at the moment, so nothing was changed")
 
 // Call is a request that one server makes of another. The first has already checked the caller's token.
 type Call struct {

@@ -75,7 +75,7 @@ func (h *Handler) CountAlarm() { h.metrics.alarms.Inc() }
 // stateCollector reads the server's state at each scrape.
 type stateCollector struct{ h *Handler }
 
-// Describe is empty, because only the leader has the field's series.
+// Describe is empty, because the series depend on the server's state.
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c stateCollector) Collect(out chan<- prometheus.Metric) {
@@ -93,7 +93,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	counter("unrecorded_replies_total", "Replies that are not in the record, because the disk was full or too slow.", float64(c.h.Record.Lost()))
 	gauge("ready", "1 if this server is caught up and takes queries.", oneIf(c.h.unready() == nil))
 	gauge("leading", "1 if this server leads the registry.", oneIf(status.Leader == c.h.Self))
-	gauge("epoch", "Rises with each new leader.", float64(status.Epoch))
+	gauge("epoch", "Rises with each new leader of the registry.", float64(status.Epoch))
 	gauge("leader_timeout_seconds", "The silence after which the registry's leader is given up.", cluster.ElectionTimeout.Seconds())
 	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
 	gauge("sensors", "Sensors in the inventory.", float64(status.Sensors))

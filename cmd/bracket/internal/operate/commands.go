@@ -3,7 +3,7 @@ package operate
 
 // Commands are in the order of the help.
 type Commands struct {
-	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if no server leads, or the one asked is not ready."`
+	Status    statusCommand    `cmd:"" help:"Show servers, stations and unreachable sensors. Exit status 3 if the server asked is not ready, or the registry has no leader."`
 	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station, sensor and client, and which repair would help most."`
 	Costs     costsCommand     `cmd:"" help:"Show the field cost that each question and each client has caused."`
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`

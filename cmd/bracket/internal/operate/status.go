@@ -38,11 +38,15 @@ func printStatus(s *httpapi.Status) {
 		fmt.Printf("DISKS IN CONFLICT: %s.\n", s.Conflict)
 	}
 	if s.Field == nil {
-		fmt.Printf("NO LEADER is known to server %d, which is %s. It refuses queries until it reaches a majority.\n", s.Server, s.Phase)
+		fmt.Printf("Server %d is NOT READY (%s). It refuses queries until it has caught up with a majority.\n", s.Server, s.Phase)
 		cli.PrintTable("SERVER\tADDRESS", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any { return []any{m.Server, m.Address} }))
 		return
 	}
-	fmt.Printf("Server %d leads, in epoch %d, with policy %s.\n", s.Leader, s.Epoch, s.Policy)
+	if s.Leader == 0 {
+		fmt.Println("NO LEADER is known for the registry. Queries are answered, but changes must wait.")
+	} else {
+		fmt.Printf("Server %d leads the registry, in epoch %d. The policy is %s.\n", s.Leader, s.Epoch, s.Policy)
+	}
 	fmt.Printf("%d of %d stations are in step, and %d sensors are unreachable.\n", s.Field.StationsSynced, s.Field.Stations, s.Field.Unreachable)
 	fmt.Printf("Field links carry %.0f bytes a second; a plain stream would carry %.0f.\n", s.Field.BytesPerS, s.Field.StreamBytesPerS)
 	if s.Field.DeviceRequests > 0 {
