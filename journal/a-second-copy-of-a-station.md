@@ -14,10 +14,10 @@ so it is what the server logs and passes on to the holder. A plain restart logs 
 
 ## Finding rules that no test held
 
-We then switched off 52 rules of the station and the gateway, one at a time. The ported tests and the first 18 of the gateway's missed 33.
+We then switched off 52 rules of the station and the gateway, one at a time. The ported tests and the gateway's first ones missed 33.
 One of those did nothing, and was deleted. Each of the others now has a test that fails without it.
 
 ## What a liar can still do
 
 A frame can harm only its own station. But a process that claims a higher generation is believed, since that is how a restored cluster learns of its past.
-The servers then gather all evidence afresh. Each such step at least doubles the generation, so one liar can cause only a few dozen. Revoking its certificate ends it.
+The servers then gather all evidence afresh. Each such step at least doubles the generation, so one liar can cause only about twenty. Revoking its certificate ends it.

@@ -72,9 +72,10 @@ Three servers, TLS, 200 sensors, and the kernel's traffic shaper in a network na
 | and TCP does not give up during the handshake | 18; 9 | 21; over 50 |
 | the same, giving up after 10 s, not 4, later on (not kept) | 12; 19 | 30; 45 |
 | the same, with no post-quantum key exchange and slower resends (not kept) | 20; 8 | 29; over 50 |
-| one ping at a time on a connection; move only to a much quicker link; rows on a slow one | 15 to 23; 17 to 20 | 35 to 46; 21 to 30 |
-| and probes are answered by a row; the handshake sets the first patience | **7 to 10; 10 to 11** | **13 to 18; 19 to 24** |
+| one ping at a time on a connection, and learn from it; move only to a much quicker link; rows on a slow one | 15 to 23; 17 to 20 | 35 to 46; 21 to 30 |
+| and probes are answered by a row; the handshake, and no ping, sets the patience | **7 to 10; 10 to 11** | **13 to 18; 19 to 24** |
 | the same, learning from every ping's round trip (not kept) | 5; 8 to 10 | 19; 17 to 26 |
 
+One of the last eight kept runs, on a shared line, refused again after its first answers.
 Learning from pings gained little, and on uneven links made a process too slow to leave a cut one: `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` failed.
 Dropping the post-quantum key exchange saves 2 to 8 s more. We kept it, since that would weaken every site for the sake of the thinnest.

@@ -116,6 +116,11 @@ func TestThinLinkGivesAFirstAnswer(t *testing.T) {
 	request := api.Request{Query: "sum(load)", Accuracy: api.Accuracy{Given: true, Value: 1, Percent: true}, DeadlineMs: 5000}
 	testtool.Within(t, time.Minute, "2 kB/s, for all links and both ways, brings an answer", func() bool { return s.ask(1, request).Status == api.Answer })
 	t.Log("it took", time.Since(began))
+	for n := range s.configs {
+		if f := s.status(n).Field; f.Bytes < 4000 || float64(f.Bytes) > 2*2000*time.Since(began).Seconds() || f.BytesPerS <= 0 || f.StreamBytesPerS != 800 {
+			t.Errorf("server %d shows %+v", n, f)
+		}
+	}
 }
 
 func TestLinkThatTakesBytesAndDeliversNoneIsDialledAgain(t *testing.T) {

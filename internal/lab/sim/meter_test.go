@@ -95,3 +95,19 @@ func TestMeterCountsSecondProbesOfOneSample(t *testing.T) {
 		t.Errorf("%d double probes, want 2", got)
 	}
 }
+
+func TestMeterCountsTheBytesOfEachConnection(t *testing.T) {
+	m, link := promisedStation(), wire.NewConnection()
+	var carried []byte
+	for seq := range uint64(3) {
+		up, down := &wire.Up{Frames: []wire.Frame{{Station: "s", Seq: seq}}}, &wire.Down{Orders: []wire.Order{{Station: "s", Ack: seq}}}
+		carried = link.Down.AppendDown(link.Up.AppendUp(carried, up), down)
+		for server := range 2 {
+			m.up(server, up)
+			m.down(server, down)
+		}
+	}
+	if got := m.read().Bytes; got != uint64(2*len(carried)) {
+		t.Errorf("it counted %d, and two links carried %d each", got, len(carried))
+	}
+}
