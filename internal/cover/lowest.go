@@ -1,97 +1,119 @@
 package cover
 
-import "math"
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
 
-// Contender is a sensor that may hold a minimum. For a maximum, negate the intervals.
+// Contender is a sensor that may hold a minimum. For a maximum, negate the values.
 type Contender struct {
 	Sensor       int32
 	Lo, Hi, Cost float64
+	// Guess is where it most likely is, and Doubt the standard deviation of that.
+	Guess, Doubt float64
+	// Quick says that its reply would be in time to choose the next batch by, and CanWait that it could be in that batch.
+	Quick, CanWait bool
 }
 
-// worthWaiting is the share of the batch's cost that a further round must stand to save.
-const worthWaiting = 0.1
+// mostScouts bounds the sensors that are weighed for lowering the ceiling.
+const mostScouts = 32
+
+// quantiles stand for a normal distribution. Each outcome of a batch takes one for each sensor.
+var quantiles = [...]float64{-1.53, -0.89, -0.49, -0.16, 0.16, 0.49, 0.89, 1.53}
+
+// outcomes holds a value for each way in which a batch may turn out.
+type outcomes [len(quantiles)]float64
+
+func (c *Contender) at(quantile float64) float64 {
+	return min(max(c.Guess+quantile*c.Doubt, c.Lo), c.Hi)
+}
 
 // Lowest chooses the next probes for a minimum whose upper end is ceiling. It reorders c.
 //
-// The last round takes the batch that suffices whatever comes back. An earlier round takes the part of that batch
-// that is likely to be needed anyway, and the few that promise to lower the ceiling most for their cost.
-func Lowest(c []Contender, ceiling, accuracy float64, rounds int) []Contender {
-	c = c[:front(c, func(x *Contender) bool { return x.Lo < ceiling-accuracy })]
-	if rounds <= 1 || len(c) <= 1 {
-		return c
+// In the end every sensor that may be more than the accuracy below the ceiling must be probed. Those that can wait are
+// put off for scouts, which may lower the ceiling first. A scout is sent if it is expected to save more than it costs.
+// If putOff is false, the batch suffices whatever comes back.
+func Lowest(c []Contender, ceiling, accuracy float64) (batch []Contender, putOff bool) {
+	scouts, deepest := likeliestLowest(c, ceiling)
+	needed := front(c, func(x *Contender) bool { return x.Lo < ceiling-accuracy })
+	n := front(c[:needed], func(x *Contender) bool { return !x.CanWait || x.Lo < deepest-accuracy })
+	if n == needed {
+		return c[:n], false
 	}
-	floor, likely := likelyMinimum(c, ceiling)
-	n := int(math.Ceil(math.Pow(float64(len(c)), 1/float64(rounds))))
-	takeMostPromising(c, n, ceiling)
-	n += front(c[n:], func(x *Contender) bool { return x.Lo < likely-accuracy || x.Lo == floor })
-	if deferred := costOf(c[n:]); deferred < worthWaiting*(deferred+costOf(c[:n])) {
-		return c
+	waiting := queueOf(c[n:needed], accuracy)
+	sent := waiting.chooseScouts(scouts, ceiling, func(x *Contender) bool {
+		return x.Lo < ceiling-accuracy && (!x.CanWait || x.Lo < deepest-accuracy)
+	})
+	if len(sent) == 0 {
+		return c[:needed], false
 	}
-	return c[:n]
+	n += front(c[n:], func(x *Contender) bool { return slices.Contains(sent, x.Sensor) })
+	return c[:n], slices.ContainsFunc(c[n:], func(x Contender) bool { return x.Lo < ceiling-accuracy })
 }
 
-// density takes the value to be uniform over the interval.
-func (c *Contender) density(ceiling float64) float64 { return 1 / (max(c.Hi, ceiling) - c.Lo) }
-
-// benefit is proportional to the expected fall of the ceiling for each unit of cost.
-func (c *Contender) benefit(ceiling float64) float64 {
-	depth := ceiling - c.Lo
-	return depth * depth / ((max(c.Hi, ceiling) - c.Lo) * c.Cost)
-}
-
-// likelyMinimum returns the least lower end, and roughly the median of the minimum: the level below which ln 2
-// sensors are expected. That number is convex in the level, so Newton's method closes in from above.
-func likelyMinimum(c []Contender, ceiling float64) (floor, level float64) {
-	const mostSteps = 20
-	floor, level = ceiling, ceiling
-	for range mostSteps {
-		expected, slope := 0.0, 0.0
-		for i := range c {
-			density := c[i].density(ceiling)
-			expected, slope = expected+(level-c[i].Lo)*density, slope+density
-			if c[i].Lo < floor {
-				floor = c[i].Lo
+// likeliestLowest returns the quick contenders that may read lowest, and the least that any of them is likely to read.
+func likeliestLowest(c []Contender, ceiling float64) (scouts []Contender, deepest float64) {
+	bar := ceiling
+	for i := range c {
+		if hope := c[i].at(quantiles[0]); c[i].Quick && hope < bar {
+			at := sort.Search(len(scouts), func(j int) bool { return scouts[j].at(quantiles[0]) > hope })
+			if scouts = slices.Insert(scouts, at, c[i]); len(scouts) > mostScouts {
+				bar, scouts = scouts[mostScouts].at(quantiles[0]), scouts[:mostScouts]
 			}
 		}
-		if expected < 1.1*math.Ln2 {
-			break
-		}
-		level -= (expected - math.Ln2) / slope
-		c = c[:front(c, func(x *Contender) bool { return x.Lo < level })]
 	}
-	return floor, level
+	if len(scouts) == 0 {
+		return nil, ceiling
+	}
+	return scouts, scouts[0].at(quantiles[0])
 }
 
-// takeMostPromising moves the n of greatest benefit to the front, where they form a heap with the least on top.
-func takeMostPromising(c []Contender, n int, ceiling float64) {
-	for i := n / 2; i >= 0; i-- {
-		siftDown(c[:n], i, ceiling)
-	}
-	least := c[0].benefit(ceiling)
-	for i := n; i < len(c); i++ {
-		if c[i].benefit(ceiling) > least {
-			c[0], c[i] = c[i], c[0]
-			siftDown(c[:n], 0, ceiling)
-			least = c[0].benefit(ceiling)
-		}
-	}
+// queue is the contenders that can wait, from the lowest up. costs[i] is that of the first i.
+type queue struct {
+	contenders []Contender
+	costs      []float64
+	accuracy   float64
 }
 
-func siftDown(heap []Contender, i int, ceiling float64) {
-	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].benefit(ceiling) < heap[child].benefit(ceiling) {
-			child++
-		}
-		if heap[i].benefit(ceiling) <= heap[child].benefit(ceiling) {
-			return
-		}
-		heap[i], heap[child] = heap[child], heap[i]
-	}
-}
-
-func costOf(c []Contender) (cost float64) {
+func queueOf(c []Contender, accuracy float64) queue {
+	slices.SortFunc(c, func(x, y Contender) int { return cmp.Compare(x.Lo, y.Lo) })
+	q := queue{c, make([]float64, len(c)+1), accuracy}
 	for i := range c {
-		cost += c[i].Cost
+		q.costs[i+1] = q.costs[i] + c[i].Cost
 	}
-	return cost
+	return q
+}
+
+// costAt is what the queue would still cost under a ceiling.
+func (q *queue) costAt(ceiling float64) float64 {
+	return q.costs[sort.Search(len(q.contenders), func(i int) bool { return q.contenders[i].Lo >= ceiling-q.accuracy })]
+}
+
+// chooseScouts takes the scout that saves most, until none saves anything. Those that go anyway cost nothing.
+func (q *queue) chooseScouts(scouts []Contender, ceiling float64, goesAnyway func(*Contender) bool) (sent []int32) {
+	var ceilings outcomes
+	for k := range ceilings {
+		ceilings[k] = ceiling
+	}
+	for {
+		best, most, lowered := -1, 0.0, ceilings
+		for i := range scouts {
+			x, saved, after := &scouts[i], 0.0, ceilings
+			for k := range after {
+				// An odd step gives each scout every quantile once, in an order of its own.
+				after[k] = min(after[k], x.at(quantiles[(k*(2*i+1)+i/4)%len(quantiles)]))
+				if saved += q.costAt(ceilings[k]) - q.costAt(after[k]); x.Lo >= after[k]-q.accuracy && !goesAnyway(x) {
+					saved -= x.Cost
+				}
+			}
+			if saved > most {
+				best, most, lowered = i, saved, after
+			}
+		}
+		if best < 0 {
+			return sent
+		}
+		sent, ceilings = append(sent, scouts[best].Sensor), lowered
+	}
 }

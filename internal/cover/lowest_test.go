@@ -43,7 +43,7 @@ func drawLine(r *rand.Rand, kind string, n int) line {
 	for i := range n {
 		last := 230 + 2*r.NormFloat64()
 		lo, hi := cachedAs[kind](r, last)
-		l.contenders[i] = Contender{Sensor: int32(i), Lo: lo, Hi: hi, Cost: drawCost(r)}
+		l.contenders[i] = Contender{Sensor: int32(i), Lo: lo, Hi: hi, Cost: drawCost(r), Guess: last, Doubt: min(1, (hi-lo)/4)}
 		l.values[i] = max(lo, min(hi, last+r.NormFloat64()*min(1, (hi-lo)/4)))
 	}
 	return l
@@ -65,12 +65,15 @@ func (l line) solve(t *testing.T, accuracy float64, rounds int) (cost float64, u
 	c := slices.Clone(l.contenders)
 	for ; used < rounds; used++ {
 		_, ceiling := bounds(c)
-		batch := Lowest(c, ceiling, accuracy, rounds-used)
+		for i := range c {
+			c[i].Quick, c[i].CanWait = used+1 < rounds, used+1 < rounds
+		}
+		batch, _ := Lowest(c, ceiling, accuracy)
 		if len(batch) == 0 {
 			break
 		}
-		cost += costOf(batch)
 		for i := range batch {
+			cost += batch[i].Cost
 			l.probe(&batch[i])
 		}
 	}
@@ -124,18 +127,18 @@ func (l line) exhaustive(accuracy float64) float64 {
 func TestLowestAgainstExhaustiveSearch(t *testing.T) {
 	for kind := range cachedAs {
 		r := rand.New(rand.NewPCG(1, 1))
-		var spent, least float64
+		var spent, atOnce, least float64
 		for range 300 {
 			l, accuracy := drawLine(r, kind, 1+r.IntN(9)), float64(r.IntN(3))/2
 			best := l.exhaustive(accuracy)
 			batch, _ := l.solve(t, accuracy, 1)
 			rounds, _ := l.solve(t, accuracy, 4)
-			if best != l.hindsight(accuracy) || rounds < best || rounds > batch {
+			if best != l.hindsight(accuracy) || rounds < best {
 				t.Fatalf("%s: exhaustive %v, hindsight %v, rounds %v, one batch %v", kind, best, l.hindsight(accuracy), rounds, batch)
 			}
-			spent, least = spent+rounds, least+best
+			spent, atOnce, least = spent+rounds, atOnce+batch, least+best
 		}
-		if spent > 1.35*least {
+		if spent > min(1.35*least, atOnce) {
 			t.Errorf("%s: spent %v where %v would do", kind, spent, least)
 		}
 	}
@@ -157,7 +160,7 @@ func TestRoundsComeCloseToHindsight(t *testing.T) {
 		}
 		t.Logf("%s: one batch %.1f, two rounds %.1f (%.1f used), four %.1f (%.1f used), hindsight %.1f",
 			kind, cost[1], cost[2], used[2], cost[4], used[4], hindsight)
-		if cost[4] > 1.35*hindsight || cost[2] > 1.75*hindsight {
+		if cost[4] > 1.25*hindsight || cost[2] > 1.65*hindsight {
 			t.Errorf("%s: too dear", kind)
 		}
 		if kind == "all at limits" && used[4] > 1.001 {
@@ -171,10 +174,13 @@ func BenchmarkLowest48000(b *testing.B) {
 	for _, kind := range []string{"wide", "mixed widths", "all at limits"} {
 		b.Run(kind, func(b *testing.B) {
 			c := drawLine(rand.New(rand.NewPCG(3, 3)), kind, 48_000).contenders
+			for i := range c {
+				c[i].Quick, c[i].CanWait = true, true
+			}
 			work := slices.Clone(c)
 			for b.Loop() {
 				copy(work, c)
-				Lowest(work, 232, 0.5, 3)
+				Lowest(work, 232, 0.5)
 			}
 		})
 	}

@@ -211,8 +211,7 @@ func (p *Planner) tightenAhead(now clock.Time, h *recurring, members *layout, in
 	p.ahead.parts += len(members.parts)
 	p.readAll(now, r, g)
 	if target := g.total.room(r.lane.arithmetic, width); g.total.expected.Width() > target {
-		chosen, _ := p.choose(now, r, g, target, 1)
-		for _, c := range chosen {
+		for _, c := range p.choose(now, r, g, target).probes {
 			p.probe(now, now, c.Sensor)
 		}
 	}

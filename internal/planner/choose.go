@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/shape"
 )
 
 const (
@@ -14,67 +15,122 @@ const (
 	latePrice = 30
 	// tripSpread is the standard deviation of the logarithm of a round trip.
 	tripSpread = 0.2
+	// scoutShare of the time left may go on finding out how few probes a min needs.
+	scoutShare = 0.33
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
 	maxPlan = 1 << 16
 )
 
-// choose picks the cheapest probes that bring the group to the target. partial says that more may follow.
-func (p *Planner) choose(now clock.Time, r *round, g *group, target float64, batches int) (chosen []cover.Candidate, partial bool) {
-	left, a := r.replyBy.Sub(now), r.lane.arithmetic
-	p.candidates, p.contenders = p.candidates[:0], p.contenders[:0]
-	gain, need := 0.0, g.total.expected.Width()-target
-	p.reads.reset()
-	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
-		if o.prospect > vouching {
-			return true
-		}
-		if s.widensOn() {
-			p.reads.consider(s, a, sensor, term)
-			return true
-		}
-		term, trip := a.expected(term, o), s.roundTrip(&p.store.Sensors[sensor])
-		// A probe that comes too late for this round still serves the next, if the lane's deadline allows for it.
-		if term.Lo == term.Hi || scaled(trip, luckyTrip) > s.deadline {
-			return true
-		}
-		cost := p.store.Sensors[sensor].Cost
-		if a.extreme {
-			p.contenders = append(p.contenders, cover.Contender{Sensor: sensor, Lo: term.Lo, Hi: term.Hi, Cost: cost})
-			return true
-		}
-		p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: term.Width(), Cost: cost * (1 + latePrice*lateOdds(trip, left))})
-		gain += term.Width()
-		partial = len(p.candidates) >= maxPlan && gain < need
-		return !partial
-	})
-	offers := p.reads.usable(p.store, now, r, g, need-gain)
-	if a.extreme {
-		for _, o := range offers {
-			p.contenders = append(p.contenders, cover.Contender{Sensor: o.Sensor, Lo: o.lowest.Lo, Hi: o.lowest.Hi, Cost: o.Cost})
-		}
-		ceiling := g.total.expected.Hi
-		if g.onDemand {
-			ceiling = min(ceiling, g.total.blocked.Hi) // One that has just been read counts as a blocker.
-		}
-		for _, c := range cover.Lowest(p.contenders, ceiling, target, batches) {
-			p.candidates = append(p.candidates, cover.Candidate{Sensor: c.Sensor, Cost: c.Cost})
-		}
-		return p.candidates, batches > 1
-	}
-	p.candidates = appendBest(p.candidates, offers, left, need)
-	if target == 0 || partial {
-		return p.candidates, partial
-	}
-	chosen, _ = cover.Cheapest(p.candidates, need)
-	return chosen, false
+// plan is the probes to send now. It is good until the next is made.
+type plan struct {
+	probes []cover.Candidate
+	// partial says that more may follow, once the replies of the scouts are in. If there are none, all count.
+	partial bool
+	scouts  []int32
 }
 
-// lateOdds is the chance that a round trip, which is taken to be log-normal, does not fit the time left.
-func lateOdds(trip, left time.Duration) float64 {
-	if left > 3*trip {
-		return 0
+// choose picks the cheapest probes that bring the group to the target.
+func (p *Planner) choose(now clock.Time, r *round, g *group, target float64) plan {
+	p.candidates, p.contenders = p.candidates[:0], p.contenders[:0]
+	if p.reads.reset(); r.lane.extreme {
+		return p.chooseLowest(now, r, g, target)
 	}
-	return math.Erfc(math.Log(float64(max(left, 1))/float64(max(trip, 1)))/(tripSpread*math.Sqrt2)) / 2
+	return p.chooseCover(now, r, g, target)
+}
+
+// canProbe holds also for a probe that would come too late for this round, since that still serves the next.
+func (s *setting) canProbe(sensor int32, o *status) bool {
+	return o.prospect <= vouching && (s.widensOn() || scaled(s.roundTrip(&s.store.Sensors[sensor]), luckyTrip) <= s.deadline)
+}
+
+func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64) (chosen plan) {
+	left, a := r.replyBy.Sub(now), r.lane.arithmetic
+	gain, need := 0.0, g.total.expected.Width()-target
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		switch state, width := &p.store.Sensors[sensor], a.expected(term, o).Width(); {
+		case !s.canProbe(sensor, o):
+		case s.widensOn():
+			p.reads.consider(s, a, sensor, term)
+		case width > 0:
+			p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: width, Cost: state.Cost * lateFactor(s.roundTrip(state), left)})
+			gain += width
+			chosen.partial = len(p.candidates) >= maxPlan && gain < need
+		}
+		return !chosen.partial
+	})
+	p.candidates = appendBest(p.candidates, p.reads.usable(p.store, now, r, g, need-gain), left, need)
+	if chosen.probes = p.candidates; target > 0 && !chosen.partial {
+		chosen.probes, _ = cover.Cheapest(p.candidates, need)
+	}
+	return chosen
+}
+
+// lateFactor makes a probe dearer by the chance that its round trip, taken to be log-normal, does not fit the time left.
+func lateFactor(trip, left time.Duration) float64 {
+	if left > 3*trip {
+		return 1
+	}
+	return 1 + latePrice*math.Erfc(math.Log(float64(max(left, 1))/float64(max(trip, 1)))/(tripSpread*math.Sqrt2))/2
+}
+
+func (p *Planner) chooseLowest(now clock.Time, r *round, g *group, target float64) (chosen plan) {
+	left, a := r.replyBy.Sub(now), r.lane.arithmetic
+	ceiling, scouting := g.total.expected.Hi, scaled(left, scoutShare)
+	// A blocker that is narrow enough, or has just been read on demand, may hold the ceiling.
+	if g.onDemand || g.total.blocked.Width() <= target {
+		ceiling = min(ceiling, g.total.blocked.Hi)
+	}
+	if r.instant.At > now {
+		scouting = 0 // Reading ahead has only one batch.
+	}
+	offer := func(sensor int32, term interval.Interval, cost float64, trip time.Duration) {
+		c := cover.Contender{
+			Sensor: sensor, Lo: term.Lo, Hi: term.Hi, Cost: cost,
+			Quick: scaled(trip, tailTrip) < scouting, CanWait: batchTimeOf(trip) <= left-scouting,
+		}
+		c.Guess, c.Doubt = p.guess(r, sensor, term)
+		p.contenders = append(p.contenders, c)
+	}
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		switch state := &p.store.Sensors[sensor]; {
+		case o.prospect == probing && term.Lo < ceiling:
+			// Its reply is a scout's that has been paid for.
+			offer(sensor, term, 0, p.store.Probes[sensor].SentAt.Add(s.roundTrip(state)).Sub(now))
+		case !s.canProbe(sensor, o):
+		case s.widensOn():
+			p.reads.consider(s, a, sensor, term)
+		default:
+			if term = a.expected(term, o); term.Lo < min(term.Hi, ceiling) {
+				offer(sensor, term, state.Cost, s.roundTrip(state))
+			}
+		}
+		return true
+	})
+	for _, o := range p.reads.usable(p.store, now, r, g, 0) {
+		offer(o.Sensor, o.lowest, o.Cost, o.trip)
+	}
+	batch, putOff := cover.Lowest(p.contenders, ceiling, target)
+	for _, c := range batch {
+		if c.Cost > 0 {
+			p.candidates = append(p.candidates, cover.Candidate{Sensor: c.Sensor, Cost: c.Cost})
+		}
+		if putOff && c.Quick {
+			chosen.scouts = append(chosen.scouts, c.Sensor)
+		}
+	}
+	chosen.probes, chosen.partial = p.candidates, putOff
+	return chosen
+}
+
+// guess is where in its term a sensor most likely is, give or take the doubt.
+func (p *Planner) guess(r *round, sensor int32, term interval.Interval) (guess, doubt float64) {
+	state, anywhere := &p.store.Sensors[sensor], term.Width()/math.Sqrt(12)
+	reading, known := state.Guess()
+	if !known {
+		return term.Mid(), anywhere
+	}
+	age := max(1, state.LatestSample+1-state.ReadAt)
+	return r.lane.mirror(interval.Point(reading)).Lo, min(anywhere, shape.Sway(&state.Profile)*math.Sqrt(float64(age)/shape.SwaySamples))
 }
 
 func (p *Planner) costOf(chosen []cover.Candidate) (cost float64) {

@@ -30,6 +30,8 @@ type group struct {
 	plans   int
 	// holdUntil is how long to wait for the evidence on its way before planning again.
 	holdUntil clock.Time
+	// scouts end that wait, once they have all replied.
+	scouts []int32
 }
 
 // readAll tallies the group afresh.

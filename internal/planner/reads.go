@@ -159,7 +159,7 @@ func (rs *reads) usable(store *evidence.Store, now clock.Time, r *round, g *grou
 // need serves later queries, so one that is a little cheaper and only just suffices is no bargain.
 func appendBest(candidates []cover.Candidate, offers []offer, left time.Duration, need float64) []cover.Candidate {
 	for i := range offers {
-		offers[i].Cost *= 1 + latePrice*lateOdds(offers[i].trip, left)
+		offers[i].Cost *= lateFactor(offers[i].trip, left)
 	}
 	slices.SortStableFunc(offers, byPrice)
 	for i := 0; i < len(offers) && need > 0; i++ {

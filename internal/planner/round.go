@@ -134,7 +134,7 @@ func (r *round) waiting(now clock.Time) bool {
 	// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
 	patient := r.replyBy.Sub(now) >= min(r.lane.deadline/20, 4*evidence.Slack)
 	for i := range r.groups {
-		if t := &r.groups[i].total; t.coming+t.unsolicited > 0 || t.doubtful > 0 && patient {
+		if t := &r.groups[i].total; t.coming+t.unsolicited > 0 || t.doubtful > 0 && patient || now < r.groups[i].holdUntil {
 			return true
 		}
 	}

@@ -56,7 +56,7 @@ const smallFavour = 0.15
 func (t *tally) room(a arithmetic, allowed float64) float64 {
 	if a.extreme {
 		// A sensor that may be within the accuracy of the lowest blocker could yet give an answer.
-		if enough := t.blocked.Lo + allowed; t.blockers > t.spent && t.expected.Lo <= enough && enough < t.expected.Hi {
+		if enough := t.blocked.Lo + allowed; t.blockers > t.spent && t.expected.Lo <= enough && enough < min(t.expected.Hi, t.blocked.Hi) {
 			return min(allowed, math.Nextafter(t.expected.Hi-enough, 0))
 		}
 		return allowed

@@ -30,8 +30,8 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 		}
 	}
 	sent := false
-	if now >= g.holdUntil || g.total.coming == 0 {
-		g.holdUntil = r.instant.At
+	if !p.holds(now, r, g) {
+		g.holdUntil, g.scouts = r.instant.At, nil
 		sent = p.planProbes(now, r, g)
 	}
 	for i := 0; i < len(g.open) && g.total.unsolicited > 0; i++ {
@@ -52,6 +52,12 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 			p.readLoose(now, r, g) // Their replies may be in time for this round too.
 		}
 	}
+}
+
+// holds reports whether a group's next plan is still waiting for evidence.
+func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
+	return now < g.holdUntil && (g.total.coming > 0 || now < r.waitUntil) &&
+		(g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
 }
 
 // spoiled reports whether the sensors that are too near a boundary leave some waiter no room.
@@ -97,7 +103,8 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		if payer == nil || g.total.expected.Width() <= target {
 			return false
 		}
-		chosen, partial := p.choose(now, r, g, target, batches)
+		plan := p.choose(now, r, g, target)
+		chosen, partial := plan.probes, plan.partial
 		if until := p.putOffUntil(r, g, chosen); now < until {
 			g.planned, g.holdUntil = 0, until
 			return false
@@ -121,7 +128,9 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost
 		p.readLoose(now, r, g)
 		g.plans++
-		if g.planned = 0; len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
+		if g.planned = 0; plan.scouts != nil {
+			g.holdUntil, g.scouts = now.Add(scaled(r.replyBy.Sub(now), scoutShare)), plan.scouts
+		} else if len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
 			g.holdUntil = now.Add(batchTime)
 		} else if p.reads.heldBack {
 			g.holdUntil = now.Add(evidence.Slack)
@@ -132,18 +141,23 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	}
 }
 
-// putOffUntil is how long probes for a count or a sum that has blockers can wait for the evidence on its way. As a fault
-// spreads, that brings more blockers, and all that was spent to make up for the first ones would be wasted.
-// Reads on demand never wait, since only a read shows that a sensor has become slow.
+// putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole
+// band, and as a fault spreads there may be no answer to probe for. A round that may wait also shares the probes of later ones.
+// Two batches must still fit, as the first may find a sensor silent. Reads on demand never wait, since only a read
+// shows that a sensor has become slow.
 func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
-	if g.total.atWorst == 0 || g.total.coming == 0 || len(chosen) == 0 || g.onDemand {
+	until := r.waitUntil
+	if g.total.coming > 0 && !r.lane.extreme && !r.hurried() {
+		until = r.instant.At.Add(r.lane.deadline / 2)
+	}
+	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
 		return r.instant.At
 	}
 	slowest := g.slowest
 	for _, c := range chosen {
 		slowest = max(slowest, 2*p.store.Sensors[c.Sensor].Lag)
 	}
-	return r.replyBy.Add(-2 * batchTimeOf(slowest))
+	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
 }
 
 // batchTimeOf is how long to allow for a batch of probes.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,12 +39,12 @@ func (r *recent) note(now clock.Time, question string) bool {
 
 // waitUntil is the latest that a sample may begin for a new round to wait for it.
 func (p *Planner) waitUntil(now clock.Time, r *round) clock.Time {
-	if r.lane.deadline <= waitAbove || !p.recent.note(now, r.lane.question.Key) {
+	if r.lane.deadline <= waitAbove || r.hurried() || !p.recent.note(now, r.lane.question.Key) {
 		return r.instant.At
 	}
 	until := r.instant.At.Add(evidence.Memory / 2)
 	for _, w := range r.waiters {
-		if w.Request.Hurry || w.deadline() <= waitAbove {
+		if w.deadline() <= waitAbove {
 			return r.instant.At
 		}
 		until = min(until, w.arrived.Add(w.deadline()/2))
@@ -57,6 +58,10 @@ func (r *round) vouchDeadline(later int32) time.Duration {
 		return r.lane.deadline / 2
 	}
 	return r.lane.deadline
+}
+
+func (r *round) hurried() bool {
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.Hurry })
 }
 
 // waitFor is the latest that a bank's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
