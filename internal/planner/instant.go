@@ -39,18 +39,23 @@ func (p *Planner) clearInstant(r *round) clock.Time {
 	return r.instant.At
 }
 
-// pastSpent is the first instant at which none of a group's spent sensors is near its boundary.
-func (p *Planner) pastSpent(now clock.Time, r *round, g *group) clock.Time {
-	past := r.instant.At
-	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
-		if o.prospect == spent && s.view.First != s.view.Last {
-			past = max(past, r.pastBoundary(&s.view))
-		} else if o.prospect == spent && s.bank.Kind != wire.Live && p.store.Sensors[sensor].LatestSample > s.view.Last {
-			past = max(past, s.view.Began.Add(s.bank.Period)) // It has told of later samples only.
+// mustMove sets a later instant, past their boundaries, if a group's spent sensors leave some waiter no room.
+func (p *Planner) mustMove(now clock.Time, r *round, g *group) bool {
+	if t := &g.total; t.spent > 0 && !r.moving() {
+		width := t.straddled.Width()
+		if r.lane.extreme {
+			width = min(t.expected.Hi, t.straddled.Hi) - t.straddled.Lo
 		}
-		return true
-	})
-	return past
+		if _, target := r.strictest(g, 1); width > target {
+			p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
+				if o.prospect == spent && s.view.First != s.view.Last {
+					r.nextInstant = max(r.nextInstant, r.pastBoundary(&s.view))
+				}
+				return true
+			})
+		}
+	}
+	return r.moving()
 }
 
 // move gives a round its next instant, once a barrier has passed that, and reports whether it did.

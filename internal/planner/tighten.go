@@ -24,11 +24,6 @@ const (
 
 // tighten sends what a group still needs: probes, and requests for vouches.
 func (p *Planner) tighten(now clock.Time, r *round, g *group) {
-	if r.spoiled(g) {
-		if r.nextInstant = p.pastSpent(now, r, g); r.moving() {
-			return
-		}
-	}
 	sent := false
 	if !p.holds(now, r, g) {
 		g.holdUntil, g.scouts = r.instant.At, nil
@@ -43,7 +38,7 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 	if sent {
 		p.readOpen(now, r, g)
 	}
-	if l := r.lane; g.total.blockers > 0 && now >= l.nextRenewal && r.blockedFor(g) {
+	if l := r.lane; !p.mustMove(now, r, g) && g.total.blockers > 0 && now >= l.nextRenewal && r.blockedFor(g) {
 		if g.index == len(r.groups)-1 {
 			l.nextRenewal = now.Add(renewEvery)
 		}
@@ -58,18 +53,6 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
 	return now < g.holdUntil && (g.total.coming > 0 || now < r.waitUntil) &&
 		(g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
-}
-
-// spoiled reports whether the sensors that are too near a boundary leave some waiter no room.
-func (r *round) spoiled(g *group) bool {
-	if g.total.spent == 0 {
-		return false
-	}
-	_, target := r.strictest(g, 1)
-	if r.lane.extreme {
-		return min(g.total.expected.Hi, g.total.straddled.Hi)-g.total.straddled.Lo > target
-	}
-	return g.total.straddled.Width() > target
 }
 
 // strictest returns the waiter that needs the narrowest width, and that width.
@@ -98,7 +81,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		return false
 	}
 	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
-	for {
+	for !p.mustMove(now, r, g) {
 		payer, target := r.aim(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {
 			return false
@@ -139,6 +122,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		}
 		return true
 	}
+	return false
 }
 
 // putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole
@@ -147,7 +131,11 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 // shows that a sensor has become slow.
 func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
 	until := r.waitUntil
-	if g.total.coming > 0 && !r.lane.extreme && !r.hurried() {
+	switch {
+	case g.total.coming == 0 || r.lane.extreme || r.hurried():
+	case g.total.atWorst > 0:
+		until = r.replyBy
+	default:
 		until = r.instant.At.Add(r.lane.deadline / 2)
 	}
 	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
