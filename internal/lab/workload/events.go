@@ -19,10 +19,9 @@ type event struct {
 }
 
 func nthEvent(seed uint64, n int64) event {
-	share := func(stream int) float64 { return (draw(seed, stream, n) + 1) / 2 }
 	return event{
-		at:   time.Duration(n)*eventEvery + time.Duration(share(0)*float64(eventEvery-eventLength)),
-		from: share(1) * (1 - eventReach),
+		at:   time.Duration(n)*eventEvery + time.Duration(share(seed, 0, n)*float64(eventEvery-eventLength)),
+		from: share(seed, 1, n) * (1 - eventReach),
 	}
 }
 

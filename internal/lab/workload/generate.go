@@ -74,10 +74,15 @@ func Generate(name string, seed uint64, o Options) (*Workload, error) {
 		Truth:     func(keep func(int) bool) ([]Series, error) { return g.truth(keep), nil },
 		Queries:   func() ([]Query, error) { return r.clients(g, o, rand.New(rand.NewPCG(seed, partTraffic))), nil },
 		Faults: func() ([]Fault, error) {
-			if !r.faulty && !o.Faults {
-				return nil, nil
+			var faults []Fault
+			if r.faults != nil {
+				faults = slices.DeleteFunc(r.faults(g, incidentOf(seed).at), func(f Fault) bool { return f.At >= o.Duration || len(f.Stations) == 0 })
 			}
-			return randomFaults(g.inventory, o.Duration, rand.New(rand.NewPCG(seed, partFaults))), nil
+			if r.faulty || o.Faults {
+				faults = append(faults, randomFaults(g.inventory, o.Duration, rand.New(rand.NewPCG(seed, partFaults)))...)
+			}
+			slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+			return faults, nil
 		},
 	}, nil
 }

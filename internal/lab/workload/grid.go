@@ -47,7 +47,7 @@ func newGrid(r *recipe, seed uint64, scale float64) (*grid, error) {
 			Latency: fromMs(math.Round(logUniform(random, r.latencyMs))),
 		}
 		if f.declaresRate {
-			sensors[i].MaxRate = math.Ceil(f.signal.greatestChange(f.period)/f.period.Seconds()*100) / 100
+			sensors[i].MaxRate = math.Ceil((f.signal.greatestChange(f.period)/f.period.Seconds()+f.storyRate)*100) / 100
 		}
 		for _, l := range f.labels {
 			if labels[l.name] == nil {

@@ -22,6 +22,8 @@ type recipe struct {
 	clients func(*grid, Options, *rand.Rand) []Query
 	// faulty adds random faults of every kind.
 	faulty bool
+	// faults lists those that come with a story's incident, which begins at the given time.
+	faults func(*grid, time.Duration) []Fault
 }
 
 // family is the sensors of one quantity.
@@ -32,6 +34,9 @@ type family struct {
 	signal         signal
 	declaresRate   bool
 	labels         []label
+	// story, if set, turns the signal's sample into the sensor's. It adds at most storyRate a second to a declared rate.
+	story     func(sample float64, m moment) float64
+	storyRate float64
 }
 
 // label divides a family into equal parts, named by numbers from 0.

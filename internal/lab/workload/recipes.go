@@ -3,7 +3,7 @@ package workload
 import "time"
 
 // recipes lists the generated workloads. The first is the built-in grid.
-var recipes = []recipe{utility(), water(), datacentre(), wind(), soak(), selectors()}
+var recipes = []recipe{utility(), water(), datacentre(), wind(), soak(), selectors(), railway(), heating(), sewer()}
 
 // utility is a distribution grid: transformers, and feeders and lines of 300 sensors.
 func utility() recipe {

@@ -45,9 +45,13 @@ func (s *Series) At(k int64) float64 {
 	if s.family == nil {
 		return s.Values[min(k, int64(len(s.Values)-1))]
 	}
-	event := 0.0
+	at, event := s.Phase+time.Duration(k)*s.family.period, 0.0
 	if s.family.signal.surge != 0 {
-		event = eventStrength(s.gridSeed, s.place, s.Phase+time.Duration(k)*s.family.period)
+		event = eventStrength(s.gridSeed, s.place, at)
 	}
-	return s.family.signal.at(s.seed, k, event)
+	sample := s.family.signal.at(s.seed, k, event)
+	if s.family.story == nil {
+		return sample
+	}
+	return s.family.signal.metered(s.family.story(sample, moment{s.gridSeed, s.place, at.Seconds()}))
 }

@@ -53,7 +53,7 @@ func (g *signal) steps() float64 { return cmp.Or(g.perUnit, 100) }
 
 // at is sample k, while an event has the given strength.
 func (g *signal) at(seed uint64, k int64, event float64) float64 {
-	if g.badShare > 0 && (draw(seed, streamBad, k/badRun)+1)/2 < g.badShare {
+	if g.badShare > 0 && share(seed, streamBad, k/badRun) < g.badShare {
 		return math.NaN()
 	}
 	change := g.noise*draw(seed, streamNoise, k) + g.surge*event
@@ -65,7 +65,7 @@ func (g *signal) at(seed uint64, k int64, event float64) float64 {
 		along := float64(at&(1<<shift-1)) / float64(int(1)<<shift)
 		change += g.wander * float64(int(1)<<octave) * (from + (to-from)*along)
 	}
-	offset := (draw(seed, streamOffset, 0) + 1) / 2
+	offset := share(seed, streamOffset, 0)
 	if g.step > 0 {
 		hold := g.stepEvery/2 + int64(offset*float64(g.stepEvery)) + 1
 		change += g.step * draw(seed, streamStep, (k+int64(seed>>40))/hold)
@@ -77,7 +77,12 @@ func (g *signal) at(seed uint64, k int64, event float64) float64 {
 	vigour := 0.6 + 0.4*draw(seed, streamVigour, 0)
 	// The sum of two draws makes extreme levels rare.
 	level := g.levels.Mid() + g.levels.Width()/4*(draw(seed, streamLevel, 0)+draw(seed, streamLevel, 1))
-	return min(max(math.Round((level+vigour*change)*g.steps())/g.steps(), g.limits.Lo), g.limits.Hi)
+	return g.metered(level + vigour*change)
+}
+
+// metered rounds a value to the meter's steps, within its limits.
+func (g *signal) metered(value float64) float64 {
+	return min(max(math.Round(value*g.steps())/g.steps(), g.limits.Lo), g.limits.Hi)
 }
 
 // greatestChange bounds the difference between one sample and the next.
@@ -93,6 +98,9 @@ func (g *signal) greatestChange(period time.Duration) float64 {
 func draw(seed uint64, stream int, k int64) float64 {
 	return float64(int64(mix(seed+uint64(k)*0x9e3779b97f4a7c15+uint64(stream)*0xd1b54a32d192ed03))>>11) / (1 << 52)
 }
+
+// share hashes its arguments to a number in [0, 1).
+func share(seed uint64, stream int, k int64) float64 { return (draw(seed, stream, k) + 1) / 2 }
 
 // mix is the finaliser of SplitMix64.
 func mix(x uint64) uint64 {

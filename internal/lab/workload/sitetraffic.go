@@ -17,8 +17,16 @@ const (
 	eventRush = 0.15
 )
 
-// siteTraffic draws scripts that repeat on a timer, operators who look around, and the rush that follows each event.
-func siteTraffic(g *grid, o Options, random *rand.Rand) (queries []Query) {
+func siteTraffic(g *grid, o Options, random *rand.Rand) []Query {
+	var events []event
+	for n := range int64(o.Duration/eventEvery) + 1 {
+		events = append(events, nthEvent(g.seed, n))
+	}
+	return timedTraffic(g, o, random, events)
+}
+
+// timedTraffic draws scripts that repeat on a timer, operators who look around, and the rush that follows each event.
+func timedTraffic(g *grid, o Options, random *rand.Rand, events []event) (queries []Query) {
 	for n, rate := 0, 0.0; rate < (1-g.novelShare)*o.QPS; n++ {
 		script, perSecond := g.script(random, ScriptPrefix+strconv.Itoa(n), o.Duration)
 		queries, rate = append(queries, script...), rate+perSecond
@@ -29,8 +37,7 @@ func siteTraffic(g *grid, o Options, random *rand.Rand) (queries []Query) {
 		}
 	}
 	sessions(0, o.Duration, g.novelShare*o.QPS, random.Float64)
-	for n := range int64(o.Duration/eventEvery) + 1 {
-		e := nthEvent(g.seed, n)
+	for _, e := range events {
 		sessions(e.at+eventRamp, e.at+eventLength, eventRush*o.QPS, func() float64 { return e.from + eventReach*random.Float64() })
 	}
 	queries = slices.DeleteFunc(queries, func(q Query) bool { return q.At >= o.Duration })

@@ -12,7 +12,7 @@ import (
 
 type generateCommand struct {
 	Out       string        `help:"Folder to write. It must be empty or missing." required:"" type:"path" placeholder:"DIR"`
-	Case      string        `help:"One of utility (the built-in grid), water, datacentre, wind, soak, selectors and site, which is another utility for each seed." xor:"source" required:"" placeholder:"NAME"`
+	Case      string        `help:"One of utility (the built-in grid), water, datacentre, wind, soak, selectors, railway, heating, sewer and site, which is another utility for each seed." xor:"source" required:"" placeholder:"NAME"`
 	From      string        `help:"Start from this workload folder instead of a case." xor:"source" required:"" type:"existingdir" placeholder:"DIR"`
 	Decisions bool          `help:"Make the scripts ask decisions, with limits 10 to 30% from the truth."`
 	Faults    bool          `help:"Add random faults of the field and of servers to the case."`
