@@ -200,7 +200,7 @@ func (c *chaos) heal() {
 		leader := c.leader()
 		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing
 	})
-	whole := func() bool { return c.settled() && len(c.leader().member.seat.roster) == len(c.hosts) }
+	whole := func() bool { return c.settled() && len(c.leader().member.seat.memberList) == len(c.hosts) }
 	for try := 0; try < 10 && !c.until(time.Second, whole); try++ {
 		for _, h := range c.hosts {
 			if h.following == 0 {

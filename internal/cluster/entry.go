@@ -96,7 +96,7 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})
 		}
 		if kindOf(entry) == entryRenewal && entry.GetTerm() > s.renewal.Epoch {
-			s.renewal = Renewal{entry.GetTerm(), s.applied, s.roster.voters()}
+			s.renewal = Renewal{entry.GetTerm(), s.applied, s.memberList.voters()}
 		}
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
 			m.applyChange(entry)

@@ -26,7 +26,7 @@ func numbered(index, term uint64, kind entryKind, text string) *raftpb.Entry {
 // writeSample stores what the files in testdata hold, and returns the file's path.
 func writeSample(dir string) string {
 	d := must(openFileDisk(dir, 1, noLog))
-	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", Group: 257, Roster: roster{1: {Voter: 513}}}
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", Group: 257, MemberList: memberList{1: {Voter: 513}}}
 	first.fill([]byte("snapshot,"))
 	for _, w := range []Write{
 		{snapshot: first, entries: []*raftpb.Entry{numbered(11, 70, entryWhole, "whole,")}},
@@ -76,7 +76,7 @@ func TestUnusableDisksAreRefused(t *testing.T) {
 // writeLong stores a log of many pages, part of which has been replaced.
 func writeLong(dir string) string {
 	d := must(openFileDisk(dir, 1, noLog))
-	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", Roster: roster{1: {Voter: 513}}}
+	first := &snapshot{logStamp: logStamp{2, 70, 10}, Cluster: "sample", MemberList: memberList{1: {Voter: 513}}}
 	first.fill([]byte("snapshot,"))
 	check(d.store([]Write{{snapshot: first}}))
 	for term := uint64(70); term < 72; term++ {
@@ -167,7 +167,7 @@ func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
 	d := must(openFileDisk(t.TempDir(), 1, noLog))
 	d.Write(Write{promised: 9})
 	for index := uint64(1); index < 200; index += 2 {
-		taken := &snapshot{logStamp: logStamp{2, 70, index}, Roster: roster{1: {Voter: 513}}}
+		taken := &snapshot{logStamp: logStamp{2, 70, index}, MemberList: memberList{1: {Voter: 513}}}
 		taken.fill(fmt.Append(nil, index, ","))
 		d.Write(Write{snapshot: taken})
 		d.Write(Write{entries: []*raftpb.Entry{numbered(index+1, 70, entryWhole, "next")}})

@@ -23,17 +23,17 @@ const (
 
 // founding is an attempt to start a generation, made by the server with the most advanced log.
 //
-// In round 1 each guest leaves its seat for one in the new group, and stores a promise to accept no
+// In round 1 each invitee leaves its seat for one in the new group, and stores a promise to accept no
 // generation as low again. Round 2 finds them all still in those seats. So between the rounds there
 // was an instant when a majority of servers sat in no other group, and from then on no older group
-// can commit or admit anyone. One round would not do: a guest may give up and rejoin an
-// older group before the last guest has left it.
+// can commit or admit anyone. One round would not do: an invitee may give up and rejoin an
+// older group before the last invitee has left it.
 type founding struct {
-	roster   roster
-	guests   []int // this server too
-	round    int
-	answers  map[int]seek // to round 1
-	deadline clock.Time
+	memberList memberList
+	invitees   []int // this server too
+	round      int
+	answers    map[int]seek // to round 1
+	deadline   clock.Time
 }
 
 func (m *Member) runFounding() {
@@ -45,9 +45,9 @@ func (m *Member) runFounding() {
 		return
 	}
 	answered := true
-	for _, guest := range f.guests {
-		latest, present := m.seekOf(guest)
-		first, seated := f.answers[guest]
+	for _, invitee := range f.invitees {
+		latest, present := m.seekOf(invitee)
+		first, seated := f.answers[invitee]
 		elsewhere := latest.Group != m.seat.group && latest.Promised >= m.seat.generation
 		if !present || elsewhere || m.now > f.deadline {
 			m.founding, m.freeAt = nil, m.within(patience)
@@ -56,7 +56,7 @@ func (m *Member) runFounding() {
 		if latest.Group != m.seat.group || latest.Round < f.round || seated && latest.Seat != first.Seat {
 			answered = false
 		} else if !seated {
-			f.answers[guest] = latest
+			f.answers[invitee] = latest
 		}
 	}
 	if !answered {
@@ -82,11 +82,11 @@ func (m *Member) considerFounding() {
 	if !m.free() || m.now < m.seekAt || m.mayBelongElsewhere() {
 		return
 	}
-	own, r := m.ownSeek(), m.knownRoster()
+	own, r := m.ownSeek(), m.knownMemberList()
 	if !own.Free || !own.Voter {
 		return
 	}
-	guests := map[int]seek{}
+	invitees := map[int]seek{}
 	var promised uint64
 	for _, server := range r.voters() {
 		other, present := m.seekOf(server)
@@ -96,37 +96,37 @@ func (m *Member) considerFounding() {
 		case other.Voter && cmp.Or(ahead, m.config.Self-server) > 0:
 			return // That one will found it.
 		case ahead <= 0:
-			guests[server], promised = other, max(promised, other.Promised)
+			invitees[server], promised = other, max(promised, other.Promised)
 		}
 	}
-	if !enough(guests, r) || len(guests) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing {
+	if !enough(invitees, r) || len(invitees) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing {
 		return
 	}
 	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})
 	m.founding = &founding{
-		roster: r, guests: slices.Sorted(maps.Keys(guests)), round: 1,
+		memberList: r, invitees: slices.Sorted(maps.Keys(invitees)), round: 1,
 		answers: map[int]seek{}, deadline: m.now.Add(foundingLimit),
 	}
 }
 
-// enough reports whether guests hold a majority of disks that are not empty, or are all the voters.
-func enough(guests map[int]seek, r roster) bool {
+// enough reports whether invitees hold a majority of disks that are not empty, or are all the voters.
+func enough(invitees map[int]seek, r memberList) bool {
 	disks := 0
-	for _, guest := range guests {
-		if !guest.Log.empty() {
+	for _, invitee := range invitees {
+		if !invitee.Log.empty() {
 			disks++
 		}
 	}
 	voters := len(r.voters())
-	return len(guests) == voters || isMajority(disks, voters)
+	return len(invitees) == voters || isMajority(disks, voters)
 }
 
 func (m *Member) sendInvites() {
 	if f := m.founding; f != nil {
 		msg := encode(kindInvite, invite{m.stored.identity(), m.seat.group, m.seat.generation, f.round})
-		for _, guest := range f.guests {
-			if guest != m.config.Self {
-				m.config.Network.Send(guest, msg, false)
+		for _, invitee := range f.invitees {
+			if invitee != m.config.Self {
+				m.config.Network.Send(invitee, msg, false)
 			}
 		}
 	}
@@ -154,27 +154,27 @@ func (m *Member) accept(msg invite) {
 // Missing servers get seats that nobody holds, and rejoin as after any restart.
 func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.clone(), m.stored.stamp()
-	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Cluster: cmp.Or(old.identity(), m.drawIdentity()), Group: s.group, Roster: roster{}}
-	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.roster)
-	for _, server := range f.roster.servers() {
-		p := place{Address: f.roster[server].Address}
+	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Cluster: cmp.Or(old.identity(), m.drawIdentity()), Group: s.group, MemberList: memberList{}}
+	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.memberList)
+	for _, server := range f.memberList.servers() {
+		p := place{Address: f.memberList[server].Address}
 		if answer, present := f.answers[server]; present {
 			p.Voter, first.Term = answer.Seat, max(first.Term, answer.Log.Term)
 			safe = safe && answer.Log.compare(own) <= 0
-		} else if f.roster[server].Voter != 0 {
+		} else if f.memberList[server].Voter != 0 {
 			p.Voter, p.Vacant, gap = m.drawSeat(server), true, epochGapMissing
 		}
-		first.Roster[server] = p
+		first.MemberList[server] = p
 		if p.Voter != 0 {
 			conf.Voters = append(conf.Voters, p.Voter)
 		}
 	}
-	if !safe { // A guest's disk changed after the seek that it was invited on.
+	if !safe { // An invitee's disk changed after the seek that it was invited on.
 		m.founding = nil
 		return
 	}
 	first.Term += gap
-	first.Renewal = Renewal{first.Term, first.Index, first.Roster.voters()}
+	first.Renewal = Renewal{first.Term, first.Index, first.MemberList.voters()}
 	m.background(func() {
 		replay(old, m.config.State)
 		first.fill(m.config.State.Snapshot())

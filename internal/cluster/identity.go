@@ -16,8 +16,8 @@ import (
 // diskMemory is how long a message shows that its sender's disk is there. It spans several of a leader's calls.
 const diskMemory = 3 * seekMemory
 
-// encounters is what a server has heard of other servers' disks.
-type encounters struct {
+// otherDisks is what a server has heard of other servers' disks.
+type otherDisks struct {
 	strangers map[int]clock.Time // when each was last heard
 	// claimant is the last server with a log that sought or welcomed this one.
 	claimant  int

@@ -72,7 +72,7 @@ func (m *Member) runLeadership() {
 	if l.started {
 		m.submitProposals()
 		m.settleProposals()
-		m.changeRoster()
+		m.changeMemberList()
 		m.callAbsent()
 	}
 	if m.now >= l.beatAt {

@@ -43,7 +43,7 @@ type Member struct {
 	seat *seat       // nil until there is a group to join
 	lead *leadership // nil unless the seat leads
 	search
-	encounters
+	otherDisks
 	applied Applied
 
 	announced int // the leader last named to Events

@@ -13,7 +13,7 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// changes are a leader's changes to the roster, which go through the log one at a time.
+// changes are a leader's changes to the member list, which go through the log one at a time.
 type changes struct {
 	applicants map[int]uint64 // seats that have asked to be learners, by server
 	requests   []request
@@ -22,15 +22,15 @@ type changes struct {
 	requested  func(error) // waits for the change that is in the log
 }
 
-// request is an operator's change. plan is called at its turn, with the roster of that moment.
+// request is an operator's change. plan is called at its turn, with the member list of that moment.
 type request struct {
-	plan func(roster) (roster, []*raftpb.ConfChangeSingle, error)
+	plan func(memberList) (memberList, []*raftpb.ConfChangeSingle, error)
 	done func(error)
 }
 
 // AddServer lists a server, or changes its address. It gets a vote once it has caught up.
 func (m *Member) AddServer(server int, address string, done func(error)) {
-	m.request(done, func(r roster) (roster, []*raftpb.ConfChangeSingle, error) {
+	m.request(done, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
 		p := r[server]
 		p.Address = address
 		r = r.with(server, p)
@@ -38,10 +38,10 @@ func (m *Member) AddServer(server int, address string, done func(error)) {
 	})
 }
 
-// RemoveServer takes a server off the roster. Asked to remove itself, the leader passes leadership
+// RemoveServer takes a server off the member list. Asked to remove itself, the leader passes leadership
 // on and returns ErrNotLeader.
 func (m *Member) RemoveServer(server int, done func(error)) {
-	m.request(done, func(r roster) (roster, []*raftpb.ConfChangeSingle, error) {
+	m.request(done, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
 		p, listed := r[server]
 		if !listed {
 			return nil, nil, fmt.Errorf("server %d is not in the cluster", server)
@@ -66,7 +66,7 @@ func (m *Member) transferring() bool { return m.seat.node.BasicStatus().LeadTran
 
 func isMajority(some, all int) bool { return 2*some > all }
 
-func (m *Member) request(done func(error), plan func(roster) (roster, []*raftpb.ConfChangeSingle, error)) {
+func (m *Member) request(done func(error), plan func(memberList) (memberList, []*raftpb.ConfChangeSingle, error)) {
 	if m.leading() {
 		m.lead.requests = append(m.lead.requests, request{plan, done})
 	} else {
@@ -74,7 +74,7 @@ func (m *Member) request(done func(error), plan func(roster) (roster, []*raftpb.
 	}
 }
 
-func (m *Member) changeRoster() {
+func (m *Member) changeMemberList() {
 	s, l := m.seat, m.lead
 	if l.changing || !s.unsettled() && len(l.applicants)+len(l.requests) == 0 || m.transferring() {
 		return
@@ -88,13 +88,13 @@ func (m *Member) changeRoster() {
 	}
 	next := l.requests[0]
 	l.requests = l.requests[1:]
-	r, steps, err := next.plan(s.roster)
+	r, steps, err := next.plan(s.memberList)
 	if err != nil {
 		m.finish(next.done, err)
 		return
 	}
 	l.requested = next.done
-	m.proposeRoster(r, steps)
+	m.proposeMemberList(r, steps)
 }
 
 func (s *seat) joint() bool { return len(s.conf.GetVotersOutgoing()) > 0 }
@@ -104,8 +104,8 @@ func (s *seat) unsettled() bool { return s.joint() || len(s.conf.GetLearners()) 
 // seatLearner admits one applicant, or promotes or drops one learner, and reports whether it did.
 func (m *Member) seatLearner() bool {
 	s, progress := m.seat, m.seat.node.Status().Progress
-	for _, server := range s.roster.servers() {
-		p, applicant := s.roster[server], m.lead.applicants[server]
+	for _, server := range s.memberList.servers() {
+		p, applicant := s.memberList[server], m.lead.applicants[server]
 		delete(m.lead.applicants, server)
 		var steps []*raftpb.ConfChangeSingle
 		switch {
@@ -120,7 +120,7 @@ func (m *Member) seatLearner() bool {
 		default:
 			continue
 		}
-		m.proposeRoster(s.roster.with(server, p), steps)
+		m.proposeMemberList(s.memberList.with(server, p), steps)
 		return true
 	}
 	return false
@@ -139,7 +139,7 @@ func removals(ids ...uint64) (steps []*raftpb.ConfChangeSingle) {
 	return steps
 }
 
-func (m *Member) proposeRoster(r roster, steps []*raftpb.ConfChangeSingle) {
+func (m *Member) proposeMemberList(r memberList, steps []*raftpb.ConfChangeSingle) {
 	change := &raftpb.ConfChangeV2{Changes: steps, Context: must(json.Marshal(r))}
 	switch {
 	case len(steps) == 0: // Raft reads a change with no steps as the end of a joint configuration.
@@ -159,12 +159,12 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 	s := m.seat
 	change, r := decodeChange(entry)
 	if r == nil {
-		r = s.roster
+		r = s.memberList
 	}
-	m.setRoster(r.admit(s.roster, entry.GetIndex()), s.node.ApplyConfChange(change))
+	m.setMemberList(r.admit(s.memberList, entry.GetIndex()), s.node.ApplyConfChange(change))
 	s.log.changed = entry.GetIndex()
 	if l := m.lead; l != nil {
-		if l.requested != nil { // It is safe once a majority of the new roster has it, which the mark shows.
+		if l.requested != nil { // It is safe once a majority of the new member list has it, which the mark shows.
 			l.short = append(l.short, &proposal{kind: entryMark, done: l.requested})
 		}
 		l.changing, l.changedAt, l.requested = false, m.now, nil
@@ -179,9 +179,9 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 	}
 }
 
-func (m *Member) setRoster(r roster, conf *raftpb.ConfState) {
+func (m *Member) setMemberList(r memberList, conf *raftpb.ConfState) {
 	s := m.seat
-	s.roster, s.conf = r, conf
+	s.memberList, s.conf = r, conf
 	clear(m.met)
 	if !s.promoted && !s.joint() && r[m.config.Self].Voter == s.id {
 		s.promoted = true

@@ -112,7 +112,7 @@ func (m *Member) settleProposals() {
 		return
 	}
 	everywhere, stored := m.seat.applied, m.storedByServer()
-	for _, server := range m.seat.roster.voters() {
+	for _, server := range m.seat.memberList.voters() {
 		everywhere = min(everywhere, stored[server])
 	}
 	for len(l.spreading) > 0 && l.spreading[0].index <= everywhere {

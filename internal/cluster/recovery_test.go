@@ -92,7 +92,7 @@ func TestSecondFaultRightAfterARestart(t *testing.T) {
 }
 
 // One round of invitations would let this founding go ahead while the old group still commits.
-func TestFoundingNeedsItsGuestsAllAtOnce(t *testing.T) {
+func TestFoundingNeedsItsInviteesAllAtOnce(t *testing.T) {
 	w := settledWorld(t, 6, 5)
 	forEach(w, (*host).kill)
 	founder, early, late := w.hosts[0], w.hosts[1], w.hosts[2]

@@ -22,9 +22,9 @@ type search struct {
 	leaderAt clock.Time // when a leader was last heard, or the start
 	freeAt   clock.Time
 	seekAt   clock.Time
-	known    roster // loggedRoster, kept while the log stands still
+	known    memberList // loggedMemberList, kept while the log stands still
 	seekers  map[int]seeker
-	met      map[int]string // addresses that servers gave for themselves, newer than any roster here
+	met      map[int]string // addresses that servers gave for themselves, newer than any member list here
 	founding *founding
 	unlisted bool // the leader says that this server is not in the cluster
 }
@@ -40,23 +40,23 @@ func (m *Member) free() bool {
 	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader()
 }
 
-func (m *Member) knownRoster() roster {
+func (m *Member) knownMemberList() memberList {
 	if m.known == nil {
-		m.known = m.loggedRoster()
+		m.known = m.loggedMemberList()
 	}
 	return m.known
 }
 
-// currentRoster returns the seat's roster, or the disk's until the seat has one.
-func (m *Member) currentRoster() roster {
-	if m.seat != nil && m.seat.roster != nil {
-		return m.seat.roster
+// currentMemberList returns the seat's member list, or the disk's until the seat has one.
+func (m *Member) currentMemberList() memberList {
+	if m.seat != nil && m.seat.memberList != nil {
+		return m.seat.memberList
 	}
-	return m.knownRoster()
+	return m.knownMemberList()
 }
 
 // addresses lists every server that this one knows of, with where it may be, likeliest first.
-// The configured address is kept beside the roster's, which cannot be changed while there is no leader.
+// The configured address is kept beside the member list's, which cannot be changed while there is no leader.
 func (m *Member) addresses() map[int][]string {
 	all := map[int][]string{}
 	add := func(server int, address string) {
@@ -69,7 +69,7 @@ func (m *Member) addresses() map[int][]string {
 	for server, address := range m.met {
 		add(server, address)
 	}
-	for server, p := range m.currentRoster() {
+	for server, p := range m.currentMemberList() {
 		add(server, p.Address)
 	}
 	for server, address := range m.config.Servers {
@@ -89,7 +89,7 @@ func (m *Member) runSearch() {
 		return
 	}
 	m.seekAt = m.now.Add(heartbeatInterval)
-	m.sendInvites() // First, or a guest would hear that the founder is not free, and begin to found without it.
+	m.sendInvites() // First, or an invitee would hear that the founder is not free, and begin to found without it.
 	m.broadcast(encode(kindSeek, m.ownSeek()))
 }
 
@@ -104,9 +104,9 @@ func (m *Member) broadcast(msg []byte) {
 func (m *Member) ownSeek() seek {
 	own := seek{
 		Cluster:  m.stored.identity(),
-		Address:  m.knownRoster()[m.config.Self].Address,
+		Address:  m.knownMemberList()[m.config.Self].Address,
 		Free:     m.free() && m.flushed(),
-		Voter:    m.knownRoster()[m.config.Self].Voter != 0,
+		Voter:    m.knownMemberList()[m.config.Self].Voter != 0,
 		Hears:    slices.Sorted(maps.Keys(m.seekers)),
 		Promised: m.stored.promised,
 		Log:      m.stored.stamp(),
@@ -134,7 +134,7 @@ func (m *Member) onSeek(from int, msg seek) {
 	s := m.seat
 	switch {
 	case m.leading():
-		_, listed := s.roster[from]
+		_, listed := s.memberList[from]
 		if listed && msg.Group == s.group && serverOf(msg.Seat) == from {
 			m.lead.applicants[from] = msg.Seat
 		} else {
@@ -147,18 +147,18 @@ func (m *Member) onSeek(from int, msg seek) {
 
 func (m *Member) welcome(server int) {
 	s := m.seat
-	_, listed := s.roster[server]
-	m.config.Network.Send(server, encode(kindWelcome, welcome{m.stored.identity(), s.roster[m.config.Self].Address, s.group, s.generation, listed}), false)
+	_, listed := s.memberList[server]
+	m.config.Network.Send(server, encode(kindWelcome, welcome{m.stored.identity(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
 }
 
-// callAbsent welcomes servers unasked, since one with an old roster may never have heard of this one.
+// callAbsent welcomes servers unasked, since one with an old member list may never have heard of this one.
 func (m *Member) callAbsent() {
 	if m.now < m.lead.callAt {
 		return
 	}
 	m.lead.callAt = m.now.Add(seekMemory)
-	for _, server := range m.seat.roster.servers() {
-		if !m.hears(m.seat.roster[server]) {
+	for _, server := range m.seat.memberList.servers() {
+		if !m.hears(m.seat.memberList[server]) {
 			m.welcome(server)
 		}
 	}

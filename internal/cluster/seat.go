@@ -25,13 +25,13 @@ type seat struct {
 	resigned     uint64
 	campaignAt   clock.Time
 
-	roster   roster
-	renewal  Renewal
-	conf     *raftpb.ConfState
-	applied  uint64
-	parts    assembly
-	promoted bool // it holds its server's vote
-	caughtUp bool // and the state machine has got that far
+	memberList memberList
+	renewal    Renewal
+	conf       *raftpb.ConfState
+	applied    uint64
+	parts      assembly
+	promoted   bool // it holds its server's vote
+	caughtUp   bool // and the state machine has got that far
 
 	snapshots
 }

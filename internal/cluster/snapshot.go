@@ -19,10 +19,10 @@ const entryOverhead = 128
 // between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
 type snapshot struct {
 	logStamp
-	Cluster string  `json:"cluster"`
-	Group   uint64  `json:"group"`
-	Roster  roster  `json:"roster"`
-	Renewal Renewal `json:"renewal"`
+	Cluster    string     `json:"cluster"`
+	Group      uint64     `json:"group"`
+	MemberList memberList `json:"roster"`
+	Renewal    Renewal    `json:"renewal"`
 
 	encoded []byte // kindSnapshot, the fields above as a line of JSON, then state
 	state   []byte
@@ -45,11 +45,11 @@ func decodeSnapshot(encoded []byte) (*snapshot, error) {
 // raftLog is the log as Raft reads it.
 type raftLog struct {
 	*raft.MemoryStorage
-	changed uint64 // the index of the last change of roster
+	changed uint64 // the index of the last change of member list
 	wanted  bool   // a follower waits for a snapshot
 }
 
-// Snapshot withholds a snapshot from before the last change of roster. A learner's first snapshot
+// Snapshot withholds a snapshot from before the last change of member list. A learner's first snapshot
 // therefore covers its own admission, and so all that its server acknowledged from earlier seats.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 	latest := must(l.MemoryStorage.Snapshot())
@@ -77,7 +77,7 @@ func (m *Member) compact() {
 	}
 	s.taking, s.growth = true, 0
 	conf := s.conf
-	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, Roster: s.roster, Renewal: s.renewal}
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, MemberList: s.memberList, Renewal: s.renewal}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
 		if m.seat == s {
 			m.advance() // Raft must not be left holding an offer of the snapshot before.
@@ -146,6 +146,6 @@ func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
 	}))
 	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
 	s.renewal = from.Renewal
-	m.setRoster(from.Roster, conf)
+	m.setMemberList(from.MemberList, conf)
 	m.noteApplied(from.Cluster)
 }

@@ -44,8 +44,8 @@ func (m *Member) Applied() Applied { return m.applied }
 func (m *Member) noteApplied(identity string) {
 	s := m.seat
 	applied := Applied{Cluster: identity, Generation: s.generation, Index: s.applied, Renewal: s.renewal}
-	for _, server := range s.roster.servers() {
-		p := s.roster[server]
+	for _, server := range s.memberList.servers() {
+		p := s.memberList[server]
 		if p.latest() == 0 {
 			continue
 		}
@@ -66,7 +66,7 @@ func (m *Member) noteApplied(identity string) {
 func (p place) latest() uint64 { return cmp.Or(p.Learner, p.Voter) }
 
 // admit records index in each place whose latest seat is not the one that it had before.
-func (r roster) admit(before roster, index uint64) roster {
+func (r memberList) admit(before memberList, index uint64) memberList {
 	for server, p := range r {
 		if p.latest() != before[server].latest() {
 			p.Admitted, p.Vacant = index, false

@@ -40,7 +40,7 @@ func (m *Member) Status() Status {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()
 	}
-	r, addresses := m.currentRoster(), m.addresses()
+	r, addresses := m.currentMemberList(), m.addresses()
 	var stored map[int]uint64
 	if m.lead != nil {
 		stored = m.storedByServer()

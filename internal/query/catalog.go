@@ -13,15 +13,15 @@ type Catalog struct {
 	// Version is the inventory's, for replies to give. Set it before the catalog is used.
 	Version uint64
 
-	inventory *inventory.Inventory
-	fleet     *fleet
-	cache     *cache
+	inventory     *inventory.Inventory
+	sensorColumns *sensorColumns
+	cache         *cache
 }
 
 // NewCatalog starts with nothing remembered. It takes time in proportion to the inventory's size.
 func NewCatalog(v *inventory.Inventory) *Catalog {
 	const baseBytes, bytesPerSensor = 32 << 20, 64
-	return &Catalog{inventory: v, fleet: newFleet(v.Sensors), cache: newCache(baseBytes + bytesPerSensor*len(v.Sensors))}
+	return &Catalog{inventory: v, sensorColumns: newSensorColumns(v.Sensors), cache: newCache(baseBytes + bytesPerSensor*len(v.Sensors))}
 }
 
 // Inventory returns the inventory that the sets' members index.
@@ -86,7 +86,7 @@ func (c *Catalog) selected(s *selector, pause Pause) *entry {
 	}
 	var stopped error
 	e := &entry{key: key}
-	e.selection, e.err = s.selection(c.fleet, &meter{pause: func(cost time.Duration) error {
+	e.selection, e.err = s.selection(c.sensorColumns, &meter{pause: func(cost time.Duration) error {
 		stopped = pause(cost)
 		if found = c.cache.get(key); found != nil {
 			return errFoundMeanwhile

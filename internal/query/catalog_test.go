@@ -319,7 +319,7 @@ func BenchmarkResolve(b *testing.B) {
 	})
 }
 
-func BenchmarkNewFleetWideSelector(b *testing.B) {
+func BenchmarkNewSensorColumnsWideSelector(b *testing.B) {
 	for name, limits := range map[string]func(int) interval.Interval{
 		"few limits":        func(i int) interval.Interval { return interval.Interval{Hi: float64(i % 7)} },
 		"all limits differ": risingLimits,

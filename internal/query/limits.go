@@ -21,7 +21,7 @@ type tallyEntry struct {
 	upTo  int
 }
 
-func (f *fleet) summarize(members []int32) setLimits {
+func (f *sensorColumns) summarize(members []int32) setLimits {
 	l := setLimits{lows: f.lows.tally(members), highs: f.highs.tally(members)}
 	lo, loSize, loWhole := l.lows.total()
 	hi, hiSize, hiWhole := l.highs.total()

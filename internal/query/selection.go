@@ -37,7 +37,7 @@ func (s *selector) key(skip bool) string {
 	return key
 }
 
-func (s *selector) selection(f *fleet, m *meter) (*selection, error) {
+func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
 	members, err := s.match(m)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 
 // repeatQuestions asks this server's share of the standing questions, and trades results with the other servers.
 func (s *server) repeatQuestions(ctx context.Context) {
-	post := gobStream(s.mesh, "standing", func(from int, b *standing.Bulletin) { s.standing.Receive(clock.Now(), from, b) })
+	post := gobStream(s.mesh, "standing", func(from int, b *standing.Update) { s.standing.Receive(clock.Now(), from, b) })
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for clock.Sleep(ctx, standing.TickEvery) {
@@ -23,8 +23,8 @@ func (s *server) repeatQuestions(ctx context.Context) {
 				s.standing.Finish(round, reply, err)
 			})
 		}
-		for server, bulletin := range posts {
-			post(server, bulletin)
+		for server, update := range posts {
+			post(server, update)
 		}
 	}
 }

@@ -52,7 +52,7 @@ type server struct {
 	engine   *engine
 	registry *registry.Registry
 	record   *record.Log
-	standing *standing.Board
+	standing *standing.Scheduler
 	cluster  *cluster.Server
 	mesh     *peer.Mesh
 	peers    *peers
@@ -150,7 +150,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 
-	s.standing = standing.NewBoard(c.ID, rand.Uint64())
+	s.standing = standing.NewScheduler(c.ID, rand.Uint64())
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
 	}

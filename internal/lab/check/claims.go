@@ -9,9 +9,9 @@ import (
 )
 
 // admit judges what a reply says of itself. It returns nil if the reply cannot be compared with the truth.
-func (h hearing) admit(t *trial) *inquiry {
+func (h hearing) admit(t *trial) *instantSearch {
 	r := t.Reply
-	in := &inquiry{trial: t}
+	in := &instantSearch{trial: t}
 	if t.question.by == "" {
 		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
 	} else {
@@ -36,7 +36,7 @@ func (h hearing) admit(t *trial) *inquiry {
 }
 
 // flaw says how one group's claim contradicts itself or the request, if it does.
-func (in *inquiry) flaw(claim *api.Group) string {
+func (in *instantSearch) flaw(claim *api.Group) string {
 	s, decision := claimed(claim), in.question.decision
 	switch {
 	case !(span{in.Reply.Low, in.Reply.High}).covers(s, 0):

@@ -77,7 +77,7 @@ func (j *judge) holdUnread() {
 }
 
 // unreadable adds to the sensors that are not prompt those whose readings are bad or out of range around the query.
-func (h hearing) unreadable(in *inquiry, t *track, unknown []bound) []bound {
+func (h hearing) unreadable(in *instantSearch, t *track, unknown []bound) []bound {
 	around := h.faults.widened(in.Sent-recovery, in.Sent+in.deadline())
 	for _, place := range t.spoiled {
 		for _, s := range h.spells[t.sensors[place]] {
@@ -91,7 +91,7 @@ func (h hearing) unreadable(in *inquiry, t *track, unknown []bound) []bound {
 
 // outOfRange is the sensors that have read outside their limits for so long, with no fault in the way, that every server must know.
 // An on-demand sensor is never among them, since no query may have needed it.
-func (h hearing) outOfRange(in *inquiry, t *track) (known []bound) {
+func (h hearing) outOfRange(in *instantSearch, t *track) (known []bound) {
 	if !in.ordered() || in.excused {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (h hearing) outOfRange(in *inquiry, t *track) (known []bound) {
 }
 
 // judgeNaming requires a reply to name the sensors that are out of range, unless its list is full.
-func (h hearing) judgeNaming(in *inquiry) {
+func (h hearing) judgeNaming(in *instantSearch) {
 	for _, t := range h.tracks {
 		for _, b := range h.outOfRange(in, t) {
 			if id := h.Inventory.Sensors[t.sensors[b.place]].ID; len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {

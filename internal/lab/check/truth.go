@@ -30,8 +30,8 @@ const (
 	holdsAll
 )
 
-// inquiry is the search for an instant at which all of a reply holds.
-type inquiry struct {
+// instantSearch is the search for an instant at which all of a reply holds.
+type instantSearch struct {
 	*trial
 	// claims run parallel to the tracks.
 	claims    []api.Group
@@ -54,38 +54,38 @@ func (j *judge) judgeTruth() {
 		skipOutOfService                  bool
 		stretch                           time.Duration
 	}
-	dockets := map[key][]*trial{}
+	trialLists := map[key][]*trial{}
 	for i := range j.trials {
 		t := &j.trials[i]
 		if q := t.question; q != nil && t.bounded() {
 			k := key{q.aggregate, q.selector, q.by, q.test.operator, t.Request.SkipOutOfService, t.Sent / stretch}
-			dockets[k] = append(dockets[k], t)
+			trialLists[k] = append(trialLists[k], t)
 		}
 	}
 	longestFirst := func(a, b []*trial) int { return len(b) - len(a) }
-	inParallel(slices.SortedFunc(maps.Values(dockets), longestFirst), j.hear)
+	inParallel(slices.SortedFunc(maps.Values(trialLists), longestFirst), j.hear)
 }
 
-func (j *judge) hear(docket []*trial) {
-	q := docket[0].question
-	groups := j.index.groups(q, docket[0].Request.SkipOutOfService)
+func (j *judge) hear(trialList []*trial) {
+	q := trialList[0].question
+	groups := j.index.groups(q, trialList[0].Request.SkipOutOfService)
 	if len(groups) == 0 {
-		for _, t := range docket {
+		for _, t := range trialList {
 			j.offences.add(t, wrong, "the selector matches no sensor, so the reply should have been an error")
 		}
 		return
 	}
 	var limits []float64
 	if q.aggregate == "count" {
-		for _, t := range docket {
+		for _, t := range trialList {
 			limits = append(limits, t.question.test.limit)
 		}
 		limits = easiestFirst(q.test.operator, limits)
 	}
 	exact := j.newSweep(q, groups, limits, 0, nil)
 	h := hearing{j, exact, exact, map[circumstances][][]bound{}}
-	var admitted, doubtful []*inquiry
-	for _, t := range docket {
+	var admitted, doubtful []*instantSearch
+	for _, t := range trialList {
 		if in := h.admit(t); in != nil {
 			h.judgeNaming(in)
 			admitted = append(admitted, in)
@@ -110,9 +110,9 @@ func (j *judge) hear(docket []*trial) {
 	}
 }
 
-// search looks for an instant for each inquiry. They come in order of sending.
-func (h hearing) search(inquiries []*inquiry) {
-	var open []*inquiry
+// search looks for an instant for each instant search. They come in order of sending.
+func (h hearing) search(inquiries []*instantSearch) {
+	var open []*instantSearch
 	for _, in := range inquiries {
 		start := in.Sent - h.ClockError
 		open = h.pursue(open, start)
@@ -130,17 +130,17 @@ func (h hearing) moveTo(now time.Duration) {
 }
 
 // pursue tries the open inquiries at every change of the truth up to until, and returns those still open.
-func (h hearing) pursue(open []*inquiry, until time.Duration) []*inquiry {
+func (h hearing) pursue(open []*instantSearch, until time.Duration) []*instantSearch {
 	for len(open) > 0 && h.nextChange() <= until {
 		now := h.nextChange()
 		h.moveTo(now)
-		open = slices.DeleteFunc(open, func(in *inquiry) bool { return now > in.Received+h.ClockError || h.try(in, now) })
+		open = slices.DeleteFunc(open, func(in *instantSearch) bool { return now > in.Received+h.ClockError || h.try(in, now) })
 	}
 	return open
 }
 
 // try reports whether all of the reply holds now.
-func (h hearing) try(in *inquiry, now time.Duration) bool {
+func (h hearing) try(in *instantSearch, now time.Duration) bool {
 	reached, found := h.test(in, now)
 	if reached > in.best || in.found.about == "" {
 		in.best, in.bestAt, in.found = reached, now, found
@@ -148,7 +148,7 @@ func (h hearing) try(in *inquiry, now time.Duration) bool {
 	return reached == holdsAll
 }
 
-func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
+func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection) {
 	test := in.question.test
 	for i, t := range h.tracks {
 		truth, doubt := t.gauge.read(test)
@@ -199,7 +199,7 @@ func (h hearing) test(in *inquiry, now time.Duration) (standing, objection) {
 	return holdsAll, objection{}
 }
 
-func (h hearing) convict(in *inquiry) {
+func (h hearing) convict(in *instantSearch) {
 	switch f := in.found; in.best {
 	case nothingHolds:
 		h.offences.add(in.trial, wrong, "true at no instant of its window; at %v %s was %.10g", in.bestAt, f.about, f.span.low)

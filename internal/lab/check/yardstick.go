@@ -72,7 +72,7 @@ func (t *track) extremeWithUnknown(places []bound, truth float64) span {
 }
 
 // justifies reports whether a refusal is good, given the yardstick.
-func (in *inquiry) justifies(yardstick, refusal span) bool {
+func (in *instantSearch) justifies(yardstick, refusal span) bool {
 	if decision := in.question.decision; decision.operator != "" {
 		return decision.verdict(yardstick.low, yardstick.high) == string(api.Unknown)
 	}

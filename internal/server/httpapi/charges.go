@@ -18,7 +18,7 @@ const (
 	lineCost, requestCost = 15 * time.Microsecond, 60 * time.Microsecond
 	// A reply that takes longer than this to make is lengthy work.
 	longestBriefReply = time.Millisecond
-	// workPerMemory makes a large reply hold more of the ledger's memory, up to mostMemory, which an idle server has room for.
+	// workPerMemory makes a large reply hold more of the limiter's memory, up to mostMemory, which an idle server has room for.
 	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
 	// firstPlanCost is for each sensor of a selection that is new. It is high because every server's one planning goroutine
 	// pays it. Selections of up to fewSensors cost about what their query does.
@@ -28,23 +28,23 @@ const (
 )
 
 // caller is also what the engine is told: the token's name and request.Client.
-func (q *inquiry) caller() share.Caller {
+func (q *activeQuery) caller() share.Caller {
 	q.request.Client = cmp.Or(q.request.Client, q.conn.name)
 	return share.Caller{Owner: q.who.Name, Rank: q.who.Priority.Rank(), Name: q.request.Client}
 }
 
 // admit charges the caller for a query, and reports false if it is over its share. That needs no look at the question.
-func (h *Handler) admit(q *inquiry, cost time.Duration, memory int) bool {
+func (h *Handler) admit(q *activeQuery, cost time.Duration, memory int) bool {
 	q.work = share.Work{Caller: q.caller(), Cost: cost, Memory: memory}
 	q.startAt = q.sent
 	return h.reserve(q, &q.work)
 }
 
 // reserve lets work wait for a quarter of the time that its query has left.
-func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
+func (h *Handler) reserve(q *activeQuery, work *share.Work) bool {
 	left := time.Duration(min(q.request.DeadlineMs-q.request.SpentMs, api.MaxDeadlineMs)) * time.Millisecond
 	now := clock.Now()
-	wait, ok := h.ledger.Admit(now, work, max(0, left-now.Sub(q.sent))/4)
+	wait, ok := h.limiter.Admit(now, work, max(0, left-now.Sub(q.sent))/4)
 	if !ok {
 		work.Memory = 0
 		h.metrics.shed.Inc()
@@ -54,7 +54,7 @@ func (h *Handler) reserve(q *inquiry, work *share.Work) bool {
 }
 
 // admitQuestion charges for what the question adds to an admitted query.
-func (h *Handler) admitQuestion(q *inquiry) bool {
+func (h *Handler) admitQuestion(q *activeQuery) bool {
 	if work := q.times.Work; work > workPerMemory {
 		q.replyWork = share.Work{Caller: q.work.Caller, Cost: work, Memory: min(int(work/workPerMemory), mostMemory)}
 		if work > longestBriefReply {

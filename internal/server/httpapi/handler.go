@@ -58,7 +58,7 @@ type Config struct {
 	Registry *registry.Registry
 	Record   *record.Log
 	Resolver *resolver.Resolver
-	Standing *standing.Board
+	Standing *standing.Scheduler
 	// CallPeer has another server's Handler Perform a call.
 	CallPeer func(ctx context.Context, server int, call *Call) (*Outcome, error)
 	// IsSiteAdmin knows the token that came with the site's credentials.
@@ -74,7 +74,7 @@ type Handler struct {
 	Config
 	mux         *http.ServeMux
 	metrics     *metrics
-	ledger      *share.Ledger
+	limiter     *share.Limiter
 	planned     *selections
 	lag         lag
 	connections *connections
@@ -97,8 +97,8 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), ledger: c.Resolver.Ledger, planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
-	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*inquiry{}
+	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*activeQuery{}
 	h.ids.origin = randomOrigin(c.Self)
 
 	h.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
@@ -158,7 +158,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (h *Handler) Drain() { h.draining.Store(true) }
 
 // Busy reports whether any request is in hand. A stream counts only while it has a query.
-func (h *Handler) Busy() bool { return h.active.Load() > 0 || h.ledger.Held() > 0 }
+func (h *Handler) Busy() bool { return h.active.Load() > 0 || h.limiter.Held() > 0 }
 
 // endpoint returns an error only if it has written nothing.
 type endpoint func(w http.ResponseWriter, r *http.Request, who *registry.Token) error

@@ -72,7 +72,7 @@ func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Record: testtool.MustGet(record.Open(t.TempDir(), 1<<20)), Resolver: resolver.New(), Standing: standing.NewBoard(1, 1), Sandbox: sandbox})
+	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Record: testtool.MustGet(record.Open(t.TempDir(), 1<<20)), Resolver: resolver.New(), Standing: standing.NewScheduler(1, 1), Sandbox: sandbox})
 	if err := h.SeedInventory(t.Context(), []byte(csv)); err != nil {
 		t.Fatal(err)
 	}

@@ -98,7 +98,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("inventory_version", "Rises with each change of the inventory.", float64(status.InventoryVersion))
 	gauge("sensors", "Sensors in the inventory.", float64(status.Sensors))
 	gauge("sensors_out_of_service", "Sensors marked out of service.", float64(status.OutOfService))
-	gauge("admitted_weight", "Weight of the queries and watches in hand.", float64(c.h.ledger.Held()))
+	gauge("admitted_weight", "Weight of the queries and watches in hand.", float64(c.h.limiter.Held()))
 	gauge("scheduling_lag_seconds", "How long a goroutine waits for a core, while queries are in hand.", c.h.lag.estimate().Seconds())
 	gauge("engine_strain_seconds", "How long the engine keeps its inputs waiting.", c.h.Engine.Strain().Seconds())
 	if status.Leader == c.h.Self {

@@ -15,7 +15,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	if err != nil {
 		return err
 	}
-	q := &inquiry{who: who, conn: connectionOf(r), received: clock.Now()}
+	q := &activeQuery{who: who, conn: connectionOf(r), received: clock.Now()}
 	q.sent = began.Add(-q.conn.age(began))
 	if q.request, err = decodeRequest(body); err != nil {
 		return err
@@ -24,7 +24,7 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 }
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.
-func (h *Handler) ask(ctx context.Context, q *inquiry, deliver func([]byte)) error {
+func (h *Handler) ask(ctx context.Context, q *activeQuery, deliver func([]byte)) error {
 	if err := h.await(ctx, q); err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (h *Handler) ask(ctx context.Context, q *inquiry, deliver func([]byte)) err
 }
 
 // await returns nil once q is settled.
-func (h *Handler) await(ctx context.Context, q *inquiry) error {
+func (h *Handler) await(ctx context.Context, q *activeQuery) error {
 	settled := make(chan struct{})
 	q.gone, q.settled = ctx.Done(), func() { close(settled) }
 	h.admit(q, requestCost, 1)

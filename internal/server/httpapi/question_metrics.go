@@ -26,13 +26,13 @@ var (
 	holdsGauge    = newQuestionGauge("holds", "1 once a decision has been yes for for_ms, NaN for cannot tell, and otherwise 0.")
 )
 
-// questionCollector shows the results that the board has. It asks nothing.
+// questionCollector shows the results that the scheduler has. It asks nothing.
 type questionCollector struct{ h *Handler }
 
 func (questionCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c questionCollector) Collect(out chan<- prometheus.Metric) {
-	for _, s := range c.h.board().Statuses(clock.Now()) {
+	for _, s := range c.h.scheduler().Statuses(clock.Now()) {
 		decision := !s.Accuracy.Given // Every other question needs one.
 		var groups []api.Group
 		if s.Reply != nil {

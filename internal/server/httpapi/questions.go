@@ -24,7 +24,7 @@ type QuestionList struct {
 // AskStanding makes one round of a standing question. It is an ordinary query, with all its promises.
 func (h *Handler) AskStanding(ctx context.Context, question *api.Standing) (reply *api.Reply, err error) {
 	now := clock.Now()
-	q := &inquiry{request: question.Request, who: standingCaller, conn: new(connection), sent: now, received: now}
+	q := &activeQuery{request: question.Request, who: standingCaller, conn: new(connection), sent: now, received: now}
 	q.request.Client = question.Name
 	if err := h.await(ctx, q); err != nil {
 		return nil, err
@@ -37,8 +37,8 @@ func (h *Handler) AskStanding(ctx context.Context, question *api.Standing) (repl
 // Serving reports whether this server should take its share of the standing questions.
 func (h *Handler) Serving() bool { return h.unready() == nil }
 
-// board has the registry's latest questions, so that one is shown as soon as its change is confirmed.
-func (h *Handler) board() *standing.Board {
+// scheduler has the registry's latest questions, so that one is shown as soon as its change is confirmed.
+func (h *Handler) scheduler() *standing.Scheduler {
 	h.Standing.Use(func() []api.Standing { return h.Registry.State().Questions })
 	return h.Standing
 }
@@ -47,7 +47,7 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 	if _, err := h.currentState(r); err != nil {
 		return err
 	}
-	writeJSON(w, QuestionList{h.board().Statuses(clock.Now())})
+	writeJSON(w, QuestionList{h.scheduler().Statuses(clock.Now())})
 	return nil
 }
 
@@ -55,7 +55,7 @@ func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *regist
 	if _, err := h.currentState(r); err != nil {
 		return err
 	}
-	status, found := h.board().Status(clock.Now(), r.PathValue("name"))
+	status, found := h.scheduler().Status(clock.Now(), r.PathValue("name"))
 	if !found {
 		return noSuchQuestion(r.PathValue("name"))
 	}
@@ -92,7 +92,7 @@ func (h *Handler) putQuestion(ctx context.Context, call *Call) (any, error) {
 
 func (h *Handler) checkStanding(wanted *api.Standing) error {
 	now := clock.Now()
-	q := inquiry{request: wanted.Request, who: standingCaller, conn: new(connection), sent: now}
+	q := activeQuery{request: wanted.Request, who: standingCaller, conn: new(connection), sent: now}
 	question, err := h.check(&q, q.resolveBy())
 	switch {
 	case err != nil:

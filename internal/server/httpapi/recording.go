@@ -24,7 +24,7 @@ func (ids *replyIDs) next() string {
 }
 
 // recordOf is to be added before its reply is sent, so that whoever has the id can look it up.
-func recordOf(q *inquiry, reply *api.Reply) record.Record {
+func recordOf(q *activeQuery, reply *api.Reply) record.Record {
 	r := record.Of(&q.request, reply)
 	r.AtMs, r.Token, r.Address = time.Now().UnixMilli(), q.who.Name, q.conn.name
 	if q.who == standingCaller {

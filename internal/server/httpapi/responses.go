@@ -24,7 +24,7 @@ const (
 // response is to a query if it has a question, or is the finished lines for some that were shed.
 // Otherwise it is an error, or with none says that the server is ready.
 type response struct {
-	inquiry
+	activeQuery
 	tag   uint64
 	shed  []byte
 	lines int // in shed
@@ -64,7 +64,7 @@ func (s *stream) write(read <-chan struct{}) {
 			}
 			for _, p := range batch {
 				if p.question != nil {
-					s.finish(&p.inquiry, p.received > s.stalledUntil && p.lateAt(sent))
+					s.finish(&p.activeQuery, p.received > s.stalledUntil && p.lateAt(sent))
 				}
 				s.owed.Add(-1)
 				s.unwritten.Add(-p.weight())
@@ -87,7 +87,7 @@ func (s *stream) appendResponse(out []byte, p *response) []byte {
 	case p.shed != nil:
 		return append(out, p.shed...)
 	case p.question != nil:
-		body, err = s.encode(&p.inquiry)
+		body, err = s.encode(&p.activeQuery)
 	}
 	if err != nil {
 		failure := outcomeOf(nil, err)

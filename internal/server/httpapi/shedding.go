@@ -10,44 +10,44 @@ import (
 	"halden.example/bracket/internal/tagged"
 )
 
-// stockBytes bounds what one stream keeps.
-const stockBytes = 1 << 20
+// refusalCacheBytes bounds what one stream keeps.
+const refusalCacheBytes = 1 << 20
 
-// stock remembers the requests that a stream has shed, by their bytes. Most of a query's cost is its JSON, so
+// refusalCache remembers the requests that a stream has shed, by their bytes. Most of a query's cost is its JSON, so
 // a refusal that was made afresh would save too little for an overloaded server to catch up.
-type stock struct {
+type refusalCache struct {
 	catalog   *query.Catalog
-	byRequest map[string]*stocked
+	byRequest map[string]*cachedRefusal
 	bytes     int
 }
 
-type stocked struct {
+type cachedRefusal struct {
 	request api.Request
 	reply   *api.Reply
 	// refusal is the reply as JSON, with no id and no closing brace.
 	refusal []byte
 }
 
-func (s *stock) find(catalog *query.Catalog, body []byte) *stocked {
-	if s.catalog != catalog || s.bytes > stockBytes {
-		*s = stock{catalog: catalog, byRequest: map[string]*stocked{}}
+func (s *refusalCache) find(catalog *query.Catalog, body []byte) *cachedRefusal {
+	if s.catalog != catalog || s.bytes > refusalCacheBytes {
+		*s = refusalCache{catalog: catalog, byRequest: map[string]*cachedRefusal{}}
 	}
 	return s.byRequest[string(body)]
 }
 
-// restock makes the refusal for a request that is to be shed. It never waits to look a selector up.
-func (s *stream) restock(q inquiry, body []byte) (*stocked, error) {
+// cacheRefusal makes the refusal for a request that is to be shed. It never waits to look a selector up.
+func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error) {
 	question, err := s.check(&q, q.received)
 	if err != nil {
 		return nil, err
 	}
-	made := &stocked{request: q.request, reply: question.AtLimits(api.Overloaded)}
+	made := &cachedRefusal{request: q.request, reply: question.AtLimits(api.Overloaded)}
 	if made.refusal, err = made.reply.MarshalJSON(); err != nil {
 		return nil, err
 	}
 	made.refusal = made.refusal[:len(made.refusal)-1]
-	s.stock.byRequest[string(body)] = made
-	s.stock.bytes += 2 * (len(body) + len(made.refusal))
+	s.refusalCache.byRequest[string(body)] = made
+	s.refusalCache.bytes += 2 * (len(body) + len(made.refusal))
 	return made, nil
 }
 
@@ -56,7 +56,7 @@ func (s *stream) restock(q inquiry, body []byte) (*stocked, error) {
 type shedLines struct {
 	lines   []byte
 	count   int
-	replies map[*stocked]*shedReply
+	replies map[*cachedRefusal]*shedReply
 }
 
 type shedReply struct {
@@ -64,7 +64,7 @@ type shedReply struct {
 	record record.Record
 }
 
-func (s *stream) shed(shed *shedLines, q *inquiry, tag uint64, known *stocked) {
+func (s *stream) shed(shed *shedLines, q *activeQuery, tag uint64, known *cachedRefusal) {
 	reply := shed.replies[known]
 	if reply != nil {
 		reply.record.Repeats++
@@ -72,7 +72,7 @@ func (s *stream) shed(shed *shedLines, q *inquiry, tag uint64, known *stocked) {
 		reply = &shedReply{record: recordOf(q, known.reply)}
 		reply.record.ID = s.ids.next()
 		if reply.body = slices.Concat(known.refusal, []byte(`,"id":"`+reply.record.ID+`"}`)); shed.replies == nil {
-			shed.replies = map[*stocked]*shedReply{}
+			shed.replies = map[*cachedRefusal]*shedReply{}
 		}
 		shed.replies[known] = reply
 	}

@@ -29,12 +29,12 @@ type stream struct {
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 
-	backlog *backlog
-	stock   stock
-	conn    *connection
-	delays  transit
-	warned  bool
-	gone    <-chan struct{}
+	backlog      *backlog
+	refusalCache refusalCache
+	conn         *connection
+	delays       transit
+	warned       bool
+	gone         <-chan struct{}
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
@@ -120,7 +120,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk) error {
 		case denied != nil:
 			s.owe(line.Tag, denied)
 		default:
-			q := inquiry{who: who, conn: s.conn, gone: s.gone, sent: sent, received: c.read}
+			q := activeQuery{who: who, conn: s.conn, gone: s.gone, sent: sent, received: c.read}
 			if err := s.take(&q, line, queued, &shed); err != nil {
 				s.owe(line.Tag, err)
 			}
@@ -130,9 +130,9 @@ func (s *stream) takeChunk(r *http.Request, c chunk) error {
 }
 
 // take begins a line's query or sheds it. It sheds one that has queued for long whoever sent it, so as to catch up.
-func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *shedLines) (err error) {
+func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, shed *shedLines) (err error) {
 	catalog := s.Engine.Catalog()
-	known := s.stock.find(catalog, line.Body)
+	known := s.refusalCache.find(catalog, line.Body)
 	if known != nil {
 		q.request = known.request
 	} else if q.request, err = decodeRequest(line.Body); err != nil {
@@ -140,7 +140,7 @@ func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *
 	}
 	if overdue(queued, q.request.DeadlineMs) || !s.admit(q, lineCost, 1) {
 		if known == nil {
-			if known, err = s.restock(*q, line.Body); err != nil {
+			if known, err = s.cacheRefusal(*q, line.Body); err != nil {
 				return err
 			}
 		}
@@ -148,7 +148,7 @@ func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *
 		return nil
 	}
 	s.owed.Add(1)
-	p := &response{tag: line.Tag, inquiry: *q}
+	p := &response{tag: line.Tag, activeQuery: *q}
 	p.settled = func() { s.ready(p) }
 	// A new selector can take milliseconds, which the lines behind it must not wait for.
 	if catalog.Remembers(q.request.Query, q.request.SkipOutOfService) {
@@ -160,7 +160,7 @@ func (s *stream) take(q *inquiry, line tagged.Line, queued time.Duration, shed *
 }
 
 func (s *stream) beginLine(p *response) {
-	if err := s.begin(&p.inquiry); err != nil {
+	if err := s.begin(&p.activeQuery); err != nil {
 		p.err = err
 		s.ready(p)
 	}

@@ -193,7 +193,7 @@ func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 		lines := strings.Repeat(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":60000}`+"\n\n", capacity)
 		go h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(lines)))
 		synctest.Wait()
-		if held := h.ledger.Held(); held > 2*maxUnwritten {
+		if held := h.limiter.Held(); held > 2*maxUnwritten {
 			t.Errorf("it holds %d of %d", held, capacity)
 		}
 		close(w.freed)

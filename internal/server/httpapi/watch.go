@@ -15,7 +15,7 @@ import (
 
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	// watchMemory is what an open watch holds of the ledger's, which bounds their number.
+	// watchMemory is what an open watch holds of the limiter's, which bounds their number.
 	watchMemory = 8
 )
 
@@ -34,7 +34,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if everyMs < api.MinEveryMs || everyMs > api.MaxEveryMs {
 		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", api.MinEveryMs, api.MaxEveryMs, everyMs)
 	}
-	each := inquiry{request: request, who: who, conn: connectionOf(r), gone: r.Context().Done(), sent: clock.Now(), watched: true}
+	each := activeQuery{request: request, who: who, conn: connectionOf(r), gone: r.Context().Done(), sent: clock.Now(), watched: true}
 	if _, err := h.check(&each, each.resolveBy()); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	return nil
 }
 
-func (h *Handler) repeat(ctx context.Context, each inquiry, every time.Duration, changesOnly bool, stream *eventStream) error {
+func (h *Handler) repeat(ctx context.Context, each activeQuery, every time.Duration, changesOnly bool, stream *eventStream) error {
 	rounds := time.NewTicker(every)
 	defer rounds.Stop()
 	var sent *api.Reply

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// memory is what a selector holds of the ledger's while it is being looked up, which bounds their number.
+	// memory is what a selector holds of the limiter's while it is being looked up, which bounds their number.
 	memory = 16
 	// A search that costs no more than grace goes on after its time is up, as on a last try: it is not the caller's mistake.
 	grace = 5 * time.Millisecond
@@ -29,11 +29,11 @@ type Caller struct {
 
 // Resolver is safe for concurrent use. A selector that is known, or has few sensors, never waits for it.
 type Resolver struct {
-	// Ledger is the server's only one, which all other work is charged to as well.
-	Ledger *share.Ledger
+	// Limiter is the server's only one, which all other work is charged to as well.
+	Limiter *share.Limiter
 }
 
-// New starts with an empty ledger.
+// New starts with an empty limiter.
 func New() *Resolver { return &Resolver{share.ForThisMachine()} }
 
 var errTooSlow = &api.Error{Code: query.CodeSelectorTooSlow, Message: "the selector's sensors could not be found within the deadline; " +
@@ -44,7 +44,7 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
 	defer func() {
 		if holding.Memory > 0 {
-			r.Ledger.Release(&holding)
+			r.Limiter.Release(&holding)
 		}
 	}()
 	var spent time.Duration
@@ -69,7 +69,7 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 func (r *Resolver) await(work *share.Work, gone <-chan struct{}, giveUp time.Time) (admitted bool, wait time.Duration) {
 	for {
 		left := max(0, time.Until(giveUp))
-		if wait, admitted = r.Ledger.Admit(clock.Now(), work, left); admitted || left == 0 || !pause(min(retryAfter, left), gone) {
+		if wait, admitted = r.Limiter.Admit(clock.Now(), work, left); admitted || left == 0 || !pause(min(retryAfter, left), gone) {
 			return admitted, wait
 		}
 	}

@@ -29,14 +29,14 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 	catalog := fleet()
 	synctest.Test(t, func(t *testing.T) {
 		const allowed = 150 * time.Millisecond
-		r, began := &Resolver{share.NewLedger(1, 1000)}, time.Now()
+		r, began := &Resolver{share.NewLimiter(1, 1000)}, time.Now()
 		check := func(text string, caller Caller) error {
 			_, err := r.Check(catalog, &api.Request{Query: text, Accuracy: api.Within(1), DeadlineMs: 200}, caller, began.Add(allowed))
 			return err
 		}
 		hog, other := Caller{Caller: share.Caller{Name: "hog"}}, Caller{}
 		testtool.Must(t, check(`sum(q)`, hog))
-		r.Ledger.Admit(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Kind: share.Search}, 0)
+		r.Limiter.Admit(clock.Now(), &share.Work{Caller: hog.Caller, Cost: time.Second, Kind: share.Search}, 0)
 		gone := make(chan struct{})
 		close(gone)
 		err := errors.Join(check(`count(q > 3)`, hog), check(`sum(q{station="st7"})`, hog), check(`sum(q{id=~".*8"})`, other))
@@ -53,13 +53,13 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 }
 
 func TestSelectorIsChargedToItsCaller(t *testing.T) {
-	r, caller := &Resolver{share.NewLedger(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
+	r, caller := &Resolver{share.NewLimiter(1e-6, 1000)}, Caller{Caller: share.Caller{Name: "script"}}
 	request := &api.Request{Query: `sum(q{id=~".*7"})`, Accuracy: api.Within(1), DeadlineMs: 200}
 	_, _ = r.Check(fleet(), request, caller, time.Now().Add(time.Second)) // Either outcome has been charged.
-	if _, admitted := r.Ledger.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: time.Microsecond, Kind: share.Search}, time.Second); admitted {
+	if _, admitted := r.Limiter.Admit(clock.Now(), &share.Work{Caller: caller.Caller, Cost: time.Microsecond, Kind: share.Search}, time.Second); admitted {
 		t.Error("the caller owes nothing")
 	}
-	if held := r.Ledger.Held(); held != 0 {
+	if held := r.Limiter.Held(); held != 0 {
 		t.Errorf("the search still holds %d", held)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// node is the ledger's root, an owner or a name. Its debt and what it holds include its children's.
+// node is the limiter's root, an owner or a name. Its debt and what it holds include its children's.
 // It exists only while it has either.
 type node struct {
 	key      any

@@ -52,7 +52,7 @@ type Work struct {
 	Caller
 	Cost time.Duration
 	Kind Kind
-	// Memory is held until Release, in the unit of the ledger's own.
+	// Memory is held until Release, in the unit of the limiter's own.
 	Memory int
 }
 
@@ -73,8 +73,8 @@ func (w *Work) charge() time.Duration {
 	return w.Cost
 }
 
-// Ledger is safe for concurrent use. It is told the time.
-type Ledger struct {
+// Limiter is safe for concurrent use. It is told the time.
+type Limiter struct {
 	cores  float64
 	memory int
 
@@ -85,16 +85,16 @@ type Ledger struct {
 
 // ForThisMachine leaves two fifths of the cores for the field and the other servers. More than three
 // would not help, since one goroutine plans. A unit of memory is about what one small query holds.
-func ForThisMachine() *Ledger { return NewLedger(min(0.6*float64(runtime.GOMAXPROCS(0)), 3), 1<<16) }
+func ForThisMachine() *Limiter { return NewLimiter(min(0.6*float64(runtime.GOMAXPROCS(0)), 3), 1<<16) }
 
-// NewLedger shares out that many cores, and that much memory.
-func NewLedger(cores float64, memory int) *Ledger {
-	return &Ledger{cores: cores, memory: memory, root: node{children: map[any]*node{}}}
+// NewLimiter shares out that many cores, and that much memory.
+func NewLimiter(cores float64, memory int) *Limiter {
+	return &Limiter{cores: cores, memory: memory, root: node{children: map[any]*node{}}}
 }
 
 // Admit returns how long the work must wait before it starts. If that is over patience, or its caller
 // holds too much memory already, it reports false and charges nothing.
-func (l *Ledger) Admit(now clock.Time, w *Work, patience time.Duration) (wait time.Duration, ok bool) {
+func (l *Limiter) Admit(now clock.Time, w *Work, patience time.Duration) (wait time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.pay(now)
@@ -112,30 +112,30 @@ func (l *Ledger) Admit(now clock.Time, w *Work, patience time.Duration) (wait ti
 }
 
 // Release frees the memory of work that was admitted.
-func (l *Ledger) Release(w *Work) {
+func (l *Limiter) Release(w *Work) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.account(w).add(0, -w.Memory)
 }
 
 // Held is the memory of all work that has not been released.
-func (l *Ledger) Held() int {
+func (l *Limiter) Held() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.root.held
 }
 
-func (l *Ledger) account(w *Work) *node {
+func (l *Limiter) account(w *Work) *node {
 	return child(child(&l.root, ownerKey{w.Owner, w.Rank}, 1<<(w.Rank+1)), accountKey{w.Name, w.Kind}, 1)
 }
 
 // room is the most that one of an owner's names may hold. It shrinks with what is free, so there is
 // always some for a newcomer (Choudhury and Hahne, 1998). One name of normal priority can fill half.
-func (l *Ledger) room(owner *node) int {
+func (l *Limiter) room(owner *node) int {
 	return owner.weight*(l.memory-l.root.held) - owner.held
 }
 
-func (l *Ledger) pay(now clock.Time) {
+func (l *Limiter) pay(now clock.Time) {
 	if l.root.debt == 0 {
 		l.paidAt = now
 	} else if passed := now.Sub(l.paidAt); passed >= payEvery {

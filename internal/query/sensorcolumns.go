@@ -6,9 +6,9 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// fleet holds, compactly, what a new selection needs to know of each sensor. The inventory's own rows are too far
+// sensorColumns holds, compactly, what a new selection needs to know of each sensor. The inventory's own rows are too far
 // apart in memory, and a pass over them takes ten times as long.
-type fleet struct {
+type sensorColumns struct {
 	lows, highs ranking
 	// outOfService is nil if no sensor is.
 	outOfService bitSet
@@ -20,8 +20,8 @@ type ranking struct {
 	ranks  []int32
 }
 
-func newFleet(sensors []inventory.Sensor) *fleet {
-	f := new(fleet)
+func newSensorColumns(sensors []inventory.Sensor) *sensorColumns {
+	f := new(sensorColumns)
 	lows, highs := make([]float64, len(sensors)), make([]float64, len(sensors))
 	for i := range sensors {
 		lows[i], highs[i] = sensors[i].Limits.Lo, sensors[i].Limits.Hi

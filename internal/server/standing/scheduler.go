@@ -30,8 +30,8 @@ const (
 	grace = 2 * time.Second
 )
 
-// Bulletin is what one server posts to another. It may be lost.
-type Bulletin struct {
+// Update is what one server posts to another. It may be lost.
+type Update struct {
 	// Edition changes when the server starts and when its questions change, which is when it may lack results.
 	Edition uint64
 	// Asking says that the server takes its share of the questions.
@@ -39,15 +39,15 @@ type Bulletin struct {
 	Results []Result
 }
 
-// Round is one asking of a question. Its outcome goes to Board.Finish.
+// Round is one asking of a question. Its outcome goes to Scheduler.Finish.
 type Round struct {
 	Question api.Standing
 	entry    *entry
 	asked    clock.Time
 }
 
-// Board is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
-type Board struct {
+// Scheduler is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
+type Scheduler struct {
 	self int
 
 	mu        sync.Mutex
@@ -78,14 +78,14 @@ type entry struct {
 	latest     *result
 }
 
-// NewBoard takes a random number.
-func NewBoard(self int, edition uint64) *Board {
-	return &Board{self: self, edition: edition, peers: map[int]*peer{}, readySince: clock.Never, postedAt: -clock.Never}
+// NewScheduler takes a random number.
+func NewScheduler(self int, edition uint64) *Scheduler {
+	return &Scheduler{self: self, edition: edition, peers: map[int]*peer{}, readySince: clock.Never, postedAt: -clock.Never}
 }
 
 // Use takes the registry's list, which is never changed. A question that is as it was keeps its result.
-// The list is fetched under the board's lock, so that a slow caller cannot bring back an older one.
-func (b *Board) Use(latest func() []api.Standing) {
+// The list is fetched under the scheduler's lock, so that a slow caller cannot bring back an older one.
+func (b *Scheduler) Use(latest func() []api.Standing) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	questions := latest()
@@ -105,9 +105,9 @@ func (b *Board) Use(latest func() []api.Standing) {
 	}
 }
 
-// Tick returns the rounds to begin, and a bulletin for each of the other servers if one is due.
+// Tick returns the rounds to begin, and an update for each of the other servers if one is due.
 // A server that is not ready, or has no questions, is silent. The others send it everything once it speaks.
-func (b *Board) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Bulletin) {
+func (b *Scheduler) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Update) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.readySince = min(b.readySince, now); !ready {
@@ -121,12 +121,12 @@ func (b *Board) Tick(now clock.Time, ready bool, others []int) (rounds []Round, 
 		}
 	}
 	if ready && len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
-		b.postedAt, posts = now, b.bulletins(now, others)
+		b.postedAt, posts = now, b.updates(now, others)
 	}
 	return rounds, posts
 }
 
-func (b *Board) share(now clock.Time) {
+func (b *Scheduler) share(now clock.Time) {
 	var asking []int
 	if now.Sub(b.readySince) >= settleFor {
 		asking = append(asking, b.self)
@@ -163,11 +163,11 @@ func (e *entry) due(now clock.Time) bool {
 	return e.latest == nil || now.Add(phase).Sample(every) > e.latest.asked.Add(phase).Sample(every)
 }
 
-func (b *Board) bulletins(now clock.Time, others []int) map[int]*Bulletin {
-	posts, news := map[int]*Bulletin{}, results(now, b.unposted)
+func (b *Scheduler) updates(now clock.Time, others []int) map[int]*Update {
+	posts, news := map[int]*Update{}, results(now, b.unposted)
 	b.unposted = nil
 	for _, server := range others {
-		posts[server] = &Bulletin{Edition: b.edition, Asking: slices.Contains(b.asking, b.self), Results: news}
+		posts[server] = &Update{Edition: b.edition, Asking: slices.Contains(b.asking, b.self), Results: news}
 		if p := b.peers[server]; p != nil && p.behind {
 			p.behind, posts[server].Results = false, results(now, b.entries)
 		}
@@ -176,7 +176,7 @@ func (b *Board) bulletins(now clock.Time, others []int) map[int]*Bulletin {
 }
 
 // Finish takes a round's reply or, if there is none, the reason.
-func (b *Board) Finish(r Round, reply *api.Reply, problem error) {
+func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := r.entry
@@ -186,8 +186,8 @@ func (b *Board) Finish(r Round, reply *api.Reply, problem error) {
 	}
 }
 
-// Receive takes another server's bulletin.
-func (b *Board) Receive(now clock.Time, from int, post *Bulletin) {
+// Receive takes another server's update.
+func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	p := b.peers[from]
@@ -206,7 +206,7 @@ func (b *Board) Receive(now clock.Time, from int, post *Bulletin) {
 }
 
 // Statuses gives every question, in the order of their names.
-func (b *Board) Statuses(now clock.Time) []api.StandingStatus {
+func (b *Scheduler) Statuses(now clock.Time) []api.StandingStatus {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	all := make([]api.StandingStatus, len(b.entries))
@@ -217,7 +217,7 @@ func (b *Board) Statuses(now clock.Time) []api.StandingStatus {
 }
 
 // Status gives one question, if there is one of that name.
-func (b *Board) Status(now clock.Time, name string) (api.StandingStatus, bool) {
+func (b *Scheduler) Status(now clock.Time, name string) (api.StandingStatus, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.byName[name]; e != nil {

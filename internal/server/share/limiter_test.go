@@ -29,8 +29,8 @@ func steady(perSecond float64, w Work) *load {
 	return &load{perSecond: perSecond, work: func(int) Work { return w }, ends: time.Hour}
 }
 
-// play runs loads against one core, and checks the ledger's sums as it goes.
-func play(t *testing.T, l *Ledger, from, until time.Duration, loads ...*load) {
+// play runs loads against one core, and checks the limiter's sums as it goes.
+func play(t *testing.T, l *Limiter, from, until time.Duration, loads ...*load) {
 	t.Helper()
 	const step = 100 * time.Microsecond
 	random := rand.New(rand.NewPCG(1, uint64(from)))
@@ -89,7 +89,7 @@ func TestHeavyCallerDelaysOnlyItself(t *testing.T) {
 	} {
 		const length = 3 * time.Second
 		ordinary := steady(1000, Work{Caller: Caller{Name: "desk"}, Cost: brief})
-		play(t, NewLedger(1, 0), 0, length, heavy, ordinary)
+		play(t, NewLimiter(1, 0), 0, length, heavy, ordinary)
 		if ordinary.shed+ordinary.waited > 0 || heavy.served < length*2/5 || heavy.served > length*11/10 {
 			t.Errorf("beside %s, which got %v: %d shed and %d delayed", name, heavy.served, ordinary.shed, ordinary.waited)
 		}
@@ -102,7 +102,7 @@ func TestTimeIsDividedByOwnerThenByName(t *testing.T) {
 		flood(Caller{Owner: "low", Rank: -1}), flood(Caller{Owner: "high", Rank: 1}),
 		flood(Caller{Owner: "normal", Name: "a"}), flood(Caller{Owner: "normal", Name: "b"}),
 	}
-	play(t, NewLedger(1, 0), 0, 7*time.Second, loads...)
+	play(t, NewLimiter(1, 0), 0, 7*time.Second, loads...)
 	for i, want := range []time.Duration{time.Second, 4 * time.Second, time.Second, time.Second} {
 		if got := loads[i].served; (got - want).Abs() > want/20 {
 			t.Errorf("%+v got %v, want %v", loads[i].work(0).Caller, got, want)
@@ -111,7 +111,7 @@ func TestTimeIsDividedByOwnerThenByName(t *testing.T) {
 }
 
 func TestOverloadEndsWithItsCause(t *testing.T) {
-	l, caller := NewLedger(1, 0), Work{Cost: brief}
+	l, caller := NewLimiter(1, 0), Work{Cost: brief}
 	surge := steady(500_000, caller)
 	play(t, l, 0, 2*time.Second, surge)
 	play(t, l, 2*time.Second, 2200*ms, steady(10_000, caller))
@@ -127,14 +127,14 @@ func TestOverloadEndsWithItsCause(t *testing.T) {
 
 func TestHoardersLeaveMemoryForOthers(t *testing.T) {
 	const memory = 1 << 12
-	hoard := func(l *Ledger, caller func(i int) Caller) (held int) {
+	hoard := func(l *Limiter, caller func(i int) Caller) (held int) {
 		for ; ; held++ {
 			if _, ok := l.Admit(0, &Work{Caller: caller(held), Memory: 1}, 0); !ok {
 				return held
 			}
 		}
 	}
-	l := NewLedger(1, memory)
+	l := NewLimiter(1, memory)
 	for _, caller := range []func(int) Caller{
 		func(int) Caller { return Caller{Name: "script"} },
 		func(int) Caller { return Caller{Name: "desk"} },
@@ -146,8 +146,8 @@ func TestHoardersLeaveMemoryForOthers(t *testing.T) {
 		}
 	}
 	checkSums(t, &l.root)
-	low := hoard(NewLedger(1, memory), func(int) Caller { return Caller{Rank: -1} })
-	if high := hoard(NewLedger(1, memory), func(int) Caller { return Caller{Rank: 1} }); low >= high {
+	low := hoard(NewLimiter(1, memory), func(int) Caller { return Caller{Rank: -1} })
+	if high := hoard(NewLimiter(1, memory), func(int) Caller { return Caller{Rank: 1} }); low >= high {
 		t.Errorf("low priority holds %d, and high %d", low, high)
 	}
 }

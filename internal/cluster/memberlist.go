@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// roster lists the cluster's servers by number. It is never changed in place.
+// memberList lists the cluster's servers by number. It is never changed in place.
 //
 // A dead seat keeps its vote until one step hands it to the same server's next seat. So a quorum of
 // seats is always a majority of servers, which is what lets a majority of servers fence a group off.
-type roster map[int]place
+type memberList map[int]place
 
 type place struct {
 	Address string `json:"address,omitempty"` // set by AddServer; else Config.Servers has it
@@ -38,20 +38,20 @@ func checkServer(server, servers int) error {
 	return nil
 }
 
-func (r roster) servers() []int { return slices.Sorted(maps.Keys(r)) }
+func (r memberList) servers() []int { return slices.Sorted(maps.Keys(r)) }
 
-func (r roster) voters() []int {
+func (r memberList) voters() []int {
 	return slices.DeleteFunc(r.servers(), func(server int) bool { return r[server].Voter == 0 })
 }
 
-func (r roster) with(server int, p place) roster {
+func (r memberList) with(server int, p place) memberList {
 	changed := maps.Clone(r)
 	changed[server] = p
 	return changed
 }
 
-// decodeChange reads a configuration entry. Its roster is nil if it only ends a joint configuration.
-func decodeChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, r roster) {
+// decodeChange reads a configuration entry. Its member list is nil if it only ends a joint configuration.
+func decodeChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, r memberList) {
 	change = &raftpb.ConfChangeV2{}
 	check(proto.Unmarshal(entry.GetData(), change))
 	if len(change.GetContext()) > 0 {
@@ -60,11 +60,11 @@ func decodeChange(entry *raftpb.Entry) (change *raftpb.ConfChangeV2, r roster) {
 	return change, r
 }
 
-// loggedRoster returns the roster at the end of the log, committed or not. It passes over this
+// loggedMemberList returns the member list at the end of the log, committed or not. It passes over this
 // server's own removal: if no other log has that entry, this one must still be able to lead.
-func (m *Member) loggedRoster() roster {
+func (m *Member) loggedMemberList() memberList {
 	if m.stored.snapshot == nil {
-		first := roster{}
+		first := memberList{}
 		for server := range m.config.Servers {
 			first[server] = place{Voter: uint64(server)}
 		}
@@ -78,5 +78,5 @@ func (m *Member) loggedRoster() roster {
 			}
 		}
 	}
-	return m.stored.snapshot.Roster
+	return m.stored.snapshot.MemberList
 }

@@ -10,16 +10,16 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// room is three boards in virtual time. Their clocks differ by hours.
+// room is three schedulers in virtual time. Their clocks differ by hours.
 type room struct {
-	t         *testing.T
-	now       clock.Time
-	questions []api.Standing
-	boards    map[int]*Board
-	unready   map[int]bool
-	starts    uint64
-	reply     *api.Reply
-	rounds    map[int]int
+	t          *testing.T
+	now        clock.Time
+	questions  []api.Standing
+	schedulers map[int]*Scheduler
+	unready    map[int]bool
+	starts     uint64
+	reply      *api.Reply
+	rounds     map[int]int
 }
 
 var (
@@ -29,7 +29,7 @@ var (
 )
 
 func newRoom(t *testing.T, questions int) *room {
-	r := &room{t: t, boards: map[int]*Board{}, unready: map[int]bool{}, reply: yes}
+	r := &room{t: t, schedulers: map[int]*Scheduler{}, unready: map[int]bool{}, reply: yes}
 	for i := range questions {
 		request := api.Request{Query: fmt.Sprint("sum(load) > ", i), DeadlineMs: 200}
 		r.questions = append(r.questions, api.Standing{Name: fmt.Sprintf("q%03d", i), Request: request, EveryMs: 1000, ForMs: 5000})
@@ -42,7 +42,7 @@ func newRoom(t *testing.T, questions int) *room {
 
 func (r *room) start(server int) {
 	r.starts += 1000
-	r.boards[server] = NewBoard(server, r.starts)
+	r.schedulers[server] = NewScheduler(server, r.starts)
 }
 
 func (r *room) clock(server int) clock.Time { return r.now.Add(time.Duration(server) * time.Hour) }
@@ -52,7 +52,7 @@ func (r *room) run(d time.Duration, checks ...func()) {
 	r.rounds = map[int]int{}
 	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(TickEvery) {
 		for server := 1; server <= 3; server++ {
-			if r.boards[server] != nil {
+			if r.schedulers[server] != nil {
 				r.tick(server)
 			}
 		}
@@ -63,7 +63,7 @@ func (r *room) run(d time.Duration, checks ...func()) {
 }
 
 func (r *room) tick(server int) {
-	b := r.boards[server]
+	b := r.schedulers[server]
 	b.Use(func() []api.Standing { return r.questions })
 	rounds, posts := b.Tick(r.clock(server), !r.unready[server], []int{server%3 + 1, (server+1)%3 + 1})
 	for _, round := range rounds {
@@ -71,8 +71,8 @@ func (r *room) tick(server int) {
 		b.Finish(round, r.reply, errors.New("no sensor matches"))
 	}
 	for to, post := range posts {
-		if r.boards[to] != nil {
-			r.boards[to].Receive(r.clock(to), server, post)
+		if r.schedulers[to] != nil {
+			r.schedulers[to].Receive(r.clock(to), server, post)
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (r *room) tick(server int) {
 func (r *room) want(state api.State, servers ...int) {
 	r.t.Helper()
 	for _, server := range servers {
-		statuses := r.boards[server].Statuses(r.clock(server))
+		statuses := r.schedulers[server].Statuses(r.clock(server))
 		if len(statuses) != len(r.questions) {
 			r.t.Fatalf("server %d has %d questions", server, len(statuses))
 		}
@@ -109,7 +109,7 @@ func TestAnAlarmHoldsThroughTheLossAndReturnOfEachServer(t *testing.T) {
 	for server := 1; server <= 3; server++ {
 		others := func() { r.want(api.StateHolds, server%3+1, (server+1)%3+1) }
 		for _, away := range []time.Duration{0, 10 * time.Second} {
-			delete(r.boards, server)
+			delete(r.schedulers, server)
 			r.run(away, others)
 			r.start(server)
 			r.run(2*postEvery, others)
@@ -159,7 +159,7 @@ func TestEachGroupHasItsOwnRun(t *testing.T) {
 	r.run(8 * time.Second)
 	r.reply = &api.Reply{Groups: []api.Group{group("a", yes), group("b", yes), group("c", unsure)}}
 	r.run(2 * time.Second)
-	s, _ := r.boards[1].Status(r.clock(1), "q000")
+	s, _ := r.schedulers[1].Status(r.clock(1), "q000")
 	if got := fmt.Sprint(s.Parts[0].State, " ", s.Parts[1].State, " ", s.Parts[2].State); got != "holds pending unknown" {
 		t.Errorf("the groups are %s", got)
 	}

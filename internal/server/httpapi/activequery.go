@@ -13,8 +13,8 @@ import (
 	"halden.example/bracket/internal/server/timetable"
 )
 
-// inquiry is one query's life in this server, however it came: admit, begin, Settle, encode and finish.
-type inquiry struct {
+// activeQuery is one query's life in this server, however it came: admit, begin, Settle, encode and finish.
+type activeQuery struct {
 	request api.Request
 	who     *registry.Token
 	conn    *connection
@@ -39,10 +39,10 @@ type inquiry struct {
 	reply    *api.Reply
 }
 
-// unsettled holds the inquiries that wait for their turn or for the engine. Its lock guards their timers.
+// unsettled holds the active queries that wait for their turn or for the engine. Its lock guards their timers.
 type unsettled struct {
 	sync.Mutex
-	byTicket   map[uint64]*inquiry
+	byTicket   map[uint64]*activeQuery
 	lastTicket uint64
 }
 
@@ -53,7 +53,7 @@ func (u *unsettled) any() bool {
 }
 
 // check looks a new selector up only until giveUp.
-func (h *Handler) check(q *inquiry, giveUp clock.Time) (*query.Question, error) {
+func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, error) {
 	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
 		return nil, errNoInventory
 	}
@@ -61,10 +61,10 @@ func (h *Handler) check(q *inquiry, giveUp clock.Time) (*query.Question, error) 
 	return h.Resolver.Check(h.Engine.Catalog(), &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
 }
 
-func (q *inquiry) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }
+func (q *activeQuery) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }
 
 // begin either returns an error, or sees to it that q is settled. A query that was not admitted is settled at once.
-func (h *Handler) begin(q *inquiry) (err error) {
+func (h *Handler) begin(q *activeQuery) (err error) {
 	admitted, giveUp := q.work.Memory > 0, q.received
 	if admitted {
 		giveUp = q.resolveBy()
@@ -92,7 +92,7 @@ func (h *Handler) begin(q *inquiry) (err error) {
 }
 
 // advance runs when q begins and on its timer. It asks the engine once it is q's turn, and gives up when that has taken too long.
-func (h *Handler) advance(q *inquiry) {
+func (h *Handler) advance(q *activeQuery) {
 	now, sooner := clock.Now(), q.times.Sooner(h.lag.estimate())
 	left := q.sent.Add(q.times.Engine - sooner).Sub(now)
 	h.unsettled.Lock()
@@ -115,7 +115,7 @@ func (h *Handler) advance(q *inquiry) {
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that forward.
-func (q *inquiry) nextLook(now clock.Time, sooner time.Duration) clock.Time {
+func (q *activeQuery) nextLook(now clock.Time, sooner time.Duration) clock.Time {
 	earliest := q.sent.Add(q.times.GiveUpStarved)
 	if now < earliest {
 		return earliest
@@ -136,7 +136,7 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 }
 
 // conclude makes the reply final, and records it. It falls back on the physical limits, which are true without the engine.
-func (h *Handler) conclude(q *inquiry) {
+func (h *Handler) conclude(q *activeQuery) {
 	if q.reply == nil {
 		reason := api.Overloaded
 		if !h.Engine.Ready() {
@@ -155,7 +155,7 @@ func (h *Handler) conclude(q *inquiry) {
 	h.Record.Add(&made)
 }
 
-func (h *Handler) encode(q *inquiry) ([]byte, error) {
+func (h *Handler) encode(q *activeQuery) ([]byte, error) {
 	h.conclude(q)
 	reply := *q.reply
 	if q.watched {
@@ -174,23 +174,23 @@ func unexplained(reply api.Reply) *api.Reply {
 
 // lateAt reports whether a reply that is ready only then is late through the server's fault, which raises an alert.
 // It is not if the caller left less than the shortest deadline, whether by spent_ms or by sending slowly.
-func (q *inquiry) lateAt(ready clock.Time) bool {
+func (q *activeQuery) lateAt(ready clock.Time) bool {
 	return ready > max(q.sent.Add(q.times.Deadline), q.received.Add(api.MinDeadlineMs*time.Millisecond))
 }
 
 // finish counts a reply that has been written.
-func (h *Handler) finish(q *inquiry, late bool) {
+func (h *Handler) finish(q *activeQuery, late bool) {
 	h.release(q)
 	h.metrics.replied(q.reply, clock.Now().Sub(q.sent), late)
 }
 
-func (h *Handler) release(q *inquiry) {
+func (h *Handler) release(q *activeQuery) {
 	if q.timer != nil {
 		q.timer.Stop()
 	}
 	for _, work := range [...]*share.Work{&q.work, &q.replyWork} {
 		if work.Memory > 0 {
-			h.ledger.Release(work)
+			h.limiter.Release(work)
 		}
 	}
 }
