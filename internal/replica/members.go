@@ -12,6 +12,8 @@ type members struct {
 	// lists has more than one entry while the servers change. The earlier ones go once all that was stable under
 	// them is on a majority of a later one.
 	lists []List
+	// voters is the registry's latest.
+	voters List
 	// settling is the barrier whose positions must reach a majority of its last list for that.
 	settling *barrier
 }
@@ -19,8 +21,14 @@ type members struct {
 // Configure takes the members at a later index of the same generation.
 func (r *Replica) Configure(m Members) {
 	r.learnStarts(m.Starts)
-	if last := r.lists[len(r.lists)-1]; m.Voters.Index > last.Index && !slices.Equal(m.Voters.Servers, last.Servers) {
-		r.learnLists([]List{r.lists[0], m.Voters})
+	r.voters = m.Voters
+	r.followVoters()
+}
+
+// followVoters is needed after a peer's lists too, since the servers may have changed and changed back unseen.
+func (r *Replica) followVoters() {
+	if last := r.lists[len(r.lists)-1]; r.voters.Index > last.Index && !slices.Equal(r.voters.Servers, last.Servers) {
+		r.learnLists([]List{r.lists[0], r.voters})
 	}
 }
 

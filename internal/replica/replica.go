@@ -99,6 +99,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	// These come first, or a position could be counted together with one that a restarted server has forgotten.
 	r.learnStarts(b.Starts)
 	r.learnLists(b.Lists)
+	r.followVoters()
 	p := r.peer(b.From.Server)
 	if r.outdated || p == nil || p.Identity != b.From || p.latest != nil && b.Sent <= p.latest.Sent {
 		return

@@ -154,6 +154,19 @@ func TestBatchesOutliveAllTheServersThatHeldThem(t *testing.T) {
 	g.expect(6, 2, 3, 4)
 }
 
+func TestServerThatWasAddedAndRemovedUnseenIsNotLeftOnTheList(t *testing.T) {
+	g := newRig(t, three...)
+	g.start(4)
+	g.members.Voters = List{g.members.Voters.Index + 1, []int{1, 2, 3, 4}}
+	g.servers[1].Configure(g.members)
+	g.servers[1].Beat(g.servers[1].now.Add(BeatEvery))
+	delete(g.servers, 1)
+	g.setVoters(three...)
+	if g.pass(100 * tick); !slices.Equal(g.servers[2].Servers(), three) {
+		t.Errorf("the servers are %v", g.servers[2].Servers())
+	}
+}
+
 func TestInventoryWaitsForASlowServerButNotForEver(t *testing.T) {
 	g := newRig(t, three...)
 	g.servers[1].Built(g.servers[1].now, 1)

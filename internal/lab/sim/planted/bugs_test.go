@@ -84,7 +84,7 @@ var bugs = []bug{
 	},
 	{
 		"only the newest list of servers counts",
-		[]edit{{"replica/members.go", "r.learnLists([]List{r.lists[0], m.Voters})", "r.learnLists([]List{m.Voters})"}},
+		[]edit{{"replica/members.go", "r.learnLists([]List{r.lists[0], r.voters})", "r.learnLists([]List{r.voters})"}},
 		model(missedBatch),
 	},
 	{
@@ -124,6 +124,11 @@ var bugs = []bug{
 		"a time from before a loss is composed with one from after",
 		[]edit{{"replica/clocks.go", "max(p.trustedFrom, r.trustedFrom)", "r.trustedFrom"}},
 		test("replica", "TestTimesFromBeforeAPeerWasKnownAreNotTrusted"),
+	},
+	{
+		"a frame that waited through a loss of time sets a station's clock",
+		[]edit{{"evidence/view.go", "c.waiting[i].left.TrustedFrom = clock.Never", "_ = i"}},
+		test("evidence", "TestFrameThatWaitedThroughALossOfTimeDoesNotSetTheClock"),
 	},
 	{
 		"a peer that started after a loss of time is taken for a witness",
