@@ -122,7 +122,7 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest
 	if x.Timed && at.Earliest >= at.TrustedFrom {
-		state.observe(now, Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, -clock.Never}, x.Earliest)
+		s.observe(now, station, Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, -clock.Never}, x.Earliest)
 	}
 	for i := range x.Sensors {
 		from, index := &x.Sensors[i], first+int32(i)

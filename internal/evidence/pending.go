@@ -146,10 +146,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now
 	if f.Snapshot {
-		clear(s.Probes[own.First:own.End])
-		for b := state.FirstBank; b < state.EndBank; b++ {
-			s.Banks[b].LastProbe = Probe{}
-		}
+		s.forgetProbes(station)
 	}
 	for i := range f.Reports {
 		r := &f.Reports[i]
@@ -168,6 +165,14 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 				p.InFlight = false
 			}
 		}
+	}
+}
+
+func (s *Store) forgetProbes(station int32) {
+	own := &s.Inventory.Stations[station]
+	clear(s.Probes[own.First:own.End])
+	for b := s.Stations[station].FirstBank; b < s.Stations[station].EndBank; b++ {
+		s.Banks[b].LastProbe = Probe{}
 	}
 }
 

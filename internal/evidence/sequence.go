@@ -184,9 +184,7 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		s.unsync(now, c)
 	} else {
 		c.Synced = true
-		if state.observe(now, r.left, r.Sampling); state.jumpedAt == now {
-			s.upset(c.station)
-		}
+		s.observe(now, c.station, r.left, r.Sampling)
 		vouchCost := s.apply(r.left.Latest, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.Sensors[sensor].ID, text) })
 		s.answered(now, c.station, r.Frame)
 		s.count(c.station, r.Frame, vouchCost)
@@ -194,17 +192,23 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 	to.Frame(now, r.from, c.station, r.Frame, Taken)
 }
 
-func (state *Station) observe(now clock.Time, left Moment, sampling clock.Time) {
+// observe relates a station's clock to this server's by a frame that left when it read sampling.
+func (s *Store) observe(now clock.Time, station int32, left Moment, sampling clock.Time) {
 	if left.Earliest < left.TrustedFrom {
 		return
 	}
+	state := &s.Stations[station]
 	before := state.sampling
-	if gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling); gained != 0 || !before.Known() {
+	gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling)
+	if gained != 0 || !before.Known() {
 		state.earlier, state.jumpedAt = before, max(state.jumpedAt, min(now, left.Latest))
+		s.upset(station)
+	}
+	if gained < 0 {
+		s.forgetProbes(station) // They named samples that are still to come.
 	}
 }
 
-// countDevices takes totals, which may be repeated or overtaken, so that a lost message loses nothing.
 func (s *Store) countDevices(p *Process, a *Arrival) {
 	latest := wire.Traffic{Requests: max(p.devices.Requests, a.DeviceRequests), Bytes: max(p.devices.Bytes, a.DeviceBytes)}
 	s.Totals.Devices.Requests += latest.Requests - p.devices.Requests

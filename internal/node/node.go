@@ -143,7 +143,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 		n.Out.Using(n.Grid)
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, outputs{n}), copying{}, now, now
-	n.leaving, n.fieldDue = false, now.Add(fieldWait)
+	n.leaving, n.fieldDue, n.tickedAt = false, now.Add(fieldWait), now
 	store := n.Grid.takeStore()
 	store.Open(now)
 	n.use(store, n.newPolicy(store), nil)
@@ -242,7 +242,8 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if n.awaitsField() {
 		instant = evidence.Instant{At: -clock.Never}
 	}
-	if !n.Ready(now) {
+	// One that is copying afresh keeps its queries, since it will soon answer them.
+	if !n.Ready(now) && !r.InTouch(now, outOfTouch) {
 		touchedAt = -clock.Never
 	}
 	behind = n.planner.Tick(now, instant, touchedAt) || behind

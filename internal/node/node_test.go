@@ -102,6 +102,17 @@ func TestIsolatedServerWarnsCallersFirstAndAsksForAGenerationLast(t *testing.T) 
 	g.mustAnswer(2)
 }
 
+func TestLongWaitForAdmissionIsNoPause(t *testing.T) {
+	g := newRig(t, 1)
+	g.isolate(1)
+	g.run(1)
+	g.pass(2 * renewAfter)
+	g.admit(1, true)
+	if g.pass(renewAfter + outOfTouch); g.servers[0].Ready(g.now) || g.servers[0].renewals == 0 {
+		t.Error("it has not noticed that it is alone")
+	}
+}
+
 func TestServerThatWakesAnswersAndAsksForNoGeneration(t *testing.T) {
 	g := newRig(t, 1)
 	s := g.servers[0]
