@@ -47,15 +47,20 @@ func (p *Planner) mustMove(now clock.Time, r *round, g *group) bool {
 			width = min(t.expected.Hi, t.straddled.Hi) - t.straddled.Lo
 		}
 		if _, target := r.strictest(g, 1); width > target {
-			p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
-				if o.prospect == spent && s.view.First != s.view.Last {
-					r.nextInstant = max(r.nextInstant, r.pastBoundary(&s.view))
-				}
-				return true
-			})
+			p.passSpent(now, r, g)
 		}
 	}
 	return r.moving()
+}
+
+// passSpent sets the next instant past the boundaries of a group's spent sensors.
+func (p *Planner) passSpent(now clock.Time, r *round, g *group) {
+	p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
+		if o.prospect == spent && s.view.First != s.view.Last {
+			r.nextInstant = max(r.nextInstant, r.pastBoundary(&s.view))
+		}
+		return true
+	})
 }
 
 // move gives a round its next instant, once a barrier has passed that, and reports whether it did.

@@ -115,7 +115,13 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 			p.advance(now, r, true)
 			return
 		}
-		p.settle(now, r, true)
+		// Where only the instant is in the way, a later one is tried before a refusal.
+		for i := range r.groups {
+			if g := &r.groups[i]; g.total.spent > 0 && g.total.spent == g.total.blockers {
+				p.passSpent(now, r, g)
+			}
+		}
+		p.settle(now, r, !r.moving())
 	}
 	open := 0
 	for i := range r.groups {

@@ -115,7 +115,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			g.holdUntil, g.scouts = now.Add(scaled(r.replyBy.Sub(now), scoutShare)), plan.scouts
 		} else if len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
 			g.holdUntil = now.Add(batchTime)
-		} else if p.reads.heldBack {
+		} else if p.reads.heldBack || slices.ContainsFunc(chosen, p.untimed) {
 			g.holdUntil = now.Add(evidence.Slack)
 		} else {
 			g.planned = g.total.expected.Width() - target
@@ -123,6 +123,12 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		return true
 	}
 	return false
+}
+
+// untimed reports whether a sensor's probe must wait until its station's clock is known.
+func (p *Planner) untimed(c cover.Candidate) bool {
+	_, _, known := p.store.SamplingClock(p.store.StationOf(c.Sensor), p.confirmed)
+	return !known
 }
 
 // putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole

@@ -37,7 +37,9 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	w.Weather = d.weather()
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
-		w.Inject(f)
+		if w.Inject(f); f.Kind == SuspendField {
+			exam, end = exam+f.For, end+f.For // Its sensors' bad readings and faults end later by as much.
+		}
 	}
 	if seed%3 == 0 {
 		for _, f := range d.restarts(site.Servers, healed) {
