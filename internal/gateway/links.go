@@ -21,10 +21,10 @@ const (
 type link struct {
 	number uint64
 	// process is zero until its first message, and then fixed.
-	process               uint64
-	calledAt, contestedAt clock.Time
-	unlisted              int
-	closed                bool
+	process                          uint64
+	calledAt, contestedAt, countedAt clock.Time
+	unlisted                         int
+	closed                           bool
 }
 
 type arrival struct {
@@ -40,7 +40,7 @@ type claim struct {
 
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never}
+	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never}
 	g.out.ToField(number, g.status(now))
 }
 

@@ -49,7 +49,10 @@ func (g *Gateway) sendOrders(now clock.Time) {
 	for _, l := range box.links {
 		for batch := range wire.Batches(box.byLink[l]) {
 			down := g.status(now)
-			down.Orders = batch
+			// A station that is missed may be idle in a process that it was taken from, and a busy process never pings.
+			if down.Orders = batch; l.countedAt < g.missedAt {
+				down.Stations, l.countedAt = g.store.StationsOf(l.process), now
+			}
 			g.out.ToField(l.number, down)
 		}
 		delete(box.byLink, l)

@@ -113,7 +113,9 @@ func (g *Gateway) mendStations(now clock.Time) {
 	}
 	for i := range int32(len(g.store.Stations)) {
 		switch s := &g.store.Stations[i]; {
-		case s.Process == nil || now >= s.Process.OverdueAt():
+		case s.Process == nil:
+		case now >= s.Process.OverdueAt():
+			g.missedAt = now
 		case !s.Synced:
 			g.requests.Snapshots = append(g.requests.Snapshots, i)
 			g.AskSnapshot(now, i)

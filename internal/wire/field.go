@@ -56,7 +56,7 @@ type Down struct {
 	Server     int
 	// Serving says that the link may be used, and Call that it should be, because the one in use has failed.
 	Serving, Call bool
-	// Stations, in the answer to a ping, is how many the servers hear through this process.
+	// Stations, in the answer to a ping, is how many the servers hear through this process. With orders, zero says nothing.
 	Stations int
 	// Sent is the server's clock, to be echoed.
 	Sent   clock.Time

@@ -135,6 +135,9 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 			h.order(index, &down.Orders[i], h.Driver.Sampling(index, now))
 		}
 	}
+	if link == h.inUse && down.Generation == h.generation && len(down.Orders) > 0 && down.Stations > 0 {
+		h.checkStations(now, down.Stations)
+	}
 }
 
 func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {

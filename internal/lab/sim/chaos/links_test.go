@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -84,4 +85,15 @@ func TestProcessReturnsFromItsSpareWithNoSnapshotAndNoRefusal(t *testing.T) {
 			t.Errorf("if the link ends (%v), there are %d snapshots, and refusals at %v", linkEnds, *snapshots, refused)
 		}
 	}
+}
+
+func TestIdleStationOfABusyProcessRecoversFromASecondCopy(t *testing.T) {
+	s := sceneOf(t, 1, meter{id: "busy", station: "a", reads: counting}, meter{id: "idle", station: "b", reads: steady(40)})
+	s.strike(0.3, workload.Fault{Kind: workload.Cut, Stations: []string{"a"}}) // So the copy takes only the other's name.
+	s.strike(0.2, workload.Fault{Kind: SecondCopy})
+	s.wait(0.4)
+	for ; s.Now() < 10*time.Second; s.wait(0.2) {
+		s.ask(`sum(load{station="a"})`, 0)
+	}
+	s.keepAsking("sum(load)", 0, 11, api.Answer)
 }
