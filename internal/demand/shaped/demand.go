@@ -16,7 +16,7 @@ const (
 	// The gap between episodes is averaged over gapMemory of them.
 	gapMemory = 8
 	// A demand has ended once it is expected less than leastRate times a second.
-	leastRate = 0.003
+	leastRate = 0.01
 	// Two gaps within jitter are the same.
 	jitter = 40 * time.Millisecond
 	// A sensor is too slow to lapse if lapseLags of its lags do not fit a deadline: a signal, a probe and its reply, and their tails.
@@ -43,8 +43,8 @@ type demand struct {
 	regular bool
 
 	// booked is the hazard that the members' accounts have held since bookedAt.
-	booked                total
-	bookedAt, passed, due clock.Time
+	booked                          total
+	bookedAt, surveyed, passed, due clock.Time
 	// place is the index in the agenda, or -1 during a pass.
 	place int
 

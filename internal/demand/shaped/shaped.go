@@ -38,6 +38,8 @@ type Policy struct {
 	// renewals is the sensors whose promises are worth a contact to change.
 	renewals []int32
 	nextBank int
+	// preloaded keeps the compiler from dropping the loads of preload.
+	preloaded int64
 	// born is the first call of Work, and Never until then.
 	born clock.Time
 }

@@ -13,8 +13,8 @@ import (
 // just fill its accuracy. Each sum is solved in turn with the others' prices held, so overlapping sums settle jointly.
 
 const (
-	// fill is the share of the accuracy that promises aim to take up.
-	fill = 0.95
+	// fill is the share of the accuracy that promises aim to take up. A sum that needs under slackShare of that has width to spare.
+	fill, slackShare = 0.95, 0.6
 	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
 	probeWaste = 0.6
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
@@ -36,6 +36,8 @@ type price struct {
 	worth float64
 	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
 	excess, bias float64
+	// slack says that it would have width to spare even if it paid nothing.
+	slack bool
 	// charges has one for each member, unless none is charged.
 	charges []charge
 }
@@ -181,7 +183,7 @@ func (p *Policy) solve() bool {
 	}
 	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
-	if s.episodes > 1 && s.passed < s.began {
+	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
 		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
 		if c.worth == 0 {
@@ -218,7 +220,7 @@ func (p *Policy) solve() bool {
 			return false
 		}
 	}
-	c.bias = bias
+	c.bias, c.slack = bias, max(v.shown[0], v.held) < slackShare*budget
 	if c.worth, c.excess = min(worth, math.MaxFloat32), excess; worth > 0 && c.charges == nil {
 		c.charges = make([]charge, len(s.members))
 	}

@@ -15,8 +15,10 @@ const (
 	remembered = time.Minute
 	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
 	likely, maxLease = 0.3, 10 * time.Minute
-	// Unless its price or its rate has moved, a demand is booked once in bookEvery of its gaps.
-	bookEvery = 8
+	// Unless its price or its rate has moved by rebookRatio, a demand is booked once in bookEvery of its gaps.
+	bookEvery, rebookRatio = 8, 1.5
+	// A sum with width to spare is surveyed once in slackEvery of its gaps.
+	slackEvery = 4
 	// Starting a pass, or one of its stages, takes as long as passVisits.
 	passVisits = 8
 	// A demand of at least regrowRate renews a promise that was only a guess, once the sensor has had grownUp
@@ -109,6 +111,7 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 			p.begin(now)
 		}
 		from, to := s.next, min(len(s.members), s.next+budget-spent, s.next+stageStep)
+		p.preload(s.members[from:to])
 		switch {
 		case s.booking:
 			spent += p.book(now, from, to)
@@ -126,12 +129,27 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 }
 
 // stageStep bounds the members of one step, since a visit may turn out to cost many.
-const stageStep = 256
+const stageStep = 64
+
+// preload reads what a step will need of each member. A set's members are scattered, and loads that depend on nothing
+// overlap, where a visit would wait for each in turn.
+func (p *Policy) preload(members []int32) {
+	var sum int64
+	for _, sensor := range members {
+		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
+		sum += int64(state.Bank) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt + int64(a.price) + int64(a.asked)
+		if !p.pass.booking {
+			width, _ := a.widths.At(0)
+			sum += int64(state.Expected().Ramp) + int64(state.Profile.Grain.Units) + int64(width)
+		}
+	}
+	p.preloaded = sum
+}
 
 func (p *Policy) begin(now clock.Time) {
 	d, _ := heap.Pop(&p.agenda).(*demand)
 	s := &p.pass
-	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), low: noCut()}
+	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), low: noCut(), sum: sumSurvey{bank: -1}}
 	// A count's thresholds are worth knowing long after it was asked, while there is room.
 	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
 		s.expected = max(s.expected, leastRate)
@@ -141,7 +159,9 @@ func (p *Policy) begin(now clock.Time) {
 	} else {
 		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
 	}
-	if s.expected == 0 || d.kind == query.Count {
+	// Between episodes only the rate changes.
+	slack := d.kind == query.Sum && d.price.slack && now.Sub(d.surveyed).Seconds() < slackEvery*d.gap
+	if s.expected == 0 || d.kind == query.Count || d.booked != 0 && (slack || now.Sub(d.last) > d.period && d.surveyed >= d.last) {
 		p.startBooking(now, false)
 	} else if d.kind == query.Sum {
 		p.beginSum()
@@ -153,8 +173,10 @@ func (p *Policy) endStage(now clock.Time) {
 	case s.booking:
 		p.finish(now)
 	case s.kind != query.Sum:
+		s.surveyed = now
 		p.startBooking(now, p.settleCut(now))
 	case p.solve():
+		s.surveyed = now
 		p.startBooking(now, s.price.worth > 0 || s.price.charges != nil)
 	}
 }
@@ -162,7 +184,7 @@ func (p *Policy) endStage(now clock.Time) {
 // startBooking skips the booking if the accounts would hardly change.
 func (p *Policy) startBooking(now clock.Time, changed bool) {
 	s := &p.pass
-	moved := 4*max(s.hazard, s.booked) > 5*min(s.hazard, s.booked)
+	moved := float64(max(s.hazard, s.booked)) > rebookRatio*float64(min(s.hazard, s.booked))
 	if s.booking = true; changed || moved || s.hazard > 0 && now.Sub(s.bookedAt).Seconds() > bookEvery*s.gap {
 		s.bookedAt = now
 	} else {
@@ -223,7 +245,7 @@ func (p *Policy) finish(now clock.Time) {
 			p.held -= demandSize
 			return
 		}
-	case d.kind != query.Count && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
+	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
 		d.due = now.Add(d.period / 3) // The episode's probes will have brought news.
 	default:
 		// When passes fall behind, rare demands give way to frequent ones.
