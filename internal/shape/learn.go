@@ -20,8 +20,8 @@ const (
 	recency, gust, gustShare = 0.975, 0.65, 0.3
 	// hiddenDrift of the wander, over the root of the samples, is a slope too weak to see.
 	hiddenDrift = 0.4
-	// quantised of a grain squared is the variance that rounding adds, less what its tails lack.
-	quantised = 0.05
+	// quantised of a grain squared is taken off the noise, since what rounding adds has no tails.
+	quantised = 0.02
 )
 
 // smoothers are settings of Holt's method: each error moves the level by follow of itself, and the slope by turn of that.
