@@ -16,8 +16,7 @@ const (
 	// A sensor within witnessBar accuracies of the cut can be a witness. A question that has none costs witnessWorth contacts.
 	witnessBar, witnessWorth = 1.35, 1.4
 	// The witness of a busy min pushes for at least witnessLease samples. If it lapsed, a question might have no time to find a new ceiling first.
-	witnessLease                               = 200
-	crowdWorth, edgeRate, swayPower, leastRoom = 0.5, 2.0, 1.5, 0.0
+	witnessLease = 200
 	// A min is busy if it is asked in over busyRate of the samples. A floor then gives up only hugShare of its lead.
 	busyRate, hugShare = 0.3, 0.4
 )
@@ -80,15 +79,14 @@ func (e *ends) overtaken(direction, end, width float64) float64 {
 	rate, unforeseen := 0.0, priorRate
 	for i := range e.terms.Extremes {
 		x := &e.terms.Extremes[i]
-		_, _ = leastRoom, 0
-		switch sways, asked := max(lead(x, end), direction*(e.value-end)+leastRoom*x.Accuracy-1e9*(1-min(1, leastRoom*100)))/(float64(x.Sway)+tiny), float64(x.Rate); {
+		switch sways, asked := lead(x, end)/(float64(x.Sway)+tiny), float64(x.Rate); {
 		case floorOf(x) != direction || e.bounds(x, width):
 		case math.IsInf(x.Cut, -1):
 			unforeseen += blindShare * asked
 		case sways < 0:
 			rate += asked
 		default:
-			rate += asked / (edgeRate + asked*swayLife*math.Pow(sways, swayPower))
+			rate += asked / (2 + asked*swayLife*sways*math.Sqrt(sways))
 		}
 	}
 	distance := max(0, direction*(end-e.value))
@@ -193,17 +191,12 @@ func (e *ends) cheapest() (best interval.Interval, least float64, witness bool) 
 		if !e.canWitness(x) {
 			continue
 		}
-		for _, head := range [...]float64{0.5, 0.35, 0.2, 0.1, 0.65} {
+		for _, head := range [...]float64{0.5, 0.35, 0.2, 0.65} {
 			direction := floorOf(x)
 			ceiling := e.short(-direction, e.value-direction*head*x.Accuracy)
 			floor := e.short(direction, ceiling+direction*(x.Accuracy+1e-15*math.Abs(e.value)))
-			band := interval.Point(floor).Hull(interval.Point(ceiling))
-			total := cost(band)
-			if raised := (-direction*ceiling - x.Accuracy - x.Floor) / x.Accuracy; x.Vacant && x.Crowd > 0 && raised > 0 {
-				total += crowdWorth * float64(x.Crowd) * raised * min(float64(x.Rate), e.exits(-direction, ceiling))
-			}
-			if total < least {
-				best, least, witness = band, total, x.Vacant && float64(x.Rate) > busyRate
+			if band := interval.Point(floor).Hull(interval.Point(ceiling)); cost(band) < least {
+				best, least, witness = band, cost(band), x.Vacant && float64(x.Rate) > busyRate
 			}
 		}
 	}

@@ -129,8 +129,5 @@ func (c *Codec) terms(t *Terms) {
 			e.Cut = c.decimal(e.Cut, &near)
 		}
 		e.Accuracy, e.Rate, e.Sway = c.decimal(e.Accuracy, &accuracy), c.estimate(e.Rate, &chance), c.estimate(e.Sway, &size)
-		if c.bit(e.Crowd != 0 || e.Floor != 0) {
-			e.Floor, e.Crowd = c.decimal(e.Floor, &near), c.estimate(e.Crowd, new(int64))
-		}
 	})
 }

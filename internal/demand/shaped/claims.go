@@ -60,14 +60,14 @@ func (c claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, peri
 	return marks, price
 }
 
-func (c claims) extremes(now clock.Time, sensor int32, cost float64, period time.Duration) (extremes []wire.Extreme) {
+func (c claims) extremes(now clock.Time, sensor int32, period time.Duration) (extremes []wire.Extreme) {
 	for _, column := range [...][]claimants{c[query.Min], c[query.Max]} {
 		if column == nil {
 			continue
 		}
 		for _, d := range column[sensor].demands {
 			if d != nil {
-				extremes = append(extremes, d.extreme(now, sensor, cost, period))
+				extremes = append(extremes, d.extreme(now, sensor, period))
 			}
 		}
 	}

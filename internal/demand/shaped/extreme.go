@@ -14,7 +14,7 @@ import (
 
 const (
 	// Without a witness, the cut is cutShare of the accuracy below the likely min.
-	cutShare = 0.6
+	cutShare = 0.75
 	// A min that is asked in appointShare of the samples is worth a contact to give it a witness.
 	appointShare = 0.3
 )
@@ -23,8 +23,6 @@ const (
 type cut struct {
 	// ceilings are promised. guesses is where the members most likely are.
 	ceilings, guesses lowestTwo
-	// floor is the lowest that is promised, and crowd the cost of the members whose floors are near it.
-	floor, crowd float64
 	// sway is that of the lowest guess.
 	sway float64
 }
@@ -37,7 +35,7 @@ type lowestTwo struct {
 
 func noCut() cut {
 	none := lowestTwo{-1, math.Inf(1), math.Inf(1)}
-	return cut{ceilings: none, guesses: none, floor: math.Inf(1)}
+	return cut{ceilings: none, guesses: none}
 }
 
 func (l *lowestTwo) add(sensor int32, v float64) {
@@ -80,13 +78,9 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 		}
 		guess := s.guess(state)
 		s.low.guesses.add(sensor, guess)
-		if promise := state.Expected(); promise.Live() {
-			band := s.oriented(promise.At(max(state.LatestSample, promise.Start)))
-			s.low.ceilings.add(sensor, band.Hi)
-			// A floor that is too low for any ceiling will be probed in any case.
-			if least := s.cut.guesses.first - s.width; band.Lo >= least && band.Lo < least+s.width && band.Width() > s.width {
-				s.low.floor, s.low.crowd = min(s.low.floor, band.Lo), s.low.crowd+state.Cost
-			}
+		// Its ceiling is above its guess, so most sensors need no closer look.
+		if promise := state.Expected(); guess < s.low.ceilings.second && promise.Live() {
+			s.low.ceilings.add(sensor, s.oriented(promise.At(max(state.LatestSample, promise.Start))).Hi)
 		}
 	}
 	return to - from
@@ -116,7 +110,7 @@ func (d *demand) nearness(state *evidence.Sensor) float64 {
 }
 
 // extreme tells a sensor where the min stands without it.
-func (d *demand) extreme(now clock.Time, sensor int32, cost float64, period time.Duration) wire.Extreme {
+func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
 	e := wire.Extreme{
 		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
 		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Sway: wire.Coarse(d.cut.sway),
@@ -130,9 +124,6 @@ func (d *demand) extreme(now clock.Time, sensor int32, cost float64, period time
 		e.Cut = wire.Shorten(ceiling-d.width, 1, d.width/2)
 	default:
 		e.Cut, e.Vacant = wire.Shorten(level-cutShare*d.width, 1, d.width/2), true
-	}
-	if d.cut.crowd > 0 && !math.IsInf(e.Cut, -1) {
-		e.Floor, e.Crowd = wire.Shorten(d.cut.floor, -1, d.width/2), wire.Coarse(d.cut.crowd/cost)
 	}
 	return e
 }

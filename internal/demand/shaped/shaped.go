@@ -101,7 +101,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	if pushed && now.Add(-warmSamples*period) < p.born {
 		return wire.Terms{Rule: wire.Unchanged}
 	}
-	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state.Cost, period)}
+	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, period)}
 	marks, price := p.claims.marks(now, sensor, state, period)
 	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
 		price += summed
