@@ -13,8 +13,8 @@ const (
 	requestLife = time.Second
 	// maxUnresolved bounds the notes that wait for their questions. Losing one only costs money.
 	maxUnresolved = 4096
-	// The policy may visit one sensor in each visitShare, which takes up to half of that time, and saves up for mostSavedVisits.
-	visitShare, mostSavedVisits = 300 * time.Nanosecond, 20_000
+	// The policy may visit one sensor in each visitShare, which takes about a quarter of that time, and saves up for mostSavedVisits.
+	visitShare, mostSavedVisits = 700 * time.Nanosecond, 20_000
 	// While frames or queries wait, it earns yieldBy times less. Stale prices cost only money.
 	yieldBy = 5
 )

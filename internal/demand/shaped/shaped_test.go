@@ -145,7 +145,7 @@ func TestWorkKeepsToItsBudgetAndCarriesOn(t *testing.T) {
 			t.Fatalf("call %d made %d visits", calls, spent)
 		}
 	}
-	if calls < 40 {
+	if calls < len(all.Members)/1000 {
 		t.Errorf("%d calls were enough", calls)
 	}
 }

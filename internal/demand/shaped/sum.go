@@ -27,6 +27,8 @@ const (
 	renewShare, mostHorizon = 0.6, 80.0
 	// A survey tries no price, and trials prices around the last. Three surveys are enough for a pass.
 	trials, mostSurveys = 5, 3
+	// While passes are behind, and for a new sum, a survey looks at no more than panel members.
+	panel = 400
 	// Drawing a sensor's curve takes as long as curveVisits.
 	curveVisits = 16
 )
@@ -34,6 +36,8 @@ const (
 // price is what a unit of width is worth to each episode of a sum, in field cost.
 type price struct {
 	worth float64
+	// booked is the worth that the charges came from.
+	booked float64
 	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
 	excess, bias float64
 	// slack says that it would have width to spare even if it paid nothing.
@@ -58,7 +62,11 @@ type sumSurvey struct {
 }
 
 func (p *Policy) beginSum() {
-	if s := &p.pass; s.price.worth > 0 {
+	s := &p.pass
+	if s.behind() {
+		s.stride = 1 + len(s.members)/panel
+	}
+	if s.price.worth > 0 {
 		s.sum.restart(s.price.worth, 1.8)
 	} else {
 		// Most sums are kept narrow by others, which one trial shows.
@@ -149,7 +157,7 @@ func heldAt(state *evidence.Sensor, sample int64) float64 {
 
 func (p *Policy) surveySum(from, to int) (visits int) {
 	s, v := &p.pass, &p.pass.sum
-	for i := from; i < to; i++ {
+	for i := from; i < to; i += s.stride {
 		state, a := &p.store.Sensors[s.members[i]], &p.accounts[s.members[i]]
 		span := state.Limits.Width()
 		if blocks(state) || span == 0 {
@@ -172,7 +180,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		}
 		v.known, v.held = v.known+span, v.held+held*m.kept(s.price.worth, held)
 	}
-	return visits + (to-from)*(1+v.tried/trials)
+	return visits + (to-from)*(1+v.tried/trials)/s.stride
 }
 
 // solve takes the price from a survey. It returns false if that lies outside the trials, and another survey has begun.
@@ -181,7 +189,7 @@ func (p *Policy) solve() bool {
 	if v.known == 0 {
 		return true
 	}
-	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown), tiny), c.excess, c.bias
+	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride), tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
@@ -202,7 +210,7 @@ func (p *Policy) solve() bool {
 	case t == 0:
 	case v.tried == 1:
 		// At the optimum a member's width is worth some tenth of a contact.
-		v.restart(0.1*p.store.Sensors[s.members[0]].Cost*float64(len(s.members))/budget, 8)
+		v.restart(0.1*p.store.Sensors[s.members[0]].Cost*float64(len(s.members)/s.stride)/budget, 8)
 		return false
 	case t == v.tried:
 		worth = v.worths[trials]
@@ -225,6 +233,12 @@ func (p *Policy) solve() bool {
 		c.charges = make([]charge, len(s.members))
 	}
 	return true
+}
+
+// repriced reports whether the worth has moved enough to be booked again.
+func (s *pass) repriced() bool {
+	low, high := min(s.price.worth, s.price.booked), max(s.price.worth, s.price.booked)
+	return high > 0 && (!s.behind() || high > rebookRatio*low)
 }
 
 // bookSum charges one member, and returns any further visits that this took.

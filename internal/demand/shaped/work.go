@@ -60,9 +60,14 @@ type pass struct {
 	hazard   total
 	// late is how long the pass had been due.
 	late time.Duration
-	sum  sumSurvey
-	low  cut
+	// stride is 1, unless a survey looks at only one member in so many.
+	stride int
+	sum    sumSurvey
+	low    cut
 }
+
+// behind reports whether there is more to do than the budget allows, so that rough prices must serve.
+func (s *pass) behind() bool { return s.late > 200*time.Millisecond }
 
 // admit returns the demand with a key, or nil if that would take more memory than the policy may hold.
 func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
@@ -110,8 +115,12 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 			}
 			p.begin(now)
 		}
-		from, to := s.next, min(len(s.members), s.next+budget-spent, s.next+stageStep)
-		p.preload(s.members[from:to])
+		stride := s.stride
+		if s.booking {
+			stride = 1
+		}
+		from, to := s.next, min(len(s.members), s.next+stride*stageStep)
+		p.preload(s.members[from:to], stride)
 		switch {
 		case s.booking:
 			spent += p.book(now, from, to)
@@ -133,14 +142,18 @@ const stageStep = 64
 
 // preload reads what a step will need of each member. A set's members are scattered, and loads that depend on nothing
 // overlap, where a visit would wait for each in turn.
-func (p *Policy) preload(members []int32) {
+func (p *Policy) preload(members []int32, stride int) {
 	var sum int64
-	for _, sensor := range members {
-		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
-		sum += int64(state.Bank) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt + int64(a.price) + int64(a.asked)
-		if !p.pass.booking {
+	s := &p.pass
+	for i := 0; i < len(members); i += stride {
+		state, a := &p.store.Sensors[members[i]], &p.accounts[members[i]]
+		sum += int64(state.Bank) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt
+		if s.booking || s.kind == query.Sum {
+			sum += int64(a.price) + int64(a.asked)
+		}
+		if !s.booking && s.kind == query.Sum {
 			width, _ := a.widths.At(0)
-			sum += int64(state.Expected().Ramp) + int64(state.Profile.Grain.Units) + int64(width)
+			sum += int64(state.Expected().Ramp) + int64(width)
 		}
 	}
 	p.preloaded = sum
@@ -149,7 +162,7 @@ func (p *Policy) preload(members []int32) {
 func (p *Policy) begin(now clock.Time) {
 	d, _ := heap.Pop(&p.agenda).(*demand)
 	s := &p.pass
-	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), low: noCut(), sum: sumSurvey{bank: -1}}
+	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), stride: 1, low: noCut(), sum: sumSurvey{bank: -1}}
 	// A count's thresholds are worth knowing long after it was asked, while there is room.
 	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
 		s.expected = max(s.expected, leastRate)
@@ -177,7 +190,7 @@ func (p *Policy) endStage(now clock.Time) {
 		p.startBooking(now, p.settleCut(now))
 	case p.solve():
 		s.surveyed = now
-		p.startBooking(now, s.price.worth > 0 || s.price.charges != nil)
+		p.startBooking(now, s.repriced())
 	}
 }
 
@@ -186,7 +199,7 @@ func (p *Policy) startBooking(now clock.Time, changed bool) {
 	s := &p.pass
 	moved := float64(max(s.hazard, s.booked)) > rebookRatio*float64(min(s.hazard, s.booked))
 	if s.booking = true; changed || moved || s.hazard > 0 && now.Sub(s.bookedAt).Seconds() > bookEvery*s.gap {
-		s.bookedAt = now
+		s.bookedAt, s.price.booked = now, s.price.worth
 	} else {
 		s.next, s.hazard = len(s.members), s.booked
 	}
@@ -232,7 +245,7 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 func (p *Policy) finish(now clock.Time) {
 	s, d := &p.pass, p.pass.demand
 	s.demand, d.booked, d.passed = nil, s.hazard, now
-	if d.booked == 0 || d.price.worth == 0 {
+	if d.booked == 0 || d.price.booked == 0 {
 		d.price.charges = nil
 	}
 	switch {
@@ -248,8 +261,8 @@ func (p *Policy) finish(now clock.Time) {
 	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
 		d.due = now.Add(d.period / 3) // The episode's probes will have brought news.
 	default:
-		// When passes fall behind, rare demands give way to frequent ones.
-		d.due = now.Add(time.Duration(d.gap * float64(time.Second+s.late)))
+		// When passes fall behind, rare demands give way to frequent ones, and large ones to small.
+		d.due = now.Add(time.Duration(d.gap * (float64(time.Second) + float64(s.late)*max(1, float64(len(d.members))/panel))))
 	}
 	heap.Push(&p.agenda, d)
 }
