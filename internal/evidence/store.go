@@ -250,6 +250,7 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 			bank := &s.Banks[sensor.Bank]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
+			s.Probes[i] = Probe{} // What it brought is forgotten, so it must not stand in for another.
 			s.forgetSensor(int32(i))
 			s.summarize(bank)
 			s.changed(bank.Station)
