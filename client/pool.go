@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // pool is one way to each of the servers.
@@ -24,6 +26,21 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 	}
 	p.turn.Store(rand.Uint32()) // Short-lived clients must not all start on the first server.
 	return p
+}
+
+// homeOf gives a question the same ready server in every client, so that its queries share rounds and probes there.
+// It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move.
+func (p *pool) homeOf(query string) int {
+	home, highest, question := -1, uint64(0), xxhash.Sum64String(query)
+	for i, s := range p.servers {
+		if rank := rand.NewPCG(question, xxhash.Sum64String(s.url)).Uint64(); rank >= highest && s.health() == ready {
+			home, highest = i, rank
+		}
+	}
+	if home < 0 {
+		return p.nextTurn()
+	}
+	return home
 }
 
 // nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.

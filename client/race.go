@@ -41,7 +41,7 @@ type race struct {
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
 	return &race{
-		pool: p, request: request, deadline: deadline, allowed: time.Until(deadline), first: p.nextTurn(),
+		pool: p, request: request, deadline: deadline, allowed: time.Until(deadline), first: p.homeOf(request.Query),
 		standing: make([]standing, len(p.servers)),
 		outcomes: make(chan outcome, len(p.servers)),
 	}
