@@ -246,7 +246,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if !n.Ready(now) && !r.InTouch(now, outOfTouch) {
 		touchedAt = -clock.Never
 	}
-	behind = n.planner.Tick(now, instant, touchedAt) || behind
+	n.repriceBeside(func() { behind = n.planner.Tick(now, instant, touchedAt) || behind })
 	n.behind = behind
 	n.shapePromises()
 	n.readAhead()

@@ -13,10 +13,6 @@ const (
 	requestLife = time.Second
 	// maxUnresolved bounds the notes that wait for their questions. Losing one only costs money.
 	maxUnresolved = 4096
-	// The policy may visit one sensor in each visitShare, which takes about a quarter of that time, and saves up for mostSavedVisits.
-	visitShare, mostSavedVisits = 700 * time.Nanosecond, 20_000
-	// While frames or queries wait, it earns yieldBy times less. Stale prices cost only money.
-	yieldBy = 5
 )
 
 type unresolved struct {
@@ -105,16 +101,6 @@ func (n *Node) noteDemand(asked evidence.Asked) {
 	default:
 		n.policy.Probed(n.now, q, q.Sets[asked.Set], asked.Dearest)
 	}
-}
-
-// reprice gives the policy its share of the time. What it leaves unused is saved for the next new question.
-func (n *Node) reprice() {
-	share := visitShare
-	if n.behind {
-		share *= yieldBy
-	}
-	n.visits, n.repriced = min(n.visits+int(min(n.now.Sub(n.repriced), time.Second)/share), mostSavedVisits), n.now
-	n.visits -= n.policy.Work(n.now, n.visits)
 }
 
 // shapePromises does the policy's own work. Every server finds the same sensors to renew, and renews those that it holds.

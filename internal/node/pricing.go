@@ -1,0 +1,44 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The policy may visit one sensor in each visitShare, which takes about a quarter of that time, and saves up for mostSavedVisits.
+	visitShare, mostSavedVisits = 700 * time.Nanosecond, 20_000
+	// visitStep is how many visits the planner may have to wait for.
+	visitStep = 500
+)
+
+// reprice gives the policy its share of the time. What it leaves unused is saved for the next new question.
+// While frames or queries wait, the policy works only beside the planner: stale prices cost only money.
+func (n *Node) reprice() {
+	if n.earnVisits(); !n.behind {
+		n.visits -= n.policy.Work(n.now, n.visits)
+	}
+}
+
+func (n *Node) earnVisits() {
+	n.visits, n.repriced = min(n.visits+int(min(n.now.Sub(n.repriced), time.Second)/visitShare), mostSavedVisits), n.now
+}
+
+// repriceBeside lets the policy work on another core for as long as plan takes. It reads nothing that the planner writes.
+func (n *Node) repriceBeside(plan func()) {
+	if n.earnVisits(); !n.behind || n.Stopwatch == nil {
+		plan()
+		return
+	}
+	var planned atomic.Bool
+	var policy sync.WaitGroup
+	policy.Go(func() {
+		for spent := visitStep; spent >= visitStep && n.visits > 0 && !planned.Load(); n.visits -= spent {
+			spent = n.policy.Work(n.now, visitStep)
+		}
+	})
+	plan()
+	planned.Store(true)
+	policy.Wait()
+}
