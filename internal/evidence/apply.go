@@ -210,6 +210,7 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 	mark := 2*sensor.Seq + 1
 	if sensor.Carried() {
 		mark-- // A probe could add nothing.
+		bank.Carries = true
 	}
 	for k := from; k <= through; k++ {
 		band := sensor.Promise.At(k).Meet(sensor.Limits)

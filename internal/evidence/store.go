@@ -122,6 +122,8 @@ type Bank struct {
 	// Troubled says that some sensor is silent, bad or out of service. SlowestLag is the longest Lag of any.
 	Troubled   bool
 	SlowestLag time.Duration
+	// Carries says that some sensor has been Carried.
+	Carries bool
 	// LastProbe covers whatever the latest probe of any of its sensors does.
 	LastProbe Probe
 	// trusted is how many samples a declared rate may stand in for.

@@ -17,26 +17,34 @@ func (r *round) pastBoundary(view *evidence.View) clock.Time {
 	return clock.NoLater(view.Began, age).Add(-age)
 }
 
-// pastBoundaries is the first instant that is past all the boundaries of the round's sensors that one is near.
-func (p *Planner) pastBoundaries(r *round, at clock.Time) clock.Time {
-	past := at
+// nearBoundary reports whether either of two samples may be current for a part at the given time.
+func (p *Planner) nearBoundary(r *round, part *part, at clock.Time) (view evidence.View, near bool) {
+	view = p.store.View(part.bank, evidence.Instant{At: at, Hidden: r.instant.Hidden})
+	return view, view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live
+}
+
+// clearInstant is just after the round's own if an unsettled part is near a boundary then, and no part is at the later one.
+// Among many stations every instant is near one, and the round moves only if that turns out to matter.
+func (p *Planner) clearInstant(r *round) clock.Time {
+	next := r.instant.At
 	for i := range r.groups {
-		for _, part := range r.groups[i].parts {
-			if view := p.store.View(part.bank, evidence.Instant{At: at, Hidden: r.instant.Hidden}); view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live {
-				past = max(past, r.pastBoundary(&view))
+		g := &r.groups[i]
+		for _, tallies := range [...][]partTally{g.open, g.loose} {
+			for j := range tallies {
+				if view, near := p.nearBoundary(r, &g.parts[tallies[j].part], r.instant.At); near {
+					next = max(next, r.pastBoundary(&view))
+				}
 			}
 		}
 	}
-	return past
-}
-
-// clearInstant is just after the round's own if that is near a boundary, and the later one is not.
-// Among many stations every instant is near one, and the round moves only if that turns out to matter.
-func (p *Planner) clearInstant(r *round) clock.Time {
-	if next := p.pastBoundaries(r, r.instant.At); next > r.instant.At && p.pastBoundaries(r, next) == next {
-		return next
+	for i := 0; i < len(r.groups) && next > r.instant.At; i++ {
+		for j := range r.groups[i].parts {
+			if view, near := p.nearBoundary(r, &r.groups[i].parts[j], next); near && r.pastBoundary(&view) > next {
+				return r.instant.At
+			}
+		}
 	}
-	return r.instant.At
+	return next
 }
 
 // mustMove sets a later instant, past their boundaries, if a group's spent sensors leave some waiter no room.

@@ -26,11 +26,11 @@ type bankSummary struct {
 	silentAt      clock.Time
 	leastDeadline time.Duration
 	// The sample was taken at takenAt, and the one before it a period earlier.
-	takenAt  clock.Time
-	period   time.Duration
-	row      evidence.Row
-	revision uint32
-	probed   bool
+	takenAt         clock.Time
+	period          time.Duration
+	row             evidence.Row
+	revision        uint32
+	probed, carries bool
 }
 
 // idlePart is the tally of a part whose members are all exact or idle.
@@ -77,7 +77,7 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *bankSummary {
 	*b = bankSummary{
 		from: min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
 		silentAt: s.silentAt, leastDeadline: s.leastDeadline(),
-		takenAt: s.view.TakenAt(s.view.Last), period: s.bank.Period,
+		takenAt: s.view.TakenAt(s.view.Last), period: s.bank.Period, carries: s.bank.Carries,
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.bank.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
 	}
 	return b
@@ -122,9 +122,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		if !held {
 			return false
 		}
-		if basis == evidence.Vouched || p.store.Sensors[sensor].Carried() {
-			vouched = true
-		}
+		vouched = vouched || basis == evidence.Vouched || b.carries && p.store.Sensors[sensor].Carried()
 		if have.Lo != have.Hi {
 			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
 				return false

@@ -99,7 +99,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
-			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() || p.store.Sensors[sensor].Carried() {
+			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() || s.bank.Carries && p.store.Sensors[sensor].Carried() {
 				stride = 1
 			}
 		}
