@@ -15,7 +15,7 @@ import (
 
 const (
 	// Inputs are gathered for tickEvery, which costs far less than a tick and a beat for each.
-	tickEvery = time.Millisecond
+	tickEvery = 2 * time.Millisecond
 	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
 	askQueue = 4096
 	// A full inputQueue only stops reading from a socket.

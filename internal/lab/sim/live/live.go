@@ -14,7 +14,7 @@ import (
 	"halden.example/bracket/internal/lab/sim/record"
 )
 
-// leastSleep gathers the signals of a moment. Waking for each would take more of the machine than the servers do.
+// leastSleep gathers the signals and messages of a moment. Waking for each would take more of the machine than the servers do.
 const leastSleep = 2 * time.Millisecond
 
 // flushEvery is how far the record may lag, should the process be killed.
@@ -77,7 +77,8 @@ func (p *Process) Run(ctx context.Context) (err error) {
 		case <-p.wake:
 			next = p.step(nil)
 		}
-		timer.Reset(max(next.Sub(p.now()), leastSleep))
+		time.Sleep(leastSleep)
+		timer.Reset(next.Sub(p.now()))
 	}
 }
 
