@@ -2,11 +2,13 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,14 +129,22 @@ func cluster(tb testing.TB, n int) (*Client, []*fake) {
 	fakes := make([]*fake, n)
 	var addresses []string
 	for i := range fakes {
-		f, answer := new(fake), anAnswer
-		answer.Version = uint64(i)
-		f.reply.Store(&answer)
+		f := new(fake)
 		f.Server = unstarted(tb, f)
 		f.Listener = pausable{f.Listener, &f.running}
 		f.Start()
 		tb.Cleanup(f.resume)
-		fakes[i], addresses = f, append(addresses, f.Listener.Addr().String())
+		fakes[i] = f
+	}
+	// The usual question goes to the first that is well.
+	slices.SortFunc(fakes, func(a, b *fake) int {
+		return cmp.Compare(rankFor(aQuestion.Query, b.URL), rankFor(aQuestion.Query, a.URL))
+	})
+	for i, f := range fakes {
+		answer := anAnswer
+		answer.Version = uint64(i)
+		f.reply.Store(&answer)
+		addresses = append(addresses, f.Listener.Addr().String())
 	}
 	return connect(tb, Config{Servers: addresses}), fakes
 }

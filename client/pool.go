@@ -31,9 +31,9 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 // homeOf gives a question the same ready server in every client, so that its queries share rounds and probes there.
 // It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move.
 func (p *pool) homeOf(query string) int {
-	home, highest, question := -1, uint64(0), xxhash.Sum64String(query)
+	home, highest := -1, uint64(0)
 	for i, s := range p.servers {
-		if rank := rand.NewPCG(question, xxhash.Sum64String(s.url)).Uint64(); rank >= highest && s.health() == ready {
+		if rank := rankFor(query, s.url); rank >= highest && s.health() == ready {
 			home, highest = i, rank
 		}
 	}
@@ -42,6 +42,8 @@ func (p *pool) homeOf(query string) int {
 	}
 	return home
 }
+
+func rankFor(query, url string) uint64 { return xxhash.Sum64String(url + query) }
 
 // nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
 func (p *pool) nextTurn() (i int) {

@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +33,7 @@ func mustRefuse(t *testing.T, c *Client, deadlineMs int) *RefusalError {
 	return refused
 }
 
-func TestSlowRepliesAreSpreadAndNotHedged(t *testing.T) {
+func TestSlowRepliesAreNotHedgedAndAQuestionKeepsItsServer(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	for i, f := range fakes {
 		f.delay.Store(int64(100 * time.Millisecond))
@@ -40,9 +42,33 @@ func TestSlowRepliesAreSpreadAndNotHedged(t *testing.T) {
 	for range 6 {
 		mustAnswer(t, c)
 	}
-	for i, f := range fakes {
-		if got := f.queries.Load(); got != 2 {
-			t.Errorf("server %d got %d queries, want 2", i, got)
+	if got := []int{int(fakes[0].queries.Load()), int(fakes[1].queries.Load()), int(fakes[2].queries.Load())}; !slices.Equal(slices.Sorted(slices.Values(got)), []int{0, 0, 6}) {
+		t.Errorf("the servers got %v queries, want all six on one", got)
+	}
+}
+
+func TestQuestionsAreSpreadAndOnlyASickServersMove(t *testing.T) {
+	const questions = 3000
+	p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return nil })
+	homes := func() (homes []int, counts [3]int) {
+		for i := range questions {
+			homes = append(homes, p.homeOf(fmt.Sprintf("count(load > %d)", i)))
+			counts[homes[i]]++
+		}
+		return homes, counts
+	}
+	before, counts := homes()
+	if slices.Min(counts[:]) < questions/4 {
+		t.Errorf("three servers have %v questions", counts)
+	}
+	p.servers[0].state.Store(int32(down))
+	after, counts := homes()
+	if counts[0] != 0 || min(counts[1], counts[2]) < 2*questions/5 {
+		t.Errorf("with the first down, they have %v", counts)
+	}
+	for i := range before {
+		if before[i] != 0 && after[i] != before[i] {
+			t.Fatalf("question %d left a healthy server", i)
 		}
 	}
 }

@@ -145,12 +145,13 @@ func (p *Planner) open(now clock.Time, l *lane) {
 }
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
-// From then on a sensor reports by itself if it leaves its limits. One that takes half the deadline is silent like any other.
+// From then on a sensor reports by itself if it leaves its limits. One that takes half the deadline to answer is silent like any other.
 func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
-	if l.heard || w.replyBy.Sub(now) < w.deadline()/2 || !w.question.SettledByLimits(w.Request.Accuracy) {
+	if l.heard || !w.question.SettledByLimits(w.Request.Accuracy) {
 		return true
 	}
 	l.heard = true
+	waits, patient := false, w.replyBy.Sub(now) >= w.deadline()/2
 	for _, set := range l.layouts {
 		for _, sensor := range set.members {
 			state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
@@ -158,16 +159,17 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 				continue
 			}
 			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
-				if l.heard = false; p.store.Stations[station].Synced && !last.Sent {
+				synced := p.store.Stations[station].Synced
+				if l.heard, waits = false, waits || patient || !synced; synced && !last.Sent {
 					p.probe(now, now, sensor)
 				}
 			}
 		}
 	}
-	if !l.heard {
+	if waits {
 		w.notBefore = now
 	}
-	return l.heard
+	return !waits
 }
 
 func (p *Planner) forgetIdle(now clock.Time) {
