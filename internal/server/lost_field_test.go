@@ -11,14 +11,11 @@ import (
 
 var settledByLimits = api.Request{Query: "sum(load) > 30", DeadlineMs: 300}
 
-func TestQuestionThatLimitsSettleWaitsToHearTheSensors(t *testing.T) {
+func TestLimitsSettleNothingBeforeTheSensorsAreHeard(t *testing.T) {
 	s := newSite(t, 1, false)
 	time.Sleep(1100 * time.Millisecond) // Until then a new generation gives no answer at all.
-	patient, began := settledByLimits, time.Now()
-	patient.DeadlineMs = 2000
-	// It waits until half the deadline is left, besides the server's margin.
-	if reply := s.ask(1, patient); reply.Verdict != api.No || time.Since(began) < 600*time.Millisecond {
-		t.Errorf("with no field yet, got %+v after %v", reply, time.Since(began))
+	if reply := s.ask(1, settledByLimits); reply.Status != api.Refusal {
+		t.Errorf("with no field yet, got %+v", reply)
 	}
 	s.startField()
 	if reply := s.ask(1, settledByLimits); reply.Verdict != api.No {
