@@ -40,7 +40,7 @@ func (p *Planner) choose(now clock.Time, r *round, g *group, target float64) pla
 
 // canProbe holds also for a probe that would come too late for this round, since that still serves the next.
 func (s *setting) canProbe(sensor int32, o *status) bool {
-	return o.prospect <= vouching && (s.widensOn() || scaled(s.roundTrip(&s.store.Sensors[sensor]), luckyTrip) <= s.deadline)
+	return o.prospect <= vouching && (s.widensOn() || s.mayFit(&s.store.Sensors[sensor]))
 }
 
 func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64) (chosen plan) {

@@ -56,6 +56,8 @@ type Planner struct {
 	store *evidence.Store
 	// confirmed is the latest instant that a round may take.
 	confirmed evidence.Instant
+	// inTouch says that a majority of the servers has answered lately.
+	inTouch bool
 
 	lanes   map[laneKey]*lane
 	layouts map[string]*layout
@@ -123,7 +125,7 @@ func (p *Planner) Pending() int { return p.pending }
 // Tick does what is due, for about one slice of time, and reports whether it left any of that undone.
 // Rounds may speak of the confirmed instant. A majority last answered at touchedAt, which is -Never if none is expected to soon.
 func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clock.Time) (behind bool) {
-	p.confirmed = confirmed
+	p.confirmed, p.inTouch = confirmed, touchedAt != -clock.Never
 	p.shares.begin(p.Stopwatch())
 	behind = p.advanceRounds(now)
 	behind = p.openRounds(now, touchedAt) || behind

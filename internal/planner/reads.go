@@ -33,7 +33,7 @@ func (s *setting) readStatus(sensor int32, have interval.Interval) status {
 	}
 	// A device shows a new value only once a period, so a second read this soon would tell little.
 	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.bank.Period/2
-	if last.Sent && !last.InFlight && fresh || scaled(s.roundTrip(state), luckyTrip) > s.deadline {
+	if last.Sent && !last.InFlight && fresh || !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}

@@ -34,6 +34,8 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case reply.Status == api.Answer:
 	case !over:
 		return nil
+	case !p.inTouch:
+		reply.Reason = api.NoQuorum
 	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:

@@ -64,7 +64,8 @@ func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
 	view := p.store.View(part.bank, r.instant)
-	deadline := r.vouchDeadline(r.samplesToWait(&p.store.Banks[part.bank], view.Began))
+	bank := &p.store.Banks[part.bank]
+	deadline := r.vouchDeadline(bank, view.Began, r.samplesToWait(bank, view.Began))
 	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
 	if p.store.NoteVouch(now, request) {
 		p.Requests.Vouches = append(p.Requests.Vouches, request)
@@ -77,7 +78,7 @@ func (p *Planner) need(r *round, bank, stride int32, sample int64, began clock.T
 		return
 	}
 	later := r.samplesToWait(&p.store.Banks[bank], began)
-	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(later)}
+	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(&p.store.Banks[bank], began, later)}
 	last := &p.needs[bank]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {

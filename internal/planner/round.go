@@ -93,6 +93,10 @@ func (p *Planner) look(now clock.Time, r *round) {
 		r.waiters = nil
 		return
 	}
+	if !p.inTouch {
+		p.settle(now, r, true) // No more evidence will come, and the caller should hear from another server.
+		return
+	}
 	changed := r.moving() && p.move(now, r)
 	for i := range r.groups {
 		g := &r.groups[i]
@@ -137,8 +141,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 
 // waiting reports whether anything that is worth waiting for is on its way.
 func (r *round) waiting(now clock.Time) bool {
-	// Doubtful sensors are not waited for to the very end, where the refusal could miss the deadline.
-	patient := r.replyBy.Sub(now) >= min(r.lane.deadline/20, 4*evidence.Slack)
+	patient := r.replyBy.Sub(now) >= r.lastMoment()
 	for i := range r.groups {
 		if t := &r.groups[i].total; t.coming+t.unsolicited > 0 || t.doubtful > 0 && patient || now < r.groups[i].holdUntil {
 			return true
@@ -146,6 +149,9 @@ func (r *round) waiting(now clock.Time) bool {
 	}
 	return false
 }
+
+// lastMoment is the time before a reply in which doubtful sensors are no longer waited for, lest the refusal be late.
+func (r *round) lastMoment() time.Duration { return min(r.lane.deadline/20, 4*evidence.Slack) }
 
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
 func (p *Planner) settle(now clock.Time, r *round, final bool) {

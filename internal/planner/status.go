@@ -102,6 +102,11 @@ func (s *setting) leastDeadline() time.Duration {
 // roundTrip is the typical time that a probe of the sensor takes.
 func (s *setting) roundTrip(sensor *evidence.Sensor) time.Duration { return 2*sensor.Lag + s.linkTrip }
 
+// mayFit reports whether a probe of the sensor could be back within the deadline.
+func (s *setting) mayFit(sensor *evidence.Sensor) bool {
+	return scaled(s.roundTrip(sensor), luckyTrip) <= s.deadline
+}
+
 // surelyIdle is a short cut to the commonest status. It spares reading the sensor's state, which is seldom in the cache.
 func (s *setting) surelyIdle(sensor int32, basis evidence.Basis) bool {
 	return s.calm && basis == evidence.Vouched && (!s.probed || !s.store.Probes[sensor].Covers(&s.view, s.instant))
@@ -146,7 +151,7 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	if promised {
 		return s.awaitingVouch(state, have)
 	}
-	if scaled(s.roundTrip(state), luckyTrip) > s.deadline {
+	if !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
@@ -230,6 +235,9 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		}
 	}
 	heardBy := max(s.view.Began, s.resumed).Add(max(scaled(state.Lag, signalTail)+evidence.Slack, s.deadline/3))
+	if s.mayFit(state) {
+		heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
+	}
 	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
 		due, coming := s.vouchDue()
 		if o.askVouch, o.changes = !coming, due; !coming {
@@ -270,7 +278,7 @@ func (s *setting) vouchDue() (due clock.Time, coming bool) {
 		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
 	}
 	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
-	if patience := evidence.PatienceFor(s.round.vouchDeadline(later)); patience < l.Patience {
+	if patience := evidence.PatienceFor(s.round.vouchDeadline(s.bank, began, later)); patience < l.Patience {
 		due = min(due, beat.Add(patience-s.linkTrip))
 	}
 	return due, s.now < due && (asked || leased)

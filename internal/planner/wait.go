@@ -53,11 +53,13 @@ func (p *Planner) waitUntil(now clock.Time, r *round) clock.Time {
 }
 
 // vouchDeadline is how soon after it begins a sample must be vouched for, if that is so many after the round's own.
-func (r *round) vouchDeadline(later int32) time.Duration {
+// A query that another server has had first has less than its deadline.
+func (r *round) vouchDeadline(bank *evidence.Bank, began clock.Time, later int32) time.Duration {
+	deadline := r.lane.deadline
 	if later > 0 {
-		return r.lane.deadline / 2
+		deadline /= 2
 	}
-	return r.lane.deadline
+	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*bank.Period+2*evidence.Slack)
 }
 
 func (r *round) hurried() bool {
