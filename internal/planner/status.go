@@ -227,70 +227,9 @@ func (s *setting) slow(soonest, changes clock.Time) status {
 	return o
 }
 
-func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
-	o := status{prospect: vouching, expect: have}
-	if promise := state.Expected(); s.view.Known {
-		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
-			o.expect = expect
-		}
-	}
-	heardBy := max(s.view.Began, s.resumed).Add(max(scaled(state.Lag, signalTail)+evidence.Slack, s.deadline/3))
-	if s.mayFit(state) {
-		heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
-	}
-	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
-		due, coming := s.vouchDue()
-		if o.askVouch, o.changes = !coming, due; !coming {
-			o.changes = s.now.Add(evidence.Slack)
-		}
-	} else if o.changes = heardBy; s.now >= heardBy {
-		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
-		return s.askedAfter(heardBy, s.silent(s.view.Began.Add(state.Lag)))
-	}
-	if 2*state.Lag > s.deadline {
-		askVouch := o.askVouch
-		o = s.slow(s.view.Began.Add(state.Lag/2), o.changes)
-		o.askVouch = askVouch
-	}
-	return o
+// batchTimeOf is how long to allow for a batch of probes.
+func batchTimeOf(slowest time.Duration) time.Duration {
+	return scaled(slowest, tailTrip) + evidence.Slack
 }
 
-// vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
-func (s *setting) vouchDue() (due clock.Time, coming bool) {
-	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.bank, s.view.Began)
-	// A request from before the sample had surely begun may have been answered for the last one.
-	asked := s.view.Known && l.AskedAt >= began
-	last := began.Add(time.Duration(later) * s.bank.Period)
-	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= s.round.waitFor(s.bank, began); {
-	case asked:
-		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.bank.Period))
-	case leased:
-	case s.now < last && later > 0:
-		return last, true
-	default:
-		beat = began
-	}
-	due = max(beat.Add(l.Patience), s.resumed).Add(s.linkTrip + evidence.Slack)
-	if l.ReplyDue != clock.Never {
-		due, asked = s.silentAt, true
-	} else if asked {
-		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
-	}
-	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
-	if patience := evidence.PatienceFor(s.round.vouchDeadline(s.bank, began, later)); patience < l.Patience {
-		due = min(due, beat.Add(patience-s.linkTrip))
-	}
-	return due, s.now < due && (asked || leased)
-}
-
-// nextBeat is when the standing order next has the station vouch, from the start of the view's sample on.
-func (s *setting) nextBeat() (beat clock.Time, leased bool) {
-	l := &s.station.Link
-	if !s.view.Known || l.Every == 0 {
-		return 0, false
-	}
-	start := clock.StartOf(s.view.Last, s.bank.Period)
-	beat = s.view.Began.Add(clock.StartOf((start-1).Sample(l.Every)+1, l.Every).Sub(start))
-	return beat, beat < l.LeaseUntil
-}
+func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -90,3 +90,22 @@ func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interv
 		return 0
 	}
 }
+
+// strictest returns the waiter that needs the narrowest width, and that width.
+func (r *round) strictest(g *group, batches int) (strictest *waiter, target float64) {
+	target = math.Inf(1)
+	for _, w := range r.waiters {
+		if t := w.target(r.lane.arithmetic, g, batches); t < target && !w.overdrawn {
+			strictest, target = w, t
+		}
+	}
+	return strictest, target
+}
+
+// aim is the width that probes must bring the sensors that do not block to, and the waiter that needs it.
+func (r *round) aim(g *group, batches int) (payer *waiter, target float64) {
+	if payer, target = r.strictest(g, batches); !r.lane.extreme {
+		target = max(0, target-g.total.straddled.Width())
+	}
+	return payer, target
+}

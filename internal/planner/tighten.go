@@ -1,16 +1,11 @@
 package planner
 
 import (
-	"math"
 	"slices"
-	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -18,8 +13,6 @@ const (
 	maxBatches = 3
 	// The first urgentProbes of a plan leave at once, so that a small one never waits behind a large one.
 	urgentProbes = 320
-	// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
-	renewEvery = time.Second
 )
 
 // tighten sends what a group still needs: probes, and requests for vouches.
@@ -47,31 +40,6 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 			p.readLoose(now, r, g) // Their replies may be in time for this round too.
 		}
 	}
-}
-
-// holds reports whether a group's next plan is still waiting for evidence.
-func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
-	return now < g.holdUntil && (g.total.coming > 0 || now < r.waitUntil) &&
-		(g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
-}
-
-// strictest returns the waiter that needs the narrowest width, and that width.
-func (r *round) strictest(g *group, batches int) (strictest *waiter, target float64) {
-	target = math.Inf(1)
-	for _, w := range r.waiters {
-		if t := w.target(r.lane.arithmetic, g, batches); t < target && !w.overdrawn {
-			strictest, target = w, t
-		}
-	}
-	return strictest, target
-}
-
-// aim is the width that probes must bring the sensors that do not block to, and the waiter that needs it.
-func (r *round) aim(g *group, batches int) (payer *waiter, target float64) {
-	if payer, target = r.strictest(g, batches); !r.lane.extreme {
-		target = max(0, target-g.total.straddled.Width())
-	}
-	return payer, target
 }
 
 func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
@@ -129,58 +97,4 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 func (p *Planner) untimed(c cover.Candidate) bool {
 	_, _, known := p.store.SamplingClock(p.store.StationOf(c.Sensor), p.confirmed)
 	return !known
-}
-
-// putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole
-// band, and as a fault spreads there may be no answer to probe for. A round that may wait also shares the probes of later ones.
-// Two batches must still fit, as the first may find a sensor silent. Reads on demand never wait, since only a read
-// shows that a sensor has become slow.
-func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
-	until := r.waitUntil
-	switch {
-	case g.total.coming == 0 || r.lane.extreme || r.hurried():
-	case g.total.atWorst > 0:
-		until = r.replyBy
-	default:
-		until = r.instant.At.Add(r.lane.deadline / 2)
-	}
-	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
-		return r.instant.At
-	}
-	slowest := g.slowest
-	for _, c := range chosen {
-		slowest = max(slowest, 2*p.store.Sensors[c.Sensor].Lag)
-	}
-	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
-}
-
-// batchTimeOf is how long to allow for a batch of probes.
-func batchTimeOf(slowest time.Duration) time.Duration {
-	return scaled(slowest, tailTrip) + evidence.Slack
-}
-
-// blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
-func (r *round) blockedFor(g *group) bool {
-	a := r.lane.arithmetic
-	expected := a.result(a.join(g.total.expected, g.total.blocked), g.total.magnitude, len(g.members))
-	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.meets(expected) })
-}
-
-// renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
-// to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
-func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
-	a, visits := r.lane.arithmetic, 0
-	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
-		state := &p.store.Sensors[sensor]
-		matters := !a.extreme || term.Lo < g.total.expected.Lo
-		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
-			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
-		if matters && s.bank.Kind != wire.Periodic {
-			p.recheckBlocker(s, sensor, o)
-		} else if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
-			p.Renew(now, sensor)
-		}
-		visits++
-		return visits < maxPlan
-	})
 }

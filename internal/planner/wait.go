@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/wire"
 )
@@ -52,16 +53,6 @@ func (p *Planner) waitUntil(now clock.Time, r *round) clock.Time {
 	return until
 }
 
-// vouchDeadline is how soon after it begins a sample must be vouched for, if that is so many after the round's own.
-// A query that another server has had first has less than its deadline.
-func (r *round) vouchDeadline(bank *evidence.Bank, began clock.Time, later int32) time.Duration {
-	deadline := r.lane.deadline
-	if later > 0 {
-		deadline /= 2
-	}
-	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*bank.Period+2*evidence.Slack)
-}
-
 func (r *round) hurried() bool {
 	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.Hurry })
 }
@@ -79,4 +70,33 @@ func (r *round) waitFor(bank *evidence.Bank, began clock.Time) clock.Time {
 // samplesToWait is how many samples the round can wait for, after its own one began.
 func (r *round) samplesToWait(bank *evidence.Bank, began clock.Time) int32 {
 	return int32(r.waitFor(bank, began).Sub(began) / bank.Period)
+}
+
+// putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole
+// band, and as a fault spreads there may be no answer to probe for. A round that may wait also shares the probes of later ones.
+// Two batches must still fit, as the first may find a sensor silent. Reads on demand never wait, since only a read
+// shows that a sensor has become slow.
+func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
+	until := r.waitUntil
+	switch {
+	case g.total.coming == 0 || r.lane.extreme || r.hurried():
+	case g.total.atWorst > 0:
+		until = r.replyBy
+	default:
+		until = r.instant.At.Add(r.lane.deadline / 2)
+	}
+	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
+		return r.instant.At
+	}
+	slowest := g.slowest
+	for _, c := range chosen {
+		slowest = max(slowest, 2*p.store.Sensors[c.Sensor].Lag)
+	}
+	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
+}
+
+// holds reports whether a group's next plan is still waiting for evidence.
+func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
+	return now < g.holdUntil && (g.total.coming > 0 || now < r.waitUntil) &&
+		(g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
 }

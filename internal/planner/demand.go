@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"math"
+
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+)
+
+// decisionShare of the distance to its limit is the width that a decision asks promises for.
+// An interval is decided while half its width is under that distance, but the truth moves within it.
+const decisionShare = 1.2
+
+func (p *Planner) note(w *waiter, g *group, asked evidence.Asked) {
+	asked.Query, asked.SkipOutOfService, asked.Set, asked.Question = w.Request.Query, w.Request.SkipOutOfService, int32(g.index), w.question
+	p.Requests.Asked = append(p.Requests.Asked, asked)
+}
+
+// noteDemand tells the policy the narrowest width, and the shortest deadline, that a round's new queries need.
+func (p *Planner) noteDemand(r *round, g *group) {
+	if p.noteRecurring(r, g); !g.periodic {
+		return
+	}
+	asked := evidence.Asked{Width: math.Inf(1), Deadline: math.MaxInt64}
+	var asker *waiter
+	for _, w := range r.waiters {
+		if width, counts := w.demand(r.lane.arithmetic, g); counts && w.rounds == 0 {
+			asker, asked.Width, asked.Deadline = w, min(asked.Width, width), min(asked.Deadline, w.deadline())
+		}
+	}
+	if asker != nil {
+		p.note(asker, g, asked)
+	}
+}
+
+// wanted is the width of joined terms that w is likely to need, and what they are expected to be.
+func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.Interval) {
+	joined = g.total.expected
+	if !a.extreme || g.total.blockers == int32(len(g.members)) {
+		joined = a.join(joined, g.total.blocked)
+	}
+	likely := joined.Mid()
+	if a.extreme {
+		likely = joined.Hi
+	}
+	likely = a.mirror(interval.Point(likely)).Lo / a.scale(g)
+	width = w.Request.Accuracy.Allows(likely, likely)
+	if d := w.question.Decision; d != nil {
+		width = decisionShare * math.Abs(likely-d.Limit)
+		if a.extreme {
+			width /= 2
+		}
+	}
+	return width * a.scale(g), joined
+}
+
+func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
+	width, joined := w.wanted(a, g)
+	if g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
+		width = g.total.room(a, width)
+	}
+	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them only if it could pay for the
+	// worst case. Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
+	if w.account != nil && w.account.budget < g.streamingCost {
+		return max(width, joined.Width()), a.extreme || a.question.Aggregate == query.Count
+	}
+	return width, true
+}

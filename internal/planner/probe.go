@@ -1,0 +1,34 @@
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+const (
+	// probeBackoff is how long a probe that got no usable reply is left before another is tried.
+	probeBackoff = 2 * time.Second
+	// smallDoubt is as long as a probe may be made to wait at the sensor, for a sample that may have begun.
+	smallDoubt = 10 * time.Millisecond
+)
+
+// probe asks a sensor for its samples from the instant on.
+func (p *Planner) probe(now, instant clock.Time, sensor int32) { p.probeAfter(now, instant, sensor, 0) }
+
+func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Duration) {
+	bank := p.store.Sensors[sensor].Bank
+	current := p.store.View(bank, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
+	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(bank, evidence.Instant{At: instant}).First, Through: current.First}
+	if p.store.Layout.RequestOf(sensor) == nil {
+		request.Wait = wait
+	}
+	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
+	if last := &p.store.Probes[sensor]; current.Doubt < smallDoubt || last.Sent && last.Through >= request.Through {
+		request.Through = current.Last
+	}
+	if current.Known && p.store.NoteProbe(now, request) {
+		p.Requests.Probes = append(p.Requests.Probes, request)
+	}
+}

@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// renewEvery is how often a lane looks for blockers that a probe could help in later rounds.
+const renewEvery = time.Second
+
+// blockedFor reports whether the blockers will keep a waiter that has no budget from being met.
+func (r *round) blockedFor(g *group) bool {
+	a := r.lane.arithmetic
+	expected := a.result(a.join(g.total.expected, g.total.blocked), g.total.magnitude, len(g.members))
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.meets(expected) })
+}
+
+// renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
+// to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
+func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
+	a, visits := r.lane.arithmetic, 0
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		state := &p.store.Sensors[sensor]
+		matters := !a.extreme || term.Lo < g.total.expected.Lo
+		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
+			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
+		if matters && s.bank.Kind != wire.Periodic {
+			p.recheckBlocker(s, sensor, o)
+		} else if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
+			p.Renew(now, sensor)
+		}
+		visits++
+		return visits < maxPlan
+	})
+}
+
+// Renew probes a periodic sensor for the sake of later queries, unless that was tried lately or cannot work.
+func (p *Planner) Renew(now clock.Time, sensor int32) {
+	state := &p.store.Sensors[sensor]
+	bank := &p.store.Banks[state.Bank]
+	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
+	knownSilent := state.SilentSince != clock.Never &&
+		now.Sub(p.store.View(state.Bank, evidence.Instant{At: now}).Began) < probeBackoff
+	if bank.Kind == wire.Periodic && !knownSilent && !state.Carried() && p.mayRenew(now, sensor) {
+		p.probe(now, now, sensor)
+	}
+}
+
+func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
+	state, last, station := &p.store.Sensors[sensor], &p.store.Probes[sensor], p.store.StationOf(sensor)
+	if silentAt, _ := p.store.SilentAt(station); state.OutOfService || now >= silentAt {
+		return false
+	}
+	trip := 2*state.Lag + p.store.Stations[station].Process.RoundTrip
+	return !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(trip, overdueTrip)
+}
