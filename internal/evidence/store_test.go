@@ -123,6 +123,14 @@ func TestBrokenRateRaisesOneAlarmAndIsNeverTrustedAgain(t *testing.T) {
 	}
 }
 
+func TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed(t *testing.T) {
+	b := newBench(t)
+	b.vouch(1)
+	b.hear(1, wire.Frame{Snapshot: true, Promises: []wire.Standing{{Sensor: rated, Seq: 1}, {Sensor: unrated, Seq: 2}}})
+	b.expect(rated, midway(1), 48, 52)
+	b.expect(unrated, midway(1), 0, 100)
+}
+
 func TestSnapshotEndsThePromisesThatItLeavesOut(t *testing.T) {
 	b := newBench(t)
 	b.hear(1, wire.Frame{Snapshot: true, Incarnation: 1, Vouch: &wire.Vouch{Through: midway(1)}})

@@ -115,7 +115,8 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	}
 	if len(r.waiters) > 0 && !r.moving() && !r.waiting(now) {
 		// Other rounds may have sent probes, and sensors that this one gave up on may be back.
-		if p.readChanged(now, r) {
+		// A waiter that has just been met may not be once all is read again for its explanation, and must not be refused for that.
+		if p.readChanged(now, r) || slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.met(r) }) {
 			p.advance(now, r, true)
 			return
 		}

@@ -65,7 +65,7 @@ var bugs = []bug{
 	{
 		"a snapshot leaves older evidence in place",
 		[]edit{{"evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
-		simulation(olderReport),
+		test("evidence", "TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed"),
 	},
 	{
 		"a replica goes on after it has heard of a later generation",
@@ -75,7 +75,7 @@ var bugs = []bug{
 	{
 		"a station goes back to a lower generation",
 		[]edit{{"field/station/route.go", "down.Serving && down.Generation > h.generation", "down.Serving && down.Generation != h.generation"}},
-		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
+		test("field/station", "TestNewGenerationGetsEveryPromiseAndAnOlderOneIsIgnored"),
 	},
 	{
 		"a restored cluster stays below the field's generation",
