@@ -26,10 +26,10 @@ type Probe struct {
 	SentAt         clock.Time
 	From, Through  int64
 	Sent, InFlight bool
-	// The probe before it, if that was still in flight, left at earlierAt and asked through earlierThrough.
-	overtakes      bool
-	earlierAt      clock.Time
-	earlierThrough int64
+	// The probe before it, if that was still in flight, left at earlierAt and asked from earlierFrom through earlierThrough.
+	overtakes                   bool
+	earlierAt                   clock.Time
+	earlierFrom, earlierThrough int64
 }
 
 // LeftAt is when the first probe left that is in flight and speaks about an instant. The latest must be one.
@@ -38,6 +38,11 @@ func (p *Probe) LeftAt(view *View, instant clock.Time) clock.Time {
 		return p.earlierAt
 	}
 	return p.SentAt
+}
+
+// Skips reports whether the probes in flight ask only about later samples, for the sake of a later instant.
+func (p *Probe) Skips(view *View) bool {
+	return p.From > view.Last && (!p.overtakes || p.earlierFrom > view.Last)
 }
 
 // Covers reports whether the probe's reply speaks about an instant.
@@ -102,7 +107,7 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	s.probesClearAt = max(s.probesClearAt, now.Add(-probeBurst)).Add(probeGap)
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
-		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, earlierAt: p.SentAt, earlierThrough: p.Through,
+		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, earlierAt: p.SentAt, earlierFrom: p.From, earlierThrough: p.Through,
 	}
 	bank := &s.Banks[sensor.Bank]
 	bank.LastProbe.join(p)

@@ -136,7 +136,7 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	}
 	promised := basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start &&
 		(s.view.Last > state.LatestSample || state.Latest == state.Limits)
-	if last.Covers(&s.view, s.instant) {
+	if last.Covers(&s.view, s.instant) && !last.Skips(&s.view) {
 		if !last.InFlight && last.From <= s.view.First {
 			return blocked(spent, api.WhyTooSlow)
 		}
