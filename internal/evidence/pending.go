@@ -42,7 +42,8 @@ func (p *Probe) LeftAt(view *View, instant clock.Time) clock.Time {
 
 // Skips reports whether the probes in flight ask only about later samples, for the sake of a later instant.
 func (p *Probe) Skips(view *View) bool {
-	return p.From > view.Last && (!p.overtakes || p.earlierFrom > view.Last)
+	tooLate := view.Last + wire.RecentSamples
+	return p.From >= tooLate && (!p.overtakes || p.earlierFrom >= tooLate)
 }
 
 // Covers reports whether the probe's reply speaks about an instant.
@@ -158,7 +159,8 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		sensor := own.First + int32(r.Sensor)
 		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
-		} else if p.InFlight && r.Sample >= p.Through && (!r.Pushed || r.Sample-int64(len(r.Values)) < p.From) {
+		} else if p.InFlight && r.Sample >= p.Through && r.Sample-int64(len(r.Values)) < p.From {
+			// A push, or the reply to another probe, may begin too late to stand in for this one's.
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
 			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
 		}

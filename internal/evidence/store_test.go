@@ -123,6 +123,24 @@ func TestBrokenRateRaisesOneAlarmAndIsNeverTrustedAgain(t *testing.T) {
 	}
 }
 
+func TestProbeOfAnOldSampleIsNeitherReplacedNorAnsweredByOneOfNewerSamples(t *testing.T) {
+	b := newBench(t)
+	old, probe := b.View(0, Instant{At: midway(1)}), &b.Probes[rated]
+	if b.NoteProbe(midway(5), ProbeRequest{Sensor: rated, From: 5, Through: 5}); !probe.Skips(&old) {
+		t.Error("a probe of sample 5 is waited for, to learn sample 1")
+	}
+	b.NoteProbe(midway(5), ProbeRequest{Sensor: rated, From: 1, Through: 5})
+	for seq, values := range [][]float64{{50, 50, 50}, {50, 50, 50, 50, 50}} {
+		if !probe.InFlight {
+			t.Error("the first probe's reply was taken for the second's")
+		}
+		b.hear(5, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: uint32(2 + seq), Sample: 5, Values: values}}})
+	}
+	if probe.InFlight {
+		t.Error("its own reply did not end it")
+	}
+}
+
 func TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed(t *testing.T) {
 	b := newBench(t)
 	b.vouch(1)
