@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"math/big"
 	"regexp"
 	"strings"
 )
 
 var (
-	queryPattern   = regexp.MustCompile(`^(count|sum|min|max|avg)\((\w+)(?:\{(.*)\})?(?: *([<>]=?) *([^ )]+))?\)(?: by \((\w+)\))?(?: *([<>]=?) *(\S+))?$`)
+	queryPattern   = regexp.MustCompile(`^(.*?\))(?: by \(([\w, ]+)\))?(?: *([<>]=?) *([^ )]+))?$`)
+	operandPattern = regexp.MustCompile(`^ *(-?)\+? *(?:([\d.e-]+) \* )?(count|sum|min|max|avg)\((\w+)(?:\{([^}]*)\})?(?: *([<>]=?) *([^ )]+))?(?: or ([<>]=?) *([^ )]+))?\)`)
 	matcherPattern = regexp.MustCompile(`^ *(\w+)(!?=)"([^"]*)" *$`)
 )
 
@@ -42,9 +45,12 @@ func (c comparison) verdict(v span) string {
 
 type question struct {
 	key, aggregate, by string // questions with the same key have the same true value
-	test, decision     comparison
-	members            []*sensor
-	groups             map[string]*question
+	// A sensor counts if it passes test or otherSide.
+	test, otherSide, decision comparison
+	// weights is nil unless sums are added up or scaled.
+	weights map[*sensor]float64
+	members []*sensor
+	groups  map[string]*question
 }
 
 // parse understands the forms that workloads use.
@@ -56,25 +62,29 @@ func (g *grid) parse(text string) (*question, error) {
 	if m == nil {
 		return nil, fmt.Errorf("cannot read the query %s", text)
 	}
-	q := &question{
-		key: strings.Join(m[1:6], " "), aggregate: m[1], by: m[6], members: g.byQuantity[m[2]],
-		test:     comparison{m[4], numberOr(m[5], math.NaN())},
-		decision: comparison{m[7], numberOr(m[8], math.NaN())},
-	}
-	for _, matcher := range splitList(m[3]) {
-		parts := matcherPattern.FindStringSubmatch(matcher)
-		if parts == nil {
-			return nil, fmt.Errorf("cannot read the matcher %s", matcher)
+	q := &question{key: m[1], by: m[2], decision: comparison{m[3], numberOr(m[4], math.NaN())}, weights: map[*sensor]float64{}}
+	operands := 0
+	for rest := m[1]; rest != ""; operands++ {
+		o := operandPattern.FindStringSubmatch(rest)
+		if o == nil {
+			return nil, fmt.Errorf("cannot read %s", rest)
 		}
-		q.members = filter(q.members, func(s *sensor) bool { return (s.cells[parts[1]] == parts[3]) == (parts[2] == "=") })
+		if err := q.add(g, o); err != nil {
+			return nil, err
+		}
+		rest = rest[len(o[0]):]
 	}
-	if len(q.members) == 0 || (q.aggregate == "count") != (q.test.operator != "") {
+	q.members = filter(q.members, func(s *sensor) bool { return q.weights[s] != 0 })
+	if operands == 1 && strings.HasPrefix(text, q.aggregate) {
+		q.weights = nil
+	}
+	if len(q.members) == 0 || (q.aggregate == "count") != (q.test.operator != "") || q.weights != nil && q.aggregate != "sum" {
 		return nil, fmt.Errorf("the query %s is a mistake", text)
 	}
 	if q.by != "" {
 		q.groups = map[string]*question{}
 		for _, s := range q.members {
-			value := s.cells[q.by]
+			value := s.group(strings.Split(q.by, ","))
 			if q.groups[value] == nil {
 				q.groups[value] = q.over(q.by+"="+value, nil)
 			}
@@ -85,9 +95,45 @@ func (g *grid) parse(text string) (*question, error) {
 	return q, nil
 }
 
+// add takes a match of operandPattern.
+func (q *question) add(g *grid, m []string) error {
+	q.aggregate, q.test, q.otherSide = m[3], comparison{m[6], numberOr(m[7], math.NaN())}, comparison{m[8], numberOr(m[9], math.NaN())}
+	members, factor := g.byQuantity[m[4]], numberOr(m[1]+cmp.Or(m[2], "1"), 1)
+	for _, matcher := range splitList(m[5]) {
+		parts := matcherPattern.FindStringSubmatch(matcher)
+		if parts == nil {
+			return fmt.Errorf("cannot read the matcher %s", matcher)
+		}
+		members = filter(members, func(s *sensor) bool { return (s.cells[parts[1]] == parts[3]) == (parts[2] == "=") })
+	}
+	for _, s := range members {
+		if before, found := q.weights[s]; found {
+			q.weights[s], _ = new(big.Rat).Add(decimal(before), decimal(factor)).Float64()
+		} else {
+			q.members, q.weights[s] = append(q.members, s), factor
+		}
+	}
+	return nil
+}
+
+// group joins the sensor's values of several labels as CSV does.
+func (s *sensor) group(labels []string) string {
+	var values []string
+	for _, label := range labels {
+		value := s.cells[strings.TrimSpace(label)]
+		if len(labels) > 1 && strings.ContainsAny(value, `,"`) {
+			value = `"` + strings.ReplaceAll(value, `"`, `""`) + `"`
+		}
+		values = append(values, value)
+	}
+	return strings.Join(values, ",")
+}
+
 // over is the same question of a named part of its sensors.
 func (q *question) over(name string, members []*sensor) *question {
-	return &question{key: q.key + " " + name, aggregate: q.aggregate, test: q.test, decision: q.decision, members: members}
+	part := *q
+	part.key, part.members, part.by, part.groups = q.key+" "+name, members, "", nil
+	return &part
 }
 
 func filter[T any](all []T, keep func(T) bool) (kept []T) {
@@ -100,9 +146,16 @@ func filter[T any](all []T, keep func(T) bool) (kept []T) {
 }
 
 // term is what a sensor in v contributes.
-func (q *question) term(v span) span {
-	if q.aggregate == "count" {
+func (q *question) term(s *sensor, v span) span {
+	switch {
+	case q.otherSide.operator != "":
+		one, other := q.test.outcome(v), q.otherSide.outcome(v)
+		return span{max(one.low, other.low), max(one.high, other.high)}
+	case q.aggregate == "count":
 		return q.test.outcome(v)
+	case q.weights != nil:
+		a, b := q.weights[s]*v.low, q.weights[s]*v.high
+		return span{min(a, b), max(a, b)}
 	}
 	return v
 }
@@ -126,9 +179,9 @@ func (q *question) finish(v span) span {
 }
 
 func (q *question) evaluate(value func(*sensor) span) span {
-	total := q.term(value(q.members[0]))
+	total := q.term(q.members[0], value(q.members[0]))
 	for _, s := range q.members[1:] {
-		total = q.join(total, q.term(value(s)))
+		total = q.join(total, q.term(s, value(s)))
 	}
 	return q.finish(total)
 }
@@ -138,5 +191,7 @@ func (q *question) tolerance() float64 {
 	if q.aggregate == "count" {
 		return 0
 	}
-	return 1e-12 * q.evaluate(func(s *sensor) span { return span{0, max(-s.limits.low, s.limits.high)} }).high
+	return 1e-12 * q.evaluate(func(s *sensor) span {
+		return span{min(s.limits.low, -s.limits.high), max(-s.limits.low, s.limits.high)}
+	}).high
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 	"slices"
@@ -50,14 +51,15 @@ func (a *audit) checkOutOfRange(replies []*exchange) {
 	}
 }
 
+func decimal(v float64) *big.Rat {
+	exact, _ := new(big.Rat).SetString(strconv.FormatFloat(v, 'g', -1, 64))
+	return exact
+}
+
 // exactVerdict decides a question at t in decimal. It gives "unknown" if a reading is bad.
 func (q *question) exactVerdict(t int64) string {
 	if q.aggregate != "sum" && q.aggregate != "avg" {
 		return q.decision.verdict(q.evaluate(func(s *sensor) span { return s.truth(t) }))
-	}
-	decimal := func(v float64) *big.Rat {
-		exact, _ := new(big.Rat).SetString(strconv.FormatFloat(v, 'g', -1, 64))
-		return exact
 	}
 	excess := new(big.Rat).Neg(decimal(q.decision.limit))
 	if q.aggregate == "avg" {
@@ -68,7 +70,7 @@ func (q *question) exactVerdict(t int64) string {
 		if v.low != v.high {
 			return "unknown"
 		}
-		excess.Add(excess, decimal(v.low))
+		excess.Add(excess, new(big.Rat).Mul(decimal(v.low), decimal(cmp.Or(q.weights[s], 1))))
 	}
 	sign := float64(excess.Sign())
 	return comparison{q.decision.operator, 0}.verdict(span{sign, sign})

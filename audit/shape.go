@@ -10,7 +10,7 @@ func (a *audit) checkShape(e *exchange) bool {
 		a.convict(malformed, e, "bad status, reason, bounds or version")
 		return false
 	}
-	if q.aggregate != "count" && r.Unit != q.members[0].cells["unit"] {
+	if q.aggregate != "count" && q.weights == nil && r.Unit != q.members[0].cells["unit"] {
 		a.convict(malformed, e, "not the sensors' unit")
 	}
 	if r.Sensors != len(q.members) || len(r.Groups) != len(q.groups) {

@@ -42,11 +42,11 @@ func (l *timeline) between(from int64, length int) []span {
 func (l *timeline) next() int64 { return l.first + int64(len(l.values)) }
 
 func (l *timeline) term(s *sensor, t int64) span {
-	term := l.question.term(l.value(s, t))
+	term := l.question.term(s, l.value(s, t))
 	if l.skew == 0 {
 		return term
 	}
-	return term.either(l.question.term(l.value(s, t-l.skew)))
+	return term.either(l.question.term(s, l.value(s, t-l.skew)))
 }
 
 func (l *timeline) restart(t int64) {

@@ -196,7 +196,7 @@ func (a *audit) testLists(w *window) {
 	}
 	if q.aggregate == "count" {
 		for _, s := range q.members {
-			w.keepSamples(s, "the listing", func(t int64) bool { return listed[s.id].covers(q.term(s.truth(t)), 0) })
+			w.keepSamples(s, "the listing", func(t int64) bool { return listed[s.id].covers(q.term(s, s.truth(t)), 0) })
 		}
 		return
 	}

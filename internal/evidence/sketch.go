@@ -24,6 +24,11 @@ type Sides struct {
 	Oldest int64
 }
 
+// Outside joins the sides of a range's upper cut with those of its lower. Above is then outside the range, and Below inside.
+func (upper Sides) Outside(lower Sides) Sides {
+	return Sides{upper.Above | lower.Below, upper.Below & lower.Above, min(upper.Margin, lower.Margin), min(upper.Oldest, lower.Oldest)}
+}
+
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
 func (v *View) Sides(sensors []int32, cut float64) Sides {
 	return v.store.sides(v.First, v.Last, v.bank.trusted, sensors, cut)

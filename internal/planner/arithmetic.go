@@ -19,7 +19,12 @@ func arithmeticOf(q *query.Question) arithmetic {
 	return arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max, q.Test.Cut()}
 }
 
-func (a arithmetic) term(v interval.Interval) interval.Interval { return a.mirror(a.question.Term(v)) }
+func (a arithmetic) term(sensor int32, v interval.Interval) interval.Interval {
+	if weights := a.question.Weights; weights != nil {
+		return weights.Apply(sensor, v)
+	}
+	return a.mirror(a.question.Term(v))
+}
 
 func (a arithmetic) mirror(v interval.Interval) interval.Interval {
 	if a.question.Aggregate == query.Max {
@@ -56,14 +61,14 @@ func (a arithmetic) probed(term interval.Interval) interval.Interval {
 	return interval.Point(term.Mid())
 }
 
-func (a arithmetic) expected(term interval.Interval, o *status) interval.Interval {
+func (a arithmetic) expected(sensor int32, term interval.Interval, o *status) interval.Interval {
 	switch o.prospect {
 	case vouching:
-		return a.term(o.expect)
+		return a.term(sensor, o.expect)
 	case probing:
 		return a.probed(term)
 	case reading:
-		return a.read(term, o.expect.Width())
+		return a.read(sensor, term, o.expect.Width())
 	default:
 		return term
 	}
@@ -71,5 +76,5 @@ func (a arithmetic) expected(term interval.Interval, o *status) interval.Interva
 
 // result turns the joined terms of n sensors into what a client is told.
 func (a arithmetic) result(joined interval.Interval, magnitude float64, n int) interval.Interval {
-	return query.Total(a.question.Aggregate, a.mirror(joined), magnitude, n)
+	return a.question.Total(a.mirror(joined), magnitude, n)
 }

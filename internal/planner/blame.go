@@ -18,7 +18,7 @@ func (p *replier) blockers() *api.Reply {
 		g := &r.groups[i]
 		p.eachUnsettled(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 			// What is still on its way at the deadline has blocked too.
-			if (o.blocks() || a.expected(term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+			if (o.blocks() || a.expected(sensor, term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
 				p.blameSensor(s, sensor, o)
 			}
 			return len(p.blame.Blockers) < api.MaxBlockers

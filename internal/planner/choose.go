@@ -47,7 +47,7 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 	left, a := r.replyBy.Sub(now), r.lane.arithmetic
 	gain, need := 0.0, g.total.expected.Width()-target
 	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
-		switch state, width := &p.store.Sensors[sensor], a.expected(term, o).Width(); {
+		switch state, width := &p.store.Sensors[sensor], a.expected(sensor, term, o).Width(); {
 		case !s.canProbe(sensor, o):
 		case s.widensOn():
 			p.reads.consider(s, a, sensor, term)
@@ -100,7 +100,7 @@ func (p *Planner) chooseLowest(now clock.Time, r *round, g *group, target float6
 		case s.widensOn():
 			p.reads.consider(s, a, sensor, term)
 		default:
-			if term = a.expected(term, o); term.Lo < min(term.Hi, ceiling) {
+			if term = a.expected(sensor, term, o); term.Lo < min(term.Hi, ceiling) {
 				offer(sensor, term, state.Cost, s.roundTrip(state))
 			}
 		}

@@ -23,7 +23,7 @@ func (p *replier) explain() []api.Explanation {
 				x.Incarnation = p.store.Stations[s.bank.Station].Incarnation
 			}
 			_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
-			if term := r.lane.term(have); x.Probed && have.Width() == 0 {
+			if term := r.lane.term(sensor, have); x.Probed && have.Width() == 0 {
 				x.Why = api.WhyProbed
 			} else if have.Width() == 0 {
 				x.Why = api.WhyExact
@@ -46,7 +46,7 @@ func (p *replier) list() (certain, possible []string) {
 		whole, first := g.total.known(a), len(possible)
 		p.eachSensor(p.now, p.round, g, func(s *setting, sensor int32) {
 			have, _, _ := s.view.At(sensor)
-			term, id := a.term(have), p.store.Inventory.Sensors[sensor].ID
+			term, id := a.term(sensor, have), p.store.Inventory.Sensors[sensor].ID
 			switch counting := a.question.Aggregate == query.Count; {
 			case counting && term.Lo == 1, a.extreme && term.Hi <= whole.Lo:
 				certain, first = append(certain, id), -1

@@ -155,7 +155,7 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 		g.decimals = new(query.DecimalSum)
 		p.eachSensor(now, r, g, func(s *setting, sensor int32) {
 			have, _, _ := s.view.At(sensor)
-			g.decimals.Add(have)
+			g.decimals.Add(have, a.question.Weights.Of(sensor))
 		})
 	}
 }
@@ -187,7 +187,7 @@ func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*
 		for rest := t.unsettled; rest != 0 && more; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.view.At(sensor)
-			if term := r.lane.term(have); term.Lo != term.Hi {
+			if term := r.lane.term(sensor, have); term.Lo != term.Hi {
 				o = s.status(sensor, have, basis)
 				more = visit(&s, sensor, term, &o)
 			}

@@ -9,7 +9,6 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -175,7 +174,7 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool {
-		maps.DeleteFunc(l.counts, func(_ query.Comparison, c *count) bool { return now.Sub(c.used) > countLife })
+		maps.DeleteFunc(l.counts, func(_ string, c *count) bool { return now.Sub(c.used) > countLife })
 		return now.Sub(l.used) > idleLife
 	})
 	p.forgetRecurring(func(h *recurring) bool { return now.Sub(h.last) > longestGap })

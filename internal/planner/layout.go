@@ -20,7 +20,7 @@ type layout struct {
 	used          clock.Time
 	// periodic and onDemand say that some member is.
 	periodic, onDemand bool
-	counts             map[query.Comparison]*count
+	counts             map[string]*count
 }
 
 // count is what the rounds of one count share, whatever their deadlines.
@@ -58,7 +58,7 @@ func (p *Planner) layoutOf(set *query.Set) *layout {
 }
 
 func (p *Planner) layOut(members []int32) *layout {
-	l := &layout{members: members, counts: map[query.Comparison]*count{}}
+	l := &layout{members: members, counts: map[string]*count{}}
 	for i, sensor := range members {
 		state := &p.store.Sensors[sensor]
 		if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
@@ -79,9 +79,9 @@ func (l *layout) countedFor(now clock.Time, q *query.Question) []countedPart {
 	if q.Aggregate != query.Count {
 		return nil
 	}
-	c := l.counts[q.Test]
+	c := l.counts[q.Key]
 	if c == nil {
-		l.counts[q.Test] = &count{used: now}
+		l.counts[q.Key] = &count{used: now}
 		return nil
 	}
 	if c.parts == nil && now.Sub(c.used) < countLife {

@@ -33,7 +33,7 @@ func (s *setting) atWorst(a arithmetic, sensor int32, term interval.Interval, o 
 	case o.why == api.WhyTooSlow:
 		return term.Width() // Its probe left too late, or it is read on demand and widens only by its rate.
 	default:
-		return a.term(s.store.Sensors[sensor].Limits).Width()
+		return a.term(sensor, s.store.Sensors[sensor].Limits).Width()
 	}
 }
 
@@ -60,7 +60,7 @@ func (p *Planner) slowWidth(now clock.Time, l *lane, g *group) float64 {
 		}
 		for _, sensor := range g.members[part.first:part.end] {
 			if s.isSlow(sensor) {
-				found.width += l.term(p.store.Sensors[sensor].Limits).Width()
+				found.width += l.term(sensor, p.store.Sensors[sensor].Limits).Width()
 			}
 		}
 	}

@@ -100,6 +100,9 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	members, vouched := g.members[part.first:part.end], false
 	if a.question.Aggregate == query.Count {
 		sides := p.store.Sides(b.row, members, a.cut)
+		if under := a.question.Under; under != nil {
+			sides = sides.Outside(p.store.Sides(b.row, members, under.Cut()))
+		}
 		count, unread, stride := a.sides(part, sides)
 		if unread != 0 {
 			return false
@@ -128,6 +131,9 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 				return false
 			}
 			t.unsettled |= 1 << i
+		}
+		if weights := a.question.Weights; weights != nil {
+			have = weights.Apply(sensor, have)
 		}
 		t.proven = a.join(t.proven, a.mirror(have))
 		t.magnitude += max(have.Hi, -have.Lo)

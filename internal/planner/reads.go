@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,8 @@ func (s *setting) widthAfterRead(sensor int32, asked clock.Time) float64 {
 }
 
 // read stands in for a read on its way that will leave some width. A count hopes that it settles the sensor.
-func (a arithmetic) read(term interval.Interval, width float64) interval.Interval {
+func (a arithmetic) read(sensor int32, term interval.Interval, width float64) interval.Interval {
+	width *= math.Abs(a.question.Weights.Of(sensor))
 	switch at := a.probed(term); {
 	case a.question.Aggregate == query.Count:
 		return at
@@ -104,7 +106,7 @@ func (rs *reads) consider(s *setting, a arithmetic, sensor int32, term interval.
 		rs.slots[first] = len(rs.offers)
 	}
 	o := &rs.offers[rs.slots[first]-1]
-	o.Gain += term.Width() - a.read(term, width).Width()
+	o.Gain += term.Width() - a.read(sensor, term, width).Width()
 	o.lowest = interval.Interval{Lo: min(o.lowest.Lo, term.Lo), Hi: min(o.lowest.Hi, term.Hi)}
 }
 

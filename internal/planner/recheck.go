@@ -56,9 +56,9 @@ func (p *Planner) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, pa
 			continue
 		}
 		have, _, sample := view.Dated(sensor)
-		atLimits := l.term(state.Limits)
+		atLimits := l.term(sensor, state.Limits)
 		stale := sample == evidence.NoSample || now.Sub(view.TakenAt(sample)) >= recheckEvery
-		if state.OutOfService || !stale || !settled && l.term(have) != atLimits {
+		if state.OutOfService || !stale || !settled && l.term(sensor, have) != atLimits {
 			continue
 		}
 		p.recheck(now, sensor, recheckEvery)

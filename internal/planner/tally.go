@@ -83,6 +83,9 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
 	if counting && s.view.Known {
 		sides := s.view.Sides(members, a.cut)
+		if under := a.question.Under; under != nil {
+			sides = sides.Outside(s.view.Sides(members, under.Cut()))
+		}
 		plain, unread, stride = a.sides(part, sides)
 		oldest = sides.Oldest
 	}
@@ -96,7 +99,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			have, basis, sample = s.view.Dated(sensor)
 		}
 		oldest = min(oldest, sample)
-		term := a.mirror(a.question.Term(have)) // a.term, which is too large to be inlined
+		term := a.term(sensor, have)
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
 			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() || s.bank.Carries && p.store.Sensors[sensor].Carried() {
@@ -107,7 +110,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			out.unsettled |= unread & -unread
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
-				out.include(a, now, term, &o)
+				out.include(a, now, sensor, term, &o)
 				if o.blocks() && o.prospect != spent && !a.extreme {
 					out.atWorst += s.atWorst(a, sensor, term, &o)
 				}
@@ -124,7 +127,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	return out.unsettled != 0
 }
 
-func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval, o *status) {
+func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term interval.Interval, o *status) {
 	t.changes = min(t.changes, o.changes)
 	if o.askVouch {
 		t.unsolicited++
@@ -147,7 +150,7 @@ func (t *partTally) include(a arithmetic, now clock.Time, term interval.Interval
 	if o.prospect != idle {
 		t.coming++
 	}
-	expected := a.expected(term, o)
+	expected := a.expected(sensor, term, o)
 	t.expected = a.join(t.expected, expected)
 	if expected == term {
 		t.proven = a.join(t.proven, term)

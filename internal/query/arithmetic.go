@@ -9,13 +9,34 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
-// Term is what a sensor known to lie in v contributes: for a count [0,0], [0,1] or [1,1], otherwise v.
-func (q *Question) Term(v interval.Interval) (term interval.Interval) {
+// Term is what a sensor known to lie in v contributes, before any weight: for a count [0,0], [0,1] or [1,1], otherwise v.
+func (q *Question) Term(v interval.Interval) interval.Interval {
 	if q.Aggregate != Count {
 		return v
 	}
-	limit, inclusive := q.Test.Limit, q.Test.Operator&1 == 1
-	if q.Test.Operator >= Below {
+	return q.count(v)
+}
+
+func (q *Question) count(v interval.Interval) interval.Interval {
+	term := q.Test.passes(v)
+	if q.Under != nil {
+		under := q.Under.passes(v)
+		term = interval.Interval{Lo: max(term.Lo, under.Lo), Hi: max(term.Hi, under.Hi)}
+	}
+	return term
+}
+
+// Tests is a count's one or two.
+func (q *Question) Tests() []Comparison {
+	if q.Under == nil {
+		return []Comparison{q.Test}
+	}
+	return []Comparison{q.Test, *q.Under}
+}
+
+func (c Comparison) passes(v interval.Interval) (term interval.Interval) {
+	limit, inclusive := c.Limit, c.Operator&1 == 1
+	if c.Operator >= Below {
 		v.Lo, v.Hi, limit = -v.Hi, -v.Lo, -limit
 	}
 	if v.Lo > limit || inclusive && v.Lo == limit {
@@ -73,6 +94,21 @@ func Total(a Aggregate, raw interval.Interval, magnitude float64, n int) interva
 	return sum
 }
 
+// productRoundings is how many more additions would err as much as weighting every term does.
+const productRoundings = 2
+
+func (q *Question) roundings(terms int) int {
+	if q.Weights != nil {
+		return terms + productRoundings
+	}
+	return terms
+}
+
+// Total is the function of that name, for terms that may have been weighted.
+func (q *Question) Total(raw interval.Interval, magnitude float64, n int) interval.Interval {
+	return Total(q.Aggregate, raw, magnitude, q.roundings(n))
+}
+
 // sumSlack bounds the error of a plain sum. Each addition errs by at most 2^-53 of magnitude. Twice that also covers
 // the gaps between floats and the decimals that they stand for, and the rounding of the bounds themselves.
 func sumSlack(magnitude float64, n int) float64 { return float64(n+1) * 0x1p-52 * magnitude }
@@ -117,7 +153,7 @@ func narrowed(v interval.Interval, allowed float64) interval.Interval {
 
 // NeedsDecimals reports whether total, which came from Total, may fail to settle the question only for its rounding.
 func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n int, accuracy api.Accuracy) bool {
-	if q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 || q.Settles(total, accuracy) {
+	if n = q.roundings(n); q.Aggregate != Sum && q.Aggregate != Avg || n <= 1 || q.Settles(total, accuracy) {
 		return false
 	}
 	// Each end is within this of the exact one.

@@ -59,34 +59,57 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 	if err != nil {
 		return nil, err
 	}
-	s, err := bind(c.inventory, st, skipOutOfService)
+	q, base, err := c.question(st, skipOutOfService, pause)
 	if err != nil {
 		return nil, err
 	}
-	base := c.selected(s, pause)
-	if base.err != nil {
-		return nil, base.err
-	}
-	q := base.selection.question(st)
 	q.InventoryVersion = c.Version
 	const bytesPerLimit = 16
 	c.cache.add(&entry{key: key, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
 	return q, nil
 }
 
+// question also returns the entry of its selection.
+func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q *Question, base *entry, err error) {
+	var parts []*selection
+	for i := range st.operands {
+		s, err := bind(c.inventory, &st.operands[i], st.by, skipOutOfService)
+		if err != nil {
+			return nil, nil, err
+		}
+		if base = c.selected(s.key(s.skip), pause, func(m *meter) (*selection, error) { return s.selection(c.sensorColumns, m) }); base.err != nil {
+			return nil, nil, base.err
+		}
+		parts = append(parts, base.selection)
+	}
+	if !st.isCombination() {
+		if q = base.selection.question(&st.operands[0], st.decision); q.Under != nil {
+			err = c.sensorColumns.countOutside(q, &meter{pause: pause})
+		}
+		return q, base, err
+	}
+	base = c.selected(combinationKey(st.operands, parts), pause, func(m *meter) (*selection, error) { return combine(c.sensorColumns, st.operands, parts, m) })
+	if base.err != nil {
+		return nil, nil, base.err
+	}
+	q = base.selection.question(&st.operands[0], st.decision)
+	q.Unit, err = combinedUnit(st.operands, parts)
+	return q, base, err
+}
+
 var errFoundMeanwhile = errors.New("another query has found these sensors")
 
 // selected remembers failures too: a pattern that matches nothing takes as long to run as one that matches.
 // Queries with the same new selector each work on it until one is done, so that none depends on another's deadline.
-func (c *Catalog) selected(s *selector, pause Pause) *entry {
-	key := cacheKey{text: s.key(s.skip), isSelector: true}
+func (c *Catalog) selected(text string, pause Pause, find func(*meter) (*selection, error)) *entry {
+	key := cacheKey{text: text, isSelector: true}
 	found := c.cache.get(key)
 	if found != nil {
 		return found
 	}
 	var stopped error
 	e := &entry{key: key}
-	e.selection, e.err = s.selection(c.sensorColumns, &meter{pause: func(cost time.Duration) error {
+	e.selection, e.err = find(&meter{pause: func(cost time.Duration) error {
 		stopped = pause(cost)
 		if found = c.cache.get(key); found != nil {
 			return errFoundMeanwhile

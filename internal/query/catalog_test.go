@@ -69,23 +69,24 @@ func members(c *Catalog, q *Question) string {
 }
 
 var selections = map[string]string{
-	`sum(load)`:                                "abcd",
-	` SUM ( Load { } ) `:                       "abcd",
-	`avg(load{feeder="17"})`:                   "bc",
-	`min(load{Feeder='17', region="south",})`:  "c",
-	`max(load{feeder!="17"})`:                  "ad",
-	`max(load{feeder=""})`:                     "d",
-	`max(load{feeder=~"1"})`:                   "a",
-	`max(load{feeder=~"7|1"})`:                 "a",
-	`max(load{feeder=~"1|17"})`:                "abc",
-	`max(load{feeder=~"\d\d"})`:                "bc",
-	`max(load{feeder!~"\\d+"})`:                "d",
-	`sum(load{station="pier",id!="c"})`:        "d",
-	`sum("air flow"{feeder="say \"x\""})`:      "f",
-	`count(load>=-1e1)by(feeder)>2`:            "d|a|bc",
-	`sum by (station) (load) <= 5`:             "ab|cd",
-	`sum(load{region="south"}) < 5 by (id)`:    "c|d",
-	`count(temperature{feeder="17"} < 95) > 0`: "e",
+	`sum(load)`:                                     "abcd",
+	` SUM ( Load { } ) `:                            "abcd",
+	`avg(load{feeder="17"})`:                        "bc",
+	`min(load{Feeder='17', region="south",})`:       "c",
+	`max(load{feeder!="17"})`:                       "ad",
+	`max(load{feeder=""})`:                          "d",
+	`max(load{feeder=~"1"})`:                        "a",
+	`max(load{feeder=~"7|1"})`:                      "a",
+	`max(load{feeder=~"1|17"})`:                     "abc",
+	`max(load{feeder=~"\d\d"})`:                     "bc",
+	`max(load{feeder!~"\\d+"})`:                     "d",
+	`sum(load{station="pier",id!="c"})`:             "d",
+	`sum("air flow"{feeder="say \"x\""})`:           "f",
+	`count(load>=-1e1)by(feeder)>2`:                 "d|a|bc",
+	`sum by (station) (load) <= 5`:                  "ab|cd",
+	`sum(load{region="south"}) < 5 by (id)`:         "c|d",
+	`count(temperature{feeder="17"} < 95) > 0`:      "e",
+	`2*sum(load) - sum(temperature) by (region,id)`: "a|b|c|d|e",
 }
 
 func TestSelectors(t *testing.T) {
@@ -174,7 +175,18 @@ var mistakes = []struct{ text, code, message string }{
 	{`sum(é{feeder="17})`, CodeMalformed, "character 14: this quote is never closed"},
 	{`sum(load{a="1" b="2"})`, CodeMalformed, `expected "," or "}"`},
 	{`sum(load{feeder=~"1)|(2"})`, CodeMalformed, "character 18: error parsing regexp"},
-	{`sum(load) by (feeder, region)`, CodeMalformed, "by takes one label"},
+	{`sum(load) by (id, id, id, id, id)`, CodeMalformed, "at most 4 labels"},
+	{`sum(load) - max(load)`, CodeMalformed, "only sums"},
+	{`sum(load) - 5`, CodeMalformed, `expected "*"`},
+	{`0 * sum(load)`, CodeMalformed, "size of a factor"},
+	{`1e9 * sum(load) + 1e-9 * sum(load)`, CodeMalformed, "too many digits"},
+	{strings.Repeat("sum(load)+", 8) + "sum(load)", CodeMalformed, "at most 8 sums"},
+	{`sum(load) by (feeder) - sum(load)`, CodeMalformed, "the same on every sum"},
+	{`sum(load) - sum(load)`, CodeNoMatch, "cancel"},
+	{`sum(load) + sum(temperature)`, CodeMixedUnits, `"kW" and in "C"`},
+	{`count(load > 1 or < 5)`, CodeMalformed, "leave a range"},
+	{`count(load > 1 or > 5)`, CodeMalformed, "leave a range"},
+	{`count(load < 1 or load > 5)`, CodeMalformed, "a second comparison"},
 	{`sum by (id) (load) by (id)`, CodeMalformed, "one by clause"},
 	{`sum(load{` + strings.Repeat(`id!="x",`, 33) + `})`, CodeMalformed, "at most 32 matchers"},
 	{strings.Repeat(" ", 5000), CodeMalformed, "5000 bytes long"},
@@ -284,7 +296,7 @@ func FuzzResolve(f *testing.F) {
 			return
 		}
 		set := q.Sets[0]
-		if len(set.Key) > maxTextBytes/2 || strings.Count(set.Key, ",") >= maxMatchers {
+		if q.Weights != nil || len(set.Key) > maxTextBytes/2 || strings.Count(set.Key, ",") >= maxMatchers {
 			return
 		}
 		if again := mustResolve(t, c, "sum("+set.Key+")").Sets[0]; again.Key != set.Key || !reflect.DeepEqual(again.Members, set.Members) {

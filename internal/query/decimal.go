@@ -12,39 +12,54 @@ import (
 // DecimalSum adds up intervals without rounding. Each float stands for its shortest decimal, so 0.1 + 0.2 is 0.3.
 // A term takes a fraction of a microsecond, so it is for the results that NeedsDecimals picks out.
 type DecimalSum struct {
-	lo, hi decimals
-	terms  int64
+	// byWeight holds the two ends of the terms that have each weight.
+	byWeight map[float64][2]decimals
+	terms    int64
 }
 
-// Add takes one finite term.
-func (s *DecimalSum) Add(v interval.Interval) {
-	if s.terms == 0 {
-		s.lo, s.hi = decimals{}, decimals{}
+// Add takes one finite term, and what it is multiplied by.
+func (s *DecimalSum) Add(v interval.Interval, weight float64) {
+	if s.terms++; s.byWeight == nil {
+		s.byWeight = map[float64][2]decimals{}
 	}
-	s.terms++
-	s.lo.add(v.Lo)
-	s.hi.add(v.Hi)
+	ends, found := s.byWeight[weight]
+	if !found {
+		ends = [2]decimals{{}, {}}
+		s.byWeight[weight] = ends
+	}
+	if weight < 0 {
+		v.Lo, v.Hi = v.Hi, v.Lo
+	}
+	ends[0].add(v.Lo)
+	ends[1].add(v.Hi)
 }
 
 // Result is the sum or the average, each end as the nearest float64. If an end would land on the decision's limit
 // without being equal to it, it is the next float64 on its own side. So Decide gives the exact verdict.
 func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval {
-	nearest := func(sum decimals) float64 {
-		exact := sum.total()
+	nearest := func(end int) float64 {
+		exact := new(big.Rat)
+		for weight, ends := range s.byWeight {
+			exact.Add(exact, new(big.Rat).Mul(ends[end].total(), decimalOf(weight)))
+		}
 		if a == Avg {
 			exact.Quo(exact, big.NewRat(s.terms, 1))
 		}
 		v, _ := exact.Float64()
 		if decision != nil && v == decision.Limit {
-			limit := decimals{}
-			limit.add(v)
-			if side := exact.Cmp(limit.total()); side != 0 {
+			if side := exact.Cmp(decimalOf(v)); side != 0 {
 				return math.Nextafter(v, math.Inf(side))
 			}
 		}
 		return v
 	}
-	return interval.Interval{Lo: nearest(s.lo), Hi: nearest(s.hi)}
+	return interval.Interval{Lo: nearest(0), Hi: nearest(1)}
+}
+
+func decimalOf(v float64) *big.Rat {
+	d := decimals{}
+	d.add(v)
+	return d.total()
 }
 
 // decimals holds, for each power of ten, how many times it has been added.

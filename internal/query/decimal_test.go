@@ -17,7 +17,7 @@ func settleSum(q *Question, terms []interval.Interval, accuracy api.Accuracy) (i
 	magnitude := 0.0
 	for _, v := range terms {
 		raw, magnitude = interval.Interval{Lo: raw.Lo + v.Lo, Hi: raw.Hi + v.Hi}, magnitude+max(v.Hi, -v.Lo)
-		exact.Add(v)
+		exact.Add(v, 1)
 	}
 	total := Total(q.Aggregate, raw, magnitude, len(terms))
 	if q.NeedsDecimals(total, magnitude, len(terms), accuracy) {

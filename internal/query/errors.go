@@ -17,6 +17,7 @@ const (
 	CodeUnknownQuantity = "unknown_quantity"
 	CodeUnknownLabel    = "unknown_label"
 	CodeNoMatch         = "no_match"
+	CodeMixedUnits      = "mixed_units"
 	CodeTooManyGroups   = "too_many_groups"
 	CodeSelectorTooSlow = "selector_too_slow"
 	CodeBadAccuracy     = "bad_accuracy"

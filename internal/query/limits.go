@@ -72,3 +72,19 @@ func (l *setLimits) aggregate(a Aggregate, test Comparison) interval.Interval {
 		return interval.Interval{Lo: l.lows.last().value, Hi: l.highs.last().value}
 	}
 }
+
+// countOutside finds the limits of a count outside a range. That needs both of each sensor's limits together, so it visits them all.
+func (f *sensorColumns) countOutside(q *Question, m *meter) error {
+	for i, set := range q.Sets {
+		if err := m.spend(len(set.Members)); err != nil {
+			return err
+		}
+		var count interval.Interval
+		for _, sensor := range set.Members {
+			term := q.Term(f.limits(sensor))
+			count.Lo, count.Hi = count.Lo+term.Lo, count.Hi+term.Hi
+		}
+		q.Limits[i] = count
+	}
+	return nil
+}

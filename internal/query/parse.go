@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -9,6 +10,9 @@ import (
 const (
 	maxTextBytes = 4096
 	maxMatchers  = 32
+	maxByLabels  = 4
+	// Factors of this size keep every product finite.
+	leastFactor, mostFactor = 1e-9, 1e9
 )
 
 var (
@@ -22,12 +26,25 @@ func (o Operator) String() string { return operatorNames[o] }
 
 // statement is a query as written, before any name in it has been looked up.
 type statement struct {
+	operands []operand
+	by       []string
+	decision *Comparison
+}
+
+// operand is one aggregate. Only a combination has several, or a factor other than 1.
+type operand struct {
 	aggregate Aggregate
 	quantity  string
 	matchers  []matcher
 	test      Comparison
-	by        string
-	decision  *Comparison
+	under     *Comparison
+	// scaled says that a factor was written.
+	factor float64
+	scaled bool
+}
+
+func (st *statement) isCombination() bool {
+	return len(st.operands) > 1 || st.operands[0].scaled || st.operands[0].factor != 1
 }
 
 // matcher is one condition between the braces.
@@ -44,14 +61,52 @@ func (m *matcher) negated() bool { return strings.HasPrefix(m.symbol, "!") }
 type parser struct {
 	scanner
 	statement
+	// operand is the one being read, and ownBy its by clause.
+	operand
+	ownBy []string
 }
 
-// parse reads: aggregate [by (label)] ( quantity [{matchers}] [comparison] ) [by (label)] [comparison].
+// parse reads: [-] operand { + or - operand } [comparison] [by (labels)].
+// A by clause after the last operand is for them all. Otherwise each must have the same.
 func parse(text string) (*statement, error) {
 	if !utf8.ValidString(text) {
 		return nil, mistake(CodeMalformed, "malformed query: it is not UTF-8")
 	}
 	p := &parser{scanner: scanner{text: text}}
+	for sign := p.sign(1); sign != 0; sign = p.sign(0) {
+		p.readOperand(sign)
+	}
+	p.decision = p.comparison()
+	p.readBy()
+	if p.by = p.ownBy; p.rest() != "" {
+		p.expected("by (label), one of >, >=, < and <=, or the end")
+	}
+	if p.isCombination() && slices.ContainsFunc(p.operands, func(o operand) bool { return o.aggregate != Sum }) {
+		p.failAt(0, "only sums can be added, subtracted and scaled")
+	}
+	return &p.statement, p.err
+}
+
+func (p *parser) sign(otherwise float64) float64 {
+	if p.accept("+") {
+		return 1
+	} else if p.accept("-") {
+		return -1
+	}
+	return otherwise
+}
+
+// readOperand reads: [factor *] aggregate [by (labels)] ( quantity [{matchers}] [test] ) [by (labels)] [* factor] [by (labels)].
+func (p *parser) readOperand(sign float64) {
+	at := p.mark()
+	if len(p.operands) == maxOperands {
+		p.failAt(at, "a query takes at most %d sums", maxOperands)
+	}
+	p.operand, p.ownBy = operand{factor: sign}, nil
+	if word := p.peekWord(); word != "" && strings.ContainsAny(word[:1], "+-.0123456789") {
+		p.readFactor()
+		p.require("*")
+	}
 	p.readAggregate()
 	p.readBy()
 	p.require("(")
@@ -59,12 +114,22 @@ func parse(text string) (*statement, error) {
 	p.readTest()
 	p.require(")")
 	p.readBy()
-	p.decision = p.comparison()
-	p.readBy()
-	if p.rest() != "" {
-		p.expected("by (label), one of >, >=, < and <=, or the end")
+	if !p.scaled && p.accept("*") {
+		p.readFactor()
+		p.readBy()
 	}
-	return &p.statement, p.err
+	last := !strings.HasPrefix(p.rest(), "+") && !strings.HasPrefix(p.rest(), "-")
+	if len(p.operands) > 0 && !slices.Equal(p.by, p.ownBy) && (p.by != nil || !last) {
+		p.failAt(at, "write by once at the end, or the same on every sum")
+	}
+	p.operands, p.by = append(p.operands, p.operand), p.ownBy
+}
+
+func (p *parser) readFactor() {
+	at := p.mark()
+	if p.factor, p.scaled = p.factor*p.number(), true; math.Abs(p.factor) < leastFactor || math.Abs(p.factor) > mostFactor {
+		p.failAt(at, "the size of a factor must be from %g to %g", leastFactor, mostFactor)
+	}
 }
 
 func (p *parser) readAggregate() {
@@ -82,14 +147,16 @@ func (p *parser) readBy() {
 	if !strings.EqualFold(p.peekWord(), "by") {
 		return
 	}
-	if p.by != "" {
+	if p.ownBy != nil {
 		p.failAt(p.at, "a query takes one by clause")
 	}
 	p.word("by")
 	p.require("(")
-	p.by = p.word("a label")
-	if p.accept(",") {
-		p.failAt(p.at-1, "by takes one label")
+	for more := true; more; more = p.accept(",") {
+		if len(p.ownBy) == maxByLabels {
+			p.failAt(p.at, "by takes at most %d labels", maxByLabels)
+		}
+		p.ownBy = append(p.ownBy, p.word("a label"))
 	}
 	p.require(")")
 }
@@ -138,8 +205,28 @@ func (p *parser) readTest() {
 		p.expected("a comparison with >, >=, < or <=, as in count(temperature > 95)")
 	case p.aggregate == Count:
 		p.test = *test
+		p.readOtherSide()
 	case test != nil:
 		p.failAt(at, "only count compares each sensor; to test the %s, write the comparison after the parentheses", p.aggregate)
+	}
+}
+
+// readOtherSide reads the rest of a range, as in count(voltage < 207 or > 253).
+func (p *parser) readOtherSide() {
+	if !strings.EqualFold(p.peekWord(), "or") {
+		return
+	}
+	at := p.mark()
+	p.word("or")
+	if p.under = p.comparison(); p.under == nil {
+		p.expected("a second comparison, as in count(voltage < 207 or > 253)")
+		return
+	}
+	if p.test.Operator >= Below {
+		p.test, *p.under = *p.under, p.test
+	}
+	if p.test.Operator >= Below || p.under.Operator < Below || p.under.Cut() >= p.test.Cut() {
+		p.failAt(at, "the two comparisons must leave a range between them, as in count(voltage < 207 or > 253)")
 	}
 }
 

@@ -66,6 +66,10 @@ type Question struct {
 	Aggregate Aggregate
 	// Test is set for Count only.
 	Test Comparison
+	// Under is nil unless a count is of the sensors outside a range. It is then the test of the low side, and Test that of the high.
+	Under *Comparison
+	// Weights is nil unless sums are added, subtracted or scaled.
+	Weights *Weights
 	// Decision is nil unless the query compares its aggregate with a limit.
 	Decision         *Comparison
 	Unit             string

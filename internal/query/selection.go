@@ -3,6 +3,7 @@ package query
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"halden.example/bracket/internal/interval"
 )
@@ -19,6 +20,8 @@ type selection struct {
 	unit    string
 	grouped bool
 	sets    []*Set
+	// weights is nil unless this is a combination of sums.
+	weights *Weights
 	// limits has one entry for each set.
 	limits     []setLimits
 	skipped    []int32
@@ -29,7 +32,7 @@ type selection struct {
 func (s *selector) key(skip bool) string {
 	key := s.text()
 	if s.by != nil {
-		key += " by (" + s.by.Name() + ")"
+		key += " by (" + s.byText() + ")"
 	}
 	if skip {
 		key += inService
@@ -75,16 +78,20 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 	byValue := map[string]*Set{}
 	for len(members) > 0 {
 		run := 1 // Neighbours mostly share a value.
-		for run < len(members) && s.by.Code(members[run]) == s.by.Code(members[0]) {
+		for run < len(members) && s.sameGroup(members[run], members[0]) {
 			run++
 		}
-		value := s.by.Of(members[0])
+		value := s.groupOf(members[0])
 		set := byValue[value]
 		if set == nil {
 			if len(byValue) == MaxGroups {
-				return nil, mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.by.Name(), MaxGroups)
+				return nil, mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.byText(), MaxGroups)
 			}
-			set = &Set{Key: s.text(condition(s.by, "=", value)), Value: value}
+			var conditions []string
+			for _, column := range s.by {
+				conditions = append(conditions, condition(column, "=", column.Of(members[0])))
+			}
+			set = &Set{Key: s.text(conditions...), Value: value}
 			if skipped {
 				set.Key += inService
 			}
@@ -99,16 +106,50 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 	return sets, nil
 }
 
+func (s *selector) byText() string {
+	var names []string
+	for _, column := range s.by {
+		names = append(names, column.Name())
+	}
+	return strings.Join(names, ", ")
+}
+
+func (s *selector) sameGroup(a, b int32) bool {
+	for _, column := range s.by {
+		if column.Code(a) != column.Code(b) {
+			return false
+		}
+	}
+	return true
+}
+
+// groupOf is the value of the one label, or those of several as a row of CSV.
+func (s *selector) groupOf(sensor int32) string {
+	if len(s.by) == 1 {
+		return s.by[0].Of(sensor)
+	}
+	cells := make([]string, len(s.by))
+	for i, column := range s.by {
+		if cells[i] = column.Of(sensor); strings.ContainsAny(cells[i], `,"`) {
+			cells[i] = `"` + strings.ReplaceAll(cells[i], `"`, `""`) + `"`
+		}
+	}
+	return strings.Join(cells, ",")
+}
+
 // question takes time in proportion to the number of sets, not of sensors.
-func (sel *selection) question(st *statement) *Question {
+func (sel *selection) question(st *operand, decision *Comparison) *Question {
 	q := &Question{
-		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Test: st.test, Decision: st.decision,
+		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Test: st.test, Under: st.under, Decision: decision, Weights: sel.weights,
 		Unit: sel.unit, Grouped: sel.grouped, Sets: sel.sets, Limits: make([]interval.Interval, len(sel.sets)),
 		Skipped: sel.skipped, skippedIDs: sel.skippedIDs,
 	}
 	if st.aggregate == Count {
 		q.Key += " " + st.test.String()
 		q.Unit = CountUnit
+	}
+	if st.under != nil {
+		q.Key += " or " + st.under.String()
 	}
 	q.Key += ")"
 	for i := range sel.limits {
@@ -121,6 +162,9 @@ func (sel *selection) question(st *statement) *Question {
 func (sel *selection) bytes() int {
 	const perSet, perMember, perSkipped, perLimit = 256, 4, 20, 16
 	total := len(sel.key) + perSkipped*len(sel.skipped)
+	if sel.weights != nil {
+		total += len(sel.weights.masks) + 8*len(sel.weights.byMask)
+	}
 	for i, set := range sel.sets {
 		total += perSet + len(set.Key) + perMember*cap(set.Members) + perLimit*(len(sel.limits[i].lows)+len(sel.limits[i].highs))
 	}

@@ -15,12 +15,12 @@ type selector struct {
 	quantity int32
 	filters  []filter
 	// by is nil without a by clause.
-	by *inventory.Column
+	by []*inventory.Column
 	// skip says to leave out the sensors that are out of service.
 	skip bool
 }
 
-func bind(v *inventory.Inventory, st *statement, skip bool) (*selector, error) {
+func bind(v *inventory.Inventory, st *operand, by []string, skip bool) (*selector, error) {
 	s := &selector{inventory: v, skip: skip}
 	var err error
 	if s.quantity, err = findQuantity(v, st.quantity); err != nil {
@@ -33,10 +33,14 @@ func bind(v *inventory.Inventory, st *statement, skip bool) (*selector, error) {
 		}
 		s.filters = append(s.filters, newFilter(m, column))
 	}
-	if st.by != "" {
-		s.by, err = findLabel(v, st.by)
+	for _, name := range by {
+		column, err := findLabel(v, name)
+		if err != nil {
+			return nil, err
+		}
+		s.by = append(s.by, column)
 	}
-	return s, err
+	return s, nil
 }
 
 func findQuantity(v *inventory.Inventory, name string) (int32, error) {
@@ -116,7 +120,12 @@ func (s *selector) candidates(m *meter) ([]int32, error) {
 	steps := count * (2 + len(s.filters))
 	if s.by != nil {
 		const stepsPerGroup = 256
-		steps += stepsPerGroup * min(count, len(s.by.Values()), MaxGroups)
+		groups := 1
+		for _, column := range s.by {
+			groups = min(count, groups*len(column.Values()), MaxGroups)
+		}
+		// With several labels, neighbours may seldom share them all.
+		steps += stepsPerGroup*groups + count*(len(s.by)-1)*stepsPerGroup/32
 	}
 	if err := m.spend(steps); err != nil || shortest == nil {
 		return quantities.Sensors(s.quantity), err

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -34,6 +35,10 @@ func newSensorColumns(sensors []inventory.Sensor) *sensorColumns {
 	}
 	f.lows, f.highs = newRanking(lows), newRanking(highs)
 	return f
+}
+
+func (f *sensorColumns) limits(sensor int32) interval.Interval {
+	return interval.Interval{Lo: f.lows.values[f.lows.ranks[sensor]], Hi: f.highs.values[f.highs.ranks[sensor]]}
 }
 
 func newRanking(limits []float64) ranking {

@@ -29,6 +29,8 @@ type demand struct {
 	key
 	// members is nil from when the demand has ended until it is asked again.
 	members []int32
+	// weights scales the members of a combination of sums.
+	weights *query.Weights
 	period  time.Duration
 	// width and deadline are the strictest of the latest episodes.
 	width    float64

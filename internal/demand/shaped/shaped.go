@@ -79,18 +79,22 @@ func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width 
 	if d == nil {
 		return
 	}
-	if d.asked(now, max(width, 0), deadline) {
+	if d.weights = q.Weights; d.asked(now, max(width, 0), deadline) {
 		p.hasten(now, d)
 	}
 	if d.kind == query.Count {
-		d.thresholds.asked(now, q.Test)
+		for _, test := range q.Tests() {
+			d.thresholds.asked(now, test)
+		}
 	}
 }
 
 // Probed notes what slack was worth to a count. A sum's price comes from its members' profiles instead.
 func (p *Policy) Probed(_ clock.Time, q *query.Question, set *query.Set, dearest float64) {
 	if d := p.demands[keyOf(q, set, 0)]; d != nil && d.kind == query.Count {
-		d.thresholds.probed(q.Test, dearest)
+		for _, test := range q.Tests() {
+			d.thresholds.probed(test, dearest)
+		}
 	}
 }
 

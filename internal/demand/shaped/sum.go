@@ -100,6 +100,8 @@ func (p *Policy) enterBank(bank int32) {
 // member is one sensor's part in a sum. Its prices are per sample, and in its own contacts.
 type member struct {
 	widths *shape.Widths
+	// scale is what a unit of its width adds to the sum's.
+	scale float64
 	// others is what the other sums charge, and own what each unit of this one's worth adds.
 	others, own float64
 	// perCost is zero for a sensor that is too slow to be probed.
@@ -117,9 +119,10 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 	if s.price.charges != nil {
 		others -= totalOf(s.price.charges[i].price)
 	}
-	m := member{widths: &a.widths, others: others.float() / state.Limits.Width(), own: v.chance / state.Cost}
+	scale := math.Abs(s.weights.Of(s.members[i]))
+	m := member{widths: &a.widths, scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / state.Cost}
 	if probeLags*state.Lag <= s.deadline {
-		m.perCost = 1 / state.Cost
+		m.perCost = scale / state.Cost
 	}
 	if beat, share := a.beat(); share > 0 && !within(v.beat, beat) {
 		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
@@ -143,7 +146,7 @@ func (m *member) shown(worth float64) float64 {
 	if m.ease > 0 {
 		width += m.ease * m.others / (price + tiny)
 	}
-	return width * m.kept(worth, width) / (1 + m.idle*exits)
+	return m.scale * width * m.kept(worth, width) / (1 + m.idle*exits)
 }
 
 // heldAt is the width that the sensor's promise gives a sample.
@@ -165,7 +168,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		}
 		if !a.drawn || a.drawnAt != state.ReadAt {
 			if a.drawn = state.Profile.Known(); !a.drawn {
-				v.unknown += span
+				v.unknown += span * math.Abs(s.weights.Of(s.members[i]))
 				continue
 			}
 			a.drawnAt, a.widths, visits = state.ReadAt, shape.Tabulate(&state.Profile, span), visits+curveVisits
@@ -178,7 +181,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		if state.LatestSample != v.asked {
 			held = heldAt(state, v.asked)
 		}
-		v.known, v.held = v.known+span, v.held+held*m.kept(s.price.worth, held)
+		v.known, v.held = v.known+m.scale*span, v.held+m.scale*held*m.kept(s.price.worth, held)
 	}
 	return visits + (to-from)*(1+v.tried/trials)/s.stride
 }
@@ -255,7 +258,7 @@ func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int)
 		return 0
 	}
 	p.enterBank(state.Bank)
-	own := c.worth * v.chance / state.Cost
+	own := c.worth * math.Abs(s.weights.Of(s.members[i])) * v.chance / state.Cost
 	if a.drawn {
 		// A member that the sum would probe anyway gains nothing by a narrower band.
 		m := p.member(i, state, a)

@@ -2,7 +2,9 @@ package check
 
 import (
 	"maps"
+	"math/big"
 	"slices"
+	"strings"
 	"sync"
 
 	"halden.example/bracket/internal/inventory"
@@ -20,6 +22,8 @@ type index struct {
 type group struct {
 	value   string
 	sensors []int32
+	// weights runs parallel to sensors, if sums are added up or scaled.
+	weights []float64
 }
 
 func newIndex(v *inventory.Inventory) *index {
@@ -44,10 +48,9 @@ func (x *index) withLabel(label, value string) []int32 {
 	return lists.(func() map[string][]int32)()[value]
 }
 
-// groups returns the question's sensors, in order of group value.
-func (x *index) groups(q *question, skipOutOfService bool) []group {
-	candidates := x.byQuantity[q.quantity]
-	for _, m := range q.matchers {
+func (x *index) matching(o *operand, skipOutOfService bool) []int32 {
+	candidates := x.byQuantity[o.quantity]
+	for _, m := range o.matchers {
 		if m.equals == "" {
 			continue
 		}
@@ -55,24 +58,67 @@ func (x *index) groups(q *question, skipOutOfService bool) []group {
 			candidates = fewer
 		}
 	}
-	members := map[string][]int32{}
-	for _, sensor := range candidates {
+	return slices.DeleteFunc(slices.Clone(candidates), func(sensor int32) bool {
 		s := &x.inventory.Sensors[sensor]
 		rejects := func(m matcher) bool { return !m.accepts(x.inventory.Label(sensor, m.label)) }
-		if s.Quantity != q.quantity || skipOutOfService && s.OutOfService != "" || slices.ContainsFunc(q.matchers, rejects) {
-			continue
+		return s.Quantity != o.quantity || skipOutOfService && s.OutOfService != "" || slices.ContainsFunc(o.matchers, rejects)
+	})
+}
+
+// weigh leaves out the sensors that cancel.
+func (x *index) weigh(q *question, skipOutOfService bool) map[int32]float64 {
+	weights := map[int32]float64{}
+	for i, o := range q.operands {
+		for _, sensor := range x.matching(&q.operands[i], skipOutOfService) {
+			if before, found := weights[sensor]; found {
+				weights[sensor], _ = new(big.Rat).Add(decimal(before), decimal(o.factor)).Float64()
+			} else {
+				weights[sensor] = o.factor
+			}
 		}
+	}
+	maps.DeleteFunc(weights, func(_ int32, weight float64) bool { return weight == 0 })
+	return weights
+}
+
+func (x *index) groupOf(sensor int32, by string) string {
+	if !strings.Contains(by, ",") {
+		return x.inventory.Label(sensor, by)
+	}
+	var row []string
+	for label := range strings.SplitSeq(by, ",") {
+		cell := x.inventory.Label(sensor, label)
+		if strings.ContainsAny(cell, `",`) {
+			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+		}
+		row = append(row, cell)
+	}
+	return strings.Join(row, ",")
+}
+
+// groups returns the question's sensors, in order of group value.
+func (x *index) groups(q *question, skipOutOfService bool) []group {
+	var sensors []int32
+	var weights map[int32]float64
+	if q.weighted() {
+		weights = x.weigh(q, skipOutOfService)
+		sensors = slices.Sorted(maps.Keys(weights))
+	} else {
+		sensors = x.matching(&q.operands[0], skipOutOfService)
+	}
+	byValue := map[string]group{}
+	for _, sensor := range sensors {
 		value := ""
 		if q.by != "" {
-			value = x.inventory.Label(sensor, q.by)
+			value = x.groupOf(sensor, q.by)
 		}
-		members[value] = append(members[value], sensor)
+		g := byValue[value]
+		if g.value, g.sensors = value, append(g.sensors, sensor); weights != nil {
+			g.weights = append(g.weights, weights[sensor])
+		}
+		byValue[value] = g
 	}
-	var groups []group
-	for _, value := range slices.Sorted(maps.Keys(members)) {
-		groups = append(groups, group{value, members[value]})
-	}
-	return groups
+	return slices.SortedFunc(maps.Values(byValue), func(a, b group) int { return strings.Compare(a.value, b.value) })
 }
 
 // Sizer returns a function that says how many sensors a query is about, or 0 if it cannot be read.

@@ -111,6 +111,7 @@ func TestSkewExcusesOnlySamplesThatChangeWithinIt(t *testing.T) {
 
 func TestEachRule(t *testing.T) {
 	const sum, west = "sum(load)", `sum(load{feeder="west"})`
+	const net = `sum(load{feeder="east"}) - 2 * ` + west
 	inf := math.Inf(1)
 	cutC := []workload.Fault{{Kind: workload.Cut, At: 10 * time.Second, For: 10 * time.Second, Sensors: []string{"c"}}}
 	slowA := []workload.Fault{{Kind: workload.Slow, At: 10 * time.Second, For: time.Second, Stations: []string{"s1"}, Latency: 400 * ms}}
@@ -146,6 +147,16 @@ func TestEachRule(t *testing.T) {
 		{"bound beyond the allowance", "wrong", Run{Records: only(asked(2100, sum, 0, 91+2e-10, 91+2e-10))}},
 		{"verdict from a bound within the allowance", "wrong", Run{Records: only(asked(2100, sum+" > 91", 0, 91+5e-11, 92, verdict(api.Yes)))}},
 		{"refusal for rounding", "bad refusal", Run{Faults: cutC, Records: only(asked(18100, sum, 100-1e-13, 61, 161, refused(api.Unreachable)))}},
+		{"difference", "", Run{Records: only(asked(2100, net, 0, 1, 1))}},
+		{"difference taken as a sum", "wrong", Run{Records: only(asked(2100, net, 0, 121, 121))}},
+		{"dead sensor that is subtracted", "", Run{Faults: cutC, Records: only(asked(18100, net, 1, -139, 61, refused(api.Unreachable)))}},
+		{"the same, held too high", "dropped", Run{Faults: cutC, Records: only(asked(18100, net, 1, -138, 261, refused(api.Unreachable)))}},
+		{"scaled verdict in decimal", "wrong", Run{Records: only(asked(2100, `0.1 * sum(load{id="a"}) > 1.2`, 0, 1.2+2e-16, 2, verdict(api.Yes), sensors(1)))}},
+		{"sensors that cancel", "", Run{Records: only(asked(2100, sum+" - "+west, 0, 61, 61, sensors(2)))}},
+		{"count outside a range", "", Run{Records: only(asked(2100, "count(load <= 12 or > 40)", 0, 2, 2), asked(2100, "count(load < 12 or > 40)", 0, 1, 1))}},
+		{"one side of it", "wrong", Run{Records: only(asked(2100, "count(load <= 12 or > 40)", 0, 1, 1))}},
+		{"dead sensor held inside it", "dropped", Run{Faults: cutC, Records: only(asked(18100, "count(load < 1 or > 99)", 0, 0, 0))}},
+		{"groups of one label for two", "dropped", Run{Records: only(asked(2100, "min(load) by (feeder, id)", 0, 12, 30, groups(12, 30)))}},
 		{"error", "failed", Run{Records: only(Record{Failure: "status 500"})}},
 
 		{"on the deadline", "", Run{Records: only(asked(2000, sum, 5, 88, 92, taking(500)))}},

@@ -1,23 +1,34 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // question is a parsed query.
 type question struct {
 	aggregate string
-	// selector is the text that picks the sensors.
+	// selector is the text that picks the sensors, and says what each adds if that is not plain.
 	selector string
+	operands []operand
+	// by is labels, separated by commas.
+	by string
+	// test is a count's comparison of each sensor, and otherSide its second one. decision is the comparison of the aggregate.
+	test, otherSide, decision comparison
+}
+
+// operand is one of the sums that are added up, or the whole of any other question.
+type operand struct {
+	factor   float64
 	quantity string
 	matchers []matcher
-	by       string
-	// test is a count's comparison of each sensor, and decision the comparison of the aggregate.
-	test, decision comparison
 }
+
+func (q *question) weighted() bool { return len(q.operands) > 1 || q.operands[0].factor != 1 }
 
 type matcher struct {
 	label string
@@ -60,34 +71,57 @@ func (c comparison) verdict(low, high float64) string {
 const (
 	namePattern       = `[^\s(){}<>=!~,"]+`
 	quotedPattern     = `"(?:[^"\\]|\\.)*"`
-	byPattern         = `(?:by\s*\(\s*(` + namePattern + `)\s*\)\s*)?`
+	numberPattern     = `([-+]?[\d.]+(?:[eE][-+]?\d+)?)`
+	byPattern         = `(?:by\s*\(([^)]+)\)\s*)?`
 	comparisonPattern = `(?:([<>]=?)\s*([^\s)]+)\s*)?`
 )
 
 var (
-	queryPattern = regexp.MustCompile(`^\s*(count|sum|avg|min|max)\s*` + byPattern +
-		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + comparisonPattern + `\)\s*` +
-		byPattern + comparisonPattern + `$`)
-	matcherPattern = regexp.MustCompile(`^\s*(` + namePattern + `)\s*(=~|!~|!=|=)\s*(` + quotedPattern + `)\s*,?\s*`)
+	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max)\s*` + byPattern +
+		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + comparisonPattern + `(?:or\s*` + comparisonPattern + `)?\)\s*` +
+		byPattern + `(?:\*\s*` + numberPattern + `\s*)?` + byPattern)
+	decisionPattern = regexp.MustCompile(`^` + comparisonPattern + `$`)
+	matcherPattern  = regexp.MustCompile(`^\s*(` + namePattern + `)\s*(=~|!~|!=|=)\s*(` + quotedPattern + `)\s*,?\s*`)
 )
 
 func parse(text string) (*question, error) {
-	m := queryPattern.FindStringSubmatch(text)
-	if m == nil {
-		return nil, errors.New("it is not an aggregate of a selector")
+	q := new(question)
+	for m := operandPattern.FindStringSubmatch(text); m != nil; m = operandPattern.FindStringSubmatch(text) {
+		if err := q.addOperand(m); err != nil {
+			return nil, err
+		}
+		text = text[len(m[0]):]
 	}
-	q := &question{aggregate: m[1], by: m[2] + m[7], quantity: m[3], selector: m[3] + "{" + m[4] + "}"}
-	var bad [3]error
-	q.matchers, bad[0] = parseMatchers(m[4])
-	q.test, bad[1] = parseComparison(m[5], m[6])
-	q.decision, bad[2] = parseComparison(m[8], m[9])
-	if err := errors.Join(bad[:]...); err != nil {
-		return nil, err
+	m := decisionPattern.FindStringSubmatch(text)
+	if m == nil || q.operands == nil {
+		return nil, errors.New("it is not an aggregate of a selector")
 	}
 	if (q.aggregate == "count") != (q.test.operator != "") {
 		return nil, errors.New("a count, and only a count, compares each sensor")
 	}
-	return q, nil
+	var err error
+	q.decision, err = parseComparison(m[1], m[2])
+	return q, err
+}
+
+// addOperand takes a match of operandPattern.
+func (q *question) addOperand(m []string) error {
+	o := operand{quantity: m[5]}
+	var bad [4]error
+	if o.factor, bad[0] = strconv.ParseFloat(cmp.Or(m[2]+m[12], "1"), 64); m[1] == "-" {
+		o.factor = -o.factor
+	}
+	o.matchers, bad[1] = parseMatchers(m[6])
+	q.test, bad[2] = parseComparison(m[7], m[8])
+	if q.otherSide, bad[3] = parseComparison(m[9], m[10]); m[9] != "" {
+		q.selector += fmt.Sprint(q.test, q.otherSide)
+	}
+	q.operands, q.selector = append(q.operands, o), q.selector+fmt.Sprint(" ", o.factor, m[5], "{", m[6], "}")
+	if q.weighted() && (m[3] != "sum" || cmp.Or(q.aggregate, "sum") != "sum") {
+		return errors.New("only sums are added up")
+	}
+	q.aggregate, q.by = m[3], strings.Join(strings.Fields(m[4]+m[11]+m[13]), "")
+	return errors.Join(bad[:]...)
 }
 
 func parseComparison(operator, limit string) (comparison, error) {

@@ -12,9 +12,9 @@ const never = time.Duration(math.MaxInt64)
 
 // sweep moves the true values of one question's sensors forward through time.
 type sweep struct {
-	tracks []*track
-	due    cohortHeap
-	old    []float64
+	tracks     []*track
+	due        cohortHeap
+	old, terms []float64
 	// For skew after a sample is taken, pick chooses between it and the one before.
 	skew time.Duration
 	pick func(a, b float64) float64
@@ -27,6 +27,8 @@ type track struct {
 	limits    []span
 	values    []float64
 	gauge     gauge
+	// term is nil unless the question is a sum of something other than the values. It is what a sensor in a span adds.
+	term func(place int, v span) span
 	// spoiled is the places of the sensors that ever read badly or out of range.
 	spoiled []int32
 }
@@ -47,7 +49,7 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 	for _, g := range groups {
 		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
 		cohorts := j.cohorts(t)
-		if q.aggregate == "count" {
+		if t.term = termOf(q, g); q.aggregate == "count" && t.term == nil {
 			t.gauge = newCounter(q.test.operator, limits)
 		} else {
 			t.gauge = newFolder(q.aggregate, len(cohorts), len(g.sensors))
@@ -55,6 +57,36 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 		s.tracks, s.due = append(s.tracks, t), append(s.due, cohorts...)
 	}
 	return s
+}
+
+func termOf(q *question, g group) func(int, span) span {
+	passes := func(v float64) bool { return q.test.holds(v) || q.otherSide.holds(v) }
+	switch {
+	case g.weights != nil:
+		return func(place int, v span) span {
+			a, b := g.weights[place]*v.low, g.weights[place]*v.high
+			return span{min(a, b), max(a, b)}
+		}
+	case q.otherSide.operator != "":
+		return func(_ int, v span) (term span) {
+			if q.test.holds(v.low) && q.test.holds(v.high) || q.otherSide.holds(v.low) && q.otherSide.holds(v.high) {
+				term.low = 1
+			}
+			if passes(v.low) || passes(v.high) {
+				term.high = 1
+			}
+			return term
+		}
+	}
+	return nil
+}
+
+// adds is what a sensor gives the gauge when it has that value.
+func (t *track) adds(place int, v float64) float64 {
+	if t.term == nil {
+		return v
+	}
+	return t.term(place, span{v, v}).low
 }
 
 func (j *judge) cohorts(t *track) []*cohort {
@@ -91,14 +123,20 @@ func (s *sweep) advance(now time.Duration) {
 			s.old = append(s.old[:0], values...)
 			old = s.old
 		}
+		s.terms = s.terms[:0]
 		for i, series := range c.series {
 			limits := c.track.limits[c.first+i]
 			values[i] = limits.clamp(series.At(k))
+			term := c.track.adds(c.first+i, values[i])
 			if lingering != k {
-				values[i] = s.pick(values[i], limits.clamp(series.At(lingering)))
+				before := limits.clamp(series.At(lingering))
+				if picked := s.pick(term, c.track.adds(c.first+i, before)); picked != term {
+					values[i], term = before, picked
+				}
 			}
+			s.terms = append(s.terms, term)
 		}
-		c.track.gauge.update(c.number, old, values)
+		c.track.gauge.update(c.number, old, s.terms)
 		c.sampled, c.next = true, min(timing.TakenAt(k+1, c.period), timing.TakenAt(lingering+1, c.period)+s.skew)
 		heap.Fix(&s.due, 0)
 	}

@@ -25,7 +25,7 @@ func builtinRun(tb testing.TB, o workload.Options) (Run, *workload.Workload) {
 func naive(run *Run, q *question, now time.Duration) (truth float64, sensors int) {
 	var values []float64
 	for i, s := range run.Inventory.Sensors {
-		if s.Quantity != q.quantity {
+		if s.Quantity != q.operands[0].quantity {
 			continue
 		}
 		v := run.Truth[i].At(run.Truth[i].SampleAt(now, s.Period))

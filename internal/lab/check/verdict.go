@@ -22,8 +22,12 @@ func (t *track) bears(verdict api.Verdict, decision comparison, truth, doubt flo
 	holds := decision.holds(truth)
 	if t.aggregate == "sum" || t.aggregate == "avg" {
 		sum := new(big.Rat)
-		for _, v := range t.values {
-			sum.Add(sum, decimal(v))
+		for i, v := range t.values {
+			term := decimal(v)
+			if t.weights != nil {
+				term.Mul(term, decimal(t.weights[i]))
+			}
+			sum.Add(sum, term)
 		}
 		if t.aggregate == "avg" {
 			sum.Quo(sum, big.NewRat(int64(len(t.values)), 1))

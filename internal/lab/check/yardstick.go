@@ -33,8 +33,11 @@ func (t *track) withUnknown(places []bound, test comparison) span {
 	var change span
 	for _, b := range places {
 		v, limits := t.values[b.place], b.span
+		if t.term != nil {
+			v, limits = t.adds(int(b.place), v), t.term(int(b.place), limits)
+		}
 		switch {
-		case t.aggregate != "count":
+		case t.aggregate != "count" || t.term != nil:
 			change = span{change.low + limits.low - v, change.high + limits.high - v}
 		case test.holds(limits.low) == test.holds(limits.high):
 		case test.holds(v):

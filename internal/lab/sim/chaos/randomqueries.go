@@ -18,10 +18,18 @@ func (d dice) question(v *inventory.Inventory) api.Request {
 	aggregate := oneOf(d, "count", "sum", "avg", "min", "max")
 	request := api.Request{Accuracy: api.Within(oneOf(d, 0.01, 1, 5, 20, 60))}
 	if aggregate == "count" {
-		selector += comparison(level)
+		test := comparison(level)
+		if sample%2 == 0 && test[1] == '>' {
+			test += fmt.Sprint(" or < ", level-20)
+		}
+		selector += test
 		request.Accuracy, level = api.Within(float64(d.IntN(3))), float64(d.IntN(4))
 	}
-	request.Query = aggregate + "(" + selector + ")" + oneOf(d, "", "", "", " by (zone)")
+	request.Query = aggregate + "(" + selector + ")"
+	if aggregate == "sum" && sample%2 == 0 {
+		request.Query += " - 0.3 * sum(" + v.Sensors[len(v.Sensors)-1].Quantity + ")"
+	}
+	request.Query += oneOf(d, "", "", "", []string{" by (zone)", " by (station, zone)"}[sample%3/2])
 	request.List = aggregate != "sum" && aggregate != "avg" && d.IntN(8) == 0
 	if d.IntN(5) == 0 {
 		// No sum of whole numbers, rounded outward, can straddle this limit.
