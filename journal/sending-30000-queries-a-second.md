@@ -116,7 +116,7 @@ The host was contended at about the time of that run, the one at 15,000.
 
 ## Earlier figures
 
-[Later runs](../docs/performance.md#query-rate) replaced these. The first are from seed 24.
+[Later runs](past-runs.md#query-rate) replaced these. The first are from seed 24.
 
 At 30,000 queries/s, for 50 s, alone on 32 cores, alternating with the first release (`b98026b`):
 
