@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -51,6 +52,25 @@ func TestOnlyTheSensorsThatWeighAreContacted(t *testing.T) {
 		light := slices.IndexFunc(reply.Explain, func(e api.Explanation) bool { return len(e.Sensor) == 3 && e.Probed })
 		if reply.Status != api.Answer || light >= 0 && s.Now().Seconds() > 10 {
 			t.Fatalf("at %v: got %+v", s.Now(), reply)
+		}
+	}
+}
+
+// A question costs the same in any unit only if promises are priced by their sensors' weights.
+func TestScalingAQuestionAndItsAccuracyAlikeCostsNothing(t *testing.T) {
+	cost := func(factor float64) float64 {
+		s := sceneOf(t, 1, loneMeters(20, 0, func(i, second int) float64 {
+			return 50 + 10*math.Sin(float64(i*second)/40) + math.Sin(float64(i+second*second))
+		})...)
+		for s.wait(0.3); s.Now().Seconds() < 60; s.wait(0.9) {
+			s.ask(fmt.Sprint(factor, " * sum(load)"), factor*150)
+		}
+		return s.Totals().SensorCost
+	}
+	plain := cost(1)
+	for _, factor := range []float64{1.0 / 16, 16} {
+		if scaled := cost(factor); math.Abs(scaled-plain) > plain/10 {
+			t.Errorf("the sum costs %v, and %v times it costs %v", plain, factor, scaled)
 		}
 	}
 }
