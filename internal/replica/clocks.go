@@ -77,7 +77,7 @@ func (r *Replica) Localize(now clock.Time, server int, m evidence.Moment) (local
 	local.Earliest, _ = p.clock.Ours(m.Earliest)
 	_, local.Latest = p.clock.Ours(m.Latest)
 	// After a loss of time that has yet to show, it would seem to be in the future, and so to come after the loss.
-	local.Earliest = min(local.Earliest, now)
+	local.Earliest, local.Latest = min(local.Earliest, now), min(local.Latest, now)
 	local.TrustedFrom = max(p.trustedFrom, r.trustedFrom)
 	if m.TrustedFrom == clock.Never {
 		local.TrustedFrom = clock.Never

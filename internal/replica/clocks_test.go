@@ -25,6 +25,18 @@ func TestLostTimeIsKnownOrAllowedForByTheNextBarrier(t *testing.T) {
 	}
 }
 
+func TestBatchFromDuringALossOfTimeIsNotDatedInTheFuture(t *testing.T) {
+	g := newRig(t, three...)
+	g.servers[1].suspended = true
+	g.pass(100 * tick)
+	g.write(2, 7)
+	g.suspend(1, 10*tick)
+	g.pass(10 * tick)
+	if g.expect(1, 7); len(g.servers[1].applied) == 1 && g.servers[1].applied[0].Sealed.Latest > g.servers[1].now {
+		t.Errorf("it is dated %v ahead", g.servers[1].applied[0].Sealed.Latest.Sub(g.servers[1].now))
+	}
+}
+
 func TestPauseLosesNoTime(t *testing.T) {
 	g := newRig(t, three...)
 	g.servers[1].stopped = true
