@@ -28,7 +28,7 @@ meaning, and cannot cover the loss of every server. So the shipped rule reads it
 | from `PUT` until all three servers show an answer | 0.17 s | 0.44 s |
 | from `kill -9` of the asking server until another's result, with the state `holds` throughout | 0.59 s | 0.55 s |
 
-`day` with 1,000 more questions a second, taken from its own traffic, and the record on, took 0.747 cores a server against 0.701 with neither: 7% more. Its field cost
-rose from 7,731 to 8,089. Empty bulletins alone took 0.6% of a server's CPU, because gob compiles a decoder for each message. None is now sent while there are no questions.
+`day` with 1,000 more questions a second, taken from its own traffic, and the record on, took 0.747 cores a server against 0.701 with neither: 7% more. A second pair gave 0.71 against 0.64: 11%.
+Field cost was 8,089 against 7,731, and then 7,047 against 7,266, so its change is lost in the load. Empty bulletins alone took 0.6% of a server's CPU, because gob compiles a decoder for each message. None is now sent while there are no questions.
 
 The dashboard's queries are tested against Prometheus. It has not been opened in Grafana, which was not to be had here.
