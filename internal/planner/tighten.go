@@ -42,55 +42,70 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 	}
 }
 
+// planProbes sends a group's next probes, unless it needs none or they can be put off.
 func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
-	batchTime := batchTimeOf(g.slowest)
-	batches := max(1, min(int(r.replyBy.Sub(now)/batchTime)-1, maxBatches-g.plans))
+	batches := max(1, min(int(r.replyBy.Sub(now)/batchTimeOf(g.slowest))-1, maxBatches-g.plans))
 	if _, target := r.aim(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
 		return false
 	}
 	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
-	for !p.mustMove(now, r, g) {
+	// A plan is followed by another at once if its own probes leave the group short, as one that is late does.
+	for g.planned = 0; !p.mustMove(now, r, g) && now >= g.holdUntil; {
 		payer, target := r.aim(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {
-			return false
+			break
 		}
-		plan := p.choose(now, r, g, target)
-		chosen, partial := plan.probes, plan.partial
-		if until := p.putOffUntil(r, g, chosen); now < until {
-			g.planned, g.holdUntil = 0, until
-			return false
+		chosen := p.choose(now, r, g, target)
+		if until := p.putOffUntil(r, g, chosen.probes); now < until {
+			g.holdUntil = until
+			break
 		}
-		cost, dearest := p.costOf(chosen), 0.0
-		if !p.spend(payer, cost) {
+		if !p.spend(payer, p.costOf(chosen.probes)) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
 		}
-		for i, c := range chosen {
-			if i < urgentProbes {
-				p.probe(now, r.instant.At, c.Sensor)
-			} else {
-				p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now))
-			}
-			r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
-		}
-		if !r.lane.extreme && payer.account == nil && len(chosen) > 0 && g.periodic {
-			p.note(payer, g, evidence.Asked{Dearest: dearest})
-		}
-		payer.probed, payer.cost = payer.probed+len(chosen), payer.cost+cost
-		p.readLoose(now, r, g)
-		g.plans++
-		if g.planned = 0; plan.scouts != nil {
-			g.holdUntil, g.scouts = now.Add(scaled(r.replyBy.Sub(now), scoutShare)), plan.scouts
-		} else if len(chosen) > 0 && (partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil) {
-			g.holdUntil = now.Add(batchTime)
-		} else if p.reads.heldBack || slices.ContainsFunc(chosen, p.untimed) {
-			g.holdUntil = now.Add(evidence.Slack)
-		} else {
+		isNew := p.sendPlan(now, r, g, payer, chosen.probes)
+		g.holdUntil, g.scouts, sent = p.nextPlanAt(now, r, g, payer, chosen), chosen.scouts, true
+		if !isNew && now >= g.holdUntil {
 			g.planned = g.total.expected.Width() - target
+			break
 		}
-		return true
 	}
-	return false
+	return sent
+}
+
+// sendPlan reports whether any of the probes was not on its way already.
+func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) (isNew bool) {
+	before, dearest := len(p.Requests.Probes), 0.0
+	for i, c := range probes {
+		if i < urgentProbes {
+			p.probe(now, r.instant.At, c.Sensor)
+		} else {
+			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now))
+		}
+		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
+	}
+	if !r.lane.extreme && payer.account == nil && len(probes) > 0 && g.periodic {
+		p.note(payer, g, evidence.Asked{Dearest: dearest})
+	}
+	payer.probed, payer.cost = payer.probed+len(probes), payer.cost+p.costOf(probes)
+	p.readLoose(now, r, g)
+	g.plans++
+	return len(p.Requests.Probes) > before
+}
+
+// nextPlanAt is later than now if what a plan's probes read will decide the next.
+func (p *Planner) nextPlanAt(now clock.Time, r *round, g *group, payer *waiter, chosen plan) clock.Time {
+	switch {
+	case chosen.scouts != nil:
+		return now.Add(scaled(r.replyBy.Sub(now), scoutShare))
+	case len(chosen.probes) > 0 && (chosen.partial || payer.Request.Accuracy.Percent || payer.question.Decision != nil):
+		return now.Add(batchTimeOf(g.slowest))
+	case p.reads.heldBack || slices.ContainsFunc(chosen.probes, p.untimed):
+		return now.Add(evidence.Slack)
+	default:
+		return r.instant.At
+	}
 }
 
 // untimed reports whether a sensor's probe must wait until its station's clock is known.

@@ -19,6 +19,8 @@ const (
 	// Only a question with a deadline over waitAbove waits, and only if it was asked in the last one or two recurWithin.
 	waitAbove   = time.Second
 	recurWithin = 30 * time.Second
+	// longestWait leaves a round time to probe while the evidence about its instant is still kept.
+	longestWait = evidence.Memory / 2
 )
 
 // recent is the questions that were asked lately, by their hashes.
@@ -43,7 +45,7 @@ func (p *Planner) waitUntil(now clock.Time, r *round) clock.Time {
 	if r.lane.deadline <= waitAbove || r.hurried() || !p.recent.note(now, r.lane.question.Key) {
 		return r.instant.At
 	}
-	until := r.instant.At.Add(evidence.Memory / 2)
+	until := r.instant.At.Add(longestWait)
 	for _, w := range r.waiters {
 		if w.deadline() <= waitAbove {
 			return r.instant.At
@@ -81,9 +83,9 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 	switch {
 	case g.total.coming == 0 || r.lane.extreme || r.hurried():
 	case g.total.atWorst > 0:
-		until = r.replyBy
+		until = r.instant.At.Add(longestWait)
 	default:
-		until = r.instant.At.Add(r.lane.deadline / 2)
+		until = r.instant.At.Add(min(r.lane.deadline/2, longestWait))
 	}
 	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
 		return r.instant.At
@@ -97,6 +99,8 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 
 // holds reports whether a group's next plan is still waiting for evidence.
 func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
-	return now < g.holdUntil && (g.total.coming > 0 || now < r.waitUntil) &&
-		(g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
+	if g.total.coming == 0 {
+		g.holdUntil = min(g.holdUntil, r.waitUntil)
+	}
+	return now < g.holdUntil && (g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
 }

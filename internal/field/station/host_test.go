@@ -158,6 +158,42 @@ func TestSignalThatOvertakesAReportStillSpeaksOfItsPromise(t *testing.T) {
 	}
 }
 
+func TestStandingOrderFallsOnMultiplesOfItsInterval(t *testing.T) {
+	y := newYard()
+	y.order(wire.Order{VouchEvery: 3 * time.Second, VouchFor: time.Minute})
+	var vouched []int64
+	for k := int64(1); k < 8; k++ {
+		for sensor := range uint16(2) {
+			y.Signal(y.now, 0, sensor, wire.Signal{Sample: k, Promise: firstPromise})
+		}
+		y.pass(100 * time.Millisecond)
+		for _, f := range y.frames() {
+			if y.order(wire.Order{Ack: f.Seq, VouchEvery: 3 * time.Second, VouchFor: time.Minute}); f.Vouch != nil {
+				vouched = append(vouched, f.Vouch.Through.Sample(time.Second))
+			}
+		}
+		y.pass(900 * time.Millisecond)
+	}
+	if !slices.Equal(vouched, []int64{3, 6}) {
+		t.Errorf("it vouched for samples %v", vouched)
+	}
+}
+
+func TestSensorThatWasGivenUpIsVouchedForWhenItReturns(t *testing.T) {
+	y := newYard()
+	y.pass(550 * time.Millisecond)
+	if f := y.vouch(firstPromise); len(f.Health) == 0 || f.Health[len(f.Health)-1].SilentFor == 0 {
+		t.Fatalf("it was not given up: %+v", f)
+	}
+	y.order(wire.Order{Ack: y.stations[0].sent})
+	y.frames()
+	y.Signal(y.now, 0, 1, wire.Signal{Sample: 1, Promise: firstPromise})
+	y.pass(2 * noticeDelay)
+	if !slices.ContainsFunc(y.frames(), func(f wire.Frame) bool { return f.Vouch != nil && f.Vouch.Behind == nil }) {
+		t.Error("no vouch came")
+	}
+}
+
 func TestLapseIsToldWhileTheVouchStillWaitsForAnotherSensor(t *testing.T) {
 	y := newYard()
 	y.order(wire.Order{VouchNow: true})

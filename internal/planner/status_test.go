@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+func TestInstantMovesOffABoundary(t *testing.T) {
+	b := newBench(t, within(50, 5).jumps(2, 70))
+	b.send(1999*ms, request("sum(load)", 0, 200))
+	if reply := b.await(); reply.Status != api.Answer || reply.Low != 70 || len(b.probed) > 1 {
+		t.Errorf("got %+v after probes of %v", reply, b.probed)
+	}
+}
+
+func TestOthersMakeUpForASilentSensorWhichIsNotProbed(t *testing.T) {
+	b := newBench(t, within(50, 1).cut(2), within(50, 10), within(50, 2))
+	b.expect(3600*ms, request("sum(load)", 110, 200), api.Answer, 1)
+}
+
+func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
+	b := newBench(t, within(50, 1).cut(2), within(50, 10), within(50, 2))
+	b.expect(3600*ms, request("sum(load)", 10, 200), api.Refusal, 1)
+	if reply := b.replies[0]; reply.Reason != api.Unreachable || !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
+	// The slowed sensor has been heard, but its limits and the silent one's together exceed the accuracy.
+	slowed := within(50, 1)
+	slowed.actual = 450 * ms
+	b := newBench(t, within(50, 1).cut(2), within(50, 10), slowed)
+	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
+}
+
+func TestOthersAlwaysMakeUpForASmallBlocker(t *testing.T) {
+	b := newBench(t, within(50, 0.5).away(time.Second), within(50, 5))
+	b.expect(1600*ms, request("sum(load)", 10.5, 200), api.Answer, 1)
+}
+
+func TestProbeThatLeftTooLateIsPlannedAround(t *testing.T) {
+	b := newBench(t, within(50, 5).away(700*ms), within(50, 5).costing(100))
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 11, 1000), Left: 600 * ms}, clock.Never)
+	if reply := b.await(); reply.Status != api.Answer || !slices.Equal(b.probed, []int32{0, 1}) {
+		t.Errorf("got %+v after probes of %v", reply, b.probed)
+	}
+}
+
+func TestLateProbeIsNotMadeUpForByOthersAsLate(t *testing.T) {
+	b := newBench(t, slices.Repeat([]meter{within(50, 5).away(700 * ms)}, 4)...)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 31, 1000), Left: 300 * ms}, clock.Never)
+	if b.await(); len(b.probed) != 1 {
+		t.Errorf("it probed %v", b.probed)
+	}
+}
+
+func TestRoundCountsOnTheFirstOfTwoProbesInFlight(t *testing.T) {
+	b := newBench(t, within(50, 5).away(700*ms))
+	b.send(1600*ms, request("sum(load)", 0, 1000))
+	b.runUntil(2100 * ms)
+	b.probe(b.now, b.now, 0)
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestSlowSensorIsWaitedForOnlyInASmallSet(t *testing.T) {
+	for others, status := range map[int]api.Status{0: api.Answer, manyParts: api.Refusal} {
+		b := newBench(t, append(slices.Repeat([]meter{within(50, 0)}, others), within(50, 1).away(300*ms))...)
+		b.expect(2050*ms, request("sum(load)", 5, 200), status)
+	}
+}
+
+func TestSensorTooSlowToProbeIsRenewedOnceItsQuestionRecurs(t *testing.T) {
+	b, r := newBench(t, within(50, 10).away(300*ms)), request("sum(load)", 5, 200)
+	b.expect(10600*ms, r, api.Refusal)
+	b.expect(11700*ms, r, api.Refusal, 0)
+}
+
+func TestStationIsAskedAboutASensorWhoseFollowUpIsOverdue(t *testing.T) {
+	b := newBench(t, within(50, 1).away(600*ms))
+	b.vouchEvery(7)
+	b.runUntil(2100 * ms)
+	b.vouch(0) // This leaves the sensor behind, and nothing follows it.
+	b.expect(2200*ms, request("sum(load)", 5, 1000), api.Answer)
+}
+
+func TestSilentStationIsWaitedForWhenItIsAskedAgainAfterAPause(t *testing.T) {
+	b, r := newBench(t, within(50, 1)), request("sum(load)", 5, 200)
+	b.vouchEvery(100)
+	b.store.NoteVouch(b.now, evidence.VouchRequest{Seq: 1, Deadline: 200 * ms}) // It is lost.
+	b.expect(3200*ms, r, api.Answer)
+}
+
+func TestReplyThatIsALittleLateIsNotPlannedAroundWhileThereIsTime(t *testing.T) {
+	b := newBench(t, within(50, 0.5), within(50, 5).costing(9))
+	b.meters[0].actual = 200 * ms // Its station has yet to tell.
+	b.expect(1600*ms, request("sum(load)", 10.5, 1000), api.Answer, 0)
+}
+
+func TestServerThatIsCutOffLetsGoOfItsRounds(t *testing.T) {
+	b := newBench(t, within(50, 5).away(700*ms))
+	b.send(1600*ms, request("sum(load)", 0, 1000))
+	b.runUntil(1700 * ms)
+	b.cutOff = true
+	if reply := b.await(); reply.Reason != api.NoQuorum || reply.Low != 45 || b.now > clock.Time(1750*ms) {
+		t.Errorf("at %v got %+v", time.Duration(b.now), reply)
+	}
+}
