@@ -106,7 +106,7 @@ func TestFiltersMoveWidthToTheSensorThatPushes(t *testing.T) {
 }
 
 func TestStarSplitsASumByTheCubeRootOfVariance(t *testing.T) {
-	p := start(t, "star:asks=1")
+	p := start(t, "star:budget=1,asks=1")
 	for i, wander := range []float32{1, 8} {
 		state := &p.(*star).store.Sensors[i]
 		state.Profile, state.Promise.Hi = wire.Profile{Wander: wander, Moves: 1}, 10

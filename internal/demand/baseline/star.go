@@ -11,7 +11,7 @@ import (
 )
 
 var starSettings = []setting{
-	{"budget", 1, 0.01, 100},      // the widths' total, in accuracies; probes make up any excess
+	{"budget", 1.2, 0.01, 100},    // the widths' total, in accuracies; probes make up any excess
 	{"period", 1, 0.5, 600},       // seconds between allotments
 	{"notify", 3, 1, math.Inf(1)}, // a band this many times its allotment is worth a contact to narrow
 	{"asks", 3, 1, 10_000},        // recent asks that make an accuracy a standing one
@@ -55,24 +55,43 @@ func (s *star) Renewals(now clock.Time) []int32 {
 		return renewals
 	}
 	s.next = now.Add(s.period)
-	clear(s.widths)
-	for _, sum := range s.standing(now, s.budget) {
-		total := 0.0
-		for _, i := range sum.members {
-			total += s.weight(i)
-		}
-		for _, i := range sum.members {
-			if width := sum.budget * s.weight(i) / total; s.widths[i] == 0 || width < s.widths[i] {
-				s.widths[i] = max(width, math.SmallestNonzeroFloat32)
-			}
-		}
-	}
+	s.allot(s.standing(now, s.budget))
 	for i, width := range s.widths {
 		if promise := s.store.Sensors[i].Expected(); width > 0 && promise.Live() && promise.Hi-promise.Lo > s.notify*width {
 			renewals = append(renewals, int32(i))
 		}
 	}
 	return renewals
+}
+
+// allot scales each sensor's weight by the least that any of its sums allows. Further rounds hand out
+// what a sum has left over because some of its members are in a tighter one.
+func (s *star) allot(sums []*standingSum) {
+	const rounds = 6
+	clear(s.widths)
+	for _, sum := range sums {
+		for _, i := range sum.members {
+			s.widths[i] = s.weight(i)
+		}
+	}
+	scales := make([]float64, len(s.widths))
+	for range rounds {
+		clear(scales)
+		for _, sum := range sums {
+			total := 0.0
+			for _, i := range sum.members {
+				total += s.widths[i]
+			}
+			for _, i := range sum.members {
+				if scale := max(sum.budget, math.SmallestNonzeroFloat32) / total; scales[i] == 0 || scale < scales[i] {
+					scales[i] = scale
+				}
+			}
+		}
+		for i, scale := range scales {
+			s.widths[i] *= scale
+		}
+	}
 }
 
 // weight leaves jumps out of the variance, since no likely band would hold them.
