@@ -15,7 +15,7 @@ const (
 	firstOdds, firstGap, mostOdds = 0.6, 3.0, 10.0
 	// The gap between episodes is averaged over gapMemory of them.
 	gapMemory = 8
-	// A demand has ended once it is expected less than leastRate times a second.
+	// A demand has ended once it is expected less than leastRate times a second, or a sample if that is longer.
 	leastRate = 0.01
 	// Two gaps within jitter are the same.
 	jitter = 40 * time.Millisecond
@@ -92,6 +92,8 @@ func (d *demand) odds(now clock.Time) float64 {
 
 // rate is how many episodes a second to expect.
 func (d *demand) rate(now clock.Time) float64 { return d.odds(now) / d.gap }
+
+func (d *demand) leastRate() float64 { return leastRate / max(1, d.period.Seconds()) }
 
 // hurries reports whether the deadline leaves a sensor no time to lapse and be probed.
 func (d *demand) hurries(state *evidence.Sensor) bool {

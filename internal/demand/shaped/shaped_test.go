@@ -195,6 +195,15 @@ func TestSlowRegularQuestionIsLearnedAndGivenUpWhenItStops(t *testing.T) {
 	}
 }
 
+func TestSumOverSensorsThatSampleSeldomIsPriced(t *testing.T) {
+	s, all := newSite(t, 10), set(0, 10)
+	s.store.Banks[0].Period = time.Hour
+	s.pass(3, func() { s.Asked(s.now, sum, all, 10, time.Second) })
+	if terms := s.Terms(s.now, 0, false); terms.Price == 0 {
+		t.Errorf("the terms are %+v", terms)
+	}
+}
+
 func TestBeatBearsItsOwnChargesAndThoseOfItsMultiples(t *testing.T) {
 	var a account
 	var charges [5]charge

@@ -19,6 +19,8 @@ const (
 	bookEvery, rebookRatio = 8, 1.5
 	// A sum with width to spare is surveyed once in slackEvery of its gaps.
 	slackEvery = 4
+	// While passes are behind, a demand is taken to have ended once its odds are under dropOdds.
+	dropOdds = 0.15
 	// Starting a pass, or one of its stages, takes as long as passVisits.
 	passVisits = 8
 	// A demand of at least regrowRate renews a promise that was only a guess, once the sensor has had grownUp
@@ -95,7 +97,8 @@ func (p *Policy) room() int { return mostHeld*len(p.accounts) + leastHeld }
 // hasten brings a demand's pass forward for a new episode. One that is not booked goes before all but
 // the long overdue, so that its first probes carry its terms.
 func (p *Policy) hasten(now clock.Time, d *demand) {
-	due := max(now, d.passed.Add(d.period/4))
+	// When passes fall behind, large demands give way to small ones.
+	due := max(now, d.surveyed.Add(d.period/4+time.Duration(float64(p.pass.late)*float64(len(d.members))/panel)))
 	if d.booked == 0 {
 		due = now.Add(-time.Second)
 	}
@@ -165,10 +168,10 @@ func (p *Policy) begin(now clock.Time) {
 	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), stride: 1, low: noCut(), sum: sumSurvey{bank: -1}}
 	// A count's thresholds are worth knowing long after it was asked, while there is room.
 	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
-		s.expected = max(s.expected, leastRate)
+		s.expected = max(s.expected, d.leastRate())
 	}
-	if s.expected < leastRate {
-		s.expected = 0
+	if s.expected < d.leastRate() || s.behind() && d.kind != query.Count && s.expected*d.gap < dropOdds {
+		s.expected, d.bookedAt = 0, now
 	} else {
 		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
 	}
@@ -249,7 +252,7 @@ func (p *Policy) finish(now clock.Time) {
 		d.price.charges = nil
 	}
 	switch {
-	case d.booked == 0 && d.rate(now) >= leastRate: // It was asked again during the pass.
+	case d.booked == 0 && d.last > d.bookedAt: // It was asked again during the pass.
 		d.due = now
 	case d.booked == 0:
 		p.held, d.members, d.due = p.held-len(d.members), nil, d.last.Add(remembered)
@@ -261,8 +264,7 @@ func (p *Policy) finish(now clock.Time) {
 	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
 		d.due = now.Add(d.period / 3) // The episode's probes will have brought news.
 	default:
-		// When passes fall behind, rare demands give way to frequent ones, and large ones to small.
-		d.due = now.Add(time.Duration(d.gap * (float64(time.Second) + float64(s.late)*max(1, float64(len(d.members))/panel))))
+		d.due = now.Add(time.Duration(2 * d.gap * float64(time.Second)))
 	}
 	heap.Push(&p.agenda, d)
 }
