@@ -12,7 +12,7 @@ import (
 const (
 	// A question that was asked once has firstOdds of coming again, in about firstGap seconds.
 	// The odds rise with the square of its episodes, up to mostOdds.
-	firstOdds, firstGap, mostOdds = 0.6, 3.0, 10.0
+	firstOdds, firstGap, mostOdds = 0.3, 3.0, 10.0
 	// The gap between episodes is averaged over gapMemory of them.
 	gapMemory = 8
 	// A demand has ended once it is expected less than leastRate times a second, or a sample if that is longer.

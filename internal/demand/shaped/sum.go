@@ -14,9 +14,9 @@ import (
 
 const (
 	// fill is the share of the accuracy that promises aim to take up. A sum that needs under slackShare of that has width to spare.
-	fill, slackShare = 0.95, 0.6
+	fill, slackShare = 0.96, 0.6
 	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
-	probeWaste = 0.6
+	probeWaste = 0.5
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
 	probeLags = 4
 	// The aim leans against the excess that is really held, averaged over leanMemory samples, each taken as at most mostExcess.
