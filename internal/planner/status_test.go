@@ -34,7 +34,7 @@ func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
 func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	// The slowed sensor has been heard, but its limits and the silent one's together exceed the accuracy.
 	slowed := within(50, 1)
-	slowed.actual = 450 * ms
+	slowed.actual = 550 * ms
 	b := newBench(t, within(50, 1).cut(2), within(50, 10), slowed)
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
 }
