@@ -8,13 +8,19 @@ import (
 )
 
 //go:generate go tool msgp -file beat.go -o codec_gen.go -io=false -tests=false
-//msgp:tuple Beat Identity List Position Run Entry
+//msgp:tuple Beat Identity Retirement List Position Run Entry
 //msgp:replace clock.Time with:int64
 
 // Identity is one start of a server, and names the stream that it writes. Start is never zero, and rises with each start.
 type Identity struct {
 	Server int
 	Start  uint64
+}
+
+// Retirement says that the streams of a server's starts before one are forgotten, and how many entries they had in all.
+type Retirement struct {
+	Before  Identity
+	Entries uint64
 }
 
 // List is the servers that count towards a majority, from one index of the registry's log on.
@@ -37,8 +43,9 @@ type Beat struct {
 	// Live says that the sender has caught up, so that its positions count. Leaving says that it wants no field links.
 	Live, Leaving bool
 
-	// Starts is the newest identity known of each server, and Retired the one below which its streams are forgotten.
-	Starts, Retired []Identity
+	// Starts is the newest identity known of each server.
+	Starts  []Identity
+	Retired []Retirement
 	// Lists is in order. A majority of each is needed.
 	Lists     []List
 	Positions []Position

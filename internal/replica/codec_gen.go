@@ -35,10 +35,11 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Retired)))
 	for za0002 := range z.Retired {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendInt(o, z.Retired[za0002].Server)
-		o = msgp.AppendUint64(o, z.Retired[za0002].Start)
+		o, err = z.Retired[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired", za0002)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lists)))
 	for za0003 := range z.Lists {
@@ -202,50 +203,35 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Retired) >= int(zb0007) {
 		z.Retired = (z.Retired)[:zb0007]
 	} else {
-		z.Retired = make([]Identity, zb0007)
+		z.Retired = make([]Retirement, zb0007)
 	}
 	for za0002 := range z.Retired {
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Retired[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Retired", za0002)
 			return
 		}
-		if zb0008 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0008}
-			return
-		}
-		z.Retired[za0002].Server, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Retired", za0002, "Server")
-			return
-		}
-		z.Retired[za0002].Start, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Retired", za0002, "Start")
-			return
-		}
 	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Lists")
 		return
 	}
-	if cap(z.Lists) >= int(zb0009) {
-		z.Lists = (z.Lists)[:zb0009]
+	if cap(z.Lists) >= int(zb0008) {
+		z.Lists = (z.Lists)[:zb0008]
 	} else {
-		z.Lists = make([]List, zb0009)
+		z.Lists = make([]List, zb0008)
 	}
 	for za0003 := range z.Lists {
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lists", za0003)
 			return
 		}
-		if zb0010 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+		if zb0009 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0009}
 			return
 		}
 		z.Lists[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -253,16 +239,16 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lists", za0003, "Index")
 			return
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lists", za0003, "Servers")
 			return
 		}
-		if cap(z.Lists[za0003].Servers) >= int(zb0011) {
-			z.Lists[za0003].Servers = (z.Lists[za0003].Servers)[:zb0011]
+		if cap(z.Lists[za0003].Servers) >= int(zb0010) {
+			z.Lists[za0003].Servers = (z.Lists[za0003].Servers)[:zb0010]
 		} else {
-			z.Lists[za0003].Servers = make([]int, zb0011)
+			z.Lists[za0003].Servers = make([]int, zb0010)
 		}
 		for za0004 := range z.Lists[za0003].Servers {
 			z.Lists[za0003].Servers[za0004], bts, err = msgp.ReadIntBytes(bts)
@@ -272,16 +258,16 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		}
 	}
-	var zb0012 uint32
-	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0011 uint32
+	zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Positions")
 		return
 	}
-	if cap(z.Positions) >= int(zb0012) {
-		z.Positions = (z.Positions)[:zb0012]
+	if cap(z.Positions) >= int(zb0011) {
+		z.Positions = (z.Positions)[:zb0011]
 	} else {
-		z.Positions = make([]Position, zb0012)
+		z.Positions = make([]Position, zb0011)
 	}
 	for za0005 := range z.Positions {
 		bts, err = z.Positions[za0005].UnmarshalMsg(bts)
@@ -300,16 +286,16 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wanted")
 		return
 	}
-	var zb0013 uint32
-	zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0012 uint32
+	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Suspects")
 		return
 	}
-	if cap(z.Suspects) >= int(zb0013) {
-		z.Suspects = (z.Suspects)[:zb0013]
+	if cap(z.Suspects) >= int(zb0012) {
+		z.Suspects = (z.Suspects)[:zb0012]
 	} else {
-		z.Suspects = make([]int, zb0013)
+		z.Suspects = make([]int, zb0012)
 	}
 	for za0006 := range z.Suspects {
 		z.Suspects[za0006], bts, err = msgp.ReadIntBytes(bts)
@@ -318,16 +304,16 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0014 uint32
-	zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0013 uint32
+	zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Runs")
 		return
 	}
-	if cap(z.Runs) >= int(zb0014) {
-		z.Runs = (z.Runs)[:zb0014]
+	if cap(z.Runs) >= int(zb0013) {
+		z.Runs = (z.Runs)[:zb0013]
 	} else {
-		z.Runs = make([]Run, zb0014)
+		z.Runs = make([]Run, zb0013)
 	}
 	for za0007 := range z.Runs {
 		bts, err = z.Runs[za0007].UnmarshalMsg(bts)
@@ -342,7 +328,11 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Beat) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Starts) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Retired) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Starts) * (14 + msgp.IntSize + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Retired {
+		s += z.Retired[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Lists {
 		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Lists[za0003].Servers) * (msgp.IntSize))
 	}
@@ -596,6 +586,66 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Position) Msgsize() (s int) {
 	s = 1 + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Retirement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Before.Server)
+	o = msgp.AppendUint64(o, z.Before.Start)
+	o = msgp.AppendUint64(o, z.Entries)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Retirement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Before.Server, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before", "Server")
+		return
+	}
+	z.Before.Start, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before", "Start")
+		return
+	}
+	z.Entries, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Entries")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Retirement) Msgsize() (s int) {
+	s = 1 + 1 + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

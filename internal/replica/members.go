@@ -8,7 +8,8 @@ import (
 
 // members is who takes part. Beats share its slices, so they are replaced and never changed.
 type members struct {
-	starts, retired []Identity
+	starts  []Identity
+	retired []Retirement
 	// lists has more than one entry while the servers change. The earlier ones go once all that was stable under
 	// them is on a majority of a later one.
 	lists []List

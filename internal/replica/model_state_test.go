@@ -71,7 +71,7 @@ func (s *state) fingerprint() uint64 {
 		p := receiver.peer(b.From.Server)
 		d.beat(b)
 		d.lists(b.Lists)
-		d.identities(b.Retired)
+		d.retirements(b.Retired)
 		d.add(uint64(late.to), b.EchoOf, d.barriersBy(receiver.self, b.Echo), oneIf(p != nil && p.latest != nil && p.latest.Sent > b.Sent))
 		for _, run := range b.Runs {
 			d.add(uint64(run.Stream.Server), run.Stream.Start, run.First, uint64(len(run.Entries)))
@@ -97,6 +97,13 @@ func (d *digest) ints(numbers ...int) {
 func (d *digest) identities(ids []Identity) {
 	for server := range d.servers {
 		d.bytes = append(d.bytes, byte(startOf(ids, server+1)))
+	}
+}
+
+func (d *digest) retirements(retired []Retirement) {
+	for server := range d.servers {
+		x := retirementOf(retired, server+1)
+		d.add(x.Before.Start, x.Entries)
 	}
 }
 
@@ -156,7 +163,7 @@ func (d *digest) server(s *modelServer) {
 		d.add(s.awaited)
 	}
 	d.identities(s.starts)
-	d.identities(s.retired)
+	d.retirements(s.retired)
 	d.lists(s.lists)
 	d.positions(s.positions(), false)
 	if q := s.query; q != nil {

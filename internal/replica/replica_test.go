@@ -167,6 +167,24 @@ func TestServerThatWasAddedAndRemovedUnseenIsNotLeftOnTheList(t *testing.T) {
 	}
 }
 
+func TestNewServerThatMissedAllOfARetiredStreamCopiesAfresh(t *testing.T) {
+	g := newRig(t, three...)
+	g.start(4)
+	g.pass(50 * tick)
+	for _, server := range three {
+		g.part(server, 4, true)
+	}
+	g.write(1, 7)
+	g.pass(10 * tick)
+	g.start(1)
+	g.pass(100 * tick)
+	g.setVoters(1, 2, 3, 4)
+	if clear(g.cut); !g.confirms(4, 100*tick) {
+		t.Error("it passed no barrier")
+	}
+	g.expect(4, 7)
+}
+
 func TestInventoryWaitsForASlowServerButNotForEver(t *testing.T) {
 	g := newRig(t, three...)
 	g.servers[1].Built(g.servers[1].now, 1)

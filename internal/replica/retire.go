@@ -3,7 +3,25 @@ package replica
 import "slices"
 
 func (r *Replica) isRetired(stream Identity) bool {
-	return stream.Start < startOf(r.retired, stream.Server)
+	return stream.Start < retirementOf(r.retired, stream.Server).Before.Start
+}
+
+func retirementOf(retired []Retirement, server int) Retirement {
+	if i := slices.IndexFunc(retired, func(x Retirement) bool { return x.Before.Server == server }); i >= 0 {
+		return retired[i]
+	}
+	return Retirement{}
+}
+
+// appliedBefore counts the entries of a server's earlier starts that have been applied here, or copied.
+func (r *Replica) appliedBefore(id Identity) uint64 {
+	entries := retirementOf(r.retired, id.Server).Entries
+	for _, s := range r.streams {
+		if s.Server == id.Server && s.Start < id.Start {
+			entries += s.applied
+		}
+	}
+	return entries
 }
 
 // retireStreams forgets the streams of a server's earlier starts once every listed server has applied all that any holds.
@@ -27,7 +45,7 @@ func (r *Replica) retireStreams() {
 			}
 		}
 		if final {
-			r.learnRetired([]Identity{id})
+			r.learnRetired([]Retirement{{id, r.appliedBefore(id)}})
 		}
 	}
 }
@@ -36,16 +54,16 @@ func sorted(starts []Identity) []Identity {
 	return slices.SortedFunc(slices.Values(starts), func(a, b Identity) int { return a.Server - b.Server })
 }
 
-func (r *Replica) learnRetired(retired []Identity) {
-	for _, id := range retired {
-		var changed bool
-		if r.retired, changed = raised(r.retired, id); !changed {
+func (r *Replica) learnRetired(retired []Retirement) {
+	for _, x := range retired {
+		if x.Before.Start <= retirementOf(r.retired, x.Before.Server).Before.Start {
 			continue
 		}
-		// An unlisted server was not asked, and so may have missed the end of one.
-		if slices.ContainsFunc(r.streams, func(s *stream) bool { return r.isRetired(s.Identity) && !r.listed(r.self.Server) }) {
+		// A server that was not yet known to be listed was not asked, and may have missed the end of a stream or all of it.
+		if r.appliedBefore(x.Before) != x.Entries {
 			r.startOver()
 		}
+		r.retired = append(slices.DeleteFunc(slices.Clone(r.retired), func(old Retirement) bool { return old.Before.Server == x.Before.Server }), x)
 		r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool { return r.isRetired(s.Identity) })
 		for _, p := range r.peers {
 			clear(p.passed)

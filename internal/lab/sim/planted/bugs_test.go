@@ -93,6 +93,11 @@ var bugs = []bug{
 		model(missedBatch),
 	},
 	{
+		"a new server forgets a retired stream that it never had",
+		[]edit{{"replica/retire.go", "r.appliedBefore(x.Before) != x.Entries", "false"}},
+		test("replica", "TestNewServerThatMissedAllOfARetiredStreamCopiesAfresh"),
+	},
+	{
 		"the inventory does not pass the barrier",
 		[]edit{{"replica/barrier.go", "b.target(lists, wantedIn) > r.using || ", ""}},
 		model("old inventory"),
