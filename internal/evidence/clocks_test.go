@@ -24,6 +24,14 @@ func TestFrameThatWaitedThroughALossOfTimeDoesNotSetTheClock(t *testing.T) {
 	b.expectSampling(midway(3), midway(3).Add(loss))
 }
 
+func TestStationsClockMayHaveStoodStillWhileItsRelationWasWide(t *testing.T) {
+	b := newBench(t)
+	snapshot := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(1)}
+	b.Take(midway(6), 1, Moment{midway(1), midway(6), -clock.Never}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, Frames: []wire.Frame{snapshot}}}}, b)
+	b.take(9, wire.Frame{Station: "s", Incarnation: 2, Seq: 2, Sampling: midway(5)})
+	b.expectSampling(midway(7), midway(5))
+}
+
 func TestStationsClockMayHaveStoodStillBeforeItWasFirstRelated(t *testing.T) {
 	b := newBench(t)
 	b.take(9, wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(5)})

@@ -201,7 +201,12 @@ func (s *Store) observe(now clock.Time, station int32, left Moment, sampling clo
 	before := state.sampling
 	gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling)
 	if gained != 0 || !before.Known() {
-		state.earlier, state.jumpedAt = before, max(state.jumpedAt, min(now, left.Latest))
+		state.earlier = before
+	}
+	// A wide relation is not contradicted by a clock that stood still. It only narrows, and that must not reach back either.
+	_, was := before.Theirs(now)
+	if _, is := state.sampling.Theirs(now); gained != 0 || !before.Known() || was.Sub(is) > Slack {
+		state.jumpedAt = max(state.jumpedAt, min(now, left.Latest))
 		s.upset(station)
 	}
 	if gained < 0 {
