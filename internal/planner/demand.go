@@ -55,11 +55,9 @@ func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.
 	return width * a.scale(g), joined
 }
 
+// demand takes no notice of blockers. Promises that were narrowed for a fault would be narrowed too late, and for too long.
 func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
 	width, joined := w.wanted(a, g)
-	if g.total.doubtful == 0 && g.total.blockers < int32(len(g.members)) {
-		width = g.total.room(a, width)
-	}
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them only if it could pay for the
 	// worst case. Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
 	if w.account != nil && w.account.budget < g.streamingCost {

@@ -100,6 +100,10 @@ func (p *Planner) look(now clock.Time, r *round) {
 	changed := r.moving() && p.move(now, r)
 	for i := range r.groups {
 		g := &r.groups[i]
+		// Over seconds, a sensor that its rate had settled can come undone, as later evidence replaces what that rested on.
+		if now.Sub(r.instant.At) > longestWait {
+			changed = p.readLoose(now, r, g) || changed
+		}
 		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
 	}
 	p.advance(now, r, changed)

@@ -131,6 +131,8 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return s.hoping(blocked(hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
 	case s.widensOn():
 		return s.readStatus(sensor, have)
+	case basis == evidence.Missing && s.instant < s.station.JumpedAt():
+		return s.restarted()
 	case basis == evidence.Read:
 		return blocked(spent, api.WhyTooSlow)
 	}
@@ -155,6 +157,17 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
+}
+
+// restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
+// A later instant is worth taking only while there is time to gather the rest again.
+func (s *setting) restarted() status {
+	if s.replyBy.Sub(s.station.JumpedAt()) > s.deadline/2 {
+		return blocked(spent, api.WhyTooSlow)
+	}
+	o := blocked(hopeless, api.WhySilent)
+	o.silentSince = s.instant
+	return o
 }
 
 // hoping waits for a blocker while a probe is finding out whether it has recovered.
