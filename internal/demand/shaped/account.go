@@ -45,6 +45,8 @@ type account struct {
 	drawnAt int64
 	drawn   bool
 	widths  shape.Widths
+	// regrow says that a frequent question rests on a promise that was only a guess.
+	regrow bool
 }
 
 // charge is one sum's part in one account.

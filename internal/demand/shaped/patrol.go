@@ -1,10 +1,14 @@
 package shaped
 
+import "time"
+
 const (
 	// Each call of patrol looks at about patrolSensors, and at no bank twice.
 	patrolSensors = 5000
 	// A bank is taken to be vouched for if one of its sensors is asked about in vouchedShare of the samples.
 	vouchedShare = 0.1
+	// Guesses that began together are renewed in turns over regrowSpread, or their contacts would swamp the servers.
+	turns, regrowSpread = 29, 8 * time.Second
 )
 
 // patrol looks at the next banks in turn, and adds the sensors that need a contact whatever is asked of them.
@@ -16,10 +20,12 @@ func (p *Policy) patrol(sensors []int32) []int32 {
 		bank := &p.store.Banks[p.nextBank]
 		p.nextBank, seen = (p.nextBank+1)%len(p.store.Banks), seen+bank.End-bank.First
 		cheapest, promised, asked := bank.First, int32(-1), total(0)
+		grown := int64((grownUp + regrowSpread*time.Duration(p.nextBank%turns)/turns) / bank.Period)
 		for i := bank.First; i < bank.End; i++ {
-			state := &p.store.Sensors[i]
-			if asked = max(asked, p.accounts[i].asked); state.Seq == 0 {
-				sensors = append(sensors, i)
+			state, a := &p.store.Sensors[i], &p.accounts[i]
+			a.regrow = a.regrow && state.Profile.Young
+			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
+				sensors, a.regrow = append(sensors, i), false
 			}
 			if state.Cost < p.store.Sensors[cheapest].Cost {
 				cheapest = i

@@ -227,9 +227,7 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
 				a.hurriedUntil = max(a.hurriedUntil, hurried)
 			}
-			if state.Profile.Young && s.expected > regrowRate && period <= grownUp/fewSamples && state.LatestSample-state.ReadAt >= int64(grownUp/period) {
-				p.renewals = append(p.renewals, sensor)
-			}
+			a.regrow = a.regrow || state.Profile.Young && s.expected > regrowRate && period <= grownUp/fewSamples
 		}
 		switch s.kind {
 		case query.Sum:
