@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -279,4 +281,27 @@ func BenchmarkQuery(b *testing.B) {
 			}
 		}
 	})
+}
+
+func TestServerThatStallsAtTheLastMomentIsCoveredByAnother(t *testing.T) {
+	p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+	home := p.homeOf(aQuestion.Query)
+	p.servers[home].carrier, p.servers[1-home].carrier = cannedCarrier(""), cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`)
+	synctest.Test(t, func(t *testing.T) {
+		reply, err := newRace(p, aQuestion, time.Now().Add(time.Second)).run(t.Context())
+		if err != nil || reply == nil || reply.High != 9 {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	})
+}
+
+// cannedCarrier gives its reply at once, or never if that is empty.
+type cannedCarrier string
+
+func (cannedCarrier) check(context.Context) error { return nil }
+
+func (c cannedCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+	if c != "" {
+		done([]byte(c), nil)
+	}
 }

@@ -37,6 +37,8 @@ type race struct {
 	standing []standing
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
+
+	askedAnother bool
 }
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
@@ -60,7 +62,8 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 			return r.best, nil
 		}
-		closing.Reset(time.Until(r.deadline) - r.margin(holder))
+		margin, overdue := r.margin(holder), r.overdueAt()
+		closing.Reset(time.Until(r.deadline) - max(margin, overdue))
 		select {
 		case o := <-r.outcomes:
 			if r.settles(o) {
@@ -68,7 +71,10 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			}
 		case <-changed:
 		case <-closing.C:
-			return r.lastLook()
+			if overdue <= margin {
+				return r.lastLook()
+			}
+			r.askAnother()
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -81,10 +87,29 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 // While a server owes the only reply, it is well inside that server's own margin, so that the reply comes first. One that seems
 // silent may only be busy. Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
 func (r *race) margin(holder health) time.Duration {
-	if holder != down && r.best == nil {
+	if holder != down && (r.best == nil || r.askedAnother) {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
 	return min(r.allowed/4, longestMargin)
+}
+
+// overdueAt is how long before the deadline a server's reply is overdue, or zero if there is nothing to do about that.
+func (r *race) overdueAt() time.Duration {
+	if r.askedAnother || r.best != nil {
+		return 0
+	}
+	return min(r.allowed/10, 24*time.Millisecond)
+}
+
+// askAnother covers a server that stalls at the last moment, too briefly to seem silent. Another refuses at once, with true bounds.
+func (r *race) askAnother() {
+	r.askedAnother = true
+	for i, s := range r.pool.servers {
+		if len(r.outcomes) == 0 && r.standing[i] == untried && s.health() == ready {
+			r.send(i)
+			return
+		}
+	}
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.
