@@ -27,7 +27,9 @@ const (
 	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
 	longestTick = 100 * time.Millisecond
 	// fieldWait is long enough for a field process to connect.
-	fieldWait  = time.Second
+	fieldWait = time.Second
+	// A server that has been away takes settleFor to work off its backlog and take its field links back.
+	settleFor  = 400 * time.Millisecond
 	choreEvery = 100 * time.Millisecond
 )
 
@@ -98,6 +100,8 @@ type Node struct {
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, chores clock.Time
+	// settledAt is when this server, which was away, will have worked off what it missed.
+	settledAt clock.Time
 	// repriced is when the policy last worked.
 	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
@@ -206,7 +210,7 @@ func (n *Node) Ready(now clock.Time) bool {
 // Answering reports whether a query would be begun now.
 // It fails long before Ready does, so that callers try another server in time while this one keeps their queries.
 func (n *Node) Answering(now clock.Time) bool {
-	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField()
+	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && now >= n.settledAt
 }
 
 // Pending is the number of queries in hand.
@@ -279,7 +283,7 @@ func (n *Node) append(b *evidence.Batch) {
 
 // watchPeers acts on which servers have been heard.
 func (n *Node) watchPeers() {
-	r, now := n.replica, n.now
+	r, now, before := n.replica, n.now, n.tickedAt
 	if pause := now.Sub(n.tickedAt) - longestTick; pause > 0 {
 		n.touchedAt, n.renewedAt = n.touchedAt.Add(pause), n.renewedAt.Add(pause)
 	}
@@ -294,6 +298,9 @@ func (n *Node) watchPeers() {
 	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > choreEvery {
 		n.renewedAt = now
 		n.Out.Renew(n.fieldGeneration)
+	}
+	if paused := now.Sub(before) > longestTick; (paused || !n.Ready(now)) && n.replies > 0 {
+		n.settledAt = now.Add(settleFor)
 	}
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
 	serving := make([]int, 0, 16)

@@ -142,3 +142,18 @@ func TestInventoryIsUsedOnceAllHaveBuiltItAndKeepsTheEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatWakesInvitesQueriesOnlyOnceItHasSettled(t *testing.T) {
+	g := newRig(t, 1)
+	s := g.servers[0]
+	g.mustAnswer(1)
+	s.stopped = true
+	g.pass(time.Second)
+	s.stopped = false
+	if g.pass(settleFor / 2); !s.Ready(g.now) || s.Answering(g.now) {
+		t.Errorf("soon after waking, it is ready: %v, and invites queries: %v", s.Ready(g.now), s.Answering(g.now))
+	}
+	if g.pass(settleFor); !s.Answering(g.now) {
+		t.Error("it never invites queries")
+	}
+}
