@@ -32,7 +32,9 @@ type round struct {
 	probed                         []int32
 	// needsNoted says that the gateways have been told which vouches the round depends on.
 	needsNoted bool
-	witness    Witness
+	// resent says that some waiter came with part of its deadline spent.
+	resent  bool
+	witness Witness
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
@@ -41,6 +43,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 		r.witness = p.Witness(p.store)
 	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
+	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
 	r.waitUntil = p.waitUntil(now, r)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]

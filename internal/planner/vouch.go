@@ -8,6 +8,10 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
+// Scripts ask a second server with what is left of a deadline, while the first is still at work. If stations hurried
+// for deadlines under leastVouchDeadline, most would vouch twice for each sample.
+const leastVouchDeadline = 200 * time.Millisecond
+
 func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
 	o := status{prospect: vouching, expect: have}
 	if promise := state.Expected(); s.view.Known {
@@ -77,11 +81,14 @@ func (s *setting) nextBeat() (beat clock.Time, leased bool) {
 }
 
 // vouchDeadline is how soon after it begins a sample must be vouched for, if that is so many after the round's own.
-// A query that another server has had first has less than its deadline.
+// A query that another server has failed to answer has less than its deadline.
 func (r *round) vouchDeadline(bank *evidence.Bank, began clock.Time, later int32) time.Duration {
-	deadline := r.lane.deadline
+	deadline := max(r.lane.deadline, leastVouchDeadline)
 	if later > 0 {
 		deadline /= 2
+	}
+	if r.lane.deadline < leastVouchDeadline && !r.resent {
+		return deadline
 	}
 	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*bank.Period+2*evidence.Slack)
 }
