@@ -154,6 +154,16 @@ func (c *Cursor) furthest() Cursor {
 	return at
 }
 
+// GiveUpOnLost moves a station past waiting frames whose process is lost, and so will never fill the gap.
+// A server that copied this one is there already, and would disagree with it for good.
+func (s *Store) GiveUpOnLost(now clock.Time, station int32) {
+	if c := s.Stations[station].Cursor; len(c.waiting) > 0 {
+		if p := c.furthest().Process; p != c.Process && now >= p.OverdueAt() {
+			s.dropWaiting(now, c)
+		}
+	}
+}
+
 func (s *Store) dropWaiting(now clock.Time, c *Cursor) {
 	at := c.furthest()
 	c.moveTo(at.Incarnation, at.Seq, at.Process)

@@ -187,3 +187,17 @@ func TestFrameDoesNotFitIfItNamesAStrangerOrAnImpossibleTime(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameOfALostCopyDoesNotWaitForEver(t *testing.T) {
+	b := newBench(t)
+	station := &b.Stations[0]
+	copied := wire.Frame{Station: station.Name, Incarnation: station.Incarnation + 1, Seq: 2}
+	now := midway(11)
+	b.Take(now, 1, Moment{now, now, -clock.Never}, &Batch{Arrivals: []Arrival{{Process: 99, Frames: []wire.Frame{copied}}}}, b)
+	if b.GiveUpOnLost(now, 0); !station.Synced {
+		t.Error("the copy's snapshot was given no time to come")
+	}
+	if b.GiveUpOnLost(now.Add(time.Minute), 0); station.Synced || station.Incarnation != b.Export(now, station.Cursor).Incarnation {
+		t.Errorf("this store and a copy of it disagree: %+v", station.Cursor)
+	}
+}

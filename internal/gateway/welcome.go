@@ -112,6 +112,7 @@ func (g *Gateway) mendStations(now clock.Time) {
 		g.askedAt = now
 	}
 	for i := range int32(len(g.store.Stations)) {
+		g.store.GiveUpOnLost(now, i)
 		switch s := &g.store.Stations[i]; {
 		case s.Process == nil:
 		case now >= s.Process.OverdueAt():
