@@ -33,6 +33,8 @@ type Policy struct {
 	claims   claims
 	agenda   agenda
 	pass     pass
+	// late is how long the latest pass had been due.
+	late time.Duration
 	// held is the memory that the demands take, in members.
 	held int
 	// renewals is the sensors whose promises are worth a contact to change.

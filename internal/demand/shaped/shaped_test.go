@@ -113,7 +113,7 @@ func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 
 func TestLapsedSensorIsRenewedIfItIsTooDearForAPlan(t *testing.T) {
 	s, all := newSite(t, 500), set(0, 500)
-	s.store.Sensors[7].Cost = 50
+	s.store.Sensors[7].Cost = 15
 	ask := func() { s.Asked(s.now, sum, all, 600, time.Second) }
 	s.pass(10, ask)
 	s.renewals, s.store.Sensors[7].Promise, s.store.Sensors[8].Promise = nil, wire.Promise{}, wire.Promise{}
@@ -147,6 +147,19 @@ func TestWorkKeepsToItsBudgetAndCarriesOn(t *testing.T) {
 	}
 	if calls < len(all.Members)/1000 {
 		t.Errorf("%d calls were enough", calls)
+	}
+}
+
+func TestOneOffSumsLeaveThePricesOnTimeAlthoughPassesAreBehind(t *testing.T) {
+	s, all := newSite(t, 4000), set(0, 4000)
+	for i := range 400 {
+		if s.now = s.now.Add(100 * time.Millisecond); i < 200 {
+			s.Asked(s.now, sum, &query.Set{Key: fmt.Sprint(i), Members: all.Members}, float64(4000-15*i), time.Second)
+		}
+		s.Work(s.now, 8000)
+		if price := s.Terms(s.now, 0, false).Price; i == 200 && (price == 0 || !s.behind()) || i == 399 && price != 0 {
+			t.Errorf("at %v the price is %g, and passes are %v late", s.now, price, s.late)
+		}
 	}
 }
 

@@ -63,7 +63,7 @@ type sumSurvey struct {
 
 func (p *Policy) beginSum() {
 	s := &p.pass
-	if s.behind() {
+	if s.rough {
 		s.stride = 1 + len(s.members)/panel
 	}
 	if s.price.worth > 0 {
@@ -241,7 +241,7 @@ func (p *Policy) solve() bool {
 // repriced reports whether the worth has moved enough to be booked again.
 func (s *pass) repriced() bool {
 	low, high := min(s.price.worth, s.price.booked), max(s.price.worth, s.price.booked)
-	return high > 0 && (!s.behind() || high > rebookRatio*low)
+	return high > 0 && (!s.rough || high > rebookRatio*low)
 }
 
 // bookSum charges one member, and returns any further visits that this took.

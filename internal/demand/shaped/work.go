@@ -60,16 +60,16 @@ type pass struct {
 	// expected is the demand's rate when the pass began, and hazard the same for a sample. Both are zero if it has ended.
 	expected float64
 	hazard   total
-	// late is how long the pass had been due.
-	late time.Duration
+	// rough says that the price need only be about right.
+	rough bool
 	// stride is 1, unless a survey looks at only one member in so many.
 	stride int
 	sum    sumSurvey
 	low    cut
 }
 
-// behind reports whether there is more to do than the budget allows, so that rough prices must serve.
-func (s *pass) behind() bool { return s.late > 200*time.Millisecond }
+// behind reports whether there is more to do than the budget allows.
+func (p *Policy) behind() bool { return p.late > 200*time.Millisecond }
 
 // admit returns the demand with a key, or nil if that would take more memory than the policy may hold.
 func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
@@ -98,7 +98,7 @@ func (p *Policy) room() int { return mostHeld*len(p.accounts) + leastHeld }
 // the long overdue, so that its first probes carry its terms.
 func (p *Policy) hasten(now clock.Time, d *demand) {
 	// When passes fall behind, large demands give way to small ones.
-	due := max(now, d.surveyed.Add(d.period/4+time.Duration(float64(p.pass.late)*float64(len(d.members))/panel)))
+	due := max(now, d.surveyed.Add(d.period/4+time.Duration(float64(p.late)*float64(len(d.members))/panel)))
 	if d.booked == 0 {
 		due = now.Add(-time.Second)
 	}
@@ -114,6 +114,7 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 	for s := &p.pass; spent < budget; {
 		if s.demand == nil {
 			if len(p.agenda) == 0 || p.agenda[0].due > now {
+				p.late = 0
 				break
 			}
 			p.begin(now)
@@ -164,13 +165,16 @@ func (p *Policy) preload(members []int32, stride int) {
 
 func (p *Policy) begin(now clock.Time) {
 	d, _ := heap.Pop(&p.agenda).(*demand)
+	if d.booked != 0 {
+		p.late = now.Sub(d.due)
+	}
 	s := &p.pass
-	*s = pass{demand: d, expected: d.rate(now), late: now.Sub(d.due), stride: 1, low: noCut(), sum: sumSurvey{bank: -1}}
+	*s = pass{demand: d, expected: d.rate(now), rough: p.behind() || d.booked == 0, stride: 1, low: noCut(), sum: sumSurvey{bank: -1}}
 	// A count's thresholds are worth knowing long after it was asked, while there is room.
 	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
 		s.expected = max(s.expected, d.leastRate())
 	}
-	if s.expected < d.leastRate() || s.behind() && d.kind != query.Count && s.expected*d.gap < dropOdds {
+	if s.expected < d.leastRate() || p.behind() && d.kind != query.Count && s.expected*d.gap < dropOdds {
 		s.expected, d.bookedAt = 0, now
 	} else {
 		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
@@ -259,7 +263,7 @@ func (p *Policy) finish(now clock.Time) {
 			p.held -= demandSize
 			return
 		}
-	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && s.late < d.period/4:
+	case (d.kind == query.Min || d.kind == query.Max) && now.Sub(d.began) < d.period/4 && !p.behind():
 		d.due = now.Add(d.period / 3) // The episode's probes will have brought news.
 	default:
 		d.due = now.Add(time.Duration(2 * d.gap * float64(time.Second)))
