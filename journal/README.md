@@ -36,6 +36,7 @@ Three changes outdated many entries, which are marked:
 - [Where the cost goes](where-the-cost-goes.md). Replaced: **policy**.
 - [The last few percent of field cost](the-last-few-percent.md). Replaced: **policy**.
 - [Capping the policy's work](capping-the-policy.md). Replaced: **policy**, **leader**.
+- [Pricing promises](pricing-promises.md)
 - [Choosing probes](choosing-probes.md)
 - [Tuning the baselines](baselines.md). Its settings were tuned with one **leader**.
 - [Refusals caused by a faulty neighbour](a-faulty-neighbour.md). Stands in part: **leader**.
