@@ -26,9 +26,6 @@ func (c *curve) free(o option, k int64, value float64) wire.Promise {
 		promise.Pattern = p.Haunt.Pattern
 	}
 	if o.form != centred {
-		if !promise.At(k).Contains(value) {
-			promise.Start, promise.Pattern = k+1, promise.Pattern>>1|promise.Pattern&(1<<(wire.PatternBits-1))
-		}
 		return promise
 	}
 	// A wandering value takes time to get far, so its band can start narrow. A noisy one needs all its width at once.
