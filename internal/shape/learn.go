@@ -19,8 +19,7 @@ const (
 	// recency is the weight of a sample against the one after it. For gustShare of the errors' size it is only gust.
 	recency, gust, gustShare = 0.975, 0.65, 0.3
 	// hiddenDrift of the wander, over the root of the samples, is a slope too weak to see.
-	hiddenDrift                                         = 0.4
-	meanGain, pullDoubt, priorPull, mostPull, pullShare = 0.02, 200.0, 0.03, 0.15, 0.5
+	hiddenDrift = 0.4
 	// quantised of a grain squared is taken off the noise, since what rounding adds has no tails.
 	quantised = 0.02
 )
@@ -85,15 +84,11 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 	// Levels are kept relative to the latest sample.
 	var level, slope, squares, lately [len(smoothers)]float64
 	count, recent, seen := 0.0, 0.0, 0.0
-	// away is the latest sample less the running mean. against and aways give the pull back towards that.
-	away, against, aways, all := 0.0, 0.0, 0.0, 0.0
 	for _, step := range steps {
 		if math.IsNaN(step) {
 			continue
 		}
 		count, recent, seen = count*recency+1, recent*gust+1, seen+1
-		against, aways, all = against*recency-step*away, aways*recency+away*away, all*recency+step*step
-		away = (away + step) * (1 - max(meanGain, 1/(seen+1)))
 		// While samples are few, each counts as it would in their mean.
 		leastFollow, leastTurn := 1/(seen+1), 1/(seen+3)
 		for i, s := range smoothers {
@@ -120,9 +115,6 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 		sum.wander += weight * lasting
 		sum.drift += weight * lasting * (hiddenDrift*hiddenDrift/(count+1) + s.turn/2)
 	}
-	weight := pullDoubt * (all + prior) / (count + priorSamples)
-	pull := min(max((against+priorPull*weight)/(aways+weight), 0), mostPull)
-	sum.slope -= sum.weight * pullShare * pull * (away + sum.level/sum.weight)
 	grain := p.Grain.Size()
 	p.Noise = wire.Coarse(math.Sqrt(max(0, sum.noise/sum.weight-quantised*grain*grain)))
 	p.Wander, p.Drift = wire.Coarse(math.Sqrt(sum.wander/sum.weight)), wire.Coarse(math.Sqrt(sum.drift/sum.weight))
