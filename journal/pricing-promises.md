@@ -95,9 +95,11 @@ On a full-size site with 27,000 questions in a minute, where `adaptive` costs 39
 | members loaded together, and fewer passes | 0.63 | 26,900 |
 | that, with three eighths of the visits | 0.26 | 29,500 |
 | a sample of each large sum's members, and all passes of large sets put off | 0.31 | 30,500 |
-| only their surveys put off, and ended questions dropped sooner | FULLCORES | FULLCOST |
+| only their surveys put off, and ended questions dropped sooner | 0.31 | 25,300 |
+| that, with two ninths fewer visits (kept) | 0.26 | 26,200 |
 
 Putting off all passes kept one-off questions in the prices, and bands narrow. What must be on time is the end of a demand.
+`Terms` takes a further 0.13 cores there, shared among the servers.
 
 ## STAR
 
