@@ -59,7 +59,8 @@ equal mean width, where a run takes seconds. It gave 0.085 on sites and 0.099 on
 
 | idea | result |
 | --- | --- |
-| a pull towards the mean | the search drove its weight to nothing |
+| a pull towards the mean, as a shift of the centre or as a slope (`5530288`) | the search drove its weight to nearly nothing |
+| keeping to two levels across a stray sample (`5344be9`) | the recordings' sums 0.5% worse |
 | four memories of the errors' size, mixed by likelihood (`6d5f38e`) | stories 0.1032 to 0.1028, recordings 3% worse |
 | bands that shrink after a gust (the same commit) | stories 0.1022, recordings 5% worse again |
 | bands that shrink if chosen on few samples | 1 to 4% worse in the system |
