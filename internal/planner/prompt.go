@@ -14,14 +14,15 @@ import (
 // isPrompt is the published rule for whether a round trip fits a deadline.
 func isPrompt(trip, deadline time.Duration) bool { return trip*5/4+50*time.Millisecond <= deadline }
 
-// isSlow reports whether a periodic sensor is surely not prompt. A measured delay is noisy, so it counts against a sensor
-// only at its luckiest, unless the inventory agrees.
+// isSlow reports whether a periodic sensor is surely not prompt. A measured delay is noisy, so unless the inventory agrees
+// it counts only if it is far above that, and then at its luckiest.
 func (s *setting) isSlow(sensor int32) bool {
 	trip := 2 * s.store.Sensors[sensor].Lag
 	if s.bank.Kind != wire.Periodic || isPrompt(trip, s.deadline) {
 		return false
 	}
-	return !isPrompt(scaled(trip, luckyTrip), s.deadline) || !isPrompt(s.store.Inventory.Sensors[sensor].Latency, s.deadline)
+	declared := s.store.Inventory.Sensors[sensor].Latency
+	return !isPrompt(declared, s.deadline) || trip > 2*declared && !isPrompt(scaled(trip, luckyTrip), s.deadline)
 }
 
 // atWorst is how wide a blocker may be in later rounds. It is zero for one that slowWidth counts.

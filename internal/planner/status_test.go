@@ -39,6 +39,17 @@ func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
 }
 
+func TestNoiseInAMeasuredDelayExcusesNoRefusal(t *testing.T) {
+	for _, c := range []struct {
+		trip, measured time.Duration
+		deadlineMs     int
+	}{{115 * ms, 160 * ms, 200}, {20 * ms, 400 * ms, 500}} {
+		noisy := within(50, 1).away(c.trip)
+		noisy.actual = c.measured
+		newBench(t, within(50, 1).cut(2), within(50, 10), noisy).expect(3600*ms, request("sum(load)", 110, c.deadlineMs), api.Answer, 1)
+	}
+}
+
 func TestOthersAlwaysMakeUpForASmallBlocker(t *testing.T) {
 	b := newBench(t, within(50, 0.5).away(time.Second), within(50, 5))
 	b.expect(1600*ms, request("sum(load)", 10.5, 200), api.Answer, 1)
