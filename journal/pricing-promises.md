@@ -29,6 +29,8 @@ It had 48 constants, 22 Kalman filters and unbounded work.
 
 The planner changed over the same time. Across its scouts for mins and its patience with faults, our tuning sites went from 0.70 to 0.68, and with faults from 0.76 to 0.70.
 Each invalid run has three bad refusals, and fails in a class with a 5 s deadline. We missed 0.62 on the stories, and 1.03 on the recordings.
+After the planner's fixes for those two, a second run (`ceaa214`) gave 0.64, 0.66 and 0.70, a worst of 0.91, and 1.07 on the recordings.
+Another run with faults was then not valid: eight bad refusals, under a 1.5 s round trip with a 2 s deadline.
 
 ## What each part gains
 
