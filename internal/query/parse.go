@@ -56,6 +56,14 @@ type matcher struct {
 
 func (m *matcher) isPattern() bool { return strings.HasSuffix(m.symbol, "~") }
 
+// HasPattern reports whether a query matches any label against a pattern.
+func HasPattern(text string) bool {
+	st, err := parse(text)
+	return err == nil && slices.ContainsFunc(st.operands, func(o operand) bool {
+		return slices.ContainsFunc(o.matchers, func(m matcher) bool { return m.isPattern() })
+	})
+}
+
 func (m *matcher) negated() bool { return strings.HasPrefix(m.symbol, "!") }
 
 type parser struct {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -58,7 +59,11 @@ func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, err
 		return nil, errNoInventory
 	}
 	caller := resolver.Caller{Caller: q.caller(), Gone: q.gone}
-	return h.Resolver.Check(h.Engine.Catalog(), &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
+	question, err := h.Resolver.Check(h.Engine.Catalog(), &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
+	if errors.Is(err, resolver.ErrBusy) {
+		return nil, unavailable(err.Error())
+	}
+	return question, err
 }
 
 func (q *activeQuery) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }

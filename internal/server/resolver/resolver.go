@@ -2,6 +2,7 @@
 package resolver
 
 import (
+	"errors"
 	"runtime"
 	"time"
 
@@ -39,6 +40,9 @@ func New() *Resolver { return &Resolver{share.ForThisMachine()} }
 var errTooSlow = &api.Error{Code: query.CodeSelectorTooSlow, Message: "the selector's sensors could not be found within the deadline; " +
 	"list the names, use a label, send fewer new selectors at once, or allow more time"}
 
+// ErrBusy is for a selector without a pattern that got no turn. That is no mistake of the caller's, and another server may do better.
+var ErrBusy = errors.New("this server is too busy to look up a new selector within the deadline")
+
 // Check is Catalog.Check, which stops working and returns at about giveUp.
 func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Caller, giveUp time.Time) (*query.Question, error) {
 	holding := share.Work{Caller: caller.Caller, Kind: share.Search}
@@ -57,6 +61,9 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 		admitted, wait := r.await(&work, caller.Gone, giveUp)
 		if admitted {
 			holding.Memory = memory
+		}
+		if !admitted && !query.HasPattern(request.Query) {
+			return ErrBusy
 		}
 		if !admitted || !pause(wait, caller.Gone) {
 			return errTooSlow

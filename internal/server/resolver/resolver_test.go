@@ -46,6 +46,9 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 		if err := check(`sum(q{id=~".*7"})`, hog); !errors.Is(err, errTooSlow) || time.Since(began) != allowed {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
+		if err := check(`sum(q{station!="st7"})`, hog); !errors.Is(err, ErrBusy) {
+			t.Errorf("a selector without a pattern that got no turn gave %v", err)
+		}
 		if err := check(`sum(q{station!="st7"})`, other); err != nil {
 			t.Errorf("a cheap selector with no time left gave %v", err)
 		}
