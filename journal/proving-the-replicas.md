@@ -33,17 +33,21 @@ and times are hashed only by their order against open barriers. That searches ab
 | a new inventory, two queries | 89,822 |
 | one batch, 2 servers to 3 | 24,048,360 |
 
-Those were searched before the rules for witnesses and for a list that changes back were added. Five and six servers, and faults in combination, have only random walks. The model's first alarm was its own mistake, and worth having: it let
+The two longest were searched before the last fixes, and not again. Five and six servers, and faults in combination, have only random walks. The model's first alarm was its own mistake, and worth having: it let
 a copy skip the source's barrier. A joiner that changes source keeps the positions that it skipped to, and only that barrier makes the new copy cover them.
 The code had the barrier for another reason. It now says both, and a test pins it.
 
-**Planted bugs are edits.** Rewriting messages could not plant "counts a restarted server as heard". `go test -overlay` plants 23 in the real source.
-Five are caught by the simulation, seven by the model, and eleven by a directed test. Random search is not enough. A restarted server that copies nothing
+**Planted bugs are edits.** Rewriting messages could not plant "counts a restarted server as heard". `go test -overlay` plants 24 in the real source.
+Five are caught by the simulation, seven by the model, and twelve by a directed test. Random search is not enough. A restarted server that copies nothing
 passed 300 seeds, and is left to the model. A snapshot that keeps older evidence was caught by seed 168, and by none of 300 after other changes, so it has a test of its own.
 
 ## What was found
 
-Replication itself, with changes of servers, never lost a batch. Every wrong sample came from clocks.
+**A lost batch.** The full searches passed, and so did 1,500 walks of each kind. With 20,000, two failed. A stream was retired by servers that had not yet heard of a
+new member, and that member went on without it, because it copied afresh only if it knew of the stream and of not being listed. A retirement now says how many entries
+there were, and any server that has fewer copies afresh. All 80,000 walks then passed. No seed of the simulation had shown this.
+
+**Wrong or old samples.**
 
 | how often | what happened | fix |
 | --- | --- | --- |
@@ -51,6 +55,7 @@ Replication itself, with changes of servers, never lost a batch. Every wrong sam
 | 1 in 2,500 | After a server stood still, queued beats showed only part of the loss, and their frames seemed to come from the future, so after it. | Frames in a beat that spans a loss relate no clocks. |
 | 1 in 2,500 | A frame waited for its predecessor through the loss, and then narrowed the widened relation again. | A loss marks the waiting frames. |
 | 1 in 2,000 | A server that had stood still passed old frames to one that had since restarted, which was then 0.7 s wrong on every station. | A peer's times count only from when its clock was first related. |
+| 1 in 20,000 | A station's clock stood still while its relation was wide. Nothing was contradicted, and the narrowing reached back. | A large narrowing counts as a new beginning. |
 | by argument, then a test | That restarted peer could also pass the other's barrier, knowing nothing of the loss. | A new peer is a witness only once an old one has answered since. With none left, all relations go. |
 | 7 in 600 | After a blackout, a station that a second copy had displaced came back under its old, lower incarnation. | It takes the new generation's lowest. |
 
@@ -69,6 +74,7 @@ Demanding answers found these.
 | A round that had waited took the reply to a probe of newer samples for its own. The first guess, that the sensor had forgotten the sample, was wrong: it keeps 64. | A reply ends a probe only if it reaches back far enough. |
 | A second copy ran for 45 ms and shut an idle station out for good. Only the answer to a ping told of that, and its process was too busy to ping. | Orders tell of it too, while any station is missed. |
 | After a loss of time, a dead process was dated 7 s ahead, and its successor waited that long. | No peer's time is later than now. |
+| A second copy's snapshot was lost, and its later frames waited. A server that copied then followed the dead copy for good, and the rest the real station. | A frame waits only so long for its snapshot, on every server. |
 | By argument: a server added and removed between two readings of the registry stayed on the list. | Follow the registry again after a peer's lists. |
 
 ## Refusals when a server is lost
@@ -93,8 +99,14 @@ With all of that, `failover` at full size on three servers gave this, from each 
 
 So the loss is cheap, and some later second is not. A server that returns has copied evidence but has missed demand, which is the likely cause and was not tested.
 
+## The long runs
+
+20,000 seeds judged 2,529,474 answers and 2,515,294 refusals, and three failed: the wide relation, the process dated ahead, and the first item below.
+After those fixes 10,000 new seeds had one failure, the lost snapshot. Each long run has found something, so more would too.
+
 ## Not proved
 
+- In 1 seed of 20,000, a sensor still counted as bad 6 s after its station came back from a second copy, and one query was refused. The cause was not found.
 - Generations are checked only by the simulation. Servers that apply the registry's log very late could keep an old generation going under an old list of servers.
 - A loss of time shorter than a round trip is absorbed into the peers' relations. A later barrier with a quicker trip then allows for too little, by at most that much.
 - A field machine that stands still cannot be told from a slow link. Closing that would put each frame's whole delay into the doubt, on every site. The simulation lets its sample be later than the others'.
