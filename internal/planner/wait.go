@@ -81,7 +81,7 @@ func (r *round) samplesToWait(bank *evidence.Bank, began clock.Time) int32 {
 func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
 	until := r.waitUntil
 	switch {
-	case g.total.coming+g.total.doubtful == 0 || r.lane.extreme || r.hurried():
+	case g.total.coming == 0 || r.lane.extreme || r.hurried():
 	case g.total.atWorst > 0:
 		until = r.instant.At.Add(longestWait)
 	default:
@@ -99,7 +99,7 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 
 // holds reports whether a group's next plan is still waiting for evidence.
 func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
-	if g.total.coming+g.total.doubtful == 0 {
+	if g.total.coming == 0 {
 		g.holdUntil = min(g.holdUntil, r.waitUntil)
 	}
 	return now < g.holdUntil && (g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
