@@ -39,3 +39,17 @@ func TestStandingOrderIsTheOneThatWouldLatelyHaveCostLeast(t *testing.T) {
 		}
 	}
 }
+
+func TestShortDeadlineSetsThePaceForLongOnlyIfItRecurs(t *testing.T) {
+	const short, long = 200 * time.Millisecond, time.Second
+	for times, want := range map[int64]time.Duration{2: long, 10: short} {
+		var d deadlines
+		for k := range times {
+			d.note(clock.StartOf(k, time.Second), short)
+		}
+		later := clock.StartOf(times+3, time.Second)
+		if d.note(later, long); d.shortest(later) != want {
+			t.Errorf("after %d short deadlines the pace is %v, want %v", times, d.shortest(later), want)
+		}
+	}
+}
