@@ -132,7 +132,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
 		last.extract(now, was, &x)
 		s.restore(now, Moment{now, now, -clock.Never}, i, &x)
 		old := &last.Stations[was]
-		state.Link = old.Link
+		state.Link, state.sampling, state.earlier, state.jumpedAt = old.Link, old.sampling, old.earlier, old.jumpedAt
 		copy(s.Probes[s.Inventory.Stations[i].First:s.Inventory.Stations[i].End], last.Probes[last.Inventory.Stations[was].First:])
 		for b := range state.EndBank - state.FirstBank {
 			banks[state.FirstBank+b], s.Banks[state.FirstBank+b].LastProbe = old.FirstBank+b, last.Banks[old.FirstBank+b].LastProbe
