@@ -109,6 +109,8 @@ After those fixes 10,000 new seeds had one failure, the lost snapshot. Each long
 - In 1 seed of 20,000, a sensor still counted as bad 6 s after its station came back from a second copy, and one query was refused. The cause was not found.
 - Generations are checked only by the simulation. Servers that apply the registry's log very late could keep an old generation going under an old list of servers.
 - A loss of time shorter than a round trip is absorbed into the peers' relations. A later barrier with a quicker trip then allows for too little, by at most that much.
-- A field machine that stands still cannot be told from a slow link. Closing that would put each frame's whole delay into the doubt, on every site. The simulation lets its sample be later than the others'.
+- A field machine that stands still cannot be told from a slow link. Closing that would put each frame's whole delay into the doubt, on every site. The simulation lets its sample be later than the others'
+  if the query began before the machine went on. The gap is wider than that: one seed joined samples 0.25 s apart, 80 ms after a stop of 0.3 s, with links cut and slow. The simulation
+  still reports that. A frame that comes over 100 ms late could widen the relation instead; what that costs on thin links was not measured.
 - Two machines that lose time, and a lone server that does.
 - The real network and HTTP handler. The simulated caller only imitates the client library.
