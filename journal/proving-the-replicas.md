@@ -110,7 +110,7 @@ After those fixes 10,000 new seeds had one failure, the lost snapshot. Each long
 - Generations are checked only by the simulation. Servers that apply the registry's log very late could keep an old generation going under an old list of servers.
 - A loss of time shorter than a round trip is absorbed into the peers' relations. A later barrier with a quicker trip then allows for too little, by at most that much.
 - A field machine that stands still cannot be told from a slow link. Closing that would put each frame's whole delay into the doubt, on every site. The simulation lets its sample be later than the others'
-  if the query began before the machine went on. The gap is wider than that: one seed joined samples 0.25 s apart, 80 ms after a stop of 0.3 s, with links cut and slow. The simulation
-  still reports that. A frame that comes over 100 ms late could widen the relation instead; what that costs on thin links was not measured.
+  if the query began before the machine went on. A later seed joined samples 0.25 s apart just after a stop of 0.3 s. So a frame that seems over 0.2 s late now widens the relation
+  until the next prompt one. Shorter stops remain, and what this costs on a real link with that much jitter was not measured.
 - Two machines that lose time, and a lone server that does.
 - The real network and HTTP handler. The simulated caller only imitates the client library.

@@ -24,6 +24,14 @@ func TestFrameThatWaitedThroughALossOfTimeDoesNotSetTheClock(t *testing.T) {
 	b.expectSampling(midway(3), midway(3).Add(loss))
 }
 
+func TestVeryLateFrameMayComeFromAClockThatStoodStill(t *testing.T) {
+	b := newBench(t)
+	late := wire.Frame{Station: "s", Incarnation: 1, Seq: 2, Sampling: midway(1)}
+	b.Take(midway(3), 1, Moment{midway(1), midway(3), -clock.Never}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, Frames: []wire.Frame{late}}}}, b)
+	b.expectSampling(midway(3), midway(1))
+	b.expectSampling(midway(3), midway(3))
+}
+
 func TestStationsClockMayHaveStoodStillWhileItsRelationWasWide(t *testing.T) {
 	b := newBench(t)
 	snapshot := wire.Frame{Station: "s", Incarnation: 2, Seq: 1, Snapshot: true, Digest: b.Stations[0].WantedDigest, Sampling: midway(1)}
