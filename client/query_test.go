@@ -295,6 +295,49 @@ func TestServerThatStallsAtTheLastMomentIsCoveredByAnother(t *testing.T) {
 	})
 }
 
+func TestLastMomentRefusalNeitherBeatsAnAnswerNorCountsAsOverload(t *testing.T) {
+	for name, c := range map[string]struct {
+		early time.Duration
+		asked bool
+	}{"at the server's own limit": {early: 30 * time.Millisecond}, "overdue": {early: 12 * time.Millisecond, asked: true}} {
+		t.Run(name, func(t *testing.T) {
+			p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+			home := p.homeOf(aQuestion.Query)
+			other := &countingCarrier{carrier: cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`)}
+			p.servers[home].carrier, p.servers[1-home].carrier = lateCarrier{`{"status":"answer","low":1,"high":2}`, c.early}, other
+			synctest.Test(t, func(t *testing.T) {
+				reply, err := newRace(p, aQuestion, time.Now().Add(time.Second)).run(t.Context())
+				if err != nil || reply == nil || reply.Status != api.Answer || (other.asked > 0) != c.asked {
+					t.Errorf("got %+v, %v, and another server was asked %d times", reply, err, other.asked)
+				}
+				if p.servers[1-home].fullUntil.Load() != 0 {
+					t.Error("a server that was given no time counts as full")
+				}
+			})
+		})
+	}
+}
+
+// lateCarrier gives its reply shortly before the deadline.
+type lateCarrier struct {
+	cannedCarrier
+	early time.Duration
+}
+
+func (c lateCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(time.Until(deadline)-c.early, func() { c.cannedCarrier.ask(request, deadline, done) })
+}
+
+type countingCarrier struct {
+	carrier
+	asked int
+}
+
+func (c *countingCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	c.asked++
+	c.carrier.ask(request, deadline, done)
+}
+
 // cannedCarrier gives its reply at once, or never if that is empty.
 type cannedCarrier string
 

@@ -158,7 +158,14 @@ func (r *race) send(server int) bool {
 	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
 	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
-	r.pool.servers[server].ask(&request, r.deadline, func(reply *api.Reply, err error) { r.outcomes <- outcome{server, reply, err} })
+	s, inTime := r.pool.servers[server], !r.askedAnother
+	s.ask(&request, r.deadline, func(reply *api.Reply, err error) {
+		// Even an idle server refuses as overloaded at the last moment.
+		if inTime && err == nil && reply.Reason == api.Overloaded {
+			s.noteFull()
+		}
+		r.outcomes <- outcome{server, reply, err}
+	})
 	return true
 }
 

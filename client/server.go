@@ -75,13 +75,13 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 			s.fail(err)
 		case reply.Reason == api.NoQuorum:
 			s.setHealth(unready)
-		case reply.Reason == api.Overloaded:
-			s.fullUntil.Store(int64(clock.Now().Add(fullFor)))
 		}
 		s.owed.Add(-1)
 		done(reply, err)
 	})
 }
+
+func (s *server) noteFull() { s.fullUntil.Store(int64(clock.Now().Add(fullFor))) }
 
 // hasRoom reports whether to try a query that another server was too busy for.
 // If all such queries were tried everywhere, an overload would be multiplied by the number of servers.
