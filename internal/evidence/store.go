@@ -239,7 +239,7 @@ func (s *Store) summarize(bank *Bank) {
 	for i := bank.First; i < bank.End; i++ {
 		sensor := &s.Sensors[i]
 		bank.Troubled = bank.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
-		bank.SlowestLag = max(bank.SlowestLag, sensor.Lag)
+		bank.SlowestLag, bank.Carries = max(bank.SlowestLag, sensor.Lag), bank.Carries || sensor.Carried()
 	}
 }
 
