@@ -44,6 +44,7 @@ func TestAnOperatorsDay(t *testing.T) {
 		{"sensor out a --reason flooded", 0, "version 2: a is out of service"},
 		{"token add scada --priority high --budget 50", 0, "bracket_"},
 		{"token list", 0, "scada reader high 50/s"},
+		{"refusals", 0, "No refusals"}, // From the next step on, a standing question may be refused at any time.
 		{"question add busy sum(load)>5 --for 10s", 0, "asks busy every 1s"},
 		{"question add total sum(load) --for 10s --accuracy 1", 1, "needs a decision"},
 		{"question list", 0, "busy cannot tell"},

@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func TestQuickReadsAndRecalledCountsAgreeWithTheFullTally(t *testing.T) {
+	b := newBench(t, within(50, 5), within(40, 1).jumps(3, 70), within(60, 2).cut(4), within(55, 8).away(300*ms).jumps(5, 20), within(30, 1).jumps(6, 130))
+	random := rand.New(rand.NewPCG(1, 2))
+	questions := []string{"sum(load)", "max(load)", "count(load > 52)", "count(load <= 45)"}
+	counted, quick, recalled := map[string][]countedPart{}, 0, 0
+	for ; b.now < clock.Time(12*time.Second); b.step() {
+		text := questions[random.IntN(len(questions))]
+		if random.IntN(300) == 0 {
+			b.Ask(b.now, 0, Ask{Request: request(text, 1, 1000), Left: 965 * ms}, clock.Never)
+		}
+		q := testtool.MustGet(b.catalog.Resolve(text, false))
+		a, set := arithmeticOf(q), b.layOut(q.Sets[0].Members)
+		if counted[text] == nil {
+			counted[text] = make([]countedPart, len(set.parts))
+		}
+		r := &round{
+			lane:        &lane{arithmetic: a, deadline: 50 * ms << random.IntN(5)},
+			instant:     evidence.Instant{At: b.now.Add(-time.Duration(random.IntN(50)) * ms), Hidden: time.Duration(random.IntN(3)) * 10 * ms},
+			lastReplyBy: b.now.Add(40 * ms), needsNoted: true,
+		}
+		for part := range int32(len(set.parts)) {
+			g := &group{layout: set, counted: counted[text], exact: a.empty(), rested: a.empty()}
+			switch {
+			case b.recall(r, g, part):
+				recalled++
+			case b.readQuickly(b.now, r, g, part):
+				quick++
+			default:
+				continue
+			}
+			var want partTally
+			unsettled, got := b.tallyPart(b.now, r, g, part, &want), g.exact
+			a.add(&got, &g.rested)
+			// The times may be from different views, but must be of the same sample.
+			if got.proven != want.known(a) || got.magnitude != want.magnitude || unsettled != (len(g.idle) > 0) ||
+				want.waiting() || want.blockers > 0 || got.sampledAt.Sub(want.sampledAt).Abs() > time.Second/2 {
+				t.Fatalf("%s, part %d at %+v: got %+v, want %+v", text, part, r.instant, got, want)
+			}
+		}
+	}
+	if quick == 0 || recalled == 0 {
+		t.Errorf("%d parts were read quickly, and %d recalled", quick, recalled)
+	}
+}
