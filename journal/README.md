@@ -7,14 +7,17 @@ Three changes outdated many entries, which are marked:
 
 | mark | the entry assumes | what replaced it |
 | --- | --- | --- |
-| **leader** | one leader that holds the evidence and answers | [every server answers](../docs/architecture.md) |
+| **leader** | one leader that holds the evidence and answers | [every server answers](every-server-answers.md) |
 | **link** | the MessagePack field link, with relays to the leader | [the compact link](bytes-on-the-field-link.md), to any server |
-| **policy** | the earlier way of choosing bands | [the present policy](../docs/field-cost.md#how-promises-are-chosen) |
+| **policy** | the earlier way of choosing bands | [joint prices](pricing-promises.md) |
 
-`day`, `storm`, `adhoc`, `tail`, `failover`, `lone`, `evening` and the recordings are workloads from outside this repository. `utility` is the nearest to `day`.
+`day`, `storm`, `adhoc`, `tail`, `failover`, `lone`, `evening`, `market`, `trip`, the stories and the recordings are workloads from outside this repository. `utility` is the nearest to `day`.
 
 ## Servers and replication
 
+- [Every server answers](every-server-answers.md)
+- [Proving the servers that have no leader](proving-the-replicas.md)
+- [Working within eight cores](working-within-eight-cores.md)
 - [Evidence stays off the disk](evidence-off-the-disk.md). Stands in part: **leader**.
 - [One leader holds the evidence and plans](one-leader-does-the-planning.md). Replaced: **leader**.
 - [Deleting what shielded the leader](deleting-what-shielded-the-leader.md)
@@ -32,11 +35,11 @@ Three changes outdated many entries, which are marked:
 
 ## Field cost and planning
 
+- [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
 - [Where the cost goes](where-the-cost-goes.md). Replaced: **policy**.
 - [The last few percent of field cost](the-last-few-percent.md). Replaced: **policy**.
 - [Capping the policy's work](capping-the-policy.md). Replaced: **policy**, **leader**.
-- [Pricing promises](pricing-promises.md)
 - [Choosing probes](choosing-probes.md)
 - [Tuning the baselines](baselines.md). Its settings were tuned with one **leader**.
 - [Refusals caused by a faulty neighbour](a-faulty-neighbour.md). Stands in part: **leader**.
@@ -68,6 +71,7 @@ Three changes outdated many entries, which are marked:
 - [Repeating questions](repeating-questions.md)
 - [Recording replies](recording-replies.md)
 - [Drawing 48,000 sensors](drawing-48000-sensors.md)
+- [Combining sums](combining-sums.md)
 
 ## Operating a site
 
