@@ -7,6 +7,7 @@ VERSION ?= 0.$(shell git log -1 --date=format:%Y%m%d.%H%M%S --format=%cd+g%h)
 .PHONY: test
 test:
 	go test -p 2 -count=1 ./...
+	go test -race -count=1 -run BesideThePlanner ./internal/node
 
 .PHONY: build
 build:
