@@ -25,7 +25,8 @@ func (n *Node) earnVisits() {
 	n.visits, n.repriced = min(n.visits+int(min(n.now.Sub(n.repriced), time.Second)/visitShare), mostSavedVisits), n.now
 }
 
-// repriceBeside lets the policy work on another core for as long as plan takes. It reads nothing that the planner writes.
+// repriceBeside lets the policy work on another core for as long as plan takes.
+// So Work must not read what the planner writes: the store's probes, links, revisions, totals and trouble.
 func (n *Node) repriceBeside(plan func()) {
 	if n.earnVisits(); !n.behind || n.Stopwatch == nil {
 		plan()

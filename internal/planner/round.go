@@ -9,10 +9,8 @@ import (
 	"halden.example/bracket/internal/evidence"
 )
 
-const (
-	// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
-	lookSpacing = 20 * time.Microsecond
-)
+// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
+const lookSpacing = 20 * time.Microsecond
 
 // round answers queries about one instant, which is later than all their arrivals.
 type round struct {

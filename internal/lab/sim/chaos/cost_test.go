@@ -53,7 +53,7 @@ func TestPromisesLapseAtNoCostOnceDemandHasEnded(t *testing.T) {
 	}
 	s.RunUntil(100 * time.Second)
 	before := s.spent()
-	// An idle process still checks its way to the leader, at most once in three seconds.
+	// An idle process still checks its link, at most once in three seconds.
 	if s.wait(60); s.spent()-before > float64(len(s.processes)*60/3) {
 		t.Errorf("a minute without questions cost %g", s.spent()-before)
 	}

@@ -24,7 +24,7 @@ func (s scene) loseEveryDisk() {
 	clear(s.leaders) // The first epoch is used again.
 }
 
-// The physical limits answer so loose a question, so the new leader needs nothing from the field for it.
+// The physical limits answer so loose a question, so the new generation needs nothing from the field for it.
 func TestNoAnswerComesBeforeTheFieldCanTellOfLostHistory(t *testing.T) {
 	s := restless(t)
 	s.blackouts(3)

@@ -1,0 +1,37 @@
+package node
+
+import "halden.example/bracket/internal/replica"
+
+// watchPeers acts on which servers have been heard.
+func (n *Node) watchPeers() {
+	r, now, before := n.replica, n.now, n.tickedAt
+	if pause := now.Sub(n.tickedAt) - longestTick; pause > 0 {
+		n.touchedAt, n.renewedAt = n.touchedAt.Add(pause), n.renewedAt.Add(pause)
+	}
+	if n.tickedAt = now; r.InTouch(now, replica.SuspectAfter) {
+		n.touchedAt = now
+	}
+	if now.Sub(max(n.touchedAt, n.renewedAt)) > renewAfter {
+		n.renewedAt = now
+		n.Out.Renew(r.Generation())
+	}
+	// It takes one election to pass the field's generation, and the next leader must be asked again.
+	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > choreEvery {
+		n.renewedAt = now
+		n.Out.Renew(n.fieldGeneration)
+	}
+	if paused := now.Sub(before) > longestTick; (paused || !n.Ready(now)) && n.replies > 0 {
+		n.settledAt = now.Add(settleFor)
+	}
+	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
+	serving := make([]int, 0, 16)
+	for _, server := range r.Servers() {
+		if r.Serving(now, server) {
+			serving = append(serving, server)
+		}
+		if silence := r.Silence(now, server); stallAfter < silence && silence < stallUntil {
+			n.store.Stall(now, server)
+		}
+	}
+	n.gateway.Call(now, serving)
+}
