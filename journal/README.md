@@ -83,6 +83,7 @@ Three changes outdated many entries, which are marked:
 
 ## Checking and measuring
 
+- [Savings on unseen sites](savings-on-unseen-sites.md)
 - [What the deterministic simulation found](what-the-simulation-found.md). Stands in part: **leader**.
 - [Judging millions of replies](judging-millions-of-replies.md)
 - [Metering from the traffic](metering-from-the-traffic.md)
