@@ -40,13 +40,12 @@ type meter struct {
 	reports uint32
 }
 
-func within(value, half float64) meter {
-	return meter{value: value, lo: value - half, hi: value + half}
-}
+// within reads 50, and promises to stay within half of that either way.
+func within(half float64) meter { return meter{value: 50, lo: 50 - half, hi: 50 + half} }
 
 func (m meter) costing(cost float64) meter       { m.cost = cost; return m }
 func (m meter) away(trip time.Duration) meter    { m.trip = trip; return m }
-func (m meter) cut(second int64) meter           { m.cutAt = second; return m }
+func (m meter) cut() meter                       { m.cutAt = 2; return m }
 func (m meter) jumps(at int64, to float64) meter { m.jumpAt, m.after = at, to; return m }
 
 func (m *meter) at(k int64) float64 {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestSumTakesTheCheapestCoverAndSharesItForTheSample(t *testing.T) {
-	b := newBench(t, within(50, 5).costing(9), within(50, 3), within(50, 3), within(50, 1))
+	b := newBench(t, within(5).costing(9), within(3), within(3), within(1))
 	b.expect(1600*ms, request("sum(load)", 24.1, 200), api.Answer)
 	b.expect(1700*ms, request("sum(load)", 15, 200), api.Answer, 1, 2)
 	b.expect(1800*ms, request("avg(load)", 3.5, 500), api.Answer)
@@ -17,7 +17,7 @@ func TestSumTakesTheCheapestCoverAndSharesItForTheSample(t *testing.T) {
 
 func TestDearerProbeIsTakenIfTheCheaperMayBeLate(t *testing.T) {
 	for deadlineMs, probed := range map[int]int32{200: 1, 500: 0} {
-		b := newBench(t, within(50, 5).away(130*ms), within(50, 5).costing(2))
+		b := newBench(t, within(5).away(130*ms), within(5).costing(2))
 		b.expect(1600*ms, request("sum(load)", 11, deadlineMs), api.Answer, probed)
 	}
 }
@@ -48,6 +48,6 @@ func TestMinTakesOneBatchIfTwoWouldNotFit(t *testing.T) {
 }
 
 func TestMinSeeksAReadingNearABlockersLimit(t *testing.T) {
-	b := newBench(t, within(50, 1).cut(2), meter{value: 0.9, lo: 0.8, hi: 1.5})
+	b := newBench(t, within(1).cut(), meter{value: 0.9, lo: 0.8, hi: 1.5})
 	b.expect(3600*ms, request("min(load)", 1, 200), api.Answer, 1)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestInstantMovesOffABoundary(t *testing.T) {
-	b := newBench(t, within(50, 5).jumps(2, 70))
+	b := newBench(t, within(5).jumps(2, 70))
 	b.send(1999*ms, request("sum(load)", 0, 200))
 	if reply := b.await(); reply.Status != api.Answer || reply.Low != 70 || len(b.probed) > 1 {
 		t.Errorf("got %+v after probes of %v", reply, b.probed)
@@ -19,12 +19,12 @@ func TestInstantMovesOffABoundary(t *testing.T) {
 }
 
 func TestOthersMakeUpForASilentSensorWhichIsNotProbed(t *testing.T) {
-	b := newBench(t, within(50, 1).cut(2), within(50, 10), within(50, 2))
+	b := newBench(t, within(1).cut(), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 110, 200), api.Answer, 1)
 }
 
 func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
-	b := newBench(t, within(50, 1).cut(2), within(50, 10), within(50, 2))
+	b := newBench(t, within(1).cut(), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 10, 200), api.Refusal, 1)
 	if reply := b.replies[0]; reply.Reason != api.Unreachable || !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
 		t.Errorf("got %+v", reply)
@@ -33,9 +33,9 @@ func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
 
 func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	// The slowed sensor has been heard, but its limits and the silent one's together exceed the accuracy.
-	slowed := within(50, 1)
+	slowed := within(1)
 	slowed.actual = 550 * ms
-	b := newBench(t, within(50, 1).cut(2), within(50, 10), slowed)
+	b := newBench(t, within(1).cut(), within(10), slowed)
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
 }
 
@@ -44,19 +44,19 @@ func TestNoiseInAMeasuredDelayExcusesNoRefusal(t *testing.T) {
 		trip, measured time.Duration
 		deadlineMs     int
 	}{{115 * ms, 160 * ms, 200}, {20 * ms, 400 * ms, 500}} {
-		noisy := within(50, 1).away(c.trip)
+		noisy := within(1).away(c.trip)
 		noisy.actual = c.measured
-		newBench(t, within(50, 1).cut(2), within(50, 10), noisy).expect(3600*ms, request("sum(load)", 110, c.deadlineMs), api.Answer, 1)
+		newBench(t, within(1).cut(), within(10), noisy).expect(3600*ms, request("sum(load)", 110, c.deadlineMs), api.Answer, 1)
 	}
 }
 
 func TestOthersAlwaysMakeUpForASmallBlocker(t *testing.T) {
-	b := newBench(t, within(50, 0.5).away(time.Second), within(50, 5))
+	b := newBench(t, within(0.5).away(time.Second), within(5))
 	b.expect(1600*ms, request("sum(load)", 10.5, 200), api.Answer, 1)
 }
 
 func TestProbeThatLeftTooLateIsPlannedAround(t *testing.T) {
-	b := newBench(t, within(50, 5).away(700*ms), within(50, 5).costing(100))
+	b := newBench(t, within(5).away(700*ms), within(5).costing(100))
 	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 11, 1000), Left: 600 * ms}, clock.Never)
 	if reply := b.await(); reply.Status != api.Answer || !slices.Equal(b.probed, []int32{0, 1}) {
 		t.Errorf("got %+v after probes of %v", reply, b.probed)
@@ -64,7 +64,7 @@ func TestProbeThatLeftTooLateIsPlannedAround(t *testing.T) {
 }
 
 func TestLateProbeIsNotMadeUpForByOthersAsLate(t *testing.T) {
-	b := newBench(t, slices.Repeat([]meter{within(50, 5).away(700 * ms)}, 4)...)
+	b := newBench(t, slices.Repeat([]meter{within(5).away(700 * ms)}, 4)...)
 	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 31, 1000), Left: 300 * ms}, clock.Never)
 	if b.await(); len(b.probed) != 1 {
 		t.Errorf("it probed %v", b.probed)
@@ -72,7 +72,7 @@ func TestLateProbeIsNotMadeUpForByOthersAsLate(t *testing.T) {
 }
 
 func TestRoundCountsOnTheFirstOfTwoProbesInFlight(t *testing.T) {
-	b := newBench(t, within(50, 5).away(700*ms))
+	b := newBench(t, within(5).away(700*ms))
 	b.send(1600*ms, request("sum(load)", 0, 1000))
 	b.runUntil(2100 * ms)
 	b.probe(b.now, b.now, 0)
@@ -83,19 +83,19 @@ func TestRoundCountsOnTheFirstOfTwoProbesInFlight(t *testing.T) {
 
 func TestSlowSensorIsWaitedForOnlyInASmallSet(t *testing.T) {
 	for others, status := range map[int]api.Status{0: api.Answer, manyParts: api.Refusal} {
-		b := newBench(t, append(slices.Repeat([]meter{within(50, 0)}, others), within(50, 1).away(300*ms))...)
+		b := newBench(t, append(slices.Repeat([]meter{within(0)}, others), within(1).away(300*ms))...)
 		b.expect(2050*ms, request("sum(load)", 5, 200), status)
 	}
 }
 
 func TestSensorTooSlowToProbeIsRenewedOnceItsQuestionRecurs(t *testing.T) {
-	b, r := newBench(t, within(50, 10).away(300*ms)), request("sum(load)", 5, 200)
+	b, r := newBench(t, within(10).away(300*ms)), request("sum(load)", 5, 200)
 	b.expect(10600*ms, r, api.Refusal)
 	b.expect(11700*ms, r, api.Refusal, 0)
 }
 
 func TestStationIsAskedAboutASensorWhoseFollowUpIsOverdue(t *testing.T) {
-	b := newBench(t, within(50, 1).away(600*ms))
+	b := newBench(t, within(1).away(600*ms))
 	b.vouchEvery(7)
 	b.runUntil(2100 * ms)
 	b.vouch(0) // This leaves the sensor behind, and nothing follows it.
@@ -103,27 +103,27 @@ func TestStationIsAskedAboutASensorWhoseFollowUpIsOverdue(t *testing.T) {
 }
 
 func TestStationIsAskedAgainAtTheLastMoment(t *testing.T) {
-	b := newBench(t, within(50, 1).away(200*ms))
+	b := newBench(t, within(1).away(200*ms))
 	b.vouchEvery(7)
 	b.meters[0].actual = 1200 * ms // Its signal comes long after it was due, and no follow-up tells of that.
 	b.expect(2050*ms, request("sum(load)", 5, 800), api.Answer)
 }
 
 func TestSilentStationIsWaitedForWhenItIsAskedAgainAfterAPause(t *testing.T) {
-	b, r := newBench(t, within(50, 1)), request("sum(load)", 5, 200)
+	b, r := newBench(t, within(1)), request("sum(load)", 5, 200)
 	b.vouchEvery(100)
 	b.store.NoteVouch(b.now, evidence.VouchRequest{Seq: 1, Deadline: 200 * ms}) // It is lost.
 	b.expect(3200*ms, r, api.Answer)
 }
 
 func TestReplyThatIsALittleLateIsNotPlannedAroundWhileThereIsTime(t *testing.T) {
-	b := newBench(t, within(50, 0.5), within(50, 5).costing(9))
+	b := newBench(t, within(0.5), within(5).costing(9))
 	b.meters[0].actual = 200 * ms // Its station has yet to tell.
 	b.expect(1600*ms, request("sum(load)", 10.5, 1000), api.Answer, 0)
 }
 
 func TestServerThatIsCutOffLetsGoOfItsRounds(t *testing.T) {
-	b := newBench(t, within(50, 5).away(700*ms))
+	b := newBench(t, within(5).away(700*ms))
 	b.send(1600*ms, request("sum(load)", 0, 1000))
 	b.runUntil(1700 * ms)
 	b.cutOff = true

@@ -9,6 +9,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -79,13 +80,16 @@ func (r *round) samplesToWait(bank *evidence.Bank, began clock.Time) int32 {
 // Two batches must still fit, as the first may find a sensor silent. Reads on demand never wait, since only a read
 // shows that a sensor has become slow.
 func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) clock.Time {
-	until := r.waitUntil
+	until, coming := r.instant.At, g.total.coming > 0 && !r.hurried()
 	switch {
-	case g.total.coming == 0 || r.lane.extreme || r.hurried():
-	case g.total.atWorst > 0:
-		until = r.instant.At.Add(longestWait)
+	case coming && g.total.atWorst > 0:
+		until = until.Add(longestWait)
+	case r.lane.extreme || r.lane.question.Aggregate == query.Count:
+		// These often need one sensor above all, and nothing could make up for it if its link slowed meanwhile.
+	case coming:
+		until = until.Add(min(r.lane.deadline/2, longestWait))
 	default:
-		until = r.instant.At.Add(min(r.lane.deadline/2, longestWait))
+		until = r.waitUntil
 	}
 	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
 		return r.instant.At

@@ -19,7 +19,7 @@ func TestOnlyARecurringQuestionWithTimeToSpareWaitsForALaterVouch(t *testing.T) 
 		"short":     {deadlineMs: 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b, r := newBench(t, within(50, 1)), request("sum(load)", 5, c.deadlineMs)
+			b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
 			if b.vouchEvery(2); !c.isNew {
 				b.expect(2100*ms, r, api.Answer)
 			}
@@ -33,7 +33,7 @@ func TestOnlyARecurringQuestionWithTimeToSpareWaitsForALaterVouch(t *testing.T) 
 }
 
 func TestRoundWaitsNoFurtherThanAPushReachesBack(t *testing.T) {
-	b, r := newBench(t, within(50, 1).jumps(5, 70)), request("sum(load)", 5, 20_000)
+	b, r := newBench(t, within(1).jumps(5, 70)), request("sum(load)", 5, 20_000)
 	b.vouchEvery(5)
 	b.expect(1600*ms, r, api.Answer)
 	b.expect(2600*ms, r, api.Answer)
@@ -43,7 +43,7 @@ func TestRoundWaitsNoFurtherThanAPushReachesBack(t *testing.T) {
 }
 
 func TestWaitLeavesTimeToProbeASlowSensor(t *testing.T) {
-	b, r := newBench(t, within(50, 1).away(800*ms)), request("sum(load)", 5, 2000)
+	b, r := newBench(t, within(1).away(800*ms)), request("sum(load)", 5, 2000)
 	b.vouchEvery(2)
 	b.expect(1600*ms, r, api.Answer)
 	if took := b.expect(3600*ms, r, api.Answer); took > 50*ms {
@@ -52,7 +52,7 @@ func TestWaitLeavesTimeToProbeASlowSensor(t *testing.T) {
 }
 
 func TestRoundsThatWaitShareOneProbeOverTwoSamples(t *testing.T) {
-	b, r := newBench(t, within(50, 5)), request("sum(load)", 1, 2000)
+	b, r := newBench(t, within(5)), request("sum(load)", 1, 2000)
 	b.expect(1600*ms, r, api.Answer, 0)
 	b.send(2600*ms, r)
 	b.runUntil(3100 * ms)
@@ -62,8 +62,18 @@ func TestRoundsThatWaitShareOneProbeOverTwoSamples(t *testing.T) {
 	}
 }
 
+func TestProbeThatNothingCouldMakeUpForIsNotPutOff(t *testing.T) {
+	for _, text := range []string{"min(load)", "count(load > 50)"} {
+		b, r := newBench(t, within(5)), request(text, 0, 2000)
+		b.expect(1600*ms, r, api.Answer, 0)
+		if took := b.expect(2600*ms, r, api.Answer, 0); took > 100*ms {
+			t.Errorf("%s took %v", text, took)
+		}
+	}
+}
+
 func TestProbesAreNotPutOffOnceNothingIsOnItsWay(t *testing.T) {
-	b, r := newBench(t, within(50, 5).away(100*ms)), request("sum(load)", 1, 10_000)
+	b, r := newBench(t, within(5).away(100*ms)), request("sum(load)", 1, 10_000)
 	b.expect(1600*ms, r, api.Answer, 0)
 	if took := b.expect(2020*ms, r, api.Answer, 0); took > longestWait+200*ms {
 		t.Errorf("it took %v", took)
@@ -72,14 +82,14 @@ func TestProbesAreNotPutOffOnceNothingIsOnItsWay(t *testing.T) {
 
 func TestSumWaitsForAPushOnItsWayUnlessItIsHurried(t *testing.T) {
 	for hurry, probed := range map[bool][]int32{false: nil, true: {1}} {
-		b, r := newBench(t, within(50, 5).away(100*ms).jumps(2, 70).costing(2), within(50, 5)), request("sum(load)", 11, 1000)
+		b, r := newBench(t, within(5).away(100*ms).jumps(2, 70).costing(2), within(5)), request("sum(load)", 11, 1000)
 		r.Hurry = hurry
 		b.expect(2020*ms, r, api.Answer, probed...)
 	}
 }
 
 func TestQueryFromALostServerHurriesTheVouchByTheTimeLeft(t *testing.T) {
-	b := newBench(t, within(50, 1))
+	b := newBench(t, within(1))
 	b.runUntil(2005 * ms)
 	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 1000), Left: 100 * ms}, clock.Never)
 	if b.await(); b.needs[0].Deadline > 200*ms {
