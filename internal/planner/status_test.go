@@ -102,11 +102,12 @@ func TestStationIsAskedAboutASensorWhoseFollowUpIsOverdue(t *testing.T) {
 	b.expect(2200*ms, request("sum(load)", 5, 1000), api.Answer)
 }
 
-func TestStationIsAskedAgainAtTheLastMoment(t *testing.T) {
-	b := newBench(t, within(1).away(200*ms))
+func TestStationIsAskedAboutASignalWhileItsReplyCanStillBeUsed(t *testing.T) {
+	b := newBench(t, within(1).away(900*ms))
 	b.vouchEvery(7)
-	b.meters[0].actual = 1200 * ms // Its signal comes long after it was due, and no follow-up tells of that.
-	b.expect(2050*ms, request("sum(load)", 5, 800), api.Answer)
+	b.runUntil(2010 * ms)
+	b.vouch(0)
+	b.expect(2020*ms, request("sum(load)", 5, 1000), api.Answer)
 }
 
 func TestSilentStationIsWaitedForWhenItIsAskedAgainAfterAPause(t *testing.T) {

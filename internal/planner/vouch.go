@@ -20,24 +20,17 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		}
 	}
 	heardBy := max(s.view.Began, s.resumed).Add(max(scaled(state.Lag, signalTail)+evidence.Slack, s.deadline/3))
-	lastCall := clock.Never
 	if s.mayFit(state) {
-		lastCall = s.replyBy.Add(-2 * s.round.lastMoment())
+		heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
 	}
 	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
 		due, coming := s.vouchDue()
 		if o.askVouch, o.changes = !coming, due; !coming {
 			o.changes = s.now.Add(evidence.Slack)
 		}
-	} else if o.changes = min(heardBy, lastCall); s.now >= o.changes {
-		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still,
-		// so it is asked when the signal is overdue, and again while a reply can just be used.
-		o = s.silent(s.view.Began.Add(state.Lag))
-		if s.now >= lastCall {
-			return s.askedAfter(lastCall, o)
-		}
-		o.changes = min(o.changes, lastCall)
-		return s.askedAfter(heardBy, o)
+	} else if o.changes = heardBy; s.now >= heardBy {
+		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
+		return s.askedAfter(heardBy, s.silent(s.view.Began.Add(state.Lag)))
 	}
 	if 2*state.Lag > s.deadline {
 		askVouch := o.askVouch
