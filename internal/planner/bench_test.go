@@ -43,6 +43,11 @@ type meter struct {
 // within reads 50, and promises to stay within half of that either way.
 func within(half float64) meter { return meter{value: 50, lo: 50 - half, hi: 50 + half} }
 
+func (m meter) around(value float64) meter {
+	m.value, m.lo, m.hi = value, m.lo+value-m.value, m.hi+value-m.value
+	return m
+}
+
 func (m meter) costing(cost float64) meter       { m.cost = cost; return m }
 func (m meter) away(trip time.Duration) meter    { m.trip = trip; return m }
 func (m meter) cut() meter                       { m.cutAt = 2; return m }

@@ -93,7 +93,8 @@ func (p *Planner) readChanged(now clock.Time, r *round) (changed bool) {
 		g := &r.groups[i]
 		before := g.total
 		p.readLoose(now, r, g)
-		changed = changed || g.total.blockers != before.blockers || g.total.unreachable < before.unreachable || g.total.waiting() && !before.waiting()
+		changed = changed || g.total.blockers != before.blockers || g.total.unreachable < before.unreachable ||
+			g.total.waiting() && !before.waiting() || g.total.expected.Width() > before.expected.Width()
 	}
 	return changed
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestQuickReadsAndRecalledCountsAgreeWithTheFullTally(t *testing.T) {
-	b := newBench(t, within(50, 5), within(40, 1).jumps(3, 70), within(60, 2).cut(4), within(55, 8).away(300*ms).jumps(5, 20), within(30, 1).jumps(6, 130))
+	b := newBench(t, within(5), within(1).around(40).jumps(3, 70), within(2).around(60).cut(4), within(8).around(55).away(300*ms).jumps(5, 20), within(1).around(30).jumps(6, 130))
 	random := rand.New(rand.NewPCG(1, 2))
 	questions := []string{"sum(load)", "max(load)", "count(load > 52)", "count(load <= 45)"}
 	counted, quick, recalled := map[string][]countedPart{}, 0, 0

@@ -18,7 +18,7 @@ func TestSecondTryHurriesAStationOnlyIfItSaysWhatWasSpent(t *testing.T) {
 		"both":             {deadlineMs: 150, spentMs: 30, hurries: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b, r := newBench(t, within(50, 1)), request("sum(load)", 5, c.deadlineMs)
+			b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
 			b.vouchEvery(2)
 			b.runUntil(3015 * ms)
 			station := &b.store.Stations[0]
