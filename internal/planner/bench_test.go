@@ -50,7 +50,7 @@ func (m meter) around(value float64) meter {
 
 func (m meter) costing(cost float64) meter       { m.cost = cost; return m }
 func (m meter) away(trip time.Duration) meter    { m.trip = trip; return m }
-func (m meter) cut() meter                       { m.cutAt = 2; return m }
+func (m meter) cut(second int64) meter           { m.cutAt = second; return m }
 func (m meter) jumps(at int64, to float64) meter { m.jumpAt, m.after = at, to; return m }
 
 func (m *meter) at(k int64) float64 {

@@ -48,6 +48,6 @@ func TestMinTakesOneBatchIfTwoWouldNotFit(t *testing.T) {
 }
 
 func TestMinSeeksAReadingNearABlockersLimit(t *testing.T) {
-	b := newBench(t, within(1).cut(), meter{value: 0.9, lo: 0.8, hi: 1.5})
+	b := newBench(t, within(1).cut(2), meter{value: 0.9, lo: 0.8, hi: 1.5})
 	b.expect(3600*ms, request("min(load)", 1, 200), api.Answer, 1)
 }

@@ -18,13 +18,24 @@ func TestInstantMovesOffABoundary(t *testing.T) {
 	}
 }
 
+func TestRoundOnABoundaryMovesBeforeItProbes(t *testing.T) {
+	// The hull of two readings would fit the accuracy, but only if the other sensor were probed too.
+	b := newBench(t, within(5).jumps(2, 58), within(2))
+	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer)
+}
+
+func TestSensorSlowerThanTheDeadlineIsPlannedAroundAtOnce(t *testing.T) {
+	b := newBench(t, within(1).away(time.Second), within(10).away(100*ms))
+	b.expect(2060*ms, request("sum(load)", 110, 200), api.Answer, 1)
+}
+
 func TestOthersMakeUpForASilentSensorWhichIsNotProbed(t *testing.T) {
-	b := newBench(t, within(1).cut(), within(10), within(2))
+	b := newBench(t, within(1).cut(2), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 110, 200), api.Answer, 1)
 }
 
 func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
-	b := newBench(t, within(1).cut(), within(10), within(2))
+	b := newBench(t, within(1).cut(2), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 10, 200), api.Refusal, 1)
 	if reply := b.replies[0]; reply.Reason != api.Unreachable || !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
 		t.Errorf("got %+v", reply)
@@ -35,7 +46,7 @@ func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	// The slowed sensor has been heard, but its limits and the silent one's together exceed the accuracy.
 	slowed := within(1)
 	slowed.actual = 550 * ms
-	b := newBench(t, within(1).cut(), within(10), slowed)
+	b := newBench(t, within(1).cut(2), within(10), slowed)
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
 }
 
@@ -46,7 +57,7 @@ func TestNoiseInAMeasuredDelayExcusesNoRefusal(t *testing.T) {
 	}{{115 * ms, 160 * ms, 200}, {20 * ms, 400 * ms, 500}} {
 		noisy := within(1).away(c.trip)
 		noisy.actual = c.measured
-		newBench(t, within(1).cut(), within(10), noisy).expect(3600*ms, request("sum(load)", 110, c.deadlineMs), api.Answer, 1)
+		newBench(t, within(1).cut(2), within(10), noisy).expect(3600*ms, request("sum(load)", 110, c.deadlineMs), api.Answer, 1)
 	}
 }
 
