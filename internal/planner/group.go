@@ -39,18 +39,9 @@ func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
 	g.exact, g.rested, g.open, g.loose = a.empty(), a.empty(), g.open[:0], g.loose[:0]
 	g.idle = g.idle[:0]
-	if len(g.parts) > 2*chunksEach*chunkParts && r.witness == nil {
-		p.readChunks(now, r, g)
-	} else {
-		p.readRange(now, r, g, 0, int32(len(g.parts)))
-	}
-	p.sum(now, r, g)
-}
-
-func (p *Planner) readRange(now clock.Time, r *round, g *group, first, end int32) {
-	for i := first; i < end; i++ {
-		if (i-first)%prefetchParts == 0 && r.lane.question.Aggregate != query.Count {
-			p.prefetch(g, g.parts[i:min(i+prefetchParts, end)])
+	for i := range int32(len(g.parts)) {
+		if i%prefetchParts == 0 && a.question.Aggregate != query.Count {
+			p.prefetch(g, g.parts[i:min(int(i)+prefetchParts, len(g.parts))])
 		}
 		if g.counted == nil || !p.recall(r, g, i) {
 			p.read(now, r, g, i)
@@ -58,6 +49,7 @@ func (p *Planner) readRange(now clock.Time, r *round, g *group, first, end int32
 			p.showWitness(r, g, i)
 		}
 	}
+	p.sum(now, r, g)
 }
 
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
