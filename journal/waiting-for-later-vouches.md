@@ -23,7 +23,7 @@ too, lets its station skip every other one. A later probe is shared in the same 
 We expected `water` to gain from waiting. But its samples are 2 s apart and most of its deadlines are 2 or 3 s, so half of one seldom reaches the next
 sample. Its waste was that stations vouched at the boundaries of both their periods. The first orders counted from the last vouch, which suits a script
 that asks every other sample, but a server could not always predict them and asked too late. Multiples cured both. At full size, field cost fell
-from 25,751 to 19,840, with the new policy too.
+from 25,751 to 17,805, with the new policy too.
 
 Two mistakes: a wait of three samples let a push end a promise that had never been vouched for, beyond what the push carries. And putting off the probes of
 counts and mins made two more of seven fault sites invalid, when a link slowed during the wait. Leaving those out costs 1%.
