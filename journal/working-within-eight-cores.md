@@ -34,7 +34,7 @@ nearly all waits for memory: about 500 ns for each station that a question touch
 | The same for 3 ms, and 4 in the field | no more saved, and p99 118 ms | no |
 | Four field processes, not 20 | 0.8 cores less; site 8 from 96 to 99% | no: every server must hold some |
 
-Not tried: reading a batch of rounds on several cores, splitting the policy's surveys between servers, and encoding a batch once for all peers.
+Not tried: splitting the policy's surveys between servers, and encoding a batch once for all peers.
 
 ## Late replies
 
@@ -57,3 +57,27 @@ With the plain sender on the same 8 cores no run was valid: it opened thousands 
 One run of `trip` had ten answers judged wrong, all sent 4 to 11 ms before a sample boundary. Each field process found the workload's start by reading two clocks in turn,
 and one that lost the CPU between them would run ahead of the truth by as much. Those processes had just been given low priority. That is mended, and no wrong answer
 came in about 60 runs after it. The cause is inferred: we did not catch it in the act.
+
+## With sixteen cores
+
+Runs of 42 s, so with only 12 s judged, on a quiet machine. Each pair is without and with reading a large group on four cores (9756a44, whose test does not compile; reverted).
+
+| workload | worst class | `overloaded`, nearly all in the warm-up |
+| --- | --- | --- |
+| site 8 | 100%, 100% | 2,786, 1,762 |
+| site 4 | 100%, 100% | 148, 143 |
+| `market` | 99.25%, 99.40% | 686, 234 |
+| `tail` | 100%, 99.90% | 181, 314 |
+| `adhoc` | 96.5%, 96.2% | 717, 808, most at 30 s |
+| `trip` | 94.4%, 94.1% | 2,747, 2,585 |
+
+No verdict changed, so the simpler code stays. Longer runs of an earlier build, of 50 and 80 s, had failed on site 8 (94.2%, on a busy host), `market` (98.5%) and `tail` (98.8%).
+
+`adhoc` and `trip` are valid in replay, where work takes no time. In real time both fail in bursts: `adhoc` in the second when its new thresholds arrive, and `trip` when its scripts ask in lockstep.
+Three more things were tried on `adhoc`, on a busier machine where it gave 96.2%, and all were worse.
+
+| change | worst class |
+| --- | --- |
+| The planner replies 11 ms later, to give probes more time | 92.6%: fewer `too_slow`, but the handler's timer then refuses first |
+| The same, with 1 ms ticks | 92.2% |
+| 45,000 probes a second, not 100,000 | 93.3%, and 90.8% on `trip` |
