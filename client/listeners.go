@@ -5,27 +5,27 @@ import (
 	"sync/atomic"
 )
 
-// audience is the races in progress, which must hear of any change of health. Each has a channel of its own,
+// listeners is the races in progress, which must hear of any change of health. Each has a channel of its own,
 // because tens of thousands of goroutines that select on one channel spend their time on its lock.
 // Nor do they share a lock to leave by: a race that is out of time must not wait while all the others are told.
-type audience struct {
+type listeners struct {
 	members sync.Map
 	size    atomic.Int64
 }
 
-func (a *audience) join(s signal) {
+func (a *listeners) join(s signal) {
 	a.size.Add(1)
 	a.members.Store(s, nil)
 }
 
-func (a *audience) leave(s signal) {
+func (a *listeners) leave(s signal) {
 	a.members.Delete(s)
 	a.size.Add(-1)
 }
 
-func (a *audience) present() bool { return a.size.Load() > 0 }
+func (a *listeners) present() bool { return a.size.Load() > 0 }
 
-func (a *audience) tell() {
+func (a *listeners) tell() {
 	for s := range a.members.Range {
 		s.(signal).raise()
 	}

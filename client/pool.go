@@ -14,7 +14,7 @@ import (
 type pool struct {
 	servers []*server
 	turn    atomic.Uint32
-	races   audience
+	races   listeners
 }
 
 func newPool(urls []string, carry func(*server) carrier) *pool {

@@ -45,7 +45,7 @@ type server struct {
 	owed    atomic.Int64          // queries sent and not yet finished
 	heard   atomic.Uint64         // rises whenever something arrives
 	wake    signal                // starts the monitor, which sleeps while nobody uses the client
-	races   *audience
+	races   *listeners
 
 	fullUntil atomic.Int64 // a clock.Time
 

@@ -16,12 +16,12 @@ const ms = time.Millisecond
 
 // world runs members on a simulated clock, network and disks, and checks their safety as it goes.
 type world struct {
-	t      testing.TB
-	random *rand.Rand
-	now    clock.Time
-	agenda agenda
-	serial uint64
-	hosts  []*host // server n is hosts[n-1]
+	t        testing.TB
+	random   *rand.Rand
+	now      clock.Time
+	dueQueue dueQueue
+	serial   uint64
+	hosts    []*host // server n is hosts[n-1]
 
 	loss, repeats float64
 	delay         time.Duration
@@ -88,7 +88,7 @@ func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.ran
 
 func (w *world) after(d time.Duration, f func()) {
 	w.serial++
-	heap.Push(&w.agenda, event{w.now.Add(d), w.serial, f})
+	heap.Push(&w.dueQueue, event{w.now.Add(d), w.serial, f})
 }
 
 func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) }
@@ -96,11 +96,11 @@ func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) 
 // until runs the world until done is true, and reports whether that took at most limit.
 func (w *world) until(limit time.Duration, done func() bool) bool {
 	for end := w.now.Add(limit); !done(); {
-		if w.agenda[0].at > end {
+		if w.dueQueue[0].at > end {
 			w.now = end
 			return false
 		}
-		next := heap.Pop(&w.agenda).(event)
+		next := heap.Pop(&w.dueQueue).(event)
 		w.now = next.at
 		next.do()
 	}
@@ -350,18 +350,18 @@ type event struct {
 	do     func()
 }
 
-type agenda []event
+type dueQueue []event
 
-func (a *agenda) Len() int      { return len(*a) }
-func (a *agenda) Swap(i, j int) { (*a)[i], (*a)[j] = (*a)[j], (*a)[i] }
-func (a *agenda) Push(e any)    { *a = append(*a, e.(event)) }
+func (a *dueQueue) Len() int      { return len(*a) }
+func (a *dueQueue) Swap(i, j int) { (*a)[i], (*a)[j] = (*a)[j], (*a)[i] }
+func (a *dueQueue) Push(e any)    { *a = append(*a, e.(event)) }
 
-func (a *agenda) Less(i, j int) bool {
+func (a *dueQueue) Less(i, j int) bool {
 	x, y := (*a)[i], (*a)[j]
 	return x.at < y.at || x.at == y.at && x.serial < y.serial
 }
 
-func (a *agenda) Pop() any {
+func (a *dueQueue) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last

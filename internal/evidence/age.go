@@ -17,7 +17,7 @@ func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
 	switch latest := v.store.Sensors[sensor].LatestSample; {
 	case seq == 0:
 		return have, basis, NoSample
-	case v.bank.Kind == wire.Live:
+	case v.sampleGroup.Kind == wire.Live:
 		return have, basis, latest
 	default:
 		return have, basis, min(latest, v.First)
@@ -30,9 +30,9 @@ func (v *View) TakenAt(sample int64) clock.Time {
 	if sample == NoSample {
 		return clock.Never
 	}
-	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.bank.SampleLength)
-	if v.bank.Kind == wire.Live {
-		return at.Add(v.bank.Period/2 - v.bank.SlowestLag)
+	at := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
+	if v.sampleGroup.Kind == wire.Live {
+		return at.Add(v.sampleGroup.Period/2 - v.sampleGroup.SlowestLag)
 	}
 	return at
 }

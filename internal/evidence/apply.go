@@ -78,8 +78,8 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		}
 		s.Sensors[first+int32(health.Sensor)].learn(arrived, health)
 	}
-	for b := state.FirstBank; b < state.EndBank && healthChanged; b++ {
-		s.summarize(&s.Banks[b])
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup && healthChanged; b++ {
+		s.summarize(&s.SampleGroups[b])
 	}
 	for _, row := range f.Rows {
 		for _, reading := range row.Readings {
@@ -114,7 +114,7 @@ func (s *Store) stretch(index int32, reading float64) {
 	if limits := declared.Stretch(reading); limits != sensor.Limits {
 		sensor.Limits, sensor.OutOfRange = limits, limits != declared
 		s.forgetSensor(index) // A rate must not carry the old limits on.
-		s.changed(s.Banks[sensor.Bank].Station)
+		s.changed(s.SampleGroups[sensor.SampleGroup].Station)
 	}
 }
 
@@ -138,9 +138,9 @@ func (s *Store) forgetSamples(station int32) {
 
 func (s *Store) forgetSensor(index int32) {
 	sensor := &s.Sensors[index]
-	bank := &s.Banks[sensor.Bank]
-	for k := range bank.rowMask + 1 {
-		s.row(bank, k)[index-bank.First] = cell{}
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	for k := range sampleGroup.rowMask + 1 {
+		s.row(sampleGroup, k)[index-sampleGroup.First] = cell{}
 	}
 	sensor.Latest, sensor.latestSeq = sensor.Limits, 0
 	s.redraw(index)
@@ -176,15 +176,15 @@ func (s *Store) report(index int32, r *wire.Report) {
 
 func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 	state, first, behind := &s.Stations[station], s.Inventory.Stations[station].First, vouch.Behind
-	for b := state.FirstBank; b < state.EndBank; b++ {
-		bank := &s.Banks[b]
-		current := vouch.Through.Sample(bank.Period)
-		for i := bank.First; i < bank.End; i++ {
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
+		sampleGroup := &s.SampleGroups[b]
+		current := vouch.Through.Sample(sampleGroup.Period)
+		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			through := current
 			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
 				through, behind = min(through, behind[0].Through), behind[1:]
 			}
-			if s.extend(bank, i, through) && cheapest != 1 {
+			if s.extend(sampleGroup, i, through) && cheapest != 1 {
 				if cost := s.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
 					cheapest = cost
 				}
@@ -195,26 +195,26 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 }
 
 // extend turns a sensor's promise into evidence through a sample, and reports whether that added any.
-func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
+func (s *Store) extend(sampleGroup *SampleGroup, index int32, through int64) (added bool) {
 	sensor := &s.Sensors[index]
 	if !sensor.Promise.Live() || sensor.OutOfService {
 		return false
 	}
-	from := max(sensor.Promise.Start, through-bank.rowMask)
+	from := max(sensor.Promise.Start, through-sampleGroup.rowMask)
 	if sensor.latestSeq != 0 {
 		from = max(from, sensor.LatestSample+1)
 	} else {
 		// Filling the whole memory would be most of a new generation's work, for instants before it had any query.
-		from = max(from, through-max(1, int64(time.Second/bank.Period)))
+		from = max(from, through-max(1, int64(time.Second/sampleGroup.Period)))
 	}
 	mark := 2*sensor.Seq + 1
 	if sensor.Carried() {
 		mark-- // A probe could add nothing.
-		bank.Carries = true
+		sampleGroup.Carries = true
 	}
 	for k := from; k <= through; k++ {
 		band := sensor.Promise.At(k).Meet(sensor.Limits)
-		byRate, _ := sensor.widened(k, bank)
+		byRate, _ := sensor.widened(k, sampleGroup)
 		if both := band.Meet(byRate); both.Lo <= both.Hi {
 			band = both
 		}
@@ -229,11 +229,11 @@ func (s *Store) extend(bank *Bank, index int32, through int64) (added bool) {
 // record keeps evidence about sample k, unless its cell has gone to a newer sample.
 func (s *Store) record(index int32, k int64, value interval.Interval, mark uint32) {
 	sensor := &s.Sensors[index]
-	bank := &s.Banks[sensor.Bank]
-	if sensor.OutOfService || sensor.latestSeq != 0 && sensor.LatestSample-k > bank.rowMask {
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	if sensor.OutOfService || sensor.latestSeq != 0 && sensor.LatestSample-k > sampleGroup.rowMask {
 		return
 	}
-	c := &s.row(bank, k)[index-bank.First]
+	c := &s.row(sampleGroup, k)[index-sampleGroup.First]
 	if c.holds(k) {
 		mark = max(mark, c.mark)&^1 | mark&1
 	}

@@ -76,18 +76,18 @@ type ProbeRequest struct {
 	Wait          time.Duration
 }
 
-// VouchRequest asks a bank's station to speak in time for a deadline, unless it has since its frame Seq.
+// VouchRequest asks a sample group's station to speak in time for a deadline, unless it has since its frame Seq.
 type VouchRequest struct {
-	Bank     int32
-	Seq      uint64
-	Deadline time.Duration
+	SampleGroup int32
+	Seq         uint64
+	Deadline    time.Duration
 }
 
-// Need says that in a sample a question with this deadline wanted a vouch of a bank at least once in Stride samples.
+// Need says that in a sample a question with this deadline wanted a vouch of a sample group at least once in Stride samples.
 type Need struct {
-	Bank, Stride int32
-	Sample       int64
-	Deadline     time.Duration
+	SampleGroup, Stride int32
+	Sample              int64
+	Deadline            time.Duration
 }
 
 // Lease is a standing order that a station was sent: to vouch unasked once in Every, unless that is zero.

@@ -375,7 +375,7 @@ func (z *Need) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o = msgp.AppendInt32(o, z.Bank)
+	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendInt32(o, z.Stride)
 	o = msgp.AppendInt64(o, z.Sample)
 	o = msgp.AppendDuration(o, z.Deadline)
@@ -394,9 +394,9 @@ func (z *Need) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	z.Bank, bts, err = msgp.ReadInt32Bytes(bts)
+	z.SampleGroup, bts, err = msgp.ReadInt32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Bank")
+		err = msgp.WrapError(err, "SampleGroup")
 		return
 	}
 	z.Stride, bts, err = msgp.ReadInt32Bytes(bts)
@@ -542,7 +542,7 @@ func (z *Requests) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Vouches {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendInt32(o, z.Vouches[za0002].Bank)
+		o = msgp.AppendInt32(o, z.Vouches[za0002].SampleGroup)
 		o = msgp.AppendUint64(o, z.Vouches[za0002].Seq)
 		o = msgp.AppendDuration(o, z.Vouches[za0002].Deadline)
 	}
@@ -653,9 +653,9 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
-		z.Vouches[za0002].Bank, bts, err = msgp.ReadInt32Bytes(bts)
+		z.Vouches[za0002].SampleGroup, bts, err = msgp.ReadInt32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Vouches", za0002, "Bank")
+			err = msgp.WrapError(err, "Vouches", za0002, "SampleGroup")
 			return
 		}
 		z.Vouches[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
@@ -914,7 +914,7 @@ func (z VouchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendInt32(o, z.Bank)
+	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendDuration(o, z.Deadline)
 	return
@@ -932,9 +932,9 @@ func (z *VouchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
-	z.Bank, bts, err = msgp.ReadInt32Bytes(bts)
+	z.SampleGroup, bts, err = msgp.ReadInt32Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Bank")
+		err = msgp.WrapError(err, "SampleGroup")
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)

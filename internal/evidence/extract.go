@@ -81,8 +81,8 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
 			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
 		}
-		if bank := &s.Banks[sensor.Bank]; sensor.latestSeq != 0 {
-			one.Mark = s.row(bank, sensor.LatestSample)[i-bank.First].mark
+		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
+			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
 		}
 		x.Sensors = append(x.Sensors, one)
 	}
@@ -136,8 +136,8 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 		}
 		s.redraw(index)
 	}
-	for b := state.FirstBank; b < state.EndBank; b++ {
-		s.summarize(&s.Banks[b])
+	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
+		s.summarize(&s.SampleGroups[b])
 	}
 	s.changed(station)
 }

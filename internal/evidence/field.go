@@ -112,8 +112,8 @@ func (s *Store) bind(now clock.Time, f *Field) {
 }
 
 // Succeed takes over from the store of the last inventory, with the evidence of every station whose sensors are unchanged.
-// It returns each bank's index in that store, or -1.
-func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
+// It returns each sample group's index in that store, or -1.
+func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	kept := map[*Cursor]int32{}
 	for i := range last.Stations {
 		if last.Stations[i].Synced {
@@ -121,7 +121,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
 		}
 	}
 	s.bind(now, last.Field)
-	s.ClockLosses, banks = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.Banks))
+	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
 	var x Extract
 	for i := range int32(len(s.Stations)) {
 		state := &s.Stations[i]
@@ -134,11 +134,11 @@ func (s *Store) Succeed(now clock.Time, last *Store) (banks []int32) {
 		old := &last.Stations[was]
 		state.Link, state.sampling, state.earlier, state.jumpedAt = old.Link, old.sampling, old.earlier, old.jumpedAt
 		copy(s.Probes[s.Inventory.Stations[i].First:s.Inventory.Stations[i].End], last.Probes[last.Inventory.Stations[was].First:])
-		for b := range state.EndBank - state.FirstBank {
-			banks[state.FirstBank+b], s.Banks[state.FirstBank+b].LastProbe = old.FirstBank+b, last.Banks[old.FirstBank+b].LastProbe
+		for b := range state.EndSampleGroup - state.FirstSampleGroup {
+			sampleGroups[state.FirstSampleGroup+b], s.SampleGroups[state.FirstSampleGroup+b].LastProbe = old.FirstSampleGroup+b, last.SampleGroups[old.FirstSampleGroup+b].LastProbe
 		}
 	}
-	return banks
+	return sampleGroups
 }
 
 // Find returns the index of the station with this name, if the inventory has it.

@@ -21,7 +21,7 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 	ok := isReading(f.Sampling)
 	check := func(sensor uint16, sample int64) {
 		if ok = ok && int32(sensor) < own.End-own.First; ok {
-			last := clock.Never.Sample(s.Banks[s.Sensors[own.First+int32(sensor)].Bank].SampleLength)
+			last := clock.Never.Sample(s.SampleGroups[s.Sensors[own.First+int32(sensor)].SampleGroup].SampleLength)
 			ok = -last < sample && sample < last
 		}
 	}

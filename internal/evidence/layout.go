@@ -42,11 +42,11 @@ func LayoutOf(inv *inventory.Inventory) *Layout {
 	return l
 }
 
-// Roster is a station's sensors, as it is told them.
-func (s *Store) Roster(station int32) *wire.Roster {
-	roster := &wire.Roster{Digest: s.Stations[station].WantedDigest}
+// SensorList is a station's sensors, as it is told them.
+func (s *Store) SensorList(station int32) *wire.SensorList {
+	sensorList := &wire.SensorList{Digest: s.Stations[station].WantedDigest}
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		roster.Sensors = append(roster.Sensors, s.Inventory.Sensors[i].Spec())
+		sensorList.Sensors = append(sensorList.Sensors, s.Inventory.Sensors[i].Spec())
 	}
-	return roster
+	return sensorList
 }

@@ -37,8 +37,8 @@ func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
 
 // withoutRate is for a sensor whose rate bounds nothing. A live one that has broken its rate is then like one that
 // declares none: its read stands as its sample, for about a period.
-func (sensor *Sensor) withoutRate(steps int64, bank *Bank) (interval.Interval, uint32) {
-	if bank.Kind == wire.Live && steps <= int64((bank.Period+sensor.Lag)/wire.LiveSample) {
+func (sensor *Sensor) withoutRate(steps int64, sampleGroup *SampleGroup) (interval.Interval, uint32) {
+	if sampleGroup.Kind == wire.Live && steps <= int64((sampleGroup.Period+sensor.Lag)/wire.LiveSample) {
 		return sensor.Latest, sensor.latestSeq
 	}
 	return sensor.Limits, 0
@@ -47,14 +47,14 @@ func (sensor *Sensor) withoutRate(steps int64, bank *Bank) (interval.Interval, u
 // WidthAfterRead is the most that an on-demand sensor's width will be at an instant, if it is read between two times.
 func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time) float64 {
 	sensor := &s.Sensors[index]
-	bank := &s.Banks[sensor.Bank]
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	switch {
 	case math.IsInf(sensor.Step, 1):
 		return 0
-	case bank.Kind == wire.Stepped:
-		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(bank.SampleLength))
+	case sampleGroup.Kind == wire.Stepped:
+		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(sampleGroup.SampleLength))
 	default:
-		return 2 * sensor.Step * float64(max(instant.Sub(asked)+bank.Period, answered.Sub(instant))) / float64(bank.SampleLength)
+		return 2 * sensor.Step * float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant))) / float64(sampleGroup.SampleLength)
 	}
 }
 
@@ -63,14 +63,14 @@ func (l *Link) lostSince() clock.Time { return l.SpokeAt.Add(wire.Heartbeat / 4)
 
 // Lapse puts the on-demand sensors that are unreachable at their limits, since no age does. It visits those that are silent.
 func (s *Store) Lapse(now clock.Time, silent func(sensor int32)) {
-	for _, b := range s.onDemandBanks {
-		bank := &s.Banks[b]
-		lost := s.Lost(now, bank.Station)
-		for i := bank.First; i < bank.End && (lost || bank.Troubled); i++ {
+	for _, b := range s.onDemandSampleGroups {
+		sampleGroup := &s.SampleGroups[b]
+		lost := s.Lost(now, sampleGroup.Station)
+		for i := sampleGroup.First; i < sampleGroup.End && (lost || sampleGroup.Troubled); i++ {
 			sensor := &s.Sensors[i]
 			if sensor.latestSeq != 0 && (lost || now.Sub(sensor.SilentSince) >= Overdue) {
 				s.forgetSensor(i)
-				s.changed(bank.Station)
+				s.changed(sampleGroup.Station)
 			}
 			if !lost && sensor.SilentSince != clock.Never {
 				silent(i)

@@ -110,12 +110,12 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
 		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, earlierAt: p.SentAt, earlierFrom: p.From, earlierThrough: p.Through,
 	}
-	bank := &s.Banks[sensor.Bank]
-	bank.LastProbe.join(p)
-	if station := &s.Stations[bank.Station]; station.Synced && sensor.SilentSince == clock.Never {
+	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+	sampleGroup.LastProbe.join(p)
+	if station := &s.Stations[sampleGroup.Station]; station.Synced && sensor.SilentSince == clock.Never {
 		station.Process.expect(at.Add(3 * sensor.Lag))
 	}
-	s.Revisions[bank.Station]++
+	s.Revisions[sampleGroup.Station]++
 	s.Totals.Probes++
 	s.Totals.SensorCost += sensor.Cost
 	return true
@@ -123,7 +123,7 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 
 // NoteVouch notes a request for a vouch, and reports whether it asks for more than is on its way.
 func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
-	station := s.Banks[r.Bank].Station
+	station := s.SampleGroups[r.SampleGroup].Station
 	state, patience := &s.Stations[station], PatienceFor(r.Deadline)
 	owes := state.OwedSince != clock.Never
 	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < AskAgainAfter && state.Patience <= patience {
@@ -132,7 +132,7 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 	s.Revisions[station]++
 	s.spendAtStation(station, 1)
 	state.Patience = min(state.Patience, patience)
-	ready := max(at, s.View(r.Bank, Instant{At: at}).Began.Add(state.Patience))
+	ready := max(at, s.View(r.SampleGroup, Instant{At: at}).Began.Add(state.Patience))
 	state.Process.expect(ready)
 	due := ready.Add(2*state.Process.RoundTrip + Slack)
 	if !owes {
@@ -162,7 +162,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		} else if p.InFlight && r.Sample >= p.Through && r.Sample-int64(len(r.Values)) < p.From {
 			// A push, or the reply to another probe, may begin too late to stand in for this one's.
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
-			s.Banks[s.Sensors[sensor].Bank].LastProbe.join(p)
+			s.SampleGroups[s.Sensors[sensor].SampleGroup].LastProbe.join(p)
 		}
 	}
 	for _, row := range f.Rows {
@@ -178,8 +178,8 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 func (s *Store) forgetProbes(station int32) {
 	own := &s.Inventory.Stations[station]
 	clear(s.Probes[own.First:own.End])
-	for b := s.Stations[station].FirstBank; b < s.Stations[station].EndBank; b++ {
-		s.Banks[b].LastProbe = Probe{}
+	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
+		s.SampleGroups[b].LastProbe = Probe{}
 	}
 }
 

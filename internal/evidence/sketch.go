@@ -31,7 +31,7 @@ func (upper Sides) Outside(lower Sides) Sides {
 
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
 func (v *View) Sides(sensors []int32, cut float64) Sides {
-	return v.store.sides(v.First, v.Last, v.bank.trusted, sensors, cut)
+	return v.store.sides(v.First, v.Last, v.sampleGroup.trusted, sensors, cut)
 }
 
 // Sides is View.Sides for an instant at which only the row's sample can be current.

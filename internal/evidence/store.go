@@ -28,11 +28,11 @@ const (
 // Store is the evidence about one layout of the inventory. Only Take and Import add to it.
 type Store struct {
 	*Field
-	Inventory *inventory.Inventory
-	Layout    *Layout
-	Sensors   []Sensor
-	Banks     []Bank
-	Stations  []Station
+	Inventory    *inventory.Inventory
+	Layout       *Layout
+	Sensors      []Sensor
+	SampleGroups []SampleGroup
+	Stations     []Station
 	// Probes is the latest probe of each sensor.
 	Probes []Probe
 	// Revisions rises with every change to what is known or expected of each station.
@@ -40,11 +40,11 @@ type Store struct {
 	// Upsets rises only with those that can take evidence away, such as a restart, a bad reading or a broken rate.
 	Upsets []uint32
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
-	ClockLosses   int
-	trouble       Trouble
-	cells         []cell
-	sketches      []sketch
-	onDemandBanks []int32
+	ClockLosses          int
+	trouble              Trouble
+	cells                []cell
+	sketches             []sketch
+	onDemandSampleGroups []int32
 	// onLineUntil is when an unanswered request no longer counts as keeping its line busy.
 	onLineUntil map[*DeviceRequest]clock.Time
 	shared      SharedCost
@@ -74,7 +74,7 @@ type state struct {
 
 // proof is what a vouch needs.
 type proof struct {
-	Bank int32
+	SampleGroup int32
 	// Seq is the number of the latest report.
 	Seq uint32
 	// Limits is the declared ones, stretched to hold the latest reading. OutOfRange says that they had to be.
@@ -112,8 +112,8 @@ func (sensor *Sensor) Guess() (float64, bool) {
 // Offered notes an offer on its way to the sensor.
 func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
 
-// Bank is the sensors of one station that share a period and a kind, and so take each sample together.
-type Bank struct {
+// SampleGroup is the sensors of one station that share a period and a kind, and so take each sample together.
+type SampleGroup struct {
 	Station    int32
 	First, End int32
 	Kind       wire.Kind
@@ -128,7 +128,7 @@ type Bank struct {
 	LastProbe Probe
 	// trusted is how many samples a declared rate may stand in for.
 	trusted int64
-	// The bank has a row of cells for each of the last rowMask+1 samples. They start at firstCell, rowGap apart.
+	// The sample group has a row of cells for each of the last rowMask+1 samples. They start at firstCell, rowGap apart.
 	firstCell, rowGap int
 	rowMask           int64
 }
@@ -142,8 +142,8 @@ type Station struct {
 	// Cheapest is the lowest cost of any of its sensors, and so the least that a vouch costs.
 	Cheapest float64
 	// Vouched is the latest time on the sampling clock that a vouch has spoken of.
-	Vouched            clock.Time
-	FirstBank, EndBank int32
+	Vouched                          clock.Time
+	FirstSampleGroup, EndSampleGroup int32
 	// OnDemand says that some of its sensors are.
 	OnDemand bool
 	// sampling relates its clock to this server's. It was begun at jumpedAt, and replaced earlier if a round trip contradicted that.
@@ -169,16 +169,16 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
-		firstBank, onDemand := int32(len(s.Banks)), false
+		firstSampleGroup, onDemand := int32(len(s.SampleGroups)), false
 		for first := station.First; first < station.End; {
-			bank := s.newBank(int32(n), first, station.End)
-			if bank.Kind != wire.Periodic {
-				s.onDemandBanks, onDemand = append(s.onDemandBanks, int32(len(s.Banks))), true
+			sampleGroup := s.newSampleGroup(int32(n), first, station.End)
+			if sampleGroup.Kind != wire.Periodic {
+				s.onDemandSampleGroups, onDemand = append(s.onDemandSampleGroups, int32(len(s.SampleGroups))), true
 			}
-			s.Banks, first = append(s.Banks, bank), bank.End
+			s.SampleGroups, first = append(s.SampleGroups, sampleGroup), sampleGroup.End
 		}
 		s.Stations[n] = Station{
-			WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstBank: firstBank, EndBank: int32(len(s.Banks)), OnDemand: onDemand,
+			WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstSampleGroup: firstSampleGroup, EndSampleGroup: int32(len(s.SampleGroups)), OnDemand: onDemand,
 			Cheapest: slices.MinFunc(inv.Sensors[station.First:station.End], func(a, b inventory.Sensor) int { return cmp.Compare(a.Cost, b.Cost) }).Cost,
 		}
 	}
@@ -187,59 +187,59 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	return s
 }
 
-// layOutCells puts the same row of neighbouring banks side by side, so that a question reads memory in order.
+// layOutCells puts the same row of neighbouring sample groups side by side, so that a question reads memory in order.
 func (s *Store) layOutCells() {
 	widths, next := map[int64]int{}, map[int64]int{}
-	for i := range s.Banks {
-		widths[s.Banks[i].rowMask] += int(s.Banks[i].End - s.Banks[i].First)
+	for i := range s.SampleGroups {
+		widths[s.SampleGroups[i].rowMask] += int(s.SampleGroups[i].End - s.SampleGroups[i].First)
 	}
 	cells := 0
-	for i := range s.Banks {
-		bank := &s.Banks[i]
-		first, begun := next[bank.rowMask]
-		bank.rowGap = widths[bank.rowMask]
+	for i := range s.SampleGroups {
+		sampleGroup := &s.SampleGroups[i]
+		first, begun := next[sampleGroup.rowMask]
+		sampleGroup.rowGap = widths[sampleGroup.rowMask]
 		if !begun {
-			first, cells = cells, cells+int(bank.rowMask+1)*bank.rowGap
+			first, cells = cells, cells+int(sampleGroup.rowMask+1)*sampleGroup.rowGap
 		}
-		bank.firstCell, next[bank.rowMask] = first, first+int(bank.End-bank.First)
+		sampleGroup.firstCell, next[sampleGroup.rowMask] = first, first+int(sampleGroup.End-sampleGroup.First)
 	}
 	s.cells = make([]cell, cells)
 }
 
-func (s *Store) newBank(station, first, stationEnd int32) Bank {
+func (s *Store) newSampleGroup(station, first, stationEnd int32) SampleGroup {
 	spec := s.Inventory.Sensors[first].Spec()
-	bank := Bank{Station: station, First: first, End: first, Kind: spec.Kind, Period: spec.Period, SampleLength: spec.SampleLength()}
-	for ; bank.End < stationEnd; bank.End++ {
-		row := &s.Inventory.Sensors[bank.End]
-		if row.Period != bank.Period || row.Kind() != bank.Kind {
+	sampleGroup := SampleGroup{Station: station, First: first, End: first, Kind: spec.Kind, Period: spec.Period, SampleLength: spec.SampleLength()}
+	for ; sampleGroup.End < stationEnd; sampleGroup.End++ {
+		row := &s.Inventory.Sensors[sampleGroup.End]
+		if row.Period != sampleGroup.Period || row.Kind() != sampleGroup.Kind {
 			break
 		}
-		sensor := &s.Sensors[bank.End]
+		sensor := &s.Sensors[sampleGroup.End]
 		sensor.proof = proof{
-			Bank: int32(len(s.Banks)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
+			SampleGroup: int32(len(s.SampleGroups)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
 			Step: row.Spec().MaxStep(),
 		}
 		sensor.Lag, sensor.SilentSince = row.Latency/2, clock.Never
-		s.redraw(bank.End)
+		s.redraw(sampleGroup.End)
 	}
-	bank.rowMask = 1<<bits.Len64(uint64(Memory/bank.Period)+2) - 1
-	bank.trusted = int64(Overdue / bank.Period)
-	if bank.Kind != wire.Periodic {
-		bank.trusted = wire.Forever / 2 // Lapse ends their evidence, and age does not.
+	sampleGroup.rowMask = 1<<bits.Len64(uint64(Memory/sampleGroup.Period)+2) - 1
+	sampleGroup.trusted = int64(Overdue / sampleGroup.Period)
+	if sampleGroup.Kind != wire.Periodic {
+		sampleGroup.trusted = wire.Forever / 2 // Lapse ends their evidence, and age does not.
 	}
-	if bank.Kind == wire.Live {
-		bank.rowMask = 0
+	if sampleGroup.Kind == wire.Live {
+		sampleGroup.rowMask = 0
 	}
-	s.summarize(&bank)
-	return bank
+	s.summarize(&sampleGroup)
+	return sampleGroup
 }
 
-func (s *Store) summarize(bank *Bank) {
-	bank.Troubled, bank.SlowestLag = false, 0
-	for i := bank.First; i < bank.End; i++ {
+func (s *Store) summarize(sampleGroup *SampleGroup) {
+	sampleGroup.Troubled, sampleGroup.SlowestLag = false, 0
+	for i := sampleGroup.First; i < sampleGroup.End; i++ {
 		sensor := &s.Sensors[i]
-		bank.Troubled = bank.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
-		bank.SlowestLag, bank.Carries = max(bank.SlowestLag, sensor.Lag), bank.Carries || sensor.Carried()
+		sampleGroup.Troubled = sampleGroup.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
+		sampleGroup.SlowestLag, sampleGroup.Carries = max(sampleGroup.SlowestLag, sensor.Lag), sampleGroup.Carries || sensor.Carried()
 	}
 }
 
@@ -249,13 +249,13 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 	for i := range s.Sensors {
 		sensor := &s.Sensors[i]
 		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
-			bank := &s.Banks[sensor.Bank]
+			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
 			s.Probes[i] = Probe{} // What it brought is forgotten, so it must not stand in for another.
 			s.forgetSensor(int32(i))
-			s.summarize(bank)
-			s.changed(bank.Station)
+			s.summarize(sampleGroup)
+			s.changed(sampleGroup.Station)
 		}
 	}
 }
@@ -275,23 +275,25 @@ func (s *Store) upset(station int32) {
 func (s *Station) JumpedAt() clock.Time { return s.jumpedAt }
 
 // StationOf returns a sensor's station.
-func (s *Store) StationOf(sensor int32) int32 { return s.Banks[s.Sensors[sensor].Bank].Station }
+func (s *Store) StationOf(sensor int32) int32 {
+	return s.SampleGroups[s.Sensors[sensor].SampleGroup].Station
+}
 
-// row returns the cells in which the bank keeps sample k.
-func (s *Store) row(bank *Bank, k int64) []cell {
-	first := bank.firstCell + int(k&bank.rowMask)*bank.rowGap
-	return s.cells[first : first+int(bank.End-bank.First)]
+// row returns the cells in which the sample group keeps sample k.
+func (s *Store) row(sampleGroup *SampleGroup, k int64) []cell {
+	first := sampleGroup.firstCell + int(k&sampleGroup.rowMask)*sampleGroup.rowGap
+	return s.cells[first : first+int(sampleGroup.End-sampleGroup.First)]
 }
 
 func (c *cell) holds(k int64) bool { return c.sample == uint32(k) && c.mark != 0 }
 
 // widened is what the declared rate proves about sample k, given the latest evidence.
-func (sensor *Sensor) widened(k int64, bank *Bank) (interval.Interval, uint32) {
+func (sensor *Sensor) widened(k int64, sampleGroup *SampleGroup) (interval.Interval, uint32) {
 	steps := max(k-sensor.LatestSample, sensor.LatestSample-k)
-	if sensor.latestSeq == 0 || steps > bank.trusted {
+	if sensor.latestSeq == 0 || steps > sampleGroup.trusted {
 		return sensor.Limits, 0
 	} else if math.IsInf(sensor.Step, 1) {
-		return sensor.withoutRate(steps, bank)
+		return sensor.withoutRate(steps, sampleGroup)
 	}
 	reach := sensor.Step * float64(steps)
 	return sensor.Limits.Meet(interval.Interval{Lo: sensor.Latest.Lo - reach, Hi: sensor.Latest.Hi + reach}), sensor.latestSeq

@@ -202,7 +202,7 @@ func TestFrameOfALostCopyDoesNotWaitForEver(t *testing.T) {
 	}
 }
 
-func TestBankStillCarriesAfterACopyOrANewInventory(t *testing.T) {
+func TestSampleGroupStillCarriesAfterACopyOrANewInventory(t *testing.T) {
 	b := newBench(t)
 	b.hear(1, wire.Frame{Rows: []wire.Row{{Sample: 1, Readings: []wire.Reading{{Sensor: unrated}}}}, Vouch: &wire.Vouch{Through: midway(1)}})
 	copied, successor, now := NewStore(b.Inventory, b.Layout), NewStore(b.Inventory, b.Layout), midway(1)
@@ -210,8 +210,8 @@ func TestBankStillCarriesAfterACopyOrANewInventory(t *testing.T) {
 	copied.Import(now, Moment{now, now, -clock.Never}, new(b.Export(now, b.Cursors[0])), b)
 	successor.Succeed(now, b.Store)
 	for name, s := range map[string]*Store{"original": b.Store, "copy": copied, "successor": successor} {
-		if !s.Sensors[unrated].Carried() || !s.Banks[0].Carries {
-			t.Errorf("the %s has the promise %+v, and Carries is %v", name, s.Sensors[unrated].Promise, s.Banks[0].Carries)
+		if !s.Sensors[unrated].Carried() || !s.SampleGroups[0].Carries {
+			t.Errorf("the %s has the promise %+v, and Carries is %v", name, s.Sensors[unrated].Promise, s.SampleGroups[0].Carries)
 		}
 	}
 }

@@ -17,20 +17,20 @@ type Trouble struct {
 	listedAt                clock.Time
 }
 
-// Trouble is good until the next call. It takes time in proportion to the number of banks, and of sensors in troubled ones.
+// Trouble is good until the next call. It takes time in proportion to the number of sample groups, and of sensors in troubled ones.
 func (s *Store) Trouble(now clock.Time) *Trouble {
 	t := &s.trouble
 	if now.Add(-relistAfter) < t.listedAt {
 		return t
 	}
 	t.Unreachable, t.OutOfRange, t.listedAt = t.Unreachable[:0], t.OutOfRange[:0], now
-	for b := range s.Banks {
-		bank := &s.Banks[b]
-		lost := s.Lost(now, bank.Station)
+	for b := range s.SampleGroups {
+		sampleGroup := &s.SampleGroups[b]
+		lost := s.Lost(now, sampleGroup.Station)
 		if lost {
-			t.Unreachable = t.Unreachable.With(query.Span{First: bank.First, End: bank.End})
+			t.Unreachable = t.Unreachable.With(query.Span{First: sampleGroup.First, End: sampleGroup.End})
 		}
-		for i := bank.First; i < bank.End && bank.Troubled; i++ {
+		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
 			sensor, only := &s.Sensors[i], query.Span{First: i, End: i + 1}
 			if !lost && (sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue) {
 				t.Unreachable = t.Unreachable.With(only)

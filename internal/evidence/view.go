@@ -8,7 +8,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// View is one bank at one instant of this server's clock. It is good until the next Take.
+// View is one sample group at one instant of this server's clock. It is good until the next Take.
 type View struct {
 	// The sample current at the instant is one of First to Last. They differ when a boundary lies within the clocks' doubt.
 	First, Last int64
@@ -18,8 +18,8 @@ type View struct {
 	// Known is false until the station's clock has been related to this server's. The other fields are then zero.
 	Known bool
 
-	store *Store
-	bank  *Bank
+	store       *Store
+	sampleGroup *SampleGroup
 	// row is the cells of sample Last, or nil unless that is the only sample that may be current.
 	row []cell
 }
@@ -59,12 +59,12 @@ func (s *Store) ClockLost(d time.Duration) {
 	}
 }
 
-// View returns a bank as it was at an instant.
-func (s *Store) View(bank int32, at Instant) View {
-	b, instant := &s.Banks[bank], at.At
+// View returns a sample group as it was at an instant.
+func (s *Store) View(sampleGroup int32, at Instant) View {
+	b, instant := &s.SampleGroups[sampleGroup], at.At
 	earliest, latest, known := s.SamplingClock(b.Station, at)
 	if !known {
-		return View{store: s, bank: b}
+		return View{store: s, sampleGroup: b}
 	}
 	last := latest.Sample(b.SampleLength)
 	began := clock.StartOf(last, b.SampleLength)
@@ -75,7 +75,7 @@ func (s *Store) View(bank int32, at Instant) View {
 	return View{
 		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
 		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.SampleLength))),
-		store: s, bank: b, row: row,
+		store: s, sampleGroup: b, row: row,
 	}
 }
 
@@ -97,10 +97,10 @@ func (v *View) At(sensor int32) (interval.Interval, Basis, uint32) {
 	if v.row == nil {
 		return v.hull(sensor)
 	}
-	if c := &v.row[sensor-v.bank.First]; c.holds(v.Last) {
+	if c := &v.row[sensor-v.sampleGroup.First]; c.holds(v.Last) {
 		return c.Interval, Basis(c.mark & 1), c.mark >> 1
 	}
-	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.bank)
+	widened, seq := v.store.Sensors[sensor].widened(v.Last, v.sampleGroup)
 	return widened, Missing, seq
 }
 
@@ -109,20 +109,20 @@ func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
 	if v.row == nil {
 		return interval.Interval{}, Missing, false
 	}
-	c := &v.row[sensor-v.bank.First]
+	c := &v.row[sensor-v.sampleGroup.First]
 	return c.Interval, Basis(c.mark & 1), c.holds(v.Last)
 }
 
-// Row is where a bank keeps one sample. It is small, so that a reader can keep one for every bank.
+// Row is where a sample group keeps one sample. It is small, so that a reader can keep one for every sample group.
 type Row struct {
 	Sample int64
-	// A sensor's cell is at its index plus offset. trusted is the bank's.
+	// A sensor's cell is at its index plus offset. trusted is the sample group's.
 	offset, trusted int32
 }
 
 // Row is that of sample Last. The view must be known.
 func (v *View) Row() Row {
-	b := v.bank
+	b := v.sampleGroup
 	return Row{v.Last, int32(b.firstCell+int(v.Last&b.rowMask)*b.rowGap) - b.First, int32(b.trusted)}
 }
 
@@ -137,21 +137,21 @@ func (s *Store) Touch(row Row, sensor int32) uint32 { return s.cells[row.offset+
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
 	state := &v.store.Sensors[sensor]
-	if v.Known && v.bank.Kind == wire.Live {
-		first, seq := state.widened(v.First, v.bank)
-		last, _ := state.widened(v.Last, v.bank)
+	if v.Known && v.sampleGroup.Kind == wire.Live {
+		first, seq := state.widened(v.First, v.sampleGroup)
+		last, _ := state.widened(v.Last, v.sampleGroup)
 		return first.Hull(last), Missing, seq
 	}
-	if !v.Known || v.Last-v.First > v.bank.rowMask {
+	if !v.Known || v.Last-v.First > v.sampleGroup.rowMask {
 		return state.Limits, Missing, 0
 	}
 	hull = interval.Interval{Lo: state.Limits.Hi, Hi: state.Limits.Lo}
 	for k := v.First; k <= v.Last; k++ {
-		c := v.store.row(v.bank, k)[sensor-v.bank.First]
+		c := v.store.row(v.sampleGroup, k)[sensor-v.sampleGroup.First]
 		basis, seq := Basis(c.mark&1), c.mark>>1
 		if !c.holds(k) {
 			basis = Missing
-			if c.Interval, seq = state.widened(k, v.bank); seq == 0 {
+			if c.Interval, seq = state.widened(k, v.sampleGroup); seq == 0 {
 				return state.Limits, Missing, 0
 			}
 		}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// maxMessage leaves room for the snapshots or rosters of several hundred thousand sensors.
+	// maxMessage leaves room for the snapshots or sensor lists of several hundred thousand sensors.
 	maxMessage = 64 << 20
 	// keptBuffer is the largest buffer that is used again. A stream holds only its readAhead between messages.
 	keptBuffer, readAhead = 256 << 10, 1 << 10

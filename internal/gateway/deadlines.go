@@ -15,7 +15,7 @@ const (
 	deadlineClasses = 14
 )
 
-// deadlines is those of the questions that have needed a bank's vouches. A short one makes its station
+// deadlines is those of the questions that have needed a sample group's vouches. A short one makes its station
 // vouch without waiting for slower sensors, and so pay for a second vouch.
 type deadlines struct {
 	// seen has a bit for each class that is in use.

@@ -42,12 +42,12 @@ type Gateway struct {
 	// unlisted is the stations that have asked for sensors, but that the inventory does not name.
 	unlisted map[string]*link
 	// moved says that some process has come to this server since the last flush.
-	moved                     map[*evidence.Process]bool
-	needs                     []vouchNeed
-	outbox                    outbox
-	departures                departures
-	requests                  *evidence.Requests
-	nextCall, chores, askedAt clock.Time
+	moved                       map[*evidence.Process]bool
+	needs                       []vouchNeed
+	outbox                      outbox
+	departures                  departures
+	requests                    *evidence.Requests
+	nextCall, cleanups, askedAt clock.Time
 	// missedAt is when some station was last found to have a silent process.
 	missedAt clock.Time
 }
@@ -56,12 +56,12 @@ type Gateway struct {
 func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 	return &Gateway{
 		self: self, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
-		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, chores: -clock.Never, askedAt: -clock.Never,
+		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
 		missedAt: -clock.Never,
 	}
 }
 
-// Use moves to a generation's evidence, or to that of a new inventory. from gives each bank's index in the last store, or -1.
+// Use moves to a generation's evidence, or to that of a new inventory. from gives each sample group's index in the last store, or -1.
 func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, policy demand.Policy, from []int32) {
 	if generation != g.generation {
 		g.generation, g.accepting, g.serving, g.arrivals, g.hellos = generation, false, false, nil, nil
@@ -72,10 +72,10 @@ func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, 
 	}
 	old := g.needs
 	g.departures = nil
-	g.store, g.needs, g.outbox = store, make([]vouchNeed, len(store.Banks)), outbox{slots: make([]int32, len(store.Stations))}
-	for bank, was := range from {
+	g.store, g.needs, g.outbox = store, make([]vouchNeed, len(store.SampleGroups)), outbox{slots: make([]int32, len(store.Stations))}
+	for sampleGroup, was := range from {
 		if was >= 0 {
-			g.needs[bank] = old[was]
+			g.needs[sampleGroup] = old[was]
 		}
 	}
 	g.welcomeChanged(now)
@@ -107,11 +107,11 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 	g.welcome(now, confirmed)
 	g.repeatOrders(now)
 	g.depart(now)
-	if now >= g.chores && g.accepting {
-		g.chores = now.Add(choreEvery)
+	if now >= g.cleanups && g.accepting {
+		g.cleanups = now.Add(cleanupEvery)
 		g.mendStations(now)
 	}
 	g.sendOrders(now)
 }
 
-const choreEvery = 500 * time.Millisecond
+const cleanupEvery = 500 * time.Millisecond

@@ -66,7 +66,7 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 		return
 	}
 	probe := wire.Command{Sensor: uint16(p.Sensor - g.store.Inventory.Stations[station].First), Probe: true, From: p.From, Through: p.Through}
-	if g.store.Banks[g.store.Sensors[p.Sensor].Bank].Kind == wire.Periodic {
+	if g.store.SampleGroups[g.store.Sensors[p.Sensor].SampleGroup].Kind == wire.Periodic {
 		probe.Terms = g.policy.Terms(now, p.Sensor, false)
 	}
 	order := g.orderFor(station)
@@ -75,8 +75,8 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 
 // AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.
 func (g *Gateway) AskVouch(now clock.Time, v evidence.VouchRequest) {
-	g.needs[v.Bank].deadlines.note(now, v.Deadline)
-	if station := g.store.Banks[v.Bank].Station; g.Holds(station) {
+	g.needs[v.SampleGroup].deadlines.note(now, v.Deadline)
+	if station := g.store.SampleGroups[v.SampleGroup].Station; g.Holds(station) {
 		g.orderFor(station).VouchNow = true
 	}
 }

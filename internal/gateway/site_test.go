@@ -100,13 +100,13 @@ func (s *site) list(listed stations) {
 	slices.SortFunc(sensors, func(a, b inventory.Sensor) int { return slices.Compare([]byte(a.ID), []byte(b.ID)) })
 	inv := testtool.MustGet(inventory.New(sensors, nil))
 	for _, one := range s.servers {
-		store, banks := evidence.NewStore(inv, evidence.LayoutOf(inv)), []int32(nil)
+		store, sampleGroups := evidence.NewStore(inv, evidence.LayoutOf(inv)), []int32(nil)
 		if one.store == nil {
 			store.Open(s.now)
 		} else {
-			banks = store.Succeed(s.now, one.store)
+			sampleGroups = store.Succeed(s.now, one.store)
 		}
-		one.Use(s.now, 1, store, centred{}, banks)
+		one.Use(s.now, 1, store, centred{}, sampleGroups)
 		one.SetState(s.now, true, true)
 	}
 }
@@ -183,7 +183,7 @@ func (s *site) probe(name string) {
 func (s *site) askVouch(name string) {
 	_, state := s.station(name)
 	for _, one := range s.live() {
-		if r := (evidence.VouchRequest{Bank: state.FirstBank, Seq: state.Seq, Deadline: period}); one.store.NoteVouch(s.now, r) {
+		if r := (evidence.VouchRequest{SampleGroup: state.FirstSampleGroup, Seq: state.Seq, Deadline: period}); one.store.NoteVouch(s.now, r) {
 			one.AskVouch(s.now, r)
 		}
 	}
@@ -193,7 +193,7 @@ func (s *site) askVouch(name string) {
 // bounds is what the servers know of one of a station's sensors at an instant.
 func (s *site) bounds(name string, sensor int, at clock.Time) interval.Interval {
 	index, state := s.station(name)
-	view := s.store().View(state.FirstBank, evidence.Instant{At: at})
+	view := s.store().View(state.FirstSampleGroup, evidence.Instant{At: at})
 	got, _, _ := view.At(s.store().Inventory.Stations[index].First + int32(sensor))
 	return got
 }
@@ -312,9 +312,9 @@ func (p *process) tick() {
 	p.Tick(now)
 }
 
-func (p *process) Enrol(station int, roster []wire.Spec, kept []int) {
-	sensors := make([]*sensor.Sensor, len(roster))
-	for i, spec := range roster {
+func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
+	sensors := make([]*sensor.Sensor, len(sensorList))
+	for i, spec := range sensorList {
 		if sensors[i] = sensor.New(uint16(i), spec); kept[i] >= 0 {
 			sensors[i] = p.sensors[station][kept[i]]
 		}

@@ -20,7 +20,7 @@ const (
 	usualDeadline = 150 * time.Millisecond
 )
 
-// vouchNeed is what questions, on any server, have lately wanted of a bank's vouches.
+// vouchNeed is what questions, on any server, have lately wanted of a sample group's vouches.
 type vouchNeed struct {
 	// trials[n] is what those needs would have cost with a standing order for every nth sample, or for n = 0 with none.
 	trials [evidence.MaxStride + 1]trial
@@ -41,9 +41,9 @@ type trial struct {
 	due int8
 }
 
-// Need notes that a question has depended on a bank's vouches.
+// Need notes that a question has depended on a sample group's vouches.
 func (g *Gateway) Need(now clock.Time, wanted evidence.Need) {
-	n := &g.needs[wanted.Bank]
+	n := &g.needs[wanted.SampleGroup]
 	n.deadlines.note(now, wanted.Deadline)
 	// A sample from long ago means that the station has numbered its samples anew.
 	if passed := wanted.Sample - n.sample; n.tightest == 0 || passed > 0 || passed < -needMemory {
@@ -106,10 +106,10 @@ func (n *vouchNeed) stride(now clock.Time, period time.Duration, price float32) 
 func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 	s := &g.store.Stations[station]
 	var every, deadline time.Duration
-	for b := s.FirstBank; b < s.EndBank; b++ {
-		n, period := &g.needs[b], g.store.Banks[b].Period
-		if bankEvery := time.Duration(n.stride(now, period, float32(s.Cheapest))) * period; bankEvery > 0 && (every == 0 || bankEvery < every) {
-			every = bankEvery
+	for b := s.FirstSampleGroup; b < s.EndSampleGroup; b++ {
+		n, period := &g.needs[b], g.store.SampleGroups[b].Period
+		if sampleGroupEvery := time.Duration(n.stride(now, period, float32(s.Cheapest))) * period; sampleGroupEvery > 0 && (every == 0 || sampleGroupEvery < every) {
+			every = sampleGroupEvery
 		}
 		if needed := n.deadlines.shortest(now); needed > 0 && (deadline == 0 || needed < deadline) {
 			deadline = needed

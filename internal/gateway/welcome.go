@@ -73,7 +73,7 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 	}
 	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.generation<<wire.GenerationShift) + 1}
 	if h.digest != s.WantedDigest {
-		order.Roster = g.store.Roster(station)
+		order.SensorList = g.store.SensorList(station)
 	}
 	g.outbox.add(h.link, order)
 }

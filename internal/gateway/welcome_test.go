@@ -163,11 +163,11 @@ func TestStationThatLiesHarmsOnlyItself(t *testing.T) {
 	}
 }
 
-func TestManyHellosInOneMessageGetOneRoster(t *testing.T) {
+func TestManyHellosInOneMessageGetOneSensorList(t *testing.T) {
 	s := newSite(t, stations{"a": 1})
-	p, rosters := s.start(10, "a"), 0
+	p, sensorLists := s.start(10, "a"), 0
 	p.hears = func(down *wire.Down) {
-		rosters += len(slices.DeleteFunc(slices.Clone(down.Orders), func(o wire.Order) bool { return o.Roster == nil }))
+		sensorLists += len(slices.DeleteFunc(slices.Clone(down.Orders), func(o wire.Order) bool { return o.SensorList == nil }))
 	}
 	p.says = func(up *wire.Up) {
 		for digest := range uint64(100) {
@@ -175,8 +175,8 @@ func TestManyHellosInOneMessageGetOneRoster(t *testing.T) {
 		}
 		p.says = nil
 	}
-	if s.askVouch("a"); rosters != 1 {
-		t.Errorf("it got %d", rosters)
+	if s.askVouch("a"); sensorLists != 1 {
+		t.Errorf("it got %d", sensorLists)
 	}
 }
 
@@ -199,7 +199,7 @@ func TestHelloIsAnsweredAfterABarrierAndAboveItsLastIncarnation(t *testing.T) {
 		t.Fatal("it was answered before the barrier")
 	}
 	r.Flush(r.now, r.now)
-	if orders := r.orders(); len(orders) != 1 || orders[0].Incarnation <= last || orders[0].Roster != nil {
+	if orders := r.orders(); len(orders) != 1 || orders[0].Incarnation <= last || orders[0].SensorList != nil {
 		t.Errorf("got %+v, want a higher incarnation and no roster", orders)
 	}
 }

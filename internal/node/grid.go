@@ -69,17 +69,17 @@ func (n *Node) takeGrid() bool {
 	n.Grid = n.built[agreed-1]
 	n.built = slices.Delete(n.built, 0, agreed)
 	store, policy := n.store, n.policy
-	var banks []int32
+	var sampleGroups []int32
 	if n.Grid.layout.ID == store.Layout.ID {
 		store.Remark(n.Grid.Catalog.Inventory())
 	} else {
 		store = n.Grid.takeStore()
-		banks = store.Succeed(n.now, n.store)
+		sampleGroups = store.Succeed(n.now, n.store)
 	}
 	if !onlyMarked {
 		policy = n.newPolicy(store) // A selector may now name other sensors.
 	}
-	n.use(store, policy, banks)
+	n.use(store, policy, sampleGroups)
 	n.replica.Using(n.Grid.Version)
 	n.Out.Using(n.Grid)
 	return true

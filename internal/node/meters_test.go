@@ -148,9 +148,9 @@ func (m *meters) readsDuring(d time.Duration) int {
 	return m.reads - before
 }
 
-func (m *meters) Enrol(_ int, roster []wire.Spec, _ []int) {
-	m.points, m.requests = nil, source.Group(roster)
-	for _, spec := range roster {
+func (m *meters) Enrol(_ int, sensorList []wire.Spec, _ []int) {
+	m.points, m.requests = nil, source.Group(sensorList)
+	for _, spec := range sensorList {
 		m.points = append(m.points, sensor.NewOnDemand(spec))
 	}
 }

@@ -29,8 +29,8 @@ const (
 	// fieldWait is long enough for a field process to connect.
 	fieldWait = time.Second
 	// A server that has been away takes settleFor to work off its backlog and take its field links back.
-	settleFor  = 400 * time.Millisecond
-	choreEvery = 100 * time.Millisecond
+	settleFor    = 400 * time.Millisecond
+	cleanupEvery = 100 * time.Millisecond
 )
 
 // Outputs is where a node's work goes. Nothing that is handed over is changed afterwards.
@@ -99,7 +99,7 @@ type Node struct {
 	behind bool
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
-	now, tickedAt, touchedAt, renewedAt, chores clock.Time
+	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
 	// settledAt is when this server, which was away, will have worked off what it missed.
 	settledAt clock.Time
 	// repriced is when the policy last worked.
@@ -120,7 +120,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, chores: now, lost: map[string]bool{}}
+	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.gateway = gateway.New(config.Self, &n.requests, outputs{n})
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
@@ -153,12 +153,12 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	n.use(store, n.newPolicy(store), nil)
 }
 
-func (n *Node) use(store *evidence.Store, policy demand.Policy, banks []int32) {
+func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []int32) {
 	if store != n.store {
 		n.requests = evidence.Requests{}
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
-	n.gateway.Use(n.now, n.replica.Generation(), store, policy, banks)
+	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
 	n.planner.Use(n.now, n.Grid.Catalog, store)
 }
 

@@ -16,7 +16,7 @@ func (n *Node) watchPeers() {
 		n.Out.Renew(r.Generation())
 	}
 	// It takes one election to pass the field's generation, and the next leader must be asked again.
-	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > choreEvery {
+	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > cleanupEvery {
 		n.renewedAt = now
 		n.Out.Renew(n.fieldGeneration)
 	}

@@ -105,10 +105,10 @@ func (n *Node) noteDemand(asked evidence.Asked) {
 
 // shapePromises does the policy's own work. Every server finds the same sensors to renew, and renews those that it holds.
 func (n *Node) shapePromises() {
-	if n.now < n.chores {
+	if n.now < n.cleanups {
 		return
 	}
-	n.chores = n.now.Add(choreEvery)
+	n.cleanups = n.now.Add(cleanupEvery)
 	n.resolveWaiting()
 	for _, sensor := range n.policy.Renewals(n.now) {
 		if n.Ready(n.now) && n.gateway.Holds(n.store.StationOf(sensor)) {

@@ -72,8 +72,8 @@ func (p *Planner) noteRecurring(r *round, g *group) {
 }
 
 func (p *Planner) mayBeSlow(part *part, deadline time.Duration) bool {
-	bank := &p.store.Banks[part.bank]
-	return bank.Kind == wire.Live || bank.Kind == wire.Stepped && p.allowFor(part.station, 2*bank.SlowestLag) > scaled(deadline, readShare)
+	sampleGroup := &p.store.SampleGroups[part.sampleGroup]
+	return sampleGroup.Kind == wire.Live || sampleGroup.Kind == wire.Stepped && p.allowFor(part.station, 2*sampleGroup.SlowestLag) > scaled(deadline, readShare)
 }
 
 // allowFor is how long to allow from a probe until its reply, if the station is busy with it for that long.
@@ -229,16 +229,16 @@ func (p *Planner) slowMembers(set *query.Set, deadline time.Duration) (slow slow
 	var barely, late []int32
 	for _, sensor := range set.Members {
 		state := &p.store.Sensors[sensor]
-		bank, trip, sharers := &p.store.Banks[state.Bank], 2*state.Lag, 1
+		sampleGroup, trip, sharers := &p.store.SampleGroups[state.SampleGroup], 2*state.Lag, 1
 		if request := p.store.Layout.RequestOf(sensor); request != nil {
 			sharers = len(request.Line.Requests)
 		}
-		switch line := p.allowFor(bank.Station, time.Duration(sharers)*trip); {
-		case bank.Kind == wire.Periodic || line <= scaled(deadline, readShare):
-		case bank.Kind == wire.Stepped && trip <= scaled(deadline, luckyTrip):
+		switch line := p.allowFor(sampleGroup.Station, time.Duration(sharers)*trip); {
+		case sampleGroup.Kind == wire.Periodic || line <= scaled(deadline, readShare):
+		case sampleGroup.Kind == wire.Stepped && trip <= scaled(deadline, luckyTrip):
 			barely = append(barely, sensor)
 		default:
-			late, slow.one, slow.line = append(late, sensor), max(slow.one, p.allowFor(bank.Station, trip)), max(slow.line, line)
+			late, slow.one, slow.line = append(late, sensor), max(slow.one, p.allowFor(sampleGroup.Station, trip)), max(slow.line, line)
 		}
 	}
 	slow.barely, slow.late = p.layOut(barely), p.layOut(late)

@@ -200,7 +200,7 @@ func (b *bench) obey(requests *evidence.Requests) {
 	}
 	for _, v := range requests.Vouches {
 		b.asked++
-		b.after(doubt, func() { b.vouch(v.Bank) })
+		b.after(doubt, func() { b.vouch(v.SampleGroup) })
 	}
 	b.needs = append(b.needs, requests.Needs...)
 }

@@ -131,7 +131,7 @@ func (p *Planner) guess(r *round, sensor int32, term interval.Interval) (guess, 
 		return term.Mid(), anywhere
 	}
 	age := max(1, state.LatestSample+1-state.ReadAt)
-	return r.lane.mirror(interval.Point(reading)).Lo, min(anywhere, shape.Sway(&state.Profile)*math.Sqrt(float64(age)/shape.SwaySamples))
+	return r.lane.mirror(interval.Point(reading)).Lo, min(anywhere, shape.Volatility(&state.Profile)*math.Sqrt(float64(age)/shape.VolatilitySamples))
 }
 
 func (p *Planner) costOf(chosen []cover.Candidate) (cost float64) {

@@ -20,7 +20,7 @@ func (p *replier) explain() []api.Explanation {
 			row := &p.store.Inventory.Sensors[sensor]
 			x := api.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Seq: seq, Why: api.WhyTightEnough}
 			if seq != 0 {
-				x.Incarnation = p.store.Stations[s.bank.Station].Incarnation
+				x.Incarnation = p.store.Stations[s.sampleGroup.Station].Incarnation
 			}
 			_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
 			if term := r.lane.term(sensor, have); x.Probed && have.Width() == 0 {

@@ -120,7 +120,7 @@ func (t *partRead) read() *partRead { return t }
 func (p *Planner) showWitness(r *round, g *group, index int32) {
 	if r.witness != nil {
 		part := &g.parts[index]
-		r.witness.Tallied(p.store.View(part.bank, r.instant), g.members[part.first:part.end])
+		r.witness.Tallied(p.store.View(part.sampleGroup, r.instant), g.members[part.first:part.end])
 	}
 }
 
@@ -170,7 +170,7 @@ func (g *group) proven(a arithmetic) interval.Interval {
 func (p *Planner) eachSensor(now clock.Time, r *round, g *group, visit func(s *setting, sensor int32)) {
 	var s setting
 	for i := range g.parts {
-		s.set(p, now, r, g.parts[i].bank)
+		s.set(p, now, r, g.parts[i].sampleGroup)
 		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
 			visit(&s, sensor)
 		}
@@ -184,7 +184,7 @@ func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*
 	more := true
 	each := func(t *partRead) {
 		part := &g.parts[t.part]
-		s.set(p, now, r, part.bank)
+		s.set(p, now, r, part.sampleGroup)
 		for rest := t.unsettled; rest != 0 && more; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.view.At(sensor)

@@ -19,8 +19,8 @@ func (r *round) pastBoundary(view *evidence.View) clock.Time {
 
 // nearBoundary reports whether either of two samples may be current for a part at the given time.
 func (p *Planner) nearBoundary(r *round, part *part, at clock.Time) (view evidence.View, near bool) {
-	view = p.store.View(part.bank, evidence.Instant{At: at, Hidden: r.instant.Hidden})
-	return view, view.First != view.Last && p.store.Banks[part.bank].Kind != wire.Live
+	view = p.store.View(part.sampleGroup, evidence.Instant{At: at, Hidden: r.instant.Hidden})
+	return view, view.First != view.Last && p.store.SampleGroups[part.sampleGroup].Kind != wire.Live
 }
 
 // clearInstant is just after the round's own if an unsettled part is near a boundary then, and no part is at the later one.

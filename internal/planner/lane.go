@@ -154,7 +154,7 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	for _, set := range l.layouts {
 		for _, sensor := range set.members {
 			state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
-			if state.Heard || state.OutOfService || state.SilentSince != clock.Never || p.store.Banks[state.Bank].Kind != wire.Periodic {
+			if state.Heard || state.OutOfService || state.SilentSince != clock.Never || p.store.SampleGroups[state.SampleGroup].Kind != wire.Periodic {
 				continue
 			}
 			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {

@@ -10,7 +10,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// layout is a set of sensors, split into parts that each lie in one bank.
+// layout is a set of sensors, split into parts that each lie in one sample group.
 type layout struct {
 	members []int32
 	parts   []part
@@ -31,8 +31,8 @@ type count struct {
 
 // part is members[first:end].
 type part struct {
-	bank, station int32
-	first, end    int32
+	sampleGroup, station int32
+	first, end           int32
 	// step is the most that any of them moves in a sample. A declared rate is trusted for fullStride samples.
 	step       float64
 	fullStride int32
@@ -61,11 +61,11 @@ func (p *Planner) layOut(members []int32) *layout {
 	l := &layout{members: members, counts: map[string]*count{}}
 	for i, sensor := range members {
 		state := &p.store.Sensors[sensor]
-		if last := len(l.parts) - 1; last < 0 || l.parts[last].bank != state.Bank || i-int(l.parts[last].first) == maxPart {
-			bank := &p.store.Banks[state.Bank]
-			stride := max(1, min(evidence.MaxStride, int32(evidence.Overdue/bank.Period)))
-			l.parts = append(l.parts, part{bank: state.Bank, station: bank.Station, first: int32(i), fullStride: stride})
-			l.periodic, l.onDemand = l.periodic || bank.Kind == wire.Periodic, l.onDemand || bank.Kind != wire.Periodic
+		if last := len(l.parts) - 1; last < 0 || l.parts[last].sampleGroup != state.SampleGroup || i-int(l.parts[last].first) == maxPart {
+			sampleGroup := &p.store.SampleGroups[state.SampleGroup]
+			stride := max(1, min(evidence.MaxStride, int32(evidence.Overdue/sampleGroup.Period)))
+			l.parts = append(l.parts, part{sampleGroup: state.SampleGroup, station: sampleGroup.Station, first: int32(i), fullStride: stride})
+			l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
 		}
 		last, row := &l.parts[len(l.parts)-1], &p.store.Inventory.Sensors[sensor]
 		last.end, last.step = int32(i+1), max(last.step, state.Step)

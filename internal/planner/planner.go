@@ -18,8 +18,8 @@ const (
 	// maxPending bounds the queries in hand.
 	maxPending = 200_000
 	// idleLife is how long a lane or a layout is kept without use. It bounds memory by the rate of queries.
-	idleLife   = 3 * time.Second
-	choreEvery = 100 * time.Millisecond
+	idleLife     = 3 * time.Second
+	cleanupEvery = 100 * time.Millisecond
 )
 
 // Outputs is where a planner's work goes.
@@ -64,15 +64,15 @@ type Planner struct {
 	queued  []*lane
 	rounds  []*round
 	pending int
-	// needs is the last that was noted of each bank.
-	needs []evidence.Need
-	banks []bankSummary
+	// needs is the last that was noted of each sample group.
+	needs        []evidence.Need
+	sampleGroups []sampleGroupSummary
 	// touched keeps the compiler from dropping prefetches.
 	touched  uint32
 	accounts map[string]*account
 	shares   shares
 	recent   recent
-	chores   clock.Time
+	cleanups clock.Time
 
 	candidates []cover.Candidate
 	contenders []cover.Contender
@@ -90,7 +90,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stopwatch = func() clock.Time { return 0 }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, chores: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
+		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}
@@ -106,7 +106,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		for _, r := range p.rounds {
 			waiters = append(waiters, r.waiters...)
 		}
-		p.rounds, p.needs, p.banks = nil, make([]evidence.Need, len(store.Banks)), make([]bankSummary, len(store.Banks))
+		p.rounds, p.needs, p.sampleGroups = nil, make([]evidence.Need, len(store.SampleGroups)), make([]sampleGroupSummary, len(store.SampleGroups))
 	}
 	p.catalog, p.store, p.queued = catalog, store, nil
 	clear(p.lanes)
@@ -129,8 +129,8 @@ func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clo
 	p.shares.begin(p.Stopwatch())
 	behind = p.advanceRounds(now)
 	behind = p.openRounds(now, touchedAt) || behind
-	if now >= p.chores {
-		p.chores = now.Add(choreEvery)
+	if now >= p.cleanups {
+		p.cleanups = now.Add(cleanupEvery)
 		p.forgetIdle(now)
 	}
 	return behind

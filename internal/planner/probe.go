@@ -18,9 +18,9 @@ const (
 func (p *Planner) probe(now, instant clock.Time, sensor int32) { p.probeAfter(now, instant, sensor, 0) }
 
 func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Duration) {
-	bank := p.store.Sensors[sensor].Bank
-	current := p.store.View(bank, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
-	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(bank, evidence.Instant{At: instant}).First, Through: current.First}
+	sampleGroup := p.store.Sensors[sensor].SampleGroup
+	current := p.store.View(sampleGroup, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
+	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(sampleGroup, evidence.Instant{At: instant}).First, Through: current.First}
 	if p.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait
 	}

@@ -18,7 +18,7 @@ func isPrompt(trip, deadline time.Duration) bool { return trip*5/4+50*time.Milli
 // it counts only if it is far above that, and then at its luckiest.
 func (s *setting) isSlow(sensor int32) bool {
 	trip := 2 * s.store.Sensors[sensor].Lag
-	if s.bank.Kind != wire.Periodic || isPrompt(trip, s.deadline) {
+	if s.sampleGroup.Kind != wire.Periodic || isPrompt(trip, s.deadline) {
 		return false
 	}
 	declared := s.store.Inventory.Sensors[sensor].Latency
@@ -52,10 +52,10 @@ func (p *Planner) slowWidth(now clock.Time, l *lane, g *group) float64 {
 	if now < found.until {
 		return found.width
 	}
-	*found = slowPart{until: now.Add(choreEvery)}
+	*found = slowPart{until: now.Add(cleanupEvery)}
 	for _, part := range g.parts {
-		s := setting{store: p.store, bank: &p.store.Banks[part.bank], deadline: l.deadline}
-		if isPrompt(2*s.bank.SlowestLag, l.deadline) {
+		s := setting{store: p.store, sampleGroup: &p.store.SampleGroups[part.sampleGroup], deadline: l.deadline}
+		if isPrompt(2*s.sampleGroup.SlowestLag, l.deadline) {
 			continue
 		}
 		for _, sensor := range g.members[part.first:part.end] {

@@ -18,11 +18,11 @@ import (
 // prefetchParts is how many parts are asked of memory together.
 const prefetchParts = 32
 
-// bankSummary is what a setting has to say of a bank, for as long as its station's revision and its sample last.
-type bankSummary struct {
+// sampleGroupSummary is what a setting has to say of a sample group, for as long as its station's revision and its sample last.
+type sampleGroupSummary struct {
 	// The row's sample is surely current from from until until.
 	from, until clock.Time
-	// The bank is calm until silentAt, for deadlines of at least leastDeadline.
+	// The sample group is calm until silentAt, for deadlines of at least leastDeadline.
 	silentAt      clock.Time
 	leastDeadline time.Duration
 	// The sample was taken at takenAt, and the one before it a period earlier.
@@ -64,21 +64,21 @@ func (p *Planner) recall(r *round, g *group, index int32) bool {
 	return holds
 }
 
-// summary is nil if more than one of the bank's samples may be current at the round's instant, or it is read on demand.
-func (p *Planner) summary(now clock.Time, r *round, part *part) *bankSummary {
-	b, at := &p.banks[part.bank], r.instant.At
+// summary is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
+func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSummary {
+	b, at := &p.sampleGroups[part.sampleGroup], r.instant.At
 	if b.revision == p.store.Revisions[part.station] && b.from <= at && at.Add(r.instant.Hidden) < b.until {
 		return b
 	}
 	var s setting
-	if s.set(p, now, r, part.bank); !s.view.Known || s.view.First != s.view.Last || s.bank.Kind != wire.Periodic {
+	if s.set(p, now, r, part.sampleGroup); !s.view.Known || s.view.First != s.view.Last || s.sampleGroup.Kind != wire.Periodic {
 		return nil
 	}
-	*b = bankSummary{
+	*b = sampleGroupSummary{
 		from: min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
 		silentAt: s.silentAt, leastDeadline: s.leastDeadline(),
-		takenAt: s.view.TakenAt(s.view.Last), period: s.bank.Period, carries: s.bank.Carries,
-		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.bank.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
+		takenAt: s.view.TakenAt(s.view.Last), period: s.sampleGroup.Period, carries: s.sampleGroup.Carries,
+		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.sampleGroup.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
 	}
 	return b
 }
@@ -86,7 +86,7 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *bankSummary {
 // prefetch starts the reads of some parts. Nothing here waits for another, so the processor overlaps them.
 func (p *Planner) prefetch(g *group, parts []part) {
 	for i := range parts {
-		p.touched += p.store.Touch(p.banks[parts[i].bank].row, g.members[parts[i].first])
+		p.touched += p.store.Touch(p.sampleGroups[parts[i].sampleGroup].row, g.members[parts[i].first])
 	}
 }
 
@@ -112,7 +112,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 			g.counted[index] = countedPart{b.from, b.until, sampledAt, p.store.Upsets[part.station], part.station, uint16(r.lane.deadline.Milliseconds()), uint8(count.Lo)}
 		}
 		if stride > 0 {
-			p.need(r, part.bank, stride, b.row.Sample, b.takenAt)
+			p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
 		}
 		return true
 	}
@@ -139,7 +139,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		t.magnitude += max(have.Hi, -have.Lo)
 	}
 	if vouched {
-		p.need(r, part.bank, 1, b.row.Sample, b.takenAt)
+		p.need(r, part.sampleGroup, 1, b.row.Sample, b.takenAt)
 	}
 	if t.unsettled == 0 {
 		g.exact.addIdle(a, &t)

@@ -18,9 +18,9 @@ import (
 // maxBacklog keeps a request's wait for its line well short of the time after which its sensors are unreachable.
 const maxBacklog = 3 * time.Second
 
-// widensOn reports whether a read will leave the bank's sensors with some width: a live value has one even when it is
+// widensOn reports whether a read will leave the sample group's sensors with some width: a live value has one even when it is
 // read, and any has at an instant that is yet to come.
-func (s *setting) widensOn() bool { return s.bank.Kind == wire.Live || s.instant > s.now }
+func (s *setting) widensOn() bool { return s.sampleGroup.Kind == wire.Live || s.instant > s.now }
 
 // readStatus is status for such a sensor.
 func (s *setting) readStatus(sensor int32, have interval.Interval) status {
@@ -33,7 +33,7 @@ func (s *setting) readStatus(sensor int32, have interval.Interval) status {
 		return o
 	}
 	// A device shows a new value only once a period, so a second read this soon would tell little.
-	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.bank.Period/2
+	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.sampleGroup.Period/2
 	if last.Sent && !last.InFlight && fresh || !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
@@ -98,7 +98,7 @@ func (rs *reads) consider(s *setting, a arithmetic, sensor int32, term interval.
 		last := &s.store.Probes[first]
 		o := offer{
 			Candidate: cover.Candidate{Sensor: first, Cost: s.store.CostOf(sensor)}, lowest: term, request: s.store.Layout.RequestOf(sensor),
-			trip: s.roundTrip(state), recent: last.Sent && s.now.Sub(last.SentAt) < s.bank.Period-evidence.Slack,
+			trip: s.roundTrip(state), recent: last.Sent && s.now.Sub(last.SentAt) < s.sampleGroup.Period-evidence.Slack,
 		}
 		if rs.offers = append(rs.offers, o); rs.slots == nil {
 			rs.slots = map[int32]int{}

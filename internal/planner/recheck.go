@@ -45,10 +45,10 @@ func (p *Planner) readEnough(now clock.Time, l *lane, w *waiter) bool {
 }
 
 func (p *Planner) surveyPart(now clock.Time, l *lane, w *waiter, set *layout, part *part) (unread bool) {
-	if p.store.Banks[part.bank].Kind == wire.Periodic || p.store.Lost(now, part.station) {
+	if p.store.SampleGroups[part.sampleGroup].Kind == wire.Periodic || p.store.Lost(now, part.station) {
 		return false
 	}
-	view, settled := p.store.View(part.bank, evidence.Instant{At: now}), w.question.SettledByLimits(w.Request.Accuracy)
+	view, settled := p.store.View(part.sampleGroup, evidence.Instant{At: now}), w.question.SettledByLimits(w.Request.Accuracy)
 	for _, sensor := range set.members[part.first:part.end] {
 		state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
 		if state.SilentSince != clock.Never {

@@ -30,7 +30,7 @@ func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 		matters := !a.extreme || term.Lo < g.total.expected.Lo
 		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
 			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
-		if matters && s.bank.Kind != wire.Periodic {
+		if matters && s.sampleGroup.Kind != wire.Periodic {
 			p.recheckBlocker(s, sensor, o)
 		} else if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
 			p.Renew(now, sensor)
@@ -43,11 +43,11 @@ func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 // Renew probes a periodic sensor for the sake of later queries, unless that was tried lately or cannot work.
 func (p *Planner) Renew(now clock.Time, sensor int32) {
 	state := &p.store.Sensors[sensor]
-	bank := &p.store.Banks[state.Bank]
+	sampleGroup := &p.store.SampleGroups[state.SampleGroup]
 	// A silent sensor shows by its next signal when it is back, so it is tried only in the long gaps between those.
 	knownSilent := state.SilentSince != clock.Never &&
-		now.Sub(p.store.View(state.Bank, evidence.Instant{At: now}).Began) < probeBackoff
-	if bank.Kind == wire.Periodic && !knownSilent && !state.Carried() && p.mayRenew(now, sensor) {
+		now.Sub(p.store.View(state.SampleGroup, evidence.Instant{At: now}).Began) < probeBackoff
+	if sampleGroup.Kind == wire.Periodic && !knownSilent && !state.Carried() && p.mayRenew(now, sensor) {
 		p.probe(now, now, sensor)
 	}
 }

@@ -56,13 +56,13 @@ func blocked(p prospect, why api.Why) status {
 
 func (o *status) blocks() bool { return o.prospect >= doubtful }
 
-// setting is one bank at one instant, as seen now by questions with one deadline.
+// setting is one sample group at one instant, as seen now by questions with one deadline.
 type setting struct {
 	round                 *round
 	store                 *evidence.Store
 	now, instant, replyBy clock.Time
 	deadline              time.Duration
-	bank                  *evidence.Bank
+	sampleGroup           *evidence.SampleGroup
 	station               *evidence.Station
 	view                  evidence.View
 	// The station counts as silent from silentAt on. What was sent to it before resumed counts as sent then.
@@ -74,29 +74,29 @@ type setting struct {
 	large        bool
 }
 
-func (s *setting) set(p *Planner, now clock.Time, r *round, bank int32) {
-	s.view = p.store.View(bank, r.instant)
-	s.complete(p, now, r, bank)
+func (s *setting) set(p *Planner, now clock.Time, r *round, sampleGroup int32) {
+	s.view = p.store.View(sampleGroup, r.instant)
+	s.complete(p, now, r, sampleGroup)
 }
 
 // complete sets all but the view.
-func (s *setting) complete(p *Planner, now clock.Time, r *round, bank int32) {
-	s.store, s.now, s.instant, s.deadline, s.bank = p.store, now, r.instant.At, r.lane.deadline, &p.store.Banks[bank]
+func (s *setting) complete(p *Planner, now clock.Time, r *round, sampleGroup int32) {
+	s.store, s.now, s.instant, s.deadline, s.sampleGroup = p.store, now, r.instant.At, r.lane.deadline, &p.store.SampleGroups[sampleGroup]
 	s.round, s.replyBy = r, r.lastReplyBy
-	s.station, s.large = &p.store.Stations[s.bank.Station], r.lane.parts > manyParts
-	if s.silentAt, s.silentSince = p.store.SilentAt(s.bank.Station); s.station.Synced {
+	s.station, s.large = &p.store.Stations[s.sampleGroup.Station], r.lane.parts > manyParts
+	if s.silentAt, s.silentSince = p.store.SilentAt(s.sampleGroup.Station); s.station.Synced {
 		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
 	}
-	s.probed = s.bank.LastProbe.Covers(&s.view, s.instant)
+	s.probed = s.sampleGroup.LastProbe.Covers(&s.view, s.instant)
 	s.calm = now < s.silentAt && s.leastDeadline() <= s.deadline
 }
 
 // leastDeadline is the shortest for which no sensor's health or speed stands in the way of a probe.
 func (s *setting) leastDeadline() time.Duration {
-	if s.bank.Troubled {
+	if s.sampleGroup.Troubled {
 		return time.Duration(clock.Never)
 	}
-	return scaled(2*s.bank.SlowestLag+s.linkTrip, luckyTrip)
+	return scaled(2*s.sampleGroup.SlowestLag+s.linkTrip, luckyTrip)
 }
 
 // roundTrip is the typical time that a probe of the sensor takes.

@@ -77,7 +77,7 @@ type partTally struct {
 // tallyPart reads the evidence about one part. It reports false if all its terms are exact.
 func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out *partTally) (unsettled bool) {
 	part, a := &g.parts[index], r.lane.arithmetic
-	s := setting{view: p.store.View(part.bank, r.instant)}
+	s := setting{view: p.store.View(part.sampleGroup, r.instant)}
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
@@ -89,7 +89,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		plain, unread, stride = a.sides(part, sides)
 		oldest = sides.Oldest
 	}
-	s.complete(p, now, r, part.bank)
+	s.complete(p, now, r, part.sampleGroup)
 	*out = partTally{partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, a.empty()}
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
@@ -102,7 +102,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		term := a.term(sensor, have)
 		if !counting {
 			out.magnitude += max(term.Hi, -term.Lo)
-			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() || s.bank.Carries && p.store.Sensors[sensor].Carried() {
+			if basis == evidence.Vouched || basis == evidence.Missing && p.store.Sensors[sensor].Promise.Live() || s.sampleGroup.Carries && p.store.Sensors[sensor].Carried() {
 				stride = 1
 			}
 		}
@@ -122,7 +122,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	}
 	out.proven, out.expected, out.sampledAt = a.join(out.proven, plain), a.join(out.expected, plain), s.view.TakenAt(oldest)
 	if stride > 0 && s.view.Known {
-		p.need(r, part.bank, stride, s.view.Last, s.view.Began)
+		p.need(r, part.sampleGroup, stride, s.view.Last, s.view.Began)
 	}
 	return out.unsettled != 0
 }

@@ -23,7 +23,7 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 	if s.mayFit(state) {
 		heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
 	}
-	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.bank.Period) {
+	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.sampleGroup.Period) {
 		due, coming := s.vouchDue()
 		if o.askVouch, o.changes = !coming, due; !coming {
 			o.changes = s.now.Add(evidence.Slack)
@@ -42,14 +42,14 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
 func (s *setting) vouchDue() (due clock.Time, coming bool) {
-	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.bank, s.view.Began)
+	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.sampleGroup, s.view.Began)
 	// A request from before the sample had surely begun may have been answered for the last one.
 	asked := s.view.Known && l.AskedAt >= began
-	last := began.Add(time.Duration(later) * s.bank.Period)
+	last := began.Add(time.Duration(later) * s.sampleGroup.Period)
 	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= s.round.waitFor(s.bank, began); {
+	switch leased = leased && beat <= s.round.waitFor(s.sampleGroup, began); {
 	case asked:
-		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.bank.Period))
+		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.sampleGroup.Period))
 	case leased:
 	case s.now < last && later > 0:
 		return last, true
@@ -63,7 +63,7 @@ func (s *setting) vouchDue() (due clock.Time, coming bool) {
 		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
 	}
 	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
-	if patience := evidence.PatienceFor(s.round.vouchDeadline(s.bank, began, later)); patience < l.Patience {
+	if patience := evidence.PatienceFor(s.round.vouchDeadline(s.sampleGroup, began, later)); patience < l.Patience {
 		due = min(due, beat.Add(patience-s.linkTrip))
 	}
 	return due, s.now < due && (asked || leased)
@@ -75,14 +75,14 @@ func (s *setting) nextBeat() (beat clock.Time, leased bool) {
 	if !s.view.Known || l.Every == 0 {
 		return 0, false
 	}
-	start := clock.StartOf(s.view.Last, s.bank.Period)
+	start := clock.StartOf(s.view.Last, s.sampleGroup.Period)
 	beat = s.view.Began.Add(clock.StartOf((start-1).Sample(l.Every)+1, l.Every).Sub(start))
 	return beat, beat < l.LeaseUntil
 }
 
 // vouchDeadline is how soon after it begins a sample must be vouched for, if that is so many after the round's own.
 // A query that another server has failed to answer has less than its deadline.
-func (r *round) vouchDeadline(bank *evidence.Bank, began clock.Time, later int32) time.Duration {
+func (r *round) vouchDeadline(sampleGroup *evidence.SampleGroup, began clock.Time, later int32) time.Duration {
 	deadline := max(r.lane.deadline, leastVouchDeadline)
 	if later > 0 {
 		deadline /= 2
@@ -90,28 +90,28 @@ func (r *round) vouchDeadline(bank *evidence.Bank, began clock.Time, later int32
 	if r.lane.deadline < leastVouchDeadline && !r.resent {
 		return deadline
 	}
-	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*bank.Period+2*evidence.Slack)
+	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*sampleGroup.Period+2*evidence.Slack)
 }
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
-	view := p.store.View(part.bank, r.instant)
-	bank := &p.store.Banks[part.bank]
-	deadline := r.vouchDeadline(bank, view.Began, r.samplesToWait(bank, view.Began))
-	request := evidence.VouchRequest{Bank: part.bank, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
+	view := p.store.View(part.sampleGroup, r.instant)
+	sampleGroup := &p.store.SampleGroups[part.sampleGroup]
+	deadline := r.vouchDeadline(sampleGroup, view.Began, r.samplesToWait(sampleGroup, view.Began))
+	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
 	if p.store.NoteVouch(now, request) {
 		p.Requests.Vouches = append(p.Requests.Vouches, request)
 	}
 }
 
-// need tells the gateways that a question depends on a bank's vouches, unless that is no news.
-func (p *Planner) need(r *round, bank, stride int32, sample int64, began clock.Time) {
+// need tells the gateways that a question depends on a sample group's vouches, unless that is no news.
+func (p *Planner) need(r *round, sampleGroup, stride int32, sample int64, began clock.Time) {
 	if r.needsNoted {
 		return
 	}
-	later := r.samplesToWait(&p.store.Banks[bank], began)
-	wanted := evidence.Need{Bank: bank, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(&p.store.Banks[bank], began, later)}
-	last := &p.needs[bank]
+	later := r.samplesToWait(&p.store.SampleGroups[sampleGroup], began)
+	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(&p.store.SampleGroups[sampleGroup], began, later)}
+	last := &p.needs[sampleGroup]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {
 			return

@@ -60,19 +60,19 @@ func (r *round) hurried() bool {
 	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.Hurry })
 }
 
-// waitFor is the latest that a bank's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
+// waitFor is the latest that a sample group's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
 // A push ends a promise that may not have been vouched for yet, so the round's sample must still be among those that it carries.
-func (r *round) waitFor(bank *evidence.Bank, began clock.Time) clock.Time {
+func (r *round) waitFor(sampleGroup *evidence.SampleGroup, began clock.Time) clock.Time {
 	if r.waitUntil <= r.instant.At {
 		return began
 	}
-	until := min(r.waitUntil, began.Add((wire.RecentSamples-1)*bank.Period), r.lastReplyBy.Add(-scaled(bank.SlowestLag, signalTail)-batchTimeOf(2*bank.SlowestLag)))
+	until := min(r.waitUntil, began.Add((wire.RecentSamples-1)*sampleGroup.Period), r.lastReplyBy.Add(-scaled(sampleGroup.SlowestLag, signalTail)-batchTimeOf(2*sampleGroup.SlowestLag)))
 	return max(until, began)
 }
 
 // samplesToWait is how many samples the round can wait for, after its own one began.
-func (r *round) samplesToWait(bank *evidence.Bank, began clock.Time) int32 {
-	return int32(r.waitFor(bank, began).Sub(began) / bank.Period)
+func (r *round) samplesToWait(sampleGroup *evidence.SampleGroup, began clock.Time) int32 {
+	return int32(r.waitFor(sampleGroup, began).Sub(began) / sampleGroup.Period)
 }
 
 // putOffUntil is how long probes can be put off. Evidence on its way may make them needless: a push frees its sensor's whole

@@ -8,17 +8,17 @@ import (
 )
 
 const (
-	// A min takes about swayLife samples to rise by one sway, and longer for more, by the power of one and a half.
-	swayLife = 50.0
-	// Mins that nobody has foreseen come at priorRate, and probe half of the floors that are priorReach sways down.
+	// A min takes about volatilityLife samples to rise by one volatility, and longer for more, by the power of one and a half.
+	volatilityLife = 50.0
+	// Mins that nobody has foreseen come at priorRate, and probe half of the floors that are priorReach volatilities down.
 	// One whose cut is unknown counts as blindShare of its rate among those.
 	priorRate, priorReach, blindShare = 0.012, 25.0, 0.2
 	// A sensor within witnessBar accuracies of the cut can be a witness. A question that has none costs witnessWorth contacts.
 	witnessBar, witnessWorth = 1.35, 1.4
 	// The witness of a busy min pushes for at least witnessLease samples. If it lapsed, a question might have no time to find a new ceiling first.
 	witnessLease = 200
-	// A min is busy if it is asked in over busyRate of the samples. A floor then gives up only hugShare of its lead.
-	busyRate, hugShare = 0.3, 0.4
+	// A min is busy if it is asked in over busyRate of the samples. A floor then gives up only nearShare of its lead.
+	busyRate, nearShare = 0.3, 0.4
 )
 
 // The directions from a value to the ends of its band.
@@ -26,10 +26,10 @@ const down, up = -1.0, 1.0
 
 // ends prices the ends of a band. Every cost is a rate of contacts: pushes, or probes that the band would draw.
 type ends struct {
-	terms       *wire.Terms
-	curve       *curve
-	limits      interval.Interval
-	value, sway float64
+	terms             *wire.Terms
+	curve             *curve
+	limits            interval.Interval
+	value, volatility float64
 }
 
 // floorOf is the direction of the end that a min needs. Times that, values are as a max would see them.
@@ -79,18 +79,18 @@ func (e *ends) overtaken(direction, end, width float64) float64 {
 	rate, unforeseen := 0.0, priorRate
 	for i := range e.terms.Extremes {
 		x := &e.terms.Extremes[i]
-		switch sways, asked := lead(x, end)/(float64(x.Sway)+tiny), float64(x.Rate); {
+		switch volatilities, asked := lead(x, end)/(float64(x.Volatility)+tiny), float64(x.Rate); {
 		case floorOf(x) != direction || e.bounds(x, width):
 		case math.IsInf(x.Cut, -1):
 			unforeseen += blindShare * asked
-		case sways < 0:
+		case volatilities < 0:
 			rate += asked
 		default:
-			rate += asked / (2 + asked*swayLife*sways*math.Sqrt(sways))
+			rate += asked / (2 + asked*volatilityLife*volatilities*math.Sqrt(volatilities))
 		}
 	}
 	distance := max(0, direction*(end-e.value))
-	return rate + unforeseen*distance/(distance+priorReach*e.sway)
+	return rate + unforeseen*distance/(distance+priorReach*e.volatility)
 }
 
 func (e *ends) canWitness(x *wire.Extreme) bool { return lead(x, e.value) < witnessBar*x.Accuracy }
@@ -142,7 +142,7 @@ func (e *ends) furthest(direction float64) float64 {
 	most := e.limits.Width()
 	for i := range e.terms.Extremes {
 		if x := &e.terms.Extremes[i]; floorOf(x) == direction && float64(x.Rate) > busyRate && lead(x, e.value) > x.Accuracy {
-			most = min(most, x.Accuracy+hugShare*(lead(x, e.value)-x.Accuracy))
+			most = min(most, x.Accuracy+nearShare*(lead(x, e.value)-x.Accuracy))
 		}
 	}
 	bound, best, least := e.value+direction*most, e.value, math.Inf(1)
@@ -159,7 +159,7 @@ func (e *ends) furthest(direction float64) float64 {
 	}
 	try(e.value)
 	const growth, mostSteps = 1.25, 100
-	distance := max(e.curve.grain, e.sway/16)
+	distance := max(e.curve.grain, e.volatility/16)
 	for steps := 0; steps < mostSteps && try(wire.Shorten(e.value+direction*distance, direction, distance)); steps++ {
 		distance = max(distance*growth, distance+e.curve.grain)
 	}

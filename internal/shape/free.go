@@ -19,11 +19,11 @@ const (
 func (c *curve) free(o option, k int64, value float64) wire.Promise {
 	p := c.p
 	promise := wire.Promise{Start: k, Lo: value, Hi: value}
-	if o.form == haunt || o.form == pattern {
-		promise.Lo, promise.Hi = p.Grain.Add(value, float64(p.Haunt.Lo)), p.Grain.Add(value, float64(p.Haunt.Hi))
+	if o.form == levelPair || o.form == pattern {
+		promise.Lo, promise.Hi = p.Grain.Add(value, float64(p.LevelPair.Lo)), p.Grain.Add(value, float64(p.LevelPair.Hi))
 	}
 	if o.form == pattern {
-		promise.Pattern = p.Haunt.Pattern
+		promise.Pattern = p.LevelPair.Pattern
 	}
 	if o.form != centred {
 		return promise

@@ -49,7 +49,7 @@ func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	typical := typicalStep(steps, p.Grain.Size(), max(priorStep*limits.Width(), tiny))
 	takeOutJumps(&p, steps, typical)
 	forecast(&p, steps, typical)
-	p.Haunt = hauntOf(samples, p.Grain)
+	p.LevelPair = levelPairOf(samples, p.Grain)
 	return p
 }
 

@@ -13,8 +13,8 @@ const (
 	contexts = 4
 )
 
-// hauntOf finds the two levels that a meter dithers between: the latest, and the better of the two before it.
-func hauntOf(samples []float64, grain wire.Grain) (best wire.Haunt) {
+// levelPairOf finds the two levels that a meter dithers between: the latest, and the better of the two before it.
+func levelPairOf(samples []float64, grain wire.Grain) (best wire.LevelPair) {
 	value := samples[len(samples)-1]
 	tried, tries := value, 0
 	for i := len(samples) - 2; i >= 0 && tries < 2 && grain.Units != 0; i-- {
@@ -35,7 +35,7 @@ func hauntOf(samples []float64, grain wire.Grain) (best wire.Haunt) {
 
 // between scores two levels, if most samples are on them and the signal has gone both ways between them.
 // It expects each sample at the level that most often followed the same two before it.
-func between(samples []float64, lo, hi float64) (h wire.Haunt) {
+func between(samples []float64, lo, hi float64) (h wire.LevelPair) {
 	var followed [contexts][2]float64
 	context, turns, exits, hits, total := 0, 0, 0.0, 0.0, 0.0
 	weight := math.Pow(recency, float64(len(samples)-1))

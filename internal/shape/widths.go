@@ -6,7 +6,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// A table has so many prices, each half of the last, from topPrice over the signal's sway.
+// A table has so many prices, each half of the last, from topPrice over the signal's volatility.
 const prices, topPrice = 16, 8
 
 // Widths is a table of what one sensor would do at each price on width, from which prices can be solved quickly.
@@ -20,7 +20,7 @@ type Widths struct {
 func Tabulate(p *wire.Profile, most float64) Widths {
 	var c curve
 	c.draw(p, 1)
-	price := topPrice / Sway(p)
+	price := topPrice / Volatility(p)
 	t := Widths{top: float32(log2(price))}
 	for i := range prices {
 		o := c.cheapest(price)

@@ -15,8 +15,8 @@ func (f *Frame) Entries() int {
 }
 
 func (o *Order) entries() int {
-	if o.Roster != nil {
-		return 1 + len(o.Roster.Sensors)
+	if o.SensorList != nil {
+		return 1 + len(o.SensorList.Sensors)
 	}
 	return 1 + len(o.Commands)
 }

@@ -97,7 +97,7 @@ func (z Grain) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Haunt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LevelPair) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
@@ -110,7 +110,7 @@ func (z *Haunt) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *LevelPair) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -155,7 +155,7 @@ func (z *Haunt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Haunt) Msgsize() (s int) {
+func (z *LevelPair) Msgsize() (s int) {
 	s = 1 + msgp.Int8Size + msgp.Int8Size + msgp.Float32Size + msgp.Uint32Size + msgp.Float32Size
 	return
 }
@@ -234,9 +234,9 @@ func (z *Profile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint16(o, z.Grain.Units)
 	o = msgp.AppendUint8(o, z.Grain.Places)
 	o = msgp.AppendBool(o, z.Young)
-	o, err = z.Haunt.MarshalMsg(o)
+	o, err = z.LevelPair.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Haunt")
+		err = msgp.WrapError(err, "LevelPair")
 		return
 	}
 	return
@@ -319,9 +319,9 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Young")
 		return
 	}
-	bts, err = z.Haunt.UnmarshalMsg(bts)
+	bts, err = z.LevelPair.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Haunt")
+		err = msgp.WrapError(err, "LevelPair")
 		return
 	}
 	o = bts
@@ -330,7 +330,7 @@ func (z *Profile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Profile) Msgsize() (s int) {
-	s = 1 + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + z.Haunt.Msgsize()
+	s = 1 + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + msgp.Float32Size + 1 + msgp.Uint16Size + msgp.Uint8Size + msgp.BoolSize + z.LevelPair.Msgsize()
 	return
 }
 
@@ -498,7 +498,7 @@ func (z *Promise) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *SensorList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -515,7 +515,7 @@ func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *SensorList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -558,7 +558,7 @@ func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Roster) Msgsize() (s int) {
+func (z *SensorList) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Sensors {
 		s += z.Sensors[za0001].Msgsize()

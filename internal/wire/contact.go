@@ -95,7 +95,7 @@ func (c *coder) profile(p *Profile, near decimals) {
 		*v = c.estimate(*v, &size)
 	}
 	p.Moves, p.Jumps = c.estimate(p.Moves, &chance), c.estimate(p.Jumps, &chance)
-	if h := &p.Haunt; c.bit(*h != Haunt{}) {
+	if h := &p.LevelPair; c.bit(*h != LevelPair{}) {
 		h.Lo, h.Hi, h.Exits = int8(c.signed(int64(h.Lo))), int8(c.signed(int64(h.Hi))), c.estimate(h.Exits, &chance)
 		if h.Misses = c.estimate(h.Misses, &chance); c.bit(h.Pattern != 0) {
 			h.Pattern = Pattern(c.bits(uint64(h.Pattern), PatternBits))
@@ -128,6 +128,6 @@ func (c *Codec) terms(t *Terms) {
 		} else {
 			e.Cut = c.decimal(e.Cut, &near)
 		}
-		e.Accuracy, e.Rate, e.Sway = c.decimal(e.Accuracy, &accuracy), c.estimate(e.Rate, &chance), c.estimate(e.Sway, &size)
+		e.Accuracy, e.Rate, e.Volatility = c.decimal(e.Accuracy, &accuracy), c.estimate(e.Rate, &chance), c.estimate(e.Volatility, &size)
 	})
 }

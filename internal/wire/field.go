@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
-//msgp:tuple Roster Spec
+//msgp:tuple SensorList Spec
 //msgp:ignore ReplyID Traffic Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
 //msgp:limit arrays:65536 maps:16
 
@@ -153,9 +153,9 @@ const RecentSamples = 3
 type Order struct {
 	Station string
 
-	// Incarnation answers a hello. Roster, unless it is nil, replaces the station's sensors.
+	// Incarnation answers a hello. SensorList, unless it is nil, replaces the station's sensors.
 	Incarnation uint64
-	Roster      *Roster
+	SensorList  *SensorList
 	// Unlisted says that the inventory does not name the station, and Displaced that another process has its name.
 	// Contested says that another process has asked for its name.
 	Unlisted, Displaced, Contested bool
@@ -175,8 +175,8 @@ type Order struct {
 	Commands []Command
 }
 
-// Roster is a station's sensors, in the order that frames number them.
-type Roster struct {
+// SensorList is a station's sensors, in the order that frames number them.
+type SensorList struct {
 	Digest  uint64
 	Sensors []Spec
 }

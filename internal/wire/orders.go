@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// maxRoster bounds a roster once it is inflated.
-const maxRoster = 64 << 20
+// maxSensorList bounds a sensor list once it is inflated.
+const maxSensorList = 64 << 20
 
 func (c *Codec) order(o *Order) {
 	var s *stationState
@@ -21,12 +21,12 @@ func (c *Codec) order(o *Order) {
 	}
 	lease := [...]time.Duration{o.VouchEvery, o.VouchFor, o.Patience}
 	var (
-		noAck, skips       = o.Ack == 0, o.Ack != 0 && o.Ack != s.seq+1
-		commands, newLease = len(o.Commands) > 0, lease != s.lease
-		welcomes, roster   = o.Incarnation != 0, o.Roster != nil
-		rejects            = o.Rejected != 0
+		noAck, skips         = o.Ack == 0, o.Ack != 0 && o.Ack != s.seq+1
+		commands, newLease   = len(o.Commands) > 0, lease != s.lease
+		welcomes, sensorList = o.Incarnation != 0, o.SensorList != nil
+		rejects              = o.Rejected != 0
 	)
-	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &roster, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced, &o.Contested)
+	c.flags(&commands, &noAck, &skips, &o.VouchNow, &newLease, &welcomes, &sensorList, &rejects, &o.Resend, &o.Resync, &o.Unlisted, &o.Displaced, &o.Contested)
 	if skips {
 		s.seq += uint64(c.int(int64(o.Ack - s.seq)))
 	} else if !noAck {
@@ -45,10 +45,10 @@ func (c *Codec) order(o *Order) {
 	if rejects {
 		o.Rejected = c.uint(o.Rejected)
 	}
-	if roster && c.reading {
-		o.Roster = c.inflate(c.bytes(nil))
-	} else if roster {
-		c.bytes(deflate(o.Roster))
+	if sensorList && c.reading {
+		o.SensorList = c.inflate(c.bytes(nil))
+	} else if sensorList {
+		c.bytes(deflate(o.SensorList))
 	}
 	o.Commands = list(&c.coder, commands, o.Commands, func(command *Command) { c.command(command, &s.sample) })
 }
@@ -59,27 +59,27 @@ var compressors = sync.Pool{New: func() any {
 	return w
 }}
 
-// deflate shrinks a roster about tenfold, since a station's sensors have names and sources that are much alike.
-func deflate(roster *Roster) []byte {
+// deflate shrinks a sensor list about tenfold, since a station's sensors have names and sources that are much alike.
+func deflate(sensorList *SensorList) []byte {
 	var packed bytes.Buffer
 	w := compressors.Get().(*flate.Writer)
 	defer compressors.Put(w)
 	w.Reset(&packed)
 	// None of these can fail in memory.
-	plain, _ := roster.MarshalMsg(nil)
+	plain, _ := sensorList.MarshalMsg(nil)
 	_, _ = w.Write(plain)
 	_ = w.Close()
 	return packed.Bytes()
 }
 
-func (c *coder) inflate(packed []byte) *Roster {
-	roster := new(Roster)
-	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxRoster))
+func (c *coder) inflate(packed []byte) *SensorList {
+	sensorList := new(SensorList)
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxSensorList))
 	if err == nil {
-		plain, err = roster.UnmarshalMsg(plain)
+		plain, err = sensorList.UnmarshalMsg(plain)
 	}
-	if c.entries += len(roster.Sensors); err != nil || len(plain) > 0 || c.entries > maxEntries {
+	if c.entries += len(sensorList.Sensors); err != nil || len(plain) > 0 || c.entries > maxEntries {
 		c.fail()
 	}
-	return roster
+	return sensorList
 }

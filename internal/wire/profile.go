@@ -2,7 +2,7 @@ package wire
 
 import "math"
 
-//msgp:tuple Profile Haunt
+//msgp:tuple Profile LevelPair
 
 // Profile is what a sensor has learned from its own samples. The zero Profile says nothing.
 type Profile struct {
@@ -17,21 +17,21 @@ type Profile struct {
 	Moves float32
 	Grain Grain
 	// Young says that it rests on too few samples to be more than a guess.
-	Young bool
-	Haunt Haunt
+	Young     bool
+	LevelPair LevelPair
 }
 
 // Known reports whether the profile says anything, and makes sense. Nothing may be chosen from one that does not.
 func (p *Profile) Known() bool {
 	const huge = math.MaxFloat32
-	known := p.Moves > 0 && p.Grain.Places <= MaxPlaces && p.Haunt.Lo <= p.Haunt.Hi && max(p.Level, -p.Level, p.Slope, -p.Slope) <= huge
-	return known && min(p.Noise, p.Wander, p.Drift, p.Jump, p.Jumps, p.Haunt.Exits, p.Haunt.Misses) >= 0 &&
-		max(p.Noise, p.Wander, p.Drift, p.Jump) <= huge && max(p.Moves, p.Jumps, p.Haunt.Exits, p.Haunt.Misses) <= 1
+	known := p.Moves > 0 && p.Grain.Places <= MaxPlaces && p.LevelPair.Lo <= p.LevelPair.Hi && max(p.Level, -p.Level, p.Slope, -p.Slope) <= huge
+	return known && min(p.Noise, p.Wander, p.Drift, p.Jump, p.Jumps, p.LevelPair.Exits, p.LevelPair.Misses) >= 0 &&
+		max(p.Noise, p.Wander, p.Drift, p.Jump) <= huge && max(p.Moves, p.Jumps, p.LevelPair.Exits, p.LevelPair.Misses) <= 1
 }
 
-// Haunt is two levels that a signal keeps returning to, in grains from its latest sample.
+// LevelPair is two levels that a signal keeps returning to, in grains from its latest sample.
 // There are none if Exits is zero.
-type Haunt struct {
+type LevelPair struct {
 	Lo, Hi int8
 	// Exits is the chance that a sample is outside them.
 	Exits float32

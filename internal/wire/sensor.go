@@ -11,7 +11,7 @@ type Signal struct {
 
 // Report is the sensor's half of a contact: a push, or the reply to a probe.
 type Report struct {
-	// Sensor is the index in the station's roster.
+	// Sensor is the index in the station's sensor list.
 	Sensor uint16
 	// Seq counts the sensor's reports from 1.
 	Seq    uint32

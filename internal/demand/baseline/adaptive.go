@@ -21,7 +21,7 @@ var adaptiveSettings = []setting{
 // and a probe narrows it by as much, so that it settles at theta probes for each push.
 // The paper applies the weaker step with a probability. Here it is applied every time, scaled by that probability.
 type adaptive struct {
-	census
+	everySensor
 	widen, narrow      float64
 	first, least, most float64
 	// shares is zero until a sensor's first contact.
@@ -30,10 +30,10 @@ type adaptive struct {
 
 func newAdaptive(store *evidence.Store, v values) *adaptive {
 	return &adaptive{
-		census: census{store: store},
-		widen:  math.Pow(1+v["alpha"], min(v["theta"], 1)),
-		narrow: math.Pow(1+v["alpha"], -min(1/v["theta"], 1)),
-		first:  v["first"], least: v["least"], most: v["most"],
+		everySensor: everySensor{store: store},
+		widen:       math.Pow(1+v["alpha"], min(v["theta"], 1)),
+		narrow:      math.Pow(1+v["alpha"], -min(1/v["theta"], 1)),
+		first:       v["first"], least: v["least"], most: v["most"],
 		shares: make([]float64, len(store.Sensors)),
 	}
 }

@@ -17,9 +17,9 @@ func (poll) Terms(clock.Time, int32, bool) wire.Terms { return wire.Terms{Rule: 
 func (poll) Renewals(clock.Time) []int32 { return nil }
 
 // stream has every sensor push every sample.
-type stream struct{ census }
+type stream struct{ everySensor }
 
-func newStream(store *evidence.Store, _ values) Policy { return &stream{census{store: store}} }
+func newStream(store *evidence.Store, _ values) Policy { return &stream{everySensor{store: store}} }
 
 func (*stream) Terms(clock.Time, int32, bool) wire.Terms { return wire.Terms{Rule: wire.Stream} }
 
@@ -27,12 +27,12 @@ var deadbandSettings = []setting{{"share", 0.01, 0, 2}}
 
 // deadband gives every sensor a band of the same share of its range, as utilities do.
 type deadband struct {
-	census
+	everySensor
 	share float64
 }
 
 func newDeadband(store *evidence.Store, v values) Policy {
-	return &deadband{census{store: store}, v["share"]}
+	return &deadband{everySensor{store: store}, v["share"]}
 }
 
 func (d *deadband) Terms(_ clock.Time, sensor int32, _ bool) wire.Terms {
@@ -44,14 +44,14 @@ type ignoresDemand struct{}
 func (ignoresDemand) Asked(clock.Time, *query.Question, *query.Set, float64, time.Duration) {
 }
 
-// census is for policies that want a promise from every sensor, whatever is asked.
-type census struct {
+// everySensor is for policies that want a promise from every sensor, whatever is asked.
+type everySensor struct {
 	ignoresDemand
 	store *evidence.Store
 	next  clock.Time
 }
 
-func (c *census) Renewals(now clock.Time) (unpromised []int32) {
+func (c *everySensor) Renewals(now clock.Time) (unpromised []int32) {
 	if now < c.next {
 		return nil
 	}

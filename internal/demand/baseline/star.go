@@ -101,5 +101,5 @@ func (s *star) weight(sensor int32) float64 {
 	if p := &state.Profile; p.Known() {
 		step = math.Hypot(float64(p.Noise), float64(p.Wander))
 	}
-	return math.Cbrt(state.Cost*step*step/s.store.Banks[state.Bank].Period.Seconds()) + math.SmallestNonzeroFloat32
+	return math.Cbrt(state.Cost*step*step/s.store.SampleGroups[state.SampleGroup].Period.Seconds()) + math.SmallestNonzeroFloat32
 }

@@ -44,10 +44,10 @@ type demand struct {
 	lastGap time.Duration
 	regular bool
 
-	// booked is the hazard that the members' accounts have held since bookedAt.
-	booked                          total
-	bookedAt, surveyed, passed, due clock.Time
-	// place is the index in the agenda, or -1 during a pass.
+	// charged is the hazard that the members' accounts have held since chargedAt.
+	charged                          total
+	chargedAt, surveyed, passed, due clock.Time
+	// place is the index in the due queue, or -1 during a pass.
 	place int
 
 	// One of these is in use, by the kind.

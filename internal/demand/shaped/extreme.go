@@ -23,8 +23,8 @@ const (
 type cut struct {
 	// ceilings are promised. guesses is where the members most likely are.
 	ceilings, guesses lowestTwo
-	// sway is that of the lowest guess.
-	sway float64
+	// volatility is that of the lowest guess.
+	volatility float64
 }
 
 // lowestTwo can give the lowest value of all the sensors but one.
@@ -91,12 +91,12 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 func (p *Policy) settleCut(now clock.Time) (moved bool) {
 	s, c := &p.pass, &p.pass.low
 	if lowest := c.guesses.sensor; lowest >= 0 {
-		c.sway = shape.Sway(&p.store.Sensors[lowest].Profile)
+		c.volatility = shape.Volatility(&p.store.Sensors[lowest].Profile)
 		if c.ceilings.first > c.guesses.first+s.width && s.expected*s.period.Seconds() > appointShare && now.Sub(s.last) < s.period {
 			p.renewals = append(p.renewals, lowest)
 		}
 	}
-	moved, s.cut = math.Abs(c.guesses.first-s.cut.guesses.first) > s.width+c.sway, *c
+	moved, s.cut = math.Abs(c.guesses.first-s.cut.guesses.first) > s.width+c.volatility, *c
 	return moved
 }
 
@@ -106,14 +106,14 @@ func (d *demand) nearness(state *evidence.Sensor) float64 {
 	if !(lead < math.MaxFloat32) {
 		lead = state.Limits.Width()
 	}
-	return 1 / (max(lead, 0) + d.width + d.cut.sway + tiny)
+	return 1 / (max(lead, 0) + d.width + d.cut.volatility + tiny)
 }
 
 // extreme tells a sensor where the min stands without it.
 func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
 	e := wire.Extreme{
 		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
-		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Sway: wire.Coarse(d.cut.sway),
+		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(d.cut.volatility),
 	}
 	switch level, ceiling := d.cut.guesses.without(sensor), d.cut.ceilings.without(sensor); {
 	case len(d.members) == 1:

@@ -3,25 +3,25 @@ package shaped
 import "time"
 
 const (
-	// Each call of patrol looks at about patrolSensors, and at no bank twice.
-	patrolSensors = 5000
-	// A bank is taken to be vouched for if one of its sensors is asked about in vouchedShare of the samples.
+	// Each call of routineScan looks at about routineScanSensors, and at no sample group twice.
+	routineScanSensors = 5000
+	// A sample group is taken to be vouched for if one of its sensors is asked about in vouchedShare of the samples.
 	vouchedShare = 0.1
 	// Guesses that began together are renewed in turns over regrowSpread, or their contacts would swamp the servers.
 	turns, regrowSpread = 29, 8 * time.Second
 )
 
-// patrol looks at the next banks in turn, and adds the sensors that need a contact whatever is asked of them.
+// routineScan looks at the next sample groups in turn, and adds the sensors that need a contact whatever is asked of them.
 //
 // Every sensor is met once, so that the first question about it finds a profile to solve a price from.
 // And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise.
-func (p *Policy) patrol(sensors []int32) []int32 {
-	for banks, seen := 0, int32(0); banks < len(p.store.Banks) && seen < patrolSensors; banks++ {
-		bank := &p.store.Banks[p.nextBank]
-		p.nextBank, seen = (p.nextBank+1)%len(p.store.Banks), seen+bank.End-bank.First
-		cheapest, promised, asked := bank.First, int32(-1), total(0)
-		grown := int64((grownUp + regrowSpread*time.Duration(p.nextBank%turns)/turns) / bank.Period)
-		for i := bank.First; i < bank.End; i++ {
+func (p *Policy) routineScan(sensors []int32) []int32 {
+	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
+		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
+		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
+		cheapest, promised, asked := sampleGroup.First, int32(-1), total(0)
+		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
+		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			state, a := &p.store.Sensors[i], &p.accounts[i]
 			a.regrow = a.regrow && state.Profile.Young
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {

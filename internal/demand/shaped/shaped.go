@@ -2,7 +2,7 @@
 // and lets each sensor take the promise that is cheapest for it at those prices.
 //
 // Asked and Terms touch one demand and one sensor. All that passes over the members of a set is in Work,
-// which books each demand into its members' accounts. Stale accounts cost money, never answers.
+// which charges each demand into its members' accounts. Stale accounts cost money, never answers.
 package shaped
 
 import (
@@ -31,15 +31,15 @@ type Policy struct {
 	demands  map[key]*demand
 	accounts []account
 	claims   claims
-	agenda   agenda
+	dueQueue dueQueue
 	pass     pass
 	// late is how long the latest pass had been due.
 	late time.Duration
 	// held is the memory that the demands take, in members.
 	held int
 	// renewals is the sensors whose promises are worth a contact to change.
-	renewals []int32
-	nextBank int
+	renewals        []int32
+	nextSampleGroup int
 	// preloaded keeps the compiler from dropping the loads of preload.
 	preloaded int64
 	// born is the first call of Work, and Never until then.
@@ -103,7 +103,7 @@ func (p *Policy) Probed(_ clock.Time, q *query.Question, set *query.Set, dearest
 // Terms sums up all that is asked of one sensor.
 func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
-	period := p.store.Banks[state.Bank].Period
+	period := p.store.SampleGroups[state.SampleGroup].Period
 	if pushed && now.Add(-warmSamples*period) < p.born {
 		return wire.Terms{Rule: wire.Unchanged}
 	}
@@ -129,5 +129,5 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 // Renewals returns the sensors that are worth a contact although no query needs them.
 func (p *Policy) Renewals(clock.Time) (sensors []int32) {
 	sensors, p.renewals = p.renewals, nil
-	return p.patrol(sensors)
+	return p.routineScan(sensors)
 }

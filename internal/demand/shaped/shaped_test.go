@@ -106,7 +106,7 @@ func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 	}
 	s.pass(int((thresholdMemory + remembered).Seconds()), func() {})
 	terms := s.Terms(s.now, 0, true)
-	if terms.Price != 0 || terms.PushFor != 0 || len(terms.Extremes)+len(terms.Marks)+len(s.demands)+len(s.agenda)+s.held != 0 || s.accounts[0].asked != 0 {
+	if terms.Price != 0 || terms.PushFor != 0 || len(terms.Extremes)+len(terms.Marks)+len(s.demands)+len(s.dueQueue)+s.held != 0 || s.accounts[0].asked != 0 {
 		t.Errorf("%d demands hold %d members, and the terms are %+v", len(s.demands), s.held, terms)
 	}
 }
@@ -210,7 +210,7 @@ func TestSlowRegularQuestionIsLearnedAndGivenUpWhenItStops(t *testing.T) {
 
 func TestSumOverSensorsThatSampleSeldomIsPriced(t *testing.T) {
 	s, all := newSite(t, 10), set(0, 10)
-	s.store.Banks[0].Period = time.Hour
+	s.store.SampleGroups[0].Period = time.Hour
 	s.pass(3, func() { s.Asked(s.now, sum, all, 10, time.Second) })
 	if terms := s.Terms(s.now, 0, false); terms.Price == 0 {
 		t.Errorf("the terms are %+v", terms)

@@ -36,8 +36,8 @@ const (
 // price is what a unit of width is worth to each episode of a sum, in field cost.
 type price struct {
 	worth float64
-	// booked is the worth that the charges came from.
-	booked float64
+	// charged is the worth that the charges came from.
+	charged float64
 	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
 	excess, bias float64
 	// slack says that it would have width to spare even if it paid nothing.
@@ -54,8 +54,8 @@ type sumSurvey struct {
 	// known and unknown add up the ranges of the members with and without a profile, and held is what the known showed the last episode.
 	known, unknown, held float64
 
-	// The rest is about the bank of the member last visited. chance is that of an episode in one of its samples.
-	bank        int32
+	// The rest is about the sample group of the member last visited. chance is that of an episode in one of its samples.
+	sampleGroup int32
 	beat        wire.Beat
 	chance      float64
 	asked, next int64
@@ -70,29 +70,29 @@ func (p *Policy) beginSum() {
 		s.sum.restart(s.price.worth, 1.8)
 	} else {
 		// Most sums are kept narrow by others, which one trial shows.
-		s.sum = sumSurvey{tried: 1, bank: -1}
+		s.sum = sumSurvey{tried: 1, sampleGroup: -1}
 	}
 }
 
 func (v *sumSurvey) restart(centre, ratio float64) {
-	*v = sumSurvey{tried: trials + 1, surveys: v.surveys + 1, bank: -1}
+	*v = sumSurvey{tried: trials + 1, surveys: v.surveys + 1, sampleGroup: -1}
 	for i := range trials {
 		v.worths[i+1] = centre * math.Pow(ratio, float64(i-trials/2))
 	}
 }
 
-// enterBank works out how the sum's episodes fall on a bank's samples.
-func (p *Policy) enterBank(bank int32) {
+// enterSampleGroup works out how the sum's episodes fall on a sample group's samples.
+func (p *Policy) enterSampleGroup(sampleGroup int32) {
 	s, v := &p.pass, &p.pass.sum
-	if bank == v.bank {
+	if sampleGroup == v.sampleGroup {
 		return
 	}
-	period, view := p.store.Banks[bank].Period, p.store.View(bank, evidence.Instant{At: s.began})
-	v.bank, v.beat, v.chance = bank, wire.Beat{}, min(s.expected*period.Seconds(), 1)
+	period, view := p.store.SampleGroups[sampleGroup].Period, p.store.View(sampleGroup, evidence.Instant{At: s.began})
+	v.sampleGroup, v.beat, v.chance = sampleGroup, wire.Beat{}, min(s.expected*period.Seconds(), 1)
 	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
 	every := int64((s.lastGap + period/2) / period)
 	if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
-		p.store.View(bank, evidence.Instant{At: s.began.Add(-s.lastGap)}).Last == view.Last-every {
+		p.store.View(sampleGroup, evidence.Instant{At: s.began.Add(-s.lastGap)}).Last == view.Last-every {
 		v.beat, v.next = wire.Beat{Every: uint8(every), At: uint8((view.Last%every + every) % every)}, view.Last+every
 	}
 }
@@ -114,7 +114,7 @@ type member struct {
 
 func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 	s, v := &p.pass, &p.pass.sum
-	p.enterBank(state.Bank)
+	p.enterSampleGroup(state.SampleGroup)
 	others := a.price
 	if s.price.charges != nil {
 		others -= totalOf(s.price.charges[i].price)
@@ -128,7 +128,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
 	}
 	// The wait for a rare event is about the inverse of its hazard, less half a sample.
-	if hazard := (a.asked - s.booked + s.hazard).float(); hazard < 2 && v.beat.Every == 0 {
+	if hazard := (a.asked - s.charged + s.hazard).float(); hazard < 2 && v.beat.Every == 0 {
 		m.idle = 1/hazard - 0.5
 	}
 	return m
@@ -238,17 +238,17 @@ func (p *Policy) solve() bool {
 	return true
 }
 
-// repriced reports whether the worth has moved enough to be booked again.
+// repriced reports whether the worth has moved enough to be charged again.
 func (s *pass) repriced() bool {
-	low, high := min(s.price.worth, s.price.booked), max(s.price.worth, s.price.booked)
+	low, high := min(s.price.worth, s.price.charged), max(s.price.worth, s.price.charged)
 	return high > 0 && (!s.rough || high > rebookRatio*low)
 }
 
-// bookSum charges one member, and returns any further visits that this took.
+// chargeSum charges one member, and returns any further visits that this took.
 //
 // It renews a promise that is far wider than today's price warrants, or has lapsed. A plan would pass over a dear one
 // in every episode, for cheaper ones.
-func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int) {
+func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits int) {
 	s, v, c := &p.pass, &p.pass.sum, &p.pass.price
 	span := state.Limits.Width()
 	if c.charges == nil {
@@ -257,7 +257,7 @@ func (p *Policy) bookSum(i int, state *evidence.Sensor, a *account) (visits int)
 		a.recharge(&c.charges[i], charge{})
 		return 0
 	}
-	p.enterBank(state.Bank)
+	p.enterSampleGroup(state.SampleGroup)
 	own := c.worth * math.Abs(s.weights.Of(s.members[i])) * v.chance / state.Cost
 	if a.drawn {
 		// A member that the sum would probe anyway gains nothing by a narrower band.

@@ -15,8 +15,8 @@ const (
 	remembered = time.Minute
 	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
 	likely, maxLease = 0.3, 10 * time.Minute
-	// Unless its price or its rate has moved by rebookRatio, a demand is booked once in bookEvery of its gaps.
-	bookEvery, rebookRatio = 8, 1.5
+	// Unless its price or its rate has moved by rebookRatio, a demand is charged once in chargeEvery of its gaps.
+	chargeEvery, rebookRatio = 8, 1.5
 	// A sum with width to spare is surveyed once in slackEvery of its gaps.
 	slackEvery = 4
 	// While passes are behind, a demand is taken to have ended once its odds are under dropOdds.
@@ -28,35 +28,35 @@ const (
 	regrowRate, grownUp, fewSamples = 0.15, 12 * time.Second, 4
 )
 
-// agenda is a heap of the demands, by when each is due for a pass.
-type agenda []*demand
+// dueQueue is a heap of the demands, by when each is due for a pass.
+type dueQueue []*demand
 
-func (a agenda) Len() int           { return len(a) }
-func (a agenda) Less(i, j int) bool { return a[i].due < a[j].due }
+func (a dueQueue) Len() int           { return len(a) }
+func (a dueQueue) Less(i, j int) bool { return a[i].due < a[j].due }
 
-func (a agenda) Swap(i, j int) {
+func (a dueQueue) Swap(i, j int) {
 	a[i], a[j] = a[j], a[i]
 	a[i].place, a[j].place = i, j
 }
 
-func (a *agenda) Push(item any) {
+func (a *dueQueue) Push(item any) {
 	d, _ := item.(*demand)
 	d.place, *a = len(*a), append(*a, d)
 }
 
-func (a *agenda) Pop() any {
+func (a *dueQueue) Pop() any {
 	last := len(*a) - 1
 	d := (*a)[last]
 	(*a)[last], *a, d.place = nil, (*a)[:last], -1
 	return d
 }
 
-// pass is one demand's turn: a survey of its members, and then the booking of what it asks of each.
+// pass is one demand's turn: a survey of its members, and then the charging of what it asks of each.
 // It may span many calls of Work.
 type pass struct {
 	*demand
-	next    int
-	booking bool
+	next     int
+	charging bool
 	// expected is the demand's rate when the pass began, and hazard the same for a sample. Both are zero if it has ended.
 	expected float64
 	hazard   total
@@ -81,12 +81,12 @@ func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
 	}
 	if d == nil {
 		first := &p.store.Sensors[members[0]]
-		d = &demand{key: k, period: p.store.Banks[first.Bank].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
+		d = &demand{key: k, period: p.store.SampleGroups[first.SampleGroup].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
 		if k.kind == query.Count {
 			d.thresholds = &thresholds{novelty: novelty{born: now, limits: first.Limits, period: d.period}}
 		}
 		p.demands[k], p.held = d, p.held+demandSize
-		heap.Push(&p.agenda, d)
+		heap.Push(&p.dueQueue, d)
 	}
 	d.members, p.held = members, p.held+len(members)
 	return d
@@ -94,17 +94,17 @@ func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
 
 func (p *Policy) room() int { return mostHeld*len(p.accounts) + leastHeld }
 
-// hasten brings a demand's pass forward for a new episode. One that is not booked goes before all but
+// hasten brings a demand's pass forward for a new episode. One that is not charged goes before all but
 // the long overdue, so that its first probes carry its terms.
 func (p *Policy) hasten(now clock.Time, d *demand) {
 	// When passes fall behind, large demands give way to small ones.
 	due := max(now, d.surveyed.Add(d.period/4+time.Duration(float64(p.late)*float64(len(d.members))/panel)))
-	if d.booked == 0 {
+	if d.charged == 0 {
 		due = now.Add(-time.Second)
 	}
 	if due < d.due && d.place >= 0 {
 		d.due = due
-		heap.Fix(&p.agenda, d.place)
+		heap.Fix(&p.dueQueue, d.place)
 	}
 }
 
@@ -113,21 +113,21 @@ func (p *Policy) Work(now clock.Time, budget int) (spent int) {
 	p.born = min(p.born, now)
 	for s := &p.pass; spent < budget; {
 		if s.demand == nil {
-			if len(p.agenda) == 0 || p.agenda[0].due > now {
+			if len(p.dueQueue) == 0 || p.dueQueue[0].due > now {
 				p.late = 0
 				break
 			}
 			p.begin(now)
 		}
 		stride := s.stride
-		if s.booking {
+		if s.charging {
 			stride = 1
 		}
 		from, to := s.next, min(len(s.members), s.next+stride*stageStep)
 		p.preload(s.members[from:to], stride)
 		switch {
-		case s.booking:
-			spent += p.book(now, from, to)
+		case s.charging:
+			spent += p.charge(now, from, to)
 		case s.kind == query.Sum:
 			spent += p.surveySum(from, to)
 		default:
@@ -151,11 +151,11 @@ func (p *Policy) preload(members []int32, stride int) {
 	s := &p.pass
 	for i := 0; i < len(members); i += stride {
 		state, a := &p.store.Sensors[members[i]], &p.accounts[members[i]]
-		sum += int64(state.Bank) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt
-		if s.booking || s.kind == query.Sum {
+		sum += int64(state.SampleGroup) + int64(state.Promise.Number) + int64(state.Lag) + state.ReadAt
+		if s.charging || s.kind == query.Sum {
 			sum += int64(a.price) + int64(a.asked)
 		}
-		if !s.booking && s.kind == query.Sum {
+		if !s.charging && s.kind == query.Sum {
 			width, _ := a.widths.At(0)
 			sum += int64(state.Expected().Ramp) + int64(width)
 		}
@@ -164,25 +164,25 @@ func (p *Policy) preload(members []int32, stride int) {
 }
 
 func (p *Policy) begin(now clock.Time) {
-	d, _ := heap.Pop(&p.agenda).(*demand)
-	if d.booked != 0 {
+	d, _ := heap.Pop(&p.dueQueue).(*demand)
+	if d.charged != 0 {
 		p.late = now.Sub(d.due)
 	}
 	s := &p.pass
-	*s = pass{demand: d, expected: d.rate(now), rough: p.behind() || d.booked == 0, stride: 1, low: noCut(), sum: sumSurvey{bank: -1}}
+	*s = pass{demand: d, expected: d.rate(now), rough: p.behind() || d.charged == 0, stride: 1, low: noCut(), sum: sumSurvey{sampleGroup: -1}}
 	// A count's thresholds are worth knowing long after it was asked, while there is room.
 	if d.kind == query.Count && now.Sub(d.last) < thresholdMemory && 2*p.held < p.room() {
 		s.expected = max(s.expected, d.leastRate())
 	}
 	if s.expected < d.leastRate() || p.behind() && d.kind != query.Count && s.expected*d.gap < dropOdds {
-		s.expected, d.bookedAt = 0, now
+		s.expected, d.chargedAt = 0, now
 	} else {
 		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
 	}
 	// Between episodes only the rate changes.
 	slack := d.kind == query.Sum && d.price.slack && now.Sub(d.surveyed).Seconds() < slackEvery*d.gap
-	if s.expected == 0 || d.kind == query.Count || d.booked != 0 && (slack || now.Sub(d.last) > d.period && d.surveyed >= d.last) {
-		p.startBooking(now, false)
+	if s.expected == 0 || d.kind == query.Count || d.charged != 0 && (slack || now.Sub(d.last) > d.period && d.surveyed >= d.last) {
+		p.startCharging(now, false)
 	} else if d.kind == query.Sum {
 		p.beginSum()
 	}
@@ -190,42 +190,42 @@ func (p *Policy) begin(now clock.Time) {
 
 func (p *Policy) endStage(now clock.Time) {
 	switch s := &p.pass; {
-	case s.booking:
+	case s.charging:
 		p.finish(now)
 	case s.kind != query.Sum:
 		s.surveyed = now
-		p.startBooking(now, p.settleCut(now))
+		p.startCharging(now, p.settleCut(now))
 	case p.solve():
 		s.surveyed = now
-		p.startBooking(now, s.repriced())
+		p.startCharging(now, s.repriced())
 	}
 }
 
-// startBooking skips the booking if the accounts would hardly change.
-func (p *Policy) startBooking(now clock.Time, changed bool) {
+// startCharging skips the charging if the accounts would hardly change.
+func (p *Policy) startCharging(now clock.Time, changed bool) {
 	s := &p.pass
-	moved := float64(max(s.hazard, s.booked)) > rebookRatio*float64(min(s.hazard, s.booked))
-	if s.booking = true; changed || moved || s.hazard > 0 && now.Sub(s.bookedAt).Seconds() > bookEvery*s.gap {
-		s.bookedAt, s.price.booked = now, s.price.worth
+	moved := float64(max(s.hazard, s.charged)) > rebookRatio*float64(min(s.hazard, s.charged))
+	if s.charging = true; changed || moved || s.hazard > 0 && now.Sub(s.chargedAt).Seconds() > chargeEvery*s.gap {
+		s.chargedAt, s.price.charged = now, s.price.worth
 	} else {
-		s.next, s.hazard = len(s.members), s.booked
+		s.next, s.hazard = len(s.members), s.charged
 	}
 }
 
-// book enters the demand in the accounts of some of its members, and returns how many visits that took.
-func (p *Policy) book(now clock.Time, from, to int) (visits int) {
+// charge enters the demand in the accounts of some of its members, and returns how many visits that took.
+func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	s := &p.pass
 	// Demand is expected to last about as long again as it already has.
 	wanted := now.Add(min(s.last.Sub(s.since), maxLease))
-	hurried := now.Add(time.Duration((bookEvery + 2) * s.gap * float64(time.Second)))
+	hurried := now.Add(time.Duration((chargeEvery + 2) * s.gap * float64(time.Second)))
 	var column []claimants
 	if s.kind != query.Sum {
 		column = p.claims.of(s.kind, len(p.accounts))
 	}
 	for i, sensor := range s.members[from:to] {
 		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
-		a.asked += s.hazard - s.booked
-		period := p.store.Banks[state.Bank].Period
+		a.asked += s.hazard - s.charged
+		period := p.store.SampleGroups[state.SampleGroup].Period
 		s.period = min(s.period, period)
 		if s.expected*s.gap > likely {
 			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
@@ -235,7 +235,7 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 		}
 		switch s.kind {
 		case query.Sum:
-			visits += p.bookSum(from+i, state, a)
+			visits += p.chargeSum(from+i, state, a)
 		case query.Count:
 			s.thresholds.limits = s.thresholds.limits.Hull(state.Limits)
 			column[sensor].enter(s.demand, s.expected)
@@ -246,17 +246,17 @@ func (p *Policy) book(now clock.Time, from, to int) (visits int) {
 	return visits + to - from
 }
 
-// finish ends a pass, and puts the demand back on the agenda unless it is forgotten.
+// finish ends a pass, and puts the demand back on the due queue unless it is forgotten.
 func (p *Policy) finish(now clock.Time) {
 	s, d := &p.pass, p.pass.demand
-	s.demand, d.booked, d.passed = nil, s.hazard, now
-	if d.booked == 0 || d.price.booked == 0 {
+	s.demand, d.charged, d.passed = nil, s.hazard, now
+	if d.charged == 0 || d.price.charged == 0 {
 		d.price.charges = nil
 	}
 	switch {
-	case d.booked == 0 && d.last > d.bookedAt: // It was asked again during the pass.
+	case d.charged == 0 && d.last > d.chargedAt: // It was asked again during the pass.
 		d.due = now
-	case d.booked == 0:
+	case d.charged == 0:
 		p.held, d.members, d.due = p.held-len(d.members), nil, d.last.Add(remembered)
 		if now >= d.due || 2*p.held > p.room() {
 			delete(p.demands, d.key)
@@ -268,5 +268,5 @@ func (p *Policy) finish(now clock.Time) {
 	default:
 		d.due = now.Add(time.Duration(2 * d.gap * float64(time.Second)))
 	}
-	heap.Push(&p.agenda, d)
+	heap.Push(&p.dueQueue, d)
 }

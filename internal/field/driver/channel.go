@@ -9,7 +9,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// channel is one sensor of a station's roster.
+// channel is one sensor of a station's sensor list.
 type channel struct {
 	// Sensor is nil for one that is read on demand, through poller.
 	*sensor.Sensor

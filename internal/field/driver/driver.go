@@ -55,7 +55,7 @@ type driver struct {
 	replies []reply
 }
 
-// Run hosts the stations until ctx ends. They have no sensors until a server sends their rosters.
+// Run hosts the stations until ctx ends. They have no sensors until a server sends their sensor lists.
 func Run(ctx context.Context, config Config) {
 	n := len(config.Stations)
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
@@ -103,7 +103,7 @@ func (d *driver) take(s sample) {
 	}
 	now := clock.Now()
 	for i, c := range s.channels {
-		// Around a change of roster, an old poller and a new one can both read the same sample.
+		// Around a change of sensor list, an old poller and a new one can both read the same sample.
 		if c.retired || s.number < c.next {
 			continue
 		}
@@ -130,14 +130,14 @@ func logContest(station string, displaced bool) {
 }
 
 // Enrol implements station.Driver.
-func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
+func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	d.replies = slices.DeleteFunc(d.replies, func(r reply) bool { return r.station == station })
 	old := d.channels[station]
 	for _, c := range old {
 		c.retired = true
 	}
-	channels := make([]*channel, len(roster))
-	for i, spec := range roster {
+	channels := make([]*channel, len(sensorList))
+	for i, spec := range sensorList {
 		if kept[i] >= 0 {
 			channels[i] = old[kept[i]]
 		} else {
@@ -149,14 +149,14 @@ func (d *driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		}
 	}
 	d.channels[station] = channels
-	d.replacePollers(station, roster)
+	d.replacePollers(station, sensorList)
 }
 
 // replacePollers leaves alone those whose sensors are unchanged. It opens before it closes, so lines keep their connections.
-func (d *driver) replacePollers(station int, roster []wire.Spec) {
+func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 	old := d.pollers[station]
 	d.pollers[station] = nil
-	for _, request := range source.Group(roster) {
+	for _, request := range source.Group(sensorList) {
 		p := &poller{period: request.Period}
 		for _, i := range request.Sensors {
 			p.channels = append(p.channels, d.channels[station][i])

@@ -61,11 +61,11 @@ func (l *cluster) order(o wire.Order) {
 
 func (l *cluster) enrol(sources ...string) {
 	l.digest++
-	roster := &wire.Roster{Digest: l.digest}
+	sensorList := &wire.SensorList{Digest: l.digest}
 	for _, s := range sources {
-		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
+		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
 	}
-	l.order(wire.Order{Incarnation: l.digest, Roster: roster})
+	l.order(wire.Order{Incarnation: l.digest, SensorList: sensorList})
 }
 
 func (l *cluster) stream(sensors ...uint16) {
@@ -135,7 +135,7 @@ func TestSamplesKeepWithinTheStepOfATruthfulRate(t *testing.T) {
 	}
 }
 
-func TestRosterChangeKeepsUnchangedSensors(t *testing.T) {
+func TestSensorListChangeKeepsUnchangedSensors(t *testing.T) {
 	t.Parallel()
 	server, l := devicetest.Modbus(t), startStation(t)
 	server.Do("set 1 holding 0 uint16 abcd 10")

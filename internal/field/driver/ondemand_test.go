@@ -34,11 +34,11 @@ var twoPoints = map[string]func(*testing.T) (string, []string){
 }
 
 func (l *cluster) enrolOnDemand(sources ...string) {
-	roster := &wire.Roster{Digest: 1}
+	sensorList := &wire.SensorList{Digest: 1}
 	for _, s := range sources {
-		roster.Sensors = append(roster.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: 1, Source: s, Kind: wire.Live})
+		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: 1, Source: s, Kind: wire.Live})
 	}
-	l.order(wire.Order{Incarnation: 1, Roster: roster})
+	l.order(wire.Order{Incarnation: 1, SensorList: sensorList})
 }
 
 func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 type Driver interface {
 	// Enrol replaces a station's sensors. Of the messages in flight, only those of unchanged sensors may arrive, renumbered.
 	// kept[i] is the old index of a sensor that is unchanged, or -1 for one that starts afresh.
-	Enrol(station int, roster []wire.Spec, kept []int)
+	Enrol(station int, sensorList []wire.Spec, kept []int)
 	// Command carries c to its sensor.
 	Command(station int, c *wire.Command)
 	// Sampling reads the station's sampling clock, on which sample k of a sensor with period P is current from k*P until (k+1)*P.
@@ -55,7 +55,7 @@ type Host struct {
 	traffic trafficNews
 }
 
-// NewHost returns a host whose stations have no sensors until a server sends their rosters.
+// NewHost returns a host whose stations have no sensors until a server sends their sensor lists.
 func NewHost(config Config) *Host {
 	h := &Host{
 		Config: config, byName: make(map[string]int, len(config.Stations)), random: rand.New(rand.NewPCG(config.Seed, 0)),
@@ -144,7 +144,7 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 	s := &h.stations[index]
 	switch {
 	case o.Unlisted:
-		h.Driver.Enrol(index, nil, s.enrol(&wire.Roster{}, sampling))
+		h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling))
 		s.welcomed, s.knockAt = false, clock.Never
 	case o.Displaced:
 		if !s.displaced {
@@ -154,8 +154,8 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 	case o.Contested:
 		h.contested(s.name, false)
 	case o.Incarnation > s.incarnation:
-		if o.Roster != nil {
-			h.Driver.Enrol(index, o.Roster.Sensors, s.enrol(o.Roster, sampling))
+		if o.SensorList != nil {
+			h.Driver.Enrol(index, o.SensorList.Sensors, s.enrol(o.SensorList, sampling))
 		}
 		s.incarnation, s.welcomed, s.displaced, s.snapshotDue = o.Incarnation, true, false, true
 	case o.Incarnation == 0:

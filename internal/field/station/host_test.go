@@ -40,7 +40,7 @@ func newYard() *yard {
 		y.Tick(0)
 	}
 	sensors := []wire.Spec{{ID: "a", Period: time.Second}, {ID: "b", Period: time.Second}}
-	y.order(wire.Order{Incarnation: firstIncarnation, Roster: &wire.Roster{Digest: 1, Sensors: sensors}})
+	y.order(wire.Order{Incarnation: firstIncarnation, SensorList: &wire.SensorList{Digest: 1, Sensors: sensors}})
 	y.Tick(0)
 	for sensor := range uint16(2) {
 		y.Report(0, 0, &wire.Report{Sensor: sensor, Seq: 1, Values: []float64{1}, Promise: wire.Promise{Number: firstPromise, Hi: 2}})

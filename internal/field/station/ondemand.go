@@ -32,13 +32,13 @@ func (h *Host) Read(now clock.Time, station int, r *wire.Report, took time.Durat
 	h.Report(now, station, r)
 }
 
-// groupRequests must follow each change of roster.
+// groupRequests must follow each change of sensor list.
 func (s *station) groupRequests() {
-	s.onDemand = slices.ContainsFunc(s.roster, func(spec wire.Spec) bool { return spec.Kind != wire.Periodic })
+	s.onDemand = slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Kind != wire.Periodic })
 	if !s.onDemand {
 		return
 	}
-	for _, request := range source.Group(s.roster) {
+	for _, request := range source.Group(s.sensorList) {
 		for _, i := range request.Sensors {
 			s.members[i].request = request.Sensors
 		}

@@ -27,10 +27,10 @@ type station struct {
 	// A station that is not welcomed sends only hellos.
 	welcomed, displaced bool
 	// spent says that a sensor has run out of report numbers. They begin again with the next incarnation.
-	spent   bool
-	digest  uint64
-	roster  []wire.Spec
-	members []member
+	spent      bool
+	digest     uint64
+	sensorList []wire.Spec
+	members    []member
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
@@ -57,15 +57,15 @@ func newStation(name string) station {
 	}
 }
 
-// enrol replaces the roster, and returns for each sensor its old index, or -1 if it starts afresh.
-func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
-	old := make(map[wire.Spec]int, len(s.roster))
-	for i, spec := range s.roster {
+// enrol replaces the sensor list, and returns for each sensor its old index, or -1 if it starts afresh.
+func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time) (kept []int) {
+	old := make(map[wire.Spec]int, len(s.sensorList))
+	for i, spec := range s.sensorList {
 		old[spec] = i
 	}
-	members := make([]member, len(roster.Sensors))
+	members := make([]member, len(sensorList.Sensors))
 	s.periods = nil
-	for i, spec := range roster.Sensors {
+	for i, spec := range sensorList.Sensors {
 		was, ok := old[spec]
 		if ok {
 			members[i] = s.members[was]
@@ -77,7 +77,7 @@ func (s *station) enrol(roster *wire.Roster, sampling clock.Time) (kept []int) {
 			s.periods = append(s.periods, spec.Period)
 		}
 	}
-	s.roster, s.digest, s.members = roster.Sensors, roster.Digest, members
+	s.sensorList, s.digest, s.members = sensorList.Sensors, sensorList.Digest, members
 	s.reports, s.snapshotDue = nil, true
 	s.groupRequests()
 	return kept

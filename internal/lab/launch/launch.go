@@ -20,7 +20,7 @@ import (
 
 const (
 	startTimeout = 3 * time.Minute
-	// lead is the time between all being ready and time zero, in which stations connect and get their rosters.
+	// lead is the time between all being ready and time zero, in which stations connect and get their sensor lists.
 	lead          = time.Second
 	leadPerSensor = 5 * time.Microsecond
 )

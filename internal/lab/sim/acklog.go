@@ -8,19 +8,19 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// ledger follows one station's reports from the frame that carries them to its acknowledgement.
-type ledger struct {
+// ackLog follows one station's reports from the frame that carries them to its acknowledgement.
+type ackLog struct {
 	generation, incarnation uint64
 	lastFrame               uint64
-	waiting                 []ledgerEntry
+	waiting                 []ackLogEntry
 }
 
-type ledgerEntry struct {
+type ackLogEntry struct {
 	frame  uint64
 	report record.Report
 }
 
-func (l *ledger) sent(now time.Duration, generation uint64, f *wire.Frame, devices []device) {
+func (l *ackLog) sent(now time.Duration, generation uint64, f *wire.Frame, devices []device) {
 	if generation == l.generation && f.Seq <= l.lastFrame {
 		return // It is being sent again, and counts from the first time.
 	}
@@ -30,7 +30,7 @@ func (l *ledger) sent(now time.Duration, generation uint64, f *wire.Frame, devic
 	}
 	add := func(sensor uint16, seq uint32, sample int64) {
 		if d := &devices[sensor]; d.series != nil && seq > 0 {
-			l.waiting = append(l.waiting, ledgerEntry{f.Seq, record.Report{
+			l.waiting = append(l.waiting, ackLogEntry{f.Seq, record.Report{
 				Sensor: d.id, Incarnation: l.incarnation, Seq: seq, Sample: sample, Sent: now,
 			}})
 		}
@@ -45,11 +45,11 @@ func (l *ledger) sent(now time.Duration, generation uint64, f *wire.Frame, devic
 	}
 }
 
-func (l *ledger) acknowledged(now time.Duration, generation, ack uint64, note func(record.Report)) {
+func (l *ackLog) acknowledged(now time.Duration, generation, ack uint64, note func(record.Report)) {
 	if generation != l.generation {
 		return
 	}
-	l.waiting = slices.DeleteFunc(l.waiting, func(e ledgerEntry) bool {
+	l.waiting = slices.DeleteFunc(l.waiting, func(e ackLogEntry) bool {
 		if e.frame > ack {
 			return false
 		}

@@ -21,7 +21,7 @@ type device struct {
 	sensor   *sensor.Sensor
 	onDemand *sensor.OnDemand
 	series   *workload.Series
-	// period is what the roster asks for, and truePeriod that of the series.
+	// period is what the sensor list asks for, and truePeriod that of the series.
 	period, truePeriod time.Duration
 	taken              int64
 	latency            time.Duration
@@ -32,7 +32,7 @@ type device struct {
 type eventKind uint8
 
 const (
-	// sampleDue is for a sensor and those after it in the roster that have the same period.
+	// sampleDue is for a sensor and those after it in the sensor list that have the same period.
 	sampleDue eventKind = iota
 	signalArrives
 	reportArrives
@@ -66,18 +66,18 @@ func (f driver) Command(station int, c *wire.Command) {
 	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried, askedAt: f.now})
 }
 
-func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
+func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	s := &f.sites[station]
 	old := s.devices
-	s.devices = make([]device, len(roster))
+	s.devices = make([]device, len(sensorList))
 	s.enrolment, s.kept = s.enrolment+1, kept
-	if len(roster) == 0 {
-		return // The meter keeps the old roster, to price the probes that are still sent to it.
+	if len(sensorList) == 0 {
+		return // The meter keeps the old sensor list, to price the probes that are still sent to it.
 	}
-	accounts := make([]sensorAccount, len(roster))
+	accounts := make([]sensorAccount, len(sensorList))
 	oldAccounts := f.meter.stations[station].sensors
 	f.meter.stations[station].sensors = accounts
-	for i, spec := range roster {
+	for i, spec := range sensorList {
 		d := &s.devices[i]
 		k := f.now.Add(-s.phase).Sample(spec.Period)
 		if kept[i] >= 0 {
@@ -96,7 +96,7 @@ func (f driver) Enrol(station int, roster []wire.Spec, kept []int) {
 		if signal, ok := f.take(station, uint16(i), k); ok && kept[i] >= 0 {
 			f.signal(station, uint16(i), signal)
 		}
-		if d.sensor != nil && (i == 0 || spec.Period != roster[i-1].Period) {
+		if d.sensor != nil && (i == 0 || spec.Period != sensorList[i-1].Period) {
 			f.scheduleSample(station, uint16(i), k+1)
 		}
 	}
@@ -184,7 +184,7 @@ func (f *Field) handle(now clock.Time, e *event) {
 	}
 }
 
-// renumber reports whether an event still has a sensor. A message to or from one that the latest roster kept does.
+// renumber reports whether an event still has a sensor. A message to or from one that the latest sensor list kept does.
 func (s *site) renumber(e *event) bool {
 	if e.enrolment == s.enrolment {
 		return true

@@ -49,7 +49,7 @@ func (f *Field) applyFaults() {
 		if effect.down && !s.down {
 			s.enrolment, s.kept = s.enrolment+1, nil // Its sensors stop.
 		} else if s.down && !effect.down {
-			s.ledger = ledger{}
+			s.ackLog = ackLog{}
 			f.host.Restart(f.now, i)
 		}
 		s.cut, s.down = effect.cut, effect.down

@@ -59,12 +59,12 @@ type site struct {
 	inventory.Station
 	phase   time.Duration
 	devices []device
-	// enrolment rises with each roster. kept gives each sensor's index in the roster before, or -1.
+	// enrolment rises with each sensor list. kept gives each sensor's index in the sensor list before, or -1.
 	enrolment uint32
 	kept      []int
 	// A station that is down is also cut.
 	cut, down bool
-	ledger    ledger
+	ackLog    ackLog
 }
 
 // NewField starts a field whose stations know nothing yet.

@@ -49,15 +49,15 @@ func (s *streamer) answer(now clock.Time, frame *wire.Frame) wire.Order {
 		return order
 	}
 	index, _ := s.inventory.Station(frame.Station)
-	station, roster := s.inventory.Stations[index], &wire.Roster{Digest: 1}
+	station, sensorList := s.inventory.Stations[index], &wire.SensorList{Digest: 1}
 	for i, sensor := range s.inventory.Sensors[station.First:station.End] {
-		roster.Sensors = append(roster.Sensors, wire.Spec{
+		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{
 			ID: sensor.ID, Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, Period: sensor.Period, MaxRate: sensor.MaxRate,
 		})
 		order.Commands = append(order.Commands, wire.Command{Sensor: uint16(i), Probe: true, Terms: wire.Terms{Rule: wire.Stream}})
 	}
 	if frame.Hello {
-		return wire.Order{Station: frame.Station, Incarnation: frame.Incarnation + 1, Roster: roster}
+		return wire.Order{Station: frame.Station, Incarnation: frame.Incarnation + 1, SensorList: sensorList}
 	}
 	return order
 }

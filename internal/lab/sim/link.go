@@ -31,7 +31,7 @@ func (f *Field) Receive(now clock.Time, server int, down *wire.Down) {
 		}
 		heard.Orders = append(heard.Orders, *order)
 		if f.config.Acknowledged != nil && order.Ack != 0 {
-			s.ledger.acknowledged(time.Duration(now), down.Generation, order.Ack, f.config.Acknowledged)
+			s.ackLog.acknowledged(time.Duration(now), down.Generation, order.Ack, f.config.Acknowledged)
 		}
 	}
 	// A message that was all for stations that are cut off tells the others nothing.
@@ -58,7 +58,7 @@ func (f uplink) Send(server int, up *wire.Up) {
 		}
 		f.meter.frame(index, frame)
 		if f.config.Acknowledged != nil {
-			s.ledger.sent(time.Duration(f.now), up.Generation, frame, s.devices)
+			s.ackLog.sent(time.Duration(f.now), up.Generation, frame, s.devices)
 		}
 		if !s.cut {
 			sent.Frames = append(sent.Frames, *frame)

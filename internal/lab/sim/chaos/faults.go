@@ -185,7 +185,7 @@ func (w *World) reload(slow *server, extra time.Duration) {
 }
 
 // editedCatalog changes only what leaves the truth as it is. A new cost concerns only the servers. A new rate
-// changes a station's roster, and starts the sensor afresh.
+// changes a station's sensor list, and starts the sensor afresh.
 func (w *World) editedCatalog() *query.Catalog {
 	sensors := slices.Clone(w.Inventory.Sensors)
 	for range w.random.IntN(3) {

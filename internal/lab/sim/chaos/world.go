@@ -68,7 +68,7 @@ type World struct {
 
 	now       clock.Time
 	random    *rand.Rand
-	agenda    *sim.Wheel[func()]
+	dueQueue  *sim.Wheel[func()]
 	catalog   *query.Catalog
 	version   uint64
 	servers   []*server
@@ -97,7 +97,7 @@ type World struct {
 func NewWorld(site Site) *World {
 	start := clock.Time(site.Start)
 	w := &World{
-		Site: site, now: start, random: rand.New(rand.NewPCG(site.Seed, 1)), agenda: sim.NewWheel[func()](start),
+		Site: site, now: start, random: rand.New(rand.NewPCG(site.Seed, 1)), dueQueue: sim.NewWheel[func()](start),
 		catalog: query.NewCatalog(site.Inventory), severed: map[route]int{}, leaders: map[uint64]int{}, bases: map[*api.Reply]basis{},
 	}
 	if !site.Quick {
@@ -133,7 +133,7 @@ func (w *World) Step(send func()) {
 	if w.now = w.now.Add(step); w.Quick {
 		w.now = w.now.Add(-step / 2)
 	}
-	w.agenda.Run(w.now, func(_ clock.Time, do *func()) { (*do)() })
+	w.dueQueue.Run(w.now, func(_ clock.Time, do *func()) { (*do)() })
 	if w.checkHealth(); send != nil {
 		send()
 	}
@@ -153,9 +153,9 @@ func (w *World) Totals() (totals sim.Totals) {
 	return totals
 }
 
-func (w *World) after(d time.Duration, do func()) { w.agenda.Add(w.now.Add(d), do) }
+func (w *World) after(d time.Duration, do func()) { w.dueQueue.Add(w.now.Add(d), do) }
 
-func (w *World) at(t time.Duration, do func()) { w.agenda.Add(clock.Time(t), do) }
+func (w *World) at(t time.Duration, do func()) { w.dueQueue.Add(clock.Time(t), do) }
 
 // upTo draws a duration evenly from zero to most.
 func (w *World) upTo(most time.Duration) time.Duration {

@@ -42,7 +42,7 @@ func (l *server) FromField(link uint64, up *wire.Up) {
 		order := wire.Order{Station: "s", Ack: frame.Seq}
 		if frame.Hello {
 			order.Incarnation = 1
-			order.Roster = &wire.Roster{Digest: 1, Sensors: []wire.Spec{{ID: "a", Max: 9, Period: period, MaxRate: math.Inf(1)}}}
+			order.SensorList = &wire.SensorList{Digest: 1, Sensors: []wire.Spec{{ID: "a", Max: 9, Period: period, MaxRate: math.Inf(1)}}}
 		} else if frame.Snapshot {
 			order.Commands = []wire.Command{{Probe: true, Terms: wire.Terms{Rule: wire.Stream}}}
 		}

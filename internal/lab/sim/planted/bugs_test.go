@@ -79,7 +79,7 @@ var bugs = []bug{
 	},
 	{
 		"a restored cluster stays below the field's generation",
-		[]edit{{"node/node.go", "n.Out.Renew(n.fieldGeneration)", ""}},
+		[]edit{{"node/peers.go", "n.Out.Renew(n.fieldGeneration)", ""}},
 		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
 	},
 	{

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// headStart lets the servers meet, and stations fetch their rosters, before the first query.
+	// headStart lets the servers meet, and stations fetch their sensor lists, before the first query.
 	headStart = 2 * time.Second
 	// spreadProcesses is enough field processes for each of several servers to hold some.
 	spreadProcesses = 20
