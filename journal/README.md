@@ -35,14 +35,14 @@ Three changes outdated many entries, which are marked:
 
 ## Field cost and planning
 
+- [Waiting for later vouches](waiting-for-later-vouches.md)
+- [Probing no more than is owed](probing-no-more-than-is-owed.md)
 - [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
 - [Where the cost goes](where-the-cost-goes.md). Replaced: **policy**.
 - [The last few percent of field cost](the-last-few-percent.md). Replaced: **policy**.
 - [Capping the policy's work](capping-the-policy.md). Replaced: **policy**, **leader**.
-- [Probing no more than is owed](probing-no-more-than-is-owed.md)
-- [Waiting for later vouches](waiting-for-later-vouches.md)
-- [Choosing probes](choosing-probes.md). Its rule for minima was [replaced](probing-no-more-than-is-owed.md#scouts-for-a-min).
+- [Choosing probes](choosing-probes.md)
 - [Tuning the baselines](baselines.md). Its settings were tuned with one **leader**.
 - [Refusals caused by a faulty neighbour](a-faulty-neighbour.md). Stands in part: **leader**.
 - [Staying valid in real time](staying-valid-in-real-time.md). Stands in part: **leader**.
