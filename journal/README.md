@@ -42,7 +42,7 @@ Three changes outdated many entries, which are marked:
 - [Where the cost goes](where-the-cost-goes.md). Replaced: **policy**.
 - [The last few percent of field cost](the-last-few-percent.md). Replaced: **policy**.
 - [Capping the policy's work](capping-the-policy.md). Replaced: **policy**, **leader**.
-- [Choosing probes](choosing-probes.md)
+- [Choosing probes](choosing-probes.md). Its rule for minima was [replaced](probing-no-more-than-is-owed.md#scouts-for-a-min).
 - [Tuning the baselines](baselines.md). Its settings were tuned with one **leader**.
 - [Refusals caused by a faulty neighbour](a-faulty-neighbour.md). Stands in part: **leader**.
 - [Staying valid in real time](staying-valid-in-real-time.md). Stands in part: **leader**.
