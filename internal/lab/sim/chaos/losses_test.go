@@ -90,10 +90,13 @@ func TestFieldThatIsPartedFromItsServerMoves(t *testing.T) {
 	for _, p := range s.processes {
 		s.sever([]route{{p.machine.number, parted}, {parted, p.machine.number}})
 	}
-	if refused := s.pester(1, 5); s.leader() == parted {
-		t.Error("the field stayed where it was")
-	} else if len(refused) > 0 && refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
+	if refused := s.pester(1, 5); len(refused) > 0 && refused[len(refused)-1]-refused[0] > 400*time.Millisecond {
 		t.Errorf("queries were refused at %v", refused)
+	}
+	// The question can spare one meter, so its answers do not show that all have moved.
+	first := s.servers[0]
+	if report := first.life.node.Report(first.now()); report.StationsSynced != report.Stations || report.StationsAt[parted] > 0 {
+		t.Errorf("parted from server %d, the %d stations are at %v", parted, report.Stations, report.StationsAt)
 	}
 }
 
