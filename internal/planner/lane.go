@@ -145,6 +145,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
 // From then on a sensor reports by itself if it leaves its limits. One that takes half the deadline to answer is silent like any other.
+// Only a verdict waits longer, for a station that has yet to connect: an interval would be the same in a refusal.
 func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	if l.heard || !w.question.SettledByLimits(w.Request.Accuracy) {
 		return true
@@ -159,7 +160,7 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 			}
 			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
 				synced := p.store.Stations[station].Synced
-				if l.heard, waits = false, waits || patient || !synced; synced && !last.Sent {
+				if l.heard, waits = false, waits || patient || !synced && w.question.Decision != nil; synced && !last.Sent {
 					p.probe(now, now, sensor)
 				}
 			}

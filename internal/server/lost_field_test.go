@@ -23,6 +23,14 @@ func TestLimitsSettleNothingBeforeTheSensorsAreHeard(t *testing.T) {
 	}
 }
 
+func TestLimitsGiveAnIntervalBeforeAnyStationConnects(t *testing.T) {
+	s := newSite(t, 1, false)
+	time.Sleep(1100 * time.Millisecond) // Until then a new generation gives no answer at all.
+	if reply := s.ask(1, api.Request{Query: "sum(load)", Accuracy: api.Within(30), DeadlineMs: 1000}); reply.Status != api.Answer {
+		t.Errorf("with no field yet, got %+v", reply)
+	}
+}
+
 func TestLostFieldShowsAlthoughNobodyAsks(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1, false)
