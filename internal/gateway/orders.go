@@ -18,7 +18,7 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 		if from != s.Process {
 			g.outbox.add(l, wire.Order{Station: f.Station, Displaced: true})
 		}
-	case outcome == evidence.Waiting && s.Synced && s.Incarnation == f.Incarnation:
+	case outcome == evidence.Waiting && s.Synced && s.Incarnation == f.Incarnation && from == s.Process:
 		g.outbox.add(l, wire.Order{Station: f.Station, Resend: true, Rejected: s.Seq + 1})
 	case outcome == evidence.Waiting:
 		g.outbox.add(l, wire.Order{Station: f.Station, Resync: true, Rejected: f.Seq})

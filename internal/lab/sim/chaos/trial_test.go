@@ -70,6 +70,13 @@ func TestOrderWithoutALeaseIsNotTakenForOne(t *testing.T) {
 	}
 }
 
+// In this seed two copies of a station get the same incarnation, and the snapshot of the one that ranks higher is lost.
+func TestCopyWithTheSameIncarnationIsAskedForASnapshot(t *testing.T) {
+	if _, err := survive(102094, Seams{}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder
