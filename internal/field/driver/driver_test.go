@@ -65,7 +65,7 @@ func (l *cluster) enrol(sources ...string) {
 	for _, s := range sources {
 		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: math.Inf(1), Source: s})
 	}
-	l.order(wire.Order{Incarnation: l.digest, SensorList: sensorList})
+	l.order(wire.Order{Incarnation: 1<<wire.GenerationShift + l.digest, SensorList: sensorList})
 }
 
 func (l *cluster) stream(sensors ...uint16) {
