@@ -95,6 +95,7 @@ Three changes outdated many entries, which are marked:
 - [An audit that shares nothing with the product](independent-audit.md). Its runs had one **leader**.
 - [Reading the code for faults and design](reading-the-code.md). Most of the code that it read had one **leader**.
 - [Every run on separate machines](real-machines.md). Its runs had one **leader**.
+- [A thousand machines](a-thousand-machines.md)
 - [Following the bottleneck](following-the-bottleneck.md). Replaced: **leader**.
 - [A million sensors](a-million-sensors.md). Replaced: **leader**.
 - [The first whole version](first-whole-version.md). Replaced: **leader**, **link**, **policy**.

@@ -308,7 +308,7 @@ In the rolling restart, all 12,856 judged replies of the other servers were good
 
 The 20 machines' scripts were first tried at `267b6c3`, in network namespaces on 16 cores, with no loss, disk cap or clock step. Half of the field processes were of the fourth release. Both checkers passed.
 
-**On 20 machines the Go client's half was valid, and the audit failed for one late reply.** [The docs](../docs/real-machines.md#faults-of-servers-and-networks) have each fault.
+**On 20 machines the Go client's half was valid, and the audit failed for one late reply.** The docs at `df31a54` have each fault.
 The workload, faults and limits were those of `5530891`. To save machine time we left out the second spell of loss, which was never part of the verdict.
 
 | what | `5530891` | `febeb30` |

@@ -14,7 +14,7 @@ Unless a section says otherwise, a figure is from `bracket bench --workload DIR`
 3,000 queries/s through the Go client, three servers, 120 s, and every reply judged. Costs are per second after the 30 s warm-up. The servers,
 the field and the sender shared 9 to 11 cores of a 32-core AMD EPYC virtual machine, on loopback, with two or three other runs beside them.
 Several figures in a cell are seeds 21, 22 and 23 in turn, which were not used for tuning. No run on this page had a wrong, stale or backward
-reply, or dropped a sensor. [Real machines](../docs/real-machines.md) has the fault runs on separate machines.
+reply, or dropped a sensor. [Real machines](real-machines.md) has the fault runs on separate machines.
 
 Figures are from `5530891`, the fourth release, unless they name another commit. The present code has the same policy, and [the same cost](#against-the-first-whole-version).
 
@@ -97,7 +97,7 @@ The present code [refuses for about 0.1 s longer](late-after-an-election.md) aft
 
 The independent [audit](../audit/README.md) sends each query to one server, with no retry. It passed seven runs on one machine: `tail`, `failover` with 3 and
 5 servers, two of five failing at once, inventory changes with a rolling restart over TLS, streams, and marks of service.
-[On 20 machines it failed](../docs/real-machines.md). `tail` has also failed on a busier machine. [The journal](independent-audit.md) lists each run.
+[On 20 machines it failed](independent-audit.md). `tail` has also failed on a busier machine. [The journal](independent-audit.md) lists each run.
 
 A 30-minute `soak` of 5,000 sensors at 300 queries/s (seed 31, four cores) had 58 server faults and 113 field faults. It was **valid**, with its worst
 class 99.89% good. A server's memory stayed under 53 MB and its disk under 1.7 MB. After the first 5 minutes, the field cost of each 5 minutes was

@@ -1,7 +1,7 @@
 # Every run on separate machines
 
 All runs had 5 servers of 4 cores, TLS, the default policy and 3,000 queries/s, unless it says otherwise. None was repeated on the
-same build to get a better result. The method and the current figures are in [the docs](../docs/real-machines.md).
+same build to get a better result. They had one leader. [Later runs](a-thousand-machines.md) have none.
 
 ## Getting machines
 

@@ -64,7 +64,7 @@ Each is one run of 150 s, with 5% of the field slowed, the leader killed, and 5%
 | 100 | 1,472 | `42a9317` | 792 | 99.7%: valid. |
 
 A run with one process for each sensor was spoilt first by our own mistake: it had 92,000 sensors instead of 9,200, and the field machines ran out of memory.
-The second is in [the docs](../docs/real-machines.md#one-process-for-each-sensor).
+The second, of 9,192 processes, broke no promise, but one class was 98.96% good.
 
 We did not repeat the run on about 1,000 machines, as the machine time for that was spent.
 
