@@ -10,7 +10,7 @@ late replies, so **no run was valid**. The runs took about 550 core-hours: 45 on
 Earlier runs used scripts outside the project, and judged each sender alone. `bracket hosts` now runs each role from one list, and judges all senders
 together. Order is compared exactly within a sender, and between senders with the clocks' error as a margin. A freeze excuses only its own sender.
 
-Clocks began up to 19 ms apart. chrony then bounded each one's error by 2 ms, and three of a thousand by up to 2.8. We allowed 5 ms between any two.
+Clocks began up to 19 ms apart. chrony then bounded each one's error by 2 ms, and two of a thousand by up to 2.8. We allowed 5 ms between any two.
 No reply in a sound run needed the allowance for skew.
 
 Extra refusals were measured against all time away from server faults. A cut of the field refuses most queries, and would have made every loss look free.
@@ -29,7 +29,7 @@ another 5% cut for 15 s, a server's power loss, a pause and an isolation. The fi
 | faults, blackout | 20, 2,970 | `20c389e` | Spoilt: 270 processes on a host needed up to a minute to load, and had 25 s. From 40 s all classes were good. The three faults had 5, 33 and 14 refusals in all. |
 | 1,000,000 built-in sensors, 30,000 queries/s, a power loss | 20, 44 | `6dcc302` | 639 late in the first 10 s. Sums with 200 ms were 86 to 92% good. 3.3 to 3.8 GB a server. |
 | two centres | 20, 22 | `6dcc302` | Spoilt: the servers had another workload's inventory, with other limits and stations. The checker found 3 wrong, 799 stale and 720 backwards. |
-| two centres, with the right inventory | 20, 22 | `6dcc302` | No promise broken. 14 extra refusals for two servers lost. Two classes failed in the last 5 s: counts at 98.9%, and 5 s sums, whose field we stopped too soon. |
+| two centres, with the right inventory | 20, 22 | `6dcc302` | No promise broken. 14 extra refusals for two servers lost. Two classes failed in the last 5 s: counts at 98.9%, and 5 s sums, probably because we stopped the field too soon. |
 | faults, blackout | 1,000, 2,976 | `9869fc0` | 477 late in the first 4 s. Worst class 99.36%; 18, 59 and 53 extra refusals. The faults landed late, so the run ended before recovery from the blackout. |
 | blackout | 1,000, 2,976 | `9869fc0` | 345 late in the first 3 s. Worst class 99.56%. Refusals ended 6 s after the servers' return, against a target of 5. |
 | faults, with slower probes | 1,000, 2,976 | not committed | 131 late, all in the first second. Worst class 99.36%. |
