@@ -54,12 +54,39 @@ Five servers on the same 8 cores were worse than three. [Working within eight co
 **A server that returns.** Clients sent it its share as soon as it had caught up, while it was still taking its links back and laying out its sets.
 It now invites queries 400 ms later. Over four losses in a run, bad refusals fell from 102, 59 and 47 to 48, 51 and 27.
 
+## The last comparison
+
+Commit 9869fc0 ran alternately with the others on 16 quiet cores, three times each, with the first 30 s left out.
+
+| `utility` with five faults, Go client | 1a302e4 | 9869fc0 |
+| --- | --- | --- |
+| extra refusals: killed | 141, 138, 117 | 2, 2, 5 |
+| paused | 281, 239, 240 | 8, 2, 4 |
+| isolated | 427, 303, 301 | 6, 14, 15 |
+| wiped | 140, 93, 110 | 2, 1, 2 |
+| rewound | 134, 89, 89 | 7, 5, 7 |
+| cost in the second of the loss, over the mean | 1.42 to 1.99 | 0.87 to 1.11 |
+| field cost | 8,272, 8,520, 8,546 | 7,037, 7,138, 7,024 |
+| field cost for plain callers | 9,551, 9,448, 9,486 | 7,584, 7,459, 7,370 |
+| their late replies | 133, 6, 19 | 35, 6, 37 |
+
+| without faults, all valid | df31a54 | 9869fc0 |
+| --- | --- | --- |
+| `utility`: field cost | 7,080, 7,047, 7,085 | 6,686, 6,703, 6,674 |
+| p99 of 200 ms queries | 96 to 97 ms | 102 to 104 ms |
+| cores for three servers | 1.7 to 1.8 | 2.6 to 2.7 |
+| sliced site 11: field cost | 18,851, 18,863, 18,883 | 16,315, 16,285, 16,396 |
+| cores for three servers | 2.3 to 2.4 | 3.8 to 3.9 |
+
+So the design costs 7 ms and over half as much CPU again, and refuses a fortieth as much when a server goes. The fall in field cost includes the new policy's.
+We did not look at when the plain callers' late replies came. A returning server that left pushes' terms alone for 10 samples, not 3, did not make the later seconds cheaper: 964 against 947 in replay.
+
 ## What went wrong on the way
 
 - Field processes took `Seed|1` as their key, so pairs of them collided, displaced each other and gave no answers at all.
 - A refusal that had passed no barrier carried a version, and one went backwards. Such refusals now have none.
 - A busy server read its peers' beats late, took them for silent, and called their field links to itself. Silence is now counted in the time that it has processed.
 - A query that limits settle was first made to wait for every sensor, and then only for half its deadline. The second broke a test
-  in which no field had connected, and the test was changed to suit. Both were undone: only a sensor at a connected station is given up.
+  in which no field had connected, and the test was changed to suit. Undoing both broke a contract case. Now only a verdict waits for a station that has yet to connect.
 - A server that copied a peer took over the place of a dead second copy's unfinished frames, and ignored the real station for good. Seed 73 found that, after an unrelated change of timing.
 - `TestSumWithTimeToSpare…` compared with a constant that held only for the old policy's band. It now measures the band.
