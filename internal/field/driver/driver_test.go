@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,20 +78,25 @@ func (l *cluster) stream(sensors ...uint16) {
 // await returns the first report of that value from that sensor, and shows every report to each.
 func (l *cluster) await(sensor uint16, value float64, each func(wire.Report)) wire.Report {
 	l.t.Helper()
+	return l.awaitReport(fmt.Sprintf("%v from sensor %d", value, sensor), func(r wire.Report) bool {
+		if each != nil {
+			each(r)
+		}
+		return r.Sensor == sensor && fmt.Sprint(r.Values[len(r.Values)-1]) == fmt.Sprint(value)
+	})
+}
+
+func (l *cluster) awaitReport(what string, wanted func(wire.Report) bool) wire.Report {
+	l.t.Helper()
 	timeout := time.After(patience)
 	for {
 		select {
 		case frame := <-l.frames:
-			for _, r := range frame.Reports {
-				if each != nil {
-					each(r)
-				}
-				if r.Sensor == sensor && fmt.Sprint(r.Values[len(r.Values)-1]) == fmt.Sprint(value) {
-					return r
-				}
+			if i := slices.IndexFunc(frame.Reports, wanted); i >= 0 {
+				return frame.Reports[i]
 			}
 		case <-timeout:
-			l.t.Fatalf("sensor %d never reported %v", sensor, value)
+			l.t.Fatalf("there was no report of %s", what)
 		}
 	}
 }
@@ -170,10 +176,14 @@ func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
 	last := l.await(0, 90, nil)
 	for value := 91.0; value <= 100; value++ {
 		server.Do("set oil Double %.1f 0", value)
-		if last.Promise.At(last.Sample).Contains(value) {
-			time.Sleep(period)
-		} else if last = l.await(0, value, nil); !last.Pushed {
-			t.Errorf("%v left the promise, but was not pushed: %+v", value, last)
+		time.Sleep(period)
+		// On a busy machine a missed sample also brings a new promise, which may hold the value already.
+		for !last.Promise.Live() || !last.Promise.At(last.Sample).Contains(value) {
+			before := last.Seq
+			last = l.awaitReport(fmt.Sprint("leaving its promise at ", value), func(r wire.Report) bool { return r.Seq > before })
+			if !last.Pushed {
+				t.Errorf("%v left the promise, but was not pushed: %+v", value, last)
+			}
 		}
 	}
 	if last.Values[len(last.Values)-1] < 95 {
