@@ -55,3 +55,9 @@ Even without a fault, 1 to 3 queries a second with 200 ms deadlines are refused 
 
 A sliced site on 100 machines, one process for each sensor, centres 40 ms apart, and the highest rate by number of servers.
 A million sensors was tried once, not three times. No run parted field machines from the network itself.
+
+## The last run
+
+The final code, 4f300b7, ran 75 s of `day` on 20 machines with five servers, two senders and 24 field processes. One server was killed for 5 s, and another paused.
+It was valid: worst class 99.77%, 0 and 12 extra refusals, a p99 of 125 ms at 200 ms, and a field cost of 7,875. It had no faults of the field, no isolation and no blackout,
+so it does not retest the false error that spoilt the first run on 20 machines. That one had a worst class of 99.09%, and 0, 0 and 26 extra refusals.
