@@ -81,3 +81,6 @@ Three more things were tried on `adhoc`, on a busier machine where it gave 96.2%
 | The planner replies 11 ms later, to give probes more time | 92.6%: fewer `too_slow`, but the handler's timer then refuses first |
 | The same, with 1 ms ticks | 92.2% |
 | 45,000 probes a second, not 100,000 | 93.3%, and 90.8% on `trip` |
+
+The first row undoes an earlier change: the planner's lead over the handler's timer had been raised from 10 to 18 ms, for a 200 ms query, after that timer
+refused begun queries on `tail`. That row is the only measurement of it by itself, and no test fails without it. The lead should follow the engine's measured delay instead.
