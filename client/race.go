@@ -98,7 +98,7 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
-	return min(r.allowed/10, 24*time.Millisecond)
+	return api.WayBack(r.allowed) * 4 / 5 // A reply that left at the last moment gets the other fifth to arrive.
 }
 
 // askAnother covers a server that stalls at the last moment, too briefly to seem silent. Another refuses at once, with true bounds.

@@ -30,9 +30,9 @@ type Timetable struct {
 func For(request *api.Request, question *query.Question) Timetable {
 	allowed := time.Duration(request.DeadlineMs) * time.Millisecond
 	work := replyWork(request, question)
-	// Timers on a busy machine fire tens of milliseconds late. The two margins together stay under 50 ms,
+	// The two margins together stay under 50 ms,
 	// so that any sensor whose round trip fits the deadline with that much to spare can still be probed.
-	wayBack := min(max(allowed/8, 5*time.Millisecond), 30*time.Millisecond) + min(allowed/2, work)
+	wayBack := api.WayBack(allowed) + min(allowed/2, work)
 	slack := min(max(allowed/11, 2*time.Millisecond), 19*time.Millisecond) + min(allowed/10, work/4)
 	giveUp := allowed - wayBack
 	return Timetable{Engine: giveUp - slack, GiveUp: giveUp, GiveUpStarved: giveUp - min(allowed/5, 60*time.Millisecond), Deadline: allowed, Work: work}
