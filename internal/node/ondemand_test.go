@@ -116,7 +116,7 @@ func TestSensorIsOverdueFromAnUnansweredRead(t *testing.T) {
 	if reply := m.ask(first, 10, time.Second); reply.Status != api.Answer || reply.Unreachable > 0 {
 		t.Errorf("with no read needed: %+v", reply)
 	}
-	if reply := m.ask(first, 1, time.Second); reply.Reason != api.Unreachable || reply.High-reply.Low > 7 {
+	if reply := m.ask(first, 1, time.Second); reply.Reason != api.TooSlow || reply.High-reply.Low > 7 {
 		t.Errorf("with a read just unanswered: %+v", reply)
 	}
 	m.pass(4500 * ms)

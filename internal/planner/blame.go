@@ -36,7 +36,8 @@ func (p *replier) blockers() *api.Reply {
 
 func (p *replier) blameSensor(s *setting, sensor int32, o *status) {
 	blame := p.blame
-	if o.blocks() && o.why != api.WhyTooSlow {
+	// A silent sensor is only late until it counts as unreachable.
+	if o.why == api.WhyBadReading || o.unreachable(s.now) {
 		blame.Reason = api.Unreachable
 	}
 	row := &p.store.Inventory.Sensors[sensor]

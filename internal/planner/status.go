@@ -56,6 +56,10 @@ func blocked(p prospect, why api.Why) status {
 
 func (o *status) blocks() bool { return o.prospect >= doubtful }
 
+func (o *status) unreachable(now clock.Time) bool {
+	return o.blocks() && (o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue)
+}
+
 // setting is one sample group at one instant, as seen now by questions with one deadline.
 type setting struct {
 	round                 *round

@@ -37,8 +37,18 @@ func TestOthersMakeUpForASilentSensorWhichIsNotProbed(t *testing.T) {
 func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
 	b := newBench(t, within(1).cut(2), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 10, 200), api.Refusal, 1)
-	if reply := b.replies[0]; reply.Reason != api.Unreachable || !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
+	if reply := b.replies[0]; !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
 		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestSilentSensorIsTooSlowUntilItCountsAsUnreachable(t *testing.T) {
+	b := newBench(t, within(1).cut(2), within(10))
+	for i, want := range []api.Reason{api.TooSlow, api.Unreachable} {
+		b.expect(3600*ms+time.Duration(i)*evidence.Overdue, request("sum(load)", 50, 200), api.Refusal)
+		if reply := b.replies[len(b.replies)-1]; reply.Reason != want || reply.Unreachable != i || len(reply.Blockers) != 1 {
+			t.Errorf("got %+v, want %s", reply, want)
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package planner
 import (
 	"math/bits"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
@@ -142,7 +141,7 @@ func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term int
 			t.straddled, t.spent = a.join(t.straddled, term), t.spent+1
 		default:
 		}
-		if o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue {
+		if o.unreachable(now) {
 			t.unreachable++
 		}
 		return

@@ -10,8 +10,8 @@ import (
 )
 
 var refusalMeanings = map[api.Reason]string{
-	api.Unreachable: "some sensors cannot be reached",
-	api.TooSlow:     "some sensors cannot reply within the deadline",
+	api.Unreachable: "some sensors are long silent, read badly or are out of service",
+	api.TooSlow:     "some sensors did not reply within the deadline",
 	api.NoQuorum:    "the server cannot reach a majority of the cluster",
 	api.Overloaded:  "the servers, or this token's budget, have no room",
 	api.NoServer:    "no server replied",
