@@ -73,9 +73,11 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 			return err == nil && reply.Status == status && reply.Reason == reason
 		}
 	}
-	testtool.Within(t, time.Minute, "a query is answered", replies(api.Answer, ""))
-	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.SensorCost == 0 {
-		t.Errorf("an answer cost nothing: %+v, %v", totals, err)
+	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.Probes < uint64(len(w.Inventory.Sensors)) {
+		t.Errorf("up was ready before every sensor had been met: %+v, %v", totals, err)
+	}
+	if !replies(api.Answer, "")() {
+		t.Error("the first query was not answered")
 	}
 
 	controls := "http://" + address(99)

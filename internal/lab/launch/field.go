@@ -9,7 +9,13 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/clock"
 )
+
+// probesStopped is longer than any gap between the batches of first contacts.
+const probesStopped = time.Second
 
 // part is one process of the simulated field.
 type part struct {
@@ -79,3 +85,14 @@ func (s *System) Records() []string { return list(len(s.parts), s.recordPath) }
 
 // FieldParts are the addresses at which the field's processes serve their totals.
 func (s *System) FieldParts() []string { return list(len(s.parts), s.ports.part) }
+
+// AwaitFirstContacts returns once the servers have probed each sensor, as they do when it connects. A large question that came
+// sooner would have to probe them all within its deadline. Under a fault or another policy the probes may stop short, which also ends the wait.
+func (s *System) AwaitFirstContacts(ctx context.Context) {
+	probes, roseAt := uint64(0), time.Now()
+	for probes < uint64(len(s.config.Inventory.Sensors)) && time.Since(roseAt) < probesStopped && clock.Sleep(ctx, probesStopped/10) {
+		if totals := s.totals(ctx); totals != nil && totals.Probes > probes {
+			probes, roseAt = totals.Probes, time.Now()
+		}
+	}
+}

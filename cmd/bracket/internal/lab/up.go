@@ -27,7 +27,9 @@ func (c *upCommand) Run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	c.printGuide(system)
+	if system.AwaitFirstContacts(ctx); ctx.Err() == nil {
+		c.printGuide(system)
+	}
 	for {
 		select {
 		case err := <-system.Exits():
