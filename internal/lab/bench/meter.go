@@ -119,3 +119,17 @@ func (m Meter) first(total func(*sim.Totals) float64) (sum float64) {
 	}
 	return sum
 }
+
+// Lag is the share of the time for which a part of the field was more than OverMs behind.
+type Lag struct {
+	OverMs float64 `json:"over_ms"`
+	Share  float64 `json:"share"`
+}
+
+func (m Meter) lags(from, until time.Duration) (lags []Lag) {
+	for i, over := range sim.Lags {
+		behind := m.between(from, until, func(t *sim.Totals) float64 { return float64(t.Behind[i]) })
+		lags = append(lags, Lag{milliseconds(over), behind / float64(until-from) / float64(max(1, len(m.Parts)))})
+	}
+	return lags
+}

@@ -34,6 +34,8 @@ type Report struct {
 	// LeastSpareMs is how near any reply came to its deadline, the warm-up included. It is negative if one was late.
 	LeastSpareMs float64     `json:"least_spare_ms"`
 	SendLag      Percentiles `json:"send_lag"`
+	// FieldLag says how far the simulated field fell behind its own timetable, the warm-up apart.
+	FieldLag []Lag `json:"field_lag"`
 	// LongestFreezeMs is absent if there was no witness.
 	LongestFreezeMs *float64 `json:"longest_freeze_ms,omitempty"`
 	Costs
@@ -78,6 +80,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		Acknowledged: len(run.Acks),
 		Seconds:      bySecond(r.Records),
 		SendLag:      percentiles(slices.Clone(r.Lags)),
+		FieldLag:     field.lags(from, r.Length),
 		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
 	}

@@ -24,6 +24,11 @@ func (r *Report) String() string {
 	}
 	line("send lag", "%s", r.SendLag.text())
 	if r.WarmUp > 0 {
+		var lags []string
+		for _, lag := range r.FieldLag {
+			lags = append(lags, fmt.Sprintf("over %.0f ms for %.2f%%", lag.OverMs, 100*lag.Share))
+		}
+		line("field lag", "%s of the time", strings.Join(lags, ", "))
 		line("cost", "%.0f/s = sensors %.0f (%s) + stations %.0f", r.FieldCost, r.SensorCost, listed("%s %.0f", r.ByQuantity), r.StationCost)
 		line("", "worst second %.0f; warm-up %.0f in all; %.0f double probes", r.WorstSecond, r.WarmUp, r.DoubleProbes)
 		line("", "each second %.0f probes, %.0f pushes, %.0f retries, %.0f vouches, %.0f bare exchanges", r.Probes, r.Pushes, r.Retries, r.Vouches, r.Bare)

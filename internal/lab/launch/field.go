@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,11 +24,24 @@ type part struct {
 	loaded atomic.Bool
 }
 
-func (s *System) startParts(count int) error {
+// mostParts is enough programs for the bursts of a full-size field. Each further one only adds its wake-ups.
+const mostParts = 4
+
+// partsFor returns how many programs play that many field processes, with the same number each.
+func partsFor(processes int) int {
+	parts := min(processes, mostParts)
+	for processes%parts != 0 {
+		parts--
+	}
+	return parts
+}
+
+func (s *System) startParts(count, processes int) error {
 	for n := 1; n <= count; n++ {
 		args := append([]string{
 			"simulate", "--server", strings.Join(list(s.config.Servers, s.ports.field), ","),
-			"--part", fmt.Sprintf("%d/%d", n, count), "--listen", s.ports.part(n), "--start-on-stdin",
+			"--part", fmt.Sprintf("%d/%d", n, count), "--processes", fmt.Sprint(processes / count),
+			"--listen", s.ports.part(n), "--start-on-stdin",
 		}, s.config.WorkloadFlags...)
 		if s.config.Record {
 			args = append(args, "--record", s.recordPath(n))
@@ -50,8 +62,7 @@ func (s *System) startPart(n int, cmd *exec.Cmd) (err error) {
 	if err != nil {
 		return err
 	}
-	threads := min(max(1, runtime.GOMAXPROCS(0)/s.config.FieldProcesses), partThreads)
-	if p.process, err = s.exits.spawn(s.config.Data, fmt.Sprintf("field-%d", n), threads, cmd); err != nil {
+	if p.process, err = s.exits.spawn(s.config.Data, fmt.Sprintf("field-%d", n), partThreads, cmd); err != nil {
 		return err
 	}
 	// The field stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.

@@ -103,7 +103,8 @@ func (c *Config) validate() error {
 }
 
 func (s *System) start(ctx context.Context) error {
-	parts := max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))
+	processes := max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))
+	parts := partsFor(processes)
 	if err := s.ports.checkFree(s.config.Servers, parts); err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (s *System) start(ctx context.Context) error {
 	if s.client, err = client.New(client.Config{Servers: s.URLs()}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.startServers(), s.startParts(parts)); err != nil {
+	if err := errors.Join(s.startServers(), s.startParts(parts, processes)); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the servers", s.serversReady); err != nil {

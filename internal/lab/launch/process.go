@@ -16,7 +16,8 @@ const (
 	logTailBytes     = 3000
 	// The processes share one machine, so none may spread its garbage collection over every core.
 	serverThreads = 8
-	partThreads   = 3
+	// With a second thread, Go wakes it for every message.
+	partThreads = 1
 )
 
 // process is one life of a child.

@@ -37,6 +37,8 @@ type Config struct {
 	Seed    uint64
 	// Acknowledged, if set, hears of each report when its station learns that it was acknowledged.
 	Acknowledged func(record.Report)
+	// Unsized leaves the bytes to be counted at real sockets, which saves encoding each message twice.
+	Unsized bool
 	// Intercept, if set, puts something between the stations and the rest of the field.
 	Intercept func(Host) Host
 }
@@ -82,6 +84,7 @@ func NewField(now clock.Time, c Config) *Field {
 		}
 	}
 	f.meter = newMeter(len(names))
+	f.meter.unsized = c.Unsized
 	f.host = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed})
 	if c.Intercept != nil {
 		f.host = c.Intercept(f.host)

@@ -21,6 +21,7 @@ type meter struct {
 	links map[int]*linkAccount
 	// encoded is the last message, kept for its memory.
 	encoded []byte
+	unsized bool
 }
 
 // linkAccount lasts as long as a connection.
@@ -123,7 +124,9 @@ func (m *meter) link(index int) *linkAccount {
 // up counts a message's bytes, and prices the part that belongs to no station.
 func (m *meter) up(link int, up *wire.Up) {
 	l := m.link(link)
-	m.encoded = l.Up.AppendUp(m.encoded[:0], up)
+	if !m.unsized {
+		m.encoded = l.Up.AppendUp(m.encoded[:0], up)
+	}
 	if m.totals.Bytes += uint64(len(m.encoded)); up.Ping {
 		l.pinged++
 	}
@@ -135,7 +138,9 @@ func (m *meter) up(link int, up *wire.Up) {
 // down is like up. The reply to a ping is part of that exchange.
 func (m *meter) down(link int, down *wire.Down) {
 	l := m.link(link)
-	m.encoded = l.Down.AppendDown(m.encoded[:0], down)
+	if !m.unsized {
+		m.encoded = l.Down.AppendDown(m.encoded[:0], down)
+	}
 	if m.totals.Bytes += uint64(len(m.encoded)); len(down.Orders) > 0 {
 		return
 	}

@@ -22,6 +22,21 @@ type Totals struct {
 	Signals      uint64 `json:"signals"`
 	// Bytes is the links' messages, both ways. Over real sockets it is all that those carry, which adds TLS.
 	Bytes uint64 `json:"bytes"`
+	// Behind is zero in virtual time.
+	Behind Behind `json:"behind_ns"`
+}
+
+// Lags are the steps by which a field's own lateness is measured.
+var Lags = [...]time.Duration{5 * time.Millisecond, 10 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond}
+
+// Behind is for how long a field had work that was overdue by more than each of Lags.
+type Behind [len(Lags)]time.Duration
+
+// Add notes that the field has caught up, that long after its oldest work fell due.
+func (b *Behind) Add(lag time.Duration) {
+	for i := range b {
+		b[i] += max(0, lag-Lags[i])
+	}
 }
 
 // Reading is one part's totals at one time, counted from the workload's start.
@@ -49,6 +64,9 @@ func (t *Totals) combine(u Totals, sign int) {
 	}
 	for quantity, cost := range u.ByQuantity {
 		t.ByQuantity[quantity] += float64(sign) * cost
+	}
+	for i := range t.Behind {
+		t.Behind[i] += time.Duration(sign) * u.Behind[i]
 	}
 	others := u.counts()
 	for i, count := range t.counts() {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,7 @@ type simulateCommand struct {
 	StartAt      int64  `help:"The workload's time zero; by default, now. Give every part the same." placeholder:"UNIX_MS" xor:"start"`
 	StartOnStdin bool   `help:"Once loaded, read the time zero from standard input, as one line of Unix milliseconds." xor:"start"`
 	Part         part   `help:"Host every Nth station, starting with the ith." default:"1/1" placeholder:"i/N"`
+	Processes    int    `help:"Deal the part's stations among this many field processes, each with its own links." default:"1" placeholder:"N"`
 	Listen       string `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
 	Record       string `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
 	Totals       string `help:"File in which to note the running cost each second, for 'judge --totals'." type:"path" placeholder:"FILE"`
@@ -35,7 +37,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config, err := c.load()
+	configs, err := c.load()
 	if err != nil {
 		return err
 	}
@@ -45,7 +47,8 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	process, err := live.New(config, c.Dial(ctx, identity), start, c.Record)
+	uplinks := cli.UplinkFlags{Server: slices.Repeat(c.Server, len(configs))}
+	process, err := live.New(configs, uplinks.Dial(ctx, identity), start, c.Record)
 	if err != nil {
 		return err
 	}
@@ -92,15 +95,23 @@ func (c *simulateCommand) timeZero(ctx context.Context) (time.Time, error) {
 	}
 }
 
-func (c *simulateCommand) load() (sim.Config, error) {
+func (c *simulateCommand) load() ([]sim.Config, error) {
 	w, err := c.choose(0, 0)
 	if err != nil {
-		return sim.Config{}, err
+		return nil, err
+	}
+	if most := max(1, len(w.Inventory.Stations)/c.Part.of); c.Processes < 1 || c.Processes > most {
+		return nil, fmt.Errorf("--processes must be from 1 to %d for this part, not %d", most, c.Processes)
 	}
 	truth, errTruth := w.Truth(c.Part.hosts)
 	faults, errFaults := w.Faults()
-	return sim.Config{
-		Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: c.Part.hosts,
-		Servers: len(c.Server), Seed: c.Seed<<32 + uint64(c.Part.index),
-	}, errors.Join(errTruth, errFaults)
+	configs := make([]sim.Config, c.Processes)
+	for i := range configs {
+		share := part{c.Part.index + i*c.Part.of, c.Processes * c.Part.of}
+		configs[i] = sim.Config{
+			Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: share.hosts,
+			Servers: len(c.Server), Seed: c.Seed<<32 + uint64(share.index),
+		}
+	}
+	return configs, errors.Join(errTruth, errFaults)
 }

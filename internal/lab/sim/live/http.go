@@ -30,7 +30,7 @@ func (p *Process) serveTotals(w http.ResponseWriter, _ *http.Request) {
 
 func (p *Process) serveCut(w http.ResponseWriter, r *http.Request) {
 	name := r.URL.Query().Get("station")
-	if _, ok := p.config.Inventory.Station(name); !ok {
+	if _, ok := p.inventory.Station(name); !ok {
 		http.Error(w, fmt.Sprintf("no station is called %.100q", name), http.StatusNotFound)
 		return
 	}
@@ -40,9 +40,11 @@ func (p *Process) serveCut(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p.mu.Lock()
-	p.field.Inject(workload.Fault{
-		At: time.Duration(p.now()), For: time.Duration(ms) * time.Millisecond, Kind: workload.Cut, Stations: []string{name},
-	})
+	now := p.now()
+	for i, field := range p.fields {
+		field.Inject(workload.Fault{At: time.Duration(now), For: time.Duration(ms) * time.Millisecond, Kind: workload.Cut, Stations: []string{name}})
+		p.due[i] = min(p.due[i], now)
+	}
 	p.mu.Unlock()
 	select {
 	case p.wake <- struct{}{}:

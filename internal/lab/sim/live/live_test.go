@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,8 +62,10 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 		ID: "a", Station: "s", Quantity: "q", Limits: interval.Interval{Hi: 9}, Period: period, MaxRate: math.Inf(1), Cost: 3,
 	}}, nil))
 	path := filepath.Join(t.TempDir(), "record")
-	p := testtool.MustGet(New(sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1},
-		fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil), time.Now(), path))
+	busy := sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1}
+	idle := busy
+	idle.Hosts = func(int) bool { return false }
+	p := testtool.MustGet(New([]sim.Config{idle, busy}, fieldlink.Dial(ctx, slices.Repeat([]string{listener.Addr().String()}, 2), nil), time.Now(), path))
 	ended := make(chan error)
 	go func() { ended <- p.Run(ctx) }()
 	testtool.Within(t, time.Minute, "five reports are recorded", func() bool { return len(testtool.MustGet(record.Read(path))) >= 5 })

@@ -13,8 +13,10 @@ import (
 func (p *Process) read() sim.Reading {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	totals := p.field.Totals()
-	totals.Bytes = p.links.Bytes()
+	totals := sim.Totals{Bytes: p.links.Bytes(), Behind: p.behind}
+	for _, field := range p.fields {
+		totals.Add(field.Totals())
+	}
 	return sim.Reading{At: time.Duration(p.now()), Totals: &totals}
 }
 
