@@ -123,7 +123,7 @@ func enough(invitees map[int]seek, r memberList) bool {
 
 func (m *Member) sendInvites() {
 	if f := m.founding; f != nil {
-		msg := encode(kindInvite, invite{m.stored.identity(), m.seat.group, m.seat.generation, f.round})
+		msg := encode(kindInvite, &invite{m.stored.identity(), m.seat.group, m.seat.generation, f.round})
 		for _, invitee := range f.invitees {
 			if invitee != m.config.Self {
 				m.config.Network.Send(invitee, msg, false)

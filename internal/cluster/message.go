@@ -1,10 +1,13 @@
 package cluster
 
 import (
-	"encoding/json"
-
+	"github.com/tinylib/msgp/msgp"
 	"google.golang.org/protobuf/proto"
 )
+
+//go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:tuple seek welcome invite logStamp
+//msgp:ignore messageKind
 
 // messageKind is a message's first byte. The peer link's greeting carries the format's version.
 // Unknown kinds are ignored, so one that a server can do without needs no new version.
@@ -20,47 +23,57 @@ const (
 
 // seek is what a server without a leader keeps telling all the others.
 type seek struct {
-	Cluster  string   `json:"cluster"` // the identity on its disk
-	Address  string   `json:"address"` // its own, if it was added later and so may be unknown
-	Group    uint64   `json:"group"`
-	Seat     uint64   `json:"seat"`
-	Resigned uint64   `json:"resigned"` // the last term that this seat led
-	Round    int      `json:"round"`    // the last round of the group's invitation that it has answered
-	Free     bool     `json:"free"`     // it would accept an invitation
-	Voter    bool     `json:"voter"`    // its own log counts it as a voter
-	Hears    []int    `json:"hears"`
-	Promised uint64   `json:"promised"`
-	Log      logStamp `json:"log"`
+	Cluster  string // the identity on its disk
+	Address  string // its own, if it was added later and so may be unknown
+	Group    uint64
+	Seat     uint64
+	Resigned uint64 // the last term that this seat led
+	Round    int    // the last round of the group's invitation that it has answered
+	Free     bool   // it would accept an invitation
+	Voter    bool   // its own log counts it as a voter
+	Hears    []int
+	Promised uint64
+	Log      logStamp
+}
+
+// logStamp says how advanced a log is. It is zero for an empty disk.
+type logStamp struct {
+	Generation uint64 `json:"generation"`
+	Term       uint64 `json:"term"`
+	Index      uint64 `json:"index"`
 }
 
 // welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
 type welcome struct {
-	Cluster    string `json:"cluster"`
-	Address    string `json:"address"` // as in seek
-	Group      uint64 `json:"group"`
-	Generation uint64 `json:"generation"`
-	Listed     bool   `json:"listed"` // the seeker is one of the cluster's servers
+	Cluster    string
+	Address    string // as in seek
+	Group      uint64
+	Generation uint64
+	Listed     bool // the seeker is one of the cluster's servers
 }
 
 // invite asks a seeker to leave its group for one that is being founded.
 type invite struct {
-	Cluster    string `json:"cluster"` // empty if the founder's disk is, and so the cluster will be new
-	Group      uint64 `json:"group"`
-	Generation uint64 `json:"generation"`
-	Round      int    `json:"round"`
+	Cluster    string // empty if the founder's disk is, and so the cluster will be new
+	Group      uint64
+	Generation uint64
+	Round      int
 }
 
-func encode(kind messageKind, body any) []byte {
-	return append([]byte{byte(kind)}, must(json.Marshal(body))...)
+func encode(kind messageKind, body msgp.Marshaler) []byte {
+	return must(body.MarshalMsg([]byte{byte(kind)}))
 }
 
 func encodeRaft(msg proto.Message) []byte {
 	return must(proto.MarshalOptions{}.MarshalAppend([]byte{byte(kindRaft)}, msg))
 }
 
-func handle[T any](from int, body []byte, handler func(int, T)) {
+func handle[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](from int, body []byte, handler func(int, T)) {
 	var msg T
-	if json.Unmarshal(body, &msg) == nil {
+	if _, err := P(&msg).UnmarshalMsg(body); err == nil {
 		handler(from, msg)
 	}
 }

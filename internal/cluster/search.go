@@ -90,7 +90,7 @@ func (m *Member) runSearch() {
 	}
 	m.seekAt = m.now.Add(heartbeatInterval)
 	m.sendInvites() // First, or an invitee would hear that the founder is not free, and begin to found without it.
-	m.broadcast(encode(kindSeek, m.ownSeek()))
+	m.broadcast(encode(kindSeek, new(m.ownSeek())))
 }
 
 func (m *Member) broadcast(msg []byte) {
@@ -148,7 +148,7 @@ func (m *Member) onSeek(from int, msg seek) {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.memberList[server]
-	m.config.Network.Send(server, encode(kindWelcome, welcome{m.stored.identity(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
+	m.config.Network.Send(server, encode(kindWelcome, &welcome{m.stored.identity(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
 }
 
 // callAbsent welcomes servers unasked, since one with an old member list may never have heard of this one.

@@ -29,7 +29,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) fill(state []byte) {
-	s.encoded = join(encode(kindSnapshot, s), []byte{'\n'}, state)
+	s.encoded = join([]byte{byte(kindSnapshot)}, must(json.Marshal(s)), []byte{'\n'}, state)
 	s.state = s.encoded[len(s.encoded)-len(state):]
 }
 

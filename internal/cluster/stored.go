@@ -58,13 +58,6 @@ func (s *Stored) clone() Stored {
 	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries)}
 }
 
-// logStamp says how advanced a log is. It is zero for an empty disk.
-type logStamp struct {
-	Generation uint64 `json:"generation"`
-	Term       uint64 `json:"term"`
-	Index      uint64 `json:"index"`
-}
-
 func (a logStamp) empty() bool { return a == logStamp{} }
 
 func (a logStamp) compare(b logStamp) int {

@@ -3,31 +3,32 @@ package peer
 import (
 	"bufio"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 )
+
+//go:generate go tool msgp -file framing.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:tuple greeting
 
 // MaxMessage is the length of the longest message.
 const MaxMessage = 256 << 20
 
 const (
 	magic         = "BRKP"
-	formatVersion = 2
+	formatVersion = 3
 	maxGreeting   = 1 << 10
 )
 
 // greeting opens a connection, after the magic and the version. The listener answers with one
 // frame: empty to accept, or else its reason for refusing. That answer is the same in every version.
 type greeting struct {
-	From   int    `json:"from"`
-	To     int    `json:"to"`
-	Stream string `json:"stream"`
+	From, To int
+	Stream   string
 }
 
 func writeGreeting(w *bufio.Writer, g greeting) error {
-	body, err := json.Marshal(g)
+	body, err := g.MarshalMsg(nil)
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func readGreeting(r io.Reader) (g greeting, err error) {
 	if err != nil {
 		return g, err
 	}
-	err = json.Unmarshal(body, &g)
+	_, err = g.UnmarshalMsg(body)
 	return g, err
 }
 

@@ -122,17 +122,17 @@ func TestPeerIsFoundAtItsNewAddressAndItsEndNoticed(t *testing.T) {
 
 func TestWrongCallersAreToldWhy(t *testing.T) {
 	_, b := pair(t)
-	greet := func(text string) string {
+	greet := func(g greeting) string {
 		var frame bytes.Buffer
-		testtool.Must(t, writeFrame(&frame, []byte(text)))
-		return magic + "\x02" + frame.String()
+		testtool.Must(t, writeFrame(&frame, testtool.MustGet(g.MarshalMsg(nil))))
+		return magic + "\x03" + frame.String()
 	}
 	for opening, want := range map[string]string{
-		magic + "\x01":                         "peer format 1",
-		"GET /":                                "another protocol",
-		magic + "\x02\xff\xff\xff\xff":         "exceeds the limit",
-		greet(`{"to": 3, "stream": "test"}`):   "not server 3",
-		greet(`{"to": 2, "stream": "absent"}`): "not open",
+		magic + "\x01":                           "peer format 1",
+		"GET /":                                  "another protocol",
+		magic + "\x03\xff\xff\xff\xff":           "exceeds the limit",
+		greet(greeting{To: 3, Stream: "test"}):   "not server 3",
+		greet(greeting{To: 2, Stream: "absent"}): "not open",
 	} {
 		conn := testtool.MustGet(net.Dial("tcp", b.Addr()))
 		testtool.MustGet(conn.Write([]byte(opening)))

@@ -2,72 +2,106 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
-// maxCalls bounds the calls from other servers that are being performed at once.
-const maxCalls = 256
+//go:generate go tool msgp -file calls.go -o codec_gen.go -io=false -tests=false -unexported
+//msgp:tuple envelope
+//msgp:ignore calls
 
-// envelope holds either a call or its outcome.
+const (
+	// maxCalls bounds the calls from other servers that are being performed at once.
+	maxCalls = 256
+	// inquireEvery is about how long it takes to notice that a call or its outcome was lost.
+	inquireEvery = 500 * time.Millisecond
+)
+
+var errCallLost = errors.New("the call or its outcome was lost between the servers")
+
+// envelope holds a call or its outcome. With neither, it asks whether that call is in hand, or says that it is Lost.
 type envelope struct {
 	ID      uint64
 	Call    *httpapi.Call
 	Outcome *httpapi.Outcome
+	Lost    bool
 }
 
 // calls carries administration and status requests between servers, on a stream of their own so that
-// an inventory on its way to the leader delays no query.
+// an inventory on its way to the leader delays no query. The stream loses what it holds when its connection breaks,
+// but keeps the order: an inquiry never overtakes its call, nor Lost an outcome.
 type calls struct {
 	ctx     context.Context
 	perform func(context.Context, *httpapi.Call) *httpapi.Outcome
 	send    func(server int, e *envelope)
 	slots   chan struct{}
-	pending sync.Map // ID to chan *httpapi.Outcome
+	pending sync.Map // ID to chan *envelope
+	inHand  sync.Map // ID to nothing
+}
+
+func newCalls(ctx context.Context) *calls {
+	return &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
 }
 
 func (c *calls) open(mesh *peer.Mesh, perform func(context.Context, *httpapi.Call) *httpapi.Outcome) {
 	c.perform = perform
-	// A call can arrive before Stream has returned the means to answer it.
+	// A call can arrive before Typed has returned the means to answer it.
 	opened := make(chan struct{})
-	c.send = gobStream(mesh, "calls", func(from int, e *envelope) {
+	c.send = peer.Typed(mesh, "calls", func(from int, e *envelope) {
 		<-opened
 		c.receive(from, e)
 	})
 	close(opened)
 }
 
-// call returns an error only when ctx ends. The call may then still have been performed.
+// call may have been performed even if it returns an error.
 func (c *calls) call(ctx context.Context, server int, call *httpapi.Call) (*httpapi.Outcome, error) {
-	id, done := rand.Uint64(), make(chan *httpapi.Outcome, 1)
+	id, done := rand.Uint64(), make(chan *envelope, 1)
 	c.pending.Store(id, done)
 	defer c.pending.Delete(id)
-	c.send(server, &envelope{ID: id, Call: call})
-	select {
-	case outcome := <-done:
-		return outcome, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	for next := (&envelope{ID: id, Call: call}); ; next = (&envelope{ID: id}) {
+		c.send(server, next)
+		select {
+		case e := <-done:
+			if e.Lost {
+				return nil, errCallLost
+			}
+			return e.Outcome, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(inquireEvery):
+		}
 	}
 }
 
 func (c *calls) receive(from int, e *envelope) {
-	if e.Outcome != nil {
+	switch {
+	case e.Call != nil:
+		c.start(from, e)
+	case e.Outcome != nil || e.Lost:
 		if done, ok := c.pending.LoadAndDelete(e.ID); ok {
-			done.(chan *httpapi.Outcome) <- e.Outcome
+			done.(chan *envelope) <- e
+		}
+	default:
+		if _, ok := c.inHand.Load(e.ID); !ok {
+			c.send(from, &envelope{ID: e.ID, Lost: true})
 		}
 	}
-	if e.Call == nil {
-		return
-	}
+}
+
+func (c *calls) start(from int, e *envelope) {
 	select {
 	case c.slots <- struct{}{}:
+		c.inHand.Store(e.ID, nil)
 		go func() {
-			defer func() { <-c.slots }()
 			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(c.ctx, e.Call)})
+			c.inHand.Delete(e.ID)
+			<-c.slots
 		}()
 	default:
 		c.send(from, &envelope{ID: e.ID, Outcome: httpapi.TooBusy()})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/costs"
 	"halden.example/bracket/internal/server/record"
 )
@@ -12,7 +13,7 @@ import (
 // keepRecord writes the record of replies, each with its part of the pushes and vouches.
 func (s *server) keepRecord(ctx context.Context) {
 	var accounts costs.Accounts
-	tell := gobStream(s.mesh, "uses", func(_ int, uses *costs.Uses) { accounts.Hear(*uses) })
+	tell := peer.Typed(s.mesh, "uses", func(_ int, uses *costs.Uses) { accounts.Hear(*uses) })
 	s.record.Run(ctx, func(records []record.Record) {
 		patience, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()

@@ -6,12 +6,13 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/standing"
 )
 
 // repeatQuestions asks this server's share of the standing questions, and trades results with the other servers.
 func (s *server) repeatQuestions(ctx context.Context) {
-	post := gobStream(s.mesh, "standing", func(from int, b *standing.Update) { s.standing.Receive(clock.Now(), from, b) })
+	post := peer.Typed(s.mesh, "standing", func(from int, b *standing.Update) { s.standing.Receive(clock.Now(), from, b) })
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for clock.Sleep(ctx, standing.TickEvery) {

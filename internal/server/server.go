@@ -154,7 +154,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	if s.record, err = record.Open(filepath.Join(c.Data, "replies"), int64(c.RecordMiB)<<20); err != nil {
 		return err
 	}
-	calls := &calls{ctx: ctx, slots: make(chan struct{}, maxCalls)}
+	calls := newCalls(ctx)
 	web := httpapi.Config{
 		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Record: s.record, Standing: s.standing,
 		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",

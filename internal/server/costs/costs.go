@@ -25,22 +25,6 @@ const (
 	mostTightness = 1e4
 )
 
-// Key is a question, as a catalog finds it.
-type Key struct {
-	Query            string
-	SkipOutOfService bool
-}
-
-// Use is how a question was asked in one block of a server's record.
-type Use struct {
-	Replies float64
-	// Tightness is how many times narrower than its physical limits it was wanted, at most.
-	Tightness float64
-}
-
-// Uses is what a server tells the others.
-type Uses map[Key]Use
-
 // Spending is the pushes of each sensor and the other exchanges of each station, as field cost, in a catalog's order.
 type Spending struct {
 	Catalog          *query.Catalog
@@ -51,6 +35,8 @@ type account struct {
 	// Use is of all servers, and own is this server's part of its replies.
 	Use
 	own float64
+	// latest is of the block that is being charged.
+	latest Use
 	// owed waits for this server's next replies to the question.
 	owed     float64
 	question *query.Question
@@ -86,33 +72,38 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 			delete(a.byKey, key)
 		}
 	}
-	own, charged := Uses{}, make([]*account, len(records))
+	var asked []*account
+	charged := make([]*account, len(records))
 	for i := range records {
 		r := &records[i]
 		if r.InstantMs == 0 {
 			continue // It was refused without a look at the field.
 		}
-		key := Key{r.Query, r.SkipOutOfService}
-		charged[i] = a.account(key, spent.Catalog)
-		if q := charged[i].question; q != nil {
-			own[key] = Use{own[key].Replies + 1, max(own[key].Tightness, tightness(q, r))}
-			charged[i].own++
+		if c := a.account(Key{r.Query, r.SkipOutOfService}, spent.Catalog); c.question != nil {
+			if c.latest.Replies == 0 {
+				asked = append(asked, c)
+			}
+			charged[i], c.latest = c, Use{c.Key, c.latest.Replies + 1, max(c.latest.Tightness, tightness(c.question, r))}
 		}
 	}
+	own := make(Uses, len(asked))
+	for i, c := range asked {
+		own[i], c.own = c.latest, c.own+c.latest.Replies
+	}
 	for _, uses := range append(heard, own) {
-		for key, use := range uses {
-			c := a.account(key, spent.Catalog)
+		for _, use := range uses {
+			c := a.account(use.Key, spent.Catalog)
 			c.Replies, c.Tightness = c.Replies+use.Replies, max(c.Tightness, use.Tightness)
 		}
 	}
 	a.divide(spent)
 	for i, c := range charged {
-		if r := &records[i]; c != nil && c.question != nil {
-			r.SharedCost = rounded(c.owed / own[Key{r.Query, r.SkipOutOfService}].Replies)
+		if c != nil {
+			records[i].SharedCost = rounded(c.owed / c.latest.Replies)
 		}
 	}
-	for key := range own {
-		a.byKey[key].owed = 0
+	for _, c := range asked {
+		c.owed, c.latest = 0, Use{}
 	}
 	return own
 }
@@ -121,7 +112,7 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 func (a *Accounts) account(key Key, catalog *query.Catalog) *account {
 	c := a.byKey[key]
 	if c == nil {
-		if c = new(account); a.byKey == nil {
+		if c = (&account{Use: Use{Key: key}}); a.byKey == nil {
 			a.byKey = map[Key]*account{}
 		}
 		a.byKey[key] = c

@@ -18,7 +18,7 @@ import (
 const revisionOperation = "await revision"
 
 var errUnknownOutcome = fail(http.StatusGatewayTimeout, "unknown_outcome",
-	"the registry's leader was lost or too slow, so the change may or may not have been made: look before trying again")
+	"the registry's leader was lost, out of reach or too slow, so the change may or may not have been made: look before trying again")
 
 // Changed is the result of an administrator's change.
 type Changed struct {

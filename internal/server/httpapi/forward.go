@@ -23,17 +23,6 @@ const (
 
 var errNoLeader = unavailable("no server leads the registry at the moment, so nothing was changed")
 
-// Call is a request that one server makes of another. The first has already checked the caller's token.
-type Call struct {
-	Operation string
-	// Name is the last part of the path, Parameters the URL's query, and Caller the token's name.
-	Name, Parameters, Caller string
-	Body                     []byte
-	// Token is zero if the caller needed none. The leader checks it again, since the first server
-	// may be behind, and a change may wait for its turn.
-	Token registry.Hash
-}
-
 func (c *Call) revokedIn(state *registry.State) bool {
 	if c.Caller == registry.SiteAdmin {
 		return state.Revokes(hex.EncodeToString(c.Token[:]))

@@ -14,12 +14,6 @@ const (
 	stuckReaderTimeout = 2 * time.Second
 )
 
-// Outcome is a finished JSON response.
-type Outcome struct {
-	Status int
-	Body   []byte
-}
-
 func outcomeOf(result any, err error) *Outcome {
 	status := http.StatusOK
 	if err != nil {

@@ -7,25 +7,6 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// Outcome is what a round found. It is never changed.
-type Outcome struct {
-	Server int
-	// Reply is nil if the question could not be asked, as when its sensors have been retired. Problem then says why.
-	Reply   *api.Reply
-	Problem string
-	// Runs has the groups that are yes, and for how long each has been. A question without groups has the empty name.
-	// They travel with the result, so they outlast the server that began them.
-	Runs map[string]time.Duration
-}
-
-// Result is an outcome on its way to another server, whose clock is not the sender's.
-type Result struct {
-	Question api.Standing
-	Outcome
-	// Age is the time since the round was asked.
-	Age time.Duration
-}
-
 type result struct {
 	Outcome
 	asked clock.Time

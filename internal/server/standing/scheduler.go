@@ -30,15 +30,6 @@ const (
 	grace = 2 * time.Second
 )
 
-// Update is what one server posts to another. It may be lost.
-type Update struct {
-	// Edition changes when the server starts and when its questions change, which is when it may lack results.
-	Edition uint64
-	// Asking says that the server takes its share of the questions.
-	Asking  bool
-	Results []Result
-}
-
 // Round is one asking of a question. Its outcome goes to Scheduler.Finish.
 type Round struct {
 	Question api.Standing

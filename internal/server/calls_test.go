@@ -1,0 +1,46 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+func TestACallEndsSoonAfterItOrItsOutcomeIsLost(t *testing.T) {
+	const takes = 20 * time.Second
+	for name, c := range map[string]struct {
+		lose func(*envelope) bool
+		want error
+		by   time.Duration
+	}{
+		"nothing":     {func(*envelope) bool { return false }, nil, takes},
+		"the call":    {func(e *envelope) bool { return e.Call != nil }, errCallLost, inquireEvery},
+		"the outcome": {func(e *envelope) bool { return e.Outcome != nil }, errCallLost, takes + inquireEvery},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ends := []*calls{newCalls(t.Context()), newCalls(t.Context())}
+			for from, end := range ends {
+				end.send = func(to int, e *envelope) {
+					if !c.lose(e) {
+						ends[to].receive(from, e)
+					}
+				}
+			}
+			ends[1].perform = func(context.Context, *httpapi.Call) *httpapi.Outcome {
+				time.Sleep(takes)
+				return &httpapi.Outcome{Status: http.StatusOK}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			began := time.Now()
+			if _, err := ends[0].call(ctx, 1, new(httpapi.Call)); !errors.Is(err, c.want) || time.Since(began) > c.by {
+				t.Errorf("with %s lost, the call gave %v after %v, want %v by %v", name, err, time.Since(began), c.want, c.by)
+			}
+		})
+	}
+}

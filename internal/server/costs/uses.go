@@ -1,0 +1,21 @@
+package costs
+
+//go:generate go tool msgp -file uses.go -o codec_gen.go -io=false -tests=false
+//msgp:tuple Key Use
+
+// Key is a question, as a catalog finds it.
+type Key struct {
+	Query            string
+	SkipOutOfService bool
+}
+
+// Use is how a question was asked in one block of a server's record.
+type Use struct {
+	Key     Key
+	Replies float64
+	// Tightness is how many times narrower than its physical limits it was wanted, at most.
+	Tightness float64
+}
+
+// Uses is what a server tells the others.
+type Uses []Use
