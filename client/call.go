@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/http"
 	"time"
@@ -26,17 +27,47 @@ const (
 // after any failure of a GET, and otherwise when the connection was not made or the server said 503.
 func (c *Client) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	var failures []error
-	for _, s := range c.single.healthiestFirst() {
-		data, err := c.callWhileAlive(ctx, s.url, method, path, body)
+	for server, err := range c.asTheyAnswer(ctx) {
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", server, err))
+			continue
+		}
+		data, err := c.callWhileAlive(ctx, server, method, path, body)
 		if err == nil || isMistake(err) {
 			return data, err
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", s.url, err))
+		failures = append(failures, fmt.Errorf("%s: %w", server, err))
 		if ctx.Err() != nil || (method != http.MethodGet && !hadNoEffect(err)) {
 			break
 		}
 	}
 	return nil, errors.Join(failures...)
+}
+
+// asTheyAnswer checks the health of all servers at once, and yields each as it responds or fails.
+// A paused server still takes connections, and a change that was sent to it could not be tried elsewhere.
+func (c *Client) asTheyAnswer(ctx context.Context) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		if len(c.single.servers) == 1 {
+			yield(c.single.servers[0].url, nil) // There is nothing to choose.
+			return
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, pingAfter+connectTimeout, errLost)
+		defer cancel()
+		type check struct {
+			server string
+			err    error
+		}
+		checks := make(chan check, len(c.single.servers))
+		for _, s := range c.single.servers {
+			go func() { checks <- check{s.url, c.calls.responds(ctx, s.url+"/healthz")} }()
+		}
+		for range c.single.servers {
+			if done := <-checks; !yield(done.server, done.err) {
+				return
+			}
+		}
+	}
 }
 
 // CallServer is Call on one server, given by its index in Servers.
@@ -81,6 +112,20 @@ func (c caller) call(ctx context.Context, url, method string, body []byte) ([]by
 	}
 	defer response.Body.Close()
 	return io.ReadAll(response.Body)
+}
+
+// responds takes a response of any status, since a proxy may not pass that path on.
+func (c caller) responds(ctx context.Context, url string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBytes) // So that the connection is kept.
+	return response.Body.Close()
 }
 
 // send returns a response only if it is a success.

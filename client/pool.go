@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -54,13 +53,6 @@ func (p *pool) nextTurn() (i int) {
 		}
 	}
 	return i
-}
-
-func (p *pool) healthiestFirst() []*server {
-	first := p.nextTurn()
-	servers := slices.Concat(p.servers[first:], p.servers[:first])
-	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(a.health(), b.health()) })
-	return servers
 }
 
 var errHeldBack = errors.New("nothing has ever come on a stream: a proxy that buffers requests needs NoStream (--no-stream)")

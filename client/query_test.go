@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -256,16 +257,32 @@ func TestCallLeavesSickServers(t *testing.T) {
 	c, fakes := cluster(t, 3)
 	fakes[0].kill()
 	fakes[1].pause()
-	if body, err := c.Call(t.Context(), http.MethodGet, "/v1/query", nil); err != nil || !strings.Contains(string(body), `"version":2`) {
-		t.Errorf("got %s, %v", body, err)
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPost, http.MethodPost} {
+		if body, err := c.Call(t.Context(), method, "/v1/query", nil); err != nil || !strings.Contains(string(body), `"version":2`) {
+			t.Errorf("%s got %s, %v", method, body, err)
+		}
 	}
 }
 
 func TestCallNeverRepeatsAChange(t *testing.T) {
-	c, fakes := cluster(t, 2)
-	fakes[0].pause()
-	if _, err := c.Call(t.Context(), http.MethodPost, "/v1/query", nil); err == nil || fakes[1].queries.Load() != 0 {
-		t.Errorf("got %v after %d repeats", err, fakes[1].queries.Load())
+	var changes atomic.Int32
+	var addresses []string
+	for range 2 {
+		var stalled atomic.Bool
+		server := unstarted(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				changes.Add(1)
+				stalled.Store(true)
+			}
+			if stalled.Load() {
+				<-t.Context().Done()
+			}
+		}))
+		server.Start()
+		addresses = append(addresses, server.Listener.Addr().String())
+	}
+	if _, err := connect(t, Config{Servers: addresses}).Call(t.Context(), http.MethodPost, "/v1/tokens", nil); err == nil || changes.Load() != 1 {
+		t.Errorf("got %v after sending it %d times", err, changes.Load())
 	}
 }
 

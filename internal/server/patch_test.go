@@ -1,6 +1,8 @@
 package server
 
 import (
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,6 +44,17 @@ func TestPatchIsInForceOnEveryServerAndOutlivesThem(t *testing.T) {
 	s.awaitReady(1)
 	if after := s.export(); after != before {
 		t.Errorf("a restart changed\n%s to\n%s", before, after)
+	}
+}
+
+func TestPatchSentJustAfterTheLeaderIsLostIsMade(t *testing.T) {
+	s := newSite(t, 3, false, func(c *Config) { c.Sandbox = &url.URL{Scheme: "http", Host: c.HTTP} })
+	leader, follower := s.status(1).Leader, s.follower()
+	s.do(leader, "POST /sandbox/isolate?on=true", "", nil)
+	var applied httpapi.Applied
+	s.do(follower, "PATCH /v1/inventory", "id,feeder\na,2\n", &applied)
+	if applied.InventoryVersion != 2 || !slices.Equal(applied.Unconfirmed, []int{leader}) {
+		t.Errorf("got %+v", applied)
 	}
 }
 

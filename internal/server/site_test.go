@@ -51,7 +51,7 @@ func freeAddresses(t testing.TB, n int) (addresses []string) {
 	return addresses
 }
 
-func newSite(t testing.TB, servers int, secured bool) *site {
+func newSite(t testing.TB, servers int, secured bool, adjust ...func(*Config)) *site {
 	t.Helper()
 	s := &site{t: t, dir: t.TempDir(), configs: map[int]Config{}, stops: map[int]func(){}}
 	seed := filepath.Join(s.dir, "sensors.csv")
@@ -69,6 +69,9 @@ func newSite(t testing.TB, servers int, secured bool) *site {
 		if secured {
 			testtool.Must(t, s.authority.Issue(creds.Party{Name: name, Server: true, Hosts: []string{"127.0.0.1"}}))
 			c.Credentials = s.authority.Folder(name)
+		}
+		for _, change := range adjust {
+			change(&c)
 		}
 		s.configs[n] = c
 	}

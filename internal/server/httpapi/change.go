@@ -91,9 +91,14 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 // It returns the servers that did not in time.
 func (h *Handler) confirm(ctx context.Context, revision uint64, patience time.Duration) (missing []int) {
 	call := &Call{Operation: revisionOperation, Name: strconv.FormatUint(revision, 10)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var mutex sync.Mutex
 	h.onEveryServer(func(member cluster.MemberStatus) {
-		if !member.Reachable || h.read(ctx, member.Server, call, patience, new(struct{})) != nil {
+		reachable := while(ctx, func() bool {
+			return slices.ContainsFunc(h.Cluster.Status().Members, func(m cluster.MemberStatus) bool { return m.Server == member.Server && m.Reachable })
+		})
+		if h.read(reachable, member.Server, call, patience, new(struct{})) != nil {
 			mutex.Lock()
 			defer mutex.Unlock()
 			missing = append(missing, member.Server)

@@ -85,21 +85,41 @@ func (h *Handler) atLeader(ctx context.Context, call *Call) *Outcome {
 	}
 }
 
-// whileLeading stops waiting for a server soon after it has stopped leading.
+// whileLeading stops waiting for a server soon after it has stopped leading. It sends the call only once that server has
+// shown itself to be there, so a leader that is lost already leaves no doubt about the outcome.
 func (h *Handler) whileLeading(ctx context.Context, leader int, call *Call) *Outcome {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout+readTimeout)
 	defer cancel()
-	go func() {
-		for h.Engine.Leader() == leader && clock.Sleep(ctx, retryAfter) {
+	leading := while(ctx, func() bool { return h.Engine.Leader() == leader })
+	for h.ping(leading, leader) != nil {
+		if !clock.Sleep(leading, retryAfter) {
+			return outcomeOf(nil, errNoLeader)
 		}
+	}
+	context.AfterFunc(leading, func() {
 		clock.Sleep(ctx, leaderWait)
 		cancel()
-	}()
+	})
 	outcome, err := h.at(ctx, leader, call)
 	if err != nil {
 		return outcomeOf(nil, errUnknownOutcome)
 	}
 	return outcome
+}
+
+// while returns a context that ends with its parent, or once holds reports false.
+func while(parent context.Context, holds func() bool) context.Context {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		defer cancel()
+		for holds() && clock.Sleep(ctx, retryAfter) {
+		}
+	}()
+	return ctx
+}
+
+func (h *Handler) ping(ctx context.Context, server int) error {
+	return h.read(ctx, server, &Call{Operation: revisionOperation, Name: "0"}, readTimeout, new(struct{}))
 }
 
 func (h *Handler) at(ctx context.Context, server int, call *Call) (*Outcome, error) {

@@ -79,7 +79,7 @@ func fromEveryRecord[T any](h *Handler, r *http.Request, operation string) (foun
 
 // readRecord waits long only for a server that shows itself to be there.
 func (h *Handler) readRecord(ctx context.Context, server int, call *Call, result any) error {
-	if err := h.read(ctx, server, &Call{Operation: revisionOperation, Name: "0"}, readTimeout, new(struct{})); err != nil {
+	if err := h.ping(ctx, server); err != nil {
 		return err
 	}
 	return h.read(ctx, server, call, searchTimeout, result)
