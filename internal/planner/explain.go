@@ -23,14 +23,19 @@ func (p *replier) explain() []api.Explanation {
 				x.Incarnation = p.store.Stations[s.sampleGroup.Station].Incarnation
 			}
 			_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
-			if term := r.lane.term(sensor, have); x.Probed && have.Width() == 0 {
-				x.Why = api.WhyProbed
-			} else if have.Width() == 0 {
-				x.Why = api.WhyExact
-			} else if o := s.status(sensor, have, basis); term.Width() > 0 && o.blocks() {
+			var o status
+			if r.lane.term(sensor, have).Width() > 0 {
+				o = s.status(sensor, have, basis)
+			}
+			// Nothing is wrong with a sensor that has told both of the samples that may be current.
+			exact := have.Width() == 0 || o.prospect == spent && s.view.First != s.view.Last
+			switch {
+			case o.blocks() && !exact:
 				x.Why = o.why
-			} else if x.Probed {
+			case x.Probed:
 				x.Why = api.WhyProbed
+			case exact:
+				x.Why = api.WhyExact
 			}
 			explained = append(explained, x)
 		})

@@ -138,3 +138,26 @@ func TestLateReplyToOneProbeDoesNotSatisfyTheNext(t *testing.T) {
 	s.RunUntil(6010 * time.Millisecond)
 	s.expectAtLimits(s.ask("max(load)", 0), "a")
 }
+
+func TestExplanationBlamesNoSensorThatIsOnlyBetweenSamples(t *testing.T) {
+	meters := []meter{{id: "broken", station: "pit", reads: steady(40), outOfService: "meter swap"}}
+	for i := range 200 { // Every instant is near one of these stations' boundaries.
+		name, swings := fmt.Sprint("m", i), func(second int) float64 { return 40 + float64(second%2) }
+		meters = append(meters, meter{id: name, station: name, reads: swings, phase: time.Duration(i) * 5 * time.Millisecond})
+	}
+	s, between := sceneOf(t, 4, meters...), 0
+	for range 10 {
+		for _, x := range s.ask("sum(load)", 3).Explain {
+			if x.Low == 40 && x.High == 41 {
+				between++
+			}
+			if x.Why == api.WhyTooSlow {
+				t.Errorf("got %+v", x)
+			}
+		}
+		s.wait(1)
+	}
+	if between == 0 {
+		t.Error("no sensor was between samples")
+	}
+}
