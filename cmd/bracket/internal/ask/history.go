@@ -65,10 +65,7 @@ func (c *historyCommand) Run(ctx context.Context) error {
 	cli.PrintTable("TIME\tID\tCLIENT\tQUESTION\tREPLY", cli.RowsOf(history.Replies, c.Limit, func(r record.Record) []any {
 		said := replyHeadline((*api.Reply)(&r.Reply))
 		if len(r.Blockers) > 0 {
-			said += ", blocked by " + strings.Join(r.Blockers[:min(len(r.Blockers), 3)], " ")
-		}
-		if len(r.Blockers) > 3 {
-			said += " and more"
+			said += ", blocked by " + firstFew(r.Blockers)
 		}
 		return []any{time.UnixMilli(r.AtMs).Format(recordTimeLayout), r.ID, r.Caller(), cmp.Or(r.Question, r.Query), said}
 	}))

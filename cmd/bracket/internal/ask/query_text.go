@@ -1,9 +1,14 @@
 package ask
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/text/collate"
+	"golang.org/x/text/language"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -67,7 +72,7 @@ func replyHeadline(r *api.Reply) string {
 	}
 	bound := intervalText(r.Low, r.High, r.Unit)
 	if len(r.Groups) > 0 {
-		bound = fmt.Sprintf("%d groups, all within %s", len(r.Groups), bound)
+		bound = fmt.Sprintf("%d groups%s, all within %s", len(r.Groups), groupTally(r.Groups), bound)
 	}
 	if age := time.Duration(r.SampleAgeMs) * time.Millisecond; age > oldSample {
 		bound += fmt.Sprintf(" (oldest sample %s old)", age.Round(100*time.Millisecond))
@@ -79,15 +84,53 @@ func replyHeadline(r *api.Reply) string {
 func replyLists(r *api.Reply) string {
 	return sensorNames("certain", r.Certain) + sensorNames("possible", r.Possible) + sensorNames("skipped", r.Skipped) +
 		sensorNames("OUT OF RANGE", r.OutOfRange) +
-		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", r.Groups, func(g api.Group) []any {
-			result := string(g.Verdict)
-			if g.Status != api.Answer {
-				result = "REFUSED"
-			} else if result == "" {
-				result = "answer"
-			}
-			return []any{g.Value, result, intervalText(g.Low, g.High, r.Unit), g.Sensors}
+		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", inNaturalOrder(r.Groups), func(g api.Group) []any {
+			return []any{g.Value, groupResult(g), intervalText(g.Low, g.High, r.Unit), g.Sensors}
 		})
+}
+
+const refusedGroup = "REFUSED"
+
+func groupResult(g api.Group) string {
+	if g.Status != api.Answer {
+		return refusedGroup
+	}
+	return cmp.Or(string(g.Verdict), "answer")
+}
+
+// groupTally counts the verdicts and refusals, and names the first groups that are yes.
+func groupTally(groups []api.Group) string {
+	byResult := map[string][]string{}
+	for _, g := range inNaturalOrder(groups) {
+		byResult[groupResult(g)] = append(byResult[groupResult(g)], g.Value)
+	}
+	var counts []string
+	for _, result := range []string{string(api.Yes), string(api.No), refusedGroup} {
+		if values := byResult[result]; len(values) > 0 && result == string(api.Yes) {
+			counts = append(counts, fmt.Sprintf("%d yes: %s", len(values), firstFew(values)))
+		} else if len(values) > 0 {
+			counts = append(counts, fmt.Sprint(len(values), " ", result))
+		}
+	}
+	if len(counts) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(counts, "; ") + ")"
+}
+
+// inNaturalOrder has 9 before 10.
+func inNaturalOrder(groups []api.Group) []api.Group {
+	order := collate.New(language.Und, collate.Numeric)
+	return slices.SortedStableFunc(slices.Values(groups), func(a, b api.Group) int { return order.CompareString(a.Value, b.Value) })
+}
+
+func firstFew(names []string) string {
+	const few = 3
+	text := cli.TerminalSafe(strings.Join(names[:min(len(names), few)], " "))
+	if len(names) > few {
+		text += " and more"
+	}
+	return text
 }
 
 func sensorNames(label string, ids []string) string {

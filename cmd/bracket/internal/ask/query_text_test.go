@@ -28,6 +28,9 @@ func TestPrintedIntervalHoldsTheRealOne(t *testing.T) {
 }
 
 func TestDescribeReply(t *testing.T) {
+	decided := []api.Group{
+		{Value: "f10", Status: api.Answer, Verdict: api.Yes}, {Value: "f11", Status: api.Answer, Verdict: api.No}, {Value: "f9", Status: api.Answer, Verdict: api.Yes},
+	}
 	for want, reply := range map[string]*api.Reply{
 		"answer: 15010.2 to 15388.9 kW\n":         {Status: api.Answer, Low: 15010.2345, High: 15388.8123, Unit: "kW"},
 		"yes: 7\n":                                {Status: api.Answer, Verdict: api.Yes, Low: 7, High: 7},
@@ -38,7 +41,9 @@ func TestDescribeReply(t *testing.T) {
 			Status: api.Refusal, Reason: api.Unreachable,
 			BlockedStations: []api.BlockedStation{{Station: "s\x1b[2J", Sensors: []string{"a", "b"}, SilentMs: 6100}},
 		},
-		"17     REFUSED  0 to 9": {Status: api.Refusal, Groups: []api.Group{{Value: "17", Status: api.Refusal, High: 9}}},
+		"3 groups (2 yes: f9 f10; 1 no), all within 0": {Status: api.Answer, Groups: decided},
+		"f9 yes 0 0 f10 yes 0 0 f11 no":                {Status: api.Answer, Groups: decided},
+		"17     REFUSED  0 to 9":                       {Status: api.Refusal, Groups: []api.Group{{Value: "17", Status: api.Refusal, High: 9}}},
 	} {
 		if got := describeReply(reply); !strings.Contains(strings.Join(strings.Fields(got), " "), strings.Join(strings.Fields(want), " ")) {
 			t.Errorf("want %q in:\n%s", want, got)
