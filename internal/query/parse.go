@@ -15,6 +15,8 @@ const (
 	leastFactor, mostFactor = 1e-9, 1e9
 )
 
+const compareByDifference = "a limit is a number; to compare two sums, subtract one, as in sum(load) - 2 * sum(solar) > 0"
+
 var (
 	aggregateNames = []string{Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max"}
 	operatorNames  = []string{Above: ">", AtLeast: ">=", Below: "<", AtMost: "<="}
@@ -85,7 +87,11 @@ func parse(text string) (*statement, error) {
 		p.readOperand(sign)
 	}
 	p.decision = p.comparison()
-	p.readBy()
+	if p.readBy(); strings.HasPrefix(p.rest(), "/") {
+		p.failAt(p.mark(), "to divide, write a factor, as in 0.001 * sum(load)")
+	} else if p.decision != nil && strings.HasPrefix(p.rest(), "*") {
+		p.failAt(p.mark(), compareByDifference)
+	}
 	if p.by = p.ownBy; p.rest() != "" {
 		p.expected("by (label), one of >, >=, < and <=, or the end")
 	}
@@ -241,6 +247,9 @@ func (p *parser) readOtherSide() {
 func (p *parser) comparison() *Comparison {
 	for _, o := range [...]Operator{AtLeast, Above, AtMost, Below} {
 		if p.accept(o.String()) {
+			if strings.EqualFold(p.peekWord(), Sum.String()) {
+				p.failAt(p.mark(), compareByDifference)
+			}
 			return &Comparison{Operator: o, Limit: p.number()}
 		}
 	}
