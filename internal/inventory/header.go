@@ -55,7 +55,7 @@ func findHeader(in *bufio.Reader, required []*field) (header, error) {
 	for line := 1; line <= maxTitleLines; line++ {
 		text, err := in.ReadSlice('\n')
 		if strings.Contains(strings.TrimRight(string(text), "\r\n"), "\r") {
-			return header{}, atLine(line, errors.New("lines end in a bare carriage return; save the file with Windows or Unix line endings"))
+			return header{}, atLine(line, errors.New("only some lines end in a bare carriage return; save the file with Windows or Unix line endings"))
 		}
 		for _, separator := range ",;\t" {
 			h := splitHeader(string(text), line, separator)

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/csv"
 	"errors"
@@ -9,9 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // table turns the rows under one header into sensors and their labels.
@@ -27,7 +23,7 @@ type table struct {
 }
 
 func openTable(r io.Reader, required ...*field) (*table, error) {
-	in := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxHeaderBytes)
+	in := Text(r)
 	h, err := findHeader(in, required)
 	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}}, err
 }

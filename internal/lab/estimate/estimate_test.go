@@ -23,13 +23,15 @@ c,south,load,0,100,1000,1,2
 func TestEveryFormOfAnExportReadsAlike(t *testing.T) {
 	const long = "time,tag,value\n2027-01-06 23:59:59,a,1.5\n2027-01-06 23:59:59,b,2\n2027-01-07 00:00:01,a,Bad\n2027-01-07 00:00:01,z,1\n"
 	for name, text := range map[string]string{
-		"long":         long,
-		"UTF-16":       testtool.MustGet(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(long)),
-		"newest first": "TagName,DateTime,Value,Quality\nz,1799280001,1,Good\na,1799280001,7,Bad\nb,1799279999,2,192\na,1799279999,1.5,Good\n",
-		"wide":         "Timestamp (UTC),a,b,z\n2027-01-06T23:59:59Z,1.5,2,\n2027-01-07T01:00:01.000+01:00,I/O Timeout,,1\n",
-		"German":       "\ufeffBericht\r\n\r\nDate;Time;z;b;a\r\n06.01.2027;23:59:59;;2;1,5\r\n07.01.2027;00:00:01;1;;NaN\r\n;;;;\r\n",
-		"American":     "time\ta\tb\tz\n1/13/2027 11:59:59 PM\t1.5\t2\n1/14/2027 12:00:01 AM\tBad\t\t1\n",
-		"no heading":   ",a,b,z\n1799279999000,1.5,2\n1799280001000,Bad,,1\n",
+		"long":            long,
+		"UTF-16":          testtool.MustGet(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(long)),
+		"newest first":    "TagName,DateTime,Value,Quality\nz,1799280001,1,Good\na,1799280001,7,Bad\nb,1799279999,2,192\na,1799279999,1.5,Good\n",
+		"wide":            "Timestamp (UTC),a,b,z\n2027-01-06T23:59:59Z,1.5,2,\n2027-01-07T01:00:01.000+01:00,I/O Timeout,,1\n",
+		"German":          "\ufeffBericht\r\n\r\nDate;Time;z;b;a\r\n06.01.2027;23:59:59;;2;1,5\r\n07.01.2027;00:00:01;1;;NaN\r\n;;;;\r\n",
+		"American":        "time\ta\tb\tz\n1/13/2027 11:59:59 PM\t1.5\t2\n1/14/2027 12:00:01 AM\tBad\t\t1\n",
+		"CR":              strings.ReplaceAll(long, "\n", "\r"),
+		"units, capitals": "Time,A,B,z\n,kW,kW,V\n6 Jan 2027 23:59:59,1.5,2,\n7 Jan 2027 00:00:01,Bad,,1\n",
+		"no heading":      ",a,b,z\n1799279999000,1.5,2\n1799280001000,Bad,,1\n",
 	} {
 		e, err := ReadExport(strings.NewReader(text), site)
 		if err != nil {
@@ -49,7 +51,8 @@ func TestAnExportThatCouldBeMisreadIsRefused(t *testing.T) {
 		"time,a\n46393.13,1\n":                                "cannot read the time",
 		"time,a\n2027-01-06 03:12,1,5\n":                      "line 2: the header has 2 columns",
 		"time;a\n2027-01-06 03:12;1.234\n":                    "could mean",
-		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n": "no reading is a number",
+		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n": `the first is "5 kW" on line 2`,
+		"time,a\n": "no readings",
 	} {
 		if _, err := ReadExport(strings.NewReader(text), site); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: got %v, want %s", text, err, cause)

@@ -13,9 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -31,6 +28,8 @@ type Export struct {
 	Length   time.Duration
 	// Readings counts them all, and Bad those that are not a good number.
 	Readings, Bad int
+	// FirstBad says where the first of those is, and what it holds.
+	FirstBad string
 	// Strangers is the file's names that the inventory lacks.
 	Strangers []string
 }
@@ -66,11 +65,11 @@ func (l *layout) rows(r io.Reader) *csv.Reader {
 }
 
 // layoutOf reports false unless the line is a header: a time, and either a name and a value, or some sensor's id.
-func layoutOf(line string, separator rune, sensors map[string]int) (layout, bool) {
+func layoutOf(line string, separator rune, sensors sensorIndex) (layout, bool) {
 	l, wide := layout{separator: separator, name: -1, value: -1, quality: -1}, false
 	l.headings, _ = l.rows(strings.NewReader(line)).Read() // A title need not be valid CSV.
 	for i, heading := range l.headings {
-		_, isSensor := sensors[strings.TrimSpace(heading)]
+		_, isSensor := sensors.find(strings.TrimSpace(heading))
 		switch plain := notLetters.ReplaceAllString(strings.ToLower(heading), ""); {
 		case isSensor:
 			wide = true
@@ -90,10 +89,31 @@ func layoutOf(line string, separator rune, sensors map[string]int) (layout, bool
 	return l, len(l.times) > 0 && (wide || l.name >= 0 && l.value >= 0)
 }
 
+// sensorIndex finds a sensor by its id in any letter case, since most historians ignore that. An exact id comes first.
+type sensorIndex map[string]int
+
+func indexOf(v *inventory.Inventory) sensorIndex {
+	index := sensorIndex{}
+	for i := range v.Sensors {
+		index[strings.ToLower(v.Sensors[i].ID)] = i
+	}
+	for i := range v.Sensors {
+		index[v.Sensors[i].ID] = i
+	}
+	return index
+}
+
+func (index sensorIndex) find(name string) (sensor int, known bool) {
+	if sensor, known = index[name]; !known {
+		sensor, known = index[strings.ToLower(name)]
+	}
+	return sensor, known
+}
+
 type exportReader struct {
 	Export
 	layout
-	sensors   map[string]int
+	sensors   sensorIndex
 	strangers map[string]bool
 	numbers   *inventory.Numbers
 	times     times
@@ -101,12 +121,9 @@ type exportReader struct {
 
 // ReadExport reads CSV that is long, with a row for each reading, or wide, with a column for each sensor.
 func ReadExport(file io.Reader, v *inventory.Inventory) (*Export, error) {
-	r := &exportReader{sensors: map[string]int{}, strangers: map[string]bool{}}
+	r := &exportReader{sensors: indexOf(v), strangers: map[string]bool{}}
 	r.readings = make([][]reading, len(v.Sensors))
-	for i := range v.Sensors {
-		r.sensors[v.Sensors[i].ID] = i
-	}
-	in := bufio.NewReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	in := inventory.Text(file)
 	skipped, err := r.findHeader(in)
 	if err != nil {
 		return nil, err
@@ -155,6 +172,8 @@ func (r *exportReader) takeRow(line int, cells []string) error {
 	switch {
 	case strings.TrimSpace(strings.Join(cells, "")) == "":
 		return nil
+	case when == "" && len(r.times.texts) == 0:
+		return nil // Units or descriptions, under the header.
 	case len(cells) > len(r.headings) && cell(len(r.headings)) != "":
 		return fmt.Errorf("the header has %d columns but this row has %d; quote a number that has a comma", len(r.headings), len(cells))
 	case r.Readings > maxReadings:
@@ -162,20 +181,20 @@ func (r *exportReader) takeRow(line int, cells []string) error {
 	}
 	at := r.times.add(line, when)
 	if r.name >= 0 {
-		r.take(line, at, cell(r.name), cell(r.value), goodQuality.MatchString(cell(r.quality)))
+		r.take(line, at, cell(r.name), cell(r.value), cell(r.quality))
 		return nil
 	}
 	for column, heading := range r.headings {
 		// An empty cell is a time at which only other sensors were read.
 		if value := cell(column); value != "" && !slices.Contains(r.layout.times, column) {
-			r.take(line, at, strings.TrimSpace(heading), value, true)
+			r.take(line, at, strings.TrimSpace(heading), value, "")
 		}
 	}
 	return nil
 }
 
-func (r *exportReader) take(line, at int, name, cell string, good bool) {
-	sensor, known := r.sensors[name]
+func (r *exportReader) take(line, at int, name, cell, quality string) {
+	sensor, known := r.sensors.find(name)
 	if !known {
 		if !r.strangers[name] {
 			name = strings.Clone(name)
@@ -183,6 +202,7 @@ func (r *exportReader) take(line, at int, name, cell string, good bool) {
 		}
 		return
 	}
+	good := goodQuality.MatchString(quality)
 	value, err := r.numbers.Read(line, name, cell)
 	if err != nil {
 		var isSwitch bool
@@ -190,17 +210,21 @@ func (r *exportReader) take(line, at int, name, cell string, good bool) {
 		good = good && isSwitch
 	}
 	if r.Readings++; !good {
-		r.Bad, value = r.Bad+1, math.NaN()
+		if r.Bad, value = r.Bad+1, math.NaN(); r.Bad == 1 {
+			r.FirstBad = fmt.Sprintf("%.40q on line %d", strings.TrimSpace(cell+" "+quality), line)
+		}
 	}
 	r.readings[sensor] = append(r.readings[sensor], reading{time.Duration(at), value})
 }
 
 func (r *exportReader) finish() error {
 	switch {
+	case r.Readings == 0 && len(r.Strangers) == 0:
+		return errors.New("the file has a header and no readings")
 	case r.Readings == 0:
 		return fmt.Errorf("no reading is of a sensor in the inventory; the file's first names are %.40q", r.Strangers[:min(3, len(r.Strangers))])
 	case r.Bad == r.Readings:
-		return errors.New("no reading is a number of good quality")
+		return fmt.Errorf("no reading is a number of quality Good, OK, 192 or 0; the first is %s", r.FirstBad)
 	}
 	offsets, err := r.times.offsets()
 	if err := cmp.Or(err, r.numbers.Settle()); err != nil {

@@ -80,7 +80,7 @@ func printCaveats(sensors int, export *estimate.Export, r *estimate.Result) {
 		fmt.Printf("%d of the export's names are not in the inventory, such as %.40q.\n", n, export.Strangers[0])
 	}
 	if export.Bad > 0 {
-		fmt.Printf("%d of the %d readings are bad or not numbers. Such a sensor stands at its limits.\n", export.Bad, export.Readings)
+		fmt.Printf("%d of the %d readings are bad or not numbers, such as %s. That sensor then stands at its limits.\n", export.Bad, export.Readings, export.FirstBad)
 	}
 	if r.Gap >= 2 {
 		fmt.Printf("The export has one reading in about %.0f samples. If values move between them, Bracket and the deadband cost more than this.\n", r.Gap)
