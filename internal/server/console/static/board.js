@@ -28,6 +28,7 @@ export function showBoard(chosenChanged) {
     card.element.remove();
   }
   const board = find("#board");
+  board.style.setProperty("--columns", `${Math.ceil(Math.sqrt(cards.size * 0.75))}`);
   [...cards.values()].forEach((card, i) => {
     // Moving an element would take the keyboard's focus from it.
     if (board.children[i] !== card.element) board.insertBefore(card.element, board.children[i] ?? null);

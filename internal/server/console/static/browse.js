@@ -19,7 +19,7 @@ export function showCatalog({ quantities = [] }) {
  */
 function valuesOf(quantity, { name, distinct, values }) {
   const shown = values.length < distinct ? `, the first ${number(values.length)} shown` : "";
-  const list = make("details", make("summary", `${name}: ${number(distinct)} values${shown}`));
+  const list = make("details", make("summary", `${name}: ${number(distinct)} ${distinct === 1 ? "value" : "values"}${shown}`));
   list.addEventListener("toggle", () => list.append(
     button(`by (${name})`, () => draft(`${questionAbout(quantity)} by (${name})`)),
     ...values.toSorted(naturally).map((value) => button(value, () => draft(questionAbout(quantity, name, value)))),

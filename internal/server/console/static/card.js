@@ -1,6 +1,6 @@
 // One question on the board: its watch, its latest reply, and its last minute.
 import { findAs, setText } from "./dom.js";
-import { duration, interval, number, outcomeOf } from "./format.js";
+import { duration, interval, naturally, number, outcomeOf, someOf } from "./format.js";
 import { WINDOW_MS } from "./plot.js";
 import { watch } from "./watch.js";
 
@@ -13,7 +13,7 @@ const OLD_SAMPLE_MS = 2000;
 /** @type {Record<string, string>} */
 const REASONS = {
   unreachable: "Some sensors cannot be reached.",
-  too_slow: "Some sensors cannot reply within the deadline.",
+  too_slow: "Some sensors did not reply within the deadline.",
   no_quorum: "This server cannot reach a majority of the cluster.",
   overloaded: "The servers, or this token's budget, have no room.",
   no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
@@ -59,8 +59,8 @@ export class Card {
     watch(this.question, { everyMs, explain, signal: this.#watching.signal }, (reply, ageMs) => {
       this.#ageMs = ageMs;
       this.#remember(reply);
-      this.#show(reply, outcomeOf(reply), meaningOf(reply));
-    }).catch((mistake) => this.#show(undefined, "✕ MISTAKE", mistake.message));
+      this.#show(reply, outcomeOf(overall(reply)), meaningOf(reply));
+    }, (mistake) => this.#show(undefined, "✕ MISTAKE", mistake));
   }
 
   /** Also withdraws a reply once the next is overdue, as it is when the page has been frozen. */
@@ -89,7 +89,9 @@ export class Card {
    */
   #show(reply, outcome, meaning) {
     this.reply = reply;
-    this.element.dataset.state = reply?.status === "answer" ? reply.verdict ?? "answer" : reply?.status ?? "";
+    const { status, verdict } = reply ? overall(reply) : { status: "", verdict: undefined };
+    this.element.dataset.state = status === "answer" ? verdict ?? "answer" : status;
+    this.element.toggleAttribute("data-plain", reply?.status === "answer" && !reply.groups);
     setText(".outcome", outcome, this.element);
     setText(".bound", reply && Number.isFinite(reply.high - reply.low) ? interval(reply, reply.unit) : "No current value", this.element);
     setText(".meaning", meaning, this.element);
@@ -98,14 +100,23 @@ export class Card {
   }
 }
 
+/**
+ * A decision by groups is yes if any group is, whatever became of the others, and no if they all are.
+ * @param {Reply} reply
+ */
+function overall({ status, verdict, groups = [] }) {
+  if (groups.some((group) => group.verdict === "yes")) return { status: "answer", verdict: "yes" };
+  return { status, verdict: verdict ?? groups[0]?.verdict };
+}
+
 /** @param {Reply} reply */
 function meaningOf({ reason, reachable, groups, verdict, unit }) {
-  const tally = groups ? ` ${tallyOf(groups)}` : "";
+  const tally = groups ? `${tallyOf(groups)} ` : "";
   if (reason) {
     const rest = reachable?.sensors ? ` The other ${number(reachable.sensors)} give ${interval(reachable, unit)}.` : "";
-    return (REASONS[reason] ?? reason) + rest + tally;
+    return tally + (REASONS[reason] ?? reason) + rest;
   }
-  if (groups) return `Every group is inside this interval.${tally}`;
+  if (groups) return `${tally}Every group is inside this interval.`;
   return verdict ? "The true value is inside this interval, which settles the question." : "The true value is inside this interval.";
 }
 
@@ -114,5 +125,6 @@ function tallyOf(groups) {
   const outcomes = groups.map(({ status, verdict }) => (status === "answer" ? verdict ?? "answered" : "refused"));
   const kinds = groups.some(({ verdict }) => verdict) ? ["yes", "no", "refused"] : ["answered", "refused"];
   const counts = kinds.map((kind) => `${number(outcomes.filter((outcome) => outcome === kind).length)} ${kind}`);
-  return `${number(groups.length)} groups: ${counts.join(", ")}.`;
+  const yes = groups.filter(({ verdict }) => verdict === "yes").map(({ value }) => value).sort(naturally);
+  return `${yes.length > 0 ? `Yes for ${someOf(yes)}. ` : ""}${number(groups.length)} groups: ${counts.join(", ")}.`;
 }

@@ -1,6 +1,6 @@
 import { find, findAs, setText } from "./dom.js";
 
-/** The server's complaint about a request. Asking again would not help. */
+/** The server's complaint about a request. */
 export class Mistake extends Error {}
 
 const dialog = findAs("#sign-in", HTMLDialogElement);

@@ -12,27 +12,46 @@ function stopwatch() {
   return () => Math.max(performance.now() - steady, Date.now() - wall);
 }
 
+// Without TLS a browser has six connections to a server, and one is left for the status. A request that queued in the
+// browser would spend its deadline there, unknown to the server.
+let freeConnections = location.protocol === "http:" ? 5 : Infinity;
+/** @type {((value?: unknown) => void)[]} */
+const waiting = [];
+
+async function takeConnection() {
+  if (--freeConnections < 0) await new Promise((resolve) => waiting.push(resolve));
+}
+
+function releaseConnection() {
+  freeConnections++;
+  waiting.shift()?.();
+}
+
+// A mistake may end with the next inventory, and nobody reloads a wall.
+const RETRY_MISTAKE_MS = 5000;
+
 /**
- * Asks over and over until the signal ends it, and rejects only with a Mistake. Each round is a request of its own,
+ * Asks over and over until the signal ends it. Each round is a request of its own,
  * so a reply's age is known whatever a proxy or a frozen tab does. One that is older than the deadline is a no_server refusal.
  * @param {Question} question
  * @param {{everyMs: number, explain: boolean, signal: AbortSignal}} options
  * @param {(reply: Reply, ageMs: () => number) => void} onReply
+ * @param {(message: string) => void} onMistake
  */
-export async function watch({ query, accuracy, deadline_ms }, { everyMs, explain, signal }, onReply) {
+export async function watch({ query, accuracy, deadline_ms }, { everyMs, explain, signal }, onReply, onMistake) {
   const body = JSON.stringify({ query, ...(accuracy && { accuracy }), deadline_ms, explain, hurry: true, client: "console" });
   while (!signal.aborted) {
+    await takeConnection();
     const ageMs = stopwatch();
-    let reply = NO_SERVER;
-    try {
-      const response = await call("v1/query", { method: "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(deadline_ms)]) });
-      reply = await response.json();
-    } catch (error) {
-      if (error instanceof Mistake && !signal.aborted) throw error;
-    }
+    /** @type {Reply | Mistake} */
+    const reply = await call("v1/query", { method: "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(deadline_ms)]) })
+      .then((response) => response.json())
+      .catch((error) => (error instanceof Mistake ? error : NO_SERVER))
+      .finally(releaseConnection);
     if (signal.aborted) return;
-    if (reply === NO_SERVER || ageMs() > deadline_ms) onReply(NO_SERVER, stopwatch());
+    if (reply instanceof Mistake) onMistake(reply.message);
+    else if (reply === NO_SERVER || ageMs() > deadline_ms) onReply(NO_SERVER, stopwatch());
     else onReply(reply, ageMs);
-    await sleep(everyMs - ageMs());
+    await sleep(reply instanceof Mistake ? RETRY_MISTAKE_MS : everyMs - ageMs());
   }
 }

@@ -79,8 +79,9 @@ test("a board is kept over a reload, shared by its link, and worked by keyboard"
 test("groups are in natural order, paged and counted", async () => {
   const group = (/** @type {number} */ n) => ({ value: `f${n}`, status: "answer", verdict: n % 5 ? "no" : "yes", low: 1, high: 2, sensors: 1 });
   const groups = Array.from({ length: 45 }, (_, i) => group(45 - i));
-  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...group(1), unit: "", unreachable: 0, probed: 0, cost: 0, groups } }));
-  await shows(`${CHOSEN} .meaning`, "45 groups: 9 yes, 36 no, 0 refused");
+  await page.route("**/v1/query", (route) => route.fulfill({ json: { ...group(1), verdict: undefined, unit: "", unreachable: 0, probed: 0, cost: 0, groups } }));
+  await shows(`${CHOSEN} .meaning`, "Yes for f5, f10, f15, f20, f25 and 4 more. 45 groups: 9 yes, 36 no, 0 refused");
+  await shows('.card[data-state="yes"] .outcome', "YES");
   assert.deepEqual((await page.locator("#groups td:first-child").allInnerTexts()).slice(8, 11), ["f9", "f10", "f11"]);
   await page.click("#groups >> text=Next");
   await page.waitForResponse("**/v1/query");
@@ -134,8 +135,18 @@ test("no view is wider than a phone", async () => {
   for (const view of ["Live", "Sensors", "Browse", "Cluster", "Wall"]) {
     await page.click(`nav >> text=${view}`);
     await shows('nav [aria-current="true"]', view);
+    if (view === "Cluster") await shows("#dear-questions", "Replies");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360, view);
   }
+});
+
+test("a full board fits on a wall", async () => {
+  await page.setViewportSize({ width: 1920, height: 1080 });
+  const questions = Array.from({ length: 12 }, (_, i) => `query=${encodeURIComponent(`sum(load{feeder=~"1|2|3"}) by (feeder) > ${i}`)}`);
+  await page.goto(`${home}/#wall?${questions.join("&")}`);
+  await page.locator('.card[data-state="yes"]').nth(11).waitFor();
+  const overflows = await page.locator("html, .card").evaluateAll((all) => all.map((element) => element.scrollHeight - element.clientHeight));
+  assert.deepEqual(overflows, Array(13).fill(0));
 });
 
 test("an answer that was on its way during a suspend is never drawn", async () => {
@@ -150,6 +161,29 @@ test("an answer that was on its way during a suspend is never drawn", async () =
   await shows(`${CHOSEN} .outcome`, "REFUSED");
   await shows(`${CHOSEN} .bound`, "No current value");
   await page.unrouteAll({ behavior: "wait" });
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
+});
+
+test("a board of slow questions is not taken for a lost server", async () => {
+  const slow = { status: "answer", low: 777, high: 777, unit: "", sensors: 1, unreachable: 0, probed: 0, cost: 0 };
+  let [open, most] = [0, 0];
+  await page.route("**/v1/query", async (route) => {
+    most = Math.max(most, open += route.request().postDataJSON().query.includes(">") ? 1 : 0);
+    await new Promise((resolve) => setTimeout(resolve, 300));
+    open -= route.request().postDataJSON().query.includes(">") ? 1 : 0;
+    await route.fulfill({ json: slow });
+  });
+  await page.goto(`${home}/#live?${Array.from({ length: 12 }, (_, i) => `query=sum(load)>${i}`).join("&")}`);
+  await page.locator(".bound", { hasText: "777" }).nth(11).waitFor();
+  assert.ok(most <= 5, `${most} requests at once`);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("a mistake ends with the inventory that mends it", async () => {
+  const { explain } = await (await page.request.post(`${home}/v1/query`, { data: { query: "sum(load)", accuracy: 1e9, deadline_ms: 5000, explain: true } })).json();
+  await ask('sum(load{bay="new"})', "1000");
+  await shows(`${CHOSEN} .outcome`, "MISTAKE");
+  await page.request.patch(`${home}/v1/inventory`, { data: `id,bay\n${explain[0].sensor},new\n` });
   await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
 
