@@ -157,3 +157,16 @@ func TestServerThatWakesInvitesQueriesOnlyOnceItHasSettled(t *testing.T) {
 		t.Error("it never invites queries")
 	}
 }
+
+func TestServerThatWasPausedDoesNotReportTheFieldLost(t *testing.T) {
+	for _, pause := range []time.Duration{4 * time.Second, 20 * time.Second} {
+		g := newRig(t, 2)
+		s := g.servers[0]
+		s.stopped = true
+		g.pass(pause)
+		s.stopped = false
+		if g.pass(2 * time.Second); len(s.reportedLost) > 0 || !s.Ready(g.now) {
+			t.Errorf("after %v it reported %v", pause, s.reportedLost)
+		}
+	}
+}

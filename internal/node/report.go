@@ -90,8 +90,9 @@ func (n *Node) EachClock(now clock.Time, visit func(station int32, earliest, lat
 }
 
 // watchField tells of the field processes that are lost or back, although nobody asks about them.
+// A server that has been away has heard nothing itself, so it judges nobody until it has caught up.
 func (n *Node) watchField() {
-	if !n.Ready(n.now) {
+	if !n.Answering(n.now) {
 		return
 	}
 	n.store.ForgetProcesses(n.now)

@@ -41,9 +41,10 @@ type rig struct {
 type rigServer struct {
 	*Node
 	*rig
-	stopped  bool
-	replies  []*api.Reply
-	renewals int
+	stopped      bool
+	replies      []*api.Reply
+	renewals     int
+	reportedLost []string
 }
 
 func newRig(t *testing.T, stations int) *rig {
@@ -161,9 +162,9 @@ func (s *rigServer) ToField(_ uint64, d *wire.Down) {
 	s.later(s.Self, func(*rigServer) { s.field.Receive(s.rig.now, s.Self-1, d) })
 }
 
-func (s *rigServer) Reply(_ uint64, r *api.Reply) { s.replies = append(s.replies, r) }
-func (s *rigServer) Renew(uint64)                 { s.renewals++ }
-func (s *rigServer) Resolve(*Grid, string, bool)  {}
-func (s *rigServer) Using(*Grid)                  {}
-func (s *rigServer) Alarm(_, _ string)            {}
-func (s *rigServer) LinksChanged(_, _ []string)   {}
+func (s *rigServer) Reply(_ uint64, r *api.Reply)  { s.replies = append(s.replies, r) }
+func (s *rigServer) Renew(uint64)                  { s.renewals++ }
+func (s *rigServer) Resolve(*Grid, string, bool)   {}
+func (s *rigServer) Using(*Grid)                   {}
+func (s *rigServer) Alarm(_, _ string)             {}
+func (s *rigServer) LinksChanged(lost, _ []string) { s.reportedLost = append(s.reportedLost, lost...) }
