@@ -17,9 +17,8 @@ type group struct {
 	// counted is nil unless the question is a count that recurs.
 	counted []countedPart
 	// Each part is in one of these. exact joins those that nothing could tighten, and the open ones await something.
-	exact       tally
-	open, loose []partTally
-	idle        []idlePart
+	exact tally
+	partLists
 	// rested joins the loose and the idle parts, and total all.
 	rested, total tally
 	// decimals is nil unless some waiter needs the sum without rounding.

@@ -36,6 +36,8 @@ type lane struct {
 	heard  bool
 	survey survey
 
+	// queued says that the lane is in the planner's list of those with waiters.
+	queued          bool
 	waiters         []*waiter
 	rounds          int
 	nextRound, used clock.Time
@@ -43,8 +45,6 @@ type lane struct {
 	nextRenewal clock.Time
 	// slow has an entry for each layout, once a round has had blockers.
 	slow []slowPart
-	// turn orders the lanes that are ready to open a round.
-	turn turn
 }
 
 func (p *Planner) enqueue(now clock.Time, w *waiter) {
@@ -62,38 +62,14 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now}
 		p.lanes[key] = l
 	}
-	if len(l.waiters) == 0 {
-		p.queued = append(p.queued, l)
+	if !l.queued {
+		p.queued, l.queued = append(p.queued, l), true
 	}
 	l.deadline, l.used, l.waiters = max(l.deadline, w.deadline()), now, append(l.waiters, w)
 }
 
-// openRounds takes the lanes whose callers have used the least time first, and reports whether any had to wait.
-func (p *Planner) openRounds(now clock.Time, touchedAt clock.Time) (behind bool) {
-	var ready []*lane
-	queued := p.queued
-	p.queued = make([]*lane, 0, len(queued))
-	for _, l := range queued {
-		if p.screen(now, l, touchedAt) && now >= l.nextRound {
-			ready = append(ready, l)
-		} else if len(l.waiters) > 0 {
-			p.queued = append(p.queued, l)
-		}
-	}
-	slices.SortStableFunc(ready, func(a, b *lane) int { return a.turn.compare(b.turn) })
-	for i, l := range ready {
-		// One round is opened whatever the time, or those under way could keep all others out.
-		if behind = i > 0 && p.shares.spent(); behind {
-			p.queued = append(p.queued, ready[i:]...)
-			break
-		}
-		p.open(now, l)
-	}
-	return behind
-}
-
-// screen refuses a lane's waiters that are out of time. It reports whether a round could take any now, and sets the turn.
-func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (ready bool) {
+// screen refuses a lane's waiters that are out of time. Of those that a round could take now, it returns the one whose turn is first.
+func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *waiter) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
 		// A round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
@@ -107,15 +83,15 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (ready b
 		case expired:
 			p.send(w, w.question.AtLimits(api.Overloaded), clock.Never)
 		case w.notBefore <= p.confirmed.At:
-			if turn := w.turn(); !ready || turn.compare(l.turn) < 0 {
-				l.turn, ready = turn, true
+			if first == nil || w.turn(now) < first.turn(now) {
+				first = w
 			}
 		case unconfirmed || w.notBefore <= now:
 			p.Out.Confirm()
 		}
 		return w.done
 	})
-	return ready
+	return first
 }
 
 // open starts a round for the lane's waiters that the confirmed instant suits.
@@ -134,9 +110,6 @@ func (p *Planner) open(now clock.Time, l *lane) {
 		}
 		return joins
 	})
-	if len(l.waiters) > 0 {
-		p.queued = append(p.queued, l)
-	}
 	l.nextRound = now.Add(min(time.Duration(l.parts)*partSpacing, l.deadline/12))
 	if len(waiters) > 0 {
 		p.begin(now, l, waiters)

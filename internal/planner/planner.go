@@ -58,11 +58,16 @@ type Planner struct {
 	confirmed evidence.Instant
 	// inTouch says that a majority of the servers has answered lately.
 	inTouch bool
+	// Since steadySince there has been a store to read, and the clock has not stood still. clockLosses is that store's.
+	steadySince clock.Time
+	clockLosses int
 
 	lanes   map[laneKey]*lane
 	layouts map[string]*layout
 	queued  []*lane
 	rounds  []*round
+	tasks   []task
+	spares  spares
 	pending int
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
@@ -103,6 +108,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		waiters, l.waiters = append(waiters, l.waiters...), nil
 	}
 	if store != p.store {
+		p.steadySince = now
 		for _, r := range p.rounds {
 			waiters = append(waiters, r.waiters...)
 		}
@@ -127,8 +133,10 @@ func (p *Planner) Pending() int { return p.pending }
 func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clock.Time) (behind bool) {
 	p.confirmed, p.inTouch = confirmed, touchedAt != -clock.Never
 	p.shares.begin(p.Stopwatch())
-	behind = p.advanceRounds(now)
-	behind = p.openRounds(now, touchedAt) || behind
+	if p.store != nil && (p.store.ClockLosses != p.clockLosses || confirmed.At == -clock.Never) {
+		p.steadySince, p.clockLosses = now, p.store.ClockLosses
+	}
+	behind = p.work(now, touchedAt)
 	if now >= p.cleanups {
 		p.cleanups = now.Add(cleanupEvery)
 		p.forgetIdle(now)

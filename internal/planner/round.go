@@ -9,8 +9,12 @@ import (
 	"halden.example/bracket/internal/evidence"
 )
 
-// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
-const lookSpacing = 20 * time.Microsecond
+const (
+	// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
+	lookSpacing = 20 * time.Microsecond
+	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
+	oldestInstant = 200 * time.Millisecond
+)
 
 // round answers queries about one instant, which is later than all their arrivals.
 type round struct {
@@ -36,7 +40,8 @@ type round struct {
 }
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
-	r := &round{lane: l, instant: p.confirmed, nextInstant: p.confirmed.At, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
+	instant := p.instantFor(waiters)
+	r := &round{lane: l, instant: instant, nextInstant: instant.At, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}
@@ -45,7 +50,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r.waitUntil = p.waitUntil(now, r)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, holdUntil: r.instant.At}
+		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At}
 		layout.used, g.counted = now, layout.countedFor(now, l.question)
 		p.readAll(now, r, g)
 		p.noteDemand(r, g)
@@ -60,27 +65,19 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	}
 	if p.advance(now, r, true); len(r.waiters) > 0 {
 		p.rounds = append(p.rounds, r)
+	} else {
+		p.spares.keep(r)
 	}
 }
 
-// advanceRounds reports whether it left any round that was due. Those that were looked at go to the back.
-func (p *Planner) advanceRounds(now clock.Time) (behind bool) {
-	var looked []*round
-	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool {
-		if now < r.nextLook {
-			return false
-		}
-		if now < r.replyBy && p.shares.spent() {
-			behind = true
-			return false
-		}
-		if p.look(now, r); len(r.waiters) > 0 {
-			looked = append(looked, r)
-		}
-		return true
-	})
-	p.rounds = append(p.rounds, looked...)
-	return behind
+// instantFor is the earliest that suits all the waiters. If they have had to wait, the evidence about it has come
+// meanwhile. So the further behind the planner is, the less work each round takes.
+func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
+	at := max(p.steadySince, p.confirmed.At.Add(-oldestInstant))
+	for _, w := range waiters {
+		at = max(at, w.notBefore)
+	}
+	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.confirmed.Hidden}
 }
 
 // look takes in what has arrived for a round, and acts on it.

@@ -1,9 +1,7 @@
 package planner
 
 import (
-	"cmp"
 	"maps"
-	"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -70,19 +68,4 @@ func (s *shares) fade(now clock.Time) {
 		one.used = clock.Faded(one.used, max(0, age), shareHalfLife)
 		return one.used < time.Microsecond
 	})
-}
-
-// turn is lower for a waiter that should go sooner.
-type turn struct{ client, name float64 }
-
-func (a turn) compare(b turn) int {
-	return cmp.Or(cmp.Compare(a.client, b.client), cmp.Compare(a.name, b.name))
-}
-
-// turn puts a waiter that has been begun on first, so that no work is wasted.
-func (w *waiter) turn() turn {
-	if w.rounds > 0 {
-		return turn{client: -1}
-	}
-	return turn{math.Ldexp(float64(w.payer.client.used), -w.Priority), float64(w.payer.name.used)}
 }

@@ -1,0 +1,101 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// When there is more to do than fits a slice, work that can wait gives way to work that cannot, and callers that
+// have used much time give way to those that have used little.
+
+const (
+	// A query needs promptTime for its barrier, a vouch and a batch of probes. Of the rest, it can spend a third
+	// waiting for its round to open, and an eighth waiting for each look.
+	promptTime           = 150 * time.Millisecond
+	openShare, lookShare = 3, 8
+	// mostSlack keeps a long deadline from counting for more against a caller than a flood's use of time does.
+	mostSlack = 300 * time.Millisecond
+)
+
+// task is a look at a round, or else the opening of a lane's next.
+type task struct {
+	round *round
+	lane  *lane
+	turn  time.Duration
+}
+
+// slack is how much longer work can wait that has been ready since then.
+func slack(now, ready, replyBy clock.Time, share time.Duration) time.Duration {
+	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/share).Sub(now)), mostSlack)
+}
+
+// turn is lower for a waiter that should go sooner. One that has been begun on goes first, so that no work is wasted.
+func (w *waiter) turn(now clock.Time) time.Duration {
+	if w.rounds > 0 {
+		return 0
+	}
+	return slack(now, w.arrived, w.replyBy, openShare) + w.payer.name.used + w.clientUsed()
+}
+
+func (w *waiter) clientUsed() time.Duration {
+	return time.Duration(math.Ldexp(float64(w.payer.client.used), -w.Priority))
+}
+
+// work does the tasks that are due, for about one slice of time, and reports whether it left any.
+func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
+	tasks := p.dueLanes(now, touchedAt, p.dueRounds(now, p.tasks[:0]))
+	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.turn, b.turn) })
+	opened := false
+	for _, t := range tasks {
+		// One round is opened whatever the time, or those under way could keep all others out.
+		switch r, spent := t.round, p.shares.spent(); {
+		case r != nil && spent && now < r.replyBy:
+			behind = true
+		case r != nil:
+			if p.look(now, r); len(r.waiters) == 0 {
+				p.spares.keep(r)
+			}
+		case spent && opened:
+			behind = true
+		default:
+			p.open(now, t.lane)
+			opened = true
+		}
+	}
+	clear(tasks)
+	p.tasks = tasks
+	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+	p.queued = slices.DeleteFunc(p.queued, func(l *lane) bool {
+		l.queued = len(l.waiters) > 0
+		return !l.queued
+	})
+	return behind
+}
+
+func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
+	for _, r := range p.rounds {
+		if now >= r.nextLook {
+			// Among those with no slack, the one that has waited longest goes first.
+			tasks = append(tasks, task{round: r, turn: cmp.Or(slack(now, r.nextLook, r.replyBy, lookShare), r.nextLook.Sub(now))})
+		}
+	}
+	return tasks
+}
+
+// dueLanes counts use of time from that of the client that has used least, so that a lone client is not held back for it.
+func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
+	first, least := len(tasks), time.Duration(math.MaxInt64)
+	for _, l := range p.queued {
+		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
+			tasks, least = append(tasks, task{lane: l, turn: w.turn(now)}), min(least, w.clientUsed())
+		}
+	}
+	for i := first; i < len(tasks); i++ {
+		tasks[i].turn -= least
+	}
+	return tasks
+}

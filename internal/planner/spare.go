@@ -1,0 +1,32 @@
+package planner
+
+import "math/bits"
+
+// sparesKept bounds the spare lists of each size.
+const sparesKept = 8
+
+// partLists is where a group keeps the parts that are not exact.
+type partLists struct {
+	open, loose []partTally
+	idle        []idlePart
+}
+
+// spares holds the lists of rounds that have ended, by the size of their layouts. Growing new ones is a tenth of a round's work.
+type spares [bits.UintSize][]partLists
+
+func (s *spares) take(l *layout) (lists partLists) {
+	if kept := &s[bits.Len(uint(len(l.parts)))]; len(*kept) > 0 {
+		lists, *kept = (*kept)[len(*kept)-1], (*kept)[:len(*kept)-1]
+	}
+	return lists
+}
+
+// keep takes the lists of a round that has ended.
+func (s *spares) keep(r *round) {
+	for i := range r.groups {
+		if kept := &s[bits.Len(uint(len(r.groups[i].parts)))]; len(*kept) < sparesKept {
+			*kept = append(*kept, r.groups[i].partLists)
+		}
+	}
+	r.groups = nil
+}
