@@ -33,6 +33,7 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 			alarm(sensor, fmt.Sprintf("read %v, which is outside its min and max", reading))
 		}
 	}
+	s.prefetchReports(station, f.Reports)
 	healthChanged := len(f.Health) > 0
 	for i := range f.Reports {
 		r := &f.Reports[i]
@@ -179,7 +180,13 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
 		current := vouch.Through.Sample(sampleGroup.Period)
+		for i := sampleGroup.First; i < min(sampleGroup.First+prefetchAhead, sampleGroup.End); i++ {
+			s.prefetchExtend(sampleGroup, i, current)
+		}
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
+			if i+prefetchAhead < sampleGroup.End {
+				s.prefetchExtend(sampleGroup, i+prefetchAhead, current)
+			}
 			through := current
 			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
 				through, behind = min(through, behind[0].Through), behind[1:]

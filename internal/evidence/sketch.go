@@ -20,13 +20,15 @@ type Sides struct {
 	Above, Below uint32
 	// Margin is how near to the cut any sensor is whose evidence rests on a vouch, or will. It is +Inf if there is none, and zero for one that straddles it.
 	Margin float64
+	// Step is the most that any of them moves in a sample.
+	Step float32
 	// Oldest is the oldest sample that placed a sensor, or NoSample.
 	Oldest int64
 }
 
 // Outside joins the sides of a range's upper cut with those of its lower. Above is then outside the range, and Below inside.
 func (upper Sides) Outside(lower Sides) Sides {
-	return Sides{upper.Above | lower.Below, upper.Below & lower.Above, min(upper.Margin, lower.Margin), min(upper.Oldest, lower.Oldest)}
+	return Sides{upper.Above | lower.Below, upper.Below & lower.Above, min(upper.Margin, lower.Margin), upper.Step, min(upper.Oldest, lower.Oldest)}
 }
 
 // Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
@@ -41,27 +43,32 @@ func (s *Store) Sides(row Row, sensors []int32, cut float64) Sides {
 
 // sides avoids branches on which side a sensor is, since those would be mispredicted.
 func (s *Store) sides(first, last, trusted int64, sensors []int32, cut float64) Sides {
-	var above, below uint32
+	var above, below, longestStep uint32
 	margin, sketches, oldest, oldestUsed := uint64(math.MaxInt64), s.sketches, last-trusted, NoSample
 	for i, sensor := range sensors {
 		k := &sketches[sensor]
 		over, under := float64(k.lo)-cut, cut-float64(k.hi)
-		age, step, vouched := max(0, last-k.sample), math.Float32bits(k.step), bit(!k.read)
-		if promised := bit(k.promised); age == 0 {
-			step = 0 // It may be infinite.
-		} else {
-			vouched = promised
+		vouched := bit(!k.read)
+		isAbove, isBelow := bit(over > 0), bit(under >= 0)
+		// A sample group is vouched for as a whole, so this branch seldom differs from one sensor to the next.
+		if k.sample != last || first != last {
+			reach, known := 0.0, bit(oldest <= k.sample)&bit(k.sample <= first)
+			if age := last - k.sample; age > 0 {
+				reach, vouched = float64(k.step)*float64(age), bit(k.promised)
+			}
+			isAbove, isBelow = bit(over > reach)&known, bit(under >= reach)&known
 		}
-		reach, known := float64(math.Float32frombits(step))*float64(age), bit(oldest <= k.sample)&bit(k.sample <= first)
-		isAbove, isBelow := bit(over > reach)&known, bit(under >= reach)&known
 		if above, below = above|isAbove<<(i&31), below|isBelow<<(i&31); isAbove|isBelow != 0 {
 			oldestUsed = min(oldestUsed, k.sample)
 		}
 		// The bits of floats that are not negative are in the order of their values.
 		distance := uint64(max(int64(math.Float64bits(over)), int64(math.Float64bits(under)), 0))
-		margin = min(margin, distance|(uint64(vouched)-1))
+		margin, longestStep = min(margin, distance|(uint64(vouched)-1)), max(longestStep, math.Float32bits(k.step))
 	}
-	return Sides{Above: above, Below: below, Oldest: oldestUsed, Margin: math.Float64frombits(min(margin, math.Float64bits(math.Inf(1))))}
+	return Sides{
+		Above: above, Below: below, Oldest: oldestUsed, Step: math.Float32frombits(longestStep),
+		Margin: math.Float64frombits(min(margin, math.Float64bits(math.Inf(1)))),
+	}
 }
 
 func bit(set bool) uint32 {
@@ -87,8 +94,7 @@ func (s *Store) redraw(index int32) {
 // above is the least float32 that is no less than v. A band that ends on a threshold must not reach past it.
 func above(v float64) float32 {
 	f := float32(max(v, -math.MaxFloat32))
-	if float64(f) < v {
-		return math.Nextafter32(f, float32(math.Inf(1)))
-	}
-	return f
+	// Half of all values need the next float, so a branch would be mispredicted. f has the sign of v, even if it is zero.
+	bits := math.Float32bits(f)
+	return math.Float32frombits(bits + bit(float64(f) < v)*(1-bits>>31*2))
 }

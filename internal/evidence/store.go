@@ -33,6 +33,8 @@ type Store struct {
 	Sensors      []Sensor
 	SampleGroups []SampleGroup
 	Stations     []Station
+	// Briefs never changes.
+	Briefs []Brief
 	// Probes is the latest probe of each sensor.
 	Probes []Probe
 	// Revisions rises with every change to what is known or expected of each station.
@@ -50,9 +52,18 @@ type Store struct {
 	shared      SharedCost
 }
 
+// Brief is what it takes to lay out a set of sensors. It is small, since most questions on some sites are new.
+type Brief struct {
+	Latency       time.Duration
+	StreamingCost float32
+	SampleGroup   int32
+}
+
 // Sensor is the present state of one sensor. What is read most comes first, so that it can be fetched by itself.
 type Sensor struct {
 	state
+	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
+	offer wire.Promise
 	// Profile came with the latest report.
 	Profile wire.Profile
 	// Reading is the latest value that was reported, of sample ReadAt. It proves nothing about later samples.
@@ -68,8 +79,8 @@ type state struct {
 	SilentSince clock.Time
 	// Heard says that the sensor has taken a sample, and so would have reported one outside its limits.
 	Heard bool
-	// offer was sent to replace Promise. It proves nothing until the station says that it was taken.
-	offer wire.Promise
+	// offered is the number of the offer.
+	offered uint32
 }
 
 // proof is what a vouch needs.
@@ -94,7 +105,7 @@ type proof struct {
 
 // Expected is the promise that the sensor most likely holds.
 func (sensor *Sensor) Expected() *wire.Promise {
-	if sensor.offer.Number == sensor.Promise.Number+1 && sensor.LatestSample <= sensor.offer.Start+1 {
+	if sensor.offered == sensor.Promise.Number+1 && sensor.LatestSample <= sensor.offer.Start+1 {
 		return &sensor.offer
 	}
 	return &sensor.Promise
@@ -110,7 +121,7 @@ func (sensor *Sensor) Guess() (float64, bool) {
 }
 
 // Offered notes an offer on its way to the sensor.
-func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer = offer }
+func (sensor *Sensor) Offered(offer wire.Promise) { sensor.offer, sensor.offered = offer, offer.Number }
 
 // SampleGroup is the sensors of one station that share a period and a kind, and so take each sample together.
 type SampleGroup struct {
@@ -166,7 +177,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	s := &Store{
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
-		sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
+		Briefs: make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
 		firstSampleGroup, onDemand := int32(len(s.SampleGroups)), false
@@ -220,6 +231,7 @@ func (s *Store) newSampleGroup(station, first, stationEnd int32) SampleGroup {
 			Step: row.Spec().MaxStep(),
 		}
 		sensor.Lag, sensor.SilentSince = row.Latency/2, clock.Never
+		s.Briefs[sampleGroup.End] = Brief{row.Latency, float32(row.StreamingCost()), sensor.SampleGroup}
 		s.redraw(sampleGroup.End)
 	}
 	sampleGroup.rowMask = 1<<bits.Len64(uint64(Memory/sampleGroup.Period)+2) - 1

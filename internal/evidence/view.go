@@ -113,6 +113,14 @@ func (v *View) Held(sensor int32) (interval.Interval, Basis, bool) {
 	return c.Interval, Basis(c.mark & 1), c.holds(v.Last)
 }
 
+// HeldOf has a bit for each of up to 32 sensors that Held can tell about.
+func (v *View) HeldOf(sensors []int32) (held uint32) {
+	for i := 0; i < len(sensors) && v.row != nil; i++ {
+		held |= bit(v.row[sensors[i]-v.sampleGroup.First].holds(v.Last)) << (i & 31)
+	}
+	return held
+}
+
 // Row is where a sample group keeps one sample. It is small, so that a reader can keep one for every sample group.
 type Row struct {
 	Sample int64
@@ -131,9 +139,6 @@ func (s *Store) Held(row Row, sensor int32) (interval.Interval, Basis, bool) {
 	c := &s.cells[row.offset+sensor]
 	return c.Interval, Basis(c.mark & 1), c.holds(row.Sample)
 }
-
-// Touch brings a cell into the processor's cache. The row may be the zero one, or out of date.
-func (s *Store) Touch(row Row, sensor int32) uint32 { return s.cells[row.offset+sensor].mark }
 
 func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest uint32) {
 	state := &v.store.Sensors[sensor]

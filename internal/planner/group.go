@@ -21,6 +21,9 @@ type group struct {
 	partLists
 	// rested joins the loose and the idle parts, and total all.
 	rested, total tally
+	// slowWidth is that of the members in slowOf.
+	slowOf    *slowMembers
+	slowWidth float64
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
 
@@ -38,38 +41,37 @@ func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
 	g.exact, g.rested, g.open, g.loose = a.empty(), a.empty(), g.open[:0], g.loose[:0]
 	g.idle = g.idle[:0]
-	for i := range int32(len(g.parts)) {
-		if i%prefetchParts == 0 && a.question.Aggregate != query.Count {
-			p.prefetch(g, g.parts[i:min(int(i)+prefetchParts, len(g.parts))])
+	unread := p.indexes[:len(g.parts)]
+	if g.counted != nil {
+		p.unread = p.unread[:0]
+		for _, i := range unread {
+			if p.recall(r, g, i) {
+				p.showWitness(r, g, i)
+			} else {
+				p.unread = append(p.unread, i)
+			}
 		}
-		if g.counted == nil || !p.recall(r, g, i) {
-			p.read(now, r, g, i)
-		} else {
-			p.showWitness(r, g, i)
-		}
+		unread = p.unread
 	}
+	p.readParts(now, r, g, unread)
 	p.sum(now, r, g)
 }
 
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
-	var unread []int32
-	if g.open, unread = withoutChanged(p, now, g.open, nil); len(unread) == 0 {
+	if g.open, p.unread = withoutChanged(p, now, g.open, p.unread[:0]); len(p.unread) == 0 {
 		return false
 	}
-	for _, i := range unread {
-		p.read(now, r, g, i)
-	}
+	p.readParts(now, r, g, p.unread)
 	p.sum(now, r, g)
 	return true
 }
 
 // readLoose also brings up to date all that a probe, from any round, could have tightened.
 func (p *Planner) readLoose(now clock.Time, r *round, g *group) (changed bool) {
-	var unread []int32
-	g.idle, unread = withoutChanged(p, now, g.idle, nil)
-	g.loose, unread = withoutChanged(p, now, g.loose, unread)
-	if g.open, unread = withoutChanged(p, now, g.open, unread); len(unread) == 0 {
+	g.idle, p.unread = withoutChanged(p, now, g.idle, p.unread[:0])
+	g.loose, p.unread = withoutChanged(p, now, g.loose, p.unread)
+	if g.open, p.unread = withoutChanged(p, now, g.open, p.unread); len(p.unread) == 0 {
 		return false
 	}
 	g.rested = r.lane.empty()
@@ -79,9 +81,7 @@ func (p *Planner) readLoose(now clock.Time, r *round, g *group) (changed bool) {
 	for i := range g.idle {
 		g.rested.addIdle(r.lane.arithmetic, &g.idle[i])
 	}
-	for _, i := range unread {
-		p.read(now, r, g, i)
-	}
+	p.readParts(now, r, g, p.unread)
 	p.sum(now, r, g)
 	return true
 }
@@ -183,6 +183,7 @@ func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*
 	more := true
 	each := func(t *partRead) {
 		part := &g.parts[t.part]
+		p.prefetchSensors(g.members[part.first:part.end], t.unsettled)
 		s.set(p, now, r, part.sampleGroup)
 		for rest := t.unsettled; rest != 0 && more; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]

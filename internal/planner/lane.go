@@ -43,8 +43,6 @@ type lane struct {
 	nextRound, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
 	nextRenewal clock.Time
-	// slow has an entry for each layout, once a round has had blockers.
-	slow []slowPart
 }
 
 func (p *Planner) enqueue(now clock.Time, w *waiter) {
@@ -149,6 +147,7 @@ func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool {
 		maps.DeleteFunc(l.counts, func(_ string, c *count) bool { return now.Sub(c.used) > countLife })
+		maps.DeleteFunc(l.slow, func(_ time.Duration, s *slowMembers) bool { return now >= s.until })
 		return now.Sub(l.used) > idleLife
 	})
 	p.forgetRecurring(func(h *recurring) bool { return now.Sub(h.last) > longestGap })

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/prefetch"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -21,6 +22,8 @@ type layout struct {
 	// periodic and onDemand say that some member is.
 	periodic, onDemand bool
 	counts             map[string]*count
+	// slow is by deadline, and nil until a round has had blockers.
+	slow map[time.Duration]*slowMembers
 }
 
 // count is what the rounds of one count share, whatever their deadlines.
@@ -33,9 +36,7 @@ type count struct {
 type part struct {
 	sampleGroup, station int32
 	first, end           int32
-	// step is the most that any of them moves in a sample. A declared rate is trusted for fullStride samples.
-	step       float64
-	fullStride int32
+	period               time.Duration
 }
 
 // memberMask has a bit for each member of a part.
@@ -60,16 +61,24 @@ func (p *Planner) layoutOf(set *query.Set) *layout {
 func (p *Planner) layOut(members []int32) *layout {
 	l := &layout{members: members, counts: map[string]*count{}}
 	for i, sensor := range members {
-		state := &p.store.Sensors[sensor]
-		if last := len(l.parts) - 1; last < 0 || l.parts[last].sampleGroup != state.SampleGroup || i-int(l.parts[last].first) == maxPart {
-			sampleGroup := &p.store.SampleGroups[state.SampleGroup]
-			stride := max(1, min(evidence.MaxStride, int32(evidence.Overdue/sampleGroup.Period)))
-			l.parts = append(l.parts, part{sampleGroup: state.SampleGroup, station: sampleGroup.Station, first: int32(i), fullStride: stride})
-			l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
+		brief := &p.store.Briefs[sensor]
+		if ahead := i + 2*prefetchAhead; ahead < len(members) {
+			prefetch.Of(&p.store.Briefs[members[ahead]])
 		}
-		last, row := &l.parts[len(l.parts)-1], &p.store.Inventory.Sensors[sensor]
-		last.end, last.step = int32(i+1), max(last.step, state.Step)
-		l.slowest, l.streamingCost = max(l.slowest, row.Latency), l.streamingCost+row.StreamingCost()
+		if last := len(l.parts) - 1; last < 0 || l.parts[last].sampleGroup != brief.SampleGroup || i-int(l.parts[last].first) == maxPart {
+			l.parts = append(l.parts, part{sampleGroup: brief.SampleGroup, first: int32(i)})
+			prefetch.Of(&p.store.SampleGroups[brief.SampleGroup].Station)
+		}
+		l.parts[len(l.parts)-1].end = int32(i + 1)
+		l.slowest, l.streamingCost = max(l.slowest, brief.Latency), l.streamingCost+float64(brief.StreamingCost)
+	}
+	for i := range l.parts {
+		sampleGroup := &p.store.SampleGroups[l.parts[i].sampleGroup]
+		l.parts[i].station, l.parts[i].period = sampleGroup.Station, sampleGroup.Period
+		l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
+	}
+	for len(p.indexes) < len(l.parts) {
+		p.indexes = append(p.indexes, int32(len(p.indexes)))
 	}
 	return l
 }
@@ -92,9 +101,10 @@ func (l *layout) countedFor(now clock.Time, q *query.Question) []countedPart {
 }
 
 // strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.
-func (p *part) strideAt(margin float64) int32 {
-	if steps := margin/p.step - 1e-6; steps >= 1 {
-		return int32(min(steps, float64(p.fullStride)))
+// A rate is trusted only until the sensor is overdue.
+func (p *part) strideAt(sides evidence.Sides) int32 {
+	if steps := sides.Margin/float64(sides.Step) - 1e-6; steps >= 1 {
+		return max(1, int32(min(steps, evidence.MaxStride, float64(evidence.Overdue)/float64(p.period))))
 	}
 	return 1
 }

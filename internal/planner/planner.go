@@ -72,12 +72,12 @@ type Planner struct {
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
 	sampleGroups []sampleGroupSummary
-	// touched keeps the compiler from dropping prefetches.
-	touched  uint32
-	accounts map[string]*account
-	shares   shares
-	recent   recent
-	cleanups clock.Time
+	// indexes counts from zero, as far as any layout has parts. unread is room for a list of those.
+	indexes, unread []int32
+	accounts        map[string]*account
+	shares          shares
+	recent          recent
+	cleanups        clock.Time
 
 	candidates []cover.Candidate
 	contenders []cover.Contender

@@ -37,32 +37,48 @@ func (s *setting) atWorst(a arithmetic, sensor int32, term interval.Interval, o 
 	}
 }
 
-// slowPart is the width of a set's slow members at their limits, as it was found a moment ago.
-type slowPart struct {
-	width float64
-	until clock.Time
+// slowLife is how long a list of slow members is used. A sensor's lag takes a few samples to change.
+const slowLife = 500 * time.Millisecond
+
+// slowMembers is a set's members that are slow for one deadline, as they were found a moment ago.
+type slowMembers struct {
+	sensors []int32
+	limits  []interval.Interval
+	until   clock.Time
 }
 
-// slowWidth counts the slow members whether or not they have been heard this time.
+// slowWidth is that of the slow members at their limits, whether or not they have been heard this time.
 func (p *Planner) slowWidth(now clock.Time, l *lane, g *group) float64 {
-	for len(l.slow) <= g.index {
-		l.slow = append(l.slow, slowPart{until: now})
+	if g.slowOf != nil && now < g.slowOf.until {
+		return g.slowWidth
 	}
-	found := &l.slow[g.index]
-	if now < found.until {
-		return found.width
+	if g.slowOf = g.slow[l.deadline]; g.slowOf == nil || now >= g.slowOf.until {
+		g.slowOf = p.findSlow(now, g.layout, l.deadline)
 	}
-	*found = slowPart{until: now.Add(cleanupEvery)}
-	for _, part := range g.parts {
-		s := setting{store: p.store, sampleGroup: &p.store.SampleGroups[part.sampleGroup], deadline: l.deadline}
-		if isPrompt(2*s.sampleGroup.SlowestLag, l.deadline) {
+	g.slowWidth = 0
+	for i, sensor := range g.slowOf.sensors {
+		g.slowWidth += l.term(sensor, g.slowOf.limits[i]).Width()
+	}
+	return g.slowWidth
+}
+
+func (p *Planner) findSlow(now clock.Time, l *layout, deadline time.Duration) *slowMembers {
+	found := &slowMembers{until: now.Add(slowLife)}
+	for _, part := range l.parts {
+		s := setting{store: p.store, sampleGroup: &p.store.SampleGroups[part.sampleGroup], deadline: deadline}
+		if isPrompt(2*s.sampleGroup.SlowestLag, deadline) {
 			continue
 		}
-		for _, sensor := range g.members[part.first:part.end] {
+		p.prefetchSensors(l.members[part.first:part.end], part.everyone())
+		for _, sensor := range l.members[part.first:part.end] {
 			if s.isSlow(sensor) {
-				found.width += l.term(sensor, p.store.Sensors[sensor].Limits).Width()
+				found.sensors, found.limits = append(found.sensors, sensor), append(found.limits, p.store.Sensors[sensor].Limits)
 			}
 		}
 	}
-	return found.width
+	if l.slow == nil {
+		l.slow = map[time.Duration]*slowMembers{}
+	}
+	l.slow[deadline] = found
+	return found
 }

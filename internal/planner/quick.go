@@ -15,22 +15,18 @@ import (
 // Most parts of most rounds await nothing and have nothing wrong. Reading one of those is a wait for memory and little
 // else, so this file reads it from two cache lines, and gives what tallyPart would.
 
-// prefetchParts is how many parts are asked of memory together.
-const prefetchParts = 32
-
 // sampleGroupSummary is what a setting has to say of a sample group, for as long as its station's revision and its sample last.
+// It fills one cache line.
 type sampleGroupSummary struct {
 	// The row's sample is surely current from from until until.
 	from, until clock.Time
-	// The sample group is calm until silentAt, for deadlines of at least leastDeadline.
-	silentAt      clock.Time
-	leastDeadline time.Duration
-	// The sample was taken at takenAt, and the one before it a period earlier.
-	takenAt         clock.Time
-	period          time.Duration
-	row             evidence.Row
-	revision        uint32
-	probed, carries bool
+	// The sample group is calm until silentAt, for deadlines of at least leastDeadlineMs. The sample was taken at takenAt.
+	silentAt, takenAt clock.Time
+	row               evidence.Row
+	revision          uint32
+	leastDeadlineMs   uint16
+	// awaited says that the sample has not been vouched for.
+	probed, carries, awaited bool
 }
 
 // idlePart is the tally of a part whose members are all exact or idle.
@@ -64,10 +60,14 @@ func (p *Planner) recall(r *round, g *group, index int32) bool {
 	return holds
 }
 
+func (p *Planner) stands(b *sampleGroupSummary, r *round, part *part) bool {
+	return b.revision == p.store.Revisions[part.station] && b.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < b.until
+}
+
 // summary is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
 func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSummary {
 	b, at := &p.sampleGroups[part.sampleGroup], r.instant.At
-	if b.revision == p.store.Revisions[part.station] && b.from <= at && at.Add(r.instant.Hidden) < b.until {
+	if p.stands(b, r, part) {
 		return b
 	}
 	var s setting
@@ -76,18 +76,11 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSumm
 	}
 	*b = sampleGroupSummary{
 		from: min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
-		silentAt: s.silentAt, leastDeadline: s.leastDeadline(),
-		takenAt: s.view.TakenAt(s.view.Last), period: s.sampleGroup.Period, carries: s.sampleGroup.Carries,
+		silentAt: s.silentAt, leastDeadlineMs: uint16(min(s.leastDeadline()/time.Millisecond+1, math.MaxUint16)),
+		takenAt: s.view.TakenAt(s.view.Last), carries: s.sampleGroup.Carries, awaited: s.station.Vouched < clock.StartOf(s.view.Last, part.period),
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.sampleGroup.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
 	}
 	return b
-}
-
-// prefetch starts the reads of some parts. Nothing here waits for another, so the processor overlaps them.
-func (p *Planner) prefetch(g *group, parts []part) {
-	for i := range parts {
-		p.touched += p.store.Touch(p.sampleGroups[parts[i].sampleGroup].row, g.members[parts[i].first])
-	}
 }
 
 // readQuickly reports false, having changed nothing, unless the part is one of those.
@@ -107,7 +100,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		if unread != 0 {
 			return false
 		}
-		sampledAt := b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * b.period)
+		sampledAt := b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
 		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.counted != nil {
 			g.counted[index] = countedPart{b.from, b.until, sampledAt, p.store.Upsets[part.station], part.station, uint16(r.lane.deadline.Milliseconds()), uint8(count.Lo)}
 		}
@@ -116,7 +109,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		}
 		return true
 	}
-	if now >= b.silentAt || r.lane.deadline < b.leastDeadline {
+	if now >= b.silentAt || r.lane.deadline < time.Duration(b.leastDeadlineMs)*time.Millisecond {
 		return false
 	}
 	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
@@ -162,7 +155,7 @@ func (a arithmetic) sides(part *part, sides evidence.Sides) (count interval.Inte
 		passing = sides.Below
 	}
 	if !math.IsInf(sides.Margin, 1) {
-		stride = part.strideAt(sides.Margin)
+		stride = part.strideAt(sides)
 	}
 	return interval.Point(float64(bits.OnesCount32(passing))), part.everyone() &^ (sides.Above | sides.Below), stride
 }

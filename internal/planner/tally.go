@@ -88,6 +88,11 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		plain, unread, stride = a.sides(part, sides)
 		oldest = sides.Oldest
 	}
+	if counting {
+		p.prefetchSensors(members, unread)
+	} else {
+		p.prefetchSensors(members, unread&^s.view.HeldOf(members))
+	}
 	s.complete(p, now, r, part.sampleGroup)
 	*out = partTally{partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, a.empty()}
 	for ; unread != 0; unread &= unread - 1 {

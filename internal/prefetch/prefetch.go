@@ -1,0 +1,8 @@
+// Package prefetch asks the processor for memory ahead of its use. Answering a query is mostly a wait for scattered
+// memory, and only a prefetch lets many such waits overlap. It never changes a result.
+package prefetch
+
+import "unsafe"
+
+// Of starts to fetch a value.
+func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) } //nolint:gosec // The memory is not read or written.
