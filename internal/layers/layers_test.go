@@ -21,7 +21,7 @@ var (
 	harness = []string{"internal/lab", "internal/field/device/devicetest", "cmd/bracket/internal/lab"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
-		"internal/interval", "internal/query", "internal/shape",
+		"internal/interval", "internal/query", "internal/shape", "internal/prefetch",
 		"internal/evidence", "internal/cover", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
 		"internal/node", "internal/field/sensor", "internal/field/station",
 	}

@@ -18,17 +18,25 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 	n.planner.Ask(now, ticket, ask, sampledAfter)
 }
 
-// Reply labels a reply. Its version rests on what has been applied, so after a barrier it is as high as any before.
-// One that rests on no evidence may have had no barrier, and has no version.
 func (n outputs) Reply(ticket uint64, r *api.Reply, instant clock.Time) {
 	if n.replica != nil {
 		n.replies++
 		r.ID = wire.ReplyID{Origin: n.origin(n.replica.Self()), Made: n.now, Serial: n.replies}.String()
 	}
+	n.Out.Reply(ticket, n.dated(r, instant))
+}
+
+func (n outputs) Fallback(ticket uint64, r *api.Reply, instant clock.Time) {
+	n.Out.Fallback(ticket, n.dated(r, instant))
+}
+
+// dated gives a reply its version, which rests on what has been applied, so after a barrier it is as high as any before.
+// One that rests on no evidence may have had no barrier, and has no version.
+func (n *Node) dated(r *api.Reply, instant clock.Time) *api.Reply {
 	if instant != clock.Never {
 		r.InstantMs, r.Version = n.unixMs(instant), n.replica.Generation()<<32|uint64(n.store.Second)
 	}
-	n.Out.Reply(ticket, r)
+	return r
 }
 
 // origin names a start of a server in the IDs of its replies. Its low byte is the server.

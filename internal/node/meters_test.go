@@ -197,4 +197,5 @@ func (*meters) Renew(uint64)                              {}
 func (*meters) Resolve(*Grid, string, bool)               {}
 func (*meters) Using(*Grid)                               {}
 func (*meters) Alarm(_, _ string)                         {}
+func (*meters) Fallback(uint64, *api.Reply)               {}
 func (*meters) LinksChanged(_, _ []string)                {}

@@ -37,6 +37,8 @@ const (
 type Outputs interface {
 	// Reply comes at most once for a ticket, and may never come.
 	Reply(ticket uint64, r *api.Reply)
+	// Fallback is the refusal to send if Reply does not come in time. A later one replaces it.
+	Fallback(ticket uint64, r *api.Reply)
 	ToPeer(server int, m *Message)
 	ToField(link uint64, d *wire.Down)
 	// Renew asks the registry's leader, if this is it, for a new generation above the given one.

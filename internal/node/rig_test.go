@@ -167,4 +167,5 @@ func (s *rigServer) Renew(uint64)                  { s.renewals++ }
 func (s *rigServer) Resolve(*Grid, string, bool)   {}
 func (s *rigServer) Using(*Grid)                   {}
 func (s *rigServer) Alarm(_, _ string)             {}
+func (*rigServer) Fallback(uint64, *api.Reply)     {}
 func (s *rigServer) LinksChanged(lost, _ []string) { s.reportedLost = append(s.reportedLost, lost...) }

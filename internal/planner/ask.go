@@ -46,6 +46,10 @@ type waiter struct {
 	// The instant must not be before notBefore, which is never before arrived.
 	arrived, notBefore, replyBy clock.Time
 
+	// The round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.
+	outdated     bool
+	nextFallback clock.Time
+
 	probed          int
 	cost            float64
 	rounds          int
@@ -65,7 +69,7 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 	arrived := clock.NoLater(now, -ask.Waited)
 	w := &waiter{
 		Ask: ask, ticket: ticket, account: p.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client),
-		arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left),
+		arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
 	}
 	if sampledAfter != clock.Never {
 		w.notBefore = max(arrived, clock.NoLater(sampledAfter, p.catalog.LongestPeriod(q)))

@@ -73,7 +73,7 @@ type bench struct {
 	stride int64
 	cutOff bool
 
-	replies []*api.Reply
+	replies, fallbacks []*api.Reply
 	// These are what the planner has asked of the field since the last query.
 	probed []int32
 	asked  int
@@ -109,10 +109,11 @@ func newBench(t *testing.T, meters ...meter) *bench {
 	return b
 }
 
-func (b *bench) Reply(_ uint64, r *api.Reply, _ clock.Time) { b.replies = append(b.replies, r) }
-func (b *bench) Confirm()                                   {}
-func (b *bench) Moved(*evidence.Process)                    {}
-func (b *bench) Alarm(_, _ string)                          {}
+func (b *bench) Reply(_ uint64, r *api.Reply, _ clock.Time)    { b.replies = append(b.replies, r) }
+func (b *bench) Fallback(_ uint64, r *api.Reply, _ clock.Time) { b.fallbacks = append(b.fallbacks, r) }
+func (b *bench) Confirm()                                      {}
+func (b *bench) Moved(*evidence.Process)                       {}
+func (b *bench) Alarm(_, _ string)                             {}
 
 func (b *bench) Frame(clock.Time, *evidence.Process, int32, *wire.Frame, evidence.Outcome) {}
 

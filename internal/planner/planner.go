@@ -26,6 +26,8 @@ const (
 type Outputs interface {
 	// Reply comes at most once for a ticket. instant is what the reply speaks of, or Never if it rests on no evidence.
 	Reply(ticket uint64, r *api.Reply, instant clock.Time)
+	// Fallback is a refusal to send if Reply does not come in time. A later one replaces it.
+	Fallback(ticket uint64, r *api.Reply, instant clock.Time)
 	// Confirm asks for a barrier.
 	Confirm()
 }

@@ -47,11 +47,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 		}
 		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
 	}
-	if r.witness != nil {
-		r.witness.Replied(reply)
-	}
-	trouble := p.troubled()
-	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
+	p.finish(reply)
 	if w.Request.Explain {
 		reply.Explain = p.explain()
 	}
@@ -59,6 +55,31 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 		reply.Certain, reply.Possible = p.list()
 	}
 	return reply
+}
+
+func (p *replier) finish(reply *api.Reply) {
+	if witness := p.round.witness; witness != nil {
+		witness.Replied(reply)
+	}
+	trouble := p.troubled()
+	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
+}
+
+// leaveFallbacks lets the server refuse from the evidence if this goroutine is held up past a deadline.
+// Each is made when half the time after the last has gone, so a query has few and the last is recent.
+func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
+	replier := replier{Planner: p, now: now, round: r}
+	for _, w := range r.waiters {
+		if w.outdated = w.outdated || changed; !w.outdated || now < w.nextFallback {
+			continue
+		}
+		w.outdated, w.nextFallback = false, now.Add(w.replyBy.Sub(now)/2)
+		if reply := replier.bounds(w, false); reply.Status == api.Refusal {
+			replier.finish(reply)
+			reply.Reason, reply.Probed, reply.Cost = api.Overloaded, w.probed, w.cost
+			p.Out.Fallback(w.ticket, reply, r.instant.At)
+		}
+	}
 }
 
 // troubled counts the question's unreachable sensors, whether or not they block, and names those that are out of range.

@@ -130,6 +130,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 		}
 		p.settle(now, r, !r.moving())
 	}
+	p.leaveFallbacks(now, r, changed)
 	open := 0
 	for i := range r.groups {
 		open += len(r.groups[i].open)

@@ -37,7 +37,8 @@ type activeQuery struct {
 	ticket   uint64
 	timer    *time.Timer
 	asked    bool
-	reply    *api.Reply
+	// fallback is the engine's latest refusal, for if its reply does not come in time.
+	reply, fallback *api.Reply
 }
 
 // unsettled holds the active queries that wait for their turn or for the engine. Its lock guards their timers.
@@ -140,14 +141,24 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 	}
 }
 
-// conclude makes the reply final, and records it. It falls back on the physical limits, which are true without the engine.
+// Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
+func (h *Handler) Fallback(ticket uint64, refusal *api.Reply) {
+	h.unsettled.Lock()
+	defer h.unsettled.Unlock()
+	if q := h.unsettled.byTicket[ticket]; q != nil {
+		q.fallback = refusal
+	}
+}
+
+// conclude makes the reply final, and records it. A query that the engine never began on gets the physical limits.
 func (h *Handler) conclude(q *activeQuery) {
 	if q.reply == nil {
-		reason := api.Overloaded
-		if !h.Engine.Ready() {
-			reason = api.NoQuorum
+		if q.reply = q.fallback; q.reply == nil {
+			q.reply = q.question.AtLimits(api.Overloaded)
 		}
-		q.reply = q.question.AtLimits(reason)
+		if !h.Engine.Ready() {
+			q.reply.Reason = api.NoQuorum
+		}
 	}
 	// Encoding is about a third of a reply's work. If an explanation no longer fits, the bounds go without it.
 	if len(q.reply.Explain) > 0 && q.sent.Add(q.times.Deadline).Sub(clock.Now()) < q.times.Work/3 {

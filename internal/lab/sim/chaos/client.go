@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"time"
 
 	"halden.example/bracket/api"
@@ -90,12 +91,12 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 		if l.asked[ticket] == nil || l.life != l || !l.running() {
 			return
 		}
-		reason := api.Overloaded
+		refusal := cmp.Or(l.fallbacks[ticket], c.question.AtLimits(api.Overloaded))
 		if !l.node.Answering(l.now()) {
-			reason = api.NoQuorum
+			refusal.Reason = api.NoQuorum
 		}
 		w.Unanswered++
-		l.reply(ticket, c.question.AtLimits(reason))
+		l.reply(ticket, refusal)
 	})
 }
 
@@ -104,4 +105,6 @@ func (l *life) reply(ticket uint64, reply *api.Reply) {
 		delete(l.asked, ticket)
 		replied(reply)
 	}
+	delete(l.world.bases, l.fallbacks[ticket])
+	delete(l.fallbacks, ticket)
 }

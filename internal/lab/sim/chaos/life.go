@@ -24,16 +24,17 @@ type life struct {
 	grid  *node.Grid
 	using uint64
 	// asked holds what to do with the reply to each of its tickets.
-	asked    map[uint64]func(*api.Reply)
-	tickets  uint64
-	draining bool
+	asked     map[uint64]func(*api.Reply)
+	fallbacks map[uint64]*api.Reply
+	tickets   uint64
+	draining  bool
 	// applied is what the node was last told of the members.
 	applied cluster.Applied
 }
 
 func newLife(s *server) (*life, error) {
 	w := s.world
-	l := &life{server: s, connections: map[uint64]*connection{}, asked: map[uint64]func(*api.Reply){}, using: w.version}
+	l := &life{server: s, connections: map[uint64]*connection{}, asked: map[uint64]func(*api.Reply){}, fallbacks: map[uint64]*api.Reply{}, using: w.version}
 	var err error
 	l.grid = node.Prepare(w.catalog, w.version, nil)
 	config := node.Config{Self: s.number, Policy: w.Policy, Grid: l.grid, Out: nodeOutputs{l}}
@@ -106,6 +107,11 @@ func drain(queue *[]func(clock.Time), now clock.Time) {
 type nodeOutputs struct{ *life }
 
 func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) { l.reply(ticket, r) }
+
+func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {
+	delete(l.world.bases, l.fallbacks[ticket])
+	l.fallbacks[ticket] = r
+}
 
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
 	send(l.world, route{l.number, to}, m, func(m *node.Message) {

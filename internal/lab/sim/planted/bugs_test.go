@@ -52,7 +52,7 @@ var bugs = []bug{
 		[]edit{
 			{"planner/lane.go", "case w.notBefore <= p.confirmed.At:", "case w.notBefore <= now:"},
 			{"planner/lane.go", "joins := w.notBefore <= p.confirmed.At", "joins := w.notBefore <= now"},
-			{"planner/round.go", "instant: p.confirmed, nextInstant: p.confirmed.At,", "instant: evidence.Instant{At: now}, nextInstant: now,"},
+			{"planner/round.go", "instant := p.instantFor(waiters)", "instant := evidence.Instant{At: now}"},
 			{"planner/round.go", "\tif changed || now >= r.replyBy {", `
 				if r.instant.At > p.confirmed.At {
 					p.Out.Confirm()

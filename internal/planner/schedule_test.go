@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+// slowly makes each look and each new round take a whole slice.
+func (b *bench) slowly() {
+	var used clock.Time
+	b.Stopwatch = func() clock.Time { used = used.Add(longestSlice); return used }
+}
+
+// askAll asks distinct questions that the evidence at hand answers.
+func (b *bench) askAll(n int, name string, deadlineMs int) {
+	for range n {
+		r := request(fmt.Sprintf("count(load > 60.%04d)", b.Pending()+len(b.replies)), 0, deadlineMs)
+		r.Client = name
+		b.Ask(b.now, 0, Ask{Request: r, Left: time.Duration(deadlineMs-35) * ms}, clock.Never)
+	}
+}
+
+func (b *bench) answersSum() bool {
+	return slices.ContainsFunc(b.replies, func(r *api.Reply) bool { return r.Status == api.Answer && r.High > 1 })
+}
+
+func TestShortDeadlineOvertakesABurstOfLongOnes(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.askAll(400, "", 1000)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 200), Left: 165 * ms}, clock.Never)
+	if b.step(); !b.answersSum() {
+		t.Errorf("the first replies were %+v", b.replies)
+	}
+	if b.await(); slices.ContainsFunc(b.replies, func(r *api.Reply) bool { return r.Status != api.Answer }) {
+		t.Error("some that waited were refused")
+	}
+}
+
+func TestFloodOfShortDeadlinesDoesNotKeepAnotherCallerOut(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 1000), Left: 965 * ms}, clock.Never)
+	for range 200 {
+		b.askAll(3, "flood", 200)
+		b.step()
+	}
+	if !b.answersSum() {
+		t.Error("the other caller is still waiting")
+	}
+}
+
+func TestQueryThatWaitedSpeaksOfItsArrivalAndSoAwaitsNoVouch(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(3002 * ms)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 1000), Left: 900 * ms, Waited: 50 * ms}, clock.Never)
+	if b.step(); !b.answersSum() {
+		t.Error("it waits for the sample that began after it arrived")
+	}
+}
+
+func TestInstantIsNotFromBeforeTheClockStoodStill(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(3002 * ms)
+	b.store.ClockLost(ms)
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 5, 1000), Left: 900 * ms, Waited: 50 * ms}, clock.Never)
+	if b.step(); len(b.replies) > 0 {
+		t.Errorf("got %+v, from the sample before", b.replies[0])
+	}
+}
+
+func TestQueryThatWasBegunLeavesARefusalFromTheEvidence(t *testing.T) {
+	b := newBench(t, within(1).away(400*ms), within(2).away(700*ms))
+	b.send(2500*ms, request("sum(load)", 0, 1000))
+	if b.step(); len(b.fallbacks) != 1 || b.fallbacks[0].Low < 96.9 || b.fallbacks[0].High > 103.1 || b.fallbacks[0].Reason != api.Overloaded {
+		t.Fatalf("the fallbacks are %+v", b.fallbacks)
+	}
+	if b.runUntil(3100 * ms); len(b.fallbacks) != 2 || b.fallbacks[1].High-b.fallbacks[1].Low > 4.1 {
+		t.Errorf("after the first probe's reply, the last of %d fallbacks is %+v", len(b.fallbacks), b.fallbacks[len(b.fallbacks)-1])
+	}
+}
