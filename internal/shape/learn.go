@@ -32,6 +32,19 @@ var smoothers = [...]struct{ follow, turn, odds float64 }{
 	{1, 0.4, 0.1}, {0.5, 0.4, 0.1}, {1, 1, 0.15},
 }
 
+// gains is what an error does to each smoother, by the number of steps seen. While those are few, each counts as it would in their mean.
+var gains = func() (g [History][len(smoothers)]struct{ level, slope float64 }) {
+	for seen := range g {
+		for i, s := range smoothers {
+			follow := max(s.follow, 1/float64(seen+1))
+			if g[seen][i].level = follow - 1; s.turn > 0 {
+				g[seen][i].slope = follow * max(s.turn, 1/float64(seen+3))
+			}
+		}
+	}
+	return g
+}()
+
 // Learn returns the profile of a signal from its latest good samples, oldest first.
 func Learn(samples []float64, limits interval.Interval) wire.Profile {
 	var buffer [History]float64
@@ -83,19 +96,16 @@ func takeOutJumps(p *wire.Profile, steps []float64, typical float64) {
 func forecast(p *wire.Profile, steps []float64, typical float64) {
 	// Levels are kept relative to the latest sample.
 	var level, slope, squares, lately [len(smoothers)]float64
-	count, recent, seen := 0.0, 0.0, 0.0
+	count, recent, seen := 0.0, 0.0, 0
 	for _, step := range steps {
 		if math.IsNaN(step) {
 			continue
 		}
 		count, recent, seen = count*recency+1, recent*gust+1, seen+1
-		// While samples are few, each counts as it would in their mean.
-		leastFollow, leastTurn := 1/(seen+1), 1/(seen+3)
-		for i, s := range smoothers {
-			miss, follow := step-level[i]-slope[i], max(s.follow, leastFollow)
-			if level[i] = (follow - 1) * miss; s.turn > 0 {
-				slope[i] += follow * max(s.turn, leastTurn) * miss
-			}
+		gain := &gains[seen]
+		for i := range smoothers {
+			miss := step - level[i] - slope[i]
+			level[i], slope[i] = gain[i].level*miss, slope[i]+gain[i].slope*miss
 			squares[i], lately[i] = squares[i]*recency+miss*miss, lately[i]*gust+miss*miss
 		}
 	}

@@ -45,9 +45,9 @@ func (h *history) at(k int64) float64 {
 // good fills buffer with the latest run of good samples, oldest first.
 func (h *history) good(buffer *[historyLen]float64) []float64 {
 	first := historyLen
-	for k := h.latest; !math.IsNaN(h.at(k)); k-- {
+	for k := h.latest; k >= h.oldest() && h.limits.Contains(h.values[k&(historyLen-1)]); k-- {
 		first--
-		buffer[first] = h.at(k)
+		buffer[first] = h.values[k&(historyLen-1)]
 	}
 	return buffer[first:]
 }
