@@ -1,20 +1,20 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 const (
@@ -23,40 +23,67 @@ const (
 	// fallbackMargin is how long before the deadline it settles for a refusal that another server might have bettered.
 	fallbackMargin = 5 * time.Millisecond
 	// A try that has lost runs on for up to lingering, since ending it would close its connection.
-	lingering   = time.Second
-	connections = 10_000
+	lingering = time.Second
+	// There are as many scripts as queries leave within usualWait, and at most mostScripts. Further ones connect when they ask.
+	usualWait, mostScripts = 200 * time.Millisecond, 3000
 )
 
 // Plain calls as a script with no client library would: one HTTP/1.1 POST for each query, to each server in turn.
 // It learns nothing about which servers are well.
 type Plain struct {
-	urls   []string
-	token  string
-	client http.Client
-	turn   atomic.Uint32
+	servers []*pool
+	turn    atomic.Uint32
+	// scripts is how many connections to each server are open from the start.
+	scripts int
 }
 
-// NewPlain takes the servers' base URLs. The token and the file of authorities may be empty.
-func NewPlain(urls []string, token, caFile string) (*Plain, error) {
-	transport := &http.Transport{MaxIdleConnsPerHost: connections, DisableCompression: true}
+// NewPlain takes the servers' base URLs, and the queries that are to come. The token and the file of authorities may be empty.
+func NewPlain(urls []string, token, caFile string, queries []workload.Query) (*Plain, error) {
+	trust := new(tls.Config)
 	if caFile != "" {
 		pem, err := os.ReadFile(caFile)
 		if err != nil {
 			return nil, err
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem)
+		trust.RootCAs = x509.NewCertPool()
+		trust.RootCAs.AppendCertsFromPEM(pem)
 	}
-	return &Plain{urls: urls, token: token, client: http.Client{Transport: transport}}, nil
+	p := &Plain{scripts: min(busiest(queries, usualWait), mostScripts)}
+	for _, url := range urls {
+		server, err := newPool(url, token, trust)
+		if err != nil {
+			return nil, err
+		}
+		p.servers = append(p.servers, server)
+	}
+	return p, nil
 }
 
-// Connect does nothing: a script's first query pays for its connection.
-func (*Plain) Connect(context.Context) {}
+// busiest is the most queries that leave within any span of that length.
+func busiest(queries []workload.Query, span time.Duration) (most int) {
+	first := 0
+	for i := range queries {
+		for queries[i].At-queries[first].At > span {
+			first++
+		}
+		most = max(most, i-first+1)
+	}
+	return most
+}
+
+// Connect opens the connections of scripts that were running before the workload began.
+func (p *Plain) Connect(ctx context.Context) {
+	var dialling sync.WaitGroup
+	for _, server := range p.servers {
+		dialling.Go(func() { server.fill(ctx, p.scripts) })
+	}
+	dialling.Wait()
+}
 
 // outcome is empty if the server gave no reply.
 type outcome struct {
-	reply   *api.Reply
-	mistake error
+	status int
+	body   []byte
 }
 
 // Ask returns the first reply. It asks the next server, with what is left of the deadline, after each fifth of that,
@@ -64,15 +91,19 @@ type outcome struct {
 func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error) {
 	deadline := time.Duration(request.DeadlineMs) * time.Millisecond
 	end, first := time.Now().Add(deadline), int(p.turn.Add(1))
-	outcomes := make(chan outcome, len(p.urls))
+	outcomes := make(chan outcome, len(p.servers))
 	fallback := &api.Reply{Status: api.Refusal, Reason: api.NoServer, Low: math.Inf(-1), High: math.Inf(1)}
 	next, giveUp := time.NewTimer(deadline), time.NewTimer(deadline)
 	for asked, open := 0, 0; ; {
 		if asked > 0 {
 			request.DeadlineMs = int(time.Until(end).Milliseconds())
 		}
-		if asked == 0 || asked < len(p.urls) && request.DeadlineMs >= api.MinDeadlineMs {
-			go p.post(ctx, p.urls[(first+asked)%len(p.urls)], request, end, outcomes)
+		if asked == 0 || asked < len(p.servers) && request.DeadlineMs >= api.MinDeadlineMs {
+			body, err := json.Marshal(request)
+			if err != nil {
+				return nil, err
+			}
+			go post(p.servers[(first+asked)%len(p.servers)], body, end, outcomes)
 			asked, open = asked+1, open+1
 			next.Reset(deadline / tries)
 		}
@@ -80,51 +111,41 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 			return fallback, nil
 		}
 		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		case <-next.C:
 		case <-giveUp.C:
 			return fallback, nil
 		case o := <-outcomes:
-			if o.mistake != nil || o.reply != nil && o.reply.Reason != api.NoQuorum && o.reply.Reason != api.Overloaded {
-				return o.reply, o.mistake
+			reply, mistake := o.decode()
+			if mistake != nil || reply != nil && reply.Reason != api.NoQuorum && reply.Reason != api.Overloaded {
+				return reply, mistake
 			}
-			if open--; o.reply != nil {
-				fallback = o.reply
+			if open--; reply != nil {
+				fallback = reply
 				giveUp.Reset(time.Until(end) - fallbackMargin)
 			}
 		}
 	}
 }
 
-func (p *Plain) post(ctx context.Context, url string, request api.Request, end time.Time, outcomes chan<- outcome) {
-	ctx, cancel := context.WithDeadline(ctx, end.Add(lingering))
-	defer cancel()
+func post(to *pool, body []byte, end time.Time, outcomes chan<- outcome) {
 	var o outcome
-	switch status, body, err := p.exchange(ctx, url, request); {
-	case err != nil || status >= http.StatusInternalServerError:
-	case status != http.StatusOK:
-		o.mistake = fmt.Errorf("status %d: %.200s", status, body)
-	default:
-		o.mistake = json.Unmarshal(body, &o.reply)
+	if status, reply, err := to.post(body, end.Add(lingering)); err == nil && status < http.StatusInternalServerError {
+		o = outcome{status, reply}
 	}
 	outcomes <- o
 }
 
-func (p *Plain) exchange(ctx context.Context, url string, request api.Request) (status int, body []byte, err error) {
-	if body, err = json.Marshal(request); err != nil {
-		return 0, nil, err
+// decode returns nil if the server gave no reply. Only the tries that are still wanted are decoded.
+func (o outcome) decode() (reply *api.Reply, mistake error) {
+	switch o.status {
+	case 0:
+		return nil, nil
+	case http.StatusOK:
+		reply = new(api.Reply)
+		return reply, json.Unmarshal(o.body, reply)
+	default:
+		return nil, fmt.Errorf("status %d: %.200s", o.status, o.body)
 	}
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/query", bytes.NewReader(body))
-	if err != nil {
-		return 0, nil, err
-	}
-	if p.token != "" {
-		post.Header.Set("Authorization", "Bearer "+p.token)
-	}
-	response, err := p.client.Do(post)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return response.StatusCode, body, err
 }

@@ -3,12 +3,16 @@ package bench
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 func TestPlainCallerMovesOnWithWhatIsLeftOfTheDeadline(t *testing.T) {
@@ -30,10 +34,39 @@ func TestPlainCallerMovesOnWithWhatIsLeftOfTheDeadline(t *testing.T) {
 		}))
 		t.Cleanup(first.Close)
 		t.Cleanup(echo.Close)
-		caller := testtool.MustGet(NewPlain([]string{echo.URL, first.URL}, "", ""))
+		caller := testtool.MustGet(NewPlain([]string{echo.URL, first.URL}, "", "", nil))
 		reply, err := caller.Ask(t.Context(), api.Request{Query: "sum(load)", DeadlineMs: 5000, Client: "script-1"})
 		if err != nil || reply.Status != api.Answer || reply.High > c.mostLeft || reply.Unit != "script-1" {
 			t.Errorf("after a server that is %s, got %+v, %v", name, reply, err)
 		}
+	}
+}
+
+func TestPlainCallerKeepsItsConnectionsAndReplacesClosedOnes(t *testing.T) {
+	var opened atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `{"status":"answer","low":0,"high":1,"unit":%q}`, r.Header.Get("Authorization"))
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			opened.Add(1)
+		}
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	queries := []workload.Query{{At: 0}, {At: time.Second}, {At: time.Second}, {At: time.Second + usualWait}, {At: time.Minute}}
+	caller := testtool.MustGet(NewPlain([]string{server.URL}, "secret", "", queries))
+	caller.Connect(t.Context())
+	testtool.Within(t, time.Minute, "three scripts connect", func() bool { return opened.Load() == 3 })
+	for _, want := range []int32{3, 4} {
+		for range 20 {
+			if reply, err := caller.Ask(t.Context(), api.Request{Query: "sum(load)", DeadlineMs: 5000}); err != nil || reply.Unit != "Bearer secret" {
+				t.Fatalf("got %+v, %v", reply, err)
+			}
+		}
+		if opened.Load() != want {
+			t.Errorf("%d connections were opened, want %d", opened.Load(), want)
+		}
+		server.CloseClientConnections()
 	}
 }

@@ -43,7 +43,7 @@ func (f *senderFlags) send(ctx context.Context, servers client.Config, load benc
 	load.Caller, load.Servers, load.Whole, load.Progress = library, len(servers.Servers), f.Save != "", os.Stderr
 	if f.Plain {
 		library.Close() // It has only checked the addresses.
-		if load.Caller, err = bench.NewPlain(library.Servers(), servers.Token, servers.CAFile); err != nil {
+		if load.Caller, err = bench.NewPlain(library.Servers(), servers.Token, servers.CAFile, load.Queries); err != nil {
 			return nil, err
 		}
 	}
