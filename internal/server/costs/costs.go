@@ -8,11 +8,8 @@ package costs
 
 import (
 	"math"
-	"slices"
-	"sort"
 	"sync"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/record"
 )
@@ -49,6 +46,7 @@ type Accounts struct {
 	heard []Uses
 
 	byKey map[Key]*account
+	rates *rates
 }
 
 // Hear takes what another server's Charge returned.
@@ -141,14 +139,11 @@ func rounded(cost float64) float64 {
 	return math.Ldexp(math.Round(fraction*2048)/2048, exponent)
 }
 
-// claim is the weights of all questions over one set, and then what a unit of each weight costs there.
-type claim struct{ onPushes, onStations float64 }
-
-// divide visits each set twice, however many questions share it.
+// divide visits each set once, however many questions share it, and again if this server has replies to charge.
 func (a *Accounts) divide(spent Spending) {
 	claims := map[*query.Set]claim{}
 	for _, c := range a.byKey {
-		if c.question != nil && c.catalog == spent.Catalog && c.Tightness > 0 {
+		if c.claims(spent.Catalog) {
 			for _, set := range c.question.Sets {
 				claims[set] = claim{claims[set].onPushes + c.Tightness, claims[set].onStations + c.Replies}
 			}
@@ -157,42 +152,26 @@ func (a *Accounts) divide(spent Spending) {
 	if len(claims) == 0 || len(spent.Pushes) == 0 {
 		return
 	}
-	stations := spent.Catalog.Inventory().Stations
-	bySensor, byStation := make([]float32, len(spent.Pushes)), make([]float32, len(stations))
-	for set, c := range claims {
-		for _, sensor := range set.Members {
-			bySensor[sensor] += float32(c.onPushes)
-		}
-		eachStation(stations, set, func(station int) { byStation[station] += float32(c.onStations) })
+	if a.rates == nil || a.rates.catalog != spent.Catalog {
+		a.rates = newRates(spent.Catalog)
 	}
-	prices := make(map[*query.Set]claim, len(claims))
-	for set := range claims {
-		var price claim
-		for _, sensor := range set.Members {
-			if cost := spent.Pushes[sensor]; cost > 0 {
-				price.onPushes += float64(cost / bySensor[sensor])
-			}
-		}
-		eachStation(stations, set, func(station int) { price.onStations += float64(spent.Stations[station] / byStation[station]) })
-		prices[set] = price
-	}
+	a.rates.set(spent, claims)
+	prices := map[*query.Set]claim{}
 	for _, c := range a.byKey {
-		if c.question != nil && c.catalog == spent.Catalog && c.Tightness > 0 {
-			for _, set := range c.question.Sets {
-				c.owed += (prices[set].onPushes*c.Tightness + prices[set].onStations*c.Replies) * c.own / c.Replies
+		if c.own == 0 || !c.claims(spent.Catalog) {
+			continue
+		}
+		for _, set := range c.question.Sets {
+			price, known := prices[set]
+			if !known {
+				price = a.rates.price(set)
+				prices[set] = price
 			}
+			c.owed += (price.onPushes*c.Tightness + price.onStations*c.Replies) * c.own / c.Replies
 		}
 	}
 }
 
-// eachStation relies on each station's sensors being together in the inventory.
-func eachStation(stations []inventory.Station, set *query.Set, visit func(station int)) {
-	for members := set.Members; len(members) > 0; {
-		next := sort.Search(len(stations), func(i int) bool { return stations[i].First > members[0] })
-		if visit(next - 1); next == len(stations) {
-			return
-		}
-		past, _ := slices.BinarySearch(members, stations[next].First)
-		members = members[past:]
-	}
+func (c *account) claims(catalog *query.Catalog) bool {
+	return c.question != nil && c.catalog == catalog && c.Tightness > 0
 }
