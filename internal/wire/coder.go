@@ -29,7 +29,7 @@ type coder struct {
 	read int
 }
 
-func (c *coder) fail() { c.failed, c.read = true, len(c.data) }
+func (c *coder) fail() { c.failed, c.read, c.spare = true, len(c.data), 0 }
 
 func (c *coder) uint(v uint64) uint64 {
 	if !c.reading {
@@ -80,25 +80,51 @@ func (c *coder) flags(flags ...*bool) {
 }
 
 // bits codes the low n bits of v, highest first.
-func (c *coder) bits(v uint64, n int) (coded uint64) {
-	for n > 0 && !c.failed {
-		switch {
-		case c.spare > 0:
-		case !c.reading:
-			c.data, c.open, c.spare = append(c.data, 0), len(c.data), 8
-		case c.read < len(c.data):
-			c.read, c.open, c.spare = c.read+1, c.read, 8
-		default:
-			c.fail()
-			return 0
-		}
-		take := min(n, c.spare)
-		if n, c.spare = n-take, c.spare-take; !c.reading {
-			c.data[c.open] |= byte(v>>n) & (1<<take - 1) << c.spare
-		}
-		coded = coded<<take | uint64(c.data[c.open]>>c.spare&(1<<take-1))
+func (c *coder) bits(v uint64, n int) uint64 {
+	if c.reading {
+		return c.readBits(n)
 	}
-	return coded
+	v &= 1<<uint(n) - 1
+	c.writeBits(v, n)
+	return v
+}
+
+// writeBits takes a v with no bits beyond the n.
+func (c *coder) writeBits(v uint64, n int) {
+	if c.spare > 0 {
+		if n <= c.spare {
+			c.spare -= n
+			c.data[c.open] |= byte(v << (c.spare & 7))
+			return
+		}
+		n -= c.spare
+		c.data[c.open] |= byte(v >> (n & 63))
+	}
+	// All eight bytes are appended, and those with no bits are dropped again.
+	end := len(c.data) + (n+7)>>3
+	c.data, c.open, c.spare = binary.BigEndian.AppendUint64(c.data, v<<uint(64-n))[:end], end-1, -n&7
+}
+
+func (c *coder) readBits(n int) (coded uint64) {
+	spare := c.spare
+	if spare > 0 {
+		coded = uint64(c.data[c.open]) & (1<<(spare&7) - 1)
+	}
+	if n <= spare {
+		c.spare = spare - n
+		return coded >> (c.spare & 7)
+	}
+	n -= spare
+	end := c.read + (n+7)>>3
+	if end > len(c.data) {
+		c.fail()
+		return 0
+	}
+	for _, b := range c.data[c.read : end-1] {
+		coded = coded<<8 | uint64(b)
+	}
+	c.read, c.open, c.spare = end, end-1, -n&7
+	return coded<<(8-c.spare&7) | uint64(c.data[end-1]>>(c.spare&7))
 }
 
 // unary codes n as so many ones, and a zero unless it is the most.
@@ -127,6 +153,12 @@ func (c *coder) unary(n, most int) (coded int) {
 
 // gamma codes zero in one bit, and any other number in twice its length.
 func (c *coder) gamma(v uint64) uint64 {
+	if length := bits.Len64(v); !c.reading && length <= 32 {
+		// The ones and their zero, which takes the place of v's highest bit.
+		top := uint64(1) << length >> 1
+		c.writeBits((1<<length-1)<<length|v&^top, max(1, 2*length))
+		return v
+	}
 	length := c.unary(bits.Len64(v), 64)
 	if length == 0 {
 		return 0
@@ -166,9 +198,12 @@ func list[T any](c *coder, some bool, items []T, each func(*T)) []T {
 	if !some {
 		return nil
 	}
-	var item, blank T
 	n := c.gamma(uint64(len(items)))
+	if n == 0 {
+		return items
+	}
 	if !c.reading {
+		var item T
 		for _, item = range items {
 			each(&item)
 		}
@@ -177,11 +212,11 @@ func list[T any](c *coder, some bool, items []T, each func(*T)) []T {
 	if c.entries += int(min(n, maxEntries+1)); c.entries > maxEntries {
 		c.fail()
 	}
-	// The list grows only as items arrive, so a false count reserves nothing.
-	for ; n > 0 && !c.failed; n-- {
-		item = blank
-		each(&item)
-		items = append(items, item)
+	// The list grows only as items arrive, so a false count reserves little.
+	const firstRoom = 16
+	for items = make([]T, 0, min(n, firstRoom)); n > 0 && !c.failed; n-- {
+		items = append(items, *new(T))
+		each(&items[len(items)-1])
 	}
 	return items
 }

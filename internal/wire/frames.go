@@ -102,7 +102,7 @@ type Frames []Frame
 
 // MarshalMsg implements msgp.Marshaler.
 func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
-	var c Codec
+	c := Codec{coder: coder{data: make([]byte, 0, frames.Msgsize())}, passing: new(stationState)}
 	c.frames(frames, 0)
 	return msgp.AppendBytes(to, c.data), nil
 }
@@ -110,7 +110,7 @@ func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
 	data, from, err := msgp.ReadBytesZC(from)
-	c := Codec{coder: coder{reading: true, data: data}}
+	c := Codec{coder: coder{reading: true, data: data}, passing: new(stationState)}
 	if *frames = c.frames(nil, 0); !c.finished() {
 		err = ErrMalformed
 	}

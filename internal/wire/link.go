@@ -34,6 +34,8 @@ type Codec struct {
 	knownMarks []Mark
 	// remembered counts the sensors whose last readings are kept.
 	remembered int
+	// passing, if set, is the state of whichever station was named last. None is numbered, since the codec is for one short message.
+	passing *stationState
 }
 
 // stationState is what has last been said of a station on this connection.
@@ -140,6 +142,13 @@ func (c *Codec) codeDown(down Down) Down {
 
 // station codes a name as its number on this connection, or as zero and the name itself the first time.
 func (c *Codec) station(name *string) *stationState {
+	if c.passing != nil {
+		if spelled := c.bytes([]byte(*name)); c.reading {
+			*name = string(spelled)
+		}
+		*c.passing = stationState{}
+		return c.passing
+	}
 	number := c.bits(uint64(c.byName[*name]), bits.Len(uint(len(c.stations))))
 	if number > uint64(len(c.stations)) {
 		c.fail()
