@@ -11,7 +11,7 @@ import (
 
 const (
 	// Fields are encoded by position, so the number in the stream's name rises when anything in a node.Message changes.
-	nodeStream = "node-2"
+	nodeStream = "node-3"
 	peerQueue  = 4096
 )
 
@@ -30,8 +30,9 @@ func newPeers(mesh *peer.Mesh, e *engine) *peers {
 	return &peers{
 		queue: make(chan outgoing, peerQueue),
 		stream: mesh.Stream(nodeStream, func(from int, data []byte) {
-			arrived, m := clock.Now(), new(node.Message)
-			if _, err := m.UnmarshalMsg(data); err != nil {
+			arrived := clock.Now()
+			m, err := decodeMessage(data)
+			if err != nil {
 				slog.Warn("dropped a malformed message", "server", from, "cause", err)
 				return
 			}
@@ -49,13 +50,13 @@ func (p *peers) send(server int, m *node.Message) {
 }
 
 func (p *peers) run(ctx context.Context) {
+	var encoder messageEncoder
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case out := <-p.queue:
-			data, _ := out.message.MarshalMsg(nil) // Appending to a slice cannot fail.
-			p.stream.Send(out.server, data)
+			p.stream.Send(out.server, encoder.encode(out.message))
 		}
 	}
 }

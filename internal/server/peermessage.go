@@ -1,0 +1,46 @@
+package server
+
+import (
+	"errors"
+	"slices"
+
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/replica"
+)
+
+// messageEncoder writes a beat's runs after the rest of its message. Each peer is usually sent the same run, which is encoded once.
+type messageEncoder struct {
+	last    replica.Run
+	encoded []byte
+}
+
+// encode ignores errors, since appending to a slice cannot fail.
+func (e *messageEncoder) encode(m *node.Message) []byte {
+	head, runs := *m, []replica.Run(nil)
+	if m.Beat != nil {
+		head.Beat, runs = new(*m.Beat), m.Beat.Runs
+		head.Beat.Runs = nil
+	}
+	data, _ := head.MarshalMsg(nil)
+	for _, run := range runs {
+		if run.Stream != e.last.Stream || run.First != e.last.First || !slices.Equal(run.Entries, e.last.Entries) {
+			e.last = run
+			e.encoded, _ = run.MarshalMsg(e.encoded[:0])
+		}
+		data = append(data, e.encoded...)
+	}
+	return data
+}
+
+func decodeMessage(data []byte) (*node.Message, error) {
+	m := new(node.Message)
+	data, err := m.UnmarshalMsg(data)
+	for err == nil && len(data) > 0 {
+		if m.Beat == nil {
+			return nil, errors.New("only a beat has runs")
+		}
+		m.Beat.Runs = append(m.Beat.Runs, replica.Run{})
+		data, err = m.Beat.Runs[len(m.Beat.Runs)-1].UnmarshalMsg(data)
+	}
+	return m, err
+}
