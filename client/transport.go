@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"time"
@@ -17,7 +18,9 @@ const (
 	idleConnections = 4096
 )
 
-var dialer = &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}
+func dial(ctx context.Context, _, address string) (net.Conn, error) {
+	return socket.Dial(ctx, &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}, address)
+}
 
 // callTransport speaks what any proxy does: HTTP/1.1, or HTTP/2 where TLS negotiates it.
 func callTransport(trust *trust) *http.Transport {
@@ -39,7 +42,7 @@ func streamTransport(trust *trust) *http.Transport {
 func newTransport(trust *trust, protocols ...string) *http.Transport {
 	t := &http.Transport{
 		Protocols:          new(http.Protocols),
-		DialContext:        dialer.DialContext,
+		DialContext:        dial,
 		DialTLSContext:     trust.dial(protocols),
 		DisableCompression: true,
 	}

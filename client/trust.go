@@ -74,7 +74,7 @@ func (t *trust) dial(protocols []string) func(ctx context.Context, network, addr
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		raw, err := dialer.DialContext(ctx, network, address)
+		raw, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

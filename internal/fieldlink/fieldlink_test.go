@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/socket"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (r recorder) expect(t *testing.T, want string) {
 
 func serve(t *testing.T, addr string) (hub *Hub, events recorder, bound string, stop func()) {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr)
+	listener, err := socket.Listen(t.Context(), addr, socket.ResendInCrowds)
 	testtool.Must(t, err)
 	events = make(recorder, 100)
 	hub = NewHub(events, nil)

@@ -84,7 +84,7 @@ func (h *Hub) Send(number uint64, down *wire.Down) {
 // Bytes counts what the sockets have carried in both directions, TLS included.
 func (h *Hub) Bytes() uint64 { return h.bytes.Load() }
 
-// Serve accepts links until ctx ends, and returns when all are closed. Link numbers start at 1 and are never reused.
+// Serve accepts links from a socket.Listen until ctx ends, and returns when all are closed. Link numbers start at 1 and are never reused.
 func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var links sync.WaitGroup

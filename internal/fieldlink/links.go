@@ -99,7 +99,7 @@ func (l *Links) keep(ctx context.Context, server int, addr string) {
 // connect returns when the connection has failed.
 func (l *Links) connect(ctx context.Context, server int, addr string) error {
 	dialer := net.Dialer{Timeout: dialTimeout, Control: socket.ResendInCrowds.Control}
-	tcp, err := dialer.DialContext(ctx, "tcp", addr)
+	tcp, err := socket.Dial(ctx, &dialer, addr)
 	if err != nil {
 		return err
 	}
@@ -143,15 +143,12 @@ func (l *Links) connect(ctx context.Context, server int, addr string) error {
 	return errors.Join(err, deliver(nil))
 }
 
-func (l *Links) secure(socket net.Conn, addr string) (conn net.Conn, stillTrusted func() error) {
+func (l *Links) secure(tcp net.Conn, addr string) (conn net.Conn, stillTrusted func() error) {
 	if l.tlsConfig == nil {
-		return socket, func() error { return nil }
+		return tcp, func() error { return nil }
 	}
-	config := l.tlsConfig().Clone()
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(addr) // The address has just been dialled, so it splits.
-	}
-	secured := tls.Client(socket, config)
+	config := l.tlsConfig()
+	secured := socket.Secure(tcp, config, addr)
 	return secured, func() error {
 		if config.VerifyConnection == nil {
 			return nil

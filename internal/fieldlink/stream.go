@@ -74,14 +74,11 @@ func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
 
 func giveUpWhenUnheard(conn net.Conn) error {
 	// One lost check now ends a link. Links that opened together must not all be checked together, and overflow a queue.
-	if err := conn.(*net.TCPConn).SetKeepAlivePeriod(keepAliveAfter + rand.N(keepAliveSpread)); err != nil {
+	tcp := conn.(*socket.Conn)
+	if err := tcp.SetKeepAlivePeriod(keepAliveAfter + rand.N(keepAliveSpread)); err != nil {
 		return err
 	}
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
-	}
-	return socket.GiveUpWhenUnheard(raw, unheardLimit)
+	return socket.GiveUpWhenUnheard(tcp.Raw, unheardLimit)
 }
 
 // send never blocks: a message that finds the queue full is lost.

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -59,8 +58,14 @@ func (m *Mesh) dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := &net.Dialer{Control: func(network, address string, raw syscall.RawConn) error {
 		return errors.Join(socket.ResendSoon.Control(network, address, raw), socket.GiveUpWhenUnheard(raw, longestTrip))
 	}}
-	if m.config.ClientTLS == nil {
-		return dialer.DialContext(ctx, "tcp", address)
+	conn, err := socket.Dial(ctx, dialer, address)
+	if err != nil || m.config.ClientTLS == nil {
+		return conn, err
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: m.config.ClientTLS()}).DialContext(ctx, "tcp", address)
+	secured := socket.Secure(conn, m.config.ClientTLS(), address)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }

@@ -22,13 +22,17 @@ const (
 	ResendInCrowds = Resend(50 * time.Millisecond)
 )
 
-// Listen opens a TCP port that is ready for a burst of connections.
+// Listen opens a TCP port that is ready for a burst of connections. Each is a *Conn.
 func Listen(ctx context.Context, address string, resend Resend) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
 		return errors.Join(reserveDescriptors(raw), resend.Control(network, address, raw))
 	}}
 	config.SetMultipathTCP(false) // Go's default for listeners, and such a socket refuses the option.
-	return config.Listen(ctx, "tcp", address)
+	tcp, err := config.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{tcp}, nil
 }
 
 // IsLoopback reports whether a host name or address can only mean this machine.

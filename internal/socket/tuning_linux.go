@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,7 +45,11 @@ func GiveUpWhenUnheard(raw syscall.RawConn, limit time.Duration) error {
 func Delays(raw syscall.RawConn) (sinceData, roundTrip time.Duration) {
 	const tick = 4 * time.Millisecond  // The kernel counts the first in ticks.
 	_ = raw.Control(func(fd uintptr) { // Either call fails only on a closed connection.
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Min_rtt <= info.Rtt {
+		var info unix.TCPInfo
+		size := uint32(unix.SizeofTCPInfo)
+		// It is a raw call for the reason that Conn gives.
+		_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		if errno == 0 && info.Min_rtt <= info.Rtt {
 			sinceData = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-tick)
 			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
 		}

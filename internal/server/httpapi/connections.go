@@ -115,8 +115,8 @@ func (cs *connections) accept(ctx context.Context, conn net.Conn) context.Contex
 	if secure, ok := conn.(*tls.Conn); ok {
 		c.socket = secure.NetConn() // Closing the TLS would wait for the caller to read.
 	}
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
+	if tcp, ok := c.socket.(*socket.Conn); ok {
+		c.raw = tcp.Raw
 		c.name, c.local = tcp.RemoteAddr().String(), localAt(tcp.RemoteAddr().(*net.TCPAddr).IP)
 	}
 	c.needed(c.accepted)

@@ -28,7 +28,7 @@ func TestOnlyPromptCallersGetQuickResends(t *testing.T) {
 		var floor time.Duration
 		h.connections.mu.Lock()
 		for accepted := range h.connections.open {
-			testtool.Must(t, testtool.MustGet(accepted.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {
+			testtool.Must(t, testtool.MustGet(accepted.(*socket.Conn).SyscallConn()).Control(func(fd uintptr) {
 				floor = time.Duration(testtool.MustGet(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US))) * time.Microsecond
 			}))
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -20,6 +19,7 @@ import (
 	"halden.example/bracket/internal/lab/sim/record"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/socket"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func (l *server) FromField(link uint64, up *wire.Up) {
 func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	listener, l := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0")), &server{}
+	listener, l := testtool.MustGet(socket.Listen(ctx, "127.0.0.1:0", socket.ResendInCrowds)), &server{}
 	l.hub = fieldlink.NewHub(l, nil)
 	go l.hub.Serve(ctx, listener)
 
