@@ -21,4 +21,7 @@ type serverCommand struct {
 	Sandbox     *url.URL       `placeholder:"URL" help:"The fault controls of 'bracket up', which sets this."`
 }
 
-func (c *serverCommand) Run(ctx context.Context) error { return server.Run(ctx, server.Config(*c)) }
+func (c *serverCommand) Run(ctx context.Context) error {
+	server.UseHugePages()
+	return server.Run(ctx, server.Config(*c))
+}

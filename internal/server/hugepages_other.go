@@ -1,0 +1,6 @@
+//go:build !linux
+
+package server
+
+// UseHugePages needs Linux.
+func UseHugePages() {}
