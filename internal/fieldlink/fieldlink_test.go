@@ -115,7 +115,7 @@ func TestOtherVersionIsRefusedByName(t *testing.T) {
 }
 
 func TestStuckLinksKeepNoOtherWaiting(t *testing.T) {
-	crew := &writers{spare: 1}
+	crew := &writers{most: 1}
 	var last net.Conn
 	for range 4 {
 		ours, theirs := net.Pipe()

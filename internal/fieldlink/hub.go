@@ -61,7 +61,7 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 	// However many links there are, writes and handshakes each leave half the processors to the rest of the server.
 	share := max(1, runtime.GOMAXPROCS(0)/2)
 	return &Hub{
-		handler: handler, guard: guard, writers: writers{spare: share}, turns: make(chan struct{}, share),
+		handler: handler, guard: guard, writers: writers{most: share}, turns: make(chan struct{}, share),
 		complain: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 }

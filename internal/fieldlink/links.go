@@ -46,7 +46,7 @@ func Dial(ctx context.Context, addrs []string, tlsConfig func() *tls.Config) *Li
 	l := &Links{
 		streams:   make([]atomic.Pointer[stream], len(addrs)),
 		tlsConfig: tlsConfig,
-		writers:   writers{spare: len(addrs)},
+		writers:   writers{most: len(addrs)},
 		inbox:     make(chan Incoming, queueLength),
 	}
 	for server, addr := range addrs {

@@ -5,24 +5,28 @@ import (
 	"time"
 )
 
-// stallAfter is how long a write may take before it is put down to a full socket.
-const stallAfter = 5 * time.Millisecond
+const (
+	// stallAfter is how long a write may take before it is put down to a full socket.
+	stallAfter = 5 * time.Millisecond
+	// streamsPerWriter may wait before another goroutine starts. Waking a thread costs more than several writes.
+	streamsPerWriter = 16
+)
 
 // writers writes for any number of streams with a few goroutines. With one for each stream, a message to
 // thousands would put them all ahead of the beats in the scheduler's queue, and the other servers would find this one silent.
 type writers struct {
 	mu    sync.Mutex
 	ready []*stream
-	// spare is how many more goroutines may start.
-	spare int
+	// running counts the goroutines, apart from those that have stalled.
+	running, most int
 }
 
 func (w *writers) schedule(s *stream) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ready = append(w.ready, s)
-	if w.spare > 0 {
-		w.spare--
+	if w.running < w.most && len(w.ready) > w.running*streamsPerWriter {
+		w.running++
 		go w.work()
 	}
 }
@@ -42,7 +46,7 @@ func (w *writers) next() (s *stream) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.ready) == 0 {
-		w.spare++
+		w.running--
 		return nil
 	}
 	s, w.ready[0], w.ready = w.ready[0], nil, w.ready[1:]

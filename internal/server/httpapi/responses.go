@@ -46,12 +46,14 @@ func (s *stream) ready(p *response) {
 // write returns once reading has ended and nothing is owed.
 func (s *stream) write(read <-chan struct{}) {
 	var out []byte
+	var next clock.Time
 	for read != nil || s.owed.Load() > 0 {
 		select {
 		case <-read:
 			read = nil
 		case <-s.responses.Ready():
 		}
+		time.Sleep(min(writeGap, next.Sub(clock.Now())))
 		for batch := range slices.Chunk(s.responses.Take(), writeEvery) {
 			out = out[:0]
 			for _, p := range batch {
@@ -77,7 +79,7 @@ func (s *stream) write(read <-chan struct{}) {
 		if cap(out) > keptBytes {
 			out = nil
 		}
-		time.Sleep(writeGap)
+		next = clock.Now().Add(writeGap)
 	}
 }
 
