@@ -275,7 +275,7 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 // changed notes a change that may also alter which sensors are in trouble.
 func (s *Store) changed(station int32) {
 	s.upset(station)
-	s.trouble.listedAt = -clock.Never
+	s.trouble.note(station, len(s.Stations))
 }
 
 func (s *Store) upset(station int32) {

@@ -16,7 +16,7 @@ func (p *replier) blockers() *api.Reply {
 	p.blame = &api.Reply{Reason: api.TooSlow}
 	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
 		g := &r.groups[i]
-		p.eachUnsettled(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		p.eachHeldUp(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 			// What is still on its way at the deadline has blocked too.
 			if (o.blocks() || a.expected(sensor, term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
 				p.blameSensor(s, sensor, o)

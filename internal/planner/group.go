@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math/bits"
 	"slices"
 
 	"halden.example/bracket/internal/clock"
@@ -163,43 +162,4 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 // proven is the interval that the evidence proves.
 func (g *group) proven(a arithmetic) interval.Interval {
 	return a.result(g.total.known(a), g.total.magnitude, len(g.members))
-}
-
-// eachSensor visits every sensor of a group.
-func (p *Planner) eachSensor(now clock.Time, r *round, g *group, visit func(s *setting, sensor int32)) {
-	var s setting
-	for i := range g.parts {
-		s.set(p, now, r, g.parts[i].sampleGroup)
-		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
-			visit(&s, sensor)
-		}
-	}
-}
-
-// eachUnsettled visits the sensors whose terms are not exact, while visit returns true.
-func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit func(*setting, int32, interval.Interval, *status) bool) {
-	var s setting
-	var o status
-	more := true
-	each := func(t *partRead) {
-		part := &g.parts[t.part]
-		p.prefetchSensors(g.members[part.first:part.end], t.unsettled)
-		s.set(p, now, r, part.sampleGroup)
-		for rest := t.unsettled; rest != 0 && more; rest &= rest - 1 {
-			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
-			have, basis, _ := s.view.At(sensor)
-			if term := r.lane.term(sensor, have); term.Lo != term.Hi {
-				o = s.status(sensor, have, basis)
-				more = visit(&s, sensor, term, &o)
-			}
-		}
-	}
-	for i := 0; i < len(g.idle) && more; i++ {
-		each(&g.idle[i].partRead)
-	}
-	for _, tallies := range [...][]partTally{g.loose, g.open} {
-		for i := 0; i < len(tallies) && more; i++ {
-			each(&tallies[i].partRead)
-		}
-	}
 }

@@ -63,7 +63,7 @@ func (p *Planner) mustMove(now clock.Time, r *round, g *group) bool {
 
 // passSpent sets the next instant past the boundaries of a group's spent sensors.
 func (p *Planner) passSpent(now clock.Time, r *round, g *group) {
-	p.eachUnsettled(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
+	p.eachHeldUp(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
 		if o.prospect == spent && s.instant < s.station.JumpedAt() {
 			r.nextInstant = max(r.nextInstant, s.station.JumpedAt())
 		} else if o.prospect == spent && s.view.First != s.view.Last {

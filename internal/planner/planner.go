@@ -76,6 +76,7 @@ type Planner struct {
 	sampleGroups []sampleGroupSummary
 	// indexes counts from zero, as far as any layout has parts. unread is room for a list of those.
 	indexes, unread []int32
+	visited         []*partRead
 	accounts        map[string]*account
 	shares          shares
 	recent          recent

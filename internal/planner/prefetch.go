@@ -44,3 +44,10 @@ func (p *Planner) prefetchSensors(members []int32, which memberMask) {
 		p.store.PrefetchSensor(members[bits.TrailingZeros32(which)])
 	}
 }
+
+func (p *Planner) prefetchUnsettled(g *group, t *partRead) {
+	part := &g.parts[t.part]
+	p.store.PrefetchView(part.sampleGroup, part.station)
+	p.store.PrefetchCells(p.sampleGroups[part.sampleGroup].row, g.members[part.first:part.end])
+	p.prefetchSensors(g.members[part.first:part.end], t.unsettled)
+}

@@ -25,7 +25,7 @@ func (r *round) blockedFor(g *group) bool {
 // to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
 func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 	a, visits := r.lane.arithmetic, 0
-	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 		state := &p.store.Sensors[sensor]
 		matters := !a.extreme || term.Lo < g.total.expected.Lo
 		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&

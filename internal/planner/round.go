@@ -135,7 +135,9 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	for i := range r.groups {
 		open += len(r.groups[i].open)
 	}
-	gap := 1 + min(time.Duration(open)*lookSpacing, r.lane.deadline/25)
+	// Evidence trickles in, and each look reads a part again for any of it. So a round with time to spare looks less and less often.
+	unhurried := min(now.Sub(r.instant.At)/lookShare, slack(now, now, r.replyBy, lookShare), evidence.Slack)
+	gap := 1 + min(max(time.Duration(open)*lookSpacing, unhurried), r.lane.deadline/25)
 	if now < r.waitUntil {
 		gap = max(gap, evidence.Slack)
 	}
