@@ -32,6 +32,8 @@ type round struct {
 	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
 	replyBy, lastReplyBy, nextLook clock.Time
 	probed                         []int32
+	// took is how long the last look took, or else the opening.
+	took time.Duration
 	// needsNoted says that the gateways have been told which vouches the round depends on.
 	needsNoted bool
 	// resent says that some waiter came with part of its deadline spent.
@@ -142,7 +144,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 		gap = max(gap, evidence.Slack)
 	}
 	r.nextLook = min(r.replyBy, now.Add(gap))
-	p.shares.charge(p.Stopwatch(), r.payers)
+	r.took = p.shares.charge(p.Stopwatch(), r.payers)
 }
 
 // waiting reports whether anything that is worth waiting for is on its way.

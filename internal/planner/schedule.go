@@ -9,8 +9,8 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// When there is more to do than fits a slice, work that can wait gives way to work that cannot, and callers that
-// have used much time give way to those that have used little.
+// When there is more to do than fits a slice, work that can wait gives way to work that cannot, large work to small,
+// and callers that have used much time to those that have used little.
 
 const (
 	// A query needs promptTime for its barrier, a vouch and a batch of probes. Of the rest, it can spend a third
@@ -19,6 +19,10 @@ const (
 	openShare, lookShare = 3, 8
 	// mostSlack keeps a long deadline from counting for more against a caller than a flood's use of time does.
 	mostSlack = 300 * time.Millisecond
+	// Work counts as workWeight times as much slack, so that many small rounds do not miss their deadlines behind a large one.
+	workWeight = 10
+	// Reading a sensor takes about sensorTime.
+	sensorTime = 40 * time.Nanosecond
 )
 
 // task is a look at a round, or else the opening of a lane's next.
@@ -43,6 +47,13 @@ func (w *waiter) turn(now clock.Time) time.Duration {
 
 func (w *waiter) clientUsed() time.Duration {
 	return time.Duration(math.Ldexp(float64(w.payer.client.used), -w.Priority))
+}
+
+func openingTime(l *lane) (t time.Duration) {
+	for _, set := range l.question.Sets {
+		t += time.Duration(len(set.Members)) * sensorTime
+	}
+	return t
 }
 
 // work does the tasks that are due, for about one slice of time, and reports whether it left any.
@@ -79,8 +90,9 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
 		if now >= r.nextLook {
-			// Among those with no slack, the one that has waited longest goes first.
-			tasks = append(tasks, task{round: r, turn: cmp.Or(slack(now, r.nextLook, r.replyBy, lookShare), r.nextLook.Sub(now))})
+			// One with no slack moves up for as long as it waits.
+			turn := cmp.Or(slack(now, r.nextLook, r.replyBy, lookShare), r.nextLook.Sub(now))
+			tasks = append(tasks, task{round: r, turn: turn + workWeight*r.took})
 		}
 	}
 	return tasks
@@ -91,7 +103,7 @@ func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
 	first, least := len(tasks), time.Duration(math.MaxInt64)
 	for _, l := range p.queued {
 		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
-			tasks, least = append(tasks, task{lane: l, turn: w.turn(now)}), min(least, w.clientUsed())
+			tasks, least = append(tasks, task{lane: l, turn: w.turn(now) + workWeight*openingTime(l)}), min(least, w.clientUsed())
 		}
 	}
 	for i := first; i < len(tasks); i++ {

@@ -11,7 +11,7 @@ import (
 const (
 	// maxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
 	maxBatches = 3
-	// The first urgentProbes of a plan leave at once, so that a small one never waits behind a large one.
+	// A plan of up to urgentProbes leaves at once, so that it never waits behind a large one.
 	urgentProbes = 320
 )
 
@@ -77,8 +77,8 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 // sendPlan reports whether any of the probes was not on its way already.
 func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) (isNew bool) {
 	before, dearest := len(p.Requests.Probes), 0.0
-	for i, c := range probes {
-		if i < urgentProbes {
+	for _, c := range probes {
+		if len(probes) <= urgentProbes {
 			p.probe(now, r.instant.At, c.Sensor)
 		} else {
 			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now))

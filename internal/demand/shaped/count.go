@@ -1,7 +1,6 @@
 package shaped
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -26,12 +25,18 @@ const (
 	rateMemory = 40
 	// discount of each threshold's first sighting is taken as evidence of new thresholds nearby, not of its own return.
 	discount = 0.5
+	// priceLife is short against a sample, in which prices move little.
+	priceLife = 50 * time.Millisecond
 )
 
 // thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.
 type thresholds struct {
 	novelty
 	seen []threshold
+	// places is where those are, and prices what they cost at pricedAt. Contacts come in bursts, and each reads dozens.
+	places   []float64
+	prices   [][costLevels]float32
+	pricedAt clock.Time
 }
 
 // threshold is the demand at one limit. An episode is a sample in which it was asked, since those share their probes.
@@ -46,7 +51,7 @@ type threshold struct {
 }
 
 func (t *thresholds) find(at float64) (int, bool) {
-	return slices.BinarySearchFunc(t.seen, at, func(s threshold, at float64) int { return cmp.Compare(s.at, at) })
+	return slices.BinarySearch(t.places, at)
 }
 
 func (t *thresholds) asked(now clock.Time, test query.Comparison) {
@@ -62,6 +67,7 @@ func (t *thresholds) asked(now clock.Time, test query.Comparison) {
 			i, _ = t.find(at)
 		}
 		t.seen = slices.Insert(t.seen, i, threshold{at: at, first: now, last: now, episodes: 1})
+		t.places, t.prices = slices.Insert(t.places, i, at), slices.Insert(t.prices, i, t.price(now, &t.seen[i]))
 		return
 	}
 	s := &t.seen[i]
@@ -83,6 +89,10 @@ func (t *thresholds) forgetOlderHalf() {
 	}
 	slices.Sort(lasts)
 	t.seen = slices.DeleteFunc(t.seen, func(s threshold) bool { return s.last <= lasts[len(lasts)/2] })
+	t.places, t.prices, t.pricedAt = t.places[:len(t.seen)], t.prices[:len(t.seen)], -clock.Never
+	for i := range t.seen {
+		t.places[i] = t.seen[i].at
+	}
 }
 
 func (t *thresholds) probed(test query.Comparison, dearest float64) {
@@ -108,18 +118,28 @@ func (t *thresholds) rate(now clock.Time, s *threshold) float64 {
 	return min(max(overAll, sinceFirst), 3/max(now.Sub(s.last), 3*t.period).Seconds())
 }
 
-// price is what straddling the threshold costs, per second and in contacts, a sensor at that level of cost.
-func (t *thresholds) price(now clock.Time, s *threshold, level float64) float64 {
-	paid := s.paid
-	if s.episodes == 1 && now.Sub(s.first) < t.period {
-		// Nothing is known yet of a threshold that is being asked for the first time, and it may well stay.
-		return 0.25 / t.period.Seconds()
-	} else if s.episodes < slackMemory {
+// price is what straddling the threshold costs, per second and in contacts, a sensor at each level of cost.
+func (t *thresholds) price(now clock.Time, s *threshold) (price [costLevels]float32) {
+	paid, rate := s.paid, float32(t.rate(now, s))
+	if s.episodes < slackMemory {
 		paid = s.shares()
 	}
-	i := min(int(level), costLevels-2)
-	share := float64(paid[i]) + float64(paid[i+1]-paid[i])*min(1, level-float64(i))
-	return t.rate(now, s) * max(share, 0.02)
+	for i := range price {
+		if price[i] = rate * max(paid[i], 0.02); s.episodes == 1 && now.Sub(s.first) < t.period {
+			// Nothing is known yet of a threshold that is being asked for the first time, and it may well stay.
+			price[i] = float32(0.25 / t.period.Seconds())
+		}
+	}
+	return price
+}
+
+func (t *thresholds) reprice(now clock.Time) {
+	if now.Add(-priceLife) >= t.pricedAt {
+		for i := range t.seen {
+			t.prices[i] = t.price(now, &t.seen[i])
+		}
+		t.pricedAt = now
+	}
 }
 
 // near returns the thresholds near a sensor, and a price on width for those that are not listed.
@@ -129,7 +149,13 @@ func (t *thresholds) near(now clock.Time, sensor *evidence.Sensor, period time.D
 	high, _ := t.find(near.Hi)
 	foreseen, price := t.foresee(now, near, period)
 	level := math.Log(sensor.Cost) / math.Log(costRatio)
-	priceOf := func(i int) float64 { return min(1, t.price(now, &t.seen[i], level)*period.Seconds()) }
+	below := min(int(level), costLevels-2)
+	between, seconds := float32(min(1, level-float64(below))), period.Seconds()
+	t.reprice(now)
+	priceOf := func(i int) float64 {
+		price := &t.prices[i]
+		return min(1, float64(price[below]+(price[below+1]-price[below])*between)*seconds)
+	}
 	if high-low > maxMarks {
 		return foreseen, price + float64(high-low)*priceOf((low+high)/2)/near.Width()
 	}
@@ -142,7 +168,7 @@ func (t *thresholds) near(now clock.Time, sensor *evidence.Sensor, period time.D
 	}
 	marks = make([]wire.Mark, 0, high-low)
 	for i := low; i < high; i++ {
-		marks = append(marks, wire.Mark{At: t.seen[i].at, Rate: float32(priceOf(i))})
+		marks = append(marks, wire.Mark{At: t.places[i], Rate: float32(priceOf(i))})
 	}
 	return merged(foreseen, marks), price
 }

@@ -36,6 +36,9 @@ type novelty struct {
 	sightings float64
 	onGrain   [grains]float64
 	operator  query.Operator
+	// usual is the coarsest grain that thresholds keep to, and usualChance the chance that the next one will.
+	usual       grain
+	usualChance float64
 }
 
 // grain is a round step. It is kept as a fraction, so that its multiples are the very numbers that people type.
@@ -65,6 +68,7 @@ func (n *novelty) note(now clock.Time, test query.Comparison) {
 			n.onGrain[i]++
 		}
 	}
+	n.usual, n.usualChance = n.usualGrain()
 }
 
 // memory grows with the demand's age, so that the thresholds seen at its start soon stop counting as news.
@@ -94,7 +98,6 @@ func (n *novelty) density(now clock.Time, v float64) float64 {
 	return density
 }
 
-// usualGrain is the coarsest grain that thresholds keep to, and the chance that the next one will.
 func (n *novelty) usualGrain() (grain, float64) {
 	for i, on := range n.onGrain {
 		if on > roundShare*n.sightings {
@@ -108,11 +111,15 @@ func (n *novelty) usualGrain() (grain, float64) {
 // will not straddle it, so their part of the price is put on those numbers, and the rest on width.
 func (t *thresholds) foresee(now clock.Time, near interval.Interval, period time.Duration) (marks []wire.Mark, price float64) {
 	price = t.density(now, near.Mid()) * period.Seconds()
-	if g, chance := t.usualGrain(); chance > 0 && g.count(near.Width()) < maxRounds {
+	if g, chance := t.usual, t.usualChance; chance > 0 && g.count(near.Width()) < maxRounds {
 		first, rate := math.Floor(g.count(near.Lo))-sideRounds, float32(min(1, chance*price*g.times(1)))
+		next, _ := t.find(g.times(first - 1))
 		for k := range int(g.count(near.Width())) + 2*(sideRounds+1) {
 			at := query.Comparison{Operator: t.operator, Limit: g.times(first + float64(k))}.Cut()
-			if _, seen := t.find(at); !seen {
+			for next < len(t.places) && t.places[next] < at {
+				next++
+			}
+			if next == len(t.places) || t.places[next] != at {
 				marks = append(marks, wire.Mark{At: at, Rate: rate})
 			}
 		}

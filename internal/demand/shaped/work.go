@@ -83,7 +83,7 @@ func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
 		first := &p.store.Sensors[members[0]]
 		d = &demand{key: k, period: p.store.SampleGroups[first.SampleGroup].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
 		if k.kind == query.Count {
-			d.thresholds = &thresholds{novelty: novelty{born: now, limits: first.Limits, period: d.period}}
+			d.thresholds = &thresholds{pricedAt: now, novelty: novelty{born: now, limits: first.Limits, period: d.period}}
 		}
 		p.demands[k], p.held = d, p.held+demandSize
 		heap.Push(&p.dueQueue, d)
