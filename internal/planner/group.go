@@ -12,9 +12,8 @@ import (
 // while it awaits something, or when the round has to probe or to refuse.
 type group struct {
 	*layout
-	index int
-	// counted is nil unless the question is a count that recurs.
-	counted []countedPart
+	index  int
+	memory memory
 	// Each part is in one of these. exact joins those that nothing could tighten, and the open ones await something.
 	exact tally
 	partLists
@@ -40,19 +39,7 @@ func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 	a := r.lane.arithmetic
 	g.exact, g.rested, g.open, g.loose = a.empty(), a.empty(), g.open[:0], g.loose[:0]
 	g.idle = g.idle[:0]
-	unread := p.indexes[:len(g.parts)]
-	if g.counted != nil {
-		p.unread = p.unread[:0]
-		for _, i := range unread {
-			if p.recall(r, g, i) {
-				p.showWitness(r, g, i)
-			} else {
-				p.unread = append(p.unread, i)
-			}
-		}
-		unread = p.unread
-	}
-	p.readParts(now, r, g, unread)
+	p.readParts(now, r, g, p.indexes[:len(g.parts)])
 	p.sum(now, r, g)
 }
 

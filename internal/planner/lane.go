@@ -146,7 +146,7 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool {
-		maps.DeleteFunc(l.counts, func(_ string, c *count) bool { return now.Sub(c.used) > countLife })
+		maps.DeleteFunc(l.memories, func(_ string, m *memory) bool { return now.Sub(m.used) > memoryLife })
 		maps.DeleteFunc(l.slow, func(_ time.Duration, s *slowMembers) bool { return now >= s.until })
 		return now.Sub(l.used) > idleLife
 	})

@@ -21,15 +21,9 @@ type layout struct {
 	used          clock.Time
 	// periodic and onDemand say that some member is.
 	periodic, onDemand bool
-	counts             map[string]*count
+	memories           map[string]*memory
 	// slow is by deadline, and nil until a round has had blockers.
 	slow map[time.Duration]*slowMembers
-}
-
-// count is what the rounds of one count share, whatever their deadlines.
-type count struct {
-	parts []countedPart
-	used  clock.Time
 }
 
 // part is members[first:end].
@@ -42,11 +36,7 @@ type part struct {
 // memberMask has a bit for each member of a part.
 type memberMask = uint32
 
-const (
-	maxPart = 32
-	// countLife is short, since what is kept of a count holds only for one sample.
-	countLife = 500 * time.Millisecond
-)
+const maxPart = 32
 
 func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
 
@@ -59,7 +49,7 @@ func (p *Planner) layoutOf(set *query.Set) *layout {
 }
 
 func (p *Planner) layOut(members []int32) *layout {
-	l := &layout{members: members, counts: map[string]*count{}}
+	l := &layout{members: members, memories: map[string]*memory{}}
 	for i, sensor := range members {
 		brief := &p.store.Briefs[sensor]
 		if ahead := i + 2*prefetchAhead; ahead < len(members) {
@@ -81,23 +71,6 @@ func (p *Planner) layOut(members []int32) *layout {
 		p.indexes = append(p.indexes, int32(len(p.indexes)))
 	}
 	return l
-}
-
-// countedFor returns the memory of a count, from its second round within countLife on.
-func (l *layout) countedFor(now clock.Time, q *query.Question) []countedPart {
-	if q.Aggregate != query.Count {
-		return nil
-	}
-	c := l.counts[q.Key]
-	if c == nil {
-		l.counts[q.Key] = &count{used: now}
-		return nil
-	}
-	if c.parts == nil && now.Sub(c.used) < countLife {
-		c.parts = make([]countedPart, len(l.parts))
-	}
-	c.used = now
-	return c.parts
 }
 
 // strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.

@@ -74,13 +74,13 @@ type Planner struct {
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
 	sampleGroups []sampleGroupSummary
-	// indexes counts from zero, as far as any layout has parts. unread is room for a list of those.
-	indexes, unread []int32
-	visited         []*partRead
-	accounts        map[string]*account
-	shares          shares
-	recent          recent
-	cleanups        clock.Time
+	// indexes counts from zero, as far as any layout has parts. The others are room for lists of parts.
+	indexes, unread, unrecalledParts []int32
+	visited                          []*partRead
+	accounts                         map[string]*account
+	shares                           shares
+	recent                           recent
+	cleanups                         clock.Time
 
 	candidates []cover.Candidate
 	contenders []cover.Contender

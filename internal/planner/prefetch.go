@@ -14,7 +14,7 @@ const prefetchAhead = 6
 
 // readParts reads some of a group's parts, while memory fetches the next.
 func (p *Planner) readParts(now clock.Time, r *round, g *group, indexes []int32) {
-	counting := r.lane.question.Aggregate == query.Count
+	indexes = p.unrecalled(now, r, g, indexes)
 	for i := -2 * prefetchAhead; i < len(indexes); i++ {
 		if next := i + 2*prefetchAhead; next < len(indexes) {
 			sampleGroup := g.parts[indexes[next]].sampleGroup
@@ -22,20 +22,35 @@ func (p *Planner) readParts(now clock.Time, r *round, g *group, indexes []int32)
 			prefetch.Of(&p.needs[sampleGroup])
 		}
 		if next := i + prefetchAhead; next >= 0 && next < len(indexes) {
-			part := &g.parts[indexes[next]]
-			b, members := &p.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
-			if !p.stands(b, r, part) || b.awaited {
-				p.store.PrefetchView(part.sampleGroup, part.station)
-			}
-			if counting {
-				p.store.PrefetchSides(members)
-			} else {
-				p.store.PrefetchCells(b.row, members)
+			p.prefetchPart(r, g, &g.parts[indexes[next]])
+		}
+		if next := i + prefetchAhead/2; next >= 0 && next < len(indexes) {
+			if part := &g.parts[indexes[next]]; !p.seemsQuick(r, part) {
+				prefetch.Of(p.store.Stations[part.station].Cursor)
 			}
 		}
 		if i >= 0 {
 			p.read(now, r, g, indexes[i])
 		}
+	}
+}
+
+func (p *Planner) seemsQuick(r *round, part *part) bool {
+	b := &p.sampleGroups[part.sampleGroup]
+	return p.stands(b, r, part) && !b.awaited && b.calm(r)
+}
+
+func (p *Planner) prefetchPart(r *round, g *group, part *part) {
+	b, members := &p.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
+	if !p.seemsQuick(r, part) {
+		p.store.PrefetchView(part.sampleGroup, part.station)
+	}
+	if r.lane.question.Aggregate == query.Count {
+		p.store.PrefetchSides(members)
+		return
+	}
+	if p.store.PrefetchCells(b.row, members); len(members) <= prefetchAhead && (b.awaited && p.stands(b, r, part) || !b.calm(r)) {
+		p.prefetchSensors(members, part.everyone())
 	}
 }
 

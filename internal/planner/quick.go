@@ -18,8 +18,7 @@ import (
 // sampleGroupSummary is what a setting has to say of a sample group, for as long as its station's revision and its sample last.
 // It fills one cache line.
 type sampleGroupSummary struct {
-	// The row's sample is surely current from from until until.
-	from, until clock.Time
+	sampleSpan
 	// The sample group is calm until silentAt, for deadlines of at least leastDeadlineMs. The sample was taken at takenAt.
 	silentAt, takenAt clock.Time
 	row               evidence.Row
@@ -37,31 +36,12 @@ type idlePart struct {
 	sampledAt clock.Time
 }
 
-// countedPart is a part of a count that is settled for the rest of its sample, whatever frames come, short of an upset.
-type countedPart struct {
-	from, until, sampledAt clock.Time
-	upsets                 uint32
-	station                int32
-	// The need for vouches has been noted for this deadline.
-	deadlineMs uint16
-	count      uint8
-}
-
-// recall adds a part's count from an earlier round, if that still holds.
-func (p *Planner) recall(r *round, g *group, index int32) bool {
-	c := &g.counted[index]
-	holds := c.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < c.until && c.upsets == p.store.Upsets[c.station] &&
-		time.Duration(c.deadlineMs)*time.Millisecond <= r.lane.deadline
-	if holds {
-		g.exact.proven.Lo += float64(c.count)
-		g.exact.proven.Hi += float64(c.count)
-		g.exact.sampledAt = min(g.exact.sampledAt, c.sampledAt)
-	}
-	return holds
+func (b *sampleGroupSummary) calm(r *round) bool {
+	return r.lane.deadline >= time.Duration(b.leastDeadlineMs)*time.Millisecond
 }
 
 func (p *Planner) stands(b *sampleGroupSummary, r *round, part *part) bool {
-	return b.revision == p.store.Revisions[part.station] && b.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < b.until
+	return b.revision == p.store.Revisions[part.station] && b.holds(r)
 }
 
 // summary is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
@@ -75,8 +55,8 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSumm
 		return nil
 	}
 	*b = sampleGroupSummary{
-		from: min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), until: clock.After(s.view.Ends, r.instant.Hidden),
-		silentAt: s.silentAt, leastDeadlineMs: uint16(min(s.leastDeadline()/time.Millisecond+1, math.MaxUint16)),
+		sampleSpan: sampleSpan{min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), clock.After(s.view.Ends, r.instant.Hidden)},
+		silentAt:   s.silentAt, leastDeadlineMs: uint16(min(s.leastDeadline()/time.Millisecond+1, math.MaxUint16)),
 		takenAt: s.view.TakenAt(s.view.Last), carries: s.sampleGroup.Carries, awaited: s.station.Vouched < clock.StartOf(s.view.Last, part.period),
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.sampleGroup.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
 	}
@@ -101,15 +81,15 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 			return false
 		}
 		sampledAt := b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
-		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.counted != nil {
-			g.counted[index] = countedPart{b.from, b.until, sampledAt, p.store.Upsets[part.station], part.station, uint16(r.lane.deadline.Milliseconds()), uint8(count.Lo)}
+		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.memory.counts != nil {
+			g.memory.counts[index] = countedPart{b.sampleSpan, sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(count.Lo)}
 		}
 		if stride > 0 {
 			p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
 		}
 		return true
 	}
-	if now >= b.silentAt || r.lane.deadline < time.Duration(b.leastDeadlineMs)*time.Millisecond {
+	if now >= b.silentAt || !b.calm(r) {
 		return false
 	}
 	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
@@ -134,13 +114,20 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if vouched {
 		p.need(r, part.sampleGroup, 1, b.row.Sample, b.takenAt)
 	}
-	if t.unsettled == 0 {
-		g.exact.addIdle(a, &t)
-	} else {
-		g.idle = append(g.idle, t)
-		g.rested.addIdle(a, &t)
+	// Whether a probe speaks of the instant can differ within one sample.
+	if g.addIdle(a, &t); g.memory.sums != nil && (!b.probed || t.unsettled == 0) {
+		g.memory.sums[index] = summedPart{b.sampleSpan, t, r.urgency(), b.leastDeadlineMs}
 	}
 	return true
+}
+
+func (g *group) addIdle(a arithmetic, t *idlePart) {
+	if t.unsettled == 0 {
+		g.exact.addIdle(a, t)
+	} else {
+		g.idle = append(g.idle, *t)
+		g.rested.addIdle(a, t)
+	}
 }
 
 func (t *tally) addIdle(a arithmetic, u *idlePart) {

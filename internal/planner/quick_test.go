@@ -10,11 +10,11 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 )
 
-func TestQuickReadsAndRecalledCountsAgreeWithTheFullTally(t *testing.T) {
+func TestQuickReadsAndRecalledPartsAgreeWithTheFullTally(t *testing.T) {
 	b := newBench(t, within(5), within(1).around(40).jumps(3, 70), within(2).around(60).cut(4), within(8).around(55).away(300*ms).jumps(5, 20), within(1).around(30).jumps(6, 130))
 	random := rand.New(rand.NewPCG(1, 2))
 	questions := []string{"sum(load)", "max(load)", "count(load > 52)", "count(load <= 45)"}
-	counted, quick, recalled := map[string][]countedPart{}, 0, 0
+	memories, quick, recalled := map[string]memory{}, 0, 0
 	for ; b.now < clock.Time(12*time.Second); b.step() {
 		text := questions[random.IntN(len(questions))]
 		if random.IntN(300) == 0 {
@@ -22,8 +22,9 @@ func TestQuickReadsAndRecalledCountsAgreeWithTheFullTally(t *testing.T) {
 		}
 		q := testtool.MustGet(b.catalog.Resolve(text, false))
 		a, set := arithmeticOf(q), b.layOut(q.Sets[0].Members)
-		if counted[text] == nil {
-			counted[text] = make([]countedPart, len(set.parts))
+		if _, made := memories[text]; !made {
+			set.memoryOf(b.now, q)
+			memories[text] = set.memoryOf(b.now, q)
 		}
 		r := &round{
 			lane:        &lane{arithmetic: a, deadline: 50 * ms << random.IntN(5)},
@@ -31,9 +32,9 @@ func TestQuickReadsAndRecalledCountsAgreeWithTheFullTally(t *testing.T) {
 			lastReplyBy: b.now.Add(40 * ms), needsNoted: true,
 		}
 		for part := range int32(len(set.parts)) {
-			g := &group{layout: set, counted: counted[text], exact: a.empty(), rested: a.empty()}
+			g := &group{layout: set, memory: memories[text], exact: a.empty(), rested: a.empty()}
 			switch {
-			case b.recall(r, g, part):
+			case b.recall(b.now, r, g, part, r.urgency()):
 				recalled++
 			case b.readQuickly(b.now, r, g, part):
 				quick++

@@ -53,7 +53,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At}
-		layout.used, g.counted = now, layout.countedFor(now, l.question)
+		layout.used, g.memory = now, layout.memoryOf(now, l.question)
 		p.readAll(now, r, g)
 		p.noteDemand(r, g)
 	}

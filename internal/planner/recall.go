@@ -1,0 +1,110 @@
+package planner
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+)
+
+// A question that is asked several times in a sample finds most parts as they were. Its last reads lie side by side,
+// where the evidence is scattered.
+
+// memoryLife is short, since what is kept holds only for one sample.
+const memoryLife = 500 * time.Millisecond
+
+// memory is what the rounds of one question share about one set, whatever their deadlines.
+type memory struct {
+	counts []countedPart
+	sums   []summedPart
+	used   clock.Time
+}
+
+// sampleSpan is when a part's sample is surely current.
+type sampleSpan struct{ from, until clock.Time }
+
+func (s sampleSpan) holds(r *round) bool {
+	return s.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < s.until
+}
+
+// countedPart is a part of a count that is settled for the rest of its sample, whatever frames come, short of an upset.
+type countedPart struct {
+	sampleSpan
+	sampledAt clock.Time
+	upsets    uint32
+	station   int32
+	// The need for vouches has been noted for this urgency.
+	urgency uint16
+	count   uint8
+}
+
+// summedPart is a part of any other aggregate, which stands until its station is heard from or asked for anything.
+type summedPart struct {
+	sampleSpan
+	idlePart
+	urgency, leastDeadlineMs uint16
+}
+
+// urgency is higher for a round that needs its vouches sooner.
+func (r *round) urgency() uint16 {
+	if r.waitUntil > r.instant.At {
+		return 0
+	}
+	return math.MaxUint16 - uint16(r.lane.deadline.Milliseconds())
+}
+
+// memoryOf returns a question's memory. It has room for the parts from the second round within memoryLife on.
+func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
+	m := l.memories[q.Key]
+	switch {
+	case m == nil:
+		m = new(memory)
+		l.memories[q.Key] = m
+	case now.Sub(m.used) >= memoryLife || m.counts != nil || m.sums != nil:
+	case q.Aggregate == query.Count:
+		m.counts = make([]countedPart, len(l.parts))
+	default:
+		m.sums = make([]summedPart, len(l.parts))
+	}
+	m.used = now
+	return *m
+}
+
+// recall adds a part as an earlier round read it, if that still holds.
+func (p *Planner) recall(now clock.Time, r *round, g *group, index int32, urgency uint16) bool {
+	if g.memory.counts != nil {
+		c := &g.memory.counts[index]
+		holds := c.holds(r) && c.upsets == p.store.Upsets[c.station] && c.urgency >= urgency
+		if holds {
+			g.exact.proven.Lo += float64(c.count)
+			g.exact.proven.Hi += float64(c.count)
+			g.exact.sampledAt = min(g.exact.sampledAt, c.sampledAt)
+		}
+		return holds
+	}
+	s := &g.memory.sums[index]
+	holds := s.holds(r) && s.revision == p.store.Revisions[s.station] && now < s.changes && s.urgency >= urgency &&
+		r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond
+	if holds {
+		g.addIdle(r.lane.arithmetic, &s.idlePart)
+	}
+	return holds
+}
+
+// unrecalled returns those of the parts that must be read. The list is good until the next call.
+func (p *Planner) unrecalled(now clock.Time, r *round, g *group, indexes []int32) []int32 {
+	if g.memory.counts == nil && g.memory.sums == nil {
+		return indexes
+	}
+	left, urgency := p.unrecalledParts[:0], r.urgency()
+	for _, i := range indexes {
+		if p.recall(now, r, g, i, urgency) {
+			p.showWitness(r, g, i)
+		} else {
+			left = append(left, i)
+		}
+	}
+	p.unrecalledParts = left
+	return left
+}
