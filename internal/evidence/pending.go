@@ -12,9 +12,6 @@ const (
 	Slack = 25 * time.Millisecond
 	// ProbeRetry is how long a second probe for the same samples counts as a duplicate.
 	ProbeRetry = 400 * time.Millisecond
-	// Probes leave probeGap apart, once probeBurst of that has been used up. Every server must apply every reply, and
-	// one that is given 100,000 at once stops beating for long enough to lose its links.
-	probeGap, probeBurst = 10 * time.Microsecond, 30 * time.Millisecond
 	// AskAgainAfter is how often a station that does not reply is asked for a vouch.
 	AskAgainAfter = 500 * time.Millisecond
 	// MaxStride is the most samples from one unasked vouch to the next.
@@ -92,9 +89,6 @@ func (s *Store) NoteLease(at clock.Time, lease Lease) {
 	l.LeaseUntil, l.Every, l.Patience = at.Add(lease.Lasts()), lease.Every, lease.Patience
 }
 
-// NextTurn is how long one more probe should wait, so that those of all servers together keep to a rate.
-func (s *Store) NextTurn(now clock.Time) time.Duration { return max(0, s.probesClearAt.Sub(now)) }
-
 // NoteProbe notes a request for a probe, and reports whether it asks for more than a recent one did.
 func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if request := s.Layout.RequestOf(r.Sensor); request != nil {
@@ -105,7 +99,7 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if at = at.Add(r.Wait); p.Sent && p.From <= r.From && r.Through <= p.Through && at.Sub(p.SentAt) < ProbeRetry && p.SentAt <= at.Add(Slack) {
 		return false
 	}
-	s.probesClearAt = max(s.probesClearAt, now.Add(-probeBurst)).Add(probeGap)
+	s.takeTurn(now, r.Wait)
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
 		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, earlierAt: p.SentAt, earlierFrom: p.From, earlierThrough: p.Through,

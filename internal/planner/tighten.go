@@ -77,11 +77,12 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 // sendPlan reports whether any of the probes was not on its way already.
 func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) (isNew bool) {
 	before, dearest := len(p.Requests.Probes), 0.0
+	pace := p.store.Pace(now, len(probes), r.replyBy.Sub(now)-batchTimeOf(g.slowest))
 	for _, c := range probes {
 		if len(probes) <= urgentProbes {
 			p.probe(now, r.instant.At, c.Sensor)
 		} else {
-			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now))
+			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now, pace))
 		}
 		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
 	}
