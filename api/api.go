@@ -62,7 +62,10 @@ type Request struct {
 	DeadlineMs int      `json:"deadline_ms"`
 	// SpentMs is how much of the deadline has already gone, as it has when a query is sent again.
 	// Only the server that takes the query needs it.
-	SpentMs int  `json:"spent_ms,omitempty" msgpack:"-"`
+	SpentMs int `json:"spent_ms,omitempty" msgpack:"-"`
+	// AgeMs is how long ago the caller first sent this query, rounded down. The reply may speak of any instant since,
+	// so a second try need not wait for new evidence.
+	AgeMs   int  `json:"age_ms,omitempty" msgpack:"-"`
 	Explain bool `json:"explain,omitempty"`
 	// List asks for Reply.Certain and Reply.Possible.
 	List             bool `json:"list,omitempty"`

@@ -98,7 +98,7 @@ func TestPausedServerIsAvoidedUntilItResumes(t *testing.T) {
 	c.streamed.servers[1].checkTime = time.Minute
 	fakes[0].pause()
 	mustAnswer(t, c)
-	if hedge := fakes[1].last.Load(); hedge.DeadlineMs != aQuestion.DeadlineMs || hedge.SpentMs == 0 {
+	if hedge := fakes[1].last.Load(); hedge.DeadlineMs != aQuestion.DeadlineMs || hedge.SpentMs == 0 || hedge.AgeMs == 0 {
 		t.Errorf("the hedge was %+v, and not the same deadline with some of it spent", hedge)
 	}
 	for range 20 {

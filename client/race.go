@@ -158,6 +158,7 @@ func (r *race) send(server int) bool {
 	// The deadline stays as it was. Servers take a short one as a reason to have stations vouch more often.
 	request := r.request
 	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
+	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
 	s.ask(&request, r.deadline, func(reply *api.Reply, err error) {
 		// Even an idle server refuses as overloaded at the last moment.

@@ -43,8 +43,8 @@ type waiter struct {
 	ticket  uint64
 	account *account
 	payer   payer
-	// The instant must not be before notBefore, which is never before arrived.
-	arrived, notBefore, replyBy clock.Time
+	// A barrier must pass notBefore, which is never before arrived. The instant may be as early as sent, if those two are equal.
+	sent, arrived, notBefore, replyBy clock.Time
 
 	// The round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.
 	outdated     bool
@@ -69,10 +69,11 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 	arrived := clock.NoLater(now, -ask.Waited)
 	w := &waiter{
 		Ask: ask, ticket: ticket, account: p.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client),
-		arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
+		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
 	}
 	if sampledAfter != clock.Never {
 		w.notBefore = max(arrived, clock.NoLater(sampledAfter, p.catalog.LongestPeriod(q)))
+		w.sent = w.notBefore
 	}
 	p.pending++
 	p.enqueue(now, w)

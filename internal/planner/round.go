@@ -77,7 +77,9 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
 	at := max(p.steadySince, p.confirmed.At.Add(-oldestInstant))
 	for _, w := range waiters {
-		at = max(at, w.notBefore)
+		if at = max(at, w.sent); w.notBefore > w.arrived {
+			at = max(at, w.notBefore)
+		}
 	}
 	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.confirmed.Hidden}
 }

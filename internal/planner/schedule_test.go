@@ -66,6 +66,18 @@ func TestQueryThatWaitedSpeaksOfItsArrivalAndSoAwaitsNoVouch(t *testing.T) {
 	}
 }
 
+func TestSecondTrySpeaksOfItsFirstUnlessItAsksForNewSamples(t *testing.T) {
+	for sampledAfter, answered := range map[clock.Time]bool{clock.Never: true, clock.Time(2001 * ms): false} {
+		b, r := newBench(t, within(1)), request("sum(load)", 5, 200)
+		b.runUntil(3002 * ms)
+		r.SpentMs, r.AgeMs = 100, 100
+		b.Ask(b.now, 0, Ask{Request: r, Left: 65 * ms}, sampledAfter)
+		if b.step(); b.answersSum() != answered {
+			t.Errorf("with samples after %v, the replies at once are %v", sampledAfter, b.replies)
+		}
+	}
+}
+
 func TestInstantIsNotFromBeforeTheClockStoodStill(t *testing.T) {
 	b := newBench(t, within(1))
 	b.runUntil(3002 * ms)

@@ -28,6 +28,8 @@ func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
 		return nil, mistake(CodeBadDeadline, "deadline_ms must be from %d to %d, not %d", api.MinDeadlineMs, api.MaxDeadlineMs, r.DeadlineMs)
 	case r.SpentMs < 0 || r.SpentMs > r.DeadlineMs:
 		return nil, mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
+	case r.AgeMs < 0 || r.AgeMs > r.SpentMs:
+		return nil, mistake(CodeBadDeadline, "age_ms must be from 0 to spent_ms, not %d", r.AgeMs)
 	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg):
 		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
 	case len(r.Client) > api.MaxClientBytes:

@@ -81,7 +81,7 @@ class Race:
         request = self._request | {"deadline_ms": round(1000 * self._allowed)}
         left = max(0, self._left())
         if spent_ms := int(1000 * (self._allowed - left)):
-            request["spent_ms"] = spent_ms
+            request["spent_ms"] = request["age_ms"] = spent_ms
         self._outcomes.put((server, server.query(request, timeout=left + 1)))
 
     def _settle(

@@ -63,6 +63,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.answer().version, 1)
         self.assertEqual(self.fakes[1].requests[0]["deadline_ms"], 10_000)
         self.assertGreater(self.fakes[1].requests[0]["spent_ms"], 0)
+        self.assertGreater(self.fakes[1].requests[0]["age_ms"], 0)
         self.fakes[0].running.set()
         limit = time.monotonic() + 10
         while self.answer().version != 0:

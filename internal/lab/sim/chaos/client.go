@@ -86,6 +86,7 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 	ticket := l.tickets
 	l.asked[ticket] = replied
 	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Client: c.client.Name, Budget: c.client.Budget}
+	ask.Request.AgeMs = int((w.Now() - c.sent).Milliseconds())
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
 	w.at(c.sent+times.GiveUp, func() {
 		if l.asked[ticket] == nil || l.life != l || !l.running() {
