@@ -21,7 +21,9 @@ type Batch struct {
 	// Second is the server's Unix time. It only makes versions rise.
 	Second uint32
 	// Bytes is what its field links have carried since its last batch.
-	Bytes    uint64
+	Bytes uint64
+	// Gap is what its links leave between messages.
+	Gap      time.Duration
 	Arrivals []Arrival
 	Requests *Requests
 }

@@ -164,10 +164,11 @@ func (z *Asked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Second)
 	o = msgp.AppendUint64(o, z.Bytes)
+	o = msgp.AppendDuration(o, z.Gap)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
 	for za0001 := range z.Arrivals {
 		o, err = z.Arrivals[za0001].MarshalMsg(o)
@@ -196,8 +197,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Second, bts, err = msgp.ReadUint32Bytes(bts)
@@ -208,6 +209,11 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Gap, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Gap")
 		return
 	}
 	var zb0002 uint32
@@ -250,7 +256,7 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Batch) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrivals {
 		s += z.Arrivals[za0001].Msgsize()
 	}
@@ -842,7 +848,7 @@ func (z *Requests) Msgsize() (s int) {
 	for za0001 := range z.Probes {
 		s += z.Probes[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Vouches) * (19 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize + (len(z.Vouches) * (26 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
 	for za0004 := range z.Needs {
 		s += z.Needs[za0004].Msgsize()
 	}

@@ -58,7 +58,7 @@ func (s *Store) Export(at clock.Time, c *Cursor) Extract {
 	furthest := c.furthest()
 	x := Extract{Name: c.Name, Incarnation: furthest.Incarnation, Seq: furthest.Seq, Digest: c.Digest}
 	if p := furthest.Process; p != nil {
-		x.Process = ProcessExtract{p.Key, p.Move, p.Gateway, at.Sub(p.HeardAt), p.RoundTrip}
+		x.Process = ProcessExtract{p.Key, p.Move, p.Gateway, at.Sub(p.HeardAt), p.RoundTrip - p.Gap}
 	}
 	if c.station >= 0 {
 		x.OwedFor = max(0, at.Sub(s.Stations[c.station].OwedSince))
@@ -99,7 +99,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 	}
 	p := s.process(x.Process.Key)
 	if p.HeardAt = max(p.HeardAt, at.Latest.Add(-x.Process.SilentFor)); x.Process.Move > p.Move {
-		p.Gateway, p.Move, p.RoundTrip = x.Process.Gateway, x.Process.Move, x.Process.RoundTrip
+		p.Gateway, p.Move, p.RoundTrip = x.Process.Gateway, x.Process.Move, x.Process.RoundTrip+p.Gap
 	}
 	if order := c.compare(x.Incarnation, p.Key); order < 0 || order == 0 && (x.Seq < c.Seq || x.Seq == c.Seq && c.Synced) {
 		return

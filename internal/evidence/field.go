@@ -28,6 +28,8 @@ type Field struct {
 	probesClearAt clock.Time
 	// stalled is when each server was last found to be silent.
 	stalled [math.MaxUint8 + 1]clock.Time
+	// gaps is each server's latest.
+	gaps [math.MaxUint8 + 1]time.Duration
 	// absent is when this server was last paused, or out of touch with the others.
 	absent clock.Time
 }
@@ -61,9 +63,9 @@ type Process struct {
 	Gateway          int
 	Move             uint64
 	MovedAt, HeardAt clock.Time
-	// RoundTrip is the usual time from an order until its answer is applied here.
-	RoundTrip time.Duration
-	devices   wire.Traffic
+	// RoundTrip is the usual time from an order until its answer is applied here. It includes its gateway's Gap.
+	RoundTrip, Gap time.Duration
+	devices        wire.Traffic
 	// AnswerDue is when it should have spoken, if any order since it was last heard has reached it.
 	AnswerDue clock.Time
 	// Stations is how many of the inventory's it has.
@@ -80,8 +82,20 @@ func (p *Process) expect(from clock.Time) {
 
 // learnTrip rises slowly and falls at once: one slow trip may be a stray, but a quick one proves that the link can be quick.
 func (p *Process) learnTrip(trip time.Duration) {
-	p.RoundTrip = min(p.RoundTrip, 4*trip+Slack)
-	p.RoundTrip += (min(trip, 2*p.RoundTrip+Slack) - p.RoundTrip) / 4
+	usual := min(p.RoundTrip-p.Gap, 4*trip+Slack)
+	p.RoundTrip = p.Gap + usual + (min(trip, 2*usual+Slack)-usual)/4
+}
+
+func (p *Process) setGap(gap time.Duration) { p.RoundTrip, p.Gap = p.RoundTrip-p.Gap+gap, gap }
+
+func (f *Field) noteGap(gateway int, gap time.Duration) {
+	if f.gaps[gateway] == gap {
+		return
+	}
+	f.gaps[gateway] = gap
+	for _, p := range f.Processes {
+		p.setGap(f.gaps[p.Gateway])
+	}
 }
 
 // Open starts a generation with this store.

@@ -63,6 +63,7 @@ type Listener interface {
 func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Listener) {
 	s.Second = max(s.Second, b.Second)
 	s.countBytes(now, b.Bytes)
+	s.noteGap(gateway, b.Gap)
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		echo := clock.After(sealed.Earliest, -a.EchoAge)
@@ -74,6 +75,7 @@ func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Li
 		p.AnswerDue = clock.Never
 		if p.HeardAt = max(p.HeardAt, left.Latest); a.Move > p.Move {
 			p.Gateway, p.Move, p.MovedAt = gateway, a.Move, now
+			p.setGap(b.Gap)
 			to.Moved(p)
 		} else if sealed.Earliest > s.absent {
 			p.learnTrip(max(0, now.Sub(left.Earliest)))

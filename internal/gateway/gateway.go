@@ -50,6 +50,8 @@ type Gateway struct {
 	nextCall, cleanups, askedAt clock.Time
 	// missedAt is when some station was last found to have a silent process.
 	missedAt clock.Time
+	// clearAt is when the messages so far will have had their time.
+	clearAt clock.Time
 }
 
 // New returns a gateway that turns the field away. It adds what other servers should know of its orders to requests.
@@ -57,7 +59,7 @@ func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 	return &Gateway{
 		self: self, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
-		missedAt: -clock.Never,
+		missedAt: -clock.Never, clearAt: -clock.Never,
 	}
 }
 

@@ -23,8 +23,10 @@ type link struct {
 	// process is zero until its first message, and then fixed.
 	process                          uint64
 	calledAt, contestedAt, countedAt clock.Time
-	unlisted                         int
-	closed                           bool
+	// orderedAt is when it was last sent orders.
+	orderedAt clock.Time
+	unlisted  int
+	closed    bool
 }
 
 type arrival struct {
@@ -40,8 +42,8 @@ type claim struct {
 
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never}
-	g.out.ToField(number, g.status(now))
+	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never}
+	g.send(now, number, g.status(now))
 }
 
 // LinkDown may come after the process has connected again.
@@ -61,7 +63,12 @@ func (g *Gateway) LinkDown(number uint64) {
 }
 
 func (g *Gateway) status(now clock.Time) *wire.Down {
-	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Sent: now}
+	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Gap: g.Gap(now), Sent: now}
+}
+
+func (g *Gateway) send(now clock.Time, link uint64, d *wire.Down) {
+	g.countMessage(now)
+	g.out.ToField(link, d)
 }
 
 // SetState says whether frames can become stable here, and whether this server wants links. Every link hears of a change.
@@ -71,7 +78,7 @@ func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
 	}
 	g.serving = serving
 	for _, number := range slices.Sorted(maps.Keys(g.links)) {
-		g.out.ToField(number, g.status(now))
+		g.send(now, number, g.status(now))
 	}
 }
 
@@ -81,6 +88,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	if l == nil || up.Process == 0 || l.process != 0 && l.process != up.Process {
 		return
 	}
+	g.countMessage(now)
 	l.process = up.Process
 	if other := g.byProcess[l.process]; other == nil || other.number < number {
 		g.byProcess[l.process] = l
@@ -90,7 +98,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		if g.store != nil {
 			answer.Stations = g.store.StationsOf(l.process)
 		}
-		g.out.ToField(number, answer)
+		g.send(now, number, answer)
 	}
 	if up.Generation > g.generation && up.Generation > g.ahead.generation {
 		g.ahead = claim{up.Generation, now}
@@ -137,7 +145,7 @@ func (g *Gateway) Call(now clock.Time, serving []int) {
 	g.nextCall = now.Add(lookEvery)
 	for _, p := range g.store.Processes {
 		served := slices.Contains(serving, p.Gateway)
-		if served && now < p.AnswerDue || p.Gateway == g.self || now >= p.OverdueAt() {
+		if served && now < p.AnswerDue.Add(2*p.Gap) || p.Gateway == g.self || now >= p.OverdueAt() {
 			continue
 		}
 		next := !slices.ContainsFunc(serving, func(server int) bool {
@@ -147,7 +155,7 @@ func (g *Gateway) Call(now clock.Time, serving []int) {
 			l.calledAt = now
 			call := g.status(now)
 			call.Call = true
-			g.out.ToField(l.number, call)
+			g.send(now, l.number, call)
 		}
 	}
 }

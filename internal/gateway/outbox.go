@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
@@ -37,26 +39,44 @@ func (box *outbox) add(l *link, order wire.Order) {
 	box.byLink[l] = append(box.byLink[l], order)
 }
 
+// sendOrders keeps back those of the links whose gap has not passed. Later orders for the same stations join them.
 func (g *Gateway) sendOrders(now clock.Time) {
-	box := &g.outbox
+	box, gap := &g.outbox, g.Gap(now)
+	waits := func(l *link) bool { return now.Sub(l.orderedAt) < gap }
+	kept := 0
 	for i, station := range box.stations {
-		if l := g.linkOf(g.store.Stations[station].Process); l != nil {
+		box.slots[station] = 0
+		switch l := g.linkOf(g.store.Stations[station].Process); {
+		case l == nil:
+		case waits(l):
+			box.orders[kept], box.stations[kept] = box.orders[i], station
+			kept++
+			box.slots[station] = int32(kept)
+		default:
 			g.renewLease(now, station, &box.orders[i])
 			box.add(l, box.orders[i])
 		}
-		box.slots[station] = 0
 	}
-	for _, l := range box.links {
-		for batch := range wire.Batches(box.byLink[l]) {
-			down := g.status(now)
-			// A station that is missed may be idle in a process that it was taken from, and a busy process never pings.
-			if down.Orders = batch; l.countedAt < g.missedAt {
-				down.Stations, l.countedAt = g.store.StationsOf(l.process), now
-			}
-			g.out.ToField(l.number, down)
+	clear(box.orders[kept:])
+	box.orders, box.stations = box.orders[:kept], box.stations[:kept]
+	box.links = slices.DeleteFunc(box.links, func(l *link) bool {
+		if waits(l) {
+			return false
 		}
+		g.sendTo(now, l, box.byLink[l])
 		delete(box.byLink, l)
+		return true
+	})
+}
+
+func (g *Gateway) sendTo(now clock.Time, l *link, orders []wire.Order) {
+	l.orderedAt = now
+	for batch := range wire.Batches(orders) {
+		down := g.status(now)
+		// A station that is missed may be idle in a process that it was taken from, and a busy process never pings.
+		if down.Orders = batch; l.countedAt < g.missedAt {
+			down.Stations, l.countedAt = g.store.StationsOf(l.process), now
+		}
+		g.send(now, l.number, down)
 	}
-	clear(box.orders)
-	box.orders, box.stations, box.links = box.orders[:0], box.stations[:0], box.links[:0]
 }

@@ -58,6 +58,8 @@ type Down struct {
 	Serving, Call bool
 	// Stations, in the answer to a ping, is how many the servers hear through this process. With orders, zero says nothing.
 	Stations int
+	// Gap is the least time that the process should leave between messages with frames, unless they are full.
+	Gap time.Duration
 	// Sent is the server's clock, to be echoed.
 	Sent   clock.Time
 	Orders []Order

@@ -129,12 +129,13 @@ func (c *Codec) codeUp(up Up) Up {
 
 func (c *Codec) codeDown(down Down) Down {
 	last := &c.down
-	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving
+	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
 		c.flags(&down.Serving, &down.Call)
 		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
+		last.Gap = time.Duration(c.uint(uint64(ticks(down.Gap)))) * Tick
 	}
-	down.Generation, down.Server, down.Serving = last.Generation, last.Server, last.Serving
+	down.Generation, down.Server, down.Serving, down.Gap = last.Generation, last.Server, last.Serving, last.Gap
 	down.Stations = int(c.gamma(uint64(down.Stations)))
 	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	return down

@@ -212,16 +212,19 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	next = clock.Never
 	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
-	for i, entries := 0, 0; i < len(h.due) && h.inUse != none; i++ {
-		for h.due[i] <= now && entries < wire.BatchEntries {
+	entries, sendAt := 0, h.sentAt.Add(h.gap())
+	for i := 0; i < len(h.due) && h.inUse != none; i++ {
+		for max(h.due[i], sendAt) <= now && entries < wire.BatchEntries {
 			if frame := h.look(now, i); frame != nil {
 				frames, entries, h.spokeAt[i] = append(frames, *frame), entries+frame.Entries(), now
 			}
 		}
-		next = min(next, h.due[i])
+		next = min(next, max(h.due[i], sendAt))
 	}
 	if len(frames) > 0 {
-		h.send(now, h.inUse, frames)
+		if h.send(now, h.inUse, frames); entries < wire.BatchEntries {
+			h.sentAt = now
+		}
 	}
 	return min(next, h.checkLinks(now))
 }

@@ -39,6 +39,8 @@ type route struct {
 	// chooseAt is when to take a link into use although not all have been heard.
 	chooseAt clock.Time
 
+	// sentAt is when frames last left with room to spare.
+	sentAt clock.Time
 	// answeredAt is when the link in use last showed that the host is heard. pings counts the rounds of them since.
 	answeredAt, pingAt clock.Time
 	pings              int
@@ -51,7 +53,7 @@ type route struct {
 func newRoute(key uint64, servers int) route {
 	return route{
 		key: key, links: slices.Repeat([]link{{pingedAt: clock.Never}}, servers), inUse: none, chooseAt: clock.Never,
-		answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
+		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
 }
 
@@ -66,6 +68,14 @@ func (r *route) best(test func(*link) bool) int {
 		}
 	}
 	return best
+}
+
+// gap is what the server in use wants between messages.
+func (r *route) gap() time.Duration {
+	if r.inUse == none {
+		return 0
+	}
+	return r.links[r.inUse].last.Gap
 }
 
 func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never} }
@@ -144,7 +154,7 @@ func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
 		h.waits.begin(now)
 	}
 	if index == h.inUse && h.pingAt == clock.Never {
-		h.pingAt = now.Add(h.waits.patience())
+		h.pingAt = now.Add(h.waits.patience() + 2*h.gap())
 	}
 	h.Uplink.Send(index, up)
 }
