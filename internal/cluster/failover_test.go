@@ -121,6 +121,7 @@ func forEach(w *world, f func(*host)) {
 func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {
 	for _, claim := range []func(epoch uint64) uint64{
 		func(epoch uint64) uint64 { return epoch },
+		func(epoch uint64) uint64 { return epoch + 1 },
 		func(uint64) uint64 { return EpochLimit/2 - 1 },
 		func(epoch uint64) uint64 { return epoch + EpochLimit/4 },
 	} {
@@ -138,7 +139,7 @@ func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {
 				t.Fatalf("epoch %d followed a claim of %d", got, claimed)
 			}
 		}
-		if last := w.leader().epoch; elections > 15 || last > EpochLimit/2+5 {
+		if last := w.leader().epoch; elections > 4 || last > EpochLimit/2+5 {
 			t.Errorf("%d elections reached epoch %d", elections, last)
 		}
 	}
