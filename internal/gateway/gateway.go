@@ -50,6 +50,9 @@ type Gateway struct {
 	nextCall, cleanups, askedAt clock.Time
 	// missedAt is when some station was last found to have a silent process.
 	missedAt clock.Time
+	// The first of the untold links has its turn at tellAt.
+	untold []*link
+	tellAt clock.Time
 	// clearAt is when the messages so far will have had their time.
 	clearAt clock.Time
 }
@@ -59,7 +62,7 @@ func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 	return &Gateway{
 		self: self, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
-		missedAt: -clock.Never, clearAt: -clock.Never,
+		missedAt: -clock.Never, clearAt: -clock.Never, tellAt: -clock.Never,
 	}
 }
 
@@ -103,7 +106,7 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 	} else if g.ahead.generation > g.generation {
 		g.out.Confirm() // There may have been no replica to ask when the claim came.
 	}
-	if g.store == nil {
+	if g.tell(now); g.store == nil {
 		return
 	}
 	g.welcome(now, confirmed)

@@ -23,10 +23,14 @@ type link struct {
 	// process is zero until its first message, and then fixed.
 	process                          uint64
 	calledAt, contestedAt, countedAt clock.Time
-	// orderedAt is when it was last sent orders.
+	// orderedAt is when it was last sent orders, and spoke says that a frame has been answered since.
+	spoke     bool
 	orderedAt clock.Time
 	unlisted  int
-	closed    bool
+	// servedIn is the generation in which it was last told that this server serves, or zero if told since that it does not.
+	servedIn uint64
+	// used says that its process may be using it.
+	greeted, used, closed bool
 }
 
 type arrival struct {
@@ -42,8 +46,13 @@ type claim struct {
 
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	g.links[number] = &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never}
-	g.send(now, number, g.status(now))
+	l := &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never}
+	if g.links[number] = l; g.serving {
+		g.send(now, l, g.status(now))
+	} else {
+		g.untold = append(g.untold, l)
+		g.tell(now)
+	}
 }
 
 // LinkDown may come after the process has connected again.
@@ -62,26 +71,6 @@ func (g *Gateway) LinkDown(number uint64) {
 	}
 }
 
-func (g *Gateway) status(now clock.Time) *wire.Down {
-	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Gap: g.Gap(now), Sent: now}
-}
-
-func (g *Gateway) send(now clock.Time, link uint64, d *wire.Down) {
-	g.countMessage(now)
-	g.out.ToField(link, d)
-}
-
-// SetState says whether frames can become stable here, and whether this server wants links. Every link hears of a change.
-func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
-	if g.accepting = accepting; serving == g.serving {
-		return
-	}
-	g.serving = serving
-	for _, number := range slices.Sorted(maps.Keys(g.links)) {
-		g.send(now, number, g.status(now))
-	}
-}
-
 // Receive takes a field process's message, which reached this machine at the given time.
 func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	l := g.links[number]
@@ -89,7 +78,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		return
 	}
 	g.countMessage(now)
-	l.process = up.Process
+	l.process, l.used = up.Process, up.Move != 0
 	if other := g.byProcess[l.process]; other == nil || other.number < number {
 		g.byProcess[l.process] = l
 	}
@@ -98,7 +87,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		if g.store != nil {
 			answer.Stations = g.store.StationsOf(l.process)
 		}
-		g.send(now, number, answer)
+		g.send(now, l, answer)
 	}
 	if up.Generation > g.generation && up.Generation > g.ahead.generation {
 		g.ahead = claim{up.Generation, now}
@@ -155,7 +144,7 @@ func (g *Gateway) Call(now clock.Time, serving []int) {
 			l.calledAt = now
 			call := g.status(now)
 			call.Call = true
-			g.send(now, l.number, call)
+			g.send(now, l, call)
 		}
 	}
 }

@@ -13,6 +13,7 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 	if l == nil {
 		return
 	}
+	l.spoke = true
 	switch {
 	case outcome == evidence.Outdated:
 		if from != s.Process {

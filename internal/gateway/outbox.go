@@ -40,9 +40,10 @@ func (box *outbox) add(l *link, order wire.Order) {
 }
 
 // sendOrders keeps back those of the links whose gap has not passed. Later orders for the same stations join them.
+// A link that has brought frames does not wait: its process keeps the gap, and a prompt answer spares TCP a packet of its own.
 func (g *Gateway) sendOrders(now clock.Time) {
 	box, gap := &g.outbox, g.Gap(now)
-	waits := func(l *link) bool { return now.Sub(l.orderedAt) < gap }
+	waits := func(l *link) bool { return now.Sub(l.orderedAt) < gap && !l.spoke }
 	kept := 0
 	for i, station := range box.stations {
 		box.slots[station] = 0
@@ -70,13 +71,13 @@ func (g *Gateway) sendOrders(now clock.Time) {
 }
 
 func (g *Gateway) sendTo(now clock.Time, l *link, orders []wire.Order) {
-	l.orderedAt = now
+	l.orderedAt, l.spoke = now, false
 	for batch := range wire.Batches(orders) {
 		down := g.status(now)
 		// A station that is missed may be idle in a process that it was taken from, and a busy process never pings.
 		if down.Orders = batch; l.countedAt < g.missedAt {
 			down.Stations, l.countedAt = g.store.StationsOf(l.process), now
 		}
-		g.send(now, l.number, down)
+		g.send(now, l, down)
 	}
 }

@@ -27,9 +27,7 @@ const (
 	// A longer gap between ticks than longestTick was a pause of this server, which is not held against the others.
 	longestTick = 100 * time.Millisecond
 	// fieldWait is long enough for a field process to connect.
-	fieldWait = time.Second
-	// A server that has been away takes settleFor to work off its backlog and take its field links back.
-	settleFor    = 400 * time.Millisecond
+	fieldWait    = time.Second
 	cleanupEvery = 100 * time.Millisecond
 )
 
@@ -102,8 +100,8 @@ type Node struct {
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
-	// settledAt is when this server, which was away, will have worked off what it missed.
-	settledAt clock.Time
+	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
+	awayAt clock.Time
 	// repriced is when the policy last worked.
 	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
@@ -212,7 +210,7 @@ func (n *Node) Ready(now clock.Time) bool {
 // Answering reports whether a query would be begun now.
 // It fails long before Ready does, so that callers try another server in time while this one keeps their queries.
 func (n *Node) Answering(now clock.Time) bool {
-	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && now >= n.settledAt
+	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && n.awayAt == clock.Never
 }
 
 // Pending is the number of queries in hand.
@@ -224,6 +222,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.now = now
 	r := n.replica
 	if r == nil {
+		n.gateway.Flush(now, -clock.Never)
 		return n.planner.Tick(now, evidence.Instant{At: -clock.Never}, -clock.Never)
 	}
 	if arrivals := n.gateway.Arrivals(now); len(arrivals) > 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestNodeRefusesUntilItIsAdmitted(t *testing.T) {
@@ -148,12 +149,20 @@ func TestServerThatWakesInvitesQueriesOnlyOnceItHasSettled(t *testing.T) {
 	s := g.servers[0]
 	g.mustAnswer(1)
 	s.stopped = true
-	g.pass(time.Second)
+	g.pass(wire.IdlePing + time.Second)
 	s.stopped = false
-	if g.pass(settleFor / 2); !s.Ready(g.now) || s.Answering(g.now) {
-		t.Errorf("soon after waking, it is ready: %v, and invites queries: %v", s.Ready(g.now), s.Answering(g.now))
+	// Its peers' beats come, but bring nothing of what it has missed.
+	g.lose = func(_, to int, m *Message) bool {
+		if to == 1 && m.Beat != nil {
+			m.Beat.Runs = nil
+		}
+		return false
 	}
-	if g.pass(settleFor); !s.Answering(g.now) {
+	if g.pass(600 * rigTick); !s.Ready(g.now) || s.Answering(g.now) {
+		t.Errorf("with a backlog, it is ready: %v, and invites queries: %v", s.Ready(g.now), s.Answering(g.now))
+	}
+	g.lose = nil
+	if g.pass(50 * rigTick); !s.Answering(g.now) {
 		t.Error("it never invites queries")
 	}
 }

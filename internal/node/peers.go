@@ -1,6 +1,9 @@
 package node
 
-import "halden.example/bracket/internal/replica"
+import (
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/replica"
+)
 
 // watchPeers acts on which servers have been heard.
 func (n *Node) watchPeers() {
@@ -20,9 +23,7 @@ func (n *Node) watchPeers() {
 		n.renewedAt = now
 		n.Out.Renew(n.fieldGeneration)
 	}
-	if paused := now.Sub(before) > longestTick; (paused || !n.Ready(now)) && n.replies > 0 {
-		n.settledAt = now.Add(settleFor)
-	}
+	n.settle(now.Sub(before) > longestTick)
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
 	serving := make([]int, 0, 16)
 	for _, server := range r.Servers() {
@@ -34,4 +35,17 @@ func (n *Node) watchPeers() {
 		}
 	}
 	n.gateway.Call(now, serving)
+}
+
+// settle finds when a server that was away has worked off its backlog: a later barrier has passed, and a tick has left nothing waiting.
+func (n *Node) settle(paused bool) {
+	switch confirmed, _ := n.replica.Confirmed(); {
+	case paused || !n.Ready(n.now):
+		n.awayAt = n.now
+	case n.awayAt == clock.Never:
+	case confirmed <= n.awayAt:
+		n.replica.Confirm()
+	case !n.behind:
+		n.awayAt = clock.Never
+	}
 }

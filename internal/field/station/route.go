@@ -154,7 +154,7 @@ func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
 		h.waits.begin(now)
 	}
 	if index == h.inUse && h.pingAt == clock.Never {
-		h.pingAt = now.Add(h.waits.patience() + 2*h.gap())
+		h.pingAt = now.Add(h.waits.patience())
 	}
 	h.Uplink.Send(index, up)
 }
@@ -181,7 +181,9 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 		// Jitter keeps the hosts that lost a server together from asking together.
 		h.pings, h.pingAt = h.pings+1, now.Add(searchEvery+time.Duration(h.random.Int64N(int64(searchEvery/2))))
 		for i := range h.links {
-			h.send(now, i, nil)
+			if h.worthPinging(now, &h.links[i]) {
+				h.send(now, i, nil)
+			}
 		}
 	}
 	if h.inUse == none {
@@ -194,6 +196,14 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 		return min(h.homeAt, h.answeredAt.Add(wire.IdlePing))
 	}
 	return min(h.homeAt, h.pingAt)
+}
+
+// worthPinging spares the servers that are away or not serving, since each says so itself when it is back.
+func (r *route) worthPinging(now clock.Time, l *link) bool {
+	if l.last.Server == 0 {
+		return l.pingedAt == clock.Never
+	}
+	return l.last.Serving || now.Sub(l.heardAt) >= wire.IdlePing
 }
 
 // tryHome pings a better choice than the link in use. A link that is down cannot be ranked, so the host keeps looking.

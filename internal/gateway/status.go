@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// News that no process is waiting for goes to one link in each tellEvery, once tellBurst of that has been used up.
+// A server that is back has thousands to tell, and each message costs as much as a contact.
+const tellEvery, tellBurst = time.Millisecond, 20 * time.Millisecond
+
+func (g *Gateway) status(now clock.Time) *wire.Down {
+	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Gap: g.Gap(now), Sent: now}
+}
+
+func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
+	if l.greeted, l.servedIn = true, 0; d.Serving {
+		l.servedIn = d.Generation
+	}
+	g.countMessage(now)
+	g.out.ToField(l.number, d)
+}
+
+// SetState says whether frames can become stable here, and whether this server wants links.
+// A spare link is not told that it does not, since a process that tries one pings it first.
+func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
+	if g.accepting = accepting; serving == g.serving {
+		return
+	}
+	g.serving = serving
+	for _, number := range slices.Sorted(maps.Keys(g.links)) {
+		switch l := g.links[number]; {
+		case !serving && l.used, serving && (l.used || len(g.store.Processes) == 0):
+			g.send(now, l, g.status(now))
+		case serving:
+			g.untold = append(g.untold, l)
+		}
+	}
+}
+
+func (g *Gateway) tell(now clock.Time) {
+	for ; len(g.untold) > 0 && g.tellAt <= now; g.untold = g.untold[1:] {
+		if l := g.untold[0]; !l.closed && (!l.greeted || g.serving && l.servedIn != g.generation) {
+			g.send(now, l, g.status(now))
+			g.tellAt = max(g.tellAt, now.Add(-tellBurst)).Add(tellEvery)
+		}
+	}
+}
