@@ -54,7 +54,9 @@ func (r *Replica) openBarrier(now clock.Time) bool {
 		b.answers = append(b.answers, &Beat{From: r.self, Positions: r.positions(), Wanted: r.wanted})
 	}
 	if len(r.open) == maxBarriers {
-		r.open = slices.Delete(r.open, maxBarriers-1, maxBarriers) // The oldest are the nearest to passing.
+		// Every other one goes. The oldest are the nearest to passing, but may have had answers with which they never will.
+		odd := true
+		r.open = slices.DeleteFunc(r.open, func(*barrier) bool { odd = !odd; return odd })
 	}
 	r.open, r.requested = append(r.open, b), false
 	return true

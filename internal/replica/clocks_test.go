@@ -79,3 +79,14 @@ func TestTimesFromBeforeAPeerWasKnownAreNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestBarriersThatCanNeverPassDoNotCrowdOutLaterOnes(t *testing.T) {
+	g := unwitnessedLoss(t)
+	for range 2 * witnessWait / tick {
+		g.servers[1].Confirm()
+		g.pass(tick)
+	}
+	if confirmed, _ := g.servers[1].Confirmed(); g.servers[1].now.Sub(confirmed) > 10*tick {
+		t.Errorf("asked for a barrier at every tick, it is confirmed only as of %v", confirmed)
+	}
+}
