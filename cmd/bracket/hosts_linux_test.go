@@ -33,6 +33,10 @@ func TestHostsRunTheirRolesAndAreJudgedTogether(t *testing.T) {
 	if said, err := program(t, "hosts", "prepare", list, "--workload", grid, "--site", site).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
+	other := program(t, "hosts", "run", list, "--as", "127.0.0.1", "--scale", "0.1", "--duration", "1s", "--site", site, "--results", results, "--start-at", "1")
+	if said, err := other.CombinedOutput(); err == nil || !strings.Contains(string(said), "another workload") {
+		t.Errorf("a sender with another workload gave %v: %s", err, said)
+	}
 	zero := time.Now().Add(5 * time.Second)
 	var hosts []*exec.Cmd
 	for line := range strings.Lines(sevenHosts) {

@@ -140,3 +140,12 @@ func (h Hosts) CreateSite(dir string, v *inventory.Inventory) error {
 	}
 	return creds.WriteFile(dir, workload.SensorsFile, []byte(file.String()))
 }
+
+// CheckSite refuses a site that was created for another workload, whose true replies would be judged wrong.
+func CheckSite(dir string, v *inventory.Inventory) error {
+	served, err := inventory.ReadFile(filepath.Join(dir, workload.SensorsFile))
+	if err == nil && served.Digest() != v.Digest() {
+		return fmt.Errorf("%s has another workload's sensors: run 'hosts prepare' again with this one", dir)
+	}
+	return err
+}

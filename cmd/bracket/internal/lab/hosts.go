@@ -79,6 +79,9 @@ func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, share part
 	if err := errors.Join(errToken, errWorkload); err != nil {
 		return err
 	}
+	if err := launch.CheckSite(c.Site, w.Inventory); err != nil {
+		return err
+	}
 	own, err := c.share(w, queries, share)
 	if err != nil {
 		return err
