@@ -53,8 +53,7 @@ type Gateway struct {
 	// The first of the untold links has its turn at tellAt.
 	untold []*link
 	tellAt clock.Time
-	// clearAt is when the messages so far will have had their time.
-	clearAt clock.Time
+	crowd  crowd
 }
 
 // New returns a gateway that turns the field away. It adds what other servers should know of its orders to requests.
@@ -62,7 +61,7 @@ func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 	return &Gateway{
 		self: self, out: out, requests: requests, links: map[uint64]*link{}, byProcess: map[uint64]*link{},
 		unlisted: map[string]*link{}, moved: map[*evidence.Process]bool{}, nextCall: -clock.Never, cleanups: -clock.Never, askedAt: -clock.Never,
-		missedAt: -clock.Never, clearAt: -clock.Never, tellAt: -clock.Never,
+		missedAt: -clock.Never, crowd: crowd{clearAt: -clock.Never, since: -clock.Never}, tellAt: -clock.Never,
 	}
 }
 

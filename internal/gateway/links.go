@@ -21,8 +21,8 @@ const (
 type link struct {
 	number uint64
 	// process is zero until its first message, and then fixed.
-	process                          uint64
-	calledAt, contestedAt, countedAt clock.Time
+	process                                  uint64
+	calledAt, contestedAt, countedAt, busyAt clock.Time
 	// orderedAt is when it was last sent orders, and spoke says that a frame has been answered since.
 	spoke     bool
 	orderedAt clock.Time
@@ -46,7 +46,7 @@ type claim struct {
 
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	l := &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never}
+	l := &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never, busyAt: -clock.Never}
 	if g.links[number] = l; g.serving {
 		g.send(now, l, g.status(now))
 	} else {
@@ -77,8 +77,12 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	if l == nil || up.Process == 0 || l.process != 0 && l.process != up.Process {
 		return
 	}
-	g.countMessage(now)
 	l.process, l.used = up.Process, up.Move != 0
+	reports := 0
+	for i := range up.Frames {
+		reports += len(up.Frames[i].Reports)
+	}
+	g.crowd.count(now, l, reports)
 	if other := g.byProcess[l.process]; other == nil || other.number < number {
 		g.byProcess[l.process] = l
 	}

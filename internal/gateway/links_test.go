@@ -107,3 +107,39 @@ func TestFrameThatIsLostOnALinkIsAskedForAgain(t *testing.T) {
 		t.Errorf("the sensor is in %v, after %d snapshots", s.bounds("a", 0, s.now), snapshots)
 	}
 }
+
+func TestServerThatIsAwayForAWhileTellsOnlyTheLinkInUse(t *testing.T) {
+	s := newSite(t, stations{"a": 1})
+	p := s.start(10, "a")
+	spare := (s.inUse() + 1) % 3
+	p.traffic()
+	for _, serving := range []bool{false, true} {
+		s.servers[spare].SetState(s.now, serving, serving)
+		s.pass(100 * time.Millisecond)
+	}
+	if messages := p.connections[spare].messages; messages > 0 {
+		t.Errorf("the spare link carried %d messages", messages)
+	}
+	for _, link := range []int{spare, s.inUse()} {
+		s.servers[link].SetState(s.now, false, false)
+	}
+	s.pass(10 * time.Millisecond)
+	s.expect("a", 0, 10)
+}
+
+func TestServerThatIsNotServingGreetsThousandsOfLinksInTurn(t *testing.T) {
+	const links = 2000
+	s := newSite(t, stations{"a": 1})
+	one, c := s.servers[0], &connection{muteDown: true}
+	one.SetState(s.now, false, false)
+	for number := range uint64(links) {
+		one.ends[number] = c
+		one.LinkUp(s.now, number)
+	}
+	if s.pass(links / 2 * tellEvery); c.messages < links/2 || c.messages > links*6/10 {
+		t.Errorf("it has greeted %d in half the time", c.messages)
+	}
+	if s.pass(links * tellEvery); c.messages != links {
+		t.Errorf("it has greeted %d", c.messages)
+	}
+}

@@ -21,7 +21,11 @@ func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
 	if l.greeted, l.servedIn = true, 0; d.Serving {
 		l.servedIn = d.Generation
 	}
-	g.countMessage(now)
+	commands := 0
+	for i := range d.Orders {
+		commands += len(d.Orders[i].Commands)
+	}
+	g.crowd.count(now, l, commands)
 	g.out.ToField(l.number, d)
 }
 

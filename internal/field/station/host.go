@@ -212,7 +212,7 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	next = clock.Never
 	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
-	entries, sendAt := 0, h.sentAt.Add(h.gap())
+	entries, sendAt := 0, h.sendAt()
 	for i := 0; i < len(h.due) && h.inUse != none; i++ {
 		for max(h.due[i], sendAt) <= now && entries < wire.BatchEntries {
 			if frame := h.look(now, i); frame != nil {

@@ -45,6 +45,8 @@ type route struct {
 	answeredAt, pingAt clock.Time
 	pings              int
 	waits              waits
+	// stranded says that no server that serves has been heard since the last search.
+	stranded bool
 	// The first choice is next tried at homeAt. It is taken if it answers by homeBy.
 	homeAt, homeBy clock.Time
 	homeGap        time.Duration
@@ -70,12 +72,16 @@ func (r *route) best(test func(*link) bool) int {
 	return best
 }
 
-// gap is what the server in use wants between messages.
-func (r *route) gap() time.Duration {
-	if r.inUse == none {
-		return 0
+// sendAt is when frames may next leave. A server that wants a gap must also have answered, since a longer gap may be in the answer.
+func (r *route) sendAt() clock.Time {
+	switch {
+	case r.inUse == none || r.links[r.inUse].last.Gap == 0:
+		return -clock.Never
+	case r.waits.since <= r.sentAt:
+		return clock.Never
+	default:
+		return r.sentAt.Add(r.links[r.inUse].last.Gap)
 	}
-	return r.links[r.inUse].last.Gap
 }
 
 func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never} }
@@ -90,6 +96,10 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 	}
 	if down.Serving && down.Generation > h.generation {
 		h.generation, h.inUse, h.chooseAt, h.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
+	}
+	if h.stranded && h.usable(l) {
+		h.stranded = false
+		defer h.pingSilent(now)
 	}
 	switch {
 	case index == h.inUse && h.usable(l) && !wasUsable:
@@ -180,11 +190,7 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 	case now >= h.pingAt:
 		// Jitter keeps the hosts that lost a server together from asking together.
 		h.pings, h.pingAt = h.pings+1, now.Add(searchEvery+time.Duration(h.random.Int64N(int64(searchEvery/2))))
-		for i := range h.links {
-			if h.worthPinging(now, &h.links[i]) {
-				h.send(now, i, nil)
-			}
-		}
+		h.search(now)
 	}
 	if h.inUse == none {
 		return min(h.pingAt, now.Add(gatherFor))
@@ -198,12 +204,23 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 	return min(h.homeAt, h.pingAt)
 }
 
-// worthPinging spares the servers that are away or not serving, since each says so itself when it is back.
-func (r *route) worthPinging(now clock.Time, l *link) bool {
-	if l.last.Server == 0 {
-		return l.pingedAt == clock.Never
+// search pings every link, or only one in turn if the last search found no server. A server that was away says when it is back.
+func (h *Host) search(now clock.Time) {
+	for i := range h.links {
+		if !h.stranded || i == h.pings%len(h.links) {
+			h.send(now, i, nil)
+		}
 	}
-	return l.last.Serving || now.Sub(l.heardAt) >= wire.IdlePing
+	h.stranded = true
+}
+
+// pingSilent looks for the other servers once one has been found.
+func (h *Host) pingSilent(now clock.Time) {
+	for i := range h.links {
+		if l := &h.links[i]; l.last.Server == 0 || now.Sub(l.pingedAt) >= searchEvery {
+			h.send(now, i, nil)
+		}
+	}
 }
 
 // tryHome pings a better choice than the link in use. A link that is down cannot be ranked, so the host keeps looking.

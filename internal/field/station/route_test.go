@@ -158,3 +158,38 @@ func TestHostMovesOnlyToALinkThatIsMuchQuicker(t *testing.T) {
 		}
 	}
 }
+
+func TestHostThatHasLostEveryServerPingsThemInTurn(t *testing.T) {
+	y := newYard()
+	y.push()
+	for link := range y.links {
+		y.Receive(y.now, link, nil)
+	}
+	if y.pass(10 * searchEvery); len(y.pinged()) > 10+len(y.links) {
+		t.Errorf("it pinged %v", y.pinged())
+	}
+	y.frames()
+	if y.Receive(y.now, 0, status(0)); !slices.Contains(y.pinged(), 1) || !slices.Contains(y.pinged(), 2) {
+		t.Errorf("having found one server, it pinged %v", y.pinged())
+	}
+}
+
+func TestHostLeavesItsServersGapBetweenMessages(t *testing.T) {
+	y := newYard()
+	busy := status(y.inUse)
+	busy.Gap = 20 * time.Millisecond
+	y.Receive(y.now, y.inUse, busy)
+	for _, answers := range []bool{true, false} {
+		for range 25 {
+			if y.push(); answers {
+				y.Receive(y.now, y.inUse, busy)
+			}
+		}
+		if frames, want := len(y.frames()), map[bool]int{true: 2, false: 1}[answers]; frames != want {
+			t.Errorf("25 pushes, 1 ms apart, left in %d frames and not %d", frames, want)
+		}
+	}
+	if y.pass(busy.Gap); len(y.frames()) > 0 {
+		t.Error("it did not wait for an answer")
+	}
+}
