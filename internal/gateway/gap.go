@@ -11,6 +11,8 @@ import (
 const (
 	// All links together may carry one message in each messageTime, and messageBurst of that at once.
 	messageTime, messageBurst = 100 * time.Microsecond, 60 * time.Millisecond
+	// Commands and reports mostly share their messages even with no gap.
+	entryTime = messageTime / 4
 	// The gap changes in steps, since each change is sent. A probe is repeated if it takes much over longestGap each way.
 	gapStep, longestGap = 4 * time.Millisecond, 160 * time.Millisecond
 	// crowdMemory outlasts a gap in each direction.
@@ -28,7 +30,7 @@ type crowd struct {
 }
 
 func (c *crowd) count(now clock.Time, l *link, entries int) {
-	c.clearAt = min(max(c.clearAt, now.Add(-messageBurst)).Add(time.Duration(1+entries)*messageTime), now.Add(crowdMemory))
+	c.clearAt = min(max(c.clearAt, now.Add(-messageBurst)).Add(messageTime+time.Duration(entries)*entryTime), now.Add(crowdMemory))
 	if now >= c.since.Add(crowdMemory) {
 		c.links, c.linksBefore, c.since = 0, c.links, now
 	}
