@@ -125,36 +125,6 @@ func (s *Store) bind(now clock.Time, f *Field) {
 	}
 }
 
-// Succeed takes over from the store of the last inventory, with the evidence of every station whose sensors are unchanged.
-// It returns each sample group's index in that store, or -1.
-func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
-	kept := map[*Cursor]int32{}
-	for i := range last.Stations {
-		if last.Stations[i].Synced {
-			kept[last.Stations[i].Cursor] = int32(i)
-		}
-	}
-	s.bind(now, last.Field)
-	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
-	var x Extract
-	for i := range int32(len(s.Stations)) {
-		state := &s.Stations[i]
-		was, ok := kept[state.Cursor]
-		if !ok || state.Digest != state.WantedDigest {
-			continue
-		}
-		last.extract(now, was, &x)
-		s.restore(now, Moment{now, now, -clock.Never}, i, &x)
-		old := &last.Stations[was]
-		state.Link, state.sampling, state.earlier, state.jumpedAt = old.Link, old.sampling, old.earlier, old.jumpedAt
-		copy(s.Probes[s.Inventory.Stations[i].First:s.Inventory.Stations[i].End], last.Probes[last.Inventory.Stations[was].First:])
-		for b := range state.EndSampleGroup - state.FirstSampleGroup {
-			sampleGroups[state.FirstSampleGroup+b], s.SampleGroups[state.FirstSampleGroup+b].LastProbe = old.FirstSampleGroup+b, last.SampleGroups[old.FirstSampleGroup+b].LastProbe
-		}
-	}
-	return sampleGroups
-}
-
 // Find returns the index of the station with this name, if the inventory has it.
 func (f *Field) Find(name string) (station int32, listed bool) {
 	if c := f.byName[name]; c != nil && c.station >= 0 {

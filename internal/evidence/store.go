@@ -194,6 +194,9 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		}
 	}
 	s.layOutCells()
+	// The system gives fresh memory a page at a time, when it is first written. That must not hold up Succeed.
+	clear(s.cells)
+	clear(s.Probes)
 	s.TakeSharedCost()
 	return s
 }
@@ -252,23 +255,6 @@ func (s *Store) summarize(sampleGroup *SampleGroup) {
 		sensor := &s.Sensors[i]
 		sampleGroup.Troubled = sampleGroup.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
 		sampleGroup.SlowestLag, sampleGroup.Carries = max(sampleGroup.SlowestLag, sensor.Lag), sampleGroup.Carries || sensor.Carried()
-	}
-}
-
-// Remark takes an inventory of the same layout, in which other sensors may be out of service.
-func (s *Store) Remark(inv *inventory.Inventory) {
-	s.Inventory = inv
-	for i := range s.Sensors {
-		sensor := &s.Sensors[i]
-		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
-			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
-			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
-			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
-			s.Probes[i] = Probe{} // What it brought is forgotten, so it must not stand in for another.
-			s.forgetSensor(int32(i))
-			s.summarize(sampleGroup)
-			s.changed(sampleGroup.Station)
-		}
 	}
 }
 

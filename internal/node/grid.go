@@ -34,6 +34,9 @@ func Prepare(catalog *query.Catalog, version uint64, last *Grid) *Grid {
 	return g
 }
 
+// HasOwnStore reports whether the evidence must be copied to take this grid on.
+func (g *Grid) HasOwnStore() bool { return g.spare.Load() != nil }
+
 func (g *Grid) takeStore() *evidence.Store {
 	if store := g.spare.Swap(nil); store != nil {
 		return store

@@ -70,8 +70,8 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *waiter) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		unconfirmed := w.arrived > p.confirmed.At
-		// A round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
-		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.replyBy.Sub(now) < w.Left/3; {
+		// A first round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
+		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && w.replyBy.Sub(now) < w.Left/3; {
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
 			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
 		case !unconfirmed && w.notBefore >= w.replyBy:

@@ -111,9 +111,13 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		waiters, l.waiters = append(waiters, l.waiters...), nil
 	}
 	if store != p.store {
-		p.steadySince = now
+		if p.store == nil || p.store.Field != store.Field {
+			p.steadySince = now // Otherwise it has succeeded the last, and has its evidence.
+		}
 		for _, r := range p.rounds {
-			waiters = append(waiters, r.waiters...)
+			for _, w := range r.waiters {
+				w.notBefore, waiters = max(w.notBefore, r.instant.At), append(waiters, w)
+			}
 		}
 		p.rounds, p.needs, p.sampleGroups = nil, make([]evidence.Need, len(store.SampleGroups)), make([]sampleGroupSummary, len(store.SampleGroups))
 	}

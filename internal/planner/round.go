@@ -75,10 +75,14 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 // instantFor is the earliest that suits all the waiters. If they have had to wait, the evidence about it has come
 // meanwhile. So the further behind the planner is, the less work each round takes.
 func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
-	at := max(p.steadySince, p.confirmed.At.Add(-oldestInstant))
+	at := p.steadySince
 	for _, w := range waiters {
 		if at = max(at, w.sent); w.notBefore > w.arrived {
 			at = max(at, w.notBefore)
+		}
+		// One that a new inventory took out of its round goes back to the instant that its probes asked about.
+		if w.rounds == 0 {
+			at = max(at, p.confirmed.At.Add(-oldestInstant))
 		}
 	}
 	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.confirmed.Hidden}

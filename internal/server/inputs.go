@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -19,7 +20,9 @@ func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	catalog := query.NewCatalog(v)
 	catalog.Version = version
 	grid := node.Prepare(catalog, version, e.built)
-	e.built = grid
+	if e.built = grid; grid.HasOwnStore() {
+		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
+	}
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
 	for until := time.Now().Add(agreeWithin); e.caughtUp.Load() && e.grid.Load() != grid && time.Now().Before(until); {
 		if !clock.Sleep(e.ctx, tickEvery) {

@@ -1,10 +1,12 @@
 package chaos
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/wire"
 )
@@ -79,6 +81,33 @@ func TestNewInventoryRefusesNothing(t *testing.T) {
 		s.strike(0, workload.Fault{Kind: Reload, Server: workload.Leader})
 		if refused := s.pester(1, 2.37); len(refused) > 0 {
 			t.Fatalf("queries were refused at %v", refused)
+		}
+	}
+}
+
+// Each query needs a probe of its own, whose round trip can take most of the deadline.
+func TestNewInventoryLosesNoProbeAndNoRound(t *testing.T) {
+	var meters []meter
+	for i := range 3000 {
+		meters = append(meters, meter{
+			id: fmt.Sprint("m", i), station: fmt.Sprint("s", i%12), reads: func(second int) float64 { return float64(40 + second%7) },
+			declare: func(s *inventory.Sensor) { s.Latency = 230 * time.Millisecond },
+		})
+	}
+	s := newScene(t, meters...)
+	s.wait(3)
+	var tickets []uint64
+	for i, m := range meters {
+		if i%300 == 0 {
+			s.strike(0, workload.Fault{Kind: Reload, Server: workload.Leader})
+		}
+		tickets = append(tickets, s.Send(1+i%s.Servers, api.Request{Query: fmt.Sprintf("sum(load{id=%q})", m.id), Accuracy: api.Within(0), DeadlineMs: 560}))
+		s.wait(0.002)
+	}
+	s.wait(1)
+	for _, ticket := range tickets {
+		if r := s.Record(ticket); r.Reply == nil || r.Reply.Status != api.Answer {
+			t.Errorf("at %v got %+v", r.Sent, r.Reply)
 		}
 	}
 }

@@ -1,0 +1,86 @@
+package evidence
+
+import (
+	"slices"
+	"sync"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
+)
+
+const stationsPerCopier = 256
+
+// Succeed takes over from the store of the last inventory, with the evidence of every station whose sensors are unchanged.
+// It returns each sample group's index in that store, or -1. All servers do this at once, and answer nothing meanwhile,
+// so it only copies memory, and on every core.
+func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
+	var synced []int32
+	for i := range last.Stations {
+		if last.Stations[i].Synced {
+			synced = append(synced, int32(i))
+		}
+	}
+	s.bind(now, last.Field)
+	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
+	var copying sync.WaitGroup
+	for some := range slices.Chunk(synced, stationsPerCopier) {
+		copying.Go(func() {
+			for _, was := range some {
+				s.inheritStation(now, last, &last.Stations[was], sampleGroups)
+			}
+		})
+	}
+	copying.Wait()
+	s.Remark(s.Inventory)
+	return sampleGroups
+}
+
+func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sampleGroups []int32) {
+	if old.station < 0 || old.Digest != s.Stations[old.station].WantedDigest {
+		return
+	}
+	state := &s.Stations[old.station]
+	state.Synced, state.Link, state.Vouched = true, old.Link, old.Vouched
+	state.sampling, state.earlier, state.jumpedAt = old.sampling, old.earlier, old.jumpedAt
+	for b := range state.EndSampleGroup - state.FirstSampleGroup {
+		sampleGroups[state.FirstSampleGroup+b] = old.FirstSampleGroup + b
+		s.inheritSampleGroup(now, last, &last.SampleGroups[old.FirstSampleGroup+b], state.FirstSampleGroup+b)
+	}
+}
+
+// inheritSampleGroup copies sensors that may differ only in their costs, latencies and marks of service.
+func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGroup, index int32) {
+	to := &s.SampleGroups[index]
+	to.Troubled, to.SlowestLag, to.Carries, to.LastProbe = from.Troubled, from.SlowestLag, from.Carries, from.LastProbe
+	copy(s.Sensors[to.First:to.End], last.Sensors[from.First:])
+	copy(s.Probes[to.First:to.End], last.Probes[from.First:])
+	copy(s.sketches[to.First:to.End], last.sketches[from.First:])
+	for k := range to.rowMask + 1 {
+		copy(s.row(to, k), last.row(from, k))
+	}
+	for i := to.First; i < to.End; i++ {
+		s.Sensors[i].SampleGroup, s.Sensors[i].Cost = index, s.Inventory.Sensors[i].Cost
+		// A request names a sensor by its place in a layout, so one that has yet to reach its gateway is lost, and must be made again.
+		if p := &s.Probes[i]; p.InFlight && now.Sub(p.SentAt) < Slack {
+			*p = Probe{}
+		}
+	}
+}
+
+// Remark takes an inventory of the same layout, in which other sensors may be out of service.
+func (s *Store) Remark(inv *inventory.Inventory) {
+	s.Inventory = inv
+	for i := range s.Sensors {
+		sensor := &s.Sensors[i]
+		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
+			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
+			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
+			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
+			s.Probes[i] = Probe{} // What it brought is forgotten, so it must not stand in for another.
+			s.forgetSensor(int32(i))
+			s.summarize(sampleGroup)
+			s.changed(sampleGroup.Station)
+		}
+	}
+}
