@@ -46,7 +46,7 @@ var (
 	timeHeading = regexp.MustCompile(`^((date|event|local|utc|sample)?time(stamp)?(utc|local|ms|s)?|date|ts)$`)
 	nameHeading = regexp.MustCompile(`^((tag|sensor|point|item)(name|id|path)?|id|name)$`)
 	// goodQuality has OPC Classic's 192 and OPC UA's 0.
-	goodQuality = regexp.MustCompile(`(?i)^(good.*|ok|valid|192|0|)$`)
+	goodQuality = regexp.MustCompile(`(?i)^(good.*|ok|valid|192|0)$`)
 	switches    = map[string]float64{"true": 1, "on": 1, "false": 0, "off": 0}
 )
 
@@ -202,7 +202,7 @@ func (r *exportReader) take(line, at int, name, cell, quality string) {
 		}
 		return
 	}
-	good := goodQuality.MatchString(quality)
+	good := quality == "" || goodQuality.MatchString(quality)
 	value, err := r.numbers.Read(line, name, cell)
 	if err != nil {
 		var isSwitch bool
