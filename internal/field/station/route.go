@@ -11,7 +11,8 @@ import (
 const (
 	none = -1
 	// gatherFor is how long a host waits for the other servers' greetings, so that it starts on its own choice of them.
-	gatherFor = 30 * time.Millisecond
+	// Servers that start together become ready some way apart, and the first would get the whole field.
+	gatherFor = 250 * time.Millisecond
 	// searchEvery is how often a host that no server serves asks them all again.
 	searchEvery = 500 * time.Millisecond
 	// A host that is away from its first choice tries that after firstReturn. Each try doubles the wait, up to lastReturn,
@@ -50,6 +51,8 @@ type route struct {
 	// The first choice is next tried at homeAt. It is taken if it answers by homeBy.
 	homeAt, homeBy clock.Time
 	homeGap        time.Duration
+	// Until settledAt the generation is new, and a better choice that begins to serve is taken at once.
+	settledAt clock.Time
 }
 
 func newRoute(key uint64, servers int) route {
@@ -96,6 +99,7 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 	}
 	if down.Serving && down.Generation > h.generation {
 		h.generation, h.inUse, h.chooseAt, h.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
+		h.settledAt = now.Add(firstReturn)
 	}
 	if h.stranded && h.usable(l) {
 		h.stranded = false
@@ -115,6 +119,8 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 		}
 	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 && 2*took < h.waited(now) || now <= h.homeBy)):
 		h.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
+	case h.inUse != none && now < h.settledAt && !wasUsable && index == h.best(h.usable):
+		h.move(now, index)
 	case greets || down.Generation < h.generation && down.Serving && !wasPinged:
 		h.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
 	}
@@ -193,7 +199,7 @@ func (h *Host) checkLinks(now clock.Time) clock.Time {
 		h.search(now)
 	}
 	if h.inUse == none {
-		return min(h.pingAt, now.Add(gatherFor))
+		return min(h.pingAt, max(h.chooseAt, now.Add(time.Millisecond)))
 	}
 	if now >= h.homeAt {
 		h.tryHome(now)

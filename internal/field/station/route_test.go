@@ -193,3 +193,19 @@ func TestHostLeavesItsServersGapBetweenMessages(t *testing.T) {
 		t.Error("it did not wait for an answer")
 	}
 }
+
+func TestHostGoesHomeAtOnceIfThatServerWasOnlyLateToAGeneration(t *testing.T) {
+	y := newYard()
+	home := y.inUse
+	for link := range y.links {
+		next := status(link)
+		next.Generation, next.Serving = firstGeneration+1, link != home
+		y.Receive(y.now, link, next)
+	}
+	y.pass(2 * gatherFor)
+	late := status(home)
+	late.Generation++
+	if y.Receive(y.now, home, late); y.inUse != home {
+		t.Errorf("it uses link %d, not %d", y.inUse, home)
+	}
+}
