@@ -120,7 +120,7 @@ func (m Meter) first(total func(*sim.Totals) float64) (sum float64) {
 	return sum
 }
 
-// Lag is the share of the time for which a part of the field was more than OverMs behind.
+// Lag is the share of the time for which a field process was more than OverMs behind.
 type Lag struct {
 	OverMs float64 `json:"over_ms"`
 	Share  float64 `json:"share"`

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,9 +16,10 @@ const (
 	logTailBytes     = 3000
 	// The processes share one machine, so none may spread its garbage collection over every core.
 	serverThreads = 8
-	// With a second thread, Go wakes it for every message.
-	partThreads = 1
 )
+
+// partThreads is 1 on a machine that the servers nearly fill, since Go wakes a second thread for every message.
+var partThreads = max(1, runtime.NumCPU()/8)
 
 // process is one life of a child.
 type process struct {

@@ -22,7 +22,7 @@ type Totals struct {
 	Signals      uint64 `json:"signals"`
 	// Bytes is the links' messages, both ways. Over real sockets it is all that those carry, which adds TLS.
 	Bytes uint64 `json:"bytes"`
-	// Behind is zero in virtual time.
+	// Behind is the mean of a part's field processes. It is zero in virtual time.
 	Behind Behind `json:"behind_ns"`
 }
 

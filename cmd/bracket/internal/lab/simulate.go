@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/live"
 )
@@ -47,8 +47,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	uplinks := cli.UplinkFlags{Server: slices.Repeat(c.Server, len(configs))}
-	process, err := live.New(configs, uplinks.Dial(ctx, identity), start, c.Record)
+	process, err := live.New(configs, func() *fieldlink.Links { return c.Dial(ctx, identity) }, start, c.Record)
 	if err != nil {
 		return err
 	}

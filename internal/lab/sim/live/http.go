@@ -14,7 +14,7 @@ const longestCut = time.Hour
 
 // Handler serves GET /field, the running totals, and with controls also POST /cut?station=NAME&for_ms=N.
 // A cut of a station that another part hosts succeeds and does nothing, so it can be sent to every part.
-func (p *Process) Handler(controls bool) http.Handler {
+func (p *Part) Handler(controls bool) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /field", p.serveTotals)
 	if controls {
@@ -23,12 +23,12 @@ func (p *Process) Handler(controls bool) http.Handler {
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
-func (p *Process) serveTotals(w http.ResponseWriter, _ *http.Request) {
+func (p *Part) serveTotals(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(p.read().Totals) // Only a reader that has left can make this fail.
 }
 
-func (p *Process) serveCut(w http.ResponseWriter, r *http.Request) {
+func (p *Part) serveCut(w http.ResponseWriter, r *http.Request) {
 	name := r.URL.Query().Get("station")
 	if _, ok := p.inventory.Station(name); !ok {
 		http.Error(w, fmt.Sprintf("no station is called %.100q", name), http.StatusNotFound)
@@ -39,16 +39,9 @@ func (p *Process) serveCut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("for_ms must be a whole number from 1 to %d", longestCut.Milliseconds()), http.StatusBadRequest)
 		return
 	}
-	p.mu.Lock()
-	now := p.now()
-	for i, field := range p.fields {
-		field.Inject(workload.Fault{At: time.Duration(now), For: time.Duration(ms) * time.Millisecond, Kind: workload.Cut, Stations: []string{name}})
-		p.due[i] = min(p.due[i], now)
-	}
-	p.mu.Unlock()
-	select {
-	case p.wake <- struct{}{}:
-	default:
+	cut := workload.Fault{At: time.Duration(p.now()), For: time.Duration(ms) * time.Millisecond, Kind: workload.Cut, Stations: []string{name}}
+	for _, process := range p.processes {
+		process.inject(cut)
 	}
 	w.WriteHeader(http.StatusNoContent)
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -65,7 +64,8 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	busy := sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1}
 	idle := busy
 	idle.Hosts = func(int) bool { return false }
-	p := testtool.MustGet(New([]sim.Config{idle, busy}, fieldlink.Dial(ctx, slices.Repeat([]string{listener.Addr().String()}, 2), nil), time.Now(), path))
+	dial := func() *fieldlink.Links { return fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil) }
+	p := testtool.MustGet(New([]sim.Config{idle, busy}, dial, time.Now(), path))
 	ended := make(chan error)
 	go func() { ended <- p.Run(ctx) }()
 	testtool.Within(t, time.Minute, "five reports are recorded", func() bool { return len(testtool.MustGet(record.Read(path))) >= 5 })

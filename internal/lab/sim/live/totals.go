@@ -10,18 +10,19 @@ import (
 	"halden.example/bracket/internal/lab/sim"
 )
 
-func (p *Process) read() sim.Reading {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	totals := sim.Totals{Bytes: p.links.Bytes(), Behind: p.behind}
-	for _, field := range p.fields {
-		totals.Add(field.Totals())
+func (p *Part) read() sim.Reading {
+	var totals sim.Totals
+	for _, process := range p.processes {
+		totals.Add(process.totals())
+	}
+	for i := range totals.Behind {
+		totals.Behind[i] /= time.Duration(len(p.processes))
 	}
 	return sim.Reading{At: time.Duration(p.now()), Totals: &totals}
 }
 
 // LogTotals writes a reading as a line of JSON at each whole second of the workload, until ctx ends.
-func (p *Process) LogTotals(ctx context.Context, to io.Writer) error {
+func (p *Part) LogTotals(ctx context.Context, to io.Writer) error {
 	lines := json.NewEncoder(to)
 	for {
 		now := time.Duration(p.now())

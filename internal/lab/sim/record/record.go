@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"halden.example/bracket/internal/lab/check"
@@ -28,9 +29,10 @@ func (r Report) Ack() check.Ack {
 	return check.Ack{At: r.Acked, Sensor: r.Sensor, Incarnation: r.Incarnation, Seq: r.Seq}
 }
 
-// Writer appends reports to a file, each as its fields in order, little-endian.
+// Writer appends reports to a file, each as its fields in order, little-endian. Goroutines may share it.
 type Writer struct {
 	file *os.File
+	mu   sync.Mutex
 	out  *bufio.Writer
 }
 
@@ -40,11 +42,13 @@ func Create(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file, bufio.NewWriterSize(file, 1<<16)}, nil
+	return &Writer{file: file, out: bufio.NewWriterSize(file, 1<<16)}, nil
 }
 
 // Add appends a report. An error is kept for Flush and Close to return.
 func (w *Writer) Add(r Report) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	b := binary.LittleEndian.AppendUint32(w.out.AvailableBuffer(), uint32(r.Sensor))
 	b = binary.LittleEndian.AppendUint64(b, r.Incarnation)
 	b = binary.LittleEndian.AppendUint32(b, r.Seq)
@@ -55,7 +59,11 @@ func (w *Writer) Add(r Report) {
 }
 
 // Flush makes what was added visible to readers.
-func (w *Writer) Flush() error { return w.out.Flush() }
+func (w *Writer) Flush() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.out.Flush()
+}
 
 // Close flushes and closes the file.
 func (w *Writer) Close() error { return errors.Join(w.Flush(), w.file.Close()) }

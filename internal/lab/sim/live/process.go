@@ -1,0 +1,81 @@
+package live
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/lab/sim"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// tick gathers the signals and messages of a moment. Waking for each would take more of the machine than the servers do.
+// All of a part's processes tick together, so that one wake-up serves them.
+const tick = 2 * time.Millisecond
+
+// process is one simulated field process, with its own links.
+type process struct {
+	now   func() clock.Time
+	links *fieldlink.Links
+	// wake ends the loop's sleep early.
+	wake chan struct{}
+
+	mu     sync.Mutex
+	field  *sim.Field
+	behind sim.Behind
+}
+
+// run sleeps through the ticks in which nothing is due.
+func (p *process) run(ctx context.Context) {
+	for due := p.now(); ctx.Err() == nil; {
+		var first *fieldlink.Incoming
+		if now := p.now(); due > now.Add(tick) {
+			select {
+			case <-ctx.Done():
+			case in := <-p.links.Inbox():
+				first = &in
+			case <-p.wake:
+			case <-time.After(due.Sub(now)):
+			}
+		}
+		nextTick := clock.StartOf(p.now().Sample(tick)+1, tick)
+		due = p.step(first, due)
+		time.Sleep(nextTick.Sub(p.now()))
+	}
+}
+
+// step takes a message, unless it is nil, and all that wait behind it as one batch.
+func (p *process) step(first *fieldlink.Incoming, due clock.Time) (next clock.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if first != nil {
+		p.field.Receive(p.now(), first.Server, first.Down)
+	}
+	for range len(p.links.Inbox()) {
+		in := <-p.links.Inbox()
+		p.field.Receive(p.now(), in.Server, in.Down)
+	}
+	next = p.field.Advance(p.now())
+	p.behind.Add(p.now().Sub(due))
+	return next
+}
+
+func (p *process) inject(fault workload.Fault) {
+	p.mu.Lock()
+	p.field.Inject(fault)
+	p.mu.Unlock()
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (p *process) totals() sim.Totals {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	totals := p.field.Totals()
+	totals.Bytes, totals.Behind = p.links.Bytes(), p.behind
+	return totals
+}
