@@ -23,6 +23,9 @@ const (
 	progressEvery = 5 * time.Second
 	// senderThreads is capped because, on a busy machine, a sender with a thread for every core falls behind sooner.
 	senderThreads = 8
+	// Queries go to their goroutines ahead of time. One goroutine can wake only 40,000 others a second,
+	// and scripts in lockstep ask five times as fast.
+	handOutAhead, handOutEvery = 600 * time.Millisecond, 10 * time.Millisecond
 	// garbageBytes is enough for about three million queries.
 	garbageBytes = 4 << 30
 )
@@ -95,17 +98,19 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	onlookers.Go(func() { r.Field = l.meter(ctx, r.Length, replied) })
 	onlookers.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
 	send := func(i int) {
+		time.Sleep(l.Queries[i].At - time.Since(l.Zero))
 		r.Records[i] = l.ask(ctx, l.Queries[i].Request)
 		r.Lags[i] = r.Records[i].Sent - l.Queries[i].At
 		count.add(&r.Records[i])
 	}
 	// Goroutines are used again, because growing a new one's stack costs a sixth of the sender's time.
 	due := make(chan int)
-	for i := 0; i < len(l.Queries) && l.sleepUntil(ctx, l.Queries[i].At); i++ {
+	for i := 0; i < len(l.Queries) && l.sleepUntil(ctx, (l.Queries[i].At-handOutAhead).Truncate(handOutEvery)); i++ {
 		select {
 		case due <- i:
 		default:
 			tasks.Go(func() {
+				growStack()
 				send(i)
 				for next := range due {
 					send(next)
@@ -123,6 +128,14 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 		}
 	}
 	return r, context.Cause(ctx)
+}
+
+// growStack does ahead of time what a goroutine's first query would do in several steps.
+//
+//go:noinline
+func growStack() byte {
+	var room [10 << 10]byte
+	return room[time.Now().Nanosecond()%len(room)]
 }
 
 // putOffCollection returns the collector's former setting. When thousands of queries wait, as at a cold start,
