@@ -1,6 +1,11 @@
 package shaped
 
-import "time"
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
 
 const (
 	// Each call of routineScan looks at about routineScanSensors, and at no sample group twice.
@@ -11,11 +16,16 @@ const (
 	turns, regrowSpread = 29, 8 * time.Second
 )
 
+// unfit reports whether a sensor's promise was only a guess, or would lapse where no probe could follow in time.
+func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
+	return state.Profile.Young || now < a.hurriedUntil && state.LatestSample >= state.Promise.PushUntil
+}
+
 // routineScan looks at the next sample groups in turn, and adds the sensors that need a contact whatever is asked of them.
 //
 // Every sensor is met once, so that the first question about it finds a profile to solve a price from.
 // And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise.
-func (p *Policy) routineScan(sensors []int32) []int32 {
+func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
 		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
 		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
@@ -23,7 +33,7 @@ func (p *Policy) routineScan(sensors []int32) []int32 {
 		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			state, a := &p.store.Sensors[i], &p.accounts[i]
-			a.regrow = a.regrow && state.Profile.Young
+			a.regrow = a.regrow && a.unfit(now, state)
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
 				sensors, a.regrow = append(sensors, i), false
 			}

@@ -2,8 +2,11 @@ package shaped
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"halden.example/bracket/internal/wire"
 )
 
 func TestGuessesThatBeganTogetherAreRenewedOverManySeconds(t *testing.T) {
@@ -27,5 +30,26 @@ func TestGuessesThatBeganTogetherAreRenewedOverManySeconds(t *testing.T) {
 	}
 	if len(renewed) != size || most > size/4 {
 		t.Errorf("%d of %d were renewed, %d of them in one second", len(renewed), size, most)
+	}
+}
+
+func TestPromiseWithNoLeaseIsRenewedOnlyWhereAProbeWouldBeTooLate(t *testing.T) {
+	s, all := newSite(t, 4), set(0, 4)
+	s.store.Sensors[3].Lag = 10 * time.Millisecond
+	s.store.Sensors[1].Lag, s.store.Sensors[2].Lag = 55*time.Millisecond, 55*time.Millisecond
+	var renewed []int32
+	for second := range int64(30) {
+		s.now = s.now.Add(time.Second)
+		for i := range s.store.Sensors {
+			s.store.Sensors[i].LatestSample, s.store.Sensors[i].Promise.PushUntil = second, 0
+		}
+		s.store.Sensors[2].Promise.PushUntil = wire.Forever
+		s.Asked(s.now, least, all, 1, 200*time.Millisecond)
+		s.Work(s.now, math.MaxInt32)
+		renewed = append(renewed, s.Renewals(s.now)...)
+	}
+	// The first is the witness.
+	if !slices.Contains(renewed, 1) || slices.Max(renewed) > 1 {
+		t.Errorf("these were renewed: %v", renewed)
 	}
 }

@@ -127,7 +127,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 }
 
 // Renewals returns the sensors that are worth a contact although no query needs them.
-func (p *Policy) Renewals(clock.Time) (sensors []int32) {
+func (p *Policy) Renewals(now clock.Time) (sensors []int32) {
 	sensors, p.renewals = p.renewals, nil
-	return p.routineScan(sensors)
+	return p.routineScan(now, sensors)
 }

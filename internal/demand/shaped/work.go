@@ -231,7 +231,7 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
 				a.hurriedUntil = max(a.hurriedUntil, hurried)
 			}
-			a.regrow = a.regrow || state.Profile.Young && s.expected > regrowRate && period <= grownUp/fewSamples
+			a.regrow = a.regrow || a.unfit(now, state) && s.expected > regrowRate && period <= grownUp/fewSamples
 		}
 		switch s.kind {
 		case query.Sum:
