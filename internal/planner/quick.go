@@ -70,52 +70,49 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if b == nil {
 		return false
 	}
-	members, vouched := g.members[part.first:part.end], false
-	if a.question.Aggregate == query.Count {
+	members, counting := g.members[part.first:part.end], a.question.Aggregate == query.Count
+	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
+	unread, stride := part.everyone(), int32(0)
+	if counting {
 		sides := p.store.Sides(b.row, members, a.cut)
 		if under := a.question.Under; under != nil {
 			sides = sides.Outside(p.store.Sides(b.row, members, under.Cut()))
 		}
-		count, unread, stride := a.sides(part, sides)
-		if unread != 0 {
-			return false
+		if t.proven, unread, stride = a.sides(part, sides); sides.Oldest != evidence.NoSample {
+			t.sampledAt = b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
 		}
-		sampledAt := b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
-		if g.exact.addIdle(a, &idlePart{proven: count, sampledAt: sampledAt}); g.memory.counts != nil {
-			g.memory.counts[index] = countedPart{b.sampleSpan, sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(count.Lo)}
-		}
-		if stride > 0 {
-			p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
-		}
-		return true
 	}
-	if now >= b.silentAt || !b.calm(r) {
+	if unread != 0 && (now >= b.silentAt || !b.calm(r)) {
 		return false
 	}
-	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
-	for i, sensor := range members {
+	for rest := unread; rest != 0; rest &= rest - 1 {
+		sensor := members[bits.TrailingZeros32(rest)]
 		have, basis, held := p.store.Held(b.row, sensor)
 		if !held {
 			return false
 		}
-		vouched = vouched || basis == evidence.Vouched || b.carries && p.store.Sensors[sensor].Carried()
-		if have.Lo != have.Hi {
+		term := a.term(sensor, have)
+		if term.Lo != term.Hi {
 			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
 				return false
 			}
-			t.unsettled |= 1 << i
+			t.unsettled |= rest & -rest
 		}
-		if weights := a.question.Weights; weights != nil {
-			have = weights.Apply(sensor, have)
+		if t.proven = a.join(t.proven, term); !counting {
+			t.magnitude += max(term.Hi, -term.Lo)
+			if basis == evidence.Vouched || b.carries && p.store.Sensors[sensor].Carried() {
+				stride = 1
+			}
 		}
-		t.proven = a.join(t.proven, a.mirror(have))
-		t.magnitude += max(have.Hi, -have.Lo)
 	}
-	if vouched {
-		p.need(r, part.sampleGroup, 1, b.row.Sample, b.takenAt)
+	if stride > 0 {
+		p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
 	}
-	// Whether a probe speaks of the instant can differ within one sample.
-	if g.addIdle(a, &t); g.memory.sums != nil && (!b.probed || t.unsettled == 0) {
+	g.addIdle(a, &t)
+	switch {
+	case g.memory.counts != nil && unread == 0:
+		g.memory.counts[index] = countedPart{b.sampleSpan, t.sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(t.proven.Lo)}
+	case g.memory.sums != nil && (!b.probed || t.unsettled == 0): // Whether a probe speaks of the instant can differ within one sample.
 		g.memory.sums[index] = summedPart{b.sampleSpan, t, r.urgency(), b.leastDeadlineMs}
 	}
 	return true

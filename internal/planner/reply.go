@@ -74,12 +74,29 @@ func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 			continue
 		}
 		w.outdated, w.nextFallback = false, now.Add(w.replyBy.Sub(now)/2)
-		if reply := replier.bounds(w, false); reply.Status == api.Refusal {
-			replier.finish(reply)
-			reply.Reason, reply.Probed, reply.Cost = api.Overloaded, w.probed, w.cost
+		if reply := replier.asItStands(w); reply.Status == api.Refusal {
+			reply.Probed, reply.Cost = w.probed, w.cost
 			p.Out.Fallback(w.ticket, reply, r.instant.At)
 		}
 	}
+}
+
+// asItStands is w's reply with nothing read again.
+func (p *replier) asItStands(w *waiter) *api.Reply {
+	reply := p.bounds(w, false)
+	if p.finish(reply); reply.Status == api.Refusal {
+		reply.Reason = api.Overloaded
+	}
+	return reply
+}
+
+func (p *Planner) refuseOverdue(now clock.Time, r *round) {
+	replier := replier{Planner: p, now: now, round: r}
+	r.dropWaiters(func(w *waiter) {
+		if now >= w.replyBy {
+			p.send(w, replier.asItStands(w), r.instant.At)
+		}
+	})
 }
 
 // troubled counts the question's unreachable sensors, whether or not they block, and names those that are out of range.

@@ -170,14 +170,20 @@ func (r *round) lastMoment() time.Duration { return min(r.lane.deadline/20, 4*ev
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
 func (p *Planner) settle(now clock.Time, r *round, final bool) {
 	replier := replier{Planner: p, now: now, round: r}
-	r.replyBy = clock.Never
-	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+	r.dropWaiters(func(w *waiter) {
 		if over := final || w.overdrawn || now >= w.replyBy; over || w.met(r) {
 			if reply := replier.reply(w, over); reply != nil {
 				p.send(w, reply, r.instant.At)
 			}
 		}
-		if !w.done {
+	})
+}
+
+// dropWaiters offers each waiter a reply, and keeps those that get none.
+func (r *round) dropWaiters(offer func(*waiter)) {
+	r.replyBy = clock.Never
+	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
+		if offer(w); !w.done {
 			r.replyBy = min(r.replyBy, w.replyBy)
 		}
 		return w.done

@@ -66,6 +66,10 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 		switch r, spent := t.round, p.shares.spent(); {
 		case r != nil && spent && now < r.replyBy:
 			behind = true
+		case r != nil && spent && r.took > shortestSlice/2:
+			// Last looks at many large rounds would make every other query late. Those that are overdue end as they stand.
+			p.refuseOverdue(now, r)
+			behind = true
 		case r != nil:
 			if p.look(now, r); len(r.waiters) == 0 {
 				p.spares.keep(r)

@@ -98,3 +98,34 @@ func TestQueryThatWasBegunLeavesARefusalFromTheEvidence(t *testing.T) {
 		t.Errorf("after the first probe's reply, the last of %d fallbacks is %+v", len(b.fallbacks), b.fallbacks[len(b.fallbacks)-1])
 	}
 }
+
+func TestSmallRoundOvertakesALargeOne(t *testing.T) {
+	meters := make([]meter, 900)
+	for i := range meters {
+		meters[i] = within(1)
+	}
+	b := newBench(t, meters...)
+	b.runUntil(2100 * ms)
+	b.slowly()
+	b.askAll(3, "", 200)
+	b.Ask(b.now, 0, Ask{Request: request(`sum(load{station="m000"})`, 5, 200), Left: 165 * ms}, clock.Never)
+	if b.step(); !b.answersSum() {
+		t.Errorf("the first replies were %+v", b.replies)
+	}
+}
+
+func TestDearRoundsThatAreOverdueTogetherGetOneLastLookBetweenThem(t *testing.T) {
+	b := newBench(t, within(5).cut(2))
+	b.runUntil(2010 * ms)
+	b.slowly()
+	for i := range 5 {
+		b.Ask(b.now, 0, Ask{Request: request(fmt.Sprintf("count(load > 5%d)", i), 0, 200), Left: 100 * ms}, clock.Never)
+	}
+	b.runUntil(2050 * ms)
+	b.now = b.now.Add(100 * ms)
+	b.step()
+	looked := slices.DeleteFunc(slices.Clone(b.replies), func(r *api.Reply) bool { return r.Reason == api.Overloaded })
+	if len(b.replies) != 5 || len(looked) != 1 {
+		t.Errorf("%d replies, of which %d had a last look", len(b.replies), len(looked))
+	}
+}
