@@ -8,8 +8,25 @@ import (
 	"testing"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"halden.example/bracket/internal/lab/testtool"
 )
+
+func TestAskingForHugePagesTouchesLittleMemory(t *testing.T) {
+	peakKiB := func() int64 {
+		var usage unix.Rusage
+		testtool.Must(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+		return usage.Maxrss
+	}
+	runtime.KeepAlive(make([]byte, 20<<20)) // The heap now ends in memory that has been used.
+	runtime.GC()
+	before := peakKiB()
+	UseHugePages()
+	if grown := peakKiB() - before; grown > 200<<10 {
+		t.Errorf("the peak of memory rose by %d KiB", grown)
+	}
+}
 
 func TestLaterAllocationsMayHaveHugePages(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
