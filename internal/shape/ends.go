@@ -1,7 +1,9 @@
 package shape
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/wire"
@@ -157,18 +159,27 @@ func (e *ends) furthest(direction float64) float64 {
 		}
 		return further && held < least
 	}
+	away := func(distance float64) bool { return try(wire.Shorten(e.value+direction*distance, direction, distance)) }
 	try(e.value)
-	const growth, mostSteps = 1.25, 100
-	distance := max(e.curve.grain, e.volatility/16)
-	for steps := 0; steps < mostSteps && try(wire.Shorten(e.value+direction*distance, direction, distance)); steps++ {
-		distance = max(distance*growth, distance+e.curve.grain)
+	// Distances double, and then close in on the best.
+	const mostSteps = 32
+	distance := max(e.curve.grain, e.volatility/8)
+	for steps := 0; steps < mostSteps && away(distance); steps++ {
+		distance *= 2
 	}
-	for _, m := range e.terms.Marks {
-		if direction == up && m.At >= e.value {
-			try(m.At)
-		} else if direction == down && m.At < e.value {
-			try(math.Nextafter(m.At, math.Inf(1)))
+	for _, ratio := range [...]float64{1.41, 1.19} {
+		if distance = direction * (best - e.value); distance > e.curve.grain {
+			away(distance*ratio + e.curve.grain/2)
+			away(distance / ratio)
 		}
+	}
+	marks := e.terms.Marks
+	above, _ := slices.BinarySearchFunc(marks, e.value, func(m wire.Mark, v float64) int { return cmp.Compare(m.At, v) })
+	for i := above; direction == up && i < len(marks) && try(marks[i].At); {
+		i++
+	}
+	for i := above - 1; direction == down && i >= 0 && try(math.Nextafter(marks[i].At, math.Inf(1))); {
+		i--
 	}
 	for i := range e.terms.Extremes {
 		if x := &e.terms.Extremes[i]; floorOf(x) == direction {
