@@ -4,7 +4,6 @@ package demand
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/demand/baseline"
@@ -16,8 +15,8 @@ import (
 
 // Policy runs on every server, and may read its evidence.
 type Policy interface {
-	// Asked notes demand: that q was asked over set, to within width. An average counts as its sum.
-	Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration)
+	// Asked notes demand. An average counts as its sum.
+	Asked(now clock.Time, asked *evidence.Asked)
 	// Probed notes that a count or a sum over set had to be tightened, and the most that a unit of width cost.
 	Probed(now clock.Time, q *query.Question, set *query.Set, dearest float64)
 	// Terms go to a sensor with a probe, or with the acknowledgement of its push. It is called once for each contact.
@@ -49,6 +48,10 @@ func Find(name string) (Maker, error) {
 
 // priceless is a policy that takes no notice of what probes cost.
 type priceless struct{ baseline.Policy }
+
+func (p priceless) Asked(now clock.Time, asked *evidence.Asked) {
+	p.Policy.Asked(now, asked.Question, asked.Question.Sets[asked.Set], asked.Width, asked.Deadline)
+}
 
 func (priceless) Work(clock.Time, int) int { return 0 }
 

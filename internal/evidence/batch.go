@@ -112,6 +112,8 @@ type Asked struct {
 	// Width was wanted within Deadline, if that is not zero.
 	Width    float64
 	Deadline time.Duration
+	// Spare says that the promises left width to spare.
+	Spare bool
 	// Otherwise probes were sent, and Dearest is the most that a unit of width cost.
 	Dearest float64
 	// Ahead says that Width is for on-demand sensors to be read ahead for, and not for the policy.

@@ -97,7 +97,7 @@ func (n *Node) noteDemand(asked evidence.Asked) {
 	case asked.Ahead:
 		n.planner.Recurs(n.now, asked)
 	case asked.Deadline != 0:
-		n.policy.Asked(n.now, q, q.Sets[asked.Set], asked.Width, asked.Deadline)
+		n.policy.Asked(n.now, &asked)
 	default:
 		n.policy.Probed(n.now, q, q.Sets[asked.Set], asked.Dearest)
 	}

@@ -12,6 +12,9 @@ import (
 // An interval is decided while half its width is under that distance, but the truth moves within it.
 const decisionShare = 1.2
 
+// A sum has width to spare if it needs under spareShare of its accuracy.
+const spareShare = 0.9
+
 func (p *Planner) note(w *waiter, g *group, asked evidence.Asked) {
 	asked.Query, asked.SkipOutOfService, asked.Set, asked.Question = w.Request.Query, w.Request.SkipOutOfService, int32(g.index), w.question
 	p.Requests.Asked = append(p.Requests.Asked, asked)
@@ -29,7 +32,13 @@ func (p *Planner) noteDemand(r *round, g *group) {
 			asker, asked.Width, asked.Deadline = w, min(asked.Width, width), min(asked.Deadline, w.deadline())
 		}
 	}
-	if asker != nil {
+	if asker == nil {
+		return
+	}
+	a, width := r.lane.arithmetic, g.total.expected.Width()
+	asked.Spare = a.question.Aggregate != query.Count && (width < spareShare*asked.Width || a.extreme && width <= asked.Width)
+	// Most new questions never come again, and every server would have to look this one up and pass over its members.
+	if r.lane.rounds > 1 || !asked.Spare || 2*batchTimeOf(g.slowest) > asked.Deadline {
 		p.note(asker, g, asked)
 	}
 }

@@ -30,6 +30,11 @@ func Tabulate(p *wire.Profile, most float64) Widths {
 	return t
 }
 
+// Suits reports whether a profile's volatility is within about a fifth of the one that the table was drawn for.
+func (t *Widths) Suits(p *wire.Profile) bool {
+	return math.Abs(float64(t.top)-log2(topPrice/Volatility(p))) < 0.25
+}
+
 // At returns the mean width that the sensor would show at a price, counting as none the samples that end its band,
 // and the share of samples that do.
 func (t *Widths) At(price float64) (width, exits float64) {

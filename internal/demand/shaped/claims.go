@@ -64,6 +64,8 @@ func (c claims) extremes(now clock.Time, sensor int32, period time.Duration) (ex
 	for _, column := range [...][]claimants{c[query.Min], c[query.Max]} {
 		if column == nil {
 			continue
+		} else if extremes == nil {
+			extremes = make([]wire.Extreme, 0, 2*maxClaims)
 		}
 		for _, d := range column[sensor].demands {
 			if d != nil {

@@ -26,6 +26,8 @@ const (
 // demand is the recent questions of one kind and width about one set of sensors.
 // An episode is a sample in which it is asked, since those questions share their probes.
 type demand struct {
+	// told comes first, since it is all that most contacts read.
+	told told
 	key
 	// members is nil from when the demand has ended until it is asked again.
 	members []int32

@@ -33,8 +33,10 @@ type lowestTwo struct {
 	first, second float64
 }
 
+const noSensor = -1
+
 func noCut() cut {
-	none := lowestTwo{-1, math.Inf(1), math.Inf(1)}
+	none := lowestTwo{noSensor, math.Inf(1), math.Inf(1)}
 	return cut{ceilings: none, guesses: none}
 }
 
@@ -96,6 +98,7 @@ func (p *Policy) settleCut(now clock.Time) (moved bool) {
 			p.renewals = append(p.renewals, lowest)
 		}
 	}
+	s.told = told{}
 	moved, s.cut = math.Abs(c.guesses.first-s.cut.guesses.first) > s.width+c.volatility, *c
 	return moved
 }
@@ -109,8 +112,27 @@ func (d *demand) nearness(state *evidence.Sensor) float64 {
 	return 1 / (max(lead, 0) + d.width + d.cut.volatility + tiny)
 }
 
+// told is what a min lately told a sensor that is neither its lowest nor its witness.
+type told struct {
+	wire.Extreme
+	until           clock.Time
+	period          time.Duration
+	lowest, witness int32
+}
+
 // extreme tells a sensor where the min stands without it.
 func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
+	t := &d.told
+	if now >= t.until || period != t.period {
+		*t = told{d.without(now, noSensor, period), now.Add(period / 4), period, d.cut.guesses.sensor, d.cut.ceilings.sensor}
+	}
+	if sensor == t.lowest || sensor == t.witness {
+		return d.without(now, sensor, period)
+	}
+	return t.Extreme
+}
+
+func (d *demand) without(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
 	e := wire.Extreme{
 		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
 		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(d.cut.volatility),

@@ -113,8 +113,9 @@ func (t *thresholds) foresee(now clock.Time, near interval.Interval, period time
 	price = t.density(now, near.Mid()) * period.Seconds()
 	if g, chance := t.usual, t.usualChance; chance > 0 && g.count(near.Width()) < maxRounds {
 		first, rate := math.Floor(g.count(near.Lo))-sideRounds, float32(min(1, chance*price*g.times(1)))
+		marks = make([]wire.Mark, 0, int(g.count(near.Width()))+2*(sideRounds+1))
 		next, _ := t.find(g.times(first - 1))
-		for k := range int(g.count(near.Width())) + 2*(sideRounds+1) {
+		for k := range cap(marks) {
 			at := query.Comparison{Operator: t.operator, Limit: g.times(first + float64(k))}.Cut()
 			for next < len(t.places) && t.places[next] < at {
 				next++

@@ -73,7 +73,8 @@ func New(store *evidence.Store) *Policy {
 }
 
 // Asked notes a query.
-func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration) {
+func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
+	q, set, width := asked.Question, asked.Question.Sets[asked.Set], asked.Width
 	if !(width < math.MaxFloat32) || len(set.Members) == 0 {
 		return
 	}
@@ -81,7 +82,8 @@ func (p *Policy) Asked(now clock.Time, q *query.Question, set *query.Set, width 
 	if d == nil {
 		return
 	}
-	if d.weights = q.Weights; d.asked(now, max(width, 0), deadline) {
+	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
+		d.price.spare = asked.Spare
 		p.hasten(now, d)
 	}
 	if d.kind == query.Count {

@@ -50,6 +50,11 @@ func newSite(t *testing.T, size int) *site {
 	return &site{Policy: New(store)}
 }
 
+func (s *site) Asked(now clock.Time, q *query.Question, set *query.Set, width float64, deadline time.Duration) {
+	over := &query.Question{Aggregate: q.Aggregate, Sets: []*query.Set{set}}
+	s.Policy.Asked(now, &evidence.Asked{Question: over, Width: width, Deadline: deadline})
+}
+
 func set(from, to int32) *query.Set {
 	s := &query.Set{Key: fmt.Sprint(from, to)}
 	for i := from; i < to; i++ {

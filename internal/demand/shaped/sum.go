@@ -13,8 +13,8 @@ import (
 // just fill its accuracy. Each sum is solved in turn with the others' prices held, so overlapping sums settle jointly.
 
 const (
-	// fill is the share of the accuracy that promises aim to take up. A sum that needs under slackShare of that has width to spare.
-	fill, slackShare = 0.96, 0.6
+	// fill is the share of the accuracy that promises aim to take up.
+	fill = 0.96
 	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
 	probeWaste = 0.5
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
@@ -29,6 +29,8 @@ const (
 	trials, mostSurveys = 5, 3
 	// While passes are behind, and for a new sum, a survey looks at no more than panel members.
 	panel = 400
+	// A table serves newer profiles for tableLife samples, if they are much like its own.
+	tableLife = 24
 	// Drawing a sensor's curve takes as long as curveVisits.
 	curveVisits = 16
 )
@@ -40,8 +42,8 @@ type price struct {
 	charged float64
 	// excess is the logarithm of the width that the members have lately held, against their budget, and bias its running total.
 	excess, bias float64
-	// slack says that it would have width to spare even if it paid nothing.
-	slack bool
+	// spare says that its latest episode found width to spare.
+	spare bool
 	// charges has one for each member, unless none is charged.
 	charges []charge
 }
@@ -166,7 +168,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		if blocks(state) || span == 0 {
 			continue
 		}
-		if !a.drawn || a.drawnAt != state.ReadAt {
+		if !a.drawn || a.drawnAt != state.ReadAt && (state.ReadAt-a.drawnAt >= tableLife || !a.widths.Suits(&state.Profile)) {
 			if a.drawn = state.Profile.Known(); !a.drawn {
 				v.unknown += span * math.Abs(s.weights.Of(s.members[i]))
 				continue
@@ -231,7 +233,7 @@ func (p *Policy) solve() bool {
 			return false
 		}
 	}
-	c.bias, c.slack = bias, max(v.shown[0], v.held) < slackShare*budget
+	c.bias = bias
 	if c.worth, c.excess = min(worth, math.MaxFloat32), excess; worth > 0 && c.charges == nil {
 		c.charges = make([]charge, len(s.members))
 	}

@@ -16,9 +16,7 @@ const (
 	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
 	likely, maxLease = 0.3, 10 * time.Minute
 	// Unless its price or its rate has moved by rebookRatio, a demand is charged once in chargeEvery of its gaps.
-	chargeEvery, rebookRatio = 8, 1.5
-	// A sum with width to spare is surveyed once in slackEvery of its gaps.
-	slackEvery = 4
+	chargeEvery, rebookRatio = 16, 1.5
 	// While passes are behind, a demand is taken to have ended once its odds are under dropOdds.
 	dropOdds = 0.15
 	// Starting a pass, or one of its stages, takes as long as passVisits.
@@ -179,9 +177,9 @@ func (p *Policy) begin(now clock.Time) {
 	} else {
 		s.hazard = max(1, hazardOf(s.expected*d.period.Seconds()))
 	}
-	// Between episodes only the rate changes.
-	slack := d.kind == query.Sum && d.price.slack && now.Sub(d.surveyed).Seconds() < slackEvery*d.gap
-	if s.expected == 0 || d.kind == query.Count || d.charged != 0 && (slack || now.Sub(d.last) > d.period && d.surveyed >= d.last) {
+	// Between episodes only the rate changes. Nor need a sum be surveyed while others keep it narrow.
+	slack := d.kind == query.Sum && d.price.spare && d.price.worth == 0
+	if s.expected == 0 || d.kind == query.Count || slack || d.charged != 0 && now.Sub(d.last) > d.period && d.surveyed >= d.last {
 		p.startCharging(now, false)
 	} else if d.kind == query.Sum {
 		p.beginSum()
