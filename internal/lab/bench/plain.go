@@ -20,7 +20,7 @@ import (
 const (
 	// A Plain asks the next server after one part in tries of the deadline.
 	tries = 5
-	// fallbackMargin is how long before the deadline it settles for a refusal that another server might have bettered.
+	// fallbackMargin is how long before the deadline it stops waiting, and settles for the last refusal, or its own.
 	fallbackMargin = 5 * time.Millisecond
 	// A try that has lost runs on for up to lingering, since ending it would close its connection.
 	lingering = time.Second
@@ -93,7 +93,7 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 	end, first := time.Now().Add(deadline), int(p.turn.Add(1))
 	outcomes := make(chan outcome, len(p.servers))
 	fallback := &api.Reply{Status: api.Refusal, Reason: api.NoServer, Low: math.Inf(-1), High: math.Inf(1)}
-	next, giveUp := time.NewTimer(deadline), time.NewTimer(deadline)
+	next, giveUp := time.NewTimer(deadline), time.NewTimer(deadline-fallbackMargin)
 	for asked, open := 0, 0; ; {
 		if asked > 0 {
 			request.DeadlineMs = int(time.Until(end).Milliseconds())
@@ -123,7 +123,6 @@ func (p *Plain) Ask(ctx context.Context, request api.Request) (*api.Reply, error
 			}
 			if open--; reply != nil {
 				fallback = reply
-				giveUp.Reset(time.Until(end) - fallbackMargin)
 			}
 		}
 	}
