@@ -52,31 +52,26 @@ func (s *System) serveTotals(w http.ResponseWriter, r *http.Request) {
 	if totals := s.totals(r.Context()); totals != nil {
 		reply(w, http.StatusOK, totals)
 	} else {
-		refuse(w, http.StatusServiceUnavailable, "unavailable", "a process of the field does not respond")
+		refuse(w, http.StatusServiceUnavailable, "unavailable", "the field does not respond")
 	}
 }
 
-// totals is nil unless every part responds.
+// totals is nil unless the field responds.
 func (s *System) totals(ctx context.Context) *sim.Totals {
-	var sum sim.Totals
-	for _, address := range s.FieldParts() {
-		part, err := ReadTotals(ctx, address)
-		if err != nil {
-			return nil
-		}
-		sum.Add(*part)
+	totals, err := ReadTotals(ctx, s.FieldAddress())
+	if err != nil {
+		return nil
 	}
-	return &sum
+	return totals
 }
 
 func (s *System) serveCut(w http.ResponseWriter, r *http.Request) {
 	name := r.URL.Query().Get("station")
-	station, known := s.config.Inventory.Station(name)
+	_, known := s.config.Inventory.Station(name)
 	if !known {
 		refuse(w, http.StatusBadRequest, "unknown_station", "there is no station %.60q", name)
 	} else if _, ok := parameter(w, r, "for_ms", longestSandboxFaultMs); ok {
-		host := s.ports.part(int(station)%len(s.parts) + 1)
-		proxy := httputil.ReverseProxy{Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(&url.URL{Scheme: "http", Host: host}) }}
+		proxy := httputil.ReverseProxy{Rewrite: func(p *httputil.ProxyRequest) { p.SetURL(&url.URL{Scheme: "http", Host: s.FieldAddress()}) }}
 		proxy.ServeHTTP(w, r)
 	}
 }

@@ -54,7 +54,7 @@ type System struct {
 	temporary bool
 	ports     ports
 	servers   []*server
-	parts     []*part
+	field     *field
 	client    *client.Client
 	controls  *http.Server
 	zero      time.Time
@@ -88,8 +88,8 @@ func (c *Config) validate() error {
 	if c.Servers < 1 || c.Servers > cluster.MaxServers {
 		return fmt.Errorf("--servers must be from 1 to %d, not %d", cluster.MaxServers, c.Servers)
 	}
-	if c.FieldProcesses < 1 || c.FieldProcesses > maxParts {
-		return fmt.Errorf("--field-processes must be from 1 to %d, not %d", maxParts, c.FieldProcesses)
+	if c.FieldProcesses < 1 {
+		return fmt.Errorf("--field-processes must be at least 1, not %d", c.FieldProcesses)
 	}
 	if c.Port < 1 || c.Port > highestBasePort {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", highestBasePort, c.Port)
@@ -103,9 +103,7 @@ func (c *Config) validate() error {
 }
 
 func (s *System) start(ctx context.Context) error {
-	processes := max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))
-	parts := partsFor(processes)
-	if err := s.ports.checkFree(s.config.Servers, parts); err != nil {
+	if err := s.ports.checkFree(s.config.Servers); err != nil {
 		return err
 	}
 	replaced, err := s.prepareData()
@@ -115,7 +113,7 @@ func (s *System) start(ctx context.Context) error {
 	if s.client, err = client.New(client.Config{Servers: s.URLs()}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.startServers(), s.startParts(parts, processes)); err != nil {
+	if err := errors.Join(s.startServers(), s.startField()); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the servers", s.serversReady); err != nil {
@@ -126,7 +124,7 @@ func (s *System) start(ctx context.Context) error {
 			return fmt.Errorf("replace the inventory of an earlier run in %s: %w", s.config.Data, err)
 		}
 	}
-	if err := s.await(ctx, "the field", s.partsLoaded); err != nil {
+	if err := s.await(ctx, "the field", func(context.Context) bool { return s.field.loaded.Load() }); err != nil {
 		return err
 	}
 	unixMs := time.Now().Add(lead + time.Duration(len(s.config.Inventory.Sensors))*leadPerSensor).UnixMilli()
@@ -134,10 +132,8 @@ func (s *System) start(ctx context.Context) error {
 		unixMs = s.config.Zero.UnixMilli()
 	}
 	s.zero = Zero(unixMs)
-	for _, p := range s.parts {
-		if _, err := fmt.Fprintln(p.input, unixMs); err != nil {
-			return err
-		}
+	if _, err := fmt.Fprintln(s.field.input, unixMs); err != nil {
+		return err
 	}
 	s.scheduleFaults()
 	if err := s.await(ctx, "the field", func(ctx context.Context) bool { return s.totals(ctx) != nil }); err != nil {
@@ -193,8 +189,8 @@ func (s *System) Halt() {
 	for _, server := range s.servers {
 		server.hold(&server.down, 1)
 	}
-	for _, p := range s.parts {
-		p.terminate()
+	if s.field != nil {
+		s.field.terminate()
 	}
 }
 

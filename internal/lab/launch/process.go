@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,11 +15,8 @@ const (
 	terminateTimeout = 5 * time.Second
 	logTailBytes     = 3000
 	// The processes share one machine, so none may spread its garbage collection over every core.
-	serverThreads = 8
+	mostThreads = 8
 )
-
-// partThreads is 1 on a machine that the servers nearly fill, since Go wakes a second thread for every message.
-var partThreads = max(1, runtime.NumCPU()/8)
 
 // process is one life of a child.
 type process struct {

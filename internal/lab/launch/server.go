@@ -60,7 +60,7 @@ func (v *server) start() (err error) {
 	if s.config.Policy != "" {
 		args = append(args, "--policy", s.config.Policy)
 	}
-	v.process, err = s.exits.spawn(s.config.Data, v.name(), serverThreads, exec.Command(s.config.Program, args...))
+	v.process, err = s.exits.spawn(s.config.Data, v.name(), mostThreads, exec.Command(s.config.Program, args...))
 	return err
 }
 

@@ -38,11 +38,11 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	load := bench.Load{Queries: queries, Zero: system.Zero(), FieldParts: system.FieldParts(), Usage: system.Usage}
+	load := bench.Load{Queries: queries, Zero: system.Zero(), FieldParts: []string{system.FieldAddress()}, Usage: system.Usage}
 	recording, err := c.send(ctx, client.Config{Servers: system.URLs(), NoStream: c.NoStream}, load, part{1, 1})
 	if err != nil {
 		return err
 	}
 	system.Halt()
-	return c.conclude(recording, bench.Judgement{Workload: w, Struck: system.Struck(), Records: system.Records()})
+	return c.conclude(recording, bench.Judgement{Workload: w, Struck: system.Struck(), Records: []string{system.Record()}})
 }

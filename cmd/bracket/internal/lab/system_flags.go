@@ -14,7 +14,7 @@ import (
 // systemFlags describe the processes that up and bench start.
 type systemFlags struct {
 	Servers        int    `help:"Number of servers." default:"3"`
-	FieldProcesses int    `help:"Number of processes that share the simulated stations." default:"20"`
+	FieldProcesses int    `help:"Number of simulated field processes, each with its own links." default:"20"`
 	Data           string `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
 	Policy         string `help:"How servers shape promises. By default, the servers' own default." placeholder:"NAME"`
 	Port           int    `help:"Server n serves HTTP on this port + n - 1. The next 99 ports may be used." default:"7400"`

@@ -40,9 +40,9 @@ func (p *process) run(ctx context.Context) {
 			case <-time.After(due.Sub(now)):
 			}
 		}
-		nextTick := clock.StartOf(p.now().Sample(tick)+1, tick)
 		due = p.step(first, due)
-		time.Sleep(nextTick.Sub(p.now()))
+		now := p.now()
+		time.Sleep(clock.StartOf(now.Sample(tick)+1, tick).Sub(now))
 	}
 }
 
