@@ -90,6 +90,7 @@ Three changes outdated many entries, which are marked:
 - [What the deterministic simulation found](what-the-simulation-found.md). Stands in part: **leader**.
 - [Judging millions of replies](judging-millions-of-replies.md)
 - [Metering from the traffic](metering-from-the-traffic.md)
+- [The cost of the simulated field](the-cost-of-the-simulated-field.md)
 - [Generated values without memory](generated-values-without-memory.md)
 - [One of each in the lab](one-of-each-in-the-lab.md)
 - [An audit that shares nothing with the product](independent-audit.md). Its runs had one **leader**.
