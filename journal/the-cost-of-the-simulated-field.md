@@ -34,7 +34,7 @@ Real stations have a processor each, so the refusals that this causes are the be
 | The same at the servers' priority | | 1.02 | 2.2% | 0.6% | 720, and 3 late |
 
 We expected eight threads to cost more in waking than one. They hardly do, because all the goroutines sleep until the same multiple of 2 ms.
-We also suspected the low priority. Without it the field was no more punctual, and replies came late, as they did with four programs (195). It stays.
+We also suspected the low priority. Without it the field was no more punctual, and replies came late. It stays.
 
 ## A contact
 
@@ -57,10 +57,25 @@ The plain sender used an `http.Transport`, which dials for each request that fin
 It now has a pool for each server, open from the start with as many connections as queries leave in the busiest 200 ms. It decodes only the tries that are still wanted.
 On `day` that took it from 0.83 to 0.65 cores and from 1,630 to 900 MB, and its worst lag from 19 to 6 ms. Each connection first asks for `/healthz`: a server closes one that has made no request in 10 s.
 
+## On a slower machine
+
+An hour later the same machine was slower: the unchanged sender took 0.57 cores on `day`, where it had taken 0.31. The earlier build in brackets has 20 programs, and also the servers as they were then.
+
+| | field's cores | over 20 ms behind | result |
+| --- | --- | --- | --- |
+| `day` | 0.90 | 0 | valid |
+| `market` | 0.99 (1.88) | 0.02% | valid (worst class 83%) |
+| site 8 | 1.44 | 0.6% | worst class 95.7% |
+| `trip` | 1.30 | 9.6% | 631 late, worst class 71% |
+| `trip`, with four programs of one thread | 1.21 | 26% | 2,117 late, worst class 67% |
+| `trip`, plain | 1.32 (1.75) | 32% | 46,801 late (121,075) |
+
+The plain sender took 0.92 cores there (2.12), but still sent 1% of its queries 850 ms late. On these 8 cores it cannot apply `trip`'s load. We did not try it on cores of its own.
+
 ## Four hours
 
 `day` at a tenth of the sensors, with all 3,000 queries a second, is valid over four hours of replay: 43 million replies, none wrong, and a worst class of 99.19%.
-Of 1,033 bad refusals, 971 were a `min` or `max` in 200 ms, refused as `too_slow`. It took 33 minutes.
+Of 1,033 bad refusals, 971 were in the class `min` at 200 ms. All were `too_slow`. It took 33 minutes.
 
 ## Left
 
