@@ -32,6 +32,7 @@ Three changes outdated many entries, which are marked:
 - [Storing the log](storing-the-log.md)
 - [Disks of two clusters](disks-of-two-clusters.md)
 - [Changing the inventory and the tokens](changing-the-registry.md)
+- [Changing sensors under load](changing-sensors-under-load.md)
 
 ## Field cost and planning
 
@@ -74,6 +75,7 @@ Three changes outdated many entries, which are marked:
 - [Recording replies](recording-replies.md)
 - [Drawing 48,000 sensors](drawing-48000-sensors.md)
 - [Combining sums](combining-sums.md)
+- [Working a shift](working-a-shift.md)
 
 ## Operating a site
 
