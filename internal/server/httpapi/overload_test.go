@@ -1,0 +1,76 @@
+package httpapi
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/tagged"
+)
+
+// lineReader is a client that takes each response as it is written.
+type lineReader struct {
+	*httptest.ResponseRecorder
+	take func(tagged.Line)
+}
+
+func (r lineReader) Write(p []byte) (int, error) {
+	for text := range bytes.Lines(p) {
+		r.take(testtool.MustGet(tagged.Parse(bytes.TrimSpace(text))))
+	}
+	return len(p), nil
+}
+
+// The server takes a millisecond over each query. It is sent ten times that for 10 s, and then half.
+func TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter(t *testing.T) {
+	const deadline, surge, recovery, length = 200 * ms, 10 * time.Second, 2 * time.Second, 14 * time.Second
+	h, engine := newHandler(t, nil)
+	engine.asked = func(ticket uint64) {
+		time.Sleep(time.Millisecond)
+		h.Settle(ticket, &api.Reply{Status: api.Answer})
+	}
+	testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+	inVirtualTime(t, func(t *testing.T) {
+		body, lines := io.Pipe()
+		began, random := time.Now(), rand.New(rand.NewPCG(1, 1))
+		var sent, replied, late, refusedInSurge, refusedAfter int
+		go func() {
+			defer lines.Close()
+			for at := ms; at < length; at += 10 * ms {
+				time.Sleep(time.Until(began.Add(at)))
+				count := random.IntN(11)
+				if at < surge {
+					count = random.IntN(201)
+				}
+				// The tag is when the line was due.
+				line := fmt.Appendf(nil, `%d %[1]d {"query":"sum(load)","accuracy":1,"deadline_ms":%d}`+"\n", at.Microseconds(), deadline.Milliseconds())
+				if sent += count; count > 0 {
+					testtool.MustGet(lines.Write(bytes.Repeat(line, count)))
+				}
+			}
+		}()
+		h.ServeHTTP(lineReader{httptest.NewRecorder(), func(line tagged.Line) {
+			at := time.Duration(line.Tag) * time.Microsecond
+			if replied++; time.Since(began)-at > deadline {
+				late++
+			}
+			switch {
+			case bytes.Contains(line.Body, []byte(`"answer"`)):
+			case at < surge:
+				refusedInSurge++
+			case at >= surge+recovery:
+				refusedAfter++
+			}
+		}}, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", body))
+		if replied != sent || late > 0 || refusedInSurge < sent/2 || refusedAfter > 0 {
+			t.Errorf("%d of %d got replies, %d late; %d were refused in the surge, and %d after it", replied, sent, late, refusedInSurge, refusedAfter)
+		}
+	})
+}
