@@ -93,7 +93,7 @@ One server on two cores got a flood of feeder sums with 200 ms deadlines for 10 
 | POSTs flat out on 400, 500 and 800 connections, 8,000 to 15,000 a second | 0 | unharmed |
 | 16,000 POSTs | 0.4% | some refused |
 | 20,000 POSTs and more, on 4,000 connections | 20% to over half | most refused |
-| a stream of 350,000 to 1,200,000 | 0.3 to 7% | up to a fifth refused in a second |
+| a stream of 350,000 to 1,200,000 | 0.3 to 7% | up to a fifth refused in a second, some as `no_server` |
 
-After every flood the desk's refusals ended within 2 s. `TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter` shows that from a seed.
+In the three runs that we read second by second, the desk's refusals ended within 2 s of each flood. The server reached about 1 GB. `TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter` shows that from a seed.
 POSTs beyond 12,000 a second are late because [a request cannot be shed cheaply](sharing-time.md): 30% of the server is then in system calls, most of it writing replies.

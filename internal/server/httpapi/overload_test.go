@@ -42,7 +42,7 @@ func TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter(t *testing.T) {
 		began, random := time.Now(), rand.New(rand.NewPCG(1, 1))
 		var sent, replied, late, refusedInSurge, refusedAfter int
 		go func() {
-			defer lines.Close()
+			defer func() { _ = lines.Close() }()
 			for at := ms; at < length; at += 10 * ms {
 				time.Sleep(time.Until(began.Add(at)))
 				count := random.IntN(11)
