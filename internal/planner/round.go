@@ -149,8 +149,9 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	if now < r.waitUntil {
 		gap = max(gap, evidence.Slack)
 	}
-	r.nextLook = min(r.replyBy, now.Add(gap))
+	// Nor may one round take more than a small share of the planner's time.
 	r.took = p.shares.charge(p.Stopwatch(), r.payers)
+	r.nextLook = min(r.replyBy, now.Add(max(gap, workWeight*r.took)))
 }
 
 // waiting reports whether anything that is worth waiting for is on its way.

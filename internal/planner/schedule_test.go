@@ -129,3 +129,14 @@ func TestDearRoundsThatAreOverdueTogetherGetOneLastLookBetweenThem(t *testing.T)
 		t.Errorf("%d replies, of which %d had a last look", len(b.replies), len(looked))
 	}
 }
+
+func TestDearRoundIsLookedAtSeldom(t *testing.T) {
+	b := newBench(t, within(5).away(600*ms))
+	b.runUntil(2500 * ms)
+	b.slowly()
+	b.send(2500*ms, request("sum(load)", 0, 1000))
+	b.step()
+	if gap := b.rounds[0].nextLook.Sub(b.now); gap < workWeight*longestSlice {
+		t.Errorf("the next look is in %v", gap)
+	}
+}
