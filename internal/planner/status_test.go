@@ -60,6 +60,13 @@ func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
 }
 
+func TestOthersInACountMakeUpEvenWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
+	slowed := within(1).around(20)
+	slowed.actual = 550 * ms
+	b := newBench(t, within(1).cut(2), within(10), slowed)
+	b.expect(3600*ms, request("count(load > 50)", 1, 500), api.Answer, 1)
+}
+
 func TestNoiseInAMeasuredDelayExcusesNoRefusal(t *testing.T) {
 	for _, c := range []struct {
 		trip, measured time.Duration

@@ -62,7 +62,8 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 		return allowed
 	}
 	taken := max(0, t.blocked.Width()-t.straddled.Width())
-	if taken <= allowed && (t.atWorst <= allowed || taken <= smallFavour*allowed) {
+	// In a count, one probe makes up for one blocker.
+	if taken <= allowed && (t.atWorst <= allowed || taken <= smallFavour*allowed || a.question.Aggregate == query.Count) {
 		return allowed - taken
 	}
 	return allowed
