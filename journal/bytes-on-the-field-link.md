@@ -34,6 +34,21 @@ most messages hold one frame, and each pays about 3 bytes for its length and clo
 
 The aim of 50 kB/s is missed. Contacts are now three quarters of the bytes.
 
+### On other sites
+
+Bytes a second at scale 0.1, from 30 to 60 s, by the function that wrote them:
+
+| | readings | profiles | promises | offers | taken offers, sent back | thresholds | other terms | all |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `day` | 1,759 | 2,066 | 1,561 | 859 | 741 | 228 | 429 | 12,383 |
+| site 44 | 8,258 | 10,351 | 8,145 | 3,543 | 3,147 | 9,133 | 33,406 | 85,562 |
+| site 47 | 9,310 | 10,989 | 7,331 | 3,601 | 2,888 | 3,849 | 5,723 | 49,721 |
+| `trip` | 27,239 | 31,214 | 24,642 | 7,033 | 5,409 | 2,917 | 23,185 | 135,297 |
+
+Every member of a min was told the same cut. The connection now remembers the last 255, which leaves 0.77 of the bytes on site 44, 0.90 on site 52,
+0.92 on `trip`, 0.94 on `evening`, 0.95 on site 47 and 0.99 on `day`, with the same contacts. All but `day` still carry more than a plain stream.
+The rest needs each contact coded against the sensor's last one, which is not built.
+
 ## Promises or rows
 
 For a real station, packets come first. A frame, its acknowledgement and TCP's own cost 200 bytes before they hold anything, and a plain stream of 100 points is 534 a second.

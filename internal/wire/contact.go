@@ -1,9 +1,7 @@
 package wire
 
-import "math"
-
 // Each of the first three takes the last sample number that the link has carried for the station, and moves it on.
-// All else but thresholds is coded from the contact alone, and exactly.
+// All else but thresholds and extremes is coded from the contact alone, and exactly.
 
 func (c *coder) report(r *Report, sample *int64) {
 	promised, profiled := r.Promise.Live(), r.Profile != Profile{}
@@ -116,18 +114,10 @@ func (c *Codec) terms(t *Terms) {
 	if beats {
 		t.Beat, t.OnBeat = c.beat(t.Beat), c.estimate(t.OnBeat, &chance)
 	}
-	var near, accuracy decimals
+	var near decimals
 	if widths {
 		t.Width, t.Shrink = c.decimal(t.Width, &near), c.decimal(t.Shrink, &near)
 	}
 	t.Marks = c.marks(marks, t.Marks)
-	t.Extremes = list(&c.coder, extremes, t.Extremes, func(e *Extreme) {
-		e.Max, e.Vacant = c.bit(e.Max), c.bit(e.Vacant)
-		if c.bit(math.IsInf(e.Cut, -1)) {
-			e.Cut = math.Inf(-1)
-		} else {
-			e.Cut = c.decimal(e.Cut, &near)
-		}
-		e.Accuracy, e.Rate, e.Volatility = c.decimal(e.Accuracy, &accuracy), c.estimate(e.Rate, &chance), c.estimate(e.Volatility, &size)
-	})
+	t.Extremes = c.extremes(extremes, t.Extremes, &size, &chance)
 }

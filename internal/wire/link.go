@@ -32,6 +32,8 @@ type Codec struct {
 	answered int64
 	// knownMarks is in ascending order.
 	knownMarks []Mark
+	// knownExtremes begins with the one that was last used.
+	knownExtremes []Extreme
 	// remembered counts the sensors whose last readings are kept.
 	remembered int
 	// passing, if set, is the state of whichever station was named last. None is numbered, since the codec is for one short message.

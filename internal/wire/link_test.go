@@ -305,3 +305,23 @@ func TestAcknowledgementsSurviveInAnyOrderWhileFramesAreOnTheirWay(t *testing.T)
 		}
 	}
 }
+
+func TestExtremesThatALinkHasLatelyCarriedTakeAboutAByteEach(t *testing.T) {
+	const extremes = 8
+	link, size := connect(t), 0
+	for round := range 4 {
+		terms := Terms{Rule: Priced}
+		// The first rounds overfill the link's memory.
+		for i := range extremes + maxKnownExtremes*max(0, 2-round) {
+			terms.Extremes = append(terms.Extremes, Extreme{Cut: float64(22800+i) / 100, Accuracy: 0.4, Rate: Coarse(0.3), Volatility: Coarse(0.2)})
+		}
+		down := &Down{Orders: []Order{{Ack: uint64(round + 1), Commands: []Command{{Terms: terms}}}}}
+		var got *Down
+		if got, size = link.down(down); !reflect.DeepEqual(got, down) || len(link.process.Down.knownExtremes) > maxKnownExtremes {
+			t.Fatalf("round %d: the extremes changed, or %d are remembered", round, len(link.process.Down.knownExtremes))
+		}
+	}
+	if size > extremes+8 {
+		t.Errorf("a message of %d took %d", extremes, size)
+	}
+}
