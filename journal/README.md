@@ -37,6 +37,7 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Waiting for later vouches](waiting-for-later-vouches.md)
+- [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md)
 - [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
