@@ -43,6 +43,17 @@ func (p *Planner) noteDemand(r *round, g *group) {
 	}
 }
 
+// noteSqueeze tells the policy what blockers leave of a sum's accuracy, when the others are probed to make up for them.
+func (p *Planner) noteSqueeze(r *round, g *group, payer *waiter, target float64) {
+	a := r.lane.arithmetic
+	if g.total.blockers == 0 || g.plans > 0 || !g.periodic || a.extreme || a.question.Aggregate == query.Count || payer.account != nil {
+		return
+	}
+	if width, _ := payer.wanted(a, g); target < spareShare*width {
+		p.note(payer, g, evidence.Asked{Width: target, Deadline: payer.deadline()})
+	}
+}
+
 // wanted is the width of joined terms that w is likely to need, and what they are expected to be.
 func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.Interval) {
 	joined = g.total.expected

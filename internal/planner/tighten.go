@@ -64,6 +64,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
 		}
+		p.noteSqueeze(r, g, payer, target)
 		isNew := p.sendPlan(now, r, g, payer, chosen.probes)
 		g.holdUntil, g.scouts, sent = p.nextPlanAt(now, r, g, payer, chosen), chosen.scouts, true
 		if !isNew && now >= g.holdUntil {
