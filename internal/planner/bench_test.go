@@ -87,6 +87,7 @@ type bench struct {
 	probed []int32
 	asked  int
 	needs  []evidence.Need
+	noted  []evidence.Asked
 }
 
 func newBench(t *testing.T, meters ...meter) *bench {
@@ -212,7 +213,7 @@ func (b *bench) obey(requests *evidence.Requests) {
 		b.asked++
 		b.after(doubt, func() { b.vouch(v.SampleGroup) })
 	}
-	b.needs = append(b.needs, requests.Needs...)
+	b.needs, b.noted = append(b.needs, requests.Needs...), append(b.noted, requests.Asked...)
 }
 
 func (b *bench) runUntil(t time.Duration) {
@@ -228,7 +229,7 @@ func request(text string, accuracy float64, deadlineMs int) api.Request {
 // send asks at a time, and leaves 35 ms of the deadline for the way back.
 func (b *bench) send(at time.Duration, r api.Request) {
 	b.runUntil(at)
-	b.probed, b.asked, b.needs, b.replies = nil, 0, nil, nil
+	b.probed, b.asked, b.needs, b.noted, b.replies = nil, 0, nil, nil, nil
 	b.Ask(b.now, 0, Ask{Request: r, Left: time.Duration(r.DeadlineMs-35) * ms}, clock.Never)
 }
 

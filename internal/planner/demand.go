@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
@@ -14,6 +15,9 @@ const decisionShare = 1.2
 
 // A sum has width to spare if it needs under spareShare of its accuracy.
 const spareShare = 0.9
+
+// Blockers are taken to stay if they squeeze a sum twice within squeezeGap.
+const squeezeGap = 5500 * time.Millisecond
 
 func (p *Planner) note(w *waiter, g *group, asked evidence.Asked) {
 	asked.Query, asked.SkipOutOfService, asked.Set, asked.Question = w.Request.Query, w.Request.SkipOutOfService, int32(g.index), w.question
@@ -43,14 +47,18 @@ func (p *Planner) noteDemand(r *round, g *group) {
 	}
 }
 
-// noteSqueeze tells the policy what blockers leave of a sum's accuracy, when the others are probed to make up for them.
+// noteSqueeze tells the policy what blockers leave of a sum's accuracy, once the others are probed for them again and again.
+// Promises that were narrowed for a brief fault, or for a rare question, would be narrowed too late and for too long.
 func (p *Planner) noteSqueeze(r *round, g *group, payer *waiter, target float64) {
-	a := r.lane.arithmetic
-	if g.total.blockers == 0 || g.plans > 0 || !g.periodic || a.extreme || a.question.Aggregate == query.Count || payer.account != nil {
+	l := r.lane
+	if g.total.blockers == 0 || g.plans > 0 || !g.periodic || l.extreme || l.question.Aggregate == query.Count || payer.account != nil {
 		return
 	}
-	if width, _ := payer.wanted(a, g); target < spareShare*width {
-		p.note(payer, g, evidence.Asked{Width: target, Deadline: payer.deadline()})
+	if width, _ := payer.wanted(l.arithmetic, g); target < spareShare*width {
+		if r.instant.At < l.squeezedUntil {
+			p.note(payer, g, evidence.Asked{Width: target, Deadline: payer.deadline()})
+		}
+		l.squeezedUntil = r.instant.At.Add(squeezeGap)
 	}
 }
 
@@ -75,7 +83,7 @@ func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.
 	return width * a.scale(g), joined
 }
 
-// demand takes no notice of blockers. Promises that were narrowed for a fault would be narrowed too late, and for too long.
+// demand takes no notice of blockers.
 func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
 	width, joined := w.wanted(a, g)
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them only if it could pay for the

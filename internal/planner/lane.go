@@ -43,6 +43,8 @@ type lane struct {
 	nextRound, used clock.Time
 	// nextRenewal is when to look again for blockers that a probe could help in later rounds.
 	nextRenewal clock.Time
+	// squeezedUntil is a little after the latest round in which blockers took much of the accuracy.
+	squeezedUntil clock.Time
 }
 
 func (p *Planner) enqueue(now clock.Time, w *waiter) {
