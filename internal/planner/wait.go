@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -97,7 +96,6 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 	default:
 		until = r.waitUntil
 	}
-	until = max(until, r.turnAt(g))
 	if len(chosen) == 0 || until <= r.instant.At || g.onDemand {
 		return r.instant.At
 	}
@@ -108,18 +106,10 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
 }
 
-// turnAt lets smaller sums that were asked together with this one probe first, as their probes serve it too.
-func (r *round) turnAt(g *group) clock.Time {
-	if r.lane.extreme || r.lane.question.Aggregate == query.Count || r.hurried() {
-		return r.instant.At
-	}
-	return r.instant.At.Add(time.Duration(bits.Len(uint(len(g.members)))) * 8 * time.Millisecond)
-}
-
 // holds reports whether a group's next plan is still waiting for evidence.
 func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
 	if g.total.coming == 0 {
-		g.holdUntil = min(g.holdUntil, max(r.waitUntil, r.turnAt(g)))
+		g.holdUntil = min(g.holdUntil, r.waitUntil)
 	}
 	return now < g.holdUntil && (g.scouts == nil || slices.ContainsFunc(g.scouts, func(sensor int32) bool { return p.store.Probes[sensor].InFlight }))
 }
