@@ -14,7 +14,7 @@ import (
 
 const (
 	// fill is the share of the accuracy that promises aim to take up.
-	fill = 1.0
+	fill = 0.96
 	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
 	probeWaste = 0.5
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
@@ -198,14 +198,7 @@ func (p *Policy) solve() bool {
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
-		// Width that is lacking is probed for, which is dearer than pushes by as much as the sum is frequent.
-		weight := 1.0
-		if dearer := 1 + 4*v.chance; excess > 0 {
-			weight = math.Sqrt(dearer)
-		} else {
-			weight /= math.Sqrt(dearer)
-		}
-		bias = min(max(bias+weight*biasGain*excess, -mostBias), mostBias)
+		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
 		if c.worth == 0 {
 			// Others keep the promises narrow, and it pays nothing for that.
 			excess, bias = max(excess, 0), max(bias, min(c.bias, 0))
