@@ -66,8 +66,6 @@ func (d *demand) asked(now clock.Time, width float64, deadline time.Duration) bo
 		return false
 	}
 	seconds, regular := max(gap, d.period).Seconds(), (gap-d.lastGap).Abs() <= jitter
-	// One gap is enough to go by if it is a whole number of seconds.
-	regular = regular || d.episodes == 1 && (gap-gap.Round(time.Second)).Abs() <= jitter/2
 	switch {
 	case d.episodes == 0:
 		d.since, d.gap, d.deadline, gap, regular = now, max(firstGap, d.period.Seconds()), deadline, 0, false
