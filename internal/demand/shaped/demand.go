@@ -37,6 +37,8 @@ type demand struct {
 	// width and deadline are the strictest of the latest episodes.
 	width    float64
 	deadline time.Duration
+	// wait is the least that the questions of the last two episodes may wait for later samples, and episodeWait that of the latest.
+	wait, episodeWait time.Duration
 
 	// The present run of episodes began at since, and its latest at began. last is the latest question.
 	since, began, last clock.Time
