@@ -36,6 +36,7 @@ Waiting for most of a deadline, or with deadlines from 500 ms, lowers the floor 
 | Reading a station's only sensor in place of vouching for it | Not built. Such vouches are 41% of station cost on site 45. A reading costs the same, so only its width is won. |
 
 `storm`'s waste was at its satellite stations, whose vouches are the dearest. Time for a signal and a probe took most of a 2 s deadline, so they never waited.
+At full size, with the change to counts below, `storm` fell from 144,239 to 139,110 in field cost, and from 87,638 to 81,806 in station cost.
 
 ## Bad refusals of counts
 
