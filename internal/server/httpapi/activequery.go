@@ -46,6 +46,7 @@ type unsettled struct {
 	sync.Mutex
 	byTicket   map[uint64]*activeQuery
 	lastTicket uint64
+	crowd      timetable.Crowd
 }
 
 func (u *unsettled) any() bool {
@@ -89,7 +90,7 @@ func (h *Handler) begin(q *activeQuery) (err error) {
 	q.conn.needed(q.sent.Add(q.times.Deadline))
 	h.unsettled.Lock()
 	h.unsettled.lastTicket++
-	q.ticket = h.unsettled.lastTicket
+	q.ticket, q.times = h.unsettled.lastTicket, h.unsettled.crowd.Join(q.sent, q.times)
 	h.unsettled.byTicket[q.ticket] = q
 	h.unsettled.Unlock()
 	h.lag.sampleWhile(h.unsettled.any)
