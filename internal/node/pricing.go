@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// The policy may visit one sensor in each visitShare, which takes about an eighth of that time, and saves up for mostSavedVisits.
-	visitShare, mostSavedVisits = 1800 * time.Nanosecond, 20_000
+	// The policy may visit one sensor in each visitShare, which takes about a quarter of that time, and saves up for mostSavedVisits.
+	visitShare, mostSavedVisits = 900 * time.Nanosecond, 20_000
 	// visitStep is how many visits the planner may have to wait for.
 	visitStep = 500
 )
