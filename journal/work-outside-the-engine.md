@@ -97,3 +97,15 @@ One server on two cores got a flood of feeder sums with 200 ms deadlines for 10 
 
 In the three runs that we read second by second, the desk's refusals ended within 2 s of each flood. The server reached about 1 GB. `TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter` shows that from a seed.
 POSTs beyond 12,000 a second are late because [a request cannot be shed cheaply](sharing-time.md): 30% of the server is then in system calls, most of it writing replies.
+
+**A flooded stream stalled on its own record.** Two seconds of replies, up to 64 MB, were gathered and then encoded in one piece. A block is now written once it holds 8 MB.
+The flood ran beside all of `day`, with the server on two of a machine's 8 cores. Builds alternated, on two machines.
+
+| lines a second | late before | after | MB before | after |
+| --- | --- | --- | --- | --- |
+| 100,000 | 13%, 16% | 1.6%, 0.4% | 854, 852 | 462, 463 |
+| 200,000 | 8.5% | 1.8%, 9.8% | 985 | 487, 492 |
+| 300,000 | 29%, 41% | 5.7%, 12% | 944, 891 | 522, 523 |
+
+**No rate of flood by stream has been shown to have nothing late**, and `day`'s own queries were refused in part until the flood ended. What stalls it still was not found.
+The attempts so far are this one, raw system calls, and [reading ahead with finished refusals](sending-30000-queries-a-second.md#beyond-the-highest-rate).

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"halden.example/bracket/internal/clock"
 )
 
 const (
@@ -18,7 +16,9 @@ const (
 	writeEvery = 2 * time.Second
 	// A segment is small enough to decode at once, as a summary that begins inside one must.
 	mostSegmentBytes = 4 << 20
-	// mostWaitingBytes holds about 60,000 replies a second.
+	// A block of blockBytes is written early. Gathering and encoding a larger one stalls a server that is flooded.
+	blockBytes = 8 << 20
+	// mostWaitingBytes holds about 120,000 replies.
 	mostWaitingBytes = 64 << 20
 )
 
@@ -32,6 +32,7 @@ type Log struct {
 	adding       sync.Mutex
 	waiting      []Record
 	waitingBytes int
+	full         chan struct{}
 
 	// writing is held from taking the waiting records until they can be read from the disk.
 	writing  sync.Mutex
@@ -50,7 +51,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), searching: make(chan struct{}, 1)}
+	l := &Log{dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), searching: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 	var err error
 	if l.segments, err = loadSegments(dir); err != nil {
 		slog.Warn("cannot read all of the record of replies", "cause", err)
@@ -69,7 +70,13 @@ func (l *Log) Add(r *Record) {
 		l.lost.Add(int64(1 + r.Repeats))
 		return
 	}
-	l.waiting, l.waitingBytes = append(l.waiting, *r), l.waitingBytes+r.bytes()
+	before := l.waitingBytes
+	if l.waiting, l.waitingBytes = append(l.waiting, *r), before+r.bytes(); before < blockBytes && l.waitingBytes >= blockBytes {
+		select {
+		case l.full <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Lost counts the replies that this start of the server could not record.
@@ -78,7 +85,12 @@ func (l *Log) Lost() int64 { return l.lost.Load() }
 // Run writes the records now and then, and once more when ctx ends. It lets complete change them first.
 func (l *Log) Run(ctx context.Context, complete func([]Record)) {
 	for l.maxBytes > 0 {
-		last := !clock.Sleep(ctx, writeEvery)
+		select {
+		case <-ctx.Done():
+		case <-l.full:
+		case <-time.After(writeEvery):
+		}
+		last := ctx.Err() != nil
 		if err := l.write(complete); err != nil {
 			slog.Warn("cannot write the record of replies", "cause", err)
 		}

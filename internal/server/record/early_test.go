@@ -1,0 +1,31 @@
+package record
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func TestAFullBlockIsWrittenWithoutWaiting(t *testing.T) {
+	compressor.EncodeAll([]byte{0}, nil) // Its first use makes a channel, which other tests share.
+	synctest.Test(t, func(t *testing.T) {
+		l, written := testtool.MustGet(Open(t.TempDir(), 1<<30)), 0
+		ctx, stop := context.WithCancel(t.Context())
+		go l.Run(ctx, func(records []Record) { written += len(records) })
+		r := new(Record)
+		full := blockBytes / r.bytes()
+		for range full - 1 {
+			l.Add(r)
+		}
+		synctest.Wait()
+		before := written
+		l.Add(r)
+		if synctest.Wait(); before != 0 || written != full {
+			t.Errorf("%d records were written before the block was full, and %d of %d after", before, written, full)
+		}
+		stop()
+		synctest.Wait()
+	})
+}
