@@ -30,7 +30,8 @@ Waiting for most of a deadline, or with deadlines from 500 ms, lowers the floor 
 
 | idea, alone | result |
 | --- | --- |
-| Keep no time for a probe where every promise is leased (kept) | Station cost 0.90 on `storm`, 0.93 on site 45, 0.98 on site 51 and 1.00 on six others. Field cost 0.94 on the first two. |
+| Keep no time for a probe where every promise is leased (`0554424`, reverted) | Station cost 0.90 on `storm`, 0.93 on site 45, 0.98 on site 51 and 1.00 on six others. Field cost 0.94 on the first two. |
+| Keep half of that time | Station cost 0.98 on `storm` and 0.97 on site 45. |
 | Shared instants, simulated by moving recurring queries to multiples of 1 or 2 s and halving their deadlines | Field cost 1.01 to 1.19 on seven workloads. A moved query can no longer wait for a vouch. |
 | Rarer vouches for mins and maxes, by declared rates | Not built. The floor allows 13% of station cost on site 50, and 0 to 6% on the other sites. |
 | Reading a station's only sensor in place of vouching for it | Not built. Such vouches are 41% of station cost on site 45. A reading costs the same, so only its width is won. |
@@ -38,10 +39,14 @@ Waiting for most of a deadline, or with deadlines from 500 ms, lowers the floor 
 `storm`'s waste was at its satellite stations, whose vouches are the dearest. Time for a signal and a probe took most of a 2 s deadline, so they never waited.
 At full size, with the change to counts below, `storm` fell from 144,239 to 139,110 in field cost, and from 87,638 to 81,806 in station cost.
 
+We kept that at first, as 19 fault sites were valid with one server. With three, site 45 with faults was not valid on 2 of 3 seeds, with 17 bad refusals.
+Half the time gave 2 of 4 and 15, and all of it 1 of 4 and 12. Those are few runs, but an invalid one counts for nothing, and only two workloads gained.
+
 ## Bad refusals of counts
 
 Site 79 with faults was not valid. Links had slowed to 1.5 s, which still fits a 2 s deadline. One sensor's noisy delay made it look too slow, so no answer
 seemed owed, and a quick straddler went unprobed. In a count each blocker takes just one more probe, so the others now always make up.
 
-With that and the longer wait, 19 fault sites are all valid, where two were not. Field cost is 0.99 of what it was. Bad refusals are 27 against 25,
-so validity still has little margin: a probe that takes three quarters of a deadline is sometimes late, and nothing hedges it.
+Over four seeds of that site, 2 runs were not valid before, with 8 bad refusals, and 1 after, with 2. Of 19 fault sites on one seed, it is the only
+one that is not valid, where two were. Other changes landed in between. So the fault is not cured: a probe that takes three quarters of a deadline
+is sometimes late, and nothing hedges it.

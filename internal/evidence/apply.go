@@ -180,7 +180,6 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
 		current := vouch.Through.Sample(sampleGroup.Period)
-		sampleGroup.Leased = true
 		for i := sampleGroup.First; i < min(sampleGroup.First+prefetchAhead, sampleGroup.End); i++ {
 			s.prefetchExtend(sampleGroup, i, current)
 		}
@@ -191,9 +190,6 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 			through := current
 			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
 				through, behind = min(through, behind[0].Through), behind[1:]
-			}
-			if promise := &s.Sensors[i].Promise; promise.Live() && promise.PushUntil < current+MaxStride {
-				sampleGroup.Leased = false
 			}
 			if s.extend(sampleGroup, i, through) && cheapest != 1 {
 				if cost := s.Sensors[i].Cost; cheapest == 0 || cost < cheapest {

@@ -133,8 +133,6 @@ type SampleGroup struct {
 	// Troubled says that some sensor is silent, bad or out of service. SlowestLag is the longest Lag of any.
 	Troubled   bool
 	SlowestLag time.Duration
-	// Leased says that, as of the last vouch, every promise would end with a push for the next few samples.
-	Leased bool
 	// Carries says that some sensor has been Carried.
 	Carries bool
 	// LastProbe covers whatever the latest probe of any of its sensors does.

@@ -30,8 +30,6 @@ type meter struct {
 	jumpAt       int64
 	// It promises to stay from lo to hi.
 	lo, hi float64
-	// leaseEnded says that leaving the band would end the promise without a push.
-	leaseEnded bool
 	// cost is 1, and trip 20 ms, unless they are given. A link may have slowed to actual, of which its station has told.
 	cost         float64
 	trip, actual time.Duration
@@ -60,13 +58,6 @@ func (m *meter) at(k int64) float64 {
 		return m.after
 	}
 	return m.value
-}
-
-func (m *meter) pushUntil() int64 {
-	if m.leaseEnded {
-		return 0
-	}
-	return wire.Forever
 }
 
 func (m *meter) isCut(k int64) bool { return m.cutAt != 0 && k >= m.cutAt }
@@ -148,7 +139,7 @@ func (b *bench) report(i int32, from, through int64, pushed bool) wire.Frame {
 	shift := m.at(through) - m.value
 	r := wire.Report{
 		Seq: m.reports, Pushed: pushed, Sample: through, Profile: wire.Profile{Moves: 1, Wander: 0.05},
-		Promise: wire.Promise{Number: 2 * m.reports, Start: through, PushUntil: m.pushUntil(), Lo: m.lo + shift, Hi: m.hi + shift},
+		Promise: wire.Promise{Number: 2 * m.reports, Start: through, PushUntil: wire.Forever, Lo: m.lo + shift, Hi: m.hi + shift},
 	}
 	for k := from; k <= through; k++ {
 		r.Values = append(r.Values, m.at(k))

@@ -60,18 +60,13 @@ func (r *round) hurried() bool {
 	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.Request.Hurry })
 }
 
-// waitFor is the latest that a sample group's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it
-// if it may have lapsed.
+// waitFor is the latest that a sample group's vouch may be begun. That leaves time to hear a sensor's signal, and then to probe it.
 // A push ends a promise that may not have been vouched for yet, so the round's sample must still be among those that it carries.
 func (r *round) waitFor(sampleGroup *evidence.SampleGroup, began clock.Time) clock.Time {
 	if r.waitUntil <= r.instant.At {
 		return began
 	}
-	reserve := scaled(sampleGroup.SlowestLag, signalTail) + evidence.Slack
-	if !sampleGroup.Leased {
-		reserve += scaled(2*sampleGroup.SlowestLag, tailTrip)
-	}
-	until := min(r.waitUntil, began.Add((wire.RecentSamples-1)*sampleGroup.Period), r.lastReplyBy.Add(-reserve))
+	until := min(r.waitUntil, began.Add((wire.RecentSamples-1)*sampleGroup.Period), r.lastReplyBy.Add(-scaled(sampleGroup.SlowestLag, signalTail)-batchTimeOf(2*sampleGroup.SlowestLag)))
 	return max(until, began)
 }
 

@@ -42,16 +42,12 @@ func TestRoundWaitsNoFurtherThanAPushReachesBack(t *testing.T) {
 	}
 }
 
-func TestWaitLeavesTimeToProbeASlowSensorOnlyIfItMayLapse(t *testing.T) {
-	for _, leaseEnded := range []bool{true, false} {
-		slow := within(1).away(800 * ms)
-		slow.leaseEnded = leaseEnded
-		b, r := newBench(t, slow), request("sum(load)", 5, 2000)
-		b.vouchEvery(2)
-		b.expect(1600*ms, r, api.Answer)
-		if took := b.expect(3600*ms, r, api.Answer); (took > 50*ms) == leaseEnded || (b.needs[0].Stride == 1) != leaseEnded {
-			t.Errorf("with leaseEnded %t it took %v, and noted %+v", leaseEnded, took, b.needs)
-		}
+func TestWaitLeavesTimeToProbeASlowSensor(t *testing.T) {
+	b, r := newBench(t, within(1).away(800*ms)), request("sum(load)", 5, 2000)
+	b.vouchEvery(2)
+	b.expect(1600*ms, r, api.Answer)
+	if took := b.expect(3600*ms, r, api.Answer); took > 50*ms {
+		t.Errorf("it took %v", took)
 	}
 }
 
