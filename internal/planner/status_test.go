@@ -160,3 +160,12 @@ func TestServerThatIsCutOffLetsGoOfItsRounds(t *testing.T) {
 		t.Errorf("at %v got %+v", time.Duration(b.now), reply)
 	}
 }
+
+func TestPlanTooLongForTheDeadlineIsNotSentOverAndOver(t *testing.T) {
+	const meters = 50_000 // Their probes take longer to leave than a probe counts as a duplicate.
+	b := newBench(t, slices.Repeat([]meter{within(5).away(60 * ms)}, meters)...)
+	b.send(2005*ms, request("sum(load)", 0, 200))
+	if b.await(); len(b.probed) > 3*meters {
+		t.Errorf("it sent %d probes", len(b.probed))
+	}
+}

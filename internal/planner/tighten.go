@@ -75,16 +75,20 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	return sent
 }
 
-// sendPlan reports whether any of the probes was not on its way already.
+// sendPlan reports whether any of the probes asked for what was not on its way already. One that only leaves at another
+// time does not count, or a plan that is too long for its deadline would follow itself for ever.
 func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) (isNew bool) {
 	before, dearest := len(p.Requests.Probes), 0.0
 	pace := p.store.Pace(now, len(probes), r.replyBy.Sub(now)-batchTimeOf(g.slowest))
 	for _, c := range probes {
+		last := &p.store.Probes[c.Sensor]
+		was := *last
 		if len(probes) <= urgentProbes {
 			p.probe(now, r.instant.At, c.Sensor)
 		} else {
 			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now, pace))
 		}
+		isNew = isNew || !was.InFlight || last.From < was.From || last.Through > was.Through
 		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)
 	}
 	if !r.lane.extreme && payer.account == nil && len(probes) > 0 && g.periodic {
@@ -93,7 +97,7 @@ func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, pr
 	payer.probed, payer.cost = payer.probed+len(probes), payer.cost+p.costOf(probes)
 	p.readLoose(now, r, g)
 	g.plans++
-	return len(p.Requests.Probes) > before
+	return isNew && len(p.Requests.Probes) > before
 }
 
 // nextPlanAt is later than now if what a plan's probes read will decide the next.
