@@ -28,7 +28,7 @@ Every figure is one run; there was no time for three. First the rate rose steadi
 | `day`, 3 | 11,948 | 16,736 | 23,554 | 33,130 | 46,475: 4 late |
 | `day`, 5 | 17,592 | 23,975 | 32,563 | the sender fell behind | |
 
-Then steady runs of 40 s, at `6bcec94`. Load began a few seconds after the field had connected.
+Then steady runs of 40 s, at `7d2c208`. Load began a few seconds after the field had connected.
 
 | | rate | late in the warm-up | after it | cores a server |
 | --- | --- | --- | --- | --- |
@@ -55,7 +55,7 @@ once it would leave 400 ms after the last. So a plan that takes that long to lea
 
 ## Restarts and changes of inventory
 
-`day` for 70 s on 8 cores at `6bcec94`, seeds 41 to 43, in turn. All six runs were valid. Calm seconds had about 0.1 refusals.
+`day` for 70 s on 8 cores at `7d2c208`, seeds 41 to 43, in turn. All six runs were valid. Calm seconds had about 0.1 refusals.
 
 | | refusals that followed | seconds to take effect |
 | --- | --- | --- |
