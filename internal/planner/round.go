@@ -12,6 +12,8 @@ import (
 const (
 	// lookSpacing sets the gap between looks at a round, by how many parts it awaits.
 	lookSpacing = 20 * time.Microsecond
+	// Looks that can wait take, all together, one part in lookShare of the time.
+	lookShare = 5
 	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
 	oldestInstant = 200 * time.Millisecond
 )
@@ -143,15 +145,15 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	for i := range r.groups {
 		open += len(r.groups[i].open)
 	}
-	// Evidence trickles in, and each look reads a part again for any of it. So a round with time to spare looks less and less often.
-	unhurried := min(now.Sub(r.instant.At)/lookShare, slack(now, now, r.replyBy, lookShare), evidence.Slack)
-	gap := 1 + min(max(time.Duration(open)*lookSpacing, unhurried), r.lane.deadline/25)
+	gap := 1 + min(time.Duration(open)*lookSpacing, r.lane.deadline/25)
 	if now < r.waitUntil {
 		gap = max(gap, evidence.Slack)
 	}
-	// Nor may one round take more than a small share of the planner's time.
+	// Evidence trickles in, and each look reads a part again for any of it. So a round's looks get a share of the
+	// planner's time: a small one if it has slack and many others are under way.
 	r.took = p.shares.charge(p.Stopwatch(), r.payers)
-	r.nextLook = min(r.replyBy, now.Add(max(gap, workWeight*r.took)))
+	shared := min(lookShare*time.Duration(len(p.rounds))*r.took, slack(now, now, r.replyBy))
+	r.nextLook = min(r.replyBy, now.Add(max(gap, workWeight*r.took, shared)))
 }
 
 // waiting reports whether anything that is worth waiting for is on its way.

@@ -13,10 +13,10 @@ import (
 // and callers that have used much time to those that have used little.
 
 const (
-	// A query needs promptTime for its barrier, a vouch and a batch of probes. Of the rest, it can spend a third
-	// waiting for its round to open, and an eighth waiting for each look.
-	promptTime           = 150 * time.Millisecond
-	openShare, lookShare = 3, 8
+	// A query needs promptTime for its barrier, a vouch and a batch of probes. Each step of its round can wait for one
+	// part in slackShare of the rest, so a planner that is behind looks at a round only a few times.
+	promptTime = 150 * time.Millisecond
+	slackShare = 3
 	// mostSlack keeps a long deadline from counting for more against a caller than a flood's use of time does.
 	mostSlack = 300 * time.Millisecond
 	// Work counts as workWeight times as much slack, so that many small rounds do not miss their deadlines behind a large one.
@@ -33,8 +33,8 @@ type task struct {
 }
 
 // slack is how much longer work can wait that has been ready since then.
-func slack(now, ready, replyBy clock.Time, share time.Duration) time.Duration {
-	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/share).Sub(now)), mostSlack)
+func slack(now, ready, replyBy clock.Time) time.Duration {
+	return min(max(0, ready.Add((replyBy.Sub(ready)-promptTime)/slackShare).Sub(now)), mostSlack)
 }
 
 // turn is lower for a waiter that should go sooner. One that has been begun on goes first, so that no work is wasted.
@@ -42,7 +42,7 @@ func (w *waiter) turn(now clock.Time) time.Duration {
 	if w.rounds > 0 {
 		return 0
 	}
-	return slack(now, w.arrived, w.replyBy, openShare) + w.payer.name.used + w.clientUsed()
+	return slack(now, w.arrived, w.replyBy) + w.payer.name.used + w.clientUsed()
 }
 
 func (w *waiter) clientUsed() time.Duration {
@@ -94,9 +94,7 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
 		if now >= r.nextLook {
-			// One with no slack moves up for as long as it waits.
-			turn := cmp.Or(slack(now, r.nextLook, r.replyBy, lookShare), r.nextLook.Sub(now))
-			tasks = append(tasks, task{round: r, turn: turn + workWeight*r.took})
+			tasks = append(tasks, task{round: r, turn: slack(now, r.nextLook, r.replyBy) + workWeight*r.took})
 		}
 	}
 	return tasks
