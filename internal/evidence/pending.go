@@ -109,7 +109,7 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	if station := &s.Stations[sampleGroup.Station]; station.Synced && sensor.SilentSince == clock.Never {
 		station.Process.expect(at.Add(3 * sensor.Lag))
 	}
-	s.Revisions[sampleGroup.Station]++
+	s.reviseOne(sampleGroup.Station, r.Sensor)
 	s.Totals.Probes++
 	s.Totals.SensorCost += sensor.Cost
 	return true
@@ -123,7 +123,7 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < AskAgainAfter && state.Patience <= patience {
 		return false
 	}
-	s.Revisions[station]++
+	s.revise(station)
 	s.spendAtStation(station, 1)
 	state.Patience = min(state.Patience, patience)
 	ready := max(at, s.View(r.SampleGroup, Instant{At: at}).Began.Add(state.Patience))
@@ -141,7 +141,10 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 // answered notes that a station has spoken.
 func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	state, own := &s.Stations[station], &s.Inventory.Stations[station]
-	if s.Revisions[station]++; now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt) >= Overdue {
+	if f.Vouch != nil || len(f.Promises)+len(f.Health)+len(f.Rows) > 0 || len(f.Reports) == 0 || state.OwedSince != clock.Never || state.OnDemand {
+		s.revise(station)
+	}
+	if now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt) >= Overdue {
 		s.changed(station)
 	}
 	state.OwedSince, state.ReplyDue, state.SpokeAt = clock.Never, clock.Never, now
@@ -151,6 +154,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	for i := range f.Reports {
 		r := &f.Reports[i]
 		sensor := own.First + int32(r.Sensor)
+		s.reviseOne(station, sensor)
 		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
 		} else if p.InFlight && r.Sample >= p.Through && r.Sample-int64(len(r.Values)) < p.From {

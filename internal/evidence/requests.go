@@ -110,7 +110,7 @@ func (s *Store) noteRead(at clock.Time, r ProbeRequest, request *DeviceRequest) 
 	for _, sensor := range request.Sensors {
 		s.Probes[sensor] = Probe{SentAt: at.Add(backlog), From: r.From, Through: r.Through, Sent: true, InFlight: true}
 	}
-	s.Revisions[s.StationOf(r.Sensor)]++
+	s.revise(s.StationOf(r.Sensor))
 	s.Totals.Probes++
 	s.Totals.SensorCost += request.Cost
 	return true

@@ -39,6 +39,8 @@ type Store struct {
 	Probes []Probe
 	// Revisions rises with every change to what is known or expected of each station.
 	Revisions []uint32
+	// revisedAll is the last of those that concerned a whole station, and revised the last for each sensor.
+	revisedAll, revised []uint32
 	// Upsets rises only with those that can take evidence away, such as a restart, a bad reading or a broken rate.
 	Upsets []uint32
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
@@ -177,6 +179,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	s := &Store{
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
+		revisedAll: make([]uint32, len(inv.Stations)), revised: make([]uint32, len(inv.Sensors)),
 		Briefs: make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
@@ -265,7 +268,7 @@ func (s *Store) changed(station int32) {
 }
 
 func (s *Store) upset(station int32) {
-	s.Revisions[station]++
+	s.revise(station)
 	s.Upsets[station]++
 }
 

@@ -45,7 +45,7 @@ func (p *Planner) readAll(now clock.Time, r *round, g *group) {
 
 // readOpen brings the parts that await something up to date, and reports whether any had changed.
 func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
-	if g.open, p.unread = withoutChanged(p, now, g.open, p.unread[:0]); len(p.unread) == 0 {
+	if g.open, p.unread = withoutChanged(p, now, g.layout, g.open, p.unread[:0]); len(p.unread) == 0 {
 		return false
 	}
 	p.readParts(now, r, g, p.unread)
@@ -55,9 +55,9 @@ func (p *Planner) readOpen(now clock.Time, r *round, g *group) (changed bool) {
 
 // readLoose also brings up to date all that a probe, from any round, could have tightened.
 func (p *Planner) readLoose(now clock.Time, r *round, g *group) (changed bool) {
-	g.idle, p.unread = withoutChanged(p, now, g.idle, p.unread[:0])
-	g.loose, p.unread = withoutChanged(p, now, g.loose, p.unread)
-	if g.open, p.unread = withoutChanged(p, now, g.open, p.unread); len(p.unread) == 0 {
+	g.idle, p.unread = withoutChanged(p, now, g.layout, g.idle, p.unread[:0])
+	g.loose, p.unread = withoutChanged(p, now, g.layout, g.loose, p.unread)
+	if g.open, p.unread = withoutChanged(p, now, g.layout, g.open, p.unread); len(p.unread) == 0 {
 		return false
 	}
 	g.rested = r.lane.empty()
@@ -88,9 +88,9 @@ func (p *Planner) readChanged(now clock.Time, r *round) (changed bool) {
 func withoutChanged[T any, P interface {
 	*T
 	read() *partRead
-}](p *Planner, now clock.Time, parts []T, unread []int32) ([]T, []int32) {
+}](p *Planner, now clock.Time, l *layout, parts []T, unread []int32) ([]T, []int32) {
 	for i := 0; i < len(parts); {
-		if t := P(&parts[i]).read(); t.revision == p.store.Revisions[t.station] && now < t.changes {
+		if t := P(&parts[i]).read(); p.stillHolds(now, l, t) {
 			i++
 		} else {
 			unread = append(unread, t.part)

@@ -39,7 +39,7 @@ type countedPart struct {
 	count   uint8
 }
 
-// summedPart is a part of any other aggregate, which stands until its station is heard from or asked for anything.
+// summedPart is a part of any other aggregate, which stands until something happens to its members.
 type summedPart struct {
 	sampleSpan
 	idlePart
@@ -84,8 +84,8 @@ func (p *Planner) recall(now clock.Time, r *round, g *group, index int32, urgenc
 		return holds
 	}
 	s := &g.memory.sums[index]
-	holds := s.holds(r) && s.revision == p.store.Revisions[s.station] && now < s.changes && s.urgency >= urgency &&
-		r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond
+	holds := s.holds(r) && s.urgency >= urgency && r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond &&
+		p.stillHolds(now, g.layout, &s.partRead)
 	if holds {
 		g.addIdle(r.lane.arithmetic, &s.idlePart)
 	}

@@ -59,13 +59,26 @@ func (t *tally) known(a arithmetic) interval.Interval {
 // waiting reports whether the tally may improve with nothing more being sent.
 func (t *tally) waiting() bool { return t.coming+t.doubtful+t.unsolicited > 0 }
 
-// partRead is a read of one part. It stands until its station's revision moves or the time reaches changes.
+// partRead is a read of one part. It stands until something happens to its members, or the time reaches changes.
 type partRead struct {
 	part, station int32
 	revision      uint32
 	// unsettled is the members whose terms are not exact.
 	unsettled memberMask
 	changes   clock.Time
+	// unsure says that its station was silent or near a boundary between samples, which any frame can change.
+	unsure bool
+}
+
+// stillHolds reports whether a read of one of the layout's parts still stands.
+func (p *Planner) stillHolds(now clock.Time, l *layout, t *partRead) bool {
+	if revision := p.store.Revisions[t.station]; t.revision != revision {
+		if part := &l.parts[t.part]; t.unsure || !p.store.Unchanged(t.station, l.members[part.first:part.end], t.revision) {
+			return false
+		}
+		t.revision = revision
+	}
+	return now < t.changes
 }
 
 type partTally struct {
@@ -95,6 +108,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	}
 	s.complete(p, now, r, part.sampleGroup)
 	*out = partTally{partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, a.empty()}
+	out.unsure = !s.view.Known || s.view.First != s.view.Last || now >= s.silentAt
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.view.Held(sensor)
