@@ -34,5 +34,6 @@ func (m *Member) Renew(above uint64) {
 	}
 	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.id), Term: new(next)})
 	m.observeRaft()
-	s.campaignAt = m.now
+	// Followers ignore a candidate until they have heard that it no longer leads.
+	s.campaignAt = m.now.Add(heartbeatInterval)
 }
