@@ -18,7 +18,7 @@ const (
 // Crowd counts the replies that are due at about the same time. The zero Crowd has none.
 type Crowd [256]struct {
 	span    int64
-	replies time.Duration
+	replies int64
 }
 
 // Join returns the timetable of a query that was sent then, brought forward by the replies that are due with its own.
@@ -28,7 +28,7 @@ func (c *Crowd) Join(sent clock.Time, t Timetable) Timetable {
 	if due.span != span {
 		due.span, due.replies = span, 0
 	}
-	sooner := min(due.replies*perReply, t.GiveUp-t.GiveUpStarved)
+	sooner := min(time.Duration(due.replies)*perReply, t.GiveUp-t.GiveUpStarved)
 	due.replies++
 	t.Engine, t.GiveUp = t.Engine-sooner, t.GiveUp-sooner
 	return t
