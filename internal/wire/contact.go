@@ -1,61 +1,77 @@
 package wire
 
-// Each of the first three takes the last sample number that the link has carried for the station, and moves it on.
-// All else but thresholds and extremes is coded from the contact alone, and exactly.
+// A contact is coded exactly, against what the link has last said of its sensor.
 
-func (c *coder) report(r *Report, sample *int64) {
+func (c *Codec) report(r *Report, s *stationState) {
 	promised, profiled := r.Promise.Live(), r.Profile != Profile{}
 	r.Pushed, promised, profiled = c.bit(r.Pushed), c.bit(promised), c.bit(profiled)
 	r.RateBroken = c.bit(r.RateBroken)
-	r.Sensor, r.Seq, r.Sample = uint16(c.sized(uint64(r.Sensor))), uint32(c.sized(uint64(r.Seq))), c.delta(r.Sample, sample)
-	var near decimals
-	r.Values = list(c, true, r.Values, func(v *float64) { *v = c.decimal(*v, &near) })
+	last := c.sensor(&r.Sensor, s)
+	r.Seq, r.Sample = c.seq(r.Seq, 1, last), c.delta(r.Sample, &s.sample)
+	round := true
+	r.Values = list(&c.coder, true, r.Values, func(v *float64) {
+		*v = c.decimal(*v, &last.near)
+		round = round && last.near.units%10 == 0
+	})
+	near := last.near
+	if round && near.places > 0 {
+		// Otherwise one reading with many places would lengthen all the later ones.
+		last.near = decimals{near.places - 1, near.units / 10}
+	}
 	if profiled {
-		c.profile(&r.Profile, near)
+		c.profile(&r.Profile, near, last)
 	}
 	if promised {
 		r.Promise.Number = 2*r.Seq + uint32(c.signed(int64(r.Promise.Number-2*r.Seq)))
-		c.schedule(&r.Promise, r.Sample, near)
+		c.schedule(&r.Promise, r.Sample, &near, last)
 	}
 }
 
-func (c *Codec) command(command *Command, sample *int64) {
-	command.Sensor = uint16(c.sized(uint64(command.Sensor)))
+func (c *Codec) command(command *Command, s *stationState) {
+	last := c.sensor(&command.Sensor, s)
 	if command.Probe = c.bit(command.Probe); command.Probe {
-		command.Through = c.delta(command.Through, sample)
+		command.Through = c.delta(command.Through, &s.sample)
 		command.From = command.Through - c.signed(command.Through-command.From)
 	}
-	c.terms(&command.Terms)
-	c.promise(&command.Offer, sample)
+	c.terms(&command.Terms, last)
+	if p := &command.Offer; c.bit(p.Live()) {
+		p.Number = 2*c.seq(p.Number/2, 1, last) + uint32(c.bits(uint64(p.Number), 1))
+		c.schedule(p, s.sample, &last.near, last)
+		s.sample = p.Start
+	}
 }
 
-func (c *coder) promise(p *Promise, sample *int64) {
-	if c.bit(p.Live()) {
-		p.Number = uint32(c.sized(uint64(p.Number)))
-		c.schedule(p, *sample, decimals{})
+func (c *Codec) standing(standing *Standing, next *uint16, s *stationState) {
+	standing.Sensor = c.after(standing.Sensor, next)
+	last := c.stateOf(standing.Sensor, s)
+	standing.Seq = c.seq(standing.Seq, 0, last)
+	if p, near := &standing.Promise, last.near; c.bit(p.Live()) {
+		offered := 2*standing.Seq + 1
+		p.Number = offered + uint32(c.signed(int64(int32(p.Number-offered))))
+		c.schedule(p, s.sample, &near, last)
 	}
 }
 
 // schedule codes all of a promise but its number.
-func (c *coder) schedule(p *Promise, sample int64, near decimals) {
+func (c *coder) schedule(p *Promise, sample int64, near *decimals, last *sensorState) {
 	p.Start = sample + c.signed(p.Start-sample)
 	if c.bit(p.PushUntil == Forever) {
 		p.PushUntil = Forever
 	} else {
-		p.PushUntil = p.Start + unzigzag(c.sized(zigzag(p.PushUntil-p.Start)))
+		p.PushUntil = p.Start + c.repeated(p.PushUntil-p.Start, &last.lease)
 	}
-	p.Lo, p.Hi = c.decimal(p.Lo, &near), c.decimal(p.Hi, &near)
+	p.Lo, p.Hi = c.decimal(p.Lo, near), c.decimal(p.Hi, near)
 	grained, ramped, sloped := p.Grain != Grain{} || p.Fringe != [2]uint8{}, p.Ramp != 0, p.Slope != 0
 	eased, patterned, shrinks := p.Ease != 0 || p.Beat != Beat{}, p.Pattern != 0, p.Shrink != 0
 	grained, ramped, sloped = c.bit(grained), c.bit(ramped), c.bit(sloped)
 	c.flags(&eased, &patterned, &shrinks)
 	if grained {
-		p.Grain = c.grain(p.Grain, near)
+		p.Grain = c.grain(p.Grain, *near, last)
 		for i, fringe := range p.Fringe {
 			p.Fringe[i] = uint8(c.gamma(uint64(fringe/FringeParts))*FringeParts + c.bits(uint64(fringe), fringeBits))
 		}
 	}
-	exponent := exponentOf(near)
+	exponent := exponentOf(*near)
 	if ramped {
 		p.Ramp = uint8(c.gamma(uint64(p.Ramp)))
 	}
@@ -76,23 +92,26 @@ func (c *coder) schedule(p *Promise, sample int64, near decimals) {
 // exponentOf is that of a few units in a series' last place, which is about how far a sensor moves.
 func exponentOf(near decimals) int64 { return 2 - int64(near.places)*10/3 }
 
-func (c *coder) grain(g Grain, near decimals) Grain {
-	return Grain{Units: uint16(c.gamma(uint64(g.Units-1))) + 1, Places: near.places + uint8(c.signed(int64(int8(g.Places-near.places))))}
+func (c *coder) grain(g Grain, near decimals, last *sensorState) Grain {
+	if !c.bit(g == last.grain) {
+		last.grain = Grain{Units: uint16(c.gamma(uint64(g.Units-1))) + 1, Places: near.places + uint8(c.signed(int64(int8(g.Places-near.places))))}
+	}
+	return last.grain
 }
 
 func (c *coder) beat(b Beat) Beat {
 	return Beat{Every: uint8(c.gamma(uint64(b.Every))), At: uint8(c.gamma(uint64(b.At)))}
 }
 
-func (c *coder) profile(p *Profile, near decimals) {
+func (c *coder) profile(p *Profile, near decimals, last *sensorState) {
 	if p.Young = c.bit(p.Young); c.bit(p.Grain != Grain{}) {
-		p.Grain = c.grain(p.Grain, near)
+		p.Grain = c.grain(p.Grain, near, last)
 	}
 	size, chance := exponentOf(near), int64(-1)
-	for _, v := range [...]*float32{&p.Wander, &p.Noise, &p.Level, &p.Drift, &p.Slope, &p.Jump} {
-		*v = c.estimate(*v, &size)
-	}
-	p.Moves, p.Jumps = c.estimate(p.Moves, &chance), c.estimate(p.Jumps, &chance)
+	was := &last.steady
+	p.Wander, p.Noise, p.Level = c.revised(p.Wander, &was[0], &size), c.revised(p.Noise, &was[1], &size), c.estimate(p.Level, &size)
+	p.Drift, p.Slope, p.Jump = c.revised(p.Drift, &was[2], &size), c.estimate(p.Slope, &size), c.revised(p.Jump, &was[3], &size)
+	p.Moves, p.Jumps = c.revised(p.Moves, &was[4], &chance), c.revised(p.Jumps, &was[5], &chance)
 	if h := &p.LevelPair; c.bit(*h != LevelPair{}) {
 		h.Lo, h.Hi, h.Exits = int8(c.signed(int64(h.Lo))), int8(c.signed(int64(h.Hi))), c.estimate(h.Exits, &chance)
 		if h.Misses = c.estimate(h.Misses, &chance); c.bit(h.Pattern != 0) {
@@ -101,7 +120,7 @@ func (c *coder) profile(p *Profile, near decimals) {
 	}
 }
 
-func (c *Codec) terms(t *Terms) {
+func (c *Codec) terms(t *Terms, last *sensorState) {
 	if c.bit(t.Rule == Unchanged) {
 		*t = Terms{Rule: Unchanged}
 		return
@@ -110,7 +129,7 @@ func (c *Codec) terms(t *Terms) {
 	beats, marks, extremes, widths := t.OnBeat != 0 || t.Beat != Beat{}, len(t.Marks) > 0, len(t.Extremes) > 0, t.Width != 0 || t.Shrink != 0
 	c.flags(&marks, &extremes, &beats, &widths)
 	size, chance := int64(-3), int64(-3)
-	t.Price, t.PushFor = c.estimate(t.Price, &size), int64(c.sized(uint64(t.PushFor)))
+	t.Price, t.PushFor = c.revised(t.Price, &last.price, &size), c.repeated(t.PushFor, &last.pushFor)
 	if beats {
 		t.Beat, t.OnBeat = c.beat(t.Beat), c.estimate(t.OnBeat, &chance)
 	}

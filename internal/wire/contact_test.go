@@ -18,8 +18,8 @@ func TestUsualPushAndItsAcknowledgementTakeUnderThirtyBytes(t *testing.T) {
 		},
 	}
 	var c Codec
-	c.report(&report, new(int64))
-	c.command(&Command{Sensor: 17, Terms: Terms{Rule: Unchanged}}, new(int64))
+	c.report(&report, new(stationState))
+	c.command(&Command{Sensor: 17, Terms: Terms{Rule: Unchanged}}, new(stationState))
 	if len(c.data) >= 30 {
 		t.Errorf("they take %d", len(c.data))
 	}
@@ -33,9 +33,9 @@ func TestThresholdsAndCutsCrossTheLinkExactly(t *testing.T) {
 	var writer Codec
 	var got Terms
 	copied := sent
-	writer.terms(&copied)
+	writer.terms(&copied, new(sensorState))
 	reader := Codec{coder: coder{reading: true, data: writer.data}}
-	if reader.terms(&got); !reader.finished() || !reflect.DeepEqual(got, sent) {
+	if reader.terms(&got, new(sensorState)); !reader.finished() || !reflect.DeepEqual(got, sent) {
 		t.Errorf("sent %+v, and got %+v", sent, got)
 	}
 }
@@ -53,8 +53,8 @@ func FuzzContact(f *testing.F) {
 	random := rand.New(rand.NewPCG(5, 5))
 	for range 20 {
 		var c Codec
-		c.report(filled[Report](random), new(int64))
-		c.command(filled[Command](random), new(int64))
+		c.report(filled[Report](random), new(stationState))
+		c.command(filled[Command](random), new(stationState))
 		f.Add(c.data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -62,12 +62,12 @@ func FuzzContact(f *testing.F) {
 			var report Report
 			var command Command
 			reader, writer := Codec{coder: coder{reading: true, data: data}}, Codec{}
-			reader.report(&report, new(int64))
-			if reader.command(&command, new(int64)); !reader.finished() {
+			reader.report(&report, new(stationState))
+			if reader.command(&command, new(stationState)); !reader.finished() {
 				return nil
 			}
-			writer.report(&report, new(int64))
-			writer.command(&command, new(int64))
+			writer.report(&report, new(stationState))
+			writer.command(&command, new(stationState))
 			return writer.data
 		}
 		// A server passes on whatever it could read.

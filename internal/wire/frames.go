@@ -44,12 +44,9 @@ func (c *Codec) frame(f *Frame, s *stationState) {
 		f.Digest = c.bits(f.Digest, 64)
 	}
 
-	f.Reports = list(&c.coder, reports, f.Reports, func(r *Report) { c.report(r, &s.sample) })
+	f.Reports = list(&c.coder, reports, f.Reports, func(r *Report) { c.report(r, s) })
 	next := uint16(0)
-	f.Promises = list(&c.coder, promises, f.Promises, func(p *Standing) {
-		p.Sensor, p.Seq = c.after(p.Sensor, &next), uint32(c.uint(uint64(p.Seq)))
-		c.promise(&p.Promise, &s.sample)
-	})
+	f.Promises = list(&c.coder, promises, f.Promises, func(p *Standing) { c.standing(p, &next, s) })
 	next = 0
 	f.Health = list(&c.coder, health, f.Health, func(h *Health) { c.health(h, &next) })
 	f.Resent = list(&c.coder, resent, f.Resent, func(sensor *uint16) { *sensor = uint16(c.uint(uint64(*sensor))) })

@@ -36,6 +36,9 @@ type Codec struct {
 	knownExtremes []Extreme
 	// remembered counts the sensors whose last readings are kept.
 	remembered int
+	// contacted counts those whose last contacts are. stranger stands in for any other.
+	contacted int
+	stranger  sensorState
 	// passing, if set, is the state of whichever station was named last. None is numbered, since the codec is for one short message.
 	passing *stationState
 }
@@ -53,6 +56,7 @@ type stationState struct {
 	sample   int64
 	lease    [3]time.Duration
 	readings []readingState
+	sensors  []sensorState
 }
 
 // AppendUp appends a message, after its length.

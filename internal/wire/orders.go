@@ -50,7 +50,7 @@ func (c *Codec) order(o *Order) {
 	} else if sensorList {
 		c.bytes(deflate(o.SensorList))
 	}
-	o.Commands = list(&c.coder, commands, o.Commands, func(command *Command) { c.command(command, &s.sample) })
+	o.Commands = list(&c.coder, commands, o.Commands, func(command *Command) { c.command(command, s) })
 }
 
 // A compressor takes a megabyte, so they are shared.

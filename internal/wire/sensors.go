@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"math"
+	"math/bits"
+)
+
+// maxContacted bounds the sensors whose last contacts a link keeps. Any more are coded as if each contact were their first.
+const maxContacted = 1 << 19
+
+// sensorState is what has last been said of a sensor in one direction of a connection.
+type sensorState struct {
+	// near is its last reading or, where no readings pass, the end of its last band.
+	near decimals
+	// lease is for how many samples its last promise was to push, and pushFor what its last terms said of that.
+	lease, pushFor int64
+	seq            uint32
+	// steady is the parts of its profile that change slowly.
+	steady [6]float32
+	price  float32
+	grain  Grain
+}
+
+// sensor codes a sensor's index, and returns what is remembered of it.
+func (c *Codec) sensor(index *uint16, s *stationState) *sensorState {
+	if known := len(s.sensors); c.bit(int(*index) < known) {
+		*index = uint16(c.bits(uint64(*index), bits.Len(uint(max(known, 1)-1))))
+	} else {
+		*index = uint16(known) + uint16(c.sized(uint64(*index-uint16(known))))
+	}
+	return c.stateOf(*index, s)
+}
+
+func (c *Codec) stateOf(index uint16, s *stationState) *sensorState {
+	more := max(0, int(index)+1-len(s.sensors))
+	if c.passing != nil || c.contacted+more > maxContacted {
+		c.stranger = sensorState{}
+		return &c.stranger
+	}
+	s.sensors, c.contacted = append(s.sensors, make([]sensorState, more)...), c.contacted+more
+	return &s.sensors[index]
+}
+
+// seq codes the number of a sensor's report, which is usually the last one's plus step.
+func (c *coder) seq(seq, step uint32, last *sensorState) uint32 {
+	if expected := last.seq + step; c.bit(seq == expected) {
+		last.seq = expected
+	} else {
+		last.seq += uint32(c.sized(uint64(seq - last.seq)))
+	}
+	return last.seq
+}
+
+// repeated codes a number that is often the same as the last, which it replaces.
+func (c *coder) repeated(v int64, last *int64) int64 {
+	if !c.bit(v == *last) {
+		*last = int64(c.sized(uint64(v)))
+	}
+	return *last
+}
+
+// revised is like estimate, but shorter if v is Coarse and within a factor of four of last, which it replaces.
+func (c *coder) revised(v float32, last *float32, exponent *int64) float32 {
+	const step, reach = 1 << (allBits - coarseBits), 2 << coarseBits
+	was := math.Float32bits(*last)
+	change := int64(int32(math.Float32bits(v) - was))
+	if was == 0 || !c.bit(change%step == 0 && magnitude(change) <= reach*step) {
+		*last = c.estimate(v, exponent)
+		return *last
+	}
+	steps := zigzag(change / step)
+	was += uint32(unzigzag(c.gamma(steps>>1)<<1|c.bits(steps, 1)) * step)
+	*last, *exponent = math.Float32frombits(was), int64(was>>allBits&0xff)-127
+	return *last
+}
