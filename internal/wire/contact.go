@@ -8,9 +8,9 @@ func (c *Codec) report(r *Report, s *stationState) {
 	r.RateBroken = c.bit(r.RateBroken)
 	last := c.sensor(&r.Sensor, s)
 	r.Seq, r.Sample = c.seq(r.Seq, 1, last), c.delta(r.Sample, &s.sample)
-	round := true
+	round, usual := true, &last.gap
 	r.Values = list(&c.coder, true, r.Values, func(v *float64) {
-		*v = c.decimal(*v, &last.near)
+		*v, usual = c.level(*v, &last.near, last.grain, usual), &last.move
 		round = round && last.near.units%10 == 0
 	})
 	near := last.near
@@ -60,7 +60,6 @@ func (c *coder) schedule(p *Promise, sample int64, near *decimals, last *sensorS
 	} else {
 		p.PushUntil = p.Start + c.repeated(p.PushUntil-p.Start, &last.lease)
 	}
-	p.Lo, p.Hi = c.decimal(p.Lo, near), c.decimal(p.Hi, near)
 	grained, ramped, sloped := p.Grain != Grain{} || p.Fringe != [2]uint8{}, p.Ramp != 0, p.Slope != 0
 	eased, patterned, shrinks := p.Ease != 0 || p.Beat != Beat{}, p.Pattern != 0, p.Shrink != 0
 	grained, ramped, sloped = c.bit(grained), c.bit(ramped), c.bit(sloped)
@@ -71,15 +70,19 @@ func (c *coder) schedule(p *Promise, sample int64, near *decimals, last *sensorS
 			p.Fringe[i] = uint8(c.gamma(uint64(fringe/FringeParts))*FringeParts + c.bits(uint64(fringe), fringeBits))
 		}
 	}
+	p.Lo, p.Hi = c.level(p.Lo, near, last.grain, &last.below), c.level(p.Hi, near, last.grain, &last.width)
 	exponent := exponentOf(*near)
 	if ramped {
 		p.Ramp = uint8(c.gamma(uint64(p.Ramp)))
 	}
 	if sloped {
-		p.Slope = c.estimate(p.Slope, &exponent)
+		if !c.bit(p.Slope == last.slope) {
+			last.slope = c.estimate(p.Slope, &exponent)
+		}
+		p.Slope = last.slope
 	}
 	if eased {
-		p.Beat, p.Ease = c.beat(p.Beat), c.estimate(p.Ease, &exponent)
+		p.Beat, p.Ease = c.beat(p.Beat, last), c.estimate(p.Ease, &exponent)
 	}
 	if patterned {
 		p.Pattern = Pattern(c.bits(uint64(p.Pattern), PatternBits))
@@ -99,8 +102,11 @@ func (c *coder) grain(g Grain, near decimals, last *sensorState) Grain {
 	return last.grain
 }
 
-func (c *coder) beat(b Beat) Beat {
-	return Beat{Every: uint8(c.gamma(uint64(b.Every))), At: uint8(c.gamma(uint64(b.At)))}
+func (c *coder) beat(b Beat, last *sensorState) Beat {
+	if !c.bit(b == last.beat) {
+		last.beat = Beat{Every: uint8(c.gamma(uint64(b.Every))), At: uint8(c.gamma(uint64(b.At)))}
+	}
+	return last.beat
 }
 
 func (c *coder) profile(p *Profile, near decimals, last *sensorState) {
@@ -109,9 +115,10 @@ func (c *coder) profile(p *Profile, near decimals, last *sensorState) {
 	}
 	size, chance := exponentOf(near), int64(-1)
 	was := &last.steady
-	p.Wander, p.Noise, p.Level = c.revised(p.Wander, &was[0], &size), c.revised(p.Noise, &was[1], &size), c.estimate(p.Level, &size)
-	p.Drift, p.Slope, p.Jump = c.revised(p.Drift, &was[2], &size), c.estimate(p.Slope, &size), c.revised(p.Jump, &was[3], &size)
-	p.Moves, p.Jumps = c.revised(p.Moves, &was[4], &chance), c.revised(p.Jumps, &was[5], &chance)
+	p.Wander, p.Noise, p.Level = c.revised(p.Wander, &was[0], coarseBits, &size), c.revised(p.Noise, &was[1], coarseBits, &size), c.estimate(p.Level, &size)
+	p.Drift, p.Slope, p.Jump = c.revised(p.Drift, &was[2], coarseBits, &size), c.estimate(p.Slope, &size), c.revised(p.Jump, &was[3], coarseBits, &size)
+	p.Moves, p.Jumps = c.revised(p.Moves, &was[4], coarseBits, &chance), c.revised(p.Jumps, &was[5], coarseBits, &chance)
+	last.slope = p.Slope
 	if h := &p.LevelPair; c.bit(*h != LevelPair{}) {
 		h.Lo, h.Hi, h.Exits = int8(c.signed(int64(h.Lo))), int8(c.signed(int64(h.Hi))), c.estimate(h.Exits, &chance)
 		if h.Misses = c.estimate(h.Misses, &chance); c.bit(h.Pattern != 0) {
@@ -129,9 +136,9 @@ func (c *Codec) terms(t *Terms, last *sensorState) {
 	beats, marks, extremes, widths := t.OnBeat != 0 || t.Beat != Beat{}, len(t.Marks) > 0, len(t.Extremes) > 0, t.Width != 0 || t.Shrink != 0
 	c.flags(&marks, &extremes, &beats, &widths)
 	size, chance := int64(-3), int64(-3)
-	t.Price, t.PushFor = c.revised(t.Price, &last.price, &size), c.repeated(t.PushFor, &last.pushFor)
+	t.Price, t.PushFor = c.revised(t.Price, &last.price, fineBits, &size), c.repeated(t.PushFor, &last.pushFor)
 	if beats {
-		t.Beat, t.OnBeat = c.beat(t.Beat), c.estimate(t.OnBeat, &chance)
+		t.Beat, t.OnBeat = c.beat(t.Beat, last), c.estimate(t.OnBeat, &chance)
 	}
 	var near decimals
 	if widths {

@@ -65,6 +65,16 @@ type decimals struct {
 	units  int64
 }
 
+func (d decimals) in(places uint8) decimals {
+	for ; d.places < places; d.places++ {
+		d.units *= 10
+	}
+	for ; d.places > places; d.places-- {
+		d.units /= 10
+	}
+	return d
+}
+
 // decimal codes v exactly. It is short if it has few decimal places, and is near the last of its series.
 func (c *coder) decimal(v float64, last *decimals) float64 {
 	const samePlaces, otherPlaces, raw = 0, 1, 2
@@ -82,12 +92,7 @@ func (c *coder) decimal(v float64, last *decimals) float64 {
 		return c.float(v)
 	case otherPlaces:
 		places = uint8(c.bits(uint64(places), 4))
-		for ; last.places < places; last.places++ {
-			last.units *= 10
-		}
-		for ; last.places > places; last.places-- {
-			last.units /= 10
-		}
+		*last = last.in(places)
 	}
 	units, _ := Scaled(v, places)
 	last.units += unzigzag(c.sized(zigzag(units - last.units)))

@@ -17,8 +17,11 @@ type sensorState struct {
 	seq            uint32
 	// steady is the parts of its profile that change slowly.
 	steady [6]float32
-	price  float32
+	price, slope float32
 	grain  Grain
+	beat Beat
+	// These are in grains: from the last contact's reading, between two of one report, to a band's lower end, and across it.
+	gap, move, below, width usualLength
 }
 
 // sensor codes a sensor's index, and returns what is remembered of it.
@@ -59,17 +62,49 @@ func (c *coder) repeated(v int64, last *int64) int64 {
 	return *last
 }
 
-// revised is like estimate, but shorter if v is Coarse and within a factor of four of last, which it replaces.
-func (c *coder) revised(v float32, last *float32, exponent *int64) float32 {
-	const step, reach = 1 << (allBits - coarseBits), 2 << coarseBits
+// revised is like estimate, but shorter if v keeps so many bits and is within a factor of four of last, which it replaces.
+func (c *coder) revised(v float32, last *float32, kept int, exponent *int64) float32 {
+	const reach = 2 << allBits
+	dropped, low := allBits-kept, kept-2
 	was := math.Float32bits(*last)
 	change := int64(int32(math.Float32bits(v) - was))
-	if was == 0 || !c.bit(change%step == 0 && magnitude(change) <= reach*step) {
+	if was == 0 || !c.bit(change>>dropped<<dropped == change && magnitude(change) <= reach) {
 		*last = c.estimate(v, exponent)
 		return *last
 	}
-	steps := zigzag(change / step)
-	was += uint32(unzigzag(c.gamma(steps>>1)<<1|c.bits(steps, 1)) * step)
+	steps := zigzag(change >> dropped)
+	was += uint32(unzigzag(c.gamma(steps>>low)<<low|c.bits(steps, low)) << dropped)
 	*last, *exponent = math.Float32frombits(was), int64(was>>allBits&0xff)-127
 	return *last
+}
+
+// level codes a reading or a band's end exactly. If it is a whole number of grains from near, that takes about
+// two bits more than the usual length of such a number.
+func (c *coder) level(v float64, near *decimals, grain Grain, usual *usualLength) float64 {
+	if grain.Units == 0 || grain.Places > MaxPlaces {
+		return c.decimal(v, near)
+	}
+	from, size := near.in(grain.Places), int64(grain.Units)
+	units, exact := Scaled(v, grain.Places)
+	if !c.bit(exact && (units-from.units)%size == 0) {
+		return c.decimal(v, near)
+	}
+	*near = decimals{grain.Places, from.units + size*unzigzag(c.about(zigzag((units-from.units)/size), usual))}
+	return float64(near.units) / tens[near.places]
+}
+
+// usualLength is one more than three times the mean length of some numbers, in bits, or zero before the first.
+type usualLength uint8
+
+// about codes a number whose length is likely to be the usual one.
+func (c *coder) about(v uint64, usual *usualLength) uint64 {
+	if *usual == 0 {
+		v = c.sized(v)
+		*usual = usualLength(3*bits.Len64(v) + 1)
+		return v
+	}
+	low := max(0, int(*usual)-3) / 3
+	v = c.gamma(v>>low)<<low | c.bits(v, low)
+	*usual += usualLength(bits.Len64(v)) - (*usual-1)/3
+	return v
 }
