@@ -31,7 +31,7 @@ type Codec struct {
 	log      *frameLog
 	answered int64
 	// knownMarks is in ascending order.
-	knownMarks []Mark
+	knownMarks []knownMark
 	// knownExtremes begins with the one that was last used.
 	knownExtremes []Extreme
 	// remembered counts the sensors whose last readings are kept.
