@@ -16,10 +16,10 @@ type sensorState struct {
 	lease, pushFor int64
 	seq            uint32
 	// steady is the parts of its profile that change slowly.
-	steady [6]float32
+	steady       [6]float32
 	price, slope float32
-	grain  Grain
-	beat Beat
+	grain        Grain
+	beat         Beat
 	// These are in grains: from the last contact's reading, between two of one report, to a band's lower end, and across it.
 	gap, move, below, width usualLength
 }
