@@ -30,7 +30,6 @@ most messages hold one frame, and each pays about 3 bytes for its length and clo
 | --- | --- |
 | Holding a busy link's acknowledgements for 10 ms (`a0fc763`) | 98.1 became 94.6 kB/s, and 14,900 packets a second 12,100. It slows the finding of a dead link by as much, and a real process is never busy enough to gain. Its one run was not valid, on an overloaded machine; we did not look further. |
 | An adaptive range coder | Not built. We put its gain at 8 kB/s before the bits went in, which took 17. It would also let a few bytes stand for a huge message. |
-| Deltas against each sensor's last profile | Not built. Profiles are the largest part, 22 kB/s, but a sensor is contacted once in 50 samples, and by then its profile is new. |
 
 The aim of 50 kB/s is missed. Contacts are now three quarters of the bytes.
 
@@ -47,7 +46,22 @@ Bytes a second at scale 0.1, from 30 to 60 s, by the function that wrote them:
 
 Every member of a min was told the same cut. The connection now remembers the last 255, which leaves 0.77 of the bytes on site 44, 0.90 on site 52,
 0.92 on `trip`, 0.94 on `evening`, 0.95 on site 47 and 0.99 on `day`, with the same contacts. All but `day` still carry more than a plain stream.
-The rest needs each contact coded against the sensor's last one, which is not built.
+
+### Against the sensor's last contact
+
+Each direction of a connection now remembers what it last said of each sensor. The coding is exact, so contacts and field cost did not move.
+Bytes a second at scale 0.1, from 30 to 120 s, where a plain stream of `day` is 40,000:
+
+| change, each on top of the last | `day` | site 44 | site 47 | `trip` |
+| --- | --- | --- | --- | --- |
+| before | 11,543 | 63,361 | 56,371 | 110,865 |
+| numbers, readings, leases and profiles as changes | 9,720 | 52,162 | 42,034 | 83,271 |
+| readings and bands in grains, by their usual length; a repeated slope or beat in a bit | 9,354 | 48,957 | 38,574 | 76,827 |
+| each threshold predicted from the one before, and a new cut from its forerunner | 9,282 | 45,885 | 37,468 | 75,331 |
+
+We had dismissed changes of profile, expecting a profile to be new by the next contact. We did not measure that part alone.
+Coding cuts against their forerunners saved only 8% of their bytes on site 44. The price is about 80 bytes of memory for each sensor, each way.
+Naming a taken offer, in place of sending it back, is not built: it is 2 to 4% of what is left, and both directions would have to share a log of offers.
 
 ## Promises or rows
 
