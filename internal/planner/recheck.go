@@ -74,10 +74,20 @@ func (p *Planner) Recheck(now clock.Time, sensor int32) { p.recheck(now, sensor,
 // recheckBlocker reads an on-demand sensor that is in the way, if it may have recovered or become as quick as it should be.
 func (p *Planner) recheckBlocker(s *setting, sensor int32, o *status) {
 	state := &p.store.Sensors[sensor]
-	slowed := scaled(s.roundTrip(state), luckyTrip) > s.deadline && state.Lag > p.store.Inventory.Sensors[sensor].Latency
-	if o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading || o.why == api.WhyTooSlow && slowed {
+	if o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading || o.why == api.WhyTooSlow && s.hasSlowed(sensor) {
 		p.recheck(s.now, sensor, 0)
 	}
+}
+
+// hasSlowed reports whether an on-demand sensor was too slow for the deadline when it was last read, and slower than declared.
+func (s *setting) hasSlowed(sensor int32) bool {
+	state := &s.store.Sensors[sensor]
+	return s.sampleGroup.Kind != wire.Periodic && !s.mayFit(state) && state.Lag > s.store.Inventory.Sensors[sensor].Latency
+}
+
+// recoveredBy is when its latest read will be back if it is as quick as declared again.
+func (s *setting) recoveredBy(sensor int32) clock.Time {
+	return s.store.Probes[sensor].SentAt.Add(batchTimeOf(s.store.Inventory.Sensors[sensor].Latency + s.linkTrip))
 }
 
 // recheck leaves at least that long since the last read, and waits for room on the line.

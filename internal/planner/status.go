@@ -133,6 +133,8 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return s.hoping(s.silent(state.SilentSince), state, last)
 	case state.Bad:
 		return s.hoping(blocked(hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
+	case last.InFlight && s.hasSlowed(sensor) && s.now < s.recoveredBy(sensor):
+		return status{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: s.recoveredBy(sensor)}
 	case s.widensOn():
 		return s.readStatus(sensor, have)
 	case basis == evidence.Missing && s.instant < s.station.JumpedAt():

@@ -81,3 +81,14 @@ func TestCutStationIsOverdueFromTheCutAndNotFromALaterQuestion(t *testing.T) {
 	s.RunUntil(8200 * time.Millisecond)
 	s.expectAtLimits(s.ask("sum(load)", 200), "m0")
 }
+
+func TestOnDemandSensorThatWasSlowWhenLastReadIsAnsweredFromOnceItHasRecovered(t *testing.T) {
+	s := newScene(t, onDemandMeters(1, 20*time.Millisecond)...)
+	s.strike(5, workload.Fault{Kind: workload.Slow, Sensors: []string{"m0"}, Latency: 3 * time.Second})
+	s.wait(0.1)
+	s.ask("sum(load)", 0)
+	s.wait(20)
+	if reply := s.ask("sum(load)", 0); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
