@@ -25,6 +25,7 @@ func (c *Client) Watch(ctx context.Context, request api.Request, every time.Dura
 				"the time between replies must be from %d to %d ms, not %d", api.MinEveryMs, api.MaxEveryMs, ms)})
 			return
 		}
+		request.AgeMs = 0 // Each round is a new query, and must not speak of an instant before it was asked.
 		for due := c.now(); clock.Sleep(ctx, due.Sub(c.now())); {
 			due = c.now().Add(every)
 			answer, err := c.round(ctx, request)

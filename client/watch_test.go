@@ -97,3 +97,15 @@ func TestBehindABufferingProxy(t *testing.T) {
 		t.Errorf("a stream gave only %v", refused)
 	}
 }
+
+func TestWatchDoesNotDateItsRoundsBack(t *testing.T) {
+	c, fakes := cluster(t, 1)
+	aged := aQuestion
+	aged.SpentMs, aged.AgeMs = aged.DeadlineMs/2, aged.DeadlineMs/2
+	for range c.Watch(t.Context(), aged, often) {
+		break
+	}
+	if sent := fakes[0].last.Load(); sent.AgeMs >= aged.AgeMs {
+		t.Errorf("a round claims to be %d ms old", sent.AgeMs)
+	}
+}
