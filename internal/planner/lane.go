@@ -76,6 +76,9 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && w.replyBy.Sub(now) < w.Left/3; {
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
 			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
+		case expired && w.rounds > 0:
+			w.done = true // It has lost its round. The server's own timer replies with its fallback, which is better than the limits.
+			p.pending--
 		case !unconfirmed && w.notBefore >= w.replyBy:
 			p.refuseUnsampled(now, w)
 		case expired && !unconfirmed && w.notBefore > w.arrived:

@@ -74,19 +74,19 @@ func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 			continue
 		}
 		w.outdated, w.nextFallback = false, now.Add(w.replyBy.Sub(now)/2)
-		if reply := replier.asItStands(w); reply.Status == api.Refusal {
-			reply.Probed, reply.Cost = w.probed, w.cost
-			p.Out.Fallback(w.ticket, reply, r.instant.At)
-		}
+		reply := replier.asItStands(w)
+		reply.Probed, reply.Cost = w.probed, w.cost
+		p.Out.Fallback(w.ticket, reply, r.instant.At)
 	}
 }
 
-// asItStands is w's reply with nothing read again.
+// asItStands is w's refusal with nothing read again. It is one even if w has just been met, since it lists no sensors.
 func (p *replier) asItStands(w *waiter) *api.Reply {
 	reply := p.bounds(w, false)
-	if p.finish(reply); reply.Status == api.Refusal {
-		reply.Reason = api.Overloaded
+	if reply.Status, reply.Reason = api.Refusal, api.Overloaded; reply.Verdict != "" {
+		reply.Verdict = api.Unknown
 	}
+	p.finish(reply)
 	return reply
 }
 

@@ -140,3 +140,27 @@ func TestDearRoundIsLookedAtSeldom(t *testing.T) {
 		t.Errorf("the next look is in %v", gap)
 	}
 }
+
+func TestQueryThatLosesItsRoundAtTheLastMomentIsLeftToItsFallback(t *testing.T) {
+	b := newBench(t, within(1).away(1100*ms))
+	b.send(2600*ms, request("sum(load)", 0, 1500))
+	b.step()
+	b.now = b.rounds[0].replyBy
+	b.store.ClockLost(ms)
+	b.step()
+	if b.step(); len(b.replies) > 0 || len(b.fallbacks) == 0 || b.Pending() > 0 {
+		t.Errorf("%d fallbacks were followed by %d replies, and %d queries are in hand", len(b.fallbacks), len(b.replies), b.Pending())
+	}
+}
+
+func TestReplyWithoutALastLookIsNoAnswerThatLacksItsList(t *testing.T) {
+	b, r := newBench(t, within(5).away(600*ms)), request("count(load > 50)", 0, 1000)
+	r.List = true
+	b.send(2500*ms, r)
+	b.step()
+	round := b.rounds[0]
+	round.waiters[0].Request.Accuracy = api.Within(1) // It is now met, as by a read that followed its last look.
+	if b.refuseOverdue(round.replyBy, round); b.replies[0].Status != api.Refusal {
+		t.Errorf("got %+v", b.replies[0])
+	}
+}
