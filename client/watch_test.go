@@ -102,7 +102,10 @@ func TestWatchDoesNotDateItsRoundsBack(t *testing.T) {
 	c, fakes := cluster(t, 1)
 	aged := aQuestion
 	aged.SpentMs, aged.AgeMs = aged.DeadlineMs/2, aged.DeadlineMs/2
-	for range c.Watch(t.Context(), aged, often) {
+	for _, err := range c.Watch(t.Context(), aged, often) {
+		if err != nil {
+			t.Fatal(err)
+		}
 		break
 	}
 	if sent := fakes[0].last.Load(); sent.AgeMs >= aged.AgeMs {
