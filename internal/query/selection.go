@@ -41,7 +41,7 @@ func (s *selector) key(skip bool) string {
 }
 
 func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
-	members, err := s.match(m)
+	members, err := s.match(&f.bitmaps, m)
 	if err != nil {
 		return nil, err
 	}

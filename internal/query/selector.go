@@ -80,20 +80,24 @@ func condition(column *inventory.Column, symbol, value string) string {
 	return column.Name() + symbol + strconv.Quote(value)
 }
 
-// match lists the sensors, ascending, whether in service or not.
-func (s *selector) match(m *meter) ([]int32, error) {
+// match lists the sensors, ascending, whether in service or not. Callers must not change the list.
+func (s *selector) match(index *bitmaps, m *meter) ([]int32, error) {
 	for i := range s.filters {
 		if err := s.filters[i].prepare(m); err != nil {
 			return nil, err
 		}
 	}
-	members, err := s.candidates(m)
-	if err != nil || len(s.filters) == 0 {
-		return members, err
+	members, rest := s.candidates(index)
+	// All the passes are charged for at once: they are quick, and work that was dropped halfway would be lost.
+	err := m.spend(s.stepsFor(len(members), len(rest)))
+	if err != nil {
+		return nil, err
 	}
-	members = slices.Clone(members)
-	for i := range s.filters {
-		if members, err = s.filters[i].keep(members); err != nil {
+	if len(rest) > 0 {
+		members = slices.Clone(members)
+	}
+	for _, f := range rest {
+		if members, err = f.keep(members); err != nil {
 			return nil, err
 		}
 	}
@@ -106,18 +110,48 @@ func (s *selector) match(m *meter) ([]int32, error) {
 	return members, nil
 }
 
-// candidates takes the quantity's sensors from the shortest index that applies. Callers must not change the list.
-// It charges for all the passes over them at once: those are quick, and work that was dropped halfway would be lost.
-func (s *selector) candidates(m *meter) ([]int32, error) {
-	quantities := s.inventory.Quantities()
+// candidates narrows the quantity's sensors by an index, and returns the filters that are still to be applied.
+// Callers must not change the list.
+func (s *selector) candidates(index *bitmaps) (members []int32, rest []*filter) {
+	quantity := labelValue{s.inventory.Quantities(), s.quantity}
+	members, common := quantity.column.Sensors(s.quantity), []labelValue{quantity}
 	var shortest *filter
-	count := len(quantities.Sensors(s.quantity))
+	count := len(members)
 	for i := range s.filters {
-		if f := &s.filters[i]; f.pattern == nil && !f.negated() && f.holders() < count {
+		f := &s.filters[i]
+		lists := f.pattern == nil && !f.negated()
+		if lists && f.holders() < count {
 			shortest, count = f, f.holders()
 		}
+		if lists && len(f.listed) == 1 && (labelValue{f.column, f.listed[0]}).isCommon() {
+			common = append(common, labelValue{f.column, f.listed[0]})
+		} else {
+			rest = append(rest, f)
+		}
 	}
-	steps := count * (2 + len(s.filters))
+	if len(common) > 1 && count >= wordsFor(quantity.column) {
+		return index.holdingAll(common), rest
+	}
+	rest = rest[:0]
+	for i := range s.filters {
+		if f := &s.filters[i]; f != shortest {
+			rest = append(rest, f)
+		}
+	}
+	if shortest == nil {
+		return members, rest
+	}
+	members = make([]int32, 0, count)
+	for _, code := range shortest.listed {
+		members = append(members, shortest.column.Sensors(code)...)
+	}
+	slices.Sort(members)
+	return slices.DeleteFunc(members, func(i int32) bool { return quantity.column.Code(i) != s.quantity }), rest
+}
+
+// stepsFor is the work of filtering, grouping and summing up so many sensors.
+func (s *selector) stepsFor(count, filters int) int {
+	steps := count * (2 + filters)
 	if s.by != nil {
 		const stepsPerGroup = 256
 		groups := 1
@@ -127,13 +161,5 @@ func (s *selector) candidates(m *meter) ([]int32, error) {
 		// With several labels, neighbours may seldom share them all.
 		steps += stepsPerGroup*groups + count*(len(s.by)-1)*stepsPerGroup/32
 	}
-	if err := m.spend(steps); err != nil || shortest == nil {
-		return quantities.Sensors(s.quantity), err
-	}
-	members := make([]int32, 0, count)
-	for _, code := range shortest.listed {
-		members = append(members, shortest.column.Sensors(code)...)
-	}
-	slices.Sort(members)
-	return slices.DeleteFunc(members, func(i int32) bool { return quantities.Code(i) != s.quantity }), nil
+	return steps
 }

@@ -13,6 +13,7 @@ type sensorColumns struct {
 	lows, highs ranking
 	// outOfService is nil if no sensor is.
 	outOfService bitSet
+	bitmaps      bitmaps
 }
 
 // ranking gives each sensor the index of its limit among the distinct ones, which are ascending.
