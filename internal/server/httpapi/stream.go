@@ -15,8 +15,12 @@ import (
 	"halden.example/bracket/internal/tagged"
 )
 
-// maxUnwritten keeps a client that reads slowly from holding the memory that others need.
-const maxUnwritten = 4096
+const (
+	// maxUnwritten keeps a client that reads slowly from holding the memory that others need.
+	maxUnwritten = 4096
+	// maxSearches bounds the new selectors that are looked up at once for lines that were not admitted.
+	maxSearches = 256
+)
 
 // stream is one POST /v1/stream. One goroutine reads, one begins each line's query and a third writes the responses,
 // so that queries share their system calls and wake-ups.
@@ -26,6 +30,7 @@ type stream struct {
 	control *http.ResponseController
 	// owed counts the lines not yet answered, and unwritten is the weight of the responses that are ready.
 	owed, unwritten atomic.Int64
+	searches        atomic.Int64
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 
@@ -138,7 +143,10 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 	} else if q.request, err = decodeRequest(line.Body); err != nil {
 		return err
 	}
-	if overdue(queued, q.request.DeadlineMs) || !s.admit(q, lineCost, 1) {
+	admitted := !overdue(queued, q.request.DeadlineMs) && s.admit(q, lineCost, 1)
+	// A new selector can take milliseconds, which the lines behind it must not wait for, even if it is only to be refused.
+	isNew := (admitted || known == nil) && !catalog.Remembers(q.request.Query, q.request.SkipOutOfService)
+	if !admitted && (!isNew || s.searches.Load() >= maxSearches) {
 		if known == nil {
 			if known, err = s.cacheRefusal(*q, line.Body); err != nil {
 				return err
@@ -150,12 +158,15 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 	s.owed.Add(1)
 	p := &response{tag: line.Tag, activeQuery: *q}
 	p.settled = func() { s.ready(p) }
-	// A new selector can take milliseconds, which the lines behind it must not wait for.
-	if catalog.Remembers(q.request.Query, q.request.SkipOutOfService) {
+	if !isNew {
 		s.beginLine(p)
-	} else {
-		go s.beginLine(p)
+		return nil
 	}
+	s.searches.Add(1)
+	go func() {
+		defer s.searches.Add(-1)
+		s.beginLine(p)
+	}()
 	return nil
 }
 
