@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"runtime"
@@ -48,4 +49,20 @@ func TestLaterAllocationsMayHaveHugePages(t *testing.T) {
 		}
 	}
 	t.Error("none lay in memory that was marked for them")
+}
+
+func TestPopulatedHeapIsResidentAndKeepsItsContents(t *testing.T) {
+	UseHugePages()
+	t.Cleanup(func() { heapPieces = nil })
+	if unix.Madvise(testtool.MustGet(unix.Mmap(-1, 0, 1, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)), unix.MADV_POPULATE_WRITE) != nil {
+		t.Skip("this kernel cannot populate memory")
+	}
+	live := bytes.Repeat([]byte{7}, 40<<20)
+	runtime.GC()
+	populateHeap()
+	var size, resident int
+	testtool.MustGet(fmt.Sscan(string(testtool.MustGet(os.ReadFile("/proc/self/statm"))), &size, &resident))
+	if resident *= os.Getpagesize(); resident < 2*len(live) || bytes.Count(live, []byte{7}) != len(live) {
+		t.Errorf("%d bytes are resident for a heap of %d, or it has changed", resident, len(live))
+	}
 }

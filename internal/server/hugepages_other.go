@@ -4,3 +4,5 @@ package server
 
 // UseHugePages needs Linux.
 func UseHugePages() {}
+
+func populateHeap() {}

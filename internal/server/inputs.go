@@ -22,6 +22,7 @@ func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	grid := node.Prepare(catalog, version, e.built)
 	if e.built = grid; grid.HasOwnStore() {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
+		populateHeap()
 	}
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
 	for until := time.Now().Add(agreeWithin); e.caughtUp.Load() && e.grid.Load() != grid && time.Now().Before(until); {
