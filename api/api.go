@@ -48,6 +48,10 @@ const (
 // The server then resends a lost reply that soon.
 const PromptAcksHeader = "Bracket-Prompt-Acks"
 
+// InterimHeader, with any value, asks a stream for a line of status 102 shortly before the deadline of a query that is still open.
+// It holds a true refusal, for the caller to use if the reply does not come in time.
+const InterimHeader = "Bracket-Interim"
+
 // MaxClientBytes is the length of the longest Request.Client.
 const MaxClientBytes = 200
 

@@ -59,7 +59,7 @@ func New(config Config) (*Client, error) {
 		}
 		urls = append(urls, base)
 	}
-	header := http.Header{"Content-Type": {"application/json"}}
+	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}}
 	if config.Token != "" {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
 	}

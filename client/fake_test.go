@@ -31,6 +31,7 @@ func refusal(reason api.Reason, width float64) *api.Reply {
 type fake struct {
 	*httptest.Server
 	reply   atomic.Pointer[api.Reply]
+	interim atomic.Pointer[api.Reply]
 	delay   atomic.Int64
 	queries atomic.Int64
 	streams atomic.Int64
@@ -97,15 +98,22 @@ func (f *fake) stream(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.EnableFullDuplex()
 	var writing sync.Mutex
+	write := func(tag uint64, status int, body []byte) {
+		writing.Lock()
+		defer writing.Unlock()
+		_, _ = w.Write(tagged.Line{Tag: tag, Number: int64(status), Body: body}.Append(nil))
+		_ = control.Flush()
+	}
 	var responses sync.WaitGroup
 	for lines := bufio.NewScanner(r.Body); lines.Scan(); {
 		line, _ := tagged.Parse([]byte(lines.Text()))
 		responses.Go(func() {
+			if interim := f.interim.Load(); interim != nil && len(line.Body) > 0 && r.Header[api.InterimHeader] != nil {
+				body, _ := json.Marshal(interim)
+				write(line.Tag, http.StatusProcessing, body)
+			}
 			status, body := f.respond(line.Body)
-			writing.Lock()
-			defer writing.Unlock()
-			_, _ = w.Write(tagged.Line{Tag: line.Tag, Number: int64(status), Body: body}.Append(nil))
-			_ = control.Flush()
+			write(line.Tag, status, body)
 		})
 	}
 	responses.Wait()

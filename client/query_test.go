@@ -335,6 +335,22 @@ func TestLastMomentRefusalNeitherBeatsAnAnswerNorCountsAsOverload(t *testing.T) 
 	}
 }
 
+func TestInterimRefusalStandsInOnlyForAReplyThatDoesNotCome(t *testing.T) {
+	for delay, want := range map[time.Duration]api.Status{20 * time.Millisecond: api.Answer, 2 * time.Second: api.Refusal} {
+		c, fakes := cluster(t, 2)
+		for _, f := range fakes {
+			f.interim.Store(refusal(api.Overloaded, 9))
+			f.delay.Store(int64(delay))
+		}
+		request := aQuestion
+		request.DeadlineMs = 1000
+		reply, err := c.Ask(t.Context(), request)
+		if err != nil || reply.Status != want || reply.High > 9 || c.streamed.servers[0].health() == down {
+			t.Errorf("after %v got %+v, %v", delay, reply, err)
+		}
+	}
+}
+
 // lateCarrier gives its reply shortly before the deadline.
 type lateCarrier struct {
 	cannedCarrier

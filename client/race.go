@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
@@ -37,6 +38,7 @@ type race struct {
 	standing []standing
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
+	interim  atomic.Pointer[api.Reply]
 
 	askedAnother bool
 }
@@ -71,7 +73,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			}
 		case <-changed:
 		case <-closing.C:
-			if overdue <= margin {
+			if overdue <= margin || r.interim.Load() != nil {
 				return r.lastLook()
 			}
 			r.askAnother()
@@ -101,7 +103,8 @@ func (r *race) overdueAt() time.Duration {
 	return api.WayBack(r.allowed) * 4 / 5 // A reply that left at the last moment gets the other fifth to arrive.
 }
 
-// askAnother covers a server that stalls at the last moment, too briefly to seem silent. Another refuses at once, with true bounds.
+// askAnother covers a server that has sent no interim refusal, and stalls at the last moment too briefly to seem silent.
+// Another refuses at once, with true bounds.
 func (r *race) askAnother() {
 	r.askedAnother = true
 	for i, s := range r.pool.servers {
@@ -118,6 +121,9 @@ func (r *race) lastLook() (*api.Reply, error) {
 		if o := <-r.outcomes; r.settles(o) {
 			return o.reply, o.err
 		}
+	}
+	if interim := r.interim.Load(); interim != nil {
+		r.keep(interim)
 	}
 	return r.best, nil
 }
@@ -161,6 +167,10 @@ func (r *race) send(server int) bool {
 	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
 	s.ask(&request, r.deadline, func(reply *api.Reply, err error) {
+		if errors.Is(err, errInterim) {
+			r.interim.Store(reply)
+			return
+		}
 		// Even an idle server refuses as overloaded at the last moment.
 		if inTime && err == nil && reply.Reason == api.Overloaded {
 			s.noteFull()
@@ -185,8 +195,12 @@ func (r *race) settles(o outcome) bool {
 	} else if o.reply.Reason != api.NoQuorum {
 		return true
 	}
-	if r.best == nil || o.reply.High-o.reply.Low <= r.best.High-r.best.Low {
-		r.best = o.reply
-	}
+	r.keep(o.reply)
 	return false
+}
+
+func (r *race) keep(refusal *api.Reply) {
+	if r.best == nil || refusal.High-refusal.Low <= r.best.High-r.best.Low {
+		r.best = refusal
+	}
 }

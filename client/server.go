@@ -27,9 +27,12 @@ const (
 // fullFor is how long an overloaded refusal is held against a server.
 const fullFor = time.Second
 
+// errInterim comes with a refusal that the server has sent ahead, in case its reply is held up.
+var errInterim = errors.New("the reply is still to come")
+
 // carrier takes queries to one server, and adds to its count of what has been heard.
 type carrier interface {
-	// ask never waits. It calls done once, with a body that is good only during that call.
+	// ask never waits. It calls done once, and perhaps before that with errInterim. A body is good only during its call.
 	ask(request []byte, deadline time.Time, done func(reply []byte, err error))
 	// check returns nil if the server says that it is ready.
 	check(ctx context.Context) error
@@ -67,7 +70,12 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 	s.wake.raise()
 	s.carrier.ask(body, deadline, func(data []byte, err error) {
 		var reply *api.Reply
-		if err == nil {
+		if errors.Is(err, errInterim) {
+			if reply, malformed := decodeReply(data); malformed == nil {
+				done(reply, err)
+			}
+			return
+		} else if err == nil {
 			reply, err = decodeReply(data)
 		}
 		switch {

@@ -128,9 +128,13 @@ func (s *stream) receive(body io.Reader) error {
 		}
 		s.mu.Lock()
 		done := s.waiting[line.Tag]
-		delete(s.waiting, line.Tag)
+		if line.Number != http.StatusProcessing {
+			delete(s.waiting, line.Tag)
+		}
 		s.mu.Unlock()
-		if line.Number != http.StatusOK {
+		if line.Number == http.StatusProcessing && done != nil {
+			err = errInterim
+		} else if line.Number != http.StatusOK {
 			err = errorOf(int(line.Number), line.Body)
 		}
 		switch {

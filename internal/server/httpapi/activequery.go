@@ -25,6 +25,8 @@ type activeQuery struct {
 	sent, received clock.Time
 	// settled is called once, in time for the deadline, whatever the engine does. It must not wait.
 	settled func()
+	// interim, unless it is nil, takes the refusal so far when the deadline is near. It is called before settled, and must not wait.
+	interim func(api.Reply)
 	// watched says that the reply is to name its question.
 	watched bool
 
@@ -114,6 +116,10 @@ func (h *Handler) advance(q *activeQuery) {
 	waiting := next > now && (!ask || left > 0)
 	if waiting {
 		q.timer = time.AfterFunc(next.Sub(now), func() { h.advance(q) })
+		if q.interim != nil && now >= q.sent.Add(q.times.GiveUpStarved) && q.times.Work <= longestBriefReply {
+			q.interim(h.refusalSoFar(q))
+			q.interim = nil
+		}
 	}
 	h.unsettled.Unlock()
 	if !waiting || ask && !h.Engine.Ask(q.ticket, &q.request, left, q.who) {
@@ -151,15 +157,23 @@ func (h *Handler) Fallback(ticket uint64, refusal *api.Reply) {
 	}
 }
 
-// conclude makes the reply final, and records it. A query that the engine never began on gets the physical limits.
+// refusalSoFar has the physical limits if the engine has not begun on the query.
+func (h *Handler) refusalSoFar(q *activeQuery) api.Reply {
+	refusal := q.fallback
+	if refusal == nil {
+		refusal = q.question.AtLimits(api.Overloaded)
+	}
+	copied := *refusal
+	if !h.Engine.Ready() {
+		copied.Reason = api.NoQuorum
+	}
+	return copied
+}
+
+// conclude makes the reply final, and records it.
 func (h *Handler) conclude(q *activeQuery) {
 	if q.reply == nil {
-		if q.reply = q.fallback; q.reply == nil {
-			q.reply = q.question.AtLimits(api.Overloaded)
-		}
-		if !h.Engine.Ready() {
-			q.reply.Reason = api.NoQuorum
-		}
+		q.reply = new(h.refusalSoFar(q))
 	}
 	// Encoding is about a third of a reply's work. If an explanation no longer fits, the bounds go without it.
 	if len(q.reply.Explain) > 0 && q.sent.Add(q.times.Deadline).Sub(clock.Now()) < q.times.Work/3 {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/tagged"
 )
@@ -22,7 +23,7 @@ const (
 )
 
 // response is to a query if it has a question, or is the finished lines for some that were shed.
-// Otherwise it is an error, or with none says that the server is ready.
+// One with only a reply is an interim refusal. Otherwise it is an error, or with none says that the server is ready.
 type response struct {
 	activeQuery
 	tag   uint64
@@ -36,6 +37,11 @@ func (p *response) weight() int64 { return int64(max(1, p.lines, p.replyWork.Mem
 func (s *stream) owe(tag uint64, err error) {
 	s.owed.Add(1)
 	s.ready(&response{tag: tag, err: err})
+}
+
+func (s *stream) oweInterim(tag uint64, refusal *api.Reply) {
+	s.owed.Add(1)
+	s.ready(&response{tag: tag, activeQuery: activeQuery{reply: refusal}})
 }
 
 func (s *stream) ready(p *response) {
@@ -84,18 +90,21 @@ func (s *stream) write(read <-chan struct{}) {
 }
 
 func (s *stream) appendResponse(out []byte, p *response) []byte {
-	body, err := []byte("{}"), p.err
+	status, body, err := http.StatusOK, []byte("{}"), p.err
 	switch {
 	case p.shed != nil:
 		return append(out, p.shed...)
 	case p.question != nil:
 		body, err = s.encode(&p.activeQuery)
+	case p.reply != nil:
+		status = http.StatusProcessing
+		body, err = p.reply.MarshalJSON()
 	}
 	if err != nil {
 		failure := outcomeOf(nil, err)
 		return tagged.Line{Tag: p.tag, Number: int64(failure.Status), Body: bytes.TrimSpace(failure.Body)}.Append(out)
 	}
-	return tagged.Line{Tag: p.tag, Number: http.StatusOK, Body: body}.Append(out)
+	return tagged.Line{Tag: p.tag, Number: int64(status), Body: body}.Append(out)
 }
 
 // send leaves failures to net/http, which then ends the request's context.

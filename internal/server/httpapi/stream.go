@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/mailbox"
 	"halden.example/bracket/internal/server/registry"
@@ -34,12 +35,12 @@ type stream struct {
 	written         chan struct{}
 	responses       *mailbox.Box[*response]
 
-	backlog      *backlog
-	refusalCache refusalCache
-	conn         *connection
-	delays       transit
-	warned       bool
-	gone         <-chan struct{}
+	backlog              *backlog
+	refusalCache         refusalCache
+	conn                 *connection
+	delays               transit
+	warned, wantsInterim bool
+	gone                 <-chan struct{}
 	// stalledUntil is when the client last let a write through after holding it up. Only the writer uses it.
 	stalledUntil clock.Time
 }
@@ -49,6 +50,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 		Handler: h, w: w, control: http.NewResponseController(w), conn: connectionOf(r),
 		gone: r.Context().Done(), written: make(chan struct{}, 1), responses: mailbox.New[*response](), backlog: newBacklog(), stalledUntil: -clock.Never,
 	}
+	s.wantsInterim = r.Header[api.InterimHeader] != nil
 	// Without these, HTTP/1.1 would wait for the end of the request before it sent anything, even an error.
 	_ = s.control.EnableFullDuplex() // It fails only for a writer that is not net/http's.
 	if r.ProtoMajor == 1 {
@@ -157,7 +159,9 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 	}
 	s.owed.Add(1)
 	p := &response{tag: line.Tag, activeQuery: *q}
-	p.settled = func() { s.ready(p) }
+	if p.settled = func() { s.ready(p) }; s.wantsInterim {
+		p.interim = func(refusal api.Reply) { s.oweInterim(p.tag, &refusal) }
+	}
 	if !isNew {
 		s.beginLine(p)
 		return nil

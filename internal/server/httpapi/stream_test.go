@@ -13,6 +13,8 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/tagged"
 )
 
 // conversation is a stream whose request stays open.
@@ -203,4 +205,35 @@ func TestSlowReaderLeavesRoomForOthers(t *testing.T) {
 			t.Errorf("%d of %d were answered", got, capacity)
 		}
 	})
+}
+
+func TestInterimRefusalGoesOnlyToAStreamThatAsksAndOnlyNearTheDeadline(t *testing.T) {
+	for name, c := range map[string]struct {
+		header string
+		takes  time.Duration
+		want   string
+	}{
+		"a slow reply":  {api.InterimHeader, 150 * ms, "102 refusal 7 at 135ms; 200 answer 5 at 150ms; "},
+		"a quick reply": {api.InterimHeader, 100 * ms, "200 answer 5 at 100ms; "},
+		"not asked for": {"Accept", 150 * ms, "200 answer 5 at 150ms; "},
+	} {
+		h, engine := newHandler(t, nil)
+		engine.asked = func(ticket uint64) {
+			h.Fallback(ticket, &api.Reply{Status: api.Refusal, Reason: api.Overloaded, High: 7})
+			time.AfterFunc(c.takes, func() { h.Settle(ticket, &api.Reply{Status: api.Answer, High: 5}) })
+		}
+		inVirtualTime(t, func(t *testing.T) {
+			r := httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", strings.NewReader(`1 0 {"query":"sum(load)","accuracy":5,"deadline_ms":200}`))
+			r.Header.Set(c.header, "1")
+			got, began := "", time.Now()
+			h.ServeHTTP(lineReader{httptest.NewRecorder(), func(line tagged.Line) {
+				var reply api.Reply
+				testtool.Must(t, reply.UnmarshalJSON(line.Body))
+				got += fmt.Sprintf("%d %s %g at %v; ", line.Number, reply.Status, reply.High, time.Since(began).Round(ms))
+			}}, r)
+			if got != c.want {
+				t.Errorf("%s: got %q, want %q", name, got, c.want)
+			}
+		})
+	}
 }
