@@ -58,7 +58,7 @@ func (e *ends) exits(direction, end float64) float64 {
 	p, distance := e.curve.p, direction*(end-e.value)+e.curve.grain/2
 	rate := e.curve.exitsAt(max(distance-direction*float64(p.Level), distance/4)) / 2
 	if drift := direction * float64(p.Slope); drift > 0 {
-		rate += drift / (distance + drift)
+		rate += drift / (distance + drift) * lasting(p, distance/drift)
 	}
 	return rate
 }

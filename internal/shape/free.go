@@ -11,6 +11,8 @@ const (
 	rampShare, rampWidth = 0.04, 0.05
 	// A band follows a slope that would carry it leastSlide of its half-width in its life.
 	leastSlide = 0.4
+	// A slope that is no larger than its own error lasts for about slopeLife samples.
+	slopeLife = 12.0
 	// Off its beat, a band eases by easeSteps for each halving of the price there, up to mostEase.
 	easeSteps, mostEase = 0.42, 3.0
 )
@@ -34,13 +36,19 @@ func (c *curve) free(o option, k int64, value float64) wire.Promise {
 	promise.Ramp = uint8(min(ramp*c.stride*wire.RampPace+0.5, math.MaxInt8))
 	half := o.half * (1 + rampWidth*min(1, 5*ramp))
 	if math.Abs(float64(p.Slope))*life*c.stride > leastSlide*half {
-		promise.Slope = p.Slope
+		promise.Slope = wire.Fine(float64(p.Slope) * lasting(p, life*c.stride))
 	}
 	if c.place(&promise, value, float64(p.Level), half); !promise.At(k).Contains(value) {
 		promise.Start++
 		c.place(&promise, value, float64(p.Level)+float64(promise.Slope), half)
 	}
 	return promise
+}
+
+// lasting is the share of a slope that can be counted on over so many samples. A weak one is mostly wander, which turns back.
+func lasting(p *wire.Profile, samples float64) float64 {
+	doubt := float64(p.Drift) / float64(p.Slope)
+	return slopeLife / (slopeLife + samples*doubt*doubt)
 }
 
 // place sets the ends of a band whose centre is offset from the value.
