@@ -13,23 +13,23 @@ const History = 64
 const (
 	// priorStep of its range is how far a sensor is supposed to move in a sample, until it has been seen to.
 	// That guess weighs as much as priorSamples, and so does a guess of one jump in priorCalm samples.
-	priorStep, priorSamples, priorCalm = 0.001, 0.6, 25.0
+	priorStep, priorSamples, priorCalm = 0.001, 0.6, 32.0
 	// A step of more than jumpSteps typical ones is a jump.
-	jumpSteps = 7.0
+	jumpSteps = 6.0
 	// recency is the weight of a sample against the one after it. For gustShare of the errors' size it is only gust.
 	recency, gust, gustShare = 0.975, 0.65, 0.3
 	// hiddenDrift of the wander, over the root of the samples, is a slope too weak to see.
 	hiddenDrift = 0.4
-	// quantised of a grain squared is taken off the noise, since what rounding adds has no tails.
-	quantised = 0.02
+	// In weighing the smoothers a sample counts as evidenceShare of one, since real errors are not Gaussian.
+	evidenceShare = 0.72
 )
 
 // smoothers are settings of Holt's method: each error moves the level by follow of itself, and the slope by turn of that.
 // odds is how likely each is beforehand.
 var smoothers = [...]struct{ follow, turn, odds float64 }{
 	{1, 0, 1}, {0.7, 0, 1}, {0.45, 0, 1}, {0.25, 0, 1}, {0.1, 0, 1},
-	{1, 0.02, 0.5}, {0.6, 0.02, 0.5}, {0.25, 0.02, 0.5},
-	{1, 0.4, 0.1}, {0.5, 0.4, 0.1}, {1, 1, 0.15},
+	{1, 0.02, 0.33}, {0.6, 0.02, 0.33}, {0.25, 0.02, 0.33},
+	{1, 0.4, 0.07}, {0.5, 0.4, 0.07}, {1, 1, 0.1},
 }
 
 // gains is what an error does to each smoother, by the number of steps seen. While those are few, each counts as it would in their mean.
@@ -115,7 +115,7 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 	}
 	var sum struct{ weight, level, slope, noise, wander, drift float64 }
 	for i, s := range smoothers {
-		weight := s.odds * math.Exp2(count/2*(log2(least)-log2(squares[i]+prior)))
+		weight := s.odds * math.Exp2(evidenceShare*count/2*(log2(least)-log2(squares[i]+prior)))
 		variance := (1-gustShare)*(squares[i]+prior)/(count+priorSamples) + gustShare*(lately[i]+prior)/(recent+priorSamples)
 		lasting := variance * s.follow * s.follow
 		sum.weight += weight
@@ -125,8 +125,7 @@ func forecast(p *wire.Profile, steps []float64, typical float64) {
 		sum.wander += weight * lasting
 		sum.drift += weight * lasting * (hiddenDrift*hiddenDrift/(count+1) + s.turn/2)
 	}
-	grain := p.Grain.Size()
-	p.Noise = wire.Coarse(math.Sqrt(max(0, sum.noise/sum.weight-quantised*grain*grain)))
+	p.Noise = wire.Coarse(math.Sqrt(sum.noise / sum.weight))
 	p.Wander, p.Drift = wire.Coarse(math.Sqrt(sum.wander/sum.weight)), wire.Coarse(math.Sqrt(sum.drift/sum.weight))
 	// What is far smaller than its own error is not worth its bits.
 	if level := sum.level / sum.weight; math.Abs(level) > float64(p.Wander)/16 {

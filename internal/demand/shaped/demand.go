@@ -13,6 +13,8 @@ const (
 	// A question that was asked once has firstOdds of coming again, in about firstGap seconds.
 	// The odds rise with the square of its episodes, up to mostOdds.
 	firstOdds, firstGap, mostOdds = 0.3, 3.0, 10.0
+	// The logarithm of the odds falls by overdueFade for each gap that an episode is overdue.
+	overdueFade = 1.4
 	// The gap between episodes is averaged over gapMemory of them.
 	gapMemory = 8
 	// A demand has ended once it is expected less than leastRate times a second, or a sample if that is longer.
@@ -90,7 +92,7 @@ func (d *demand) odds(now clock.Time) float64 {
 	if d.regular {
 		late *= 2
 	}
-	odds := min(firstOdds*float64(d.episodes)*float64(d.episodes), mostOdds) * math.Exp(-late)
+	odds := min(firstOdds*float64(d.episodes)*float64(d.episodes), mostOdds) * math.Exp(-overdueFade*late)
 	return odds / (1 + odds) * (1 + 1/mostOdds)
 }
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// Without a witness, the cut is cutShare of the accuracy below the likely min.
-	cutShare = 0.6
+	cutShare = 0.7
 	// A min that is asked in appointShare of the samples is worth a contact to give it a witness.
 	appointShare = 0.3
 )
