@@ -15,8 +15,9 @@ import (
 const (
 	// fill is the share of the accuracy that promises aim to take up.
 	fill = 0.96
-	// A width is left to probes once it is worth about probeWaste of a contact. The rest of that is made good by a fresh promise.
-	probeWaste = 0.5
+	// A width is left to probes once it is worth about rareWaste of a contact. The rest of that is made good by a fresh promise,
+	// which does little for a sum that would probe the sensor again in the next sample: that one has frequentWaste.
+	rareWaste, frequentWaste = 0.45, 0.8
 	// A sensor cannot be probed in time if probeLags of its lags do not fit the deadline.
 	probeLags = 4
 	// The aim leans against the excess that is really held, averaged over leanMemory samples, each taken as at most mostExcess.
@@ -109,7 +110,7 @@ type member struct {
 	scale float64
 	// others is what the other sums charge, and own what each unit of this one's worth adds.
 	others, own float64
-	// perCost is zero for a sensor that is too slow to be probed.
+	// perCost is its scale over what a probe wastes, and zero for a sensor that is too slow to be probed.
 	perCost float64
 	// ease is what the band gains at samples that are off the others' beat.
 	ease float64
@@ -129,7 +130,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 	scale := math.Abs(s.weights.Of(s.members[i]))
 	m := member{widths: &a.widths, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / state.Cost}
 	if probeLags*state.Lag <= s.deadline {
-		m.perCost = scale / state.Cost
+		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
 	}
 	if beat, share := a.beat(); share > 0 && !within(v.beat, beat) {
 		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
@@ -143,7 +144,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 
 // kept is the share of a width that an episode would not probe away.
 func (m *member) kept(worth, width float64) float64 {
-	return min(1, max(0, 3-(2.5/probeWaste)*worth*width*m.perCost))
+	return min(1, max(0, 3-2.5*worth*width*m.perCost))
 }
 
 // shown is the mean width that the member would show an episode.
