@@ -213,7 +213,7 @@ func (p *Policy) solve() bool {
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
-		bias = min(max(bias+max(biasGain, min(0.6, s.gap/s.period.Seconds()*0.1))*excess, -mostBias), mostBias)
+		bias = min(max(bias+biasGain*excess, -mostBias), mostBias)
 		if c.worth == 0 {
 			// Others keep the promises narrow, and it pays nothing for that.
 			excess, bias = max(excess, 0), max(bias, min(c.bias, 0))
