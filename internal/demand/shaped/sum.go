@@ -209,7 +209,7 @@ func (p *Policy) solve() bool {
 	if v.known == 0 {
 		return true
 	}
-	budget, excess, bias := max((1.0-0.065*v.chance)*s.width*v.known/(v.known+v.unknown)/float64(s.stride), tiny), c.excess, c.bias
+	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride), tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)
