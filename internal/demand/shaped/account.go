@@ -81,35 +81,20 @@ func within(a, b wire.Beat) bool {
 	return a.Every > 1 && b.Every > 1 && a.Every%b.Every == 0 && a.At%b.Every == b.At
 }
 
-// around returns the slowest beat that holds both.
-func around(a, b wire.Beat) wire.Beat {
-	every := a.Every
-	for _, n := range [...]uint8{b.Every, max(a.At, b.At) - min(a.At, b.At)} {
-		for n != 0 {
-			every, n = n, every%n
-		}
-	}
-	return wire.Beat{Every: every, At: a.At % every}
-}
-
-// beat returns the beat that frees most of the other samples from the price, and its share of that.
+// beat returns the beat that bears most of the price, and its share of it.
 func (a *account) beat() (best wire.Beat, share float64) {
-	most := 0.0
-	for i, b := range a.beats {
-		for _, c := range a.beats[i:] {
-			if b.price == 0 || c.price == 0 {
-				continue
+	for _, b := range a.beats {
+		if b.price == 0 {
+			continue
+		}
+		var sum total
+		for _, other := range a.beats {
+			if within(other.Beat, b.Beat) {
+				sum += other.price
 			}
-			both, sum := around(b.Beat, c.Beat), total(0)
-			for _, other := range a.beats {
-				if within(other.Beat, both) {
-					sum += other.price
-				}
-			}
-			s := float64(sum) / float64(a.price)
-			if worth := s * s * (1 - 1/float64(both.Every)); s > leastOnBeat && worth > most {
-				best, share, most = both, s, worth
-			}
+		}
+		if s := float64(sum) / float64(a.price); s > max(share, leastOnBeat) {
+			best, share = b.Beat, s
 		}
 	}
 	return best, share
