@@ -72,12 +72,3 @@ func Ease(p *wire.Profile, beat wire.Beat, onBeat float64) float64 {
 	noise, wander := float64(p.Noise), float64(p.Wander)
 	return math.Sqrt(noise*noise+wander*wander*float64(beat.Every)/2) * min(-easeSteps*log2(max(1-onBeat, tiny)), mostEase)
 }
-
-// Stride is how many samples pass between the looks that matter to a band, if the beat bears that share of its price.
-func Stride(beat wire.Beat, onBeat float64) float64 { return 1 + onBeat*float64(beat.Every-1) }
-
-// Spread is how many times further the signal moves in a stride than in a sample.
-func Spread(p *wire.Profile, stride float64) float64 {
-	noise, wander, drift := float64(p.Noise*p.Noise)+tiny, float64(p.Wander*p.Wander), float64(p.Drift*p.Drift)
-	return math.Sqrt((noise + (wander+drift*stride)*stride) / (noise + wander + drift))
-}

@@ -117,8 +117,7 @@ type member struct {
 	// idle is how many samples pass from a lapse until the sensor is next needed.
 	idle float64
 	// later is as in sumSurvey.
-	later          float64
-	stride, spread float64
+	later float64
 }
 
 func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
@@ -129,15 +128,12 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		others -= totalOf(s.price.charges[i].price)
 	}
 	scale := math.Abs(s.weights.Of(s.members[i]))
-	m := member{widths: &a.widths, stride: 1, spread: 1, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / state.Cost}
+	m := member{widths: &a.widths, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / state.Cost}
 	if probeLags*state.Lag <= s.deadline {
 		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
 	}
 	if beat, share := a.beat(); share > 0 && !within(v.beat, beat) {
 		m.ease = 2 * shape.Ease(&state.Profile, beat, share)
-	} else if share > 0 {
-		m.stride = shape.Stride(beat, share)
-		m.spread = shape.Spread(&state.Profile, m.stride)
 	}
 	// The wait for a rare event is about the inverse of its hazard, less half a sample.
 	if hazard := (a.asked - s.charged + s.hazard).float(); hazard < 2 && v.beat.Every == 0 {
@@ -154,8 +150,7 @@ func (m *member) kept(worth, width float64) float64 {
 // shown is the mean width that the member would show an episode.
 func (m *member) shown(worth float64) float64 {
 	price := m.others + worth*m.own
-	width, exits := m.widths.At(price * m.stride * m.spread)
-	width *= m.spread
+	width, exits := m.widths.At(price)
 	if m.ease > 0 {
 		width += m.ease * m.others / (price + tiny)
 	}
