@@ -141,8 +141,16 @@ func (s *Store) NoteVouch(at clock.Time, r VouchRequest) (isNew bool) {
 // answered notes that a station has spoken.
 func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 	state, own := &s.Stations[station], &s.Inventory.Stations[station]
-	if f.Vouch != nil || len(f.Promises)+len(f.Health)+len(f.Rows) > 0 || len(f.Reports) == 0 || state.OwedSince != clock.Never || state.OnDemand {
+	if len(f.Rows) > 0 || state.OnDemand {
 		s.revise(station)
+	} else if f.Vouch != nil || len(f.Reports) == 0 || state.OwedSince != clock.Never {
+		s.reviseAwaited(station)
+	}
+	for i := range f.Promises {
+		s.reviseOne(station, own.First+int32(f.Promises[i].Sensor))
+	}
+	for i := range f.Health {
+		s.reviseOne(station, own.First+int32(f.Health[i].Sensor))
 	}
 	if now.Sub(state.OwedSince) >= Overdue || state.OnDemand && now.Sub(state.SpokeAt) >= Overdue {
 		s.changed(station)

@@ -39,8 +39,11 @@ type Store struct {
 	Probes []Probe
 	// Revisions rises with every change to what is known or expected of each station.
 	Revisions []uint32
-	// revisedAll is the last of those that concerned a whole station, and revised the last for each sensor.
-	revisedAll, revised []uint32
+	// revisedWhole is the last of those that concerned a whole station, and revised the last for each sensor.
+	revisedWhole []wholeRevisions
+	revised      []uint32
+	// lagsMs is each sensor's Lag, rounded up, or unhealthy.
+	lagsMs []uint16
 	// Upsets rises only with those that can take evidence away, such as a restart, a bad reading or a broken rate.
 	Upsets []uint32
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
@@ -179,7 +182,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 	s := &Store{
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
-		revisedAll: make([]uint32, len(inv.Stations)), revised: make([]uint32, len(inv.Sensors)),
+		revisedWhole: make([]wholeRevisions, len(inv.Stations)), revised: make([]uint32, len(inv.Sensors)), lagsMs: make([]uint16, len(inv.Sensors)),
 		Briefs: make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
@@ -250,15 +253,6 @@ func (s *Store) newSampleGroup(station, first, stationEnd int32) SampleGroup {
 	}
 	s.summarize(&sampleGroup)
 	return sampleGroup
-}
-
-func (s *Store) summarize(sampleGroup *SampleGroup) {
-	sampleGroup.Troubled, sampleGroup.SlowestLag = false, 0
-	for i := sampleGroup.First; i < sampleGroup.End; i++ {
-		sensor := &s.Sensors[i]
-		sampleGroup.Troubled = sampleGroup.Troubled || sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never
-		sampleGroup.SlowestLag, sampleGroup.Carries = max(sampleGroup.SlowestLag, sensor.Lag), sampleGroup.Carries || sensor.Carried()
-	}
 }
 
 // changed notes a change that may also alter which sensors are in trouble.

@@ -55,6 +55,7 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 	to.Troubled, to.SlowestLag, to.Carries, to.LastProbe = from.Troubled, from.SlowestLag, from.Carries, from.LastProbe
 	copy(s.Sensors[to.First:to.End], last.Sensors[from.First:])
 	copy(s.Probes[to.First:to.End], last.Probes[from.First:])
+	copy(s.lagsMs[to.First:to.End], last.lagsMs[from.First:])
 	copy(s.sketches[to.First:to.End], last.sketches[from.First:])
 	for k := range to.rowMask + 1 {
 		copy(s.row(to, k), last.row(from, k))

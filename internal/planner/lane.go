@@ -28,7 +28,7 @@ func classOf(deadline time.Duration) int { return int(4 * math.Log2(float64(dead
 type lane struct {
 	arithmetic
 	// deadline is the longest that the lane's queries have had.
-	deadline time.Duration
+	deadline, openingTime time.Duration
 	// layouts is nil until the first round.
 	layouts []*layout
 	parts   int
@@ -59,7 +59,7 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 	}
 	l := p.lanes[key]
 	if l == nil {
-		l = &lane{arithmetic: arithmeticOf(q), nextRound: now, nextRenewal: now}
+		l = &lane{arithmetic: arithmeticOf(q), openingTime: openingTime(q), nextRound: now, nextRenewal: now}
 		p.lanes[key] = l
 	}
 	if !l.queued {

@@ -19,11 +19,12 @@ import (
 // It fills one cache line.
 type sampleGroupSummary struct {
 	sampleSpan
-	// The sample group is calm until silentAt, for deadlines of at least leastDeadlineMs. The sample was taken at takenAt.
+	// The station counts as silent from silentAt on. The sample was taken at takenAt.
 	silentAt, takenAt clock.Time
 	row               evidence.Row
 	revision          uint32
-	leastDeadlineMs   uint16
+	// Both are rounded up. No sensor has a longer lag, and Unhealthy counts as one.
+	linkTripMs, lagMs uint16
 	// awaited says that the sample has not been vouched for.
 	probed, carries, awaited bool
 }
@@ -36,8 +37,15 @@ type idlePart struct {
 	sampledAt clock.Time
 }
 
+func roundedUpMs(d time.Duration) uint16 { return uint16(min(d/time.Millisecond+1, math.MaxUint16)) }
+
+func (b *sampleGroupSummary) longestLag(r *round) time.Duration {
+	return longestLag(r.lane.deadline, time.Duration(b.linkTripMs)*time.Millisecond)
+}
+
+// calm reports whether no sensor's health or speed stands in the way of a probe.
 func (b *sampleGroupSummary) calm(r *round) bool {
-	return r.lane.deadline >= time.Duration(b.leastDeadlineMs)*time.Millisecond
+	return time.Duration(b.lagMs)*time.Millisecond <= b.longestLag(r)
 }
 
 func (p *Planner) stands(b *sampleGroupSummary, r *round, part *part) bool {
@@ -56,9 +64,12 @@ func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSumm
 	}
 	*b = sampleGroupSummary{
 		sampleSpan: sampleSpan{min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), clock.After(s.view.Ends, r.instant.Hidden)},
-		silentAt:   s.silentAt, leastDeadlineMs: uint16(min(s.leastDeadline()/time.Millisecond+1, math.MaxUint16)),
+		silentAt:   s.silentAt, linkTripMs: roundedUpMs(s.linkTrip), lagMs: roundedUpMs(s.sampleGroup.SlowestLag),
 		takenAt: s.view.TakenAt(s.view.Last), carries: s.sampleGroup.Carries, awaited: s.station.Vouched < clock.StartOf(s.view.Last, part.period),
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.sampleGroup.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
+	}
+	if s.sampleGroup.Troubled {
+		b.lagMs = roundedUpMs(evidence.Unhealthy)
 	}
 	return b
 }
@@ -82,8 +93,13 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 			t.sampledAt = b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
 		}
 	}
-	if unread != 0 && (now >= b.silentAt || !b.calm(r)) {
+	if unread != 0 && now >= b.silentAt {
 		return false
+	}
+	// lag is at least that of each member that is not exact.
+	calm, lag := b.calm(r), time.Duration(0)
+	if calm {
+		lag = time.Duration(b.lagMs) * time.Millisecond
 	}
 	for rest := unread; rest != 0; rest &= rest - 1 {
 		sensor := members[bits.TrailingZeros32(rest)]
@@ -96,7 +112,9 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
 				return false
 			}
-			t.unsettled |= rest & -rest
+			if t.unsettled |= rest & -rest; !calm {
+				lag = max(lag, p.store.Lag(sensor))
+			}
 		}
 		if t.proven = a.join(t.proven, term); !counting {
 			t.magnitude += max(term.Hi, -term.Lo)
@@ -104,6 +122,9 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 				stride = 1
 			}
 		}
+	}
+	if t.unsettled != 0 && lag > b.longestLag(r) {
+		return false
 	}
 	if stride > 0 {
 		p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
@@ -113,7 +134,7 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	case g.memory.counts != nil && unread == 0:
 		g.memory.counts[index] = countedPart{b.sampleSpan, t.sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(t.proven.Lo)}
 	case g.memory.sums != nil && (!b.probed || t.unsettled == 0): // Whether a probe speaks of the instant can differ within one sample.
-		g.memory.sums[index] = summedPart{b.sampleSpan, t, r.urgency(), b.leastDeadlineMs}
+		g.memory.sums[index] = summedPart{b.sampleSpan, t, r.urgency(), roundedUpMs(scaled(2*lag+time.Duration(b.linkTripMs)*time.Millisecond, luckyTrip))}
 	}
 	return true
 }

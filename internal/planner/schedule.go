@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
 )
 
 // When there is more to do than fits a slice, work that can wait gives way to work that cannot, large work to small,
@@ -49,8 +50,8 @@ func (w *waiter) clientUsed() time.Duration {
 	return time.Duration(math.Ldexp(float64(w.payer.client.used), -w.Priority))
 }
 
-func openingTime(l *lane) (t time.Duration) {
-	for _, set := range l.question.Sets {
+func openingTime(q *query.Question) (t time.Duration) {
+	for _, set := range q.Sets {
 		t += time.Duration(len(set.Members)) * sensorTime
 	}
 	return t
@@ -105,7 +106,7 @@ func (p *Planner) dueLanes(now, touchedAt clock.Time, tasks []task) []task {
 	first, least := len(tasks), time.Duration(math.MaxInt64)
 	for _, l := range p.queued {
 		if w := p.screen(now, l, touchedAt); w != nil && now >= l.nextRound {
-			tasks, least = append(tasks, task{lane: l, turn: w.turn(now) + workWeight*openingTime(l)}), min(least, w.clientUsed())
+			tasks, least = append(tasks, task{lane: l, turn: w.turn(now) + workWeight*l.openingTime}), min(least, w.clientUsed())
 		}
 	}
 	for i := first; i < len(tasks); i++ {

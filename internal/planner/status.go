@@ -72,10 +72,10 @@ type setting struct {
 	// The station counts as silent from silentAt on. What was sent to it before resumed counts as sent then.
 	silentAt, silentSince, resumed clock.Time
 	linkTrip                       time.Duration
-	// calm says that nothing about the station, or about any sensor's health or speed, stands in the way of a probe.
+	// calmLag is the longest lag with which a sensor can be probed. It is negative if the station is silent.
+	calmLag time.Duration
 	// probed says that some sensor's latest probe covers the instant.
-	calm, probed bool
-	large        bool
+	probed, large bool
 }
 
 func (s *setting) set(p *Planner, now clock.Time, r *round, sampleGroup int32) {
@@ -92,15 +92,14 @@ func (s *setting) complete(p *Planner, now clock.Time, r *round, sampleGroup int
 		s.resumed, s.linkTrip = p.store.Resumed(s.station.Process), s.station.Process.RoundTrip
 	}
 	s.probed = s.sampleGroup.LastProbe.Covers(&s.view, s.instant)
-	s.calm = now < s.silentAt && s.leastDeadline() <= s.deadline
+	if s.calmLag = -1; now < s.silentAt {
+		s.calmLag = longestLag(s.deadline, s.linkTrip)
+	}
 }
 
-// leastDeadline is the shortest for which no sensor's health or speed stands in the way of a probe.
-func (s *setting) leastDeadline() time.Duration {
-	if s.sampleGroup.Troubled {
-		return time.Duration(clock.Never)
-	}
-	return scaled(2*s.sampleGroup.SlowestLag+s.linkTrip, luckyTrip)
+// longestLag is that of a sensor whose probe could just be back within the deadline.
+func longestLag(deadline, linkTrip time.Duration) time.Duration {
+	return (scaled(deadline, 1/luckyTrip) - linkTrip) / 2
 }
 
 // roundTrip is the typical time that a probe of the sensor takes.
@@ -108,12 +107,12 @@ func (s *setting) roundTrip(sensor *evidence.Sensor) time.Duration { return 2*se
 
 // mayFit reports whether a probe of the sensor could be back within the deadline.
 func (s *setting) mayFit(sensor *evidence.Sensor) bool {
-	return scaled(s.roundTrip(sensor), luckyTrip) <= s.deadline
+	return sensor.Lag <= longestLag(s.deadline, s.linkTrip)
 }
 
 // surelyIdle is a short cut to the commonest status. It spares reading the sensor's state, which is seldom in the cache.
 func (s *setting) surelyIdle(sensor int32, basis evidence.Basis) bool {
-	return s.calm && basis == evidence.Vouched && (!s.probed || !s.store.Probes[sensor].Covers(&s.view, s.instant))
+	return basis == evidence.Vouched && s.store.Lag(sensor) <= s.calmLag && (!s.probed || !s.store.Probes[sensor].Covers(&s.view, s.instant))
 }
 
 // status judges a sensor whose evidence is have, resting on basis.

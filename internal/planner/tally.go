@@ -3,6 +3,7 @@ package planner
 import (
 	"math/bits"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
@@ -68,12 +69,14 @@ type partRead struct {
 	changes   clock.Time
 	// unsure says that its station was silent or near a boundary between samples, which any frame can change.
 	unsure bool
+	// awaits says that a reply from its station may tell more of some member.
+	awaits bool
 }
 
 // stillHolds reports whether a read of one of the layout's parts still stands.
 func (p *Planner) stillHolds(now clock.Time, l *layout, t *partRead) bool {
 	if revision := p.store.Revisions[t.station]; t.revision != revision {
-		if part := &l.parts[t.part]; t.unsure || !p.store.Unchanged(t.station, l.members[part.first:part.end], t.revision) {
+		if part := &l.parts[t.part]; t.unsure || !p.store.Unchanged(t.station, l.members[part.first:part.end], t.revision, t.awaits) {
 			return false
 		}
 		t.revision = revision
@@ -128,6 +131,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			out.unsettled |= unread & -unread
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
+				out.awaits = out.awaits || (basis == evidence.Missing || o.why == api.WhySilent) && p.store.Sensors[sensor].SilentSince == clock.Never
 				out.include(a, now, sensor, term, &o)
 				if o.blocks() && o.prospect != spent && !a.extreme {
 					out.atWorst += s.atWorst(a, sensor, term, &o)

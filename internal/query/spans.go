@@ -2,7 +2,6 @@ package query
 
 import (
 	"iter"
-	"slices"
 	"sort"
 )
 
@@ -26,15 +25,23 @@ func (s *Set) Among(spans Spans) iter.Seq[[]int32] {
 	return func(yield func([]int32) bool) {
 		members, spans := s.Members, spans
 		for len(members) > 0 {
-			if spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].End > members[0] }):]; len(spans) == 0 {
+			if spans = spans[gallop(len(spans), func(i int) bool { return spans[i].End > members[0] }):]; len(spans) == 0 {
 				return
 			}
-			first, _ := slices.BinarySearch(members, spans[0].First)
-			end, _ := slices.BinarySearch(members, spans[0].End)
-			if first < end && !yield(members[first:end]) {
+			members = members[gallop(len(members), func(i int) bool { return members[i] >= spans[0].First }):]
+			end := gallop(len(members), func(i int) bool { return members[i] >= spans[0].End })
+			if end > 0 && !yield(members[:end]) {
 				return
 			}
 			members = members[end:]
 		}
 	}
+}
+
+// gallop is sort.Search for a result that is most likely near the start.
+func gallop(n int, reached func(int) bool) int {
+	first, end := 0, 1
+	for ; end < n && !reached(end-1); first, end = end, 2*end {
+	}
+	return first + sort.Search(min(end, n)-first, func(i int) bool { return reached(first + i) })
 }
