@@ -23,16 +23,16 @@ type Probe struct {
 	SentAt         clock.Time
 	From, Through  int64
 	Sent, InFlight bool
-	// The probe before it, if that was still in flight, left at earlierAt and asked from earlierFrom through earlierThrough.
+	// The probe before it left at EarlierAt, and asked from earlierFrom through earlierThrough. It overtakes one that was still in flight.
 	overtakes                   bool
-	earlierAt                   clock.Time
+	EarlierAt                   clock.Time
 	earlierFrom, earlierThrough int64
 }
 
 // LeftAt is when the first probe left that is in flight and speaks about an instant. The latest must be one.
 func (p *Probe) LeftAt(view *View, instant clock.Time) clock.Time {
-	if p.overtakes && (p.earlierThrough >= view.Last || p.earlierAt >= instant) {
-		return p.earlierAt
+	if p.overtakes && (p.earlierThrough >= view.Last || p.EarlierAt >= instant) {
+		return p.EarlierAt
 	}
 	return p.SentAt
 }
@@ -102,7 +102,7 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 	s.takeTurn(now, r.Wait)
 	*p = Probe{
 		SentAt: at, From: r.From, Through: r.Through, Sent: true, InFlight: true,
-		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, earlierAt: p.SentAt, earlierFrom: p.From, earlierThrough: p.Through,
+		overtakes: p.InFlight && p.SentAt < at && p.Through < r.Through, EarlierAt: p.SentAt, earlierFrom: p.From, earlierThrough: p.Through,
 	}
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	sampleGroup.LastProbe.join(p)

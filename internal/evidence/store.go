@@ -183,7 +183,8 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		Inventory: inv, Layout: layout, Sensors: make([]Sensor, len(inv.Sensors)), Stations: make([]Station, len(inv.Stations)),
 		Probes: make([]Probe, len(inv.Sensors)), Revisions: make([]uint32, len(inv.Stations)), Upsets: make([]uint32, len(inv.Stations)),
 		revisedWhole: make([]wholeRevisions, len(inv.Stations)), revised: make([]uint32, len(inv.Sensors)), lagsMs: make([]uint16, len(inv.Sensors)),
-		Briefs: make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
+		trouble: Trouble{Sensors: make([]SensorTrouble, len(inv.Sensors)), Stations: make([]bool, len(inv.Stations)), listedAt: -clock.Never},
+		Briefs:  make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
 	}
 	for n, station := range inv.Stations {
 		firstSampleGroup, onDemand := int32(len(s.SampleGroups)), false
@@ -258,7 +259,7 @@ func (s *Store) newSampleGroup(station, first, stationEnd int32) SampleGroup {
 // changed notes a change that may also alter which sensors are in trouble.
 func (s *Store) changed(station int32) {
 	s.upset(station)
-	s.trouble.note(station, len(s.Stations))
+	s.trouble.note(station)
 }
 
 func (s *Store) upset(station int32) {

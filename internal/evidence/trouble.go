@@ -1,11 +1,9 @@
 package evidence
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/query"
 )
 
 // relistAfter is how late a sensor may be counted as unreachable. A recovery counts at once.
@@ -13,60 +11,56 @@ const relistAfter = 100 * time.Millisecond
 
 // Trouble is what is wrong in the field, whether or not it blocks any question.
 type Trouble struct {
-	// Unreachable includes the sensors that are out of service.
-	Unreachable, OutOfRange query.Spans
-	// stations had some trouble at listedAt, or have changed since. outdated says that one has.
-	stations []int32
+	// Sensors has an entry for each sensor, and Stations says for each station whether any of its entries is set.
+	Sensors  []SensorTrouble
+	Stations []bool
+	// changed is the stations to look at again, and all were looked at when it was listedAt.
+	changed  []int32
 	listedAt clock.Time
-	outdated bool
 }
 
-// Trouble is good until the next call. It takes time in proportion to the number of sensors in troubled stations,
-// and now and then to the number of stations.
+// SensorTrouble counts a sensor that is out of service as unreachable.
+type SensorTrouble struct{ Unreachable, OutOfRange bool }
+
+// Trouble is good until the next call.
 func (s *Store) Trouble(now clock.Time) *Trouble {
 	t := &s.trouble
 	if now.Add(-relistAfter) >= t.listedAt {
-		t.stations, t.listedAt, t.outdated = t.stations[:0], now, true
+		t.changed, t.listedAt = t.changed[:0], now
 		for i := range int32(len(s.Stations)) {
-			t.stations = append(t.stations, i)
+			s.listTrouble(now, i)
 		}
 	}
-	if t.outdated {
-		slices.Sort(t.stations)
-		t.Unreachable, t.OutOfRange, t.outdated = t.Unreachable[:0], t.OutOfRange[:0], false
-		t.stations = slices.DeleteFunc(slices.Compact(t.stations), func(station int32) bool { return !s.listTrouble(now, station) })
+	for _, station := range t.changed {
+		s.listTrouble(now, station)
 	}
+	t.changed = t.changed[:0]
 	return t
 }
 
 // note has a station looked at again.
-func (t *Trouble) note(station int32, stations int) {
-	if t.outdated = true; len(t.stations) < 2*stations {
-		t.stations = append(t.stations, station)
-	} else {
+func (t *Trouble) note(station int32) {
+	if last := len(t.changed) - 1; last >= len(t.Stations) {
 		t.listedAt = -clock.Never
+	} else if last < 0 || t.changed[last] != station {
+		t.changed = append(t.changed, station)
 	}
 }
 
-// listTrouble reports whether the station has any.
-func (s *Store) listTrouble(now clock.Time, station int32) (troubled bool) {
+func (s *Store) listTrouble(now clock.Time, station int32) {
 	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
+	was := t.Stations[station]
+	t.Stations[station] = false
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
-		if troubled = troubled || sampleGroup.Troubled; lost {
-			t.Unreachable = t.Unreachable.With(query.Span{First: sampleGroup.First, End: sampleGroup.End})
-		}
-		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
-			sensor, only := &s.Sensors[i], query.Span{First: i, End: i + 1}
-			if !lost && (sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue) {
-				t.Unreachable = t.Unreachable.With(only)
+		for i := sampleGroup.First; i < sampleGroup.End && (was || lost || sampleGroup.Troubled); i++ {
+			found := SensorTrouble{Unreachable: lost}
+			if sensor := &s.Sensors[i]; s.Lag(i) == Unhealthy {
+				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.OutOfRange}
 			}
-			if sensor.OutOfRange {
-				t.OutOfRange = t.OutOfRange.With(only)
-			}
+			t.Sensors[i], t.Stations[station] = found, t.Stations[station] || found != SensorTrouble{}
 		}
 	}
-	return troubled || lost
 }
 
 // Lost reports whether a station has been silent for so long that all its sensors are unreachable.

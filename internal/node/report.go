@@ -47,18 +47,15 @@ func (n *Node) Report(now clock.Time) *Report {
 			r.StationsAt[s.Stations[i].Process.Gateway]++
 		}
 	}
-	trouble := s.Trouble(now)
-	for _, span := range trouble.OutOfRange {
-		for i := span.First; i < span.End; i++ {
+	for i, trouble := range s.Trouble(now).Sensors {
+		if trouble.OutOfRange {
 			if r.OutOfRange++; len(r.OutOfRangeSensors) < maxListed {
 				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.Sensors[i].ID)
 			}
 		}
-	}
-	for _, span := range trouble.Unreachable {
-		for i := span.First; i < span.End; i++ {
+		if trouble.Unreachable {
 			since := s.Sensors[i].SilentSince
-			if at, stationSince := s.SilentAt(s.StationOf(i)); now >= at {
+			if at, stationSince := s.SilentAt(s.StationOf(int32(i))); now >= at {
 				since = min(since, stationSince)
 			}
 			if now.Sub(since) < evidence.Overdue {

@@ -11,8 +11,12 @@ import (
 
 // An answer is owed if the prompt sensors could give one whatever the others tell. This file finds how wide the others may be.
 
-// isPrompt is the published rule for whether a round trip fits a deadline.
-func isPrompt(trip, deadline time.Duration) bool { return trip*5/4+50*time.Millisecond <= deadline }
+// longestPromptTrip is the published rule for whether a round trip fits a deadline.
+func longestPromptTrip(deadline time.Duration) time.Duration {
+	return (deadline - 50*time.Millisecond) * 4 / 5
+}
+
+func isPrompt(trip, deadline time.Duration) bool { return trip <= longestPromptTrip(deadline) }
 
 // isSlow reports whether a periodic sensor is surely not prompt. A measured delay is noisy, so unless the inventory agrees
 // it counts only if it is far above that, and then at its luckiest.

@@ -106,17 +106,22 @@ func (p *replier) troubled() *api.Reply {
 	}
 	p.trouble = new(api.Reply)
 	t := p.store.Trouble(p.now)
-	for i, set := range p.round.lane.question.Sets {
-		listed := 0
-		for run := range set.Among(t.Unreachable) {
-			listed += len(run)
-		}
-		p.trouble.Unreachable += max(listed, int(p.round.groups[i].total.unreachable))
-		for run := range set.Among(t.OutOfRange) {
-			for _, sensor := range run[:min(len(run), api.MaxBlockers-len(p.trouble.OutOfRange))] {
-				p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.Sensors[sensor].ID)
+	for i := range p.round.groups {
+		g, listed := &p.round.groups[i], 0
+		for _, part := range g.parts {
+			if !t.Stations[part.station] {
+				continue
+			}
+			for _, sensor := range g.members[part.first:part.end] {
+				if t.Sensors[sensor].Unreachable {
+					listed++
+				}
+				if t.Sensors[sensor].OutOfRange && len(p.trouble.OutOfRange) < api.MaxBlockers {
+					p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.Sensors[sensor].ID)
+				}
 			}
 		}
+		p.trouble.Unreachable += max(listed, int(g.total.unreachable))
 	}
 	return p.trouble
 }

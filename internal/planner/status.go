@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 // prospect is whether a sensor can be tightened in time.
@@ -32,6 +33,8 @@ const (
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
 	// signalTail is the multiple of its typical lag after which a signal is overdue.
 	signalTail = 2.2
+	// A sensor that has come back must be used within 3 s.
+	recoveryTime = 3*time.Second - 4*evidence.Slack
 	// Among manyParts some slow sensor is always missing, so none is waited for.
 	manyParts = 256
 )
@@ -129,7 +132,7 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	case !s.view.Known:
 		return s.awaitingVouch(state, have) // Any frame will relate the clocks.
 	case state.SilentSince != clock.Never:
-		return s.hoping(s.silent(state.SilentSince), state, last)
+		return s.silentSensor(state, last)
 	case state.Bad:
 		return s.hoping(blocked(hopeless, api.WhyBadReading), state, last) // The push that told of its recovery may have been lost.
 	case last.InFlight && s.hasSlowed(sensor) && s.now < s.recoveredBy(sensor):
@@ -183,8 +186,18 @@ func (s *setting) hoping(o status, state *evidence.Sensor, last *evidence.Probe)
 	return o
 }
 
+// silentSensor does not wait for a sensor to come back that has just missed a signal or a probe. Among many silent
+// sensors some probe is always on its way, and every refusal would be kept, and read over and over, until its deadline.
+func (s *setting) silentSensor(state *evidence.Sensor, last *evidence.Probe) status {
+	o := s.missedSignal(state.SilentSince)
+	if s.sampleGroup.Kind == wire.Periodic && s.instant.Sub(max(s.view.Began, last.EarlierAt)) < recoveryTime {
+		return o
+	}
+	return s.hoping(o, state, last)
+}
+
 func (s *setting) silentStation() status {
-	o, retry := s.silent(s.silentSince), s.station.AskedAt.Add(evidence.AskAgainAfter)
+	o, retry := s.silent(s.silentSince, s.deadline), s.station.AskedAt.Add(evidence.AskAgainAfter)
 	if o.askVouch = s.now >= retry && s.station.Synced; s.now < retry {
 		o.changes = min(o.changes, retry)
 	}
@@ -194,14 +207,19 @@ func (s *setting) silentStation() status {
 	return o
 }
 
-// silent is for a sensor that should have been heard from. Once it is later than a whole deadline,
-// it is too slow for that deadline even if it is alive. Nor is it waited for once it is unreachable.
-func (s *setting) silent(since clock.Time) status {
+// missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
+func (s *setting) missedSignal(since clock.Time) status {
+	return s.silent(since, min(s.deadline, scaled(longestPromptTrip(s.deadline)/2, tailTrip)+4*evidence.Slack))
+}
+
+// silent is for a sensor that should have been heard from. Once it is later than patience,
+// it is too slow for the deadline even if it is alive. Nor is it waited for once it is unreachable.
+func (s *setting) silent(since clock.Time, patience time.Duration) status {
 	o := status{prospect: hopeless, why: api.WhySilent, silentSince: since, changes: clock.Never}
 	if lost := since.Add(evidence.Overdue); s.now < lost {
 		o.changes = lost
 	}
-	if givenUp := since.Add(min(s.deadline, evidence.Overdue)); s.now < givenUp {
+	if givenUp := since.Add(min(patience, evidence.Overdue)); s.now < givenUp {
 		o.prospect, o.changes = doubtful, min(o.changes, givenUp)
 	}
 	return o
@@ -226,7 +244,7 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time
 	due := s.probeDue(state, sentAt)
 	switch trip := s.roundTrip(state); {
 	case s.now >= due:
-		o := s.askedAfter(due, s.silent(sentAt))
+		o := s.askedAfter(due, s.silent(sentAt, s.deadline))
 		o.changes = min(o.changes, retry)
 		return o
 	case sentAt.Add(trip) > s.replyBy:

@@ -30,7 +30,7 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		}
 	} else if o.changes = heardBy; s.now >= heardBy {
 		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
-		return s.askedAfter(heardBy, s.silent(s.view.Began.Add(state.Lag)))
+		return s.askedAfter(heardBy, s.missedSignal(s.view.Began.Add(state.Lag)))
 	}
 	if 2*state.Lag > s.deadline {
 		askVouch := o.askVouch
