@@ -76,7 +76,7 @@ type Planner struct {
 	sampleGroups []sampleGroupSummary
 	// indexes counts from zero, as far as any layout has parts. The others are room for lists of parts.
 	indexes, unread, unrecalledParts []int32
-	visited                          []*partRead
+	visited                          []partMembers
 	accounts                         map[string]*account
 	shares                           shares
 	recent                           recent

@@ -60,9 +60,9 @@ func (p *Planner) prefetchSensors(members []int32, which memberMask) {
 	}
 }
 
-func (p *Planner) prefetchUnsettled(g *group, t *partRead) {
+func (p *Planner) prefetchMembers(g *group, t partMembers) {
 	part := &g.parts[t.part]
 	p.store.PrefetchView(part.sampleGroup, part.station)
 	p.store.PrefetchCells(p.sampleGroups[part.sampleGroup].row, g.members[part.first:part.end])
-	p.prefetchSensors(g.members[part.first:part.end], t.unsettled)
+	p.prefetchSensors(g.members[part.first:part.end], t.members)
 }

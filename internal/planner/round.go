@@ -14,6 +14,8 @@ const (
 	lookSpacing = 20 * time.Microsecond
 	// Looks that can wait take, all together, one part in lookShare of the time.
 	lookShare = 5
+	// Over seconds, a sensor that its rate had settled can come undone, as later evidence replaces what that rested on.
+	rereadEvery = time.Second
 	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
 	oldestInstant = 200 * time.Millisecond
 )
@@ -34,6 +36,8 @@ type round struct {
 	// replyBy is the earliest of the waiters', and lastReplyBy the latest.
 	replyBy, lastReplyBy, nextLook clock.Time
 	probed                         []int32
+	// nextReread is when all parts are next brought up to date, not only those that await something.
+	nextReread clock.Time
 	// took is how long the last look took, or else the opening.
 	took time.Duration
 	// needsNoted says that the gateways have been told which vouches the round depends on.
@@ -51,7 +55,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
-	r.waitUntil = p.waitUntil(now, r)
+	r.waitUntil, r.nextReread = p.waitUntil(now, r), instant.At.Add(longestWait)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At}
@@ -105,11 +109,13 @@ func (p *Planner) look(now clock.Time, r *round) {
 		p.settle(now, r, true) // No more evidence will come, and the caller should hear from another server.
 		return
 	}
-	changed := r.moving() && p.move(now, r)
+	changed, reread := r.moving() && p.move(now, r), now >= r.nextReread
+	if reread {
+		r.nextReread = now.Add(rereadEvery)
+	}
 	for i := range r.groups {
 		g := &r.groups[i]
-		// Over seconds, a sensor that its rate had settled can come undone, as later evidence replaces what that rested on.
-		if now.Sub(r.instant.At) > longestWait {
+		if reread {
 			changed = p.readLoose(now, r, g) || changed
 		}
 		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At

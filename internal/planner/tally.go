@@ -87,6 +87,8 @@ func (p *Planner) stillHolds(now clock.Time, l *layout, t *partRead) bool {
 type partTally struct {
 	partRead
 	tally
+	// heldUp is the members that block or are awaited.
+	heldUp memberMask
 }
 
 // tallyPart reads the evidence about one part. It reports false if all its terms are exact.
@@ -110,7 +112,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		p.prefetchSensors(members, unread&^s.view.HeldOf(members))
 	}
 	s.complete(p, now, r, part.sampleGroup)
-	*out = partTally{partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, a.empty()}
+	*out = partTally{partRead: partRead{part: index, station: part.station, revision: p.store.Revisions[part.station], changes: clock.Never}, tally: a.empty()}
 	out.unsure = !s.view.Known || s.view.First != s.view.Last || now >= s.silentAt
 	for ; unread != 0; unread &= unread - 1 {
 		sensor := members[bits.TrailingZeros32(unread)]
@@ -132,7 +134,9 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			if !s.surelyIdle(sensor, basis) {
 				o := s.status(sensor, have, basis)
 				out.awaits = out.awaits || (basis == evidence.Missing || o.why == api.WhySilent) && p.store.Sensors[sensor].SilentSince == clock.Never
-				out.include(a, now, sensor, term, &o)
+				if out.include(a, now, sensor, term, &o) {
+					out.heldUp |= unread & -unread
+				}
 				if o.blocks() && o.prospect != spent && !a.extreme {
 					out.atWorst += s.atWorst(a, sensor, term, &o)
 				}
@@ -149,7 +153,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	return out.unsettled != 0
 }
 
-func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term interval.Interval, o *status) {
+func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term interval.Interval, o *status) (heldUp bool) {
 	t.changes = min(t.changes, o.changes)
 	if o.askVouch {
 		t.unsolicited++
@@ -167,7 +171,7 @@ func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term int
 		if o.unreachable(now) {
 			t.unreachable++
 		}
-		return
+		return true
 	}
 	if o.prospect != idle {
 		t.coming++
@@ -180,4 +184,5 @@ func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term int
 		t.awaited = a.join(t.awaited, term)
 		t.awaitedSensors++
 	}
+	return expected != term
 }

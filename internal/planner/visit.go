@@ -21,43 +21,48 @@ func (p *Planner) eachSensor(now clock.Time, r *round, g *group, visit func(s *s
 // visitor is given a sensor whose term is not exact, and returns false to be given no more.
 type visitor func(s *setting, sensor int32, term interval.Interval, o *status) bool
 
+// partMembers is some members of a part.
+type partMembers struct {
+	part    int32
+	members memberMask
+}
+
 // eachUnsettled visits the sensors whose terms are not exact.
 func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit visitor) {
 	parts := p.visited[:0]
 	for i := range g.idle {
-		parts = append(parts, &g.idle[i].partRead)
+		parts = append(parts, partMembers{g.idle[i].part, g.idle[i].unsettled})
 	}
-	p.visitParts(now, r, g, appendParts(parts, g, func(*tally) bool { return true }), visit)
+	p.visitParts(now, r, g, appendParts(parts, g, func(t *partTally) memberMask { return t.unsettled }), visit)
 }
 
-// eachHeldUp visits at least those that blocked, or were awaited, when they were last read.
+// eachHeldUp visits those that blocked, or were awaited, when they were last read.
 func (p *Planner) eachHeldUp(now clock.Time, r *round, g *group, visit visitor) {
-	p.visitParts(now, r, g, appendParts(p.visited[:0], g, func(t *tally) bool { return t.blockers+t.awaitedSensors > 0 }), visit)
+	p.visitParts(now, r, g, appendParts(p.visited[:0], g, func(t *partTally) memberMask { return t.heldUp }), visit)
 }
 
-func appendParts(parts []*partRead, g *group, wanted func(*tally) bool) []*partRead {
+func appendParts(parts []partMembers, g *group, wanted func(*partTally) memberMask) []partMembers {
 	for _, tallies := range [...][]partTally{g.loose, g.open} {
 		for i := range tallies {
-			if wanted(&tallies[i].tally) {
-				parts = append(parts, &tallies[i].partRead)
+			if members := wanted(&tallies[i]); members != 0 {
+				parts = append(parts, partMembers{tallies[i].part, members})
 			}
 		}
 	}
 	return parts
 }
 
-func (p *Planner) visitParts(now clock.Time, r *round, g *group, parts []*partRead, visit visitor) {
+func (p *Planner) visitParts(now clock.Time, r *round, g *group, parts []partMembers, visit visitor) {
 	p.visited = parts
-	defer clear(parts)
 	var s setting
 	var o status
 	for i := range parts {
 		if i+1 < len(parts) {
-			p.prefetchUnsettled(g, parts[i+1])
+			p.prefetchMembers(g, parts[i+1])
 		}
 		part := &g.parts[parts[i].part]
 		s.set(p, now, r, part.sampleGroup)
-		for rest := parts[i].unsettled; rest != 0; rest &= rest - 1 {
+		for rest := parts[i].members; rest != 0; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.view.At(sensor)
 			if term := r.lane.term(sensor, have); term.Lo != term.Hi {
