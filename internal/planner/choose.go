@@ -52,7 +52,7 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 		case s.widensOn():
 			p.reads.consider(s, a, sensor, term)
 		// Making up for a late probe with one that is later still would go on until every slow sensor had been probed.
-		case width > 0 && (g.plans == 0 || scaled(s.roundTrip(state), luckyTrip) <= left):
+		case width > 0 && (g.plans == 0 || s.roundTrip(state) <= left):
 			p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: width, Cost: state.Cost * lateFactor(s.roundTrip(state), left)})
 			gain += width
 			chosen.partial = len(p.candidates) >= maxPlan && gain < need
