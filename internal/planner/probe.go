@@ -32,3 +32,8 @@ func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Du
 		p.Requests.Probes = append(p.Requests.Probes, request)
 	}
 }
+
+// roundTrip is the typical time that a probe takes. The sensor's station must be in step.
+func (p *Planner) roundTrip(sensor int32) time.Duration {
+	return 2*p.store.Sensors[sensor].Lag + p.store.Stations[p.store.StationOf(sensor)].Process.RoundTrip
+}

@@ -57,6 +57,5 @@ func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
 	if silentAt, _ := p.store.SilentAt(station); state.OutOfService || now >= silentAt {
 		return false
 	}
-	trip := 2*state.Lag + p.store.Stations[station].Process.RoundTrip
-	return !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(trip, overdueTrip)
+	return !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(p.roundTrip(sensor), overdueTrip)
 }

@@ -81,7 +81,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 // reserve is room for the evidence that is on its way to disappoint, as much as that has since the first plan.
 // Otherwise each late push would need another plan, until there was no time for one.
 func (g *group) reserve(r *round, target float64) float64 {
-	if r.lane.extreme || g.total.coming == 0 {
+	if r.lane.extreme {
 		return 0
 	}
 	return min(g.shortfall, target/2)

@@ -96,7 +96,7 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 	}
 	slowest := g.slowest
 	for _, c := range chosen {
-		slowest = max(slowest, 2*p.store.Sensors[c.Sensor].Lag)
+		slowest = max(slowest, p.roundTrip(c.Sensor))
 	}
 	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
 }
