@@ -53,7 +53,11 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 			p.reads.consider(s, a, sensor, term)
 		// Making up for a late probe with one that is later still would go on until every slow sensor had been probed.
 		case width > 0 && (g.plans == 0 || s.roundTrip(state) <= left):
-			p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: width, Cost: state.Cost * lateFactor(s.roundTrip(state), left)})
+			risk := lateFactor(s.roundTrip(state), left)
+			if s.view.First != s.view.Last {
+				risk += latePrice // Its reply will be two samples, and may be no narrower than its band.
+			}
+			p.candidates = append(p.candidates, cover.Candidate{Sensor: sensor, Gain: width, Cost: state.Cost * risk})
 			gain += width
 			chosen.partial = len(p.candidates) >= maxPlan && gain < need
 		}
