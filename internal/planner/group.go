@@ -28,8 +28,6 @@ type group struct {
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
 	plans   int
-	// shortfall is the width that the plans after the first have had to remove.
-	shortfall float64
 	// holdUntil is how long to wait for the evidence on its way before planning again.
 	holdUntil clock.Time
 	// scouts end that wait, once they have all replied.

@@ -55,7 +55,7 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		if payer == nil || g.total.expected.Width() <= target {
 			break
 		}
-		chosen := p.choose(now, r, g, max(0, target-g.reserve(r, target)))
+		chosen := p.choose(now, r, g, target)
 		if until := p.putOffUntil(r, g, chosen.probes); now < until {
 			g.holdUntil = until
 			break
@@ -63,9 +63,6 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		if !p.spend(payer, p.costOf(chosen.probes)) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
-		}
-		if g.plans > 0 {
-			g.shortfall += g.total.expected.Width() - target
 		}
 		p.noteSqueeze(r, g, payer, target)
 		isNew := p.sendPlan(now, r, g, payer, chosen.probes)
@@ -76,15 +73,6 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 		}
 	}
 	return sent
-}
-
-// reserve is room for the evidence that is on its way to disappoint, as much as that has since the first plan.
-// Otherwise each late push would need another plan, until there was no time for one.
-func (g *group) reserve(r *round, target float64) float64 {
-	if r.lane.extreme {
-		return 0
-	}
-	return min(g.shortfall, target/2)
 }
 
 // sendPlan reports whether any of the probes asked for what was not on its way already. One that only leaves at another
