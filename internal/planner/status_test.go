@@ -92,10 +92,30 @@ func TestProbeThatLeftTooLateIsPlannedAround(t *testing.T) {
 }
 
 func TestLateProbeIsNotMadeUpForByOthersAsLate(t *testing.T) {
-	b := newBench(t, slices.Repeat([]meter{within(5).away(700 * ms)}, 4)...)
-	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 31, 1000), Left: 300 * ms}, clock.Never)
-	if b.await(); len(b.probed) != 1 {
-		t.Errorf("it probed %v", b.probed)
+	// With the longer time left a probe may be lucky, but is not counted on.
+	for _, left := range []time.Duration{300 * ms, 650 * ms} {
+		b := newBench(t, slices.Repeat([]meter{within(5).away(700 * ms)}, 4)...)
+		b.Ask(b.now, 0, Ask{Request: request("sum(load)", 31, 1000), Left: left}, clock.Never)
+		if b.await(); len(b.probed) != 1 {
+			t.Errorf("with %v left it probed %v", left, b.probed)
+		}
+	}
+}
+
+func TestMissedSignalIsNotWaitedForUntilALongDeadline(t *testing.T) {
+	b := newBench(t, within(1).cut(2))
+	if took := b.expect(2010*ms, request("sum(load)", 10, 3000), api.Refusal); took < 1200*ms || took > 2000*ms {
+		t.Errorf("the refusal took %v", took)
+	}
+}
+
+func TestSensorThatHasJustMissedASignalIsNotWaitedForWhileItIsProbed(t *testing.T) {
+	b := newBench(t, within(1).cut(2))
+	b.runUntil(9500 * ms)
+	b.probe(b.now, b.now, 0)
+	*b.Requests = evidence.Requests{}
+	if took := b.expect(9510*ms, request("sum(load)", 10, 3000), api.Refusal); took > 100*ms {
+		t.Errorf("the refusal took %v", took)
 	}
 }
 
