@@ -33,6 +33,9 @@ type Gateway struct {
 	policy     demand.Policy
 	// accepting says that frames can become stable, and serving that links are wanted too.
 	accepting, serving bool
+	// While it is cutOff, the links that have pinged wait.
+	cutOff bool
+	pinged []*link
 
 	links     map[uint64]*link
 	byProcess map[uint64]*link

@@ -86,10 +86,38 @@ func TestProcessOfALostServerIsCalledOnceInAWhile(t *testing.T) {
 	r.say(1)
 	r.arrivedAt(2)
 	for now := r.now; now < r.now.Add(2*callAgain); now = now.Add(time.Millisecond) {
-		r.Call(now, []int{r.self})
+		r.Call(now, now, []int{r.self})
 	}
 	if calls := len(r.sent[1]) - 1; calls != 2 {
 		t.Errorf("it was called %d times", calls)
+	}
+}
+
+func TestProcessIsCalledForBeingLateOnlyOnceABarrierHasShownThat(t *testing.T) {
+	r := newRecorder(t)
+	r.say(1)
+	r.arrivedAt(2)
+	due, serving := r.now.Add(30*time.Millisecond), []int{r.self, 2}
+	r.store.Processes[0].AnswerDue = due
+	if r.Call(due.Add(lookEvery), due-1, serving); len(r.sent[1]) > 1 {
+		t.Fatal("it was called while this server might only have been behind")
+	}
+	if r.Call(due.Add(2*lookEvery), due, serving); len(r.sent[1]) != 2 || !r.sent[1][1].Call {
+		t.Errorf("it was sent %+v", r.sent[1])
+	}
+}
+
+func TestServerThatIsCutOffAnswersAPingOnlyOnceItIsBackOrGivesUp(t *testing.T) {
+	for _, back := range []bool{true, false} {
+		r := newRecorder(t)
+		r.SetCutOff(r.now, true)
+		if r.Receive(r.now, r.now, 1, &wire.Up{Generation: 1, Process: key, Ping: true}); len(r.sent[1]) > 1 {
+			t.Fatal("it answered")
+		}
+		r.SetState(r.now, back, back)
+		if r.SetCutOff(r.now, !back); len(r.sent[1]) != 2 || r.sent[1][1].Serving != back {
+			t.Errorf("it sent %+v", r.sent[1])
+		}
 	}
 }
 

@@ -30,7 +30,7 @@ type link struct {
 	// servedIn is the generation in which it was last told that this server serves, or zero if told since that it does not.
 	servedIn uint64
 	// used says that its process may be using it.
-	greeted, used, closed bool
+	greeted, used, pinged, closed bool
 }
 
 type arrival struct {
@@ -86,13 +86,10 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	if other := g.byProcess[l.process]; other == nil || other.number < number {
 		g.byProcess[l.process] = l
 	}
-	if up.Ping {
-		answer := g.status(now)
-		if g.store != nil {
-			answer.Stations = g.store.StationsOf(l.process)
-		}
-		g.send(now, l, answer)
+	if up.Ping && !l.pinged {
+		l.pinged, g.pinged = true, append(g.pinged, l)
 	}
+	g.answerPings(now)
 	if up.Generation > g.generation && up.Generation > g.ahead.generation {
 		g.ahead = claim{up.Generation, now}
 		g.out.Confirm()
@@ -131,20 +128,25 @@ func (g *Gateway) Arrivals(now clock.Time) (all []evidence.Arrival) {
 
 // Call brings over the processes whose gateway no longer serves, if this is the first of their choices that does.
 // One that is late to answer is called too, but only once. Its link may be cut, which an idle process cannot notice.
-func (g *Gateway) Call(now clock.Time, serving []int) {
+// Only a barrier shows that it is late. A server that is cut off, or is catching up, would find the whole field so.
+func (g *Gateway) Call(now, confirmed clock.Time, serving []int) {
 	if now < g.nextCall || !g.serving {
 		return
 	}
 	g.nextCall = now.Add(lookEvery)
 	for _, p := range g.store.Processes {
-		served := slices.Contains(serving, p.Gateway)
-		if served && now < p.AnswerDue.Add(2*p.Gap) || p.Gateway == g.self || now >= p.OverdueAt() {
+		served, due := slices.Contains(serving, p.Gateway), p.AnswerDue.Add(2*p.Gap)
+		if served && now < due || p.Gateway == g.self || now >= p.OverdueAt() {
 			continue
 		}
 		next := !slices.ContainsFunc(serving, func(server int) bool {
 			return server != p.Gateway && wire.Rank(p.Key, server) > wire.Rank(p.Key, g.self)
 		})
-		if l := g.byProcess[p.Key]; next && l != nil && now.Sub(l.calledAt) >= callAgain && (!served || l.calledAt < p.HeardAt) {
+		switch l := g.byProcess[p.Key]; {
+		case !next || l == nil || now.Sub(l.calledAt) < callAgain || served && l.calledAt >= p.HeardAt:
+		case served && confirmed < due:
+			g.out.Confirm()
+		default:
 			l.calledAt = now
 			call := g.status(now)
 			call.Call = true

@@ -149,7 +149,7 @@ func (s *site) pass(d time.Duration) {
 			}
 		}
 		for _, one := range live {
-			one.Call(s.now, serving)
+			one.Call(s.now, s.now, serving)
 			one.Flush(s.now, s.now)
 			one.requests = evidence.Requests{}
 		}

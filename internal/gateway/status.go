@@ -46,6 +46,27 @@ func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
 	}
 }
 
+// SetCutOff says that no majority has answered just now, and so holds back the answers to pings. An isolated server's would draw a
+// process to it, or keep one there, where the others could not call it. It sends none away yet, since a brief stall looks the same.
+func (g *Gateway) SetCutOff(now clock.Time, cutOff bool) {
+	g.cutOff = cutOff
+	g.answerPings(now)
+}
+
+func (g *Gateway) answerPings(now clock.Time) {
+	if g.cutOff && g.serving {
+		return
+	}
+	for _, l := range g.pinged {
+		answer := g.status(now)
+		if l.pinged = false; g.store != nil {
+			answer.Stations = g.store.StationsOf(l.process)
+		}
+		g.send(now, l, answer)
+	}
+	g.pinged = nil
+}
+
 func (g *Gateway) tell(now clock.Time) {
 	for ; len(g.untold) > 0 && g.tellAt <= now; g.untold = g.untold[1:] {
 		if l := g.untold[0]; !l.closed && (!l.greeted || g.serving && l.servedIn != g.generation) {

@@ -25,6 +25,7 @@ func (n *Node) watchPeers() {
 	}
 	n.settle(now.Sub(before) > longestTick)
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving)
+	n.gateway.SetCutOff(now, !r.InTouch(now, stallAfter))
 	serving := make([]int, 0, 16)
 	for _, server := range r.Servers() {
 		if r.Serving(now, server) {
@@ -34,7 +35,8 @@ func (n *Node) watchPeers() {
 			n.store.Stall(now, server)
 		}
 	}
-	n.gateway.Call(now, serving)
+	confirmed, _ := r.Confirmed()
+	n.gateway.Call(now, confirmed, serving)
 }
 
 // settle finds when a server that was away has worked off its backlog: a later barrier has passed, and a tick has left nothing waiting.
