@@ -351,6 +351,18 @@ func TestInterimRefusalStandsInOnlyForAReplyThatDoesNotCome(t *testing.T) {
 	}
 }
 
+func TestRefusalInHandDoesNotCutAReadyServerShort(t *testing.T) {
+	p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+	home := p.homeOf(aQuestion.Query)
+	p.servers[home].carrier = cannedCarrier(`{"status":"refusal","reason":"no_quorum","low":0,"high":9}`)
+	p.servers[1-home].carrier = lateCarrier{`{"status":"answer","low":1,"high":2}`, 30 * time.Millisecond}
+	synctest.Test(t, func(t *testing.T) {
+		if reply, err := newRace(p, aQuestion, time.Now().Add(time.Second)).run(t.Context()); err != nil || reply.Status != api.Answer {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	})
+}
+
 // lateCarrier gives its reply shortly before the deadline.
 type lateCarrier struct {
 	cannedCarrier

@@ -87,10 +87,14 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
 // While a server owes the only reply, it is well inside that server's own margin, so that the reply comes first. One that seems
-// silent may only be busy. Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
+// silent may only be busy. With a refusal in hand, a ready server still gets all its time.
+// Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
 func (r *race) margin(holder health) time.Duration {
 	if holder != down && (r.best == nil || r.askedAnother) {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
+	}
+	if holder == ready {
+		return r.overdue()
 	}
 	return min(r.allowed/4, longestMargin)
 }
@@ -100,8 +104,11 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
-	return api.WayBack(r.allowed) * 4 / 5 // A reply that left at the last moment gets the other fifth to arrive.
+	return r.overdue()
 }
+
+// overdue gives a reply that left at the last moment a fifth of the way back to arrive.
+func (r *race) overdue() time.Duration { return api.WayBack(r.allowed) * 4 / 5 }
 
 // askAnother covers a server that has sent no interim refusal, and stalls at the last moment too briefly to seem silent.
 // Another refuses at once, with true bounds.
@@ -157,7 +164,7 @@ func (r *race) advance() health {
 // send reports false if a refusal is in hand, and it is too late for another server to do better.
 func (r *race) send(server int) bool {
 	left := time.Until(r.deadline)
-	if r.best != nil && left < r.margin(ready) {
+	if r.best != nil && left < r.margin(down) {
 		return false
 	}
 	r.standing[server] = running
