@@ -114,9 +114,21 @@ func (p *Planner) open(now clock.Time, l *lane) {
 		return joins
 	})
 	l.nextRound = now.Add(min(time.Duration(l.parts)*partSpacing, l.deadline/12))
-	if len(waiters) > 0 {
-		p.begin(now, l, waiters)
+	// A round's instant suits its newest query. Second tries would lose by that the evidence that has come since their first.
+	slices.SortStableFunc(waiters, func(a, b *waiter) int { return b.ageClass() - a.ageClass() })
+	for len(waiters) > 0 {
+		n := 1
+		for n < len(waiters) && waiters[n].ageClass() == waiters[0].ageClass() {
+			n++
+		}
+		p.begin(now, l, waiters[:n:n])
+		waiters = waiters[n:]
 	}
+}
+
+// ageClass is how many eighths of its deadline a query can make up for by an earlier instant.
+func (w *waiter) ageClass() int {
+	return int(8 * min(time.Duration(w.Request.AgeMs)*time.Millisecond, oldestInstant) / w.deadline())
 }
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
