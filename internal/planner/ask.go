@@ -14,6 +14,8 @@ type Ask struct {
 	Request api.Request
 	// Left is the time until the reply must leave, and Waited at least how long ago the query reached this server.
 	Left, Waited time.Duration
+	// Overtime is how much longer than Left evidence on its way may be waited for, once the server has the refusal as a fallback.
+	Overtime time.Duration
 	// Client is the token or address that asks. The planner's time is shared between those, and within each between
 	// the values of Request.Client. Each step of Priority doubles a share.
 	Client   string

@@ -74,10 +74,13 @@ func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 			continue
 		}
 		w.outdated, w.nextFallback = false, now.Add(w.replyBy.Sub(now)/2)
-		reply := replier.asItStands(w)
-		reply.Probed, reply.Cost = w.probed, w.cost
-		p.Out.Fallback(w.ticket, reply, r.instant.At)
+		p.fallBack(w, replier.asItStands(w), r.instant.At)
 	}
+}
+
+func (p *Planner) fallBack(w *waiter, refusal *api.Reply, instant clock.Time) {
+	refusal.Probed, refusal.Cost = w.probed, w.cost
+	p.Out.Fallback(w.ticket, refusal, instant)
 }
 
 // asItStands is w's refusal with nothing read again. It is one even if w has just been met, since it lists no sensors.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
@@ -181,11 +182,21 @@ func (p *Planner) settle(now clock.Time, r *round, final bool) {
 	replier := replier{Planner: p, now: now, round: r}
 	r.dropWaiters(func(w *waiter) {
 		if over := final || w.overdrawn || now >= w.replyBy; over || w.met(r) {
-			if reply := replier.reply(w, over); reply != nil {
+			switch reply := replier.reply(w, over); {
+			case reply == nil:
+			case reply.Status == api.Refusal && !final && r.worthOvertime(now, w):
+				p.fallBack(w, reply, r.instant.At)
+				w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, clock.Never
+			default:
 				p.send(w, reply, r.instant.At)
 			}
 		}
 	})
+}
+
+// worthOvertime reports whether evidence that is on its way could still turn a waiter's refusal into an answer.
+func (r *round) worthOvertime(now clock.Time, w *waiter) bool {
+	return !w.overdrawn && now < w.replyBy.Add(w.Overtime) && slices.ContainsFunc(r.groups, func(g group) bool { return g.total.coming > 0 })
 }
 
 // dropWaiters offers each waiter a reply, and keeps those that get none.

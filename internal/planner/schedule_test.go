@@ -164,3 +164,27 @@ func TestReplyWithoutALastLookIsNoAnswerThatLacksItsList(t *testing.T) {
 		t.Errorf("got %+v", b.replies[0])
 	}
 }
+
+func TestSecondTryKeepsItsInstantBesideANewerQuery(t *testing.T) {
+	b, again := newBench(t, within(1).away(100*ms)), request("sum(load)", 5, 200)
+	again.SpentMs, again.AgeMs = 140, 140
+	b.send(3010*ms, request("sum(load)", 5, 200)) // Its sample has just begun, and is vouched for in 40 ms.
+	b.Ask(b.now, 1, Ask{Request: again, Left: 17 * ms}, clock.Never)
+	if b.step(); len(b.replies) != 1 || b.replies[0].Status != api.Answer {
+		t.Errorf("got %d replies at once, want an answer from the last sample", len(b.replies))
+	}
+}
+
+func TestEvidenceOnItsWayIsAwaitedInOvertimeWithTheRefusalLeftBehind(t *testing.T) {
+	for overtime, want := range map[time.Duration]api.Status{0: api.Refusal, 5 * ms: api.Refusal, 15 * ms: api.Answer} {
+		b := newBench(t, within(1).away(100*ms))
+		b.runUntil(3010 * ms)
+		b.Ask(b.now, 1, Ask{Request: request("sum(load)", 5, 200), Left: 30 * ms, Overtime: overtime}, clock.Never)
+		if reply := b.await(); reply.Status != want {
+			t.Errorf("with %v got %+v", overtime, reply)
+		}
+		if last := b.fallbacks[len(b.fallbacks)-1]; overtime > 0 && (last.Reason != api.TooSlow || len(last.Blockers) != 1) {
+			t.Errorf("with %v the last fallback was %+v", overtime, last)
+		}
+	}
+}

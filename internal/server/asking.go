@@ -10,8 +10,8 @@ import (
 )
 
 // Ask implements httpapi.Engine.
-func (e *engine) Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) bool {
-	ask := node.Ask{Request: *request, Left: left, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget}
+func (e *engine) Ask(ticket uint64, request *api.Request, left, overtime time.Duration, who *registry.Token) bool {
+	ask := node.Ask{Request: *request, Left: left, Overtime: overtime, Client: who.Name, Priority: who.Priority.Rank(), Budget: who.Budget}
 	_, _ = ask.Resolve(e.Catalog()) // If the inventory has just changed, the node finds that out again.
 	queued := clock.Now()
 	select {

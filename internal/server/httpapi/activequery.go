@@ -103,12 +103,12 @@ func (h *Handler) begin(q *activeQuery) (err error) {
 // advance runs when q begins and on its timer. It asks the engine once it is q's turn, and gives up when that has taken too long.
 func (h *Handler) advance(q *activeQuery) {
 	now, sooner := clock.Now(), q.times.Sooner(h.lag.estimate())
-	left := q.sent.Add(q.times.Engine - sooner).Sub(now)
 	h.unsettled.Lock()
 	if h.unsettled.byTicket[q.ticket] == nil {
 		h.unsettled.Unlock()
 		return
 	}
+	left, overtime := q.engineTime(now, sooner)
 	next, ask := q.startAt, !q.asked && now >= q.startAt
 	if q.asked = q.asked || ask; q.asked {
 		next = q.nextLook(now, sooner)
@@ -122,9 +122,20 @@ func (h *Handler) advance(q *activeQuery) {
 		}
 	}
 	h.unsettled.Unlock()
-	if !waiting || ask && !h.Engine.Ask(q.ticket, &q.request, left, q.who) {
+	if !waiting || ask && !h.Engine.Ask(q.ticket, &q.request, left, overtime, q.who) {
 		h.Settle(q.ticket, nil)
 	}
+}
+
+// engineTime has overtime only for a caller that takes an interim refusal, since any other's reply would risk being late.
+func (q *activeQuery) engineTime(now clock.Time, sooner time.Duration) (left, overtime time.Duration) {
+	if left = q.sent.Add(q.times.Engine - sooner).Sub(now); q.interim != nil {
+		overtime = q.times.Overtime()
+	}
+	if left < overtime {
+		return left + overtime, 0 // A second try may come this late, and still find its evidence there.
+	}
+	return left, overtime
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that forward.

@@ -28,7 +28,7 @@ type Engine interface {
 	Catalog() *query.Catalog
 	// Ask queues a question, unless the engine is too far behind. The reply goes to Handler.Settle, and may never come.
 	// It is to share its time between the values of who.Name, and within each between those of request.Client, which is never empty.
-	Ask(ticket uint64, request *api.Request, left time.Duration, who *registry.Token) (queued bool)
+	Ask(ticket uint64, request *api.Request, left, overtime time.Duration, who *registry.Token) (queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
 	// Ready reports whether it has caught up, and a majority of servers answers it.

@@ -34,7 +34,7 @@ type stuckEngine struct {
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
 func (e *stuckEngine) Ready() bool             { return e.Leader() != 0 }
 func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
-func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _ time.Duration, _ *registry.Token) bool {
+func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _, _ time.Duration, _ *registry.Token) bool {
 	e.asked(ticket)
 	return true
 }

@@ -45,6 +45,9 @@ func ToResolve(request *api.Request) time.Duration {
 	return For(&bounded, new(query.Question)).GiveUpStarved - spent
 }
 
+// Overtime is how long after Engine an answer can still replace the refusal that the engine has left.
+func (t Timetable) Overtime() time.Duration { return (t.GiveUp - t.Engine) * 5 / 6 }
+
 // Sooner is how much earlier to reply on a machine where a goroutine waits this long for a core. A reply waits about four times:
 // for its timer, to be written, to be read, and for its caller. The way back already has room for a little of that.
 func (t Timetable) Sooner(lag time.Duration) time.Duration {

@@ -85,7 +85,7 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 	l.tickets++
 	ticket := l.tickets
 	l.asked[ticket] = replied
-	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Client: c.client.Name, Budget: c.client.Budget}
+	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Overtime: times.Overtime(), Client: c.client.Name, Budget: c.client.Budget}
 	ask.Request.AgeMs = int((w.Now() - c.sent).Milliseconds())
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
 	w.at(c.sent+times.GiveUp, func() {
