@@ -209,7 +209,7 @@ func (s *setting) silentStation() status {
 
 // missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
 func (s *setting) missedSignal(since clock.Time) status {
-	return s.silent(since, min(s.deadline, scaled(longestPromptTrip(s.deadline)/2, tailTrip)+4*evidence.Slack))
+	return s.silent(since, min(s.deadline, scaled(longestPromptTrip(s.deadline)/2, signalTail)+2*evidence.Slack))
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than patience,

@@ -104,7 +104,7 @@ func TestLateProbeIsNotMadeUpForByOthersAsLate(t *testing.T) {
 
 func TestMissedSignalIsNotWaitedForUntilALongDeadline(t *testing.T) {
 	b := newBench(t, within(1).cut(2))
-	if took := b.expect(2010*ms, request("sum(load)", 10, 3000), api.Refusal); took < 1200*ms || took > 2000*ms {
+	if took := b.expect(2010*ms, request("sum(load)", 10, 3000), api.Refusal); took < 2400*ms || took > 2750*ms {
 		t.Errorf("the refusal took %v", took)
 	}
 }
