@@ -22,6 +22,8 @@ type group struct {
 	// slowWidth is that of the members in slowOf.
 	slowOf    *slowMembers
 	slowWidth float64
+	// yetToFail is as it was last worked out, for a plan.
+	yetToFail float64
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
 
@@ -134,7 +136,7 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 		a.add(&g.total, &g.open[i].tally)
 	}
 	if g.total.blockers > g.total.spent && !a.extreme {
-		g.total.atWorst += p.slowWidth(now, r.lane, g)
+		g.total.atWorst += p.slowWidth(now, r.lane, g) + r.lane.latelyLost(r, g) + g.yetToFail
 	}
 	g.decimals = nil
 	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {

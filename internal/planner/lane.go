@@ -35,6 +35,8 @@ type lane struct {
 	// heard says that all its sensors have been heard from, or given up.
 	heard  bool
 	survey survey
+	// lost is by group, and nil until a round has had blockers.
+	lost []lostWidth
 
 	// queued says that the lane is in the planner's list of those with waiters.
 	queued          bool

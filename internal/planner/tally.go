@@ -20,6 +20,8 @@ type tally struct {
 	expected interval.Interval
 	// atWorst is the width that the blockers of a count or a sum may have in later rounds, leaving out the slow members.
 	atWorst float64
+	// lost is the share of that which is unreachable.
+	lost float64
 	// straddled joins those of them that are spent.
 	straddled interval.Interval
 	// sampledAt is when the oldest sample behind it was taken, or Never.
@@ -39,6 +41,7 @@ func (a arithmetic) add(t, u *tally) {
 	t.magnitude += u.magnitude
 	t.sampledAt = min(t.sampledAt, u.sampledAt)
 	t.atWorst += u.atWorst
+	t.lost += u.lost
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
@@ -138,7 +141,10 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 					out.heldUp |= unread & -unread
 				}
 				if o.blocks() && o.prospect != spent && !a.extreme {
-					out.atWorst += s.atWorst(a, sensor, term, &o)
+					width := s.atWorst(a, sensor, term, &o)
+					if out.atWorst += width; o.why == api.WhySilent && o.unreachable(now) {
+						out.lost += width
+					}
 				}
 				continue
 			}

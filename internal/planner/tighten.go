@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/query"
 )
 
 const (
@@ -51,6 +52,10 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
 	// A plan is followed by another at once if its own probes leave the group short, as one that is late does.
 	for g.planned = 0; !p.mustMove(now, r, g) && now >= g.holdUntil; {
+		if g.total.atWorst > 0 && r.lane.question.Aggregate != query.Count {
+			g.yetToFail = p.yetToFail(now, r, g)
+			p.sum(now, r, g)
+		}
 		payer, target := r.aim(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {
 			break
