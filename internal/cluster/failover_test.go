@@ -144,3 +144,16 @@ func TestFalseClaimsCauseFewElectionsAndLeaveHalfTheEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestStepAboveTheFieldsGenerationTakesNoElectionTimeout(t *testing.T) {
+	for seed := range uint64(10) {
+		w := settledWorld(t, seed, 3)
+		old := w.leader()
+		claimed := old.epoch + 1
+		w.run(time.Duration(seed) * 7 * ms)
+		old.do(func() { old.member.Renew(claimed) })
+		if w.run(3 * heartbeatInterval); w.leader() == nil || w.leader().epoch <= claimed {
+			t.Errorf("seed %d: no server leads above epoch %d", seed, claimed)
+		}
+	}
+}

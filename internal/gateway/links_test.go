@@ -143,3 +143,16 @@ func TestServerThatIsNotServingGreetsThousandsOfLinksInTurn(t *testing.T) {
 		t.Errorf("it has greeted %d", c.messages)
 	}
 }
+
+func TestFirstServerToServeTellsEveryLinkAtOnce(t *testing.T) {
+	const links = 100
+	r := newRecorder(t)
+	for number := range uint64(links) {
+		r.LinkUp(r.now, 1+number)
+	}
+	r.SetState(r.now, false, false)
+	clear(r.sent)
+	if r.SetState(r.now, true, true); len(r.sent) != links {
+		t.Errorf("it told %d", len(r.sent))
+	}
+}

@@ -33,7 +33,7 @@ func TestHostStartsOnItsFirstChoiceAlthoughAnotherGreetsSooner(t *testing.T) {
 	for i := range 3 {
 		link := (home + 1 + i) % 3
 		y.Receive(y.now, link, status(link))
-		y.pass(5 * time.Millisecond)
+		y.pass(100 * time.Millisecond)
 	}
 	if y.inUse != home || y.moves != 1 {
 		t.Errorf("it uses link %d after %d moves, and its first choice is %d", y.inUse, y.moves, home)
@@ -191,6 +191,20 @@ func TestHostLeavesItsServersGapBetweenMessages(t *testing.T) {
 	}
 	if y.pass(busy.Gap); len(y.frames()) > 0 {
 		t.Error("it did not wait for an answer")
+	}
+}
+
+func TestFullMessageIsFollowedWithoutAGap(t *testing.T) {
+	y := newYard()
+	busy := status(y.inUse)
+	busy.Gap = 20 * time.Millisecond
+	y.Receive(y.now, y.inUse, busy)
+	for range wire.BatchEntries {
+		y.Report(y.now, 0, &wire.Report{Seq: y.stations[0].members[0].seq + 1, Pushed: true, Values: []float64{1}})
+	}
+	y.pass(time.Millisecond)
+	if y.push(); len(y.frames()) != 2 {
+		t.Error("the rest waited")
 	}
 }
 

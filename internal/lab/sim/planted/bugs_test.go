@@ -63,6 +63,31 @@ var bugs = []bug{
 		simulation(olderReport),
 	},
 	{
+		"a reply speaks of an instant before its query was sent",
+		[]edit{{"planner/round.go", "at = max(at, w.sent);", "at = max(at, w.sent.Add(-oldestInstant));"}},
+		simulation("no instant|wrong:|" + olderReport),
+	},
+	{
+		"a part is recalled for a later sample",
+		[]edit{{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""}},
+		simulation("wrong:"),
+	},
+	{
+		"a count is recalled after a bad reading",
+		[]edit{{"planner/recall.go", "c.upsets == p.store.Upsets[c.station] && ", ""}},
+		test("planner", "TestQuickReadsAndRecalledPartsAgreeWithTheFullTally"),
+	},
+	{
+		"a sample reaches back past a jump of its station's clock",
+		[]edit{{"planner/quick.go", "s.station.JumpedAt()", "-clock.Never"}},
+		test("planner", "TestSampleIsNotTakenToReachBackPastAJumpOfItsClock"),
+	},
+	{
+		"a new inventory keeps the evidence of sensors that it has changed",
+		[]edit{{"evidence/succeed.go", " || old.Digest != s.Stations[old.station].WantedDigest", ""}},
+		test("evidence", "TestNewInventoryKeepsEvidenceUnlessTheStationsSensorsHaveChanged"),
+	},
+	{
 		"a snapshot leaves older evidence in place",
 		[]edit{{"evidence/apply.go", "sensor.latestSeq != 0 && sensor.latestSeq < f.Promises[i].Seq", "false"}},
 		test("evidence", "TestSnapshotDropsEvidenceOlderThanAReportThatWasMissed"),

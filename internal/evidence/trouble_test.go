@@ -1,0 +1,34 @@
+package evidence
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+func TestRecoveryAndAReadingOutOfRangeAreListedAtOnce(t *testing.T) {
+	b, now := newBench(t), midway(10)
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: 2 * Overdue}}})
+	if !b.Trouble(now).Sensors[rated].Unreachable {
+		t.Error("the silent sensor is not listed")
+	}
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond}}})
+	if b.Trouble(now).Sensors[rated].Unreachable {
+		t.Error("it is still listed once it is back")
+	}
+	b.hear(10, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 10, Values: []float64{120}}}})
+	if !b.Trouble(now).Sensors[unrated].OutOfRange {
+		t.Error("the reading out of range is not listed")
+	}
+}
+
+// A count that the rate had settled must be read again.
+func TestBrokenRateUpsetsItsStation(t *testing.T) {
+	b := newBench(t)
+	before := b.Upsets[0]
+	b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{70}, RateBroken: true}}})
+	if b.Upsets[0] == before {
+		t.Error("it did not")
+	}
+}

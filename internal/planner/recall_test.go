@@ -1,0 +1,56 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
+)
+
+func TestRecalledPartIsReadAgainForARoundThatNeedsItsVouchesSooner(t *testing.T) {
+	for _, text := range []string{"sum(load)", "count(load > 60)"} {
+		b := newBench(t, within(1))
+		for i, deadlineMs := range []int{1000, 1000, 1000, 200} {
+			b.send(2100*ms+time.Duration(i)*50*ms, request(text, 5, deadlineMs))
+			b.await()
+		}
+		if len(b.needs) != 1 || b.needs[0].Deadline != 200*ms {
+			t.Errorf("%s with the shorter deadline noted %+v", text, b.needs)
+		}
+	}
+}
+
+func TestSampleIsNotTakenToReachBackPastAJumpOfItsClock(t *testing.T) {
+	b := newBench(t, within(1))
+	b.runUntil(2500 * ms)
+	station := &b.store.Stations[0]
+	jump := wire.Frame{Station: station.Name, Incarnation: 1, Seq: station.Seq + 1, Sampling: b.now.Add(time.Second)}
+	batch := evidence.Batch{Arrivals: []evidence.Arrival{{Process: 1, Move: 1, EchoAge: doubt, Frames: []wire.Frame{jump}}}}
+	b.store.Take(b.now, 1, evidence.Moment{Earliest: b.now, Latest: b.now, TrustedFrom: -clock.Never}, &batch, b)
+	only := &b.layOut([]int32{0}).parts[0]
+	for _, age := range []time.Duration{0, 100 * ms} {
+		r := &round{lane: &lane{deadline: time.Second}, instant: evidence.Instant{At: b.now.Add(-age)}}
+		if sure := b.summary(b.now, r, only) != nil; sure != (age == 0) {
+			t.Errorf("%v before the jump, the sample is sure: %v", age, sure)
+		}
+	}
+}
+
+func TestPartThatIsIdleForALongDeadlineIsNotRecalledForOneThatItsProbeWouldMiss(t *testing.T) {
+	b := newBench(t, within(5).away(400*ms))
+	b.runUntil(2500 * ms)
+	q := testtool.MustGet(b.catalog.Resolve("sum(load)", false))
+	set := b.layOut(q.Sets[0].Members)
+	set.memoryOf(b.now, q)
+	g := &group{layout: set, memory: set.memoryOf(b.now, q)}
+	r := &round{lane: &lane{arithmetic: arithmeticOf(q), deadline: time.Second}, instant: evidence.Instant{At: b.now}, needsNoted: true}
+	if !b.readQuickly(b.now, r, g, 0) || !b.recall(b.now, r, g, 0, 0) {
+		t.Fatal("it is not recalled for the long one")
+	}
+	if r.lane.deadline = 200 * ms; b.recall(b.now, r, g, 0, 0) {
+		t.Error("it is recalled")
+	}
+}
