@@ -130,7 +130,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 
 // ageClass is how many eighths of its deadline a query can make up for by an earlier instant.
 func (w *waiter) ageClass() int {
-	return int(8 * min(time.Duration(w.Request.AgeMs)*time.Millisecond, oldestInstant) / w.deadline())
+	return int(8 * time.Duration(w.Request.AgeMs) * time.Millisecond / w.deadline())
 }
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.

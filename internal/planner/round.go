@@ -89,7 +89,12 @@ func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
 		}
 		// One that a new inventory took out of its round goes back to the instant that its probes asked about.
 		if w.rounds == 0 {
-			at = max(at, p.confirmed.At.Add(-oldestInstant))
+			oldest := p.confirmed.At.Add(-oldestInstant)
+			if w.Request.AgeMs > 0 {
+				// So does a second try, as far as evidence is kept. Slow sensors have had time to tell of that instant, and no other.
+				oldest = min(oldest, w.replyBy.Add(w.Overtime-evidence.Memory))
+			}
+			at = max(at, oldest)
 		}
 	}
 	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.confirmed.Hidden}

@@ -188,3 +188,13 @@ func TestEvidenceOnItsWayIsAwaitedInOvertimeWithTheRefusalLeftBehind(t *testing.
 		}
 	}
 }
+
+func TestLateSecondTryOfALongQueryUsesWhatSlowSensorsToldOfItsFirst(t *testing.T) {
+	b, again := newBench(t, within(1).away(1800*ms)), request("sum(load)", 5, 3000)
+	again.SpentMs, again.AgeMs = 2800, 2800
+	b.runUntil(6400 * ms)
+	b.Ask(b.now, 1, Ask{Request: again, Left: 160 * ms}, clock.Never)
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
