@@ -99,7 +99,7 @@ type Frames []Frame
 
 // MarshalMsg implements msgp.Marshaler.
 func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
-	c := Codec{coder: coder{data: make([]byte, 0, frames.Msgsize())}, passing: new(stationState)}
+	c := Codec{coder: coder{data: make([]byte, 0, frames.Msgsize())}, unnumbered: new(stationState)}
 	c.frames(frames, 0)
 	return msgp.AppendBytes(to, c.data), nil
 }
@@ -107,7 +107,7 @@ func (frames Frames) MarshalMsg(to []byte) ([]byte, error) {
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (frames *Frames) UnmarshalMsg(from []byte) ([]byte, error) {
 	data, from, err := msgp.ReadBytesZC(from)
-	c := Codec{coder: coder{reading: true, data: data}, passing: new(stationState)}
+	c := Codec{coder: coder{reading: true, data: data}, unnumbered: new(stationState)}
 	if *frames = c.frames(nil, 0); !c.finished() {
 		err = ErrMalformed
 	}

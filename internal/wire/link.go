@@ -36,11 +36,11 @@ type Codec struct {
 	knownExtremes []Extreme
 	// remembered counts the sensors whose last readings are kept.
 	remembered int
-	// contacted counts those whose last contacts are. stranger stands in for any other.
+	// contacted counts those whose last contacts are. unkept stands in for any other.
 	contacted int
-	stranger  sensorState
-	// passing, if set, is the state of whichever station was named last. None is numbered, since the codec is for one short message.
-	passing *stationState
+	unkept    sensorState
+	// unnumbered, if set, is the state of whichever station was named last. None is numbered, since the codec is for one short message.
+	unnumbered *stationState
 }
 
 // stationState is what has last been said of a station on this connection.
@@ -149,12 +149,12 @@ func (c *Codec) codeDown(down Down) Down {
 
 // station codes a name as its number on this connection, or as zero and the name itself the first time.
 func (c *Codec) station(name *string) *stationState {
-	if c.passing != nil {
+	if c.unnumbered != nil {
 		if spelled := c.bytes([]byte(*name)); c.reading {
 			*name = string(spelled)
 		}
-		*c.passing = stationState{}
-		return c.passing
+		*c.unnumbered = stationState{}
+		return c.unnumbered
 	}
 	number := c.bits(uint64(c.byName[*name]), bits.Len(uint(len(c.stations))))
 	if number > uint64(len(c.stations)) {

@@ -36,9 +36,9 @@ func (c *Codec) sensor(index *uint16, s *stationState) *sensorState {
 
 func (c *Codec) stateOf(index uint16, s *stationState) *sensorState {
 	more := max(0, int(index)+1-len(s.sensors))
-	if c.passing != nil || c.contacted+more > maxContacted {
-		c.stranger = sensorState{}
-		return &c.stranger
+	if c.unnumbered != nil || c.contacted+more > maxContacted {
+		c.unkept = sensorState{}
+		return &c.unkept
 	}
 	s.sensors, c.contacted = append(s.sensors, make([]sensorState, more)...), c.contacted+more
 	return &s.sensors[index]
