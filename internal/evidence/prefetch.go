@@ -34,11 +34,11 @@ func (s *Store) PrefetchSensor(sensor int32) {
 	prefetch.Of(&s.Probes[sensor])
 }
 
-// prefetchReports does so for what a frame's reports will change. The frame need not fit.
+// prefetchReports does so for what a frame's reports will change.
 func (s *Store) prefetchReports(station int32, reports []wire.Report) {
-	own := &s.Inventory.Stations[station]
+	first := s.Inventory.Stations[station].First
 	for i := range reports {
-		sensor := min(own.First+int32(reports[i].Sensor), own.End-1)
+		sensor := first + int32(reports[i].Sensor)
 		prefetch.Of(&s.Sensors[sensor])
 		prefetch.Of(&s.Probes[sensor])
 		prefetch.Of(&s.sketches[sensor])

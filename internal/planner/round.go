@@ -21,7 +21,7 @@ const (
 	oldestInstant = 200 * time.Millisecond
 )
 
-// round answers queries about one instant, which is later than all their arrivals.
+// round answers queries about one instant, by which all of them had been sent.
 type round struct {
 	lane    *lane
 	instant evidence.Instant
