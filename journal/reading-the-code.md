@@ -148,3 +148,47 @@ every second. The table gives refusals in 20 s, from 2 s after that link went ba
 In the first 2 s of that loss, ca507f8 refused 276 and 3865247 refused 19. The cause was not found.
 
 Three servers of 3865247 were replaced in turn by ca507f8, under that release's field and client. The run was valid: 3,000 sensors, 14,175 queries.
+
+## A sixth reading
+
+This one took all that came after c3f1fc9: recalled parts, early instants, fallbacks, interim refusals, joined messages, raw sockets, the bound on
+generations, changes of inventory, and the coding of contacts. No way to a false interval was found. Each fault has a test that failed first.
+
+| fault | how it showed | fix |
+| --- | --- | --- |
+| The Go client's `Watch` lent a request's `age_ms` to every round, so a round could speak of an instant before it was asked | By reading | A round has no age |
+| A query that lost its round at the last moment, as to a new inventory, was refused from the limits although it had a fallback | By reading. In 1,500 seeds, 30 begun queries got the limits, some of them rightly as `no_quorum` | It is left to its fallback |
+| An overdue query that had been met since its last look could be answered without its `list` or `explain` | By reading. In those seeds 25 queries were met and still waiting, and none of them was overdue | A reply without a last look is a refusal |
+| An on-demand sensor that was slow when last read had the next query refused at once, however long it had been well | Seed 1000700170, which fails at c3f1fc9 too | The round waits a declared round trip for the read that it has just sent |
+
+A build for this reading tallied each part afresh whenever it was recalled or kept, and compared the two. These are counts over 2,400 seeds, at 7cf090e.
+
+| the part | reads | narrower than a fresh one | wider |
+| --- | --- | --- | --- |
+| recalled | 490,000 | 5 | 0 |
+| kept by its round | 1,220,000 | 7 | 2 |
+
+All five recalled parts lay on a boundary between samples by the later view, and not by the earlier. The others were not traced. Every reply of those
+seeds was true. A wider part can make a refusal less than the tightest. The likely cause is that a part does not await a vouch for a sensor that is silent.
+
+49 rules and margins of the new code were taken out, one at a time. The tests of the nearest packages missed 32. The simulation's tests, run with about half of those at a time,
+failed in four places. 28 now have a test of their own. Three of them guard true replies:
+
+- A new inventory drops the evidence of a station whose sensors have changed.
+- A broken rate makes a count read its parts again.
+- A sample does not reach back past a jump of its station's clock.
+
+Four have none, and cannot make a reply untrue: reading an unsure part again at any frame, not recalling a sum's part that has been probed, keeping a
+round's instant through a new inventory, and staying unready while a tick is behind. The simulation's witness is shown the store as it is when a part is recalled, so
+only the check of values sees a wrong recall. A planted bug shows that it does.
+
+| trial | result |
+| --- | --- |
+| 1,200 seeds with a message taken to last 20 ms, not 0.1, so that gaps come under random faults | Nothing untrue. One seed failed by the on-demand fault above |
+| A build with the race detector; 2,000 sensors, 4,254 queries and eight changes of inventory | Valid, and no race |
+| The planted bugs, with five new ones | All caught |
+| `deadcode -test ./...`, and a search for repeated runs of six lines in the new code | Only generated code, imports and the two assembly files |
+| 71 other savings of an inventory, and 126 of two exports | None was misread without a word, apart from cells whose text had been changed |
+
+Each step above the field's generation now multiplies the epoch by 32. So three honest returns to older disks of one cluster reach the bound, after which
+the field processes must be restarted. With doubling that took about fourteen. It was left, since a restore into a new cluster does not multiply.
