@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/tagged"
@@ -51,11 +52,12 @@ func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error
 	return made, nil
 }
 
-// shedLines is the refusals of one chunk, which are written and counted as one.
+// shedLines is the refusals of the chunks that waited together, which are written and counted as one.
 // Equal requests get one id and one record between them, so that a flood does not fill the record.
 type shedLines struct {
 	lines   []byte
 	count   int
+	since   clock.Time
 	replies map[*cachedRefusal]*shedReply
 }
 
@@ -72,7 +74,7 @@ func (s *stream) shed(shed *shedLines, q *activeQuery, tag uint64, known *cached
 		reply = &shedReply{record: recordOf(q, known.reply)}
 		reply.record.ID = s.ids.next()
 		if reply.body = slices.Concat(known.refusal, []byte(`,"id":"`+reply.record.ID+`"}`)); shed.replies == nil {
-			shed.replies = map[*cachedRefusal]*shedReply{}
+			shed.replies, shed.since = map[*cachedRefusal]*shedReply{}, clock.Now()
 		}
 		shed.replies[known] = reply
 	}
@@ -90,4 +92,5 @@ func (s *stream) oweShed(shed *shedLines) {
 	}
 	s.owed.Add(1)
 	s.ready(&response{shed: shed.lines, lines: shed.count})
+	*shed = shedLines{}
 }

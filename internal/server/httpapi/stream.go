@@ -88,7 +88,7 @@ func (s *stream) read(r *http.Request) error {
 		if r.Context().Err() != nil {
 			return nil
 		}
-		if err := s.takeChunk(r, c); err != nil {
+		if err := s.takeChunks(r, c); err != nil {
 			return err
 		}
 		if len(s.backlog.chunks) > 0 {
@@ -98,8 +98,19 @@ func (s *stream) read(r *http.Request) error {
 	return s.backlog.err
 }
 
+// takeChunks goes on to those that are waiting, and sheds their lines together. So the further behind it is, the less each costs.
+func (s *stream) takeChunks(r *http.Request, first chunk) error {
+	var shed shedLines
+	defer s.oweShed(&shed)
+	err := s.takeChunk(r, first, &shed)
+	for waiting := min(len(s.backlog.chunks), backlogChunks/4); waiting > 0 && shed.count > 0 && err == nil; waiting-- {
+		err = s.takeChunk(r, <-s.backlog.chunks, &shed)
+	}
+	return err
+}
+
 // takeChunk checks the token anew, since it may have been changed or revoked.
-func (s *stream) takeChunk(r *http.Request, c chunk) error {
+func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 	if !s.warned && s.draining.Load() {
 		s.warned = true
 		s.owe(tagged.Unasked, errDraining)
@@ -107,8 +118,6 @@ func (s *stream) takeChunk(r *http.Request, c chunk) error {
 	who, denied := s.authorize(r, registry.Reader)
 	queued := clock.Now().Sub(c.waitingSince)
 	s.conn.needed(c.read)
-	var shed shedLines
-	defer s.oweShed(&shed)
 	for text := range bytes.Lines(c.lines) {
 		if text = bytes.TrimRight(text, "\r\n"); len(text) == 0 {
 			continue
@@ -128,7 +137,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk) error {
 			s.owe(line.Tag, denied)
 		default:
 			q := activeQuery{who: who, conn: s.conn, gone: s.gone, sent: sent, received: c.read}
-			if err := s.take(&q, line, queued, &shed); err != nil {
+			if err := s.take(&q, line, queued, shed); err != nil {
 				s.owe(line.Tag, err)
 			}
 		}
@@ -156,6 +165,9 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 		}
 		s.shed(shed, q, line.Tag, known)
 		return nil
+	}
+	if shed.count > 0 && clock.Now().Sub(shed.since) > leastPatience/2 {
+		s.oweShed(shed) // Beginning queries is slow just now, and those refusals must not wait for it.
 	}
 	s.owed.Add(1)
 	p := &response{tag: line.Tag, activeQuery: *q}
