@@ -37,18 +37,21 @@ type activeQuery struct {
 	question *query.Question
 	times    timetable.Timetable
 	ticket   uint64
-	timer    *time.Timer
 	asked    bool
 	// fallback is the engine's latest refusal, for if its reply does not come in time.
 	reply, fallback *api.Reply
 }
 
-// unsettled holds the active queries that wait for their turn or for the engine. Its lock guards their timers.
+// unsettled holds the active queries that wait for their turn or for the engine.
 type unsettled struct {
 	sync.Mutex
 	byTicket   map[uint64]*activeQuery
 	lastTicket uint64
 	crowd      timetable.Crowd
+	looks      looks
+	// timer is set for the first of the looks, unless they are being taken already.
+	timer   *time.Timer
+	looking bool
 }
 
 func (u *unsettled) any() bool {
@@ -100,7 +103,7 @@ func (h *Handler) begin(q *activeQuery) (err error) {
 	return nil
 }
 
-// advance runs when q begins and on its timer. It asks the engine once it is q's turn, and gives up when that has taken too long.
+// advance runs when q begins and at each of its looks. It asks the engine once it is q's turn, and gives up when that has taken too long.
 func (h *Handler) advance(q *activeQuery) {
 	now, sooner := clock.Now(), q.times.Sooner(h.lag.estimate())
 	h.unsettled.Lock()
@@ -115,7 +118,7 @@ func (h *Handler) advance(q *activeQuery) {
 	}
 	waiting := next > now && (!ask || left > 0)
 	if waiting {
-		q.timer = time.AfterFunc(next.Sub(now), func() { h.advance(q) })
+		h.lookAt(now, next, q.ticket)
 		if q.interim != nil && now >= q.sent.Add(q.times.GiveUpStarved) && q.times.Work <= longestBriefReply {
 			q.interim(h.refusalSoFar(q))
 			q.interim = nil
@@ -227,9 +230,6 @@ func (h *Handler) finish(q *activeQuery, late bool) {
 }
 
 func (h *Handler) release(q *activeQuery) {
-	if q.timer != nil {
-		q.timer.Stop()
-	}
 	for _, work := range [...]*share.Work{&q.work, &q.replyWork} {
 		if work.Memory > 0 {
 			h.limiter.Release(work)

@@ -39,7 +39,7 @@ func TestOnlyTheServerCanMakeAReplyCountAsLate(t *testing.T) {
 		h, engine := newHandler(t, nil)
 		engine.asked = func(ticket uint64) {
 			h.unsettled.Lock()
-			h.unsettled.byTicket[ticket].timer.Stop() // as if it had no core to run on
+			h.unsettled.looks = nil // as if it had no core to run on
 			h.unsettled.Unlock()
 			time.Sleep(c.working)
 			h.Settle(ticket, &api.Reply{Status: api.Answer})
