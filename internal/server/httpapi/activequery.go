@@ -225,6 +225,7 @@ func (q *activeQuery) lateAt(ready clock.Time) bool {
 
 // finish counts a reply that has been written.
 func (h *Handler) finish(q *activeQuery, late bool) {
+	h.chargeWaste(q)
 	h.release(q)
 	h.metrics.replied(q.reply, clock.Now().Sub(q.sent), late)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// What a small query costs a server, engine included, by each way of asking.
 	lineCost, requestCost = 15 * time.Microsecond, 60 * time.Microsecond
+	// wasteCost is for a query that was admitted, but that the engine had no time for. It shows that the costs above are too low just now.
+	wasteCost = 300 * time.Microsecond
 	// A reply that takes longer than this to make is lengthy work.
 	longestBriefReply = time.Millisecond
 	// workPerMemory makes a large reply hold more of the limiter's memory, up to mostMemory, which an idle server has room for.
@@ -51,6 +53,13 @@ func (h *Handler) reserve(q *activeQuery, work *share.Work) bool {
 	}
 	q.startAt = max(q.startAt, now.Add(wait))
 	return ok
+}
+
+// chargeWaste has a caller's next queries shed on arrival, which is ten times cheaper, until those that are admitted get an answer again.
+func (h *Handler) chargeWaste(q *activeQuery) {
+	if q.asked && q.reply.Reason == api.Overloaded && q.reply.Version == 0 {
+		h.limiter.Admit(clock.Now(), &share.Work{Caller: q.work.Caller, Cost: wasteCost}, q.times.Deadline)
+	}
 }
 
 // admitQuestion charges for what the question adds to an admitted query.

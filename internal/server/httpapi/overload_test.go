@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/tagged"
 )
 
@@ -73,4 +75,33 @@ func TestAStreamIsOnTimeInAnOverloadAndAnsweredSoonAfter(t *testing.T) {
 			t.Errorf("%d of %d got replies, %d late; %d were refused in the surge, and %d after it", replied, sent, late, refusedInSurge, refusedAfter)
 		}
 	})
+}
+
+func TestQueriesThatTheEngineHasNoTimeForGetLaterOnesShedOnArrival(t *testing.T) {
+	const lines, perMs = 20_000, 10
+	for _, answers := range []bool{true, false} {
+		h, engine := newHandler(t, nil)
+		var asked atomic.Int64
+		engine.asked = func(ticket uint64) {
+			if asked.Add(1); answers {
+				h.Settle(ticket, &api.Reply{Status: api.Answer})
+			}
+		}
+		testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+		h.limiter = share.NewLimiter(1, 1<<16)
+		inVirtualTime(t, func(t *testing.T) {
+			body, writer := io.Pipe()
+			go func() {
+				defer func() { _ = writer.Close() }()
+				for range lines / perMs {
+					time.Sleep(ms)
+					testtool.MustGet(writer.Write(bytes.Repeat([]byte(`1 0 {"query":"sum(load)","accuracy":1,"deadline_ms":200}`+"\n"), perMs)))
+				}
+			}()
+			h.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", body))
+		})
+		if answers && asked.Load() < lines || !answers && asked.Load() > lines*2/3 {
+			t.Errorf("an engine that answers (%v) was given %d of %d", answers, asked.Load(), lines)
+		}
+	}
 }
