@@ -171,15 +171,15 @@ A build for this reading tallied each part afresh whenever it was recalled or ke
 All five recalled parts lay on a boundary between samples by the later view, and not by the earlier. The others were not traced. Every reply of those
 seeds was true. A wider part can make a refusal less than the tightest. The likely cause is that a part does not await a vouch for a sensor that is silent.
 
-49 rules and margins of the new code were taken out, one at a time. The tests of the nearest packages missed 32. The simulation's tests, run with about half of those at a time,
-failed in four places. 28 now have a test of their own. Three of them guard true replies:
+49 rules and margins of the new code were taken out, one at a time. The tests of the nearest packages missed 29. The simulation's tests, run with those in two batches,
+failed in four places. 27 now have a test of their own. Three of them guard true replies:
 
 - A new inventory drops the evidence of a station whose sensors have changed.
 - A broken rate makes a count read its parts again.
 - A sample does not reach back past a jump of its station's clock.
 
-Four have none, and cannot make a reply untrue: reading an unsure part again at any frame, not recalling a sum's part that has been probed, keeping a
-round's instant through a new inventory, and staying unready while a tick is behind. The simulation's witness is shown the store as it is when a part is recalled, so
+Two have none, and cannot make a reply untrue: reading an unsure part again at any frame, and not recalling a sum's part that has been probed.
+The simulation's witness is shown the store as it is when a part is recalled, so
 only the check of values sees a wrong recall. A planted bug shows that it does.
 
 | trial | result |
@@ -190,5 +190,8 @@ only the check of values sees a wrong recall. A planted bug shows that it does.
 | `deadcode -test ./...`, and a search for repeated runs of six lines in the new code | Only generated code, imports and the two assembly files |
 | 71 other savings of an inventory, and 126 of two exports | None was misread without a word, apart from cells whose text had been changed |
 
-Each step above the field's generation now multiplies the epoch by 32. So three honest returns to older disks of one cluster reach the bound, after which
-the field processes must be restarted. With doubling that took about fourteen. It was left, since a restore into a new cluster does not multiply.
+Each step above the field's generation now multiplies the epoch by 32. So three honest returns to older disks of one cluster can reach the bound, and
+a fourth then needs the field processes restarted. With doubling that took about fourteen. It was left, since a restore into a new cluster does not multiply.
+
+One gap was found by reading, and was neither reproduced nor closed. When a sensor comes back within its limits, its report tells of its last three samples only.
+A second try can speak of an instant up to 5 s old, for which the sensor then stands at its declared limits although it was outside them. Promise 1 assumes that limits hold.

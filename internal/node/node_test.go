@@ -179,3 +179,16 @@ func TestServerThatWasPausedDoesNotReportTheFieldLost(t *testing.T) {
 		}
 	}
 }
+
+func TestServerThatWasAwayInvitesNoQueriesWhileItIsBehind(t *testing.T) {
+	g := newRig(t, 1)
+	s := g.servers[0]
+	g.mustAnswer(1)
+	s.awayAt = g.now.Add(-time.Minute)
+	for _, behind := range []bool{true, false} {
+		s.behind = behind
+		if s.settle(false); s.Answering(g.now) == behind {
+			t.Errorf("it is behind: %v, and invites queries: %v", behind, s.Answering(g.now))
+		}
+	}
+}

@@ -101,3 +101,15 @@ func TestLoneClientIsNotHeldBackByItsOwnUseOfTime(t *testing.T) {
 		t.Errorf("its turn is %+v", tasks)
 	}
 }
+
+func TestQueryThatHasLostItsRoundKeepsItsInstant(t *testing.T) {
+	b := newBench(t, within(5).away(900*ms))
+	b.send(2600*ms, request("sum(load)", 0, 2000))
+	b.runUntil(3200 * ms)
+	instant, next := b.rounds[0].instant.At, evidence.NewStore(b.store.Inventory, b.store.Layout)
+	next.Succeed(b.now, b.store)
+	b.Use(b.now, b.catalog, next)
+	if b.step(); b.rounds[0].instant.At != instant {
+		t.Errorf("it has moved by %v", b.rounds[0].instant.At.Sub(instant))
+	}
+}
