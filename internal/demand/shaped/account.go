@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
@@ -47,7 +48,12 @@ type account struct {
 	widths  shape.Widths
 	// regrow says that a frequent question rests on a promise that was only a guess.
 	regrow bool
+	// surcharge is what a push adds to the cost of its station's vouch, which then cannot be priced by this sensor.
+	surcharge float32
 }
+
+// pushCost is what a push adds to the field cost.
+func (a *account) pushCost(state *evidence.Sensor) float64 { return state.Cost + float64(a.surcharge) }
 
 // charge is one sum's part in one account.
 type charge struct {

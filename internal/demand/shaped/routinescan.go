@@ -1,6 +1,7 @@
 package shaped
 
 import (
+	"math"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -24,12 +25,12 @@ func (a *account) unfit(now clock.Time, state *evidence.Sensor) bool {
 // routineScan looks at the next sample groups in turn, and adds the sensors that need a contact whatever is asked of them.
 //
 // Every sensor is met once, so that the first question about it finds a profile to solve a price from.
-// And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise.
+// And a vouch costs as much as the cheapest sensor that it speaks for, so that one should hold a promise, and seldom push.
 func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 	for sampleGroups, seen := 0, int32(0); sampleGroups < len(p.store.SampleGroups) && seen < routineScanSensors; sampleGroups++ {
 		sampleGroup := &p.store.SampleGroups[p.nextSampleGroup]
 		p.nextSampleGroup, seen = (p.nextSampleGroup+1)%len(p.store.SampleGroups), seen+sampleGroup.End-sampleGroup.First
-		cheapest, promised, asked := sampleGroup.First, int32(-1), total(0)
+		cheapest, promised, asked, secondCost := sampleGroup.First, int32(-1), total(0), math.Inf(1)
 		grown := int64((grownUp + regrowSpread*time.Duration(p.nextSampleGroup%turns)/turns) / sampleGroup.Period)
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
 			state, a := &p.store.Sensors[i], &p.accounts[i]
@@ -37,12 +38,17 @@ func (p *Policy) routineScan(now clock.Time, sensors []int32) []int32 {
 			if asked = max(asked, a.asked); state.Seq == 0 || a.regrow && state.LatestSample-state.ReadAt >= grown {
 				sensors, a.regrow = append(sensors, i), false
 			}
-			if state.Cost < p.store.Sensors[cheapest].Cost {
-				cheapest = i
+			if least := p.store.Sensors[cheapest].Cost; state.Cost < least {
+				cheapest, secondCost = i, least
+			} else if i != cheapest {
+				secondCost = min(secondCost, state.Cost)
 			}
 			if state.Promise.Live() && (promised < 0 || state.Cost < p.store.Sensors[promised].Cost) {
 				promised = i
 			}
+		}
+		if !math.IsInf(secondCost, 1) {
+			p.accounts[cheapest].surcharge = float32((secondCost - p.store.Sensors[cheapest].Cost) * asked.chance())
 		}
 		if promised >= 0 && asked.chance() > vouchedShare && p.store.Sensors[cheapest].Cost < p.store.Sensors[promised].Cost {
 			sensors = append(sensors, cheapest)

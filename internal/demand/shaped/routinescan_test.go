@@ -53,3 +53,17 @@ func TestPromiseWithNoLeaseIsRenewedOnlyWhereAProbeWouldBeTooLate(t *testing.T) 
 		t.Errorf("these were renewed: %v", renewed)
 	}
 }
+
+func TestSensorThatKeepsItsStationsVouchCheapIsSparedPushes(t *testing.T) {
+	s, all := newSite(t, 100), set(0, 100)
+	for i := 1; i < len(s.store.Sensors); i++ {
+		s.store.Sensors[i].Cost = 50
+	}
+	s.pass(20, func() {
+		s.Asked(s.now, sum, all, 100, time.Second)
+		s.Renewals(s.now)
+	})
+	if cheap, dear := s.Terms(s.now, 0, false).Price, s.Terms(s.now, 1, false).Price; dear == 0 || cheap > 1.2*dear {
+		t.Errorf("a push of either costs about 50, but the cheap one pays %g for width and a dear one %g", cheap, dear)
+	}
+}

@@ -128,7 +128,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		others -= totalOf(s.price.charges[i].price)
 	}
 	scale := math.Abs(s.weights.Of(s.members[i]))
-	m := member{widths: &a.widths, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / state.Cost}
+	m := member{widths: &a.widths, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
 	if probeLags*state.Lag <= s.deadline {
 		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
 	}
@@ -275,7 +275,7 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 		return 0
 	}
 	p.enterSampleGroup(state.SampleGroup)
-	own := c.worth * math.Abs(s.weights.Of(s.members[i])) * v.chance / state.Cost
+	own := c.worth * math.Abs(s.weights.Of(s.members[i])) * v.chance / a.pushCost(state)
 	if a.drawn {
 		// A member that the sum would probe anyway gains nothing by a narrower band.
 		m := p.member(i, state, a)
