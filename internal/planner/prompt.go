@@ -18,6 +18,9 @@ func longestPromptTrip(deadline time.Duration) time.Duration {
 
 func isPrompt(trip, deadline time.Duration) bool { return trip <= longestPromptTrip(deadline) }
 
+// Where signals are over rareSignals apart, a changed delay is for long known from just one. It may be luckySignal of that.
+const rareSignals, luckySignal = 2 * time.Second, 0.6
+
 // isSlow reports whether a periodic sensor is surely not prompt. A measured delay is noisy, so unless the inventory agrees
 // it counts only if it is far above that, and then at its luckiest.
 func (s *setting) isSlow(sensor int32) bool {
@@ -25,8 +28,11 @@ func (s *setting) isSlow(sensor int32) bool {
 	if s.sampleGroup.Kind != wire.Periodic || isPrompt(trip, s.deadline) {
 		return false
 	}
-	declared := s.store.Inventory.Sensors[sensor].Latency
-	return !isPrompt(declared, s.deadline) || trip > 2*declared && !isPrompt(scaled(trip, luckyTrip), s.deadline)
+	declared, luck := s.store.Inventory.Sensors[sensor].Latency, luckyTrip
+	if s.sampleGroup.Period > rareSignals {
+		luck = luckySignal
+	}
+	return !isPrompt(declared, s.deadline) || trip > 2*declared && !isPrompt(scaled(trip, luck), s.deadline)
 }
 
 // atWorst is how wide a blocker may be in later rounds. It is zero for one that slowWidth counts.

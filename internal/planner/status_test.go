@@ -189,3 +189,15 @@ func TestPlanTooLongForTheDeadlineIsNotSentOverAndOver(t *testing.T) {
 		t.Errorf("it sent %d probes", len(b.probed))
 	}
 }
+
+func TestDelayThatIsKnownFromOneSignalMustBeFarTooLongToCountAsSlow(t *testing.T) {
+	b := newBench(t, within(1))
+	isSlow := func(period, measured time.Duration) bool {
+		b.store.Sensors[0].Lag = measured / 2
+		s := setting{store: b.store, sampleGroup: &evidence.SampleGroup{Period: period}, deadline: 2 * time.Second}
+		return s.isSlow(0)
+	}
+	if often, rare, far := isSlow(time.Second, 2100*ms), isSlow(10*time.Second, 2100*ms), isSlow(10*time.Second, 2800*ms); !often || rare || !far {
+		t.Errorf("slow: %v with many signals, %v with one, and %v with one that is far too late", often, rare, far)
+	}
+}
