@@ -363,6 +363,21 @@ func TestRefusalInHandDoesNotCutAReadyServerShort(t *testing.T) {
 	})
 }
 
+func TestLateOverloadIsTriedElsewhereOnlyIfTheQueryWasNeverBegun(t *testing.T) {
+	for version, want := range map[string]api.Status{"0": api.Answer, "7": api.Refusal} {
+		p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+		home, overloaded := p.homeOf(aQuestion.Query), `{"status":"refusal","reason":"overloaded","low":0,"high":9,"version":`+version+"}"
+		p.servers[home].carrier = lateCarrier{cannedCarrier(overloaded), 400 * time.Millisecond}
+		p.servers[1-home].carrier = cannedCarrier(`{"status":"answer","low":1,"high":2}`)
+		p.servers[1-home].fullUntil.Store(int64(-clock.Never)) // Virtual time begins before the process did.
+		synctest.Test(t, func(t *testing.T) {
+			if reply, err := newRace(p, aQuestion, time.Now().Add(time.Second)).run(t.Context()); err != nil || reply.Status != want {
+				t.Errorf("with version %s got %+v, %v", version, reply, err)
+			}
+		})
+	}
+}
+
 // lateCarrier gives its reply shortly before the deadline.
 type lateCarrier struct {
 	cannedCarrier

@@ -194,8 +194,8 @@ func (r *race) settles(o outcome) bool {
 		return isMistake(o.err)
 	}
 	if o.reply.Reason == api.Overloaded {
-		// One that comes late is from the evidence, and leaves another server too little time to do better.
-		if time.Until(r.deadline) < r.allowed/2 && r.best == nil && !slices.Contains(r.standing, running) {
+		// One that comes late from the evidence leaves another server too little time to do better. One without a version was never begun.
+		if o.reply.Version != 0 && time.Until(r.deadline) < r.allowed/2 && r.best == nil && !slices.Contains(r.standing, running) {
 			return true
 		}
 		r.standing[o.server] = overloaded
