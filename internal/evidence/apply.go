@@ -26,9 +26,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 			alarm(sensor, "changed faster than its max_rate, which is no longer trusted")
 		}
 	}
-	stretch := func(sensor int32, reading float64) {
+	stretch := func(sensor int32, reading float64, sample int64) {
 		was := s.Sensors[sensor].OutOfRange
-		s.stretch(sensor, reading)
+		s.stretch(sensor, reading, sample)
 		if is := s.Sensors[sensor].OutOfRange; is && !was {
 			alarm(sensor, fmt.Sprintf("read %v, which is outside its min and max", reading))
 		}
@@ -41,7 +41,7 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		wasBad, wasOutOfRange := s.Sensors[index].Bad, s.Sensors[index].OutOfRange
 		loseRate(index, r.RateBroken)
 		if r.Seq > s.Sensors[index].Seq {
-			stretch(index, r.Values[len(r.Values)-1])
+			stretch(index, r.Values[len(r.Values)-1], r.Sample)
 		}
 		if s.Layout.RequestOf(index) != nil {
 			s.recordLive(index, r, f.Sampling)
@@ -63,10 +63,11 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 	}
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
+		current := f.Sampling.Sample(s.SampleGroups[s.Sensors[first+int32(health.Sensor)].SampleGroup].SampleLength)
 		if health.OutOfRange != nil {
-			stretch(first+int32(health.Sensor), *health.OutOfRange)
+			stretch(first+int32(health.Sensor), *health.OutOfRange, current)
 		} else if health.Lag > 0 {
-			stretch(first+int32(health.Sensor), math.NaN())
+			stretch(first+int32(health.Sensor), math.NaN(), current)
 		}
 		if health.Lag > 0 {
 			s.Sensors[first+int32(health.Sensor)].Heard = true
@@ -105,17 +106,22 @@ func (s *Store) carry(index int32, promise wire.Promise) {
 	s.redraw(index)
 }
 
-// stretch has a sensor stand at its declared limits, stretched to hold its latest reading.
-func (s *Store) stretch(index int32, reading float64) {
+// stretch has a sensor stand at its declared limits, stretched to hold its latest reading, from a sample on.
+func (s *Store) stretch(index int32, reading float64, sample int64) {
 	sensor := &s.Sensors[index]
 	if !sensor.OutOfRange && sensor.Limits.Contains(reading) {
 		return
 	}
 	declared := s.Inventory.Sensors[index].Limits
 	if limits := declared.Stretch(reading); limits != sensor.Limits {
+		both, sampleGroup := limits.Hull(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
 		sensor.Limits, sensor.OutOfRange = limits, limits != declared
 		s.forgetSensor(index) // A rate must not carry the old limits on.
-		s.changed(s.SampleGroups[sensor.SampleGroup].Station)
+		// A round may still speak of an earlier sample, which the new limits need not hold.
+		for k := sample - sampleGroup.rowMask; k < sample && both != limits; k++ {
+			s.row(sampleGroup, k)[index-sampleGroup.First] = cell{Interval: both, sample: uint32(k), mark: 2 * max(sensor.Seq, 1)}
+		}
+		s.changed(sampleGroup.Station)
 	}
 }
 

@@ -32,3 +32,12 @@ func TestBrokenRateUpsetsItsStation(t *testing.T) {
 		t.Error("it did not")
 	}
 }
+
+func TestEarlierSamplesStayStretchedWhenASensorIsBackWithinItsLimits(t *testing.T) {
+	b := newBench(t)
+	b.hear(5, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 2, Sample: 5, Values: []float64{120}}}})
+	b.hear(10, wire.Frame{Reports: []wire.Report{{Sensor: unrated, Seq: 3, Sample: 10, Values: []float64{60}}}})
+	b.expect(unrated, midway(7), 0, 120)
+	b.expect(unrated, midway(10), 60, 60)
+	b.expect(unrated, midway(11), 0, 100)
+}
