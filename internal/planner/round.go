@@ -43,6 +43,8 @@ type round struct {
 	took time.Duration
 	// needsNoted says that the gateways have been told which vouches the round depends on.
 	needsNoted bool
+	// paced says that it has sent a plan too large to leave at once.
+	paced bool
 	// resent says that some waiter came with part of its deadline spent.
 	resent  bool
 	witness Witness

@@ -35,11 +35,11 @@ func (l *lane) latelyLost(r *round, g *group) float64 {
 
 // yetToFail is the width that will surely go silent too, if those that have yet to take a sample fail like those that have.
 func (p *Planner) yetToFail(now clock.Time, r *round, g *group) float64 {
-	began, width, stations := clock.Never, 0.0, map[int32]bool{}
+	began, width, stations, wholeStations := clock.Never, 0.0, map[int32]bool{}, false
 	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 		if o.why == api.WhySilent && o.silentSince >= s.view.Began.Add(-s.sampleGroup.Period/2) {
 			began, stations[s.sampleGroup.Station] = min(began, o.silentSince), true
-			width += s.atWorst(r.lane.arithmetic, sensor, term, o)
+			width, wholeStations = width+s.atWorst(r.lane.arithmetic, sensor, term, o), wholeStations || now >= s.silentAt
 		}
 		return true
 	})
@@ -49,7 +49,10 @@ func (p *Planner) yetToFail(now clock.Time, r *round, g *group) float64 {
 	}
 	tried := 0
 	for _, part := range g.parts {
-		if p.store.View(part.sampleGroup, r.instant).Began.Add(p.store.SampleGroups[part.sampleGroup].SlowestLag) >= began {
+		// A station shows whether it is cut off as soon as it is asked for anything.
+		silentAt, _ := p.store.SilentAt(part.station)
+		if wholeStations && (now >= silentAt || p.store.Stations[part.station].SpokeAt >= began) ||
+			p.store.View(part.sampleGroup, r.instant).Began.Add(p.store.SampleGroups[part.sampleGroup].SlowestLag) >= began {
 			tried += int(part.end - part.first)
 		}
 	}

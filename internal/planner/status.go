@@ -146,7 +146,7 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	}
 	promised := basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start &&
 		(s.view.Last > state.LatestSample || state.Latest == state.Limits)
-	if last.Covers(&s.view, s.instant) && !last.Skips(&s.view) {
+	if last.Covers(&s.view, s.instant) && !last.Skips(&s.view) && !s.overtakes(state, last) {
 		if !last.InFlight && last.From <= s.view.First {
 			return blocked(spent, api.WhyTooSlow)
 		}
@@ -165,6 +165,15 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
+}
+
+// overtakes reports whether a probe is still waiting for its turn in another round's large plan, and would be too late for this one.
+func (s *setting) overtakes(state *evidence.Sensor, last *evidence.Probe) bool {
+	if !last.InFlight || s.large || s.round.paced {
+		return false
+	}
+	leftAt := last.LeftAt(&s.view, s.instant)
+	return leftAt > s.now.Add(evidence.Slack) && leftAt.Add(batchTimeOf(s.roundTrip(state))) > s.replyBy
 }
 
 // restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
