@@ -65,8 +65,8 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			g.holdUntil = until
 			break
 		}
-		// Probes that make up for blockers serve only this sample, so late ones would only hold up other queries' probes.
-		if _, inTime := p.pace(now, r, g, chosen.probes); !inTime && !g.pastHelp && g.total.blockers > 0 && !r.lane.extreme {
+		// Late probes bring narrower promises for later rounds, but no promise is narrow enough if blockers take nearly all.
+		if _, inTime := p.pace(now, r, g, chosen.probes); !inTime && !g.pastHelp && !r.lane.extreme && target < smallFavour*g.total.blocked.Width() {
 			g.pastHelp = true
 			p.sum(now, r, g)
 			continue
