@@ -197,7 +197,11 @@ func (s *Store) vouch(station int32, vouch *wire.Vouch) (cheapest float64) {
 			if len(behind) > 0 && first+int32(behind[0].Sensor) == i {
 				through, behind = min(through, behind[0].Through), behind[1:]
 			}
-			if s.extend(sampleGroup, i, through) && cheapest != 1 {
+			added := s.extend(sampleGroup, i, through)
+			if added && sampleGroup.Troubled && s.Lag(i) == Unhealthy {
+				s.reviseOne(station, i) // Readers do not await a vouch for a silent sensor.
+			}
+			if added && cheapest != 1 {
 				if cost := s.Sensors[i].Cost; cheapest == 0 || cost < cheapest {
 					cheapest = cost
 				}

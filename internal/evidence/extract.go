@@ -100,6 +100,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 	p := s.process(x.Process.Key)
 	if p.HeardAt = max(p.HeardAt, at.Latest.Add(-x.Process.SilentFor)); x.Process.Move > p.Move {
 		p.Gateway, p.Move, p.RoundTrip = x.Process.Gateway, x.Process.Move, x.Process.RoundTrip+p.Gap
+		p.setGap(s.gaps[p.Gateway])
 	}
 	if order := c.compare(x.Incarnation, p.Key); order < 0 || order == 0 && (x.Seq < c.Seq || x.Seq == c.Seq && c.Synced) {
 		return

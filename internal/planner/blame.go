@@ -53,3 +53,30 @@ func (p *replier) blameSensor(s *setting, sensor int32, o *status) {
 		station.SilentMs = max(station.SilentMs, s.now.Sub(o.silentSince).Milliseconds())
 	}
 }
+
+// troubled counts the question's unreachable sensors, whether or not they block, and names those that are out of range.
+func (p *replier) troubled() *api.Reply {
+	if p.trouble != nil {
+		return p.trouble
+	}
+	p.trouble = new(api.Reply)
+	t := p.store.Trouble(p.now)
+	for i := range p.round.groups {
+		g, listed := &p.round.groups[i], 0
+		for _, part := range g.parts {
+			if !t.Stations[part.station] {
+				continue
+			}
+			for _, sensor := range g.members[part.first:part.end] {
+				if t.Sensors[sensor].Unreachable {
+					listed++
+				}
+				if t.Sensors[sensor].OutOfRange && len(p.trouble.OutOfRange) < api.MaxBlockers {
+					p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.Sensors[sensor].ID)
+				}
+			}
+		}
+		p.trouble.Unreachable += max(listed, int(g.total.unreachable))
+	}
+	return p.trouble
+}

@@ -116,7 +116,7 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		}
 		for _, r := range p.rounds {
 			for _, w := range r.waiters {
-				w.notBefore, waiters = max(w.notBefore, r.instant.At), append(waiters, w)
+				w.sent, w.notBefore, waiters = max(w.sent, r.instant.At), max(w.notBefore, r.instant.At), append(waiters, w)
 			}
 		}
 		p.rounds, p.needs, p.sampleGroups = nil, make([]evidence.Need, len(store.SampleGroups)), make([]sampleGroupSummary, len(store.SampleGroups))

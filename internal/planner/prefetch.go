@@ -36,12 +36,12 @@ func (p *Planner) readParts(now clock.Time, r *round, g *group, indexes []int32)
 }
 
 func (p *Planner) seemsQuick(r *round, part *part) bool {
-	b := &p.sampleGroups[part.sampleGroup]
-	return p.stands(b, r, part) && !b.awaited && b.calm(r)
+	summary := &p.sampleGroups[part.sampleGroup]
+	return p.isCurrent(summary, r, part) && !summary.awaited && summary.calm(r)
 }
 
 func (p *Planner) prefetchPart(r *round, g *group, part *part) {
-	b, members := &p.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
+	summary, members := &p.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
 	if !p.seemsQuick(r, part) {
 		p.store.PrefetchView(part.sampleGroup, part.station)
 	}
@@ -49,7 +49,7 @@ func (p *Planner) prefetchPart(r *round, g *group, part *part) {
 		p.store.PrefetchSides(members)
 		return
 	}
-	if p.store.PrefetchCells(b.row, members); len(members) <= prefetchAhead && (b.awaited && p.stands(b, r, part) || !b.calm(r)) {
+	if p.store.PrefetchCells(summary.row, members); len(members) <= prefetchAhead && (summary.awaited && p.isCurrent(summary, r, part) || !summary.calm(r)) {
 		p.prefetchSensors(members, part.everyone())
 	}
 }

@@ -39,77 +39,77 @@ type idlePart struct {
 
 func roundedUpMs(d time.Duration) uint16 { return uint16(min(d/time.Millisecond+1, math.MaxUint16)) }
 
-func (b *sampleGroupSummary) longestLag(r *round) time.Duration {
-	return longestLag(r.lane.deadline, time.Duration(b.linkTripMs)*time.Millisecond)
+func (g *sampleGroupSummary) longestLag(r *round) time.Duration {
+	return longestLag(r.lane.deadline, time.Duration(g.linkTripMs)*time.Millisecond)
 }
 
 // calm reports whether no sensor's health or speed stands in the way of a probe.
-func (b *sampleGroupSummary) calm(r *round) bool {
-	return time.Duration(b.lagMs)*time.Millisecond <= b.longestLag(r)
+func (g *sampleGroupSummary) calm(r *round) bool {
+	return time.Duration(g.lagMs)*time.Millisecond <= g.longestLag(r)
 }
 
-func (p *Planner) stands(b *sampleGroupSummary, r *round, part *part) bool {
-	return b.revision == p.store.Revisions[part.station] && b.holds(r)
+func (p *Planner) isCurrent(summary *sampleGroupSummary, r *round, part *part) bool {
+	return summary.revision == p.store.Revisions[part.station] && summary.holds(r)
 }
 
-// summary is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
-func (p *Planner) summary(now clock.Time, r *round, part *part) *sampleGroupSummary {
-	b, at := &p.sampleGroups[part.sampleGroup], r.instant.At
-	if p.stands(b, r, part) {
-		return b
+// summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
+func (p *Planner) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSummary {
+	summary, at := &p.sampleGroups[part.sampleGroup], r.instant.At
+	if p.isCurrent(summary, r, part) {
+		return summary
 	}
 	var s setting
 	if s.set(p, now, r, part.sampleGroup); !s.view.Known || s.view.First != s.view.Last || s.sampleGroup.Kind != wire.Periodic {
 		return nil
 	}
-	*b = sampleGroupSummary{
+	*summary = sampleGroupSummary{
 		sampleSpan: sampleSpan{min(at, max(clock.NoLater(at, s.view.Began.Sub(at))+1, s.station.JumpedAt())), clock.After(s.view.Ends, r.instant.Hidden)},
 		silentAt:   s.silentAt, linkTripMs: roundedUpMs(s.linkTrip), lagMs: roundedUpMs(s.sampleGroup.SlowestLag),
 		takenAt: s.view.TakenAt(s.view.Last), carries: s.sampleGroup.Carries, awaited: s.station.Vouched < clock.StartOf(s.view.Last, part.period),
 		row: s.view.Row(), revision: p.store.Revisions[part.station], probed: s.sampleGroup.LastProbe.Covers(&s.view, s.view.Began.Add(-s.view.Doubt)),
 	}
 	if s.sampleGroup.Troubled {
-		b.lagMs = roundedUpMs(evidence.Unhealthy)
+		summary.lagMs = roundedUpMs(evidence.Unhealthy)
 	}
-	return b
+	return summary
 }
 
 // readQuickly reports false, having changed nothing, unless the part is one of those.
 func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) bool {
 	part, a := &g.parts[index], r.lane.arithmetic
-	b := p.summary(now, r, part)
-	if b == nil {
+	summary := p.summaryOf(now, r, part)
+	if summary == nil {
 		return false
 	}
 	members, counting := g.members[part.first:part.end], a.question.Aggregate == query.Count
-	t := idlePart{partRead: partRead{part: index, station: part.station, revision: b.revision, changes: b.silentAt}, proven: a.none(), sampledAt: b.takenAt}
+	t := idlePart{partRead: partRead{part: index, station: part.station, revision: summary.revision, changes: summary.silentAt}, proven: a.none(), sampledAt: summary.takenAt}
 	unread, stride := part.everyone(), int32(0)
 	if counting {
-		sides := p.store.Sides(b.row, members, a.cut)
+		sides := p.store.Sides(summary.row, members, a.cut)
 		if under := a.question.Under; under != nil {
-			sides = sides.Outside(p.store.Sides(b.row, members, under.Cut()))
+			sides = sides.Outside(p.store.Sides(summary.row, members, under.Cut()))
 		}
 		if t.proven, unread, stride = a.sides(part, sides); sides.Oldest != evidence.NoSample {
-			t.sampledAt = b.takenAt.Add(-time.Duration(b.row.Sample-sides.Oldest) * part.period)
+			t.sampledAt = summary.takenAt.Add(-time.Duration(summary.row.Sample-sides.Oldest) * part.period)
 		}
 	}
-	if unread != 0 && now >= b.silentAt {
+	if unread != 0 && now >= summary.silentAt {
 		return false
 	}
 	// lag is at least that of each member that is not exact.
-	calm, lag := b.calm(r), time.Duration(0)
+	calm, lag := summary.calm(r), time.Duration(0)
 	if calm {
-		lag = time.Duration(b.lagMs) * time.Millisecond
+		lag = time.Duration(summary.lagMs) * time.Millisecond
 	}
 	for rest := unread; rest != 0; rest &= rest - 1 {
 		sensor := members[bits.TrailingZeros32(rest)]
-		have, basis, held := p.store.Held(b.row, sensor)
+		have, basis, held := p.store.Held(summary.row, sensor)
 		if !held {
 			return false
 		}
 		term := a.term(sensor, have)
 		if term.Lo != term.Hi {
-			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || b.probed && last.Sent && (last.Through >= b.row.Sample || last.SentAt >= r.instant.At) {
+			if last := &p.store.Probes[sensor]; basis != evidence.Vouched || summary.probed && last.Sent && (last.Through >= summary.row.Sample || last.SentAt >= r.instant.At) {
 				return false
 			}
 			if t.unsettled |= rest & -rest; !calm {
@@ -118,23 +118,23 @@ func (p *Planner) readQuickly(now clock.Time, r *round, g *group, index int32) b
 		}
 		if t.proven = a.join(t.proven, term); !counting {
 			t.magnitude += max(term.Hi, -term.Lo)
-			if basis == evidence.Vouched || b.carries && p.store.Sensors[sensor].Carried() {
+			if basis == evidence.Vouched || summary.carries && p.store.Sensors[sensor].Carried() {
 				stride = 1
 			}
 		}
 	}
-	if t.unsettled != 0 && lag > b.longestLag(r) {
+	if t.unsettled != 0 && lag > summary.longestLag(r) {
 		return false
 	}
 	if stride > 0 {
-		p.need(r, part.sampleGroup, stride, b.row.Sample, b.takenAt)
+		p.need(r, part.sampleGroup, stride, summary.row.Sample, summary.takenAt)
 	}
 	g.addIdle(a, &t)
 	switch {
 	case g.memory.counts != nil && unread == 0:
-		g.memory.counts[index] = countedPart{b.sampleSpan, t.sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(t.proven.Lo)}
-	case g.memory.sums != nil && (!b.probed || t.unsettled == 0): // Whether a probe speaks of the instant can differ within one sample.
-		g.memory.sums[index] = summedPart{b.sampleSpan, t, r.urgency(), roundedUpMs(scaled(2*lag+time.Duration(b.linkTripMs)*time.Millisecond, luckyTrip))}
+		g.memory.counts[index] = countedPart{summary.sampleSpan, t.sampledAt, p.store.Upsets[part.station], part.station, r.urgency(), uint8(t.proven.Lo)}
+	case g.memory.sums != nil && (!summary.probed || t.unsettled == 0): // Whether a probe speaks of the instant can differ within one sample.
+		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), roundedUpMs(scaled(2*lag+time.Duration(summary.linkTripMs)*time.Millisecond, luckyTrip))}
 	}
 	return true
 }

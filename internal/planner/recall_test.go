@@ -33,7 +33,7 @@ func TestSampleIsNotTakenToReachBackPastAJumpOfItsClock(t *testing.T) {
 	only := &b.layOut([]int32{0}).parts[0]
 	for _, age := range []time.Duration{0, 100 * ms} {
 		r := &round{lane: &lane{deadline: time.Second}, instant: evidence.Instant{At: b.now.Add(-age)}}
-		if sure := b.summary(b.now, r, only) != nil; sure != (age == 0) {
+		if sure := b.summaryOf(b.now, r, only) != nil; sure != (age == 0) {
 			t.Errorf("%v before the jump, the sample is sure: %v", age, sure)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/wire"
 )
 
 // prospect is whether a sensor can be tightened in time.
@@ -33,8 +32,6 @@ const (
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
 	// signalTail is the multiple of its typical lag after which a signal is overdue.
 	signalTail = 2.2
-	// A sensor that has come back must be used within 3 s.
-	recoveryTime = 3*time.Second - 4*evidence.Slack
 	// Among manyParts some slow sensor is always missing, so none is waited for.
 	manyParts = 256
 )
@@ -174,74 +171,6 @@ func (s *setting) overtakes(state *evidence.Sensor, last *evidence.Probe) bool {
 	}
 	leftAt := last.LeftAt(&s.view, s.instant)
 	return leftAt > s.now.Add(evidence.Slack) && leftAt.Add(batchTimeOf(s.roundTrip(state))) > s.replyBy
-}
-
-// restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
-// A later instant is worth taking only while there is time to gather the rest again.
-func (s *setting) restarted() status {
-	if s.replyBy.Sub(s.station.JumpedAt()) > s.deadline/2 {
-		return blocked(spent, api.WhyTooSlow)
-	}
-	o := blocked(hopeless, api.WhySilent)
-	o.silentSince = s.instant
-	return o
-}
-
-// hoping waits for a blocker while a probe is finding out whether it has recovered.
-func (s *setting) hoping(o status, state *evidence.Sensor, last *evidence.Probe) status {
-	if due := s.probeDue(state, last.SentAt); last.InFlight && s.now < due {
-		o.prospect, o.changes = doubtful, min(o.changes, due)
-	}
-	return o
-}
-
-// silentSensor does not wait for a sensor to come back that has just missed a signal or a probe. Among many silent
-// sensors some probe is always on its way, and every refusal would be kept, and read over and over, until its deadline.
-func (s *setting) silentSensor(state *evidence.Sensor, last *evidence.Probe) status {
-	o := s.missedSignal(state.SilentSince)
-	if s.sampleGroup.Kind == wire.Periodic && s.instant.Sub(max(s.view.Began, last.EarlierAt)) < recoveryTime {
-		return o
-	}
-	return s.hoping(o, state, last)
-}
-
-func (s *setting) silentStation() status {
-	o, retry := s.silent(s.silentSince, s.deadline), s.station.AskedAt.Add(evidence.AskAgainAfter)
-	if o.askVouch = s.now >= retry && s.station.Synced; s.now < retry {
-		o.changes = min(o.changes, retry)
-	}
-	if s.now < s.station.HopedUntil {
-		o.prospect, o.changes = doubtful, min(o.changes, s.station.HopedUntil)
-	}
-	return o
-}
-
-// missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
-func (s *setting) missedSignal(since clock.Time) status {
-	return s.silent(since, min(s.deadline, scaled(longestPromptTrip(s.deadline)/2, signalTail)+2*evidence.Slack))
-}
-
-// silent is for a sensor that should have been heard from. Once it is later than patience,
-// it is too slow for the deadline even if it is alive. Nor is it waited for once it is unreachable.
-func (s *setting) silent(since clock.Time, patience time.Duration) status {
-	o := status{prospect: hopeless, why: api.WhySilent, silentSince: since, changes: clock.Never}
-	if lost := since.Add(evidence.Overdue); s.now < lost {
-		o.changes = lost
-	}
-	if givenUp := since.Add(min(patience, evidence.Overdue)); s.now < givenUp {
-		o.prospect, o.changes = doubtful, min(o.changes, givenUp)
-	}
-	return o
-}
-
-// askedAfter has the station asked, once, about a sensor that was due to be heard, and waits for its reply.
-func (s *setting) askedAfter(due clock.Time, o status) status {
-	if s.station.OwedSince != clock.Never {
-		o.prospect, o.changes = doubtful, min(o.changes, s.silentAt)
-	} else {
-		o.askVouch = s.station.AskedAt < due
-	}
-	return o
 }
 
 // probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.

@@ -19,7 +19,7 @@ const (
 // tighten sends what a group still needs: probes, and requests for vouches.
 func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 	sent := false
-	if !p.holds(now, r, g) {
+	if !p.putsOff(now, r, g) {
 		g.holdUntil, g.scouts = r.instant.At, nil
 		sent = p.planProbes(now, r, g)
 	}

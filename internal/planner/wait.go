@@ -101,8 +101,8 @@ func (p *Planner) putOffUntil(r *round, g *group, chosen []cover.Candidate) cloc
 	return min(until, r.replyBy.Add(-2*batchTimeOf(slowest)))
 }
 
-// holds reports whether a group's next plan is still waiting for evidence.
-func (p *Planner) holds(now clock.Time, r *round, g *group) bool {
+// putsOff reports whether a group's next plan is still waiting for evidence.
+func (p *Planner) putsOff(now clock.Time, r *round, g *group) bool {
 	if g.total.coming == 0 {
 		g.holdUntil = min(g.holdUntil, r.waitUntil)
 	}
