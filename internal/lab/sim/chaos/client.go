@@ -46,6 +46,19 @@ func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
 	return c.number
 }
 
+// sendAgain is Send for a caller whose first try was lost, and whose second reaches the server after age.
+func (w *World) sendAgain(server int, request api.Request, age time.Duration) uint64 {
+	request.Client = "client"
+	c := w.begin(Client{Name: request.Client}, request)
+	c.request.SpentMs = int(age.Milliseconds())
+	w.after(age, func() {
+		if l := w.servers[server-1].life; l != nil && !c.done {
+			l.ask(c, func(reply *api.Reply) { w.finish(c, reply) })
+		}
+	})
+	return c.number
+}
+
 // Record returns a query, and its reply if it has had one.
 func (w *World) Record(number uint64) check.Record { return w.Records[number] }
 

@@ -18,8 +18,12 @@ const (
 	examDeadline = 2 * time.Second
 )
 
-// OnDemandSeeds is the first seed whose site has on-demand sensors.
-const OnDemandSeeds = 1_000_000_000
+const (
+	// OnDemandSeeds is the first seed whose site has on-demand sensors.
+	OnDemandSeeds = 1_000_000_000
+	// From SecondTrySeeds on, half the queries under faults come as second tries, and only odd seeds have on-demand sensors.
+	SecondTrySeeds = 2_000_000_000
+)
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
 // five promises. Then it heals everything and demands answers, because refusing all would keep the promises too.
@@ -28,7 +32,7 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	healed := d.between(4*time.Second, 16*time.Second)
 	exam := healed + recovery
 	end := exam + examFor + examDeadline
-	site, err := d.site(healed, end, seed >= OnDemandSeeds)
+	site, err := d.site(healed, end, seed >= OnDemandSeeds && (seed < SecondTrySeeds || seed%2 == 1))
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +65,14 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 			if w.Now() >= healed {
 				server = oneOf(d, w.Members()...)
 			}
-			tickets = append(tickets, w.Send(server, shape(question)))
+			request := shape(question)
+			if seed < SecondTrySeeds || w.Now() >= healed || d.IntN(2) == 0 {
+				tickets = append(tickets, w.Send(server, request))
+				continue
+			}
+			// The longest outlasts the evidence that servers keep.
+			request.DeadlineMs = oneOf(d, request.DeadlineMs, request.DeadlineMs, 8000)
+			tickets = append(tickets, w.sendAgain(server, request, time.Duration(d.IntN(request.DeadlineMs))*time.Millisecond))
 		}
 		return tickets
 	}

@@ -36,6 +36,10 @@ func TestPromisesHoldWithSensorsOnDemand(t *testing.T) {
 	runTrials(t, OnDemandSeeds+*firstSeed, *seeds/3)
 }
 
+func TestPromisesHoldForSecondTries(t *testing.T) {
+	runTrials(t, SecondTrySeeds+*firstSeed, *seeds/6)
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

@@ -68,6 +68,11 @@ var bugs = []bug{
 		simulation("no instant|wrong:|" + olderReport),
 	},
 	{
+		"a second try speaks of an instant before the first was sent",
+		[]edit{{"planner/ask.go", "-time.Duration(ask.Request.AgeMs)", "-2*time.Duration(ask.Request.AgeMs)"}},
+		catcher{"lab/sim/chaos", "SecondTries", "no instant|wrong:|" + olderReport},
+	},
+	{
 		"a part is recalled for a later sample",
 		[]edit{{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""}},
 		simulation("wrong:"),
