@@ -57,7 +57,8 @@ func (a *audit) checkResult(e *exchange, r *result) {
 func (a *audit) checkExplanation(e *exchange) bool {
 	r := e.reply
 	if len(r.Explain) == 0 {
-		if e.Request.Explain && r.fromEvidence() {
+		// A server that ran out of time refuses with its bounds alone.
+		if e.Request.Explain && r.fromEvidence() && r.Reason != "overloaded" {
 			a.convict(malformed, e, "the explanation is missing")
 		}
 		return true
