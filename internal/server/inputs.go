@@ -19,10 +19,13 @@ const agreeWithin = 6 * time.Second
 func (e *engine) adopt(v *inventory.Inventory, version uint64) {
 	catalog := query.NewCatalog(v)
 	catalog.Version = version
+	first := len(e.built.Catalog.Inventory().Sensors) == 0
 	grid := node.Prepare(catalog, version, e.built)
 	if e.built = grid; grid.HasOwnStore() {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
-		populateHeap()
+	}
+	if first {
+		populateHeap() // Later the heap holds two inventories for a moment, and would keep room for them.
 	}
 	_, _ = inspect(e.ctx, e, func(now clock.Time) bool { e.node.Built(now, grid); return true })
 	for until := time.Now().Add(agreeWithin); e.caughtUp.Load() && e.grid.Load() != grid && time.Now().Before(until); {
