@@ -18,6 +18,7 @@ Three changes outdated many entries, which are marked:
 - [Every server answers](every-server-answers.md)
 - [Proving the servers that have no leader](proving-the-replicas.md)
 - [Rates by the number of servers](rates-by-servers.md)
+- [Tracing each refusal and late reply](tracing-each-refusal.md)
 - [Working within eight cores](working-within-eight-cores.md)
 - [Ordering the planner's work](ordering-the-planners-work.md)
 - [Faults at full size](faults-at-full-size.md)
