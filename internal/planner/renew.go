@@ -27,7 +27,8 @@ func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 	a, visits := r.lane.arithmetic, 0
 	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 		state := &p.store.Sensors[sensor]
-		matters := !a.extreme || term.Lo < g.total.expected.Lo
+		// A tie counts, since a sensor that is yet to be probed may stand at the same limit.
+		matters := !a.extreme || term.Lo <= g.total.expected.Lo
 		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
 			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
 		if matters && s.sampleGroup.Kind != wire.Periodic {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -89,6 +90,28 @@ func TestOnDemandSensorThatWasSlowWhenLastReadIsAnsweredFromOnceItHasRecovered(t
 	s.ask("sum(load)", 0)
 	s.wait(20)
 	if reply := s.ask("sum(load)", 0); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+// The highest of the others is probed first, and meanwhile the rest stand at the same limit as the bad one.
+func TestOnDemandSensorThatWasBadWhenLastReadIsReadAgainForAnExtreme(t *testing.T) {
+	meters := loneMeters(3, time.Second, func(i, second int) float64 {
+		switch {
+		case second >= 12:
+			return 20
+		case i == 0:
+			return math.NaN()
+		default:
+			return float64(40 * i)
+		}
+	})
+	meters[0].declare = func(s *inventory.Sensor) { s.Read, s.MaxRate = inventory.OnDemand, 1 }
+	meters[0].truth = steady(20)
+	s := newScene(t, meters...)
+	s.ask("sum(load)", 0)
+	s.wait(20.5)
+	if reply := s.request(api.Request{Query: "max(load) < 50"}); reply.Status != api.Answer {
 		t.Errorf("got %+v", reply)
 	}
 }
