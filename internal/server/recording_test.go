@@ -61,7 +61,9 @@ func TestVouchesAreChargedToTheQuestionThatNeedsThem(t *testing.T) {
 	}
 	testtool.Eventually(t, "the tight question has been charged", func() bool {
 		s.do(2, "GET /v1/costs?since=1m", "", &report)
-		return of("tight").Shared > 10 && of("loose").Replies > 10
+		// The query that waited for the field is charged too, and its server may be the first to write its record.
+		first := of(totalLoad.Query)
+		return of("tight").Shared > first.Probes+first.Shared+10 && of("loose").Replies > 10
 	})
 	if of("loose").Shared != 0 || report.Clients[0].Name != "(standing)" {
 		t.Errorf("got %+v", report)
