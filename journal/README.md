@@ -40,6 +40,7 @@ Three changes outdated many entries, which are marked:
 
 ## Field cost and planning
 
+- [Small gains in a tuned policy](small-gains-in-the-policy.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md)
 - [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md)

@@ -31,3 +31,8 @@ Site 104 did best at the narrowest deadband, so 0.0003 was tried there too. It c
 
 **Bytes are a miss.** On the outside `day` the link carried [a fifth of a plain stream](bytes-on-the-field-link.md), and we expected a saving here too. All six seeds of `site` carry
 1.1 to 2.8 times a plain stream. A sensor is contacted there once in 6 to 12 samples, and the link spends 50 to 70 bytes for each contact. Simulated stations may not send rows.
+
+## A second run
+
+After the link's coding shrank and [the policy changed](small-gains-in-the-policy.md), the script ran again at `016edd1`. All 126 runs were valid, and the manual has these figures.
+The default's field cost moved by -9% (site 106) to +7% (`railway`). Its bytes fell by 4 to 39%, and are above a plain stream's on four sites.
