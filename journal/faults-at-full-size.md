@@ -30,7 +30,7 @@ to 1,482 ms made site 13 invalid in replay. It now has 0.88 (8a2211a).
 
 On site 14 the seconds in which a fault began or ended cost 200,000 to 280,000, against a usual 35,000, and made a third of the run's cost. They were also the seconds with bad refusals.
 As a fault spreads or clears, the blockers' width passes through the accuracy, and making up for 95% of it takes a probe of nearly every sensor.
-[We had judged](probing-no-more-than-is-owed.md#making-up-for-blockers) that guessing would refuse needlessly when one sensor fails alone. A guess that needs three stations does not.
+[We had judged](probing-no-more-than-is-owed.md#making-up-for-blockers) that guessing would refuse needlessly when one sensor fails alone. A guess that needs several stations does not.
 
 | change, in replay | sensor cost |
 | --- | --- |
@@ -44,6 +44,17 @@ None of the four sites showed that, so it is kept by argument. In both rows the 
 
 The guess was wrong on `market` at first: 85 bad refusals in replay, and a run that was not valid. Its batteries sample every 10 s, but a station that is cut off shows as soon as it is
 asked about anything. Counting such stations as tried left 14.
+
+We had also set the guess's caution on only twelve sites. Judging showed more bad refusals on 24 others, so we replayed sites 401 to 460 at a tenth.
+
+| | sensor cost | bad refusals | runs not valid, of 60 |
+| --- | --- | --- | --- |
+| neither rule | 1 | 62 | 4 |
+| only those lately unreachable | 0.992 | 57 | 4 |
+| and the guess, less 2.5 standard deviations, which is what stays | 0.982 | 55 | 4 |
+| and the guess, less 1.5 | 0.975 | 85 | 6 |
+
+The four are the same sites in every row. Each has three or four bad replies in a class of 130 to 240: a probe in the tail of its round trip, or one sent to a link that had just slowed or been cut.
 
 On site 14 one plan followed another in a single step, and the server stood still for 0.5 s. A follow-up plan took probes that could be in time only by luck,
 and then planned around them. It now takes only those that it will count on.

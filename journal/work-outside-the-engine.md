@@ -68,6 +68,9 @@ Both causes were in the caller, so a script that opens its connections in a burs
 | the Go client with `--no-stream`, one run | 5,901 late of 1,050,000. The sender that we read had none after 5 s, and every class good. Servers took 2.0 to 2.5 cores |
 | `--plain`, two runs | Collapse: the senders fell seconds behind. Asking again after a fifth of the deadline multiplies the load just when replies slow |
 
+Three later runs of `--plain` on 32 quiet cores, at a4bc95f, had 60,780 to 160,758 late of 1,351,619, against 125,263 to 580,564 at 8ea41db. The late replies began in the first second,
+and the sender fell 275 to 311 ms behind. It probably ran out of files, since it could not read the field's totals either.
+
 Raw system calls, open pools and a caller that does not ask twice were the three things tried. Over half of a server is then in `net/http`'s connections, and a fifth the engine.
 
 ## Heavy clients

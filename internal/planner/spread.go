@@ -13,7 +13,7 @@ import (
 // then, since the sensors that have yet to show, or have only just returned, are not prompt.
 
 // doubtOfCount is how many standard deviations are taken off a count of failures, since a wrong guess refuses needlessly.
-const doubtOfCount = 1.5
+const doubtOfCount = 2.5
 
 // lostWidth is what a group's unreachable sensors took at an instant. They are not prompt until the given time.
 type lostWidth struct {
