@@ -33,11 +33,15 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	if !p.clock.Known() {
 		p.trustedFrom, p.witness, r.related = now, !r.related, true
 	}
-	gained, most := p.clock.Observe(clock.After(b.Echo, b.Held), arrived, b.Sent)
-	if gained < 0 {
+	earliest, unwidened := clock.After(b.Echo, b.Held), p.clock
+	unwidened.Widen(-p.allowedTwice)
+	gained, _ := unwidened.Observe(earliest, arrived, b.Sent)
+	_, most := p.clock.Observe(earliest, arrived, b.Sent)
+	if p.allowedTwice = 0; gained < 0 {
 		p.trustedFrom = now
 	} else if gained > 0 {
 		r.loseTime(now, most)
+		p.allowedTwice = most
 	}
 	if !p.witness {
 		return AnyLoss

@@ -25,6 +25,19 @@ func TestLostTimeIsKnownOrAllowedForByTheNextBarrier(t *testing.T) {
 	}
 }
 
+// The first beat to tell of the loss was sent part of the way through it.
+func TestLossThatShowsInTwoPartsIsKnownInFull(t *testing.T) {
+	g := newRig(t, three...)
+	g.part(2, 1, true)
+	g.part(2, 3, true)
+	g.suspend(2, 600*time.Millisecond)
+	g.part(2, 3, false)
+	g.suspend(2, 400*time.Millisecond)
+	if passed := g.confirms(2, 100*tick); !passed || g.servers[2].lost < time.Second {
+		t.Errorf("of a second, it knows of %v", g.servers[2].lost)
+	}
+}
+
 func TestBatchFromDuringALossOfTimeIsNotDatedInTheFuture(t *testing.T) {
 	g := newRig(t, three...)
 	g.servers[1].suspended = true

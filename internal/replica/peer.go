@@ -30,6 +30,8 @@ type peer struct {
 	trustedFrom clock.Time
 	// witness says that any time that this server's clock has lost unseen would show against this peer's.
 	witness bool
+	// allowedTwice is a loss that its last beat showed, and for which its clock was then widened too. That must not hide a further loss.
+	allowedTwice time.Duration
 
 	sentAt clock.Time
 	// told is the replica's news at the last beat, and owed says that the peer wants another.
