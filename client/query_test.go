@@ -198,6 +198,14 @@ func TestRefusalAboutSensorsIsFinal(t *testing.T) {
 	}
 }
 
+// A server that has just started is handed every query in flight at once, and can only refuse them.
+func TestUnreadyServerIsWaitedForNoLongerThanADeadOne(t *testing.T) {
+	r := race{allowed: 3 * time.Second}
+	if r.margin(unready) != r.margin(down) || r.margin(silent) >= r.margin(down) {
+		t.Errorf("the margins are %v if unready, %v if silent and %v if down", r.margin(unready), r.margin(silent), r.margin(down))
+	}
+}
+
 func TestNoServerIsUnbounded(t *testing.T) {
 	c, fakes := cluster(t, 2)
 	fakes[0].kill()

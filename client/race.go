@@ -86,11 +86,11 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 }
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.
-// While a server owes the only reply, it is well inside that server's own margin, so that the reply comes first. One that seems
-// silent may only be busy. With a refusal in hand, a ready server still gets all its time.
+// While a server that may answer owes the only reply, it is well inside that server's own margin, so that the reply comes first.
+// One that seems silent may only be busy. With a refusal in hand, a ready server still gets all its time.
 // Otherwise there is little to wait for, and thousands of queries may be ending on their timers together.
 func (r *race) margin(holder health) time.Duration {
-	if holder != down && (r.best == nil || r.askedAnother) {
+	if (holder == ready || holder == silent) && (r.best == nil || r.askedAnother) {
 		return min(max(r.allowed/25, 2*time.Millisecond), 10*time.Millisecond)
 	}
 	if holder == ready {
