@@ -95,6 +95,7 @@ Three changes outdated many entries, which are marked:
 ## Checking and measuring
 
 - [Checking the release without an answering leader](checking-the-leaderless-release.md)
+- [The release, side by side with the last](the-release-side-by-side.md)
 - [Savings on unseen sites](savings-on-unseen-sites.md)
 - [What the deterministic simulation found](what-the-simulation-found.md). Stands in part: **leader**.
 - [Judging millions of replies](judging-millions-of-replies.md)
