@@ -48,3 +48,59 @@ The README's first question was refused in 3 of 3 tries when asked within a seco
 Two of those refusals gave the reason `unreachable` with no sensor unreachable, where `too_slow` would mislead less.
 
 The package was unpacked and run, but its install scripts and unit were not run by hand.
+
+## The last check
+
+Another reader who wrote none of it repeated the check on one shared 32-core machine. Each later commit holds fixes of what the one before showed.
+No reply of real processes was wrong, stale, backwards or dropped. Some were late, and one simulated reply rested on samples from before its query.
+
+| check | 042e15e | 016edd1 | 22f04c3 | 77bee99 |
+| --- | --- | --- | --- | --- |
+| audited runs that passed | 7 of 9 | 11 of 11 | 8 of 11 | 5 of 7, then 2 of 2 repeats |
+| of those, at 100,000 sensors on 8 cores | 0 of 1 | 2 of 2 | 1 of 2 | 2 of 2, and 1 repeat |
+| simulation seeds that failed | 1 of 9,100 | 1 of 14,000 | 0 of 21,000 | |
+| replays of `site --faults` that were valid | 11 of 12 | 23 of 24 | 24 of the same 24 | |
+| outside cases that held | 23 of 23 | 32 of 32 | 32 of 32 | 32 of 32 |
+| planted bugs caught | | 30 of 30 | 30 of 30 | |
+| `make test` on 2 cores, in a clone alone | | 1 test failed | passed | passed |
+| upgrade from df31a54, quick start, package | passed, but for the import | passed | passed | |
+
+77bee99 changes only the Go client, so its runs use that, on the seeds of 22f04c3. The other sets have new seeds, and use both the Go client and plain HTTP.
+They hold `operations.sh`, two of five servers lost at once, readings that leave their limits and return, and a plain caller that holds back half its queries and sends `age_ms`.
+The small runs had 5,000 sensors, and 2 to 4 cores for all their processes. The model of replication passed 5,000 random walks of each kind.
+Its deep search was stopped after 15 minutes, with no fault in the three bounds that it had finished.
+
+### Fixed
+
+**The random-fault simulation never sent a second try**, so `age_ms` was untested there. It does now. The first version of that change sent them all with no age, which only a planted bug showed.
+
+**A loss of time that showed in two parts was half missed** (seed 732767). A server was suspended for 1.1 s while cut off. The first beat that it then read told of 0.62 s.
+That peer's clock was widened for the same loss again, which hid the other 0.48 s. The next round trip is now tested against the clock as it was before that widening.
+
+**An on-demand sensor that had once read badly could block a min or max** after it had recovered (seed 2000002907). It tied with sensors that were not yet probed, and so was not read again.
+
+**The Go client's own refusals were late as servers came back from a blackout.** The first server back is handed every waiting query, and can only refuse.
+Since bcb8ee6 the client waited for it until 10 ms before the deadline, and not 50. Our first guess was the servers' taking of their heap, but runs without that were as late.
+
+| late replies of 13,020, with all processes on | df31a54 | before | after |
+| --- | --- | --- | --- |
+| 2 cores | 0, 0, 0 | 44, 18, 23 | 6, 1, 0 |
+| 4 cores | | 2, 2, 5 | 0, 0, 0 |
+
+**The manual's `go get` failed** behind a proxy that gives status 400 for an unknown module. It now uses `go mod tidy`, which does not ask for that name.
+
+**Two checks asked for more than the product gives.** `TestVouchesAreChargedToTheQuestionThatNeedsThem` could look before every server had written its record, and now waits for more.
+The audit required an explanation in an `overloaded` refusal, which a fallback does not have. The manual now says so, and the audit still judges its bounds. Nobody else has read these two changes.
+
+### Not fixed
+
+**Replies are still late when the caller's machine is short of CPU.** On 77bee99, with the whole machine busy and freezes of up to 40 ms, the blackout above made 18 late on 2 cores,
+and `operations.sh` on 2 cores had 4. The latter passed when repeated on a quieter machine. At full size the plain caller's own refusal was once 0.4 ms late, as three servers started on its cores.
+
+**A link that slows while a sum waits can make a run invalid.** In `site --faults`, seeds 9113 and 9205 at scale 0.05 and 300 queries/s, a station's round trip rose to 2 or 3 s.
+Three and two sums with 5 s deadlines were refused, which left their classes 98.9% and 98.8% good. With `hurry` on that question both are valid.
+[Waiting](waiting-for-later-vouches.md) saves 2 to 3% of field cost.
+
+One run that held queries back for up to 60% of their deadlines had a class that was 98.9% good.
+The simulation encodes each link message afresh, so only the real runs and `internal/wire`'s tests cover the coding against a sensor's last contact.
+The Python client was installed from a git URL with a local `setuptools`, and the package's install scripts were not run by hand.
