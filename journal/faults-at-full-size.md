@@ -39,8 +39,14 @@ As a fault spreads or clears, the blockers' width passes through the accuracy, a
 | Others do not make up if their probes cannot leave in time, and a small round overtakes a probe that waits in a large plan (88cdc01) | site 29 at full size: 0.61, and its worst class from 99.12 to 99.75% |
 | The same, only if blockers take over 85% of the accuracy (4a85020) | 1.04, 1.09, 1.00 and 1.02 of the row above, on sites 29, 14, 19 and 13 |
 
-We kept the last row although it is dearer. Late probes bring narrower promises, and without them a frequent large sum could be refused for the whole of a fault.
-None of the four sites showed that, so it is kept by argument. In both rows the answer that is given up is owed, and counts as a bad refusal. It was refused before too, after the probes.
+**Giving up on late probes was a mistake, and is removed.** Late probes bring narrower promises, and without them a frequent large sum is refused for the whole of a fault.
+We saw that risk, found it on none of those four sites, and thought that the last row guarded against it. It then made [sites 39 and 41](the-release-side-by-side.md) invalid.
+The saving had come from refusing answers that were owed. Overtaking stays.
+
+| full-size replay, to the end of the fault | with the rule | without |
+| --- | --- | --- |
+| site 39: field cost; bad refusals | 91,812; 40, not valid | 100,895; 1 |
+| site 41 | 31,210; 101, not valid | 57,651; 0 |
 
 The guess was wrong on `market` at first: 85 bad refusals in replay, and a run that was not valid. Its batteries sample every 10 s, but a station that is cut off shows as soon as it is
 asked about anything. Counting such stations as tried left 14.

@@ -17,13 +17,13 @@ const (
 )
 
 // Pace is how many times as fast as usual so many more probes should go, to leave within the given time.
-// If they cannot, it is 1 and inTime is false, since they then serve only later queries.
-func (s *Store) Pace(now clock.Time, probes int, within time.Duration) (pace float64, inTime bool) {
+// It is 1 if they cannot, since they then serve only later queries.
+func (s *Store) Pace(now clock.Time, probes int, within time.Duration) float64 {
 	takes := max(s.probesClearAt.Sub(now), -probeBurst) + time.Duration(probes)*probeGap
 	if takes <= within || takes > fastestPace*within {
-		return 1, takes <= within
+		return 1
 	}
-	return float64(takes) / float64(max(within, 1)), true
+	return float64(takes) / float64(max(within, 1))
 }
 
 // NextTurn is how long one more probe should wait at a pace.

@@ -13,10 +13,7 @@ func TestPlanGoesFasterOnlyIfThatMakesItsDeadline(t *testing.T) {
 		5 * time.Second: probes * probeGap, 300 * time.Millisecond: 300 * time.Millisecond, 100 * time.Millisecond: probes * probeGap,
 	} {
 		s := &Store{Field: &Field{probesClearAt: -clock.Never}}
-		pace, inTime := s.Pace(0, probes, within)
-		if inTime != (within > 100*time.Millisecond) {
-			t.Errorf("with %v, inTime is %v", within, inTime)
-		}
+		pace := s.Pace(0, probes, within)
 		for range probes - 1 {
 			s.takeTurn(0, s.NextTurn(0, pace))
 		}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"slices"
 
 	"halden.example/bracket/internal/clock"
@@ -25,8 +24,6 @@ type group struct {
 	slowWidth float64
 	// yetToFail is as it was last worked out, for a plan.
 	yetToFail float64
-	// pastHelp says that the others could not be probed in time to make up for the blockers.
-	pastHelp bool
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
 
@@ -140,9 +137,6 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 	}
 	if g.total.blockers > g.total.spent && !a.extreme {
 		g.total.atWorst += p.slowWidth(now, r.lane, g) + r.lane.latelyLost(r, g) + g.yetToFail
-		if g.pastHelp {
-			g.total.atWorst = math.Inf(1)
-		}
 	}
 	g.decimals = nil
 	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {

@@ -208,14 +208,3 @@ func TestSmallRoundDoesNotWaitForItsProbesTurnInALargePlan(t *testing.T) {
 	*b.Requests = evidence.Requests{}
 	b.expect(1510*ms, request("sum(load)", 1, 200), api.Answer, 0)
 }
-
-func TestOthersDoNotMakeUpForABlockerIfTheirProbesCouldNotLeaveInTime(t *testing.T) {
-	const others = 20_000
-	for deadlineMs, want := range map[int]api.Status{200: api.Refusal, 1000: api.Answer} {
-		b := newBench(t, append(slices.Repeat([]meter{within(0.002)}, others), within(1).cut(2))...)
-		b.send(3600*ms, request("sum(load)", 100.1, deadlineMs))
-		if reply := b.await(); reply.Status != want || (len(b.probed) > 0) != (want == api.Answer) {
-			t.Errorf("in %d ms: %s after %d probes", deadlineMs, reply.Status, len(b.probed))
-		}
-	}
-}

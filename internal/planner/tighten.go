@@ -65,12 +65,6 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 			g.holdUntil = until
 			break
 		}
-		// Late probes bring narrower promises for later rounds, but no promise is narrow enough if blockers take nearly all.
-		if _, inTime := p.pace(now, r, g, chosen.probes); !inTime && !g.pastHelp && !r.lane.extreme && target < smallFavour*g.total.blocked.Width() {
-			g.pastHelp = true
-			p.sum(now, r, g)
-			continue
-		}
 		if !p.spend(payer, p.costOf(chosen.probes)) {
 			payer.overdrawn, r.replyBy = true, now
 			continue
@@ -86,18 +80,11 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	return sent
 }
 
-func (p *Planner) pace(now clock.Time, r *round, g *group, probes []cover.Candidate) (pace float64, inTime bool) {
-	if len(probes) <= urgentProbes {
-		return 1, true
-	}
-	return p.store.Pace(now, len(probes), r.replyBy.Sub(now)-batchTimeOf(g.slowest))
-}
-
 // sendPlan reports whether any of the probes asked for what was not on its way already. One that only leaves at another
 // time does not count, or a plan that is too long for its deadline would follow itself for ever.
 func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, probes []cover.Candidate) (isNew bool) {
 	before, dearest := len(p.Requests.Probes), 0.0
-	pace, _ := p.pace(now, r, g, probes)
+	pace := p.store.Pace(now, len(probes), r.replyBy.Sub(now)-batchTimeOf(g.slowest))
 	r.paced = r.paced || len(probes) > urgentProbes
 	for _, c := range probes {
 		last := &p.store.Probes[c.Sensor]
