@@ -48,3 +48,20 @@ The new code is 120f79c. All are at full size but `lone`, and the seed is 71. * 
 | site 41 with faults | 53,937* | 23,933* | 98.69 |
 
 The seven sites with faults had 1,974 bad refusals, against 422,566. Four are still not valid.
+
+## The sites with faults again
+
+Sites 39 and 41 failed because of [a rule that was then removed](faults-at-full-size.md#fewer-probes), which had also made their costs above too low. These runs took turns with 120f79c,
+which again was valid only on sites 36 to 38. The code is edf9a34.
+
+| site | valid runs | worst class, % | field cost |
+| --- | --- | --- | --- |
+| 35 | 0 of 2 | 88.81, 95.63 | 47,188, 47,298 |
+| 36 | 1 of 1 | 99.92 | 8,732 |
+| 37 | 1 of 1 | 99.83 | 26,309 |
+| 38 | 1 of 1 | 99.72 | 14,152 |
+| 39 | 0 of 2 | 98.80, 98.14 | 86,956, 86,803 |
+| 40 | 0 of 2 | 94.69, 94.25 | 86,294, 84,608 |
+| 41 | 3 of 3 | 99.04, 99.17, 99.25 | 40,659, 39,946, 40,000 |
+
+The classes that we saw fail have deadlines of 200 to 500 ms. We did not trace them, but the same sites' servers are the busiest.
