@@ -9,26 +9,15 @@ import (
 
 // looks is when each unsettled query is next to be advanced, soonest first. They share one timer, because thousands that fired
 // together would each start a goroutine, and the one that writes the replies would queue behind them all.
-type looks []look
-
-// look outlasts its query, if that is settled sooner.
-type look struct {
-	at     clock.Time
-	ticket uint64
-}
-
-func (l looks) Len() int           { return len(l) }
-func (l looks) Less(i, j int) bool { return l[i].at < l[j].at }
-func (l looks) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }
-func (l *looks) Push(x any)        { *l = append(*l, x.(look)) }
-func (l *looks) Pop() any          { *l = (*l)[:len(*l)-1]; return nil }
+// Each has its query's ticket, and outlasts the query if that is settled sooner.
+type looks = clock.Queue[uint64]
 
 // lookAt needs the lock of the unsettled queries.
 func (h *Handler) lookAt(now, at clock.Time, ticket uint64) {
 	u := &h.unsettled
-	if heap.Push(&u.looks, look{at, ticket}); u.timer == nil {
+	if heap.Push(&u.looks, clock.Due[uint64]{At: at, Value: ticket}); u.timer == nil {
 		u.timer = time.AfterFunc(at.Sub(now), h.lookAtDue)
-	} else if u.looks[0].ticket == ticket && !u.looking {
+	} else if u.looks[0].Value == ticket && !u.looking {
 		u.timer.Reset(at.Sub(now))
 	}
 }
@@ -41,8 +30,8 @@ func (h *Handler) lookAtDue() {
 		return
 	}
 	for u.looking = true; len(u.looks) > 0; {
-		q := u.byTicket[u.looks[0].ticket]
-		if wait := u.looks[0].at.Sub(clock.Now()); q != nil && wait > 0 {
+		q := u.byTicket[u.looks[0].Value]
+		if wait := u.looks[0].At.Sub(clock.Now()); q != nil && wait > 0 {
 			u.timer.Reset(wait)
 			break
 		}
