@@ -82,7 +82,7 @@ type Request struct {
 	Hurry bool `json:"hurry,omitempty"`
 }
 
-// Reply is an answer or a refusal. Low and High are infinite only for NoServer.
+// Reply is an answer or a refusal. Low and High are infinite only for NoServer, but see Unbounded.
 // With groups, Low and High span all the groups' intervals, and the reply is an answer only if every group is.
 type Reply struct {
 	// Query is the question, in the replies of a watch.

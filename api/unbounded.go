@@ -10,6 +10,18 @@ func NoServerReply() *Reply {
 	return &Reply{Status: Refusal, Reason: NoServer, Low: math.Inf(-1), High: math.Inf(1)}
 }
 
+// WithoutBounds is a refusal as a server gives it when it cannot confirm its inventory: with no word on the value or the sensors.
+// Its bounds are the widest finite ones, since callers expect numbers from a server.
+func (r *Reply) WithoutBounds() *Reply {
+	return &Reply{
+		Status: Refusal, Reason: r.Reason, Verdict: r.Verdict, Low: -math.MaxFloat64, High: math.MaxFloat64,
+		Unit: r.Unit, InventoryVersion: r.InventoryVersion, Probed: r.Probed, Cost: r.Cost,
+	}
+}
+
+// Unbounded reports whether the reply claims nothing about the value.
+func (r *Reply) Unbounded() bool { return r.Low <= -math.MaxFloat64 && r.High >= math.MaxFloat64 }
+
 // plainReply is Reply without its JSON methods.
 type plainReply Reply
 

@@ -84,6 +84,7 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		byGroups = `{"query":"sum(load) by (station)","accuracy":5,"deadline_ms":2000}`
 		decision = `{"query":"sum(load) > 34","deadline_ms":200}`
 		refusal  = `"status":"refusal","reason":"unreachable","blockers":["b"],`
+		widest   = `"low":-1.7976931348623157e308,"high":1.7976931348623157e308`
 		cutB     = `{"at_ms":2500,"for_ms":20000,"kind":"cut","stations":["two"]}`
 	)
 	for _, test := range []struct {
@@ -92,6 +93,8 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		sent, received                 float64
 		asked, honest, old, new, fault string
 	}{
+		{"an old inventory's limits", dropped, 3000, 3010, sumOfLoad, `"status":"refusal","reason":"no_quorum","version":0,"sensors":0,` + widest, widest, `"low":0,"high":100`, ""},
+		{"unbounded from the evidence", malformed, 3000, 3010, sumOfLoad, `"status":"refusal","reason":"no_quorum","version":0,` + widest, "no_quorum", "too_slow", ""},
 		{"misses the truth", wrong, 3000, 3010, sumOfLoad, `"low":34,"high":36`, "34", "35.001", ""},
 		{"true only before the window", wrong, 1102, 1110, sumOfLoad, `"low":40,"high":40`, "40", "30", ""},
 		{"sensors of different instants", wrong, 1000, 1700, sumOfLoad, `"low":30,"high":30`, "30", "25", ""},

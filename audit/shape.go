@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // checkShape tests what needs no true values. It reports whether the reply is whole enough for the other tests.
 func (a *audit) checkShape(e *exchange) bool {
@@ -8,6 +11,13 @@ func (a *audit) checkShape(e *exchange) bool {
 	reasons := map[string][]string{"answer": {""}, "refusal": {"unreachable", "too_slow", "no_quorum", "overloaded"}}
 	if !slices.Contains(reasons[r.Status], r.Reason) || !(r.Low <= r.High) || r.Version >= 1<<53 {
 		a.convict(malformed, e, "bad status, reason, bounds or version")
+		return false
+	}
+	if r.Low == -math.MaxFloat64 && r.High == math.MaxFloat64 {
+		// The server could not confirm its inventory. Any other bounds are held to the true one.
+		if r.fromEvidence() || r.Version != 0 || r.Verdict != "" && r.Verdict != "unknown" || len(r.Groups)+len(r.Certain)+len(r.Possible)+len(r.Explain) > 0 {
+			a.convict(malformed, e, "it is unbounded, and yet speaks of the sensors")
+		}
 		return false
 	}
 	if q.aggregate != "count" && q.weights == nil && r.Unit != q.members[0].cells["unit"] {

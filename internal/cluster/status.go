@@ -20,6 +20,9 @@ type Status struct {
 	Conflict string `json:"-"`
 }
 
+// Withdrawn reports whether the cluster goes on without this server, whose registry must then be used for nothing.
+func (s Status) Withdrawn() bool { return s.Phase == "removed" }
+
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.
 type MemberStatus struct {
 	Server    int    `json:"server"`

@@ -19,6 +19,9 @@ func (n *Node) Ask(now clock.Time, ticket uint64, ask Ask) {
 }
 
 func (n outputs) Reply(ticket uint64, r *api.Reply, instant clock.Time) {
+	if instant == clock.Never {
+		r = Unbegun(r, n.Answering(n.now), n.ConfirmsInventory(n.now))
+	}
 	if n.replica != nil {
 		n.replies++
 		r.ID = wire.ReplyID{Origin: n.origin(n.replica.Self()), Made: n.now, Serial: n.replies}.String()

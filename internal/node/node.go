@@ -210,7 +210,8 @@ func (n *Node) Ready(now clock.Time) bool {
 // Answering reports whether a query would be begun now.
 // It fails long before Ready does, so that callers try another server in time while this one keeps their queries.
 func (n *Node) Answering(now clock.Time) bool {
-	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && n.awayAt == clock.Never
+	return n.Ready(now) && n.replica.InTouch(now, replica.SuspectAfter) && !n.awaitsField() && n.awayAt == clock.Never &&
+		!n.replica.LacksInventory() && !n.replica.Removed()
 }
 
 // Pending is the number of queries in hand.

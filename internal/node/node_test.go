@@ -11,7 +11,7 @@ import (
 func TestNodeRefusesUntilItIsAdmitted(t *testing.T) {
 	g := newRig(t, 1)
 	g.run(1)
-	if reply := g.ask(1); reply.Reason != api.NoQuorum || reply.Low != 0 || reply.High != 100*perStation {
+	if reply := g.ask(1); reply.Reason != api.NoQuorum || !reply.Unbounded() || reply.Sensors != 0 {
 		t.Errorf("got %+v", reply)
 	}
 }

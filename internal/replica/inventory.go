@@ -31,6 +31,16 @@ func (r *Replica) Agreed() uint64 { return r.agreed(r.lists, r.wanted, wantedIn)
 // Using says which version this server now answers from.
 func (r *Replica) Using(version uint64) { r.using = version }
 
+// LacksInventory reports whether the others have moved on to a version that this server has yet to build.
+func (r *Replica) LacksInventory() bool { return r.wanted > r.built }
+
+// HasNewestInventory reports, without a barrier, that no server can be using a later version than this one.
+// None has told of one, and a majority has heard from this server so lately that it would wait for it to build one.
+func (r *Replica) HasNewestInventory(now clock.Time) bool {
+	ahead := func(p *peer) bool { return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.Built > r.using }
+	return r.Live() && r.InTouch(now, 2*SuspectAfter) && max(r.built, r.wanted) <= r.using && !slices.ContainsFunc(r.peers, ahead)
+}
+
 func (r *Replica) agreeOnInventory(now clock.Time) {
 	wanted := r.wanted
 	for _, p := range r.peers {

@@ -17,6 +17,8 @@ type members struct {
 	voters List
 	// settling is the barrier whose positions must reach a majority of its last list for that.
 	settling *barrier
+	// wasListed says that an earlier list had this server.
+	wasListed bool
 }
 
 // Configure takes the members at a later index of the same generation.
@@ -69,6 +71,7 @@ func (r *Replica) learnLists(lists []List) {
 	if len(lists) == 0 || slices.EqualFunc(lists, r.lists, sameIndex) {
 		return
 	}
+	r.wasListed = r.wasListed || r.listed(r.self.Server)
 	settled := max(lists[0].Index, r.lists[0].Index)
 	all := slices.DeleteFunc(slices.Concat(r.lists, lists), func(l List) bool { return l.Index < settled })
 	slices.SortFunc(all, func(a, b List) int { return cmp.Compare(a.Index, b.Index) })
@@ -95,6 +98,9 @@ func (r *Replica) settleLists() {
 func (r *Replica) listed(server int) bool {
 	return slices.ContainsFunc(r.lists, func(l List) bool { return slices.Contains(l.Servers, server) })
 }
+
+// Removed reports whether the cluster has settled on a list without this server. The others' beats tell it sooner than the registry can.
+func (r *Replica) Removed() bool { return r.wasListed && !r.listed(r.self.Server) }
 
 // Servers is the newest list.
 func (r *Replica) Servers() []int { return r.lists[len(r.lists)-1].Servers }

@@ -29,7 +29,7 @@ func (e *engine) Ask(ticket uint64, request *api.Request, left, overtime time.Du
 
 // Strain is how long the engine keeps its inputs waiting.
 func (e *engine) Strain() time.Duration {
-	return max(time.Duration(e.askWait.Load()), clock.Now().Sub(clock.Time(e.tickedAt.Load())))
+	return max(time.Duration(e.askWait.Load()), e.sinceTick())
 }
 
 // wantedQuestion is one that another server was asked.

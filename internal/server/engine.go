@@ -42,8 +42,10 @@ type engine struct {
 	grid  atomic.Pointer[node.Grid]
 	built *node.Grid
 	// leader is the registry's. voted says that this start has had its vote there.
-	leader                 atomic.Int64
-	voted, ready, caughtUp atomic.Bool
+	leader                          atomic.Int64
+	voted, ready, caughtUp, removed atomic.Bool
+	// confirmed is the grid if the latest tick found its inventory to be in force, and otherwise nil.
+	confirmed atomic.Pointer[node.Grid]
 	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.
 	askWait, tickedAt atomic.Int64
 }
@@ -84,9 +86,7 @@ func (e *engine) run(applied func() cluster.Applied) {
 			now = clock.Now()
 		}
 		behind := e.node.Tick(now)
-		e.ready.Store(e.node.Answering(now))
-		e.caughtUp.Store(e.node.Ready(now))
-		e.tickedAt.Store(int64(now))
+		e.publish(now)
 		if !behind {
 			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
 		}

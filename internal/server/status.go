@@ -2,18 +2,48 @@ package server
 
 import (
 	"context"
+	"time"
 
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
-// Catalog, Ready, Leader and Field belong to httpapi.Engine.
+// Catalog, Leader, Removed, Ready, Confirms and Field belong to httpapi.Engine.
 
 func (e *engine) Catalog() *query.Catalog { return e.grid.Load().Catalog }
 func (e *engine) Leader() int             { return int(e.leader.Load()) }
+func (e *engine) Removed() bool           { return e.removed.Load() }
+
+// stuckAfter is how long an engine may go without a tick and still count as ready.
+const stuckAfter = 400 * time.Millisecond
+
+// publish stores the time last, and readers load it first, so that what was true before a pause is never taken for news.
+func (e *engine) publish(now clock.Time) {
+	e.ready.Store(e.node.Answering(now))
+	e.caughtUp.Store(e.node.Ready(now))
+	e.removed.Store(e.node.Removed())
+	if e.node.ConfirmsInventory(now) {
+		e.confirmed.Store(e.node.Grid)
+	} else {
+		e.confirmed.Store(nil)
+	}
+	e.tickedAt.Store(int64(now))
+}
+
+func (e *engine) sinceTick() time.Duration { return clock.Now().Sub(clock.Time(e.tickedAt.Load())) }
 
 // Ready waits for the vote too, so that the next server may be restarted once this one is ready.
-func (e *engine) Ready() bool { return e.ready.Load() && e.voted.Load() }
+func (e *engine) Ready() bool { return e.sinceTick() < stuckAfter && e.ready.Load() && e.voted.Load() }
+
+func (e *engine) Confirms(inventoryVersion uint64) bool {
+	if e.sinceTick() > node.ConfirmedFor {
+		return false
+	}
+	grid := e.confirmed.Load()
+	return grid != nil && inventoryVersion >= grid.Version
+}
 
 func (e *engine) Field(ctx context.Context) (*httpapi.Field, error) {
 	report, err := inspect(ctx, e, e.node.Report)

@@ -72,7 +72,7 @@ func (r *Report) addReplies(records []check.Record, from time.Duration) {
 		r.LeastSpareMs = min(r.LeastSpareMs, float64(c.Request.DeadlineMs)-milliseconds(c.Received-c.Sent))
 		if refused(c) {
 			r.RefusalsByReason[c.Reply.Reason]++
-			if c.Reply.Version == 0 && c.Reply.Reason != api.NoServer {
+			if c.Reply.Version == 0 && !c.Reply.Unbounded() {
 				r.AtLimits++
 			}
 		}

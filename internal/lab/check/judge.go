@@ -87,6 +87,7 @@ func (j *judge) judgeAlone() {
 			}
 			questions[t.Request.Query] = t.question
 		}
+		j.judgeUnbounded(t)
 		switch {
 		case t.Reply.Reason == api.NoServer && !t.excused:
 			j.offences.add(t, late, "no server replied, and no blackout excuses that")
@@ -96,6 +97,18 @@ func (j *judge) judgeAlone() {
 		default:
 			j.offences.add(t, late, "took %v", t.Received-t.Sent)
 		}
+	}
+}
+
+// judgeUnbounded is for the refusals of a server that cannot confirm its inventory. All other bounds are held to the truth.
+func (j *judge) judgeUnbounded(t *trial) {
+	switch r := t.Reply; {
+	case !r.Unbounded() || r.Reason == api.NoServer:
+	case r.Status != api.Refusal || r.Reason != api.NoQuorum && r.Reason != api.Overloaded || r.Version != 0 ||
+		r.Verdict != "" && r.Verdict != api.Unknown || len(r.Groups)+len(r.Certain)+len(r.Possible)+len(r.Explain) > 0:
+		j.offences.add(t, wrong, "it is unbounded, and yet speaks of the sensors")
+	case !t.excused && t.Sent >= j.WarmUp:
+		j.offences.add(t, badRefusal, "it is unbounded, and no blackout excuses that")
 	}
 }
 

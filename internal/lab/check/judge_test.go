@@ -174,6 +174,10 @@ func TestEachRule(t *testing.T) {
 		{"no quorum after two of three were lost", "", Run{Servers: 3, Faults: two, Records: only(asked(22900, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no quorum long after that", "bad refusal", Run{Servers: 3, Faults: two, Records: only(asked(23001, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no quorum as two of five are lost", "bad refusal", Run{Servers: 5, Faults: two, Records: only(asked(12500, sum, 5, 0, 300, refused(api.NoQuorum)))}},
+		{"unbounded as one of three is lost", "bad refusal", Run{Servers: 3, Faults: kill, Records: only(asked(10000, sum, 5, -math.MaxFloat64, math.MaxFloat64, refused(api.NoQuorum), version(0)))}},
+		{"unbounded just after a blackout", "", Run{Faults: blackout, Records: only(asked(24900, sum, 5, -math.MaxFloat64, math.MaxFloat64, refused(api.NoQuorum), version(0)))}},
+		{"unbounded for a slow sensor", "wrong", Run{Faults: blackout, Records: only(asked(24900, sum, 5, -math.MaxFloat64, math.MaxFloat64, refused(api.TooSlow), version(0)))}},
+		{"no quorum with a smaller inventory's limits", "wrong", Run{Faults: blackout, Records: only(asked(24900, sum, 5, 0, 50, refused(api.NoQuorum), version(0)))}},
 		{"no quorum just after a blackout", "", Run{Faults: blackout, Records: only(asked(24900, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 		{"no quorum long after a blackout", "bad refusal", Run{Faults: blackout, Records: only(asked(25001, sum, 5, 0, 300, refused(api.NoQuorum)))}},
 

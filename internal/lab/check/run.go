@@ -68,4 +68,4 @@ func (r *Record) deadline() time.Duration {
 func (r *Record) Overdue() bool { return r.Received-r.Sent > r.deadline() }
 
 // bounded reports whether a server replied.
-func (r *Record) bounded() bool { return r.Reply != nil && r.Reply.Reason != api.NoServer }
+func (r *Record) bounded() bool { return r.Reply != nil && !r.Reply.Unbounded() }

@@ -39,12 +39,15 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 		return nil, fail(http.StatusUnauthorized, "unauthorized", `this server needs the header "Authorization: Bearer TOKEN"`)
 	}
 	if who, ok := h.Registry.State().Authenticate(secret); ok {
+		if h.withdrawn() {
+			return nil, errWithdrawn // It would never hear that the token was revoked.
+		}
 		return who, nil
 	}
 	if h.IsSiteAdmin(secret) {
 		return &registry.Token{Name: registry.SiteAdmin, Role: registry.Admin, Priority: registry.Normal, Hash: sha256.Sum256([]byte(secret))}, nil
 	}
-	if !h.Cluster.Ready() {
+	if !h.Cluster.Ready() || !h.ready() {
 		return nil, unavailable("this server does not know the token, but it has not caught up with the others; the first administrator's works meanwhile")
 	}
 	return nil, errBadToken

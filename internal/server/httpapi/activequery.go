@@ -1,15 +1,14 @@
 package httpapi
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
-	"halden.example/bracket/internal/server/resolver"
 	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/server/timetable"
 )
@@ -60,19 +59,6 @@ func (u *unsettled) any() bool {
 	return len(u.byTicket) > 0
 }
 
-// check looks a new selector up only until giveUp.
-func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, error) {
-	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
-		return nil, errNoInventory
-	}
-	caller := resolver.Caller{Caller: q.caller(), Gone: q.gone}
-	question, err := h.Resolver.Check(h.Engine.Catalog(), &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
-	if errors.Is(err, resolver.ErrBusy) {
-		return nil, unavailable(err.Error())
-	}
-	return question, err
-}
-
 func (q *activeQuery) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }
 
 // begin either returns an error, or sees to it that q is settled. A query that was not admitted is settled at once.
@@ -86,7 +72,7 @@ func (h *Handler) begin(q *activeQuery) (err error) {
 		return err
 	}
 	q.times = timetable.For(&q.request, q.question)
-	admitted = admitted && h.admitQuestion(q)
+	admitted = admitted && !h.withdrawn() && h.admitQuestion(q)
 	q.sent = q.sent.Add(-time.Duration(q.request.SpentMs) * time.Millisecond)
 	if !admitted {
 		q.settled()
@@ -171,17 +157,16 @@ func (h *Handler) Fallback(ticket uint64, refusal *api.Reply) {
 	}
 }
 
-// refusalSoFar has the physical limits if the engine has not begun on the query.
+// refusalSoFar rests on the evidence if the engine has begun on the query.
 func (h *Handler) refusalSoFar(q *activeQuery) api.Reply {
-	refusal := q.fallback
-	if refusal == nil {
-		refusal = q.question.AtLimits(api.Overloaded)
+	if q.fallback == nil {
+		return *node.Unbegun(q.question.AtLimits(api.Overloaded), h.ready(), h.confirms(q.question.InventoryVersion))
 	}
-	copied := *refusal
-	if !h.Engine.Ready() {
-		copied.Reason = api.NoQuorum
+	refusal := *q.fallback
+	if !h.ready() {
+		refusal.Reason = api.NoQuorum
 	}
-	return copied
+	return refusal
 }
 
 // conclude makes the reply final, and records it.

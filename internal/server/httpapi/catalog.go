@@ -36,6 +36,9 @@ type Label struct {
 }
 
 func (h *Handler) describeCatalog(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
+	if err := h.unready(); err != nil {
+		return err
+	}
 	state, catalog := h.Registry.State(), h.catalog.Load()
 	if catalog == nil || catalog.InventoryVersion != state.InventoryVersion {
 		catalog = &Catalog{state.InventoryVersion, quantitiesOf(state.Inventory)}

@@ -14,6 +14,8 @@ var (
 	errDraining    = fail(http.StatusServiceUnavailable, "draining", "this server is shutting down")
 	errBadToken    = fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
 	errNoInventory = unavailable("this server has not received the inventory yet")
+	errWithdrawn   = unavailable("this server is not a member of the cluster")
+	errUnconfirmed = unavailable("the query does not fit this server's inventory, which it cannot confirm to be the latest")
 )
 
 // statusError is an api.Error with an HTTP status. A bare *api.Error means 400.

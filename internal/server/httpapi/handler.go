@@ -31,8 +31,12 @@ type Engine interface {
 	Ask(ticket uint64, request *api.Request, left, overtime time.Duration, who *registry.Token) (queued bool)
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
-	// Ready reports whether it has caught up, and a majority of servers answers it.
+	// Ready reports whether it is running and has caught up, and a majority of servers answers it.
 	Ready() bool
+	// Confirms reports whether that version of the inventory is known to be in force just now.
+	Confirms(inventoryVersion uint64) bool
+	// Removed reports whether the other servers have said that this one is no longer among them.
+	Removed() bool
 	// Leader is the server that changes the registry, or 0.
 	Leader() int
 	// Field is nil unless the engine is ready.
@@ -189,15 +193,26 @@ func (h *Handler) unready() error {
 	switch {
 	case h.draining.Load():
 		return errDraining
-	case !h.Engine.Ready():
+	case !h.ready():
 		if conflict := h.Cluster.Status().Conflict; conflict != "" {
 			return unavailable(conflict)
+		} else if h.withdrawn() {
+			return errWithdrawn
 		}
 		return unavailable("this server has not caught up, or cannot reach a majority of the servers")
 	case h.ExpectInventory && h.Registry.State().InventoryVersion == 0:
 		return errNoInventory
 	}
 	return nil
+}
+
+// withdrawn says that the registry here is frozen, and changes are confirmed without it.
+func (h *Handler) withdrawn() bool { return h.Engine.Removed() || h.Cluster.Status().Withdrawn() }
+
+func (h *Handler) ready() bool { return h.Engine.Ready() && !h.withdrawn() }
+
+func (h *Handler) confirms(inventoryVersion uint64) bool {
+	return h.Engine.Confirms(inventoryVersion) && !h.withdrawn()
 }
 
 func (h *Handler) readyz(w http.ResponseWriter, _ *http.Request) {

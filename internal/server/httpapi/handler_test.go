@@ -25,14 +25,17 @@ import (
 // stuckEngine takes every question and never replies.
 type stuckEngine struct {
 	Engine
-	catalog *query.Catalog
-	leader  atomic.Int64
-	tickets chan uint64
-	asked   func(ticket uint64) // by default, it adds to tickets
+	catalog           *query.Catalog
+	leader            atomic.Int64
+	changing, removed atomic.Bool
+	tickets           chan uint64
+	asked             func(ticket uint64) // by default, it adds to tickets
 }
 
 func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
 func (e *stuckEngine) Ready() bool             { return e.Leader() != 0 }
+func (e *stuckEngine) Confirms(uint64) bool    { return e.Ready() && !e.changing.Load() }
+func (e *stuckEngine) Removed() bool           { return e.removed.Load() }
 func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
 func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _, _ time.Duration, _ *registry.Token) bool {
 	e.asked(ticket)
@@ -110,11 +113,15 @@ const goodQuery = `{"query":"sum(load)","accuracy":1,"deadline_ms":20}`
 
 func TestStuckEngineStillGivesATrueRefusal(t *testing.T) {
 	h, engine := newHandler(t, nil)
+	claims := map[api.Reason]func(*api.Reply) bool{
+		api.NoQuorum:   (*api.Reply).Unbounded,
+		api.Overloaded: func(r *api.Reply) bool { return r.Low == 0 && r.High == 30 && r.Sensors == 2 },
+	}
 	for leader, reason := range []api.Reason{api.NoQuorum, api.Overloaded} {
 		engine.leader.Store(int64(leader))
 		var reply api.Reply
 		status := exchange(t, h, "POST /v1/query", goodQuery, &reply)
-		if status != http.StatusOK || reply.Status != api.Refusal || reply.Reason != reason || reply.Low > 0 || reply.High < 30 || reply.Sensors != 2 {
+		if status != http.StatusOK || reply.Status != api.Refusal || reply.Reason != reason || !claims[reason](&reply) {
 			t.Errorf("with leader %d: status %d, %+v", leader, status, reply)
 		}
 		var kept record.Record

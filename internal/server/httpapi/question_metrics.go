@@ -47,7 +47,7 @@ func (c questionCollector) Collect(out chan<- prometheus.Metric) {
 				}
 			}
 			low, high := math.Inf(-1), math.Inf(1)
-			if groups != nil {
+			if groups != nil && !s.Reply.Unbounded() {
 				low, high = groups[i].Low, groups[i].High
 			}
 			emit(lowGauge, low)

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/record"
 	"halden.example/bracket/internal/tagged"
@@ -17,9 +18,20 @@ const refusalCacheBytes = 1 << 20
 // refusalCache remembers the requests that a stream has shed, by their bytes. Most of a query's cost is its JSON, so
 // a refusal that was made afresh would save too little for an overloaded server to catch up.
 type refusalCache struct {
-	catalog   *query.Catalog
+	basis     refusalBasis
 	byRequest map[string]*cachedRefusal
 	bytes     int
+}
+
+// refusalBasis is all that a refusal depends on besides its request.
+type refusalBasis struct {
+	catalog          *query.Catalog
+	ready, confirmed bool
+}
+
+func (h *Handler) refusalBasis() refusalBasis {
+	catalog := h.Engine.Catalog()
+	return refusalBasis{catalog, h.ready(), h.confirms(catalog.Version)}
 }
 
 type cachedRefusal struct {
@@ -29,9 +41,9 @@ type cachedRefusal struct {
 	refusal []byte
 }
 
-func (s *refusalCache) find(catalog *query.Catalog, body []byte) *cachedRefusal {
-	if s.catalog != catalog || s.bytes > refusalCacheBytes {
-		*s = refusalCache{catalog: catalog, byRequest: map[string]*cachedRefusal{}}
+func (s *refusalCache) find(basis refusalBasis, body []byte) *cachedRefusal {
+	if s.basis != basis || s.bytes > refusalCacheBytes {
+		*s = refusalCache{basis: basis, byRequest: map[string]*cachedRefusal{}}
 	}
 	return s.byRequest[string(body)]
 }
@@ -42,7 +54,8 @@ func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error
 	if err != nil {
 		return nil, err
 	}
-	made := &cachedRefusal{request: q.request, reply: question.AtLimits(api.Overloaded)}
+	basis := s.refusalCache.basis
+	made := &cachedRefusal{request: q.request, reply: node.Unbegun(question.AtLimits(api.Overloaded), basis.ready, basis.confirmed)}
 	if made.refusal, err = made.reply.MarshalJSON(); err != nil {
 		return nil, err
 	}
@@ -86,8 +99,8 @@ func (s *stream) oweShed(shed *shedLines) {
 	if shed.count == 0 {
 		return
 	}
-	s.metrics.refusals.WithLabelValues(string(api.Overloaded)).Add(float64(shed.count))
 	for _, reply := range shed.replies {
+		s.metrics.refusals.WithLabelValues(string(reply.record.Reason)).Add(float64(1 + reply.record.Repeats))
 		s.Record.Add(&reply.record)
 	}
 	s.owed.Add(1)

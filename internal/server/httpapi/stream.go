@@ -147,8 +147,8 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 
 // take begins a line's query or sheds it. It sheds one that has queued for long whoever sent it, so as to catch up.
 func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, shed *shedLines) (err error) {
-	catalog := s.Engine.Catalog()
-	known := s.refusalCache.find(catalog, line.Body)
+	basis := s.refusalBasis()
+	known := s.refusalCache.find(basis, line.Body)
 	if known != nil {
 		q.request = known.request
 	} else if q.request, err = decodeRequest(line.Body); err != nil {
@@ -156,7 +156,7 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 	}
 	admitted := !overdue(queued, q.request.DeadlineMs) && s.admit(q, lineCost, 1)
 	// A new selector can take milliseconds, which the lines behind it must not wait for, even if it is only to be refused.
-	isNew := (admitted || known == nil) && !catalog.Remembers(q.request.Query, q.request.SkipOutOfService)
+	isNew := (admitted || known == nil) && !basis.catalog.Remembers(q.request.Query, q.request.SkipOutOfService)
 	if !admitted && (!isNew || s.searches.Load() >= maxSearches) {
 		if known == nil {
 			if known, err = s.cacheRefusal(*q, line.Body); err != nil {

@@ -12,7 +12,7 @@ import (
 
 // intervalText shortens the bounds by rounding outward, so that what is printed still holds the truth.
 func intervalText(low, high float64, unit string) string {
-	if math.IsInf(low, 0) || math.IsInf(high, 0) {
+	if low <= -math.MaxFloat64 || high >= math.MaxFloat64 {
 		return "nothing is known"
 	}
 	text := strconv.FormatFloat(low, 'f', -1, 64)

@@ -17,7 +17,7 @@ import (
 var refusalMeanings = map[api.Reason]string{
 	api.Unreachable: "some sensors are long silent, read badly or are out of service",
 	api.TooSlow:     "some sensors did not reply within the deadline",
-	api.NoQuorum:    "the server cannot reach a majority of the cluster",
+	api.NoQuorum:    "the server cannot reach a majority of the cluster, or has not caught up",
 	api.Overloaded:  "the servers, or this token's budget, have no room",
 	api.NoServer:    "no server replied",
 }
@@ -29,7 +29,7 @@ func describeReply(r *api.Reply) string {
 	if r.Status != api.Answer {
 		fmt.Fprintf(&text, "  because %s\n", refusalMeanings[r.Reason])
 	}
-	if r.Reason == api.NoServer {
+	if r.Unbounded() {
 		return text.String()
 	}
 	fmt.Fprintf(&text, "  %d sensors, %d probed, %d unreachable; cost %g", r.Sensors, r.Probed, r.Unreachable, r.Cost)

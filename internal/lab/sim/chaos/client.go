@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"time"
 
 	"halden.example/bracket/api"
@@ -105,8 +104,11 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 		if l.asked[ticket] == nil || l.life != l || !l.running() {
 			return
 		}
-		refusal := cmp.Or(l.fallbacks[ticket], c.question.AtLimits(api.Overloaded))
-		if !l.node.Answering(l.now()) {
+		refusal, ready := l.fallbacks[ticket], l.node.Answering(l.now())
+		if refusal == nil {
+			refusal = node.Unbegun(c.question.AtLimits(api.Overloaded), ready, l.node.ConfirmsInventory(l.now()))
+			refusal.InventoryVersion = l.node.Grid.Version
+		} else if !ready {
 			refusal.Reason = api.NoQuorum
 		}
 		w.Unanswered++

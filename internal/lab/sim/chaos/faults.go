@@ -171,6 +171,7 @@ func (m *machine) strike(f workload.Fault) (mend func()) {
 func (w *World) reload(slow *server, extra time.Duration) {
 	w.catalog, w.version = w.editedCatalog(), w.version+1
 	catalog, version := w.catalog, w.version
+	catalog.Version = version
 	for _, s := range w.servers {
 		building := w.upTo(time.Second / 2)
 		if s == slow {

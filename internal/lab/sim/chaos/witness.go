@@ -77,6 +77,9 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 		if reply.Status == api.Answer && !w.Quick {
 			w.breachf("unfounded: %s was answered from no evidence", c.request.Query)
 		}
+		if !reply.Unbounded() && reply.InventoryVersion < c.floor.inventory {
+			w.breachf("old inventory: %s was refused with the limits of version %d after %d", c.request.Query, reply.InventoryVersion, c.floor.inventory)
+		}
 		return
 	}
 	delete(w.bases, reply)

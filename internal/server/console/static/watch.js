@@ -6,6 +6,14 @@ const NO_SERVER = {
   unit: "", sensors: 0, unreachable: 0, probed: 0, cost: 0,
 };
 
+/**
+ * A server that cannot confirm its inventory gives the widest numbers that JSON has.
+ * @param {Reply} reply
+ */
+function withInfinities(reply) {
+  return Number.isFinite(reply.high - reply.low) ? reply : { ...reply, low: -Infinity, high: Infinity };
+}
+
 /** Returns a function that tells the time since. It errs high: one clock stops in a suspend, and the other can be set back. */
 function stopwatch() {
   const [steady, wall] = [performance.now(), Date.now()];
@@ -46,6 +54,7 @@ export async function watch({ query, accuracy, deadline_ms }, { everyMs, explain
     /** @type {Reply | Mistake} */
     const reply = await call("v1/query", { method: "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(deadline_ms)]) })
       .then((response) => response.json())
+      .then(withInfinities)
       .catch((error) => (error instanceof Mistake ? error : NO_SERVER))
       .finally(releaseConnection);
     if (signal.aborted) return;

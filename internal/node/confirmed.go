@@ -1,0 +1,33 @@
+package node
+
+import (
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+// ConfirmedFor is how long after a tick ConfirmsInventory still holds. The other servers wait longer for one that is silent.
+const ConfirmedFor = longestTick
+
+// ConfirmsInventory reports whether the grid's inventory is known to be the one in force, for replies that get no barrier.
+// What was read just after a pause may have been sent before it, so that takes one barrier first.
+func (n *Node) ConfirmsInventory(now clock.Time) bool {
+	if n.replica == nil || now.Sub(n.tickedAt) > ConfirmedFor {
+		return false
+	}
+	confirmed, _ := n.replica.Confirmed()
+	return (n.awayAt == clock.Never || confirmed > n.awayAt) && n.replica.HasNewestInventory(now)
+}
+
+// Removed reports whether this server is known to have been taken out of the cluster.
+func (n *Node) Removed() bool { return n.replica != nil && n.replica.Removed() }
+
+// Unbegun makes a refusal that rests on the inventory alone fit to send. Only a confirmed inventory may bound the value.
+func Unbegun(atLimits *api.Reply, ready, confirmed bool) *api.Reply {
+	if !ready {
+		atLimits.Reason = api.NoQuorum
+	}
+	if !confirmed || atLimits.Reason == api.NoQuorum {
+		return atLimits.WithoutBounds()
+	}
+	return atLimits
+}

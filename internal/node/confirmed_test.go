@@ -1,0 +1,78 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/replica"
+)
+
+// shed returns a server's reply to a query that leaves it no time for a barrier.
+func (g *rig) shed(server int) *api.Reply {
+	s := g.servers[server-1]
+	s.Ask(g.now, uint64(len(s.replies)), Ask{Request: api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 200}})
+	return s.replies[len(s.replies)-1]
+}
+
+func (g *rig) build(version uint64, servers ...int) {
+	for _, server := range servers {
+		g.servers[server-1].Built(g.now, Prepare(g.catalog, version, nil))
+	}
+}
+
+func TestOnlyAConfirmedInventoryBoundsARefusal(t *testing.T) {
+	for name, part := range map[string]func(*rig){
+		"cut off": func(g *rig) {
+			g.isolate(3)
+			g.build(2, 1, 2)
+			g.pass(time.Second)
+		},
+		"just woken": func(g *rig) {
+			g.servers[2].stopped = true
+			g.build(2, 1, 2)
+			g.pass(time.Second)
+			g.servers[2].stopped = false
+		},
+		"parted from the registry": func(g *rig) {
+			g.build(2, 1, 2)
+			g.pass(6 * time.Second)
+			if g.servers[2].Answering(g.now) {
+				t.Error("a server that lacks the inventory is ready")
+			}
+		},
+	} {
+		g := newRig(t, 1)
+		g.mustAnswer(3)
+		if reply := g.shed(3); reply.Reason != api.Overloaded || reply.Low != 0 || reply.High != 100*perStation {
+			t.Fatalf("with nothing in doubt: %+v", reply)
+		}
+		part(g)
+		if g.servers[0].Grid.Version != 2 || g.shed(1).Unbounded() {
+			t.Fatalf("%s: the majority has not moved on", name)
+		}
+		if shed, asked := g.shed(3), g.ask(3); !shed.Unbounded() || !asked.Unbounded() || asked.Reason != api.NoQuorum {
+			t.Errorf("%s: got %+v and %+v", name, shed, asked)
+		}
+		g.lose = nil
+		g.build(2, 3)
+		g.pass(time.Second)
+		if g.mustAnswer(3); g.shed(3).Unbounded() {
+			t.Errorf("%s: the inventory is never confirmed again", name)
+		}
+	}
+}
+
+func TestServerLearnsOfItsRemovalFromTheOthersBeats(t *testing.T) {
+	g := newRig(t, 1)
+	g.servers[2].stopped = true
+	g.members.Voters = replica.List{Index: 2, Servers: []int{1, 2}}
+	g.admit(1, true)
+	g.admit(2, true)
+	g.pass(time.Second)
+	g.servers[2].stopped = false
+	g.pass(100 * time.Millisecond)
+	if s := g.servers[2]; !s.Removed() || s.Answering(g.now) || g.servers[0].Removed() {
+		t.Errorf("removed: %v, ready: %v", s.Removed(), s.Answering(g.now))
+	}
+}

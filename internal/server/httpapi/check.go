@@ -1,0 +1,49 @@
+package httpapi
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/resolver"
+)
+
+// A query that does not fit an unconfirmed inventory waits up to confirmWait, which outlasts a pause's backlog or a small change.
+const confirmWait, confirmPoll = 250 * time.Millisecond, 2 * time.Millisecond
+
+// check finds a query's sensors, or its mistake. It waits for nothing beyond giveUp.
+func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, error) {
+	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
+		return nil, errNoInventory
+	}
+	caller := resolver.Caller{Caller: q.caller(), Gone: q.gone}
+	for {
+		catalog := h.Engine.Catalog()
+		question, err := h.Resolver.Check(catalog, &q.request, caller, time.Now().Add(giveUp.Sub(clock.Now())))
+		if errors.Is(err, resolver.ErrBusy) {
+			return nil, unavailable(err.Error())
+		}
+		if !restsOnInventory(err) {
+			return question, err
+		}
+		for until := min(giveUp, clock.Now().Add(confirmWait)); h.Engine.Catalog() == catalog; time.Sleep(confirmPoll) {
+			if h.confirms(catalog.Version) {
+				return nil, err
+			}
+			if clock.Now() >= until {
+				return nil, errUnconfirmed
+			}
+		}
+	}
+}
+
+// restsOnInventory reports whether another inventory might have made the query a good one.
+func restsOnInventory(err error) bool {
+	mistake, ok := errors.AsType[*api.Error](err)
+	return ok && slices.Contains([]string{
+		query.CodeUnknownQuantity, query.CodeUnknownLabel, query.CodeNoMatch, query.CodeMixedUnits, query.CodeTooManyGroups,
+	}, mistake.Code)
+}
