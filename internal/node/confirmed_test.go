@@ -15,9 +15,9 @@ func (g *rig) shed(server int) *api.Reply {
 	return s.replies[len(s.replies)-1]
 }
 
-func (g *rig) build(version uint64, servers ...int) {
+func (g *rig) buildSecond(servers ...int) {
 	for _, server := range servers {
-		g.servers[server-1].Built(g.now, Prepare(g.catalog, version, nil))
+		g.servers[server-1].Built(g.now, Prepare(g.catalog, 2, nil))
 	}
 }
 
@@ -25,17 +25,17 @@ func TestOnlyAConfirmedInventoryBoundsARefusal(t *testing.T) {
 	for name, part := range map[string]func(*rig){
 		"cut off": func(g *rig) {
 			g.isolate(3)
-			g.build(2, 1, 2)
+			g.buildSecond(1, 2)
 			g.pass(time.Second)
 		},
 		"just woken": func(g *rig) {
 			g.servers[2].stopped = true
-			g.build(2, 1, 2)
+			g.buildSecond(1, 2)
 			g.pass(time.Second)
 			g.servers[2].stopped = false
 		},
 		"parted from the registry": func(g *rig) {
-			g.build(2, 1, 2)
+			g.buildSecond(1, 2)
 			g.pass(6 * time.Second)
 			if g.servers[2].Answering(g.now) {
 				t.Error("a server that lacks the inventory is ready")
@@ -55,7 +55,7 @@ func TestOnlyAConfirmedInventoryBoundsARefusal(t *testing.T) {
 			t.Errorf("%s: got %+v and %+v", name, shed, asked)
 		}
 		g.lose = nil
-		g.build(2, 3)
+		g.buildSecond(3)
 		g.pass(time.Second)
 		if g.mustAnswer(3); g.shed(3).Unbounded() {
 			t.Errorf("%s: the inventory is never confirmed again", name)
@@ -74,5 +74,17 @@ func TestServerLearnsOfItsRemovalFromTheOthersBeats(t *testing.T) {
 	g.pass(100 * time.Millisecond)
 	if s := g.servers[2]; !s.Removed() || s.Answering(g.now) || g.servers[0].Removed() {
 		t.Errorf("removed: %v, ready: %v", s.Removed(), s.Answering(g.now))
+	}
+}
+
+func TestFieldLeavesAServerThatLacksTheInventory(t *testing.T) {
+	g := newRig(t, 1)
+	g.mustAnswer(1)
+	gateway := g.servers[0].store.Stations[0].Process.Gateway
+	other := gateway%3 + 1
+	g.buildSecond(other, other%3+1)
+	g.pass(6 * time.Second)
+	if at := g.servers[other-1].Report(g.now).StationsAt; at[gateway] > 0 || len(at) != 1 {
+		t.Errorf("server %d cannot tell the station of new sensors, and the stations are at %v", gateway, at)
 	}
 }

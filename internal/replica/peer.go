@@ -74,7 +74,7 @@ func (r *Replica) Silence(now clock.Time, server int) time.Duration {
 // One server's word is not enough, or one that was cut off would call the whole field to itself.
 func (r *Replica) Serving(now clock.Time, server int) bool {
 	if server == r.self.Server {
-		return r.Live() && !r.leaving
+		return r.Live() && r.WantsLinks()
 	}
 	if p := r.peer(server); p == nil || p.latest != nil && (!p.latest.Live || p.latest.Leaving) {
 		return false

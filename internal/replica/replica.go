@@ -87,6 +87,9 @@ func (r *Replica) Live() bool { return r.live && !r.outdated }
 // Leave tells the peers to count on this server for no field links. It goes on holding and confirming.
 func (r *Replica) Leave() { r.leaving, r.news = true, r.news+1 }
 
+// WantsLinks is false too for a server that lacks the inventory, since it could not tell stations of their new sensors.
+func (r *Replica) WantsLinks() bool { return !r.leaving && !r.LacksInventory() && !r.Removed() }
+
 // Receive takes a peer's beat, which reached this machine at the given time.
 func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	if b.Cluster != r.cluster {
@@ -183,7 +186,7 @@ func (p *peer) address(now clock.Time, b Beat) *Beat {
 
 func (r *Replica) describe(now clock.Time) *Beat {
 	b := &Beat{
-		Cluster: r.cluster, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: r.leaving,
+		Cluster: r.cluster, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted,
 	}
 	for _, p := range r.peers {
