@@ -7,7 +7,7 @@ import "slices"
 func (r *Reply) Covers(next *Reply) bool {
 	whole := func(r *Reply) Group { return Group{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High} }
 	if r == nil || r.Reason != next.Reason || !slices.Equal(r.Certain, next.Certain) || !slices.Equal(r.Possible, next.Possible) ||
-		!slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) {
+		!slices.Equal(r.Skipped, next.Skipped) || !slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) {
 		return false
 	}
 	return len(r.Groups) > 0 || whole(r).covers(whole(next))

@@ -22,6 +22,7 @@ func TestWhatCountsAsAChange(t *testing.T) {
 		"another verdict":   {decision(Yes, 10), decision(No, 10), true},
 		"the same groups":   {groups(Yes, No), groups(Yes, No), false},
 		"one group changed": {groups(Yes, No), groups(Yes, Unknown), true},
+		"one is skipped":    {decision(No, 1), &Reply{Status: Answer, Verdict: No, Skipped: []string{"a"}}, true},
 		"other sensors":     {&Reply{Certain: []string{"a"}}, &Reply{Certain: []string{"b"}}, true},
 	} {
 		if c.last.Covers(c.next) == c.changed {
