@@ -26,9 +26,16 @@ func (c *Client) Watch(ctx context.Context, request api.Request, every time.Dura
 			return
 		}
 		request.AgeMs = 0 // Each round is a new query, and must not speak of an instant before it was asked.
+		taken := false
 		for due := c.now(); clock.Sleep(ctx, due.Sub(c.now())); {
 			due = c.now().Add(every)
 			answer, err := c.round(ctx, request)
+			// A selector that was found in time before has met a server that is cold or busy.
+			if mistake, ok := errors.AsType[*api.Error](err); ok && taken && mistake.Code == "selector_too_slow" {
+				err = unanswered(request, errors.New(mistake.Message))
+			}
+			refusal, refused := errors.AsType[*RefusalError](err)
+			taken = taken || !refused || refusal.Cause == nil
 			if ended(ctx) || !yield(answer, err) || isMistake(err) {
 				return
 			}
@@ -49,8 +56,14 @@ func (c *Client) round(ctx context.Context, request api.Request) (*api.Reply, er
 		return nil, err
 	}
 	if cause == nil && c.now().Sub(asked) > time.Duration(request.DeadlineMs)*time.Millisecond {
-		reply, cause = api.NoServerReply(), errOld
+		return nil, unanswered(request, errOld)
 	}
 	reply.Query = request.Query
 	return onlyAnswer(reply, cause)
+}
+
+func unanswered(request api.Request, cause error) error {
+	reply := api.NoServerReply()
+	reply.Query = request.Query
+	return &RefusalError{Reply: reply, Cause: cause}
 }

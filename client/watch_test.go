@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +111,37 @@ func TestWatchDoesNotDateItsRoundsBack(t *testing.T) {
 	}
 	if sent := fakes[0].last.Load(); sent.AgeMs >= aged.AgeMs {
 		t.Errorf("a round claims to be %d ms old", sent.AgeMs)
+	}
+}
+
+func TestWatchOutlivesASelectorThatIsSlowForOnce(t *testing.T) {
+	const slow, answer = `{"code":"selector_too_slow","error":"slow"}`, `{"status":"answer","low":1,"high":2}`
+	for want, bodies := range map[string][]string{"answer refusal answer ": {answer, slow, answer}, "mistake ": {slow, answer, answer}} {
+		var round atomic.Int64
+		server := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body := bodies[round.Load()%3]
+			if body == slow && r.URL.Path == "/v1/query" {
+				w.WriteHeader(http.StatusBadRequest)
+			}
+			_, _ = io.WriteString(w, body)
+		}))
+		server.Start()
+		var got strings.Builder
+		for _, err := range connect(t, Config{Servers: []string{server.URL}}).Watch(t.Context(), aQuestion, often) {
+			switch {
+			case isMistake(err):
+				got.WriteString("mistake ")
+			case err != nil:
+				got.WriteString("refusal ")
+			default:
+				got.WriteString("answer ")
+			}
+			if round.Add(1) == 3 {
+				break
+			}
+		}
+		if got.String() != want {
+			t.Errorf("got %s, want %s", &got, want)
+		}
 	}
 }

@@ -79,9 +79,9 @@ func overdue(queued time.Duration, deadlineMs int) bool {
 
 // patientReader gives each read the idle timeout, until it is stopped.
 type patientReader struct {
-	body    io.Reader
-	control *http.ResponseController
-	stopped atomic.Bool
+	body           io.Reader
+	control        *http.ResponseController
+	stopped, ended atomic.Bool
 }
 
 func (r *patientReader) Read(p []byte) (int, error) {
@@ -89,11 +89,17 @@ func (r *patientReader) Read(p []byte) (int, error) {
 	if r.stopped.Load() {
 		return 0, io.EOF
 	}
-	return r.body.Read(p)
+	n, err := r.body.Read(p)
+	if errors.Is(err, io.EOF) {
+		r.ended.Store(true)
+		_ = r.control.SetReadDeadline(time.Time{})
+	}
+	return n, err
 }
 
-// stop also ends a read that is waiting.
+// stop also ends a read that is waiting. Once the body has ended, that is net/http's own, which would take a timeout for a lost client.
 func (r *patientReader) stop() {
-	r.stopped.Store(true)
-	_ = r.control.SetReadDeadline(time.Now())
+	if r.stopped.Store(true); !r.ended.Load() {
+		_ = r.control.SetReadDeadline(time.Now())
+	}
 }

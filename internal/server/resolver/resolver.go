@@ -10,6 +10,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/timetable"
 )
 
 const (
@@ -38,9 +39,9 @@ type Resolver struct {
 func New() *Resolver { return &Resolver{share.ForThisMachine()} }
 
 var errTooSlow = &api.Error{Code: query.CodeSelectorTooSlow, Message: "the selector's sensors could not be found within the deadline; " +
-	"list the names, use a label, send fewer new selectors at once, or allow more time"}
+	"list the names, use a label, or allow more time"}
 
-// ErrBusy is for a selector without a pattern that got no turn. That is no mistake of the caller's, and another server may do better.
+// ErrBusy is for a selector that was given too little of its deadline. That is no mistake of the caller's, and another server may do better.
 var ErrBusy = errors.New("this server is too busy to look up a new selector within the deadline")
 
 // Check is Catalog.Check, which stops working and returns at about giveUp.
@@ -51,22 +52,27 @@ func (r *Resolver) Check(catalog *query.Catalog, request *api.Request, caller Ca
 			r.Limiter.Release(&holding)
 		}
 	}()
-	var spent time.Duration
+	var spent, waited time.Duration
+	whole, given := timetable.ToResolve(&api.Request{DeadlineMs: request.DeadlineMs}), time.Until(giveUp)
+	// A pattern is to blame only if it has had most of its deadline, or most of the work that an idle server does in that.
+	outOfTime := func() error {
+		if query.HasPattern(request.Query) && (given-waited > whole*3/4 || spent > r.Limiter.LengthyWorkIn(whole)*3/4) {
+			return errTooSlow
+		}
+		return ErrBusy
+	}
 	// The cost is counted and not timed. A clock would charge a stall of the server to whoever it caught.
 	return catalog.CheckPausing(request, func(cost time.Duration) error {
 		if spent += cost; spent > grace && !time.Now().Before(giveUp) {
-			return errTooSlow
+			return outOfTime()
 		}
-		work := share.Work{Caller: caller.Caller, Cost: cost, Kind: share.Search, Memory: memory - holding.Memory}
+		work, began := share.Work{Caller: caller.Caller, Cost: cost, Kind: share.Search, Memory: memory - holding.Memory}, time.Now()
 		admitted, wait := r.await(&work, caller.Gone, giveUp)
-		if admitted {
-			holding.Memory = memory
+		if waited += time.Since(began) + wait; !admitted {
+			return outOfTime()
 		}
-		if !admitted && !query.HasPattern(request.Query) {
+		if holding.Memory = memory; !pause(wait, caller.Gone) {
 			return ErrBusy
-		}
-		if !admitted || !pause(wait, caller.Gone) {
-			return errTooSlow
 		}
 		return nil
 	})

@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/timetable"
 )
 
 func fleet() *query.Catalog {
@@ -43,7 +44,7 @@ func TestSelectorThatGetsNoTurnIsRefusedOnTime(t *testing.T) {
 		if check(`sum(q{id=~".*7"})`, Caller{Gone: gone}) == nil || err != nil || time.Since(began) > grace {
 			t.Errorf("known, small, abandoned and others' selectors took %v, with error %v", time.Since(began), err)
 		}
-		if err := check(`sum(q{id=~".*7"})`, hog); !errors.Is(err, errTooSlow) || time.Since(began) != allowed {
+		if err := check(`sum(q{id=~".*7"})`, hog); !errors.Is(err, ErrBusy) || time.Since(began) != allowed {
 			t.Errorf("got %v after %v", err, time.Since(began))
 		}
 		if err := check(`sum(q{station!="st7"})`, hog); !errors.Is(err, ErrBusy) {
@@ -65,4 +66,20 @@ func TestSelectorIsChargedToItsCaller(t *testing.T) {
 	if held := r.Limiter.Held(); held != 0 {
 		t.Errorf("the search still holds %d", held)
 	}
+}
+
+func TestPatternIsBlamedOnlyIfItHadItsDeadline(t *testing.T) {
+	catalog := fleet()
+	synctest.Test(t, func(t *testing.T) {
+		for _, try := range []struct {
+			spentMs int
+			want    error
+		}{{0, errTooSlow}, {140, ErrBusy}} {
+			r := &Resolver{share.NewLimiter(0.02, 1000)}
+			request := &api.Request{Query: `sum(q{id=~".*7.*1|.*3.*2.*|.*5.*8"})`, Accuracy: api.Within(1), DeadlineMs: 200, SpentMs: try.spentMs}
+			if _, err := r.Check(catalog, request, Caller{}, time.Now().Add(timetable.ToResolve(request))); !errors.Is(err, try.want) {
+				t.Errorf("with %d ms spent, got %v", try.spentMs, err)
+			}
+		}
+	})
 }

@@ -111,6 +111,11 @@ func (l *Limiter) Admit(now clock.Time, w *Work, patience time.Duration) (wait t
 	return wait, true
 }
 
+// LengthyWorkIn is how much lengthy work one goroutine may do in that time, if nobody else wants any.
+func (l *Limiter) LengthyWorkIn(d time.Duration) time.Duration {
+	return min(d, time.Duration(float64(d)*l.cores/lengthyFactor))
+}
+
 // Release frees the memory of work that was admitted.
 func (l *Limiter) Release(w *Work) {
 	l.mu.Lock()
