@@ -79,21 +79,33 @@ groups:
           summary: "A sensor broke what the inventory declares. The log of {{ $labels.instance }} names it."
   - name: bracket-questions
     rules:
+      # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
+      - record: bracket:question:max
+        expr: >-
+          max by (question, group, gauge) (label_replace(
+          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds"}
+          and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", ".*_(.*)")
+          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds"}
+          unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", ".*_(.*)"))
       # Only a "no", or removing the question, ends this alert. Losing its sensors or every server must not look like an all-clear.
       - alert: BracketQuestionHolds
         expr: >-
-          max by (question, group) (bracket_question_holds) == 1
-          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          and on (question, group) max by (question, group) (bracket_question_yes) != 0
-          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          and on (question) max by (question) (bracket_question_answered) == 0
+          max by (question, group) (bracket:question:max{gauge="holds"}) == 1
+          or (max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
+          unless on (question, group) bracket:question:max{gauge="yes"} == 0)
+          and on (question) bracket:question:max
           or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
           unless on () bracket_ready == 1
         labels: {severity: critical}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."
+      # After all servers have restarted, only the alert above remembers a group that has lost its sensors.
       - alert: BracketQuestionCannotTell
-        expr: max by (question, group) (bracket_question_answered) == 0
+        expr: >-
+          max by (question, group) (bracket:question:max{gauge="answered"}) == 0
+          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
+          unless on (question, group) bracket:question:max
+          and on (question) bracket:question:max
         for: 30s
         labels: {severity: warning}
         annotations:

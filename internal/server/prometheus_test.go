@@ -39,7 +39,7 @@ func TestRulesAndMetricsPassPromtool(t *testing.T) {
 	s := newSite(t, 1, false)
 	s.do(1, "PUT /v1/questions/busy", `{"query": "sum(load) > 10"}`, nil)
 	s.do(1, "GET /metrics", "", &page)
-	for _, args := range [][]string{{"check", "rules", alertRules}, {"check", "metrics"}} {
+	for _, args := range [][]string{{"check", "rules", alertRules}, {"test", "rules", "../../packaging/testdata/alerts_test.yml"}, {"check", "metrics"}} {
 		check := exec.CommandContext(t.Context(), promtool, args...)
 		check.Stdin = strings.NewReader(page)
 		if out, err := check.CombinedOutput(); err != nil {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 	"github.com/klauspost/compress/gzip"
+
+	"halden.example/bracket/internal/server/registry"
 )
 
 // largeReply is long enough to hold up the other replies that share its connection or its network.
@@ -19,4 +21,15 @@ func writeReply(w http.ResponseWriter, r *http.Request, body []byte) {
 		return
 	}
 	compressing(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeBody(w, http.StatusOK, body) }))(w, r)
+}
+
+func compressed(serve endpoint) endpoint {
+	return func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+		compressing(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if err := serve(w, r, who); err != nil {
+				writeError(w, err)
+			}
+		}))(w, r)
+		return nil
+	}
 }

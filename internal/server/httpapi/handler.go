@@ -76,15 +76,15 @@ type Config struct {
 // Handler serves the whole interface.
 type Handler struct {
 	Config
-	mux         *http.ServeMux
-	metrics     *metrics
-	limiter     *share.Limiter
-	planned     *selections
-	lag         lag
-	connections *connections
-	unsettled   unsettled
-	ids         replyIDs
-	operations  map[string]operation
+	mux           *http.ServeMux
+	metrics       *metrics
+	limiter, bulk *share.Limiter
+	planned       *selections
+	lag           lag
+	connections   *connections
+	unsettled     unsettled
+	ids           replyIDs
+	operations    map[string]operation
 
 	draining atomic.Bool
 	active   atomic.Int64
@@ -101,7 +101,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, bulk: share.ForThisMachine(), planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*activeQuery{}
 	h.ids.origin = randomOrigin(c.Self)
 
@@ -115,16 +115,16 @@ func New(c Config) *Handler {
 	h.route("GET /v1/watch", registry.Reader, h.watch)
 	h.route("GET /v1/status", registry.Reader, h.status)
 	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
-	h.route("GET /v1/replies", registry.Reader, h.searchReplies)
-	h.route("GET /v1/replies/{name}", registry.Reader, h.showReply)
-	h.route("GET /v1/refusals", registry.Reader, h.summary(refusalsOf))
-	h.route("GET /v1/costs", registry.Reader, h.summary(costsOf))
-	h.route("GET /v1/questions", registry.Reader, h.listQuestions)
-	h.route("GET /v1/questions/{name}", registry.Reader, h.showQuestion)
-	h.route("GET /v1/inventory", registry.Reader, h.exportInventory)
-	h.route("GET /metrics", registry.Reader, plain(h.metrics.page))
+	h.route("GET /v1/replies", registry.Reader, h.bulky(vast, h.searchReplies))
+	h.route("GET /v1/replies/{name}", registry.Reader, h.bulky(gathered, h.showReply))
+	h.route("GET /v1/refusals", registry.Reader, h.bulky(gathered, h.summary(refusalsOf)))
+	h.route("GET /v1/costs", registry.Reader, h.bulky(gathered, h.summary(costsOf)))
+	h.route("GET /v1/questions", registry.Reader, h.bulky(vast, h.listQuestions))
+	h.route("GET /v1/questions/{name}", registry.Reader, h.bulky(gathered, h.showQuestion))
+	h.route("GET /v1/inventory", registry.Reader, h.bulky(streamed, h.exportInventory))
+	h.route("GET /metrics", registry.Reader, compressed(h.bulky(gathered, h.scrape)))
 	h.route("GET /v1/tokens", registry.Admin, h.listTokens)
-	h.route("GET /v1/backup", registry.Admin, h.backUp)
+	h.route("GET /v1/backup", registry.Admin, h.bulky(vast, h.backUp))
 	h.route("GET /debug/pprof/", registry.Admin, plain(http.HandlerFunc(pprof.Index)))
 	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))

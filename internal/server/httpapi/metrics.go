@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"net/http"
 	"time"
@@ -8,14 +9,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/registry"
 )
 
 type metrics struct {
-	page      http.Handler
+	all       prometheus.Gatherer
 	answers   prometheus.Counter
 	refusals  *prometheus.CounterVec
 	late      prometheus.Counter
@@ -26,10 +29,10 @@ type metrics struct {
 
 func newMetrics(h *Handler) *metrics {
 	all := prometheus.NewRegistry()
-	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{h}, questionCollector{h})
+	all.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{h})
 	with := promauto.With(all)
 	m := &metrics{
-		page: promhttp.HandlerFor(all, promhttp.HandlerOpts{}),
+		all: all,
 		answers: with.NewCounter(prometheus.CounterOpts{
 			Name: "bracket_answers_total", Help: "Queries that this server answered.",
 		}),
@@ -55,6 +58,22 @@ func newMetrics(h *Handler) *metrics {
 		m.refusals.WithLabelValues(string(reason))
 	}
 	return m
+}
+
+// scrape shows the results that the scheduler has. It asks nothing.
+func (h *Handler) scrape(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
+	families, err := h.metrics.all.Gather()
+	if err != nil {
+		return err
+	}
+	page := bufio.NewWriter(startDownload(w, string(expfmt.NewFormat(expfmt.TypeTextPlain))))
+	for _, family := range families {
+		_, _ = expfmt.MetricFamilyToText(page, family) // A failed write fails all that follow.
+	}
+	if writeQuestionGauges(page, h.scheduler().Statuses(clock.Now())) != nil {
+		panic(http.ErrAbortHandler) // A cut-off page must not look whole.
+	}
+	return nil
 }
 
 func (m *metrics) replied(reply *api.Reply, took time.Duration, late bool) {

@@ -1,66 +1,62 @@
 package httpapi
 
 import (
+	"bufio"
 	"math"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"strconv"
+	"strings"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/standing"
 )
 
-// questionGauge has the label group only for a group that has a name.
-type questionGauge struct{ whole, grouped *prometheus.Desc }
-
-func newQuestionGauge(name, help string) questionGauge {
-	name = "bracket_question_" + name
-	return questionGauge{prometheus.NewDesc(name, help, []string{"question"}, nil), prometheus.NewDesc(name, help, []string{"question", "group"}, nil)}
+// questionGauges are written line by line. Prometheus's library would first gather every series, at a kilobyte each.
+var questionGauges = []struct {
+	name, help   string
+	onlyDecision bool
+	value        func(state api.State, group *api.Group) float64
+}{
+	{"low", "The low end of the latest reply, or -Inf if there is no recent one.", false, func(_ api.State, g *api.Group) float64 { return g.Low }},
+	{"high", "The high end of the latest reply, or +Inf if there is no recent one.", false, func(_ api.State, g *api.Group) float64 { return g.High }},
+	{"answered", "1 if the latest reply is a recent answer, and 0 for cannot tell.", false, func(s api.State, _ *api.Group) float64 { return oneIf(s != api.StateUnknown) }},
+	{"yes", "A decision's latest verdict: 1 for yes, 0 for no, and NaN for cannot tell.", true, func(s api.State, _ *api.Group) float64 { return ifKnown(s, s != api.StateNo) }},
+	{"holds", "1 once a decision has been yes for for_ms, NaN for cannot tell, and otherwise 0.", true, func(s api.State, _ *api.Group) float64 { return ifKnown(s, s == api.StateHolds) }},
 }
 
-var (
-	lowGauge      = newQuestionGauge("low", "The low end of the latest reply, or -Inf if there is no recent one.")
-	highGauge     = newQuestionGauge("high", "The high end of the latest reply, or +Inf if there is no recent one.")
-	answeredGauge = newQuestionGauge("answered", "1 if the latest reply is a recent answer, and 0 for cannot tell.")
-	yesGauge      = newQuestionGauge("yes", "A decision's latest verdict: 1 for yes, 0 for no, and NaN for cannot tell.")
-	holdsGauge    = newQuestionGauge("holds", "1 once a decision has been yes for for_ms, NaN for cannot tell, and otherwise 0.")
-)
+func ifKnown(state api.State, condition bool) float64 {
+	if state == api.StateUnknown {
+		return math.NaN()
+	}
+	return oneIf(condition)
+}
 
-// questionCollector shows the results that the scheduler has. It asks nothing.
-type questionCollector struct{ h *Handler }
+var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
-func (questionCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c questionCollector) Collect(out chan<- prometheus.Metric) {
-	for _, s := range c.h.scheduler().Statuses(clock.Now()) {
-		decision := !s.Accuracy.Given // Every other question needs one.
-		var groups []api.Group
-		if s.Reply != nil {
-			groups = standing.Groups(s.Reply)
-		}
-		for i, part := range s.Parts {
-			emit := func(gauge questionGauge, value float64) {
+// writeQuestionGauges gives the label group only to a group that has a name.
+func writeQuestionGauges(page *bufio.Writer, statuses []api.StandingStatus) error {
+	unbounded := standing.Groups(nil)
+	for _, gauge := range questionGauges {
+		name := "bracket_question_" + gauge.name
+		header := "# HELP " + name + " " + gauge.help + "\n# TYPE " + name + " gauge\n"
+		for _, s := range statuses {
+			if gauge.onlyDecision && s.Accuracy.Given { // Every other question needs one.
+				continue
+			}
+			groups := standing.Groups(s.Reply)
+			for i, part := range s.Parts {
+				group, labels := &unbounded[0], `question="`+s.Name+`"`
+				if i < len(groups) {
+					group = &groups[i]
+				}
 				if part.Group != "" {
-					out <- prometheus.MustNewConstMetric(gauge.grouped, prometheus.GaugeValue, value, s.Name, part.Group)
-				} else {
-					out <- prometheus.MustNewConstMetric(gauge.whole, prometheus.GaugeValue, value, s.Name)
+					labels = `group="` + labelEscapes.Replace(part.Group) + `",` + labels
 				}
-			}
-			low, high := math.Inf(-1), math.Inf(1)
-			if groups != nil && !s.Reply.Unbounded() {
-				low, high = groups[i].Low, groups[i].High
-			}
-			emit(lowGauge, low)
-			emit(highGauge, high)
-			emit(answeredGauge, oneIf(part.State != api.StateUnknown))
-			if decision {
-				yes, holds := math.NaN(), math.NaN()
-				if part.State != api.StateUnknown {
-					yes, holds = oneIf(part.State != api.StateNo), oneIf(part.State == api.StateHolds)
+				if _, err := page.WriteString(header + name + "{" + labels + "} " + strconv.FormatFloat(gauge.value(part.State, group), 'g', -1, 64) + "\n"); err != nil {
+					return err
 				}
-				emit(yesGauge, yes)
-				emit(holdsGauge, holds)
+				header = ""
 			}
 		}
 	}
+	return page.Flush()
 }

@@ -10,9 +10,6 @@ import (
 	"halden.example/bracket/internal/server/standing"
 )
 
-// maxStandingGroups bounds the series that one question adds to /metrics.
-const maxStandingGroups = 1000
-
 // standingCaller shares a server's time with the tokens, as one of them. No token can have this name.
 var standingCaller = &registry.Token{Name: "(standing)", Role: registry.Reader, Priority: registry.High}
 
@@ -86,8 +83,36 @@ func (h *Handler) putQuestion(ctx context.Context, call *Call) (any, error) {
 		if err := state.CheckQuestions(change); err != nil {
 			return nil, mistake("bad_question", "%v", err)
 		}
-		return change, nil
+		return change, h.checkGroupsInAll(state, &wanted)
 	})
+}
+
+// checkGroupsInAll bounds what every server keeps and is sent. A question that adds nothing to that always passes.
+func (h *Handler) checkGroupsInAll(state *registry.State, wanted *api.Standing) error {
+	catalog := h.Engine.Catalog()
+	load := func(q *api.Standing) (groups, perS float64) {
+		if question, err := catalog.Resolve(q.Query, q.SkipOutOfService); err == nil && question.Grouped {
+			groups = float64(len(question.Sets))
+		}
+		return groups, groups * 1000 / float64(q.EveryMs)
+	}
+	groups, perS := load(wanted)
+	if had, found := state.Question(wanted.Name); found {
+		if hadGroups, hadPerS := load(had); groups <= hadGroups && perS <= hadPerS {
+			return nil
+		}
+	}
+	for i := 0; i < len(state.Questions) && groups > 0; i++ {
+		if other := &state.Questions[i]; other.Name != wanted.Name {
+			more, morePerS := load(other)
+			groups, perS = groups+more, perS+morePerS
+		}
+	}
+	if max(groups, perS) > standing.MaxGroupsInAll {
+		return mistake("bad_question", "the standing questions may have %d groups in all, and ask as many each second; with this one they would have %.0f, and ask %.0f",
+			standing.MaxGroupsInAll, groups, perS)
+	}
+	return nil
 }
 
 func (h *Handler) checkStanding(wanted *api.Standing) error {
@@ -101,8 +126,8 @@ func (h *Handler) checkStanding(wanted *api.Standing) error {
 		return mistake("bad_question", "for_ms needs a decision, such as max(temperature) > 110")
 	case wanted.Explain || wanted.SpentMs != 0 || wanted.SampledAfter != "" && wanted.SampledAfter != "now":
 		return mistake("bad_question", "explain, spent_ms and a reply's id in sampled_after are for a single query")
-	case len(question.Sets) > maxStandingGroups:
-		return mistake("bad_question", "a standing question may have %d groups, and this has %d", maxStandingGroups, len(question.Sets))
+	case len(question.Sets) > standing.MaxGroups:
+		return mistake("bad_question", "a standing question may have %d groups, and this has %d", standing.MaxGroups, len(question.Sets))
 	}
 	return nil
 }

@@ -237,3 +237,19 @@ func TestInterimRefusalGoesOnlyToAStreamThatAsksAndOnlyNearTheDeadline(t *testin
 		})
 	}
 }
+
+func TestStreamWhoseRequestHasEndedStillLooksUpNewSelectors(t *testing.T) {
+	h, engine := newHandlerOf(t, nil, feeders(30_000))
+	engine.asked = func(ticket uint64) { h.Settle(ticket, &api.Reply{Status: api.Answer}) }
+	web := httptest.NewServer(h)
+	defer web.Close()
+	for n := range 10 {
+		line := fmt.Sprintf(`7 0 {"query":"max(load{id=~\".*%d\"})","accuracy":1,"deadline_ms":60000}`+"\n", n)
+		response, err := web.Client().Post(web.URL+"/v1/stream", "text/plain", strings.NewReader(line))
+		testtool.Must(t, err)
+		said := string(testtool.MustGet(io.ReadAll(response.Body)))
+		if _ = response.Body.Close(); !strings.HasPrefix(said, "7 200 ") {
+			t.Fatalf("got %s", said)
+		}
+	}
+}

@@ -164,3 +164,21 @@ func BenchmarkEncodeBlock(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(block))/float64(len(records)), "bytes/record")
 }
+
+func TestASearchIsBoundedByBytesAndSaysWhereToGoOn(t *testing.T) {
+	records, groups := night(600), slices.Repeat([]api.Group{{Value: "feeder"}}, maxListed)
+	for i := range records {
+		records[i].Groups = groups
+	}
+	l, seen := fill(t, t.TempDir(), 1<<30, records), 0
+	for f := (Filter{UntilMs: math.MaxInt64}); f.UntilMs != 0; {
+		found, coverage := l.Search(t.Context(), f, 10_000)
+		if len(found) == 0 || len(found) > 120 || found[0].ID != records[len(records)-1-seen].ID {
+			t.Fatalf("after %d records it found %d, with %+v", seen, len(found), coverage)
+		}
+		seen, f.UntilMs = seen+len(found), coverage.StoppedAtMs
+	}
+	if seen != len(records) {
+		t.Errorf("%d of %d records were found", seen, len(records))
+	}
+}

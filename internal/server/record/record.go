@@ -63,8 +63,17 @@ func abridge[T any](r *Record, list *[]T) {
 
 // bytes is about how much memory the record holds.
 func (r *Record) bytes() int {
-	names := len(r.Certain) + len(r.Possible) + len(r.Skipped) + 2*len(r.Blockers) + len(r.OutOfRange)
-	return 512 + len(r.Query) + len(r.Client) + 80*len(r.Groups) + 16*names
+	total := 512 + len(r.Query) + len(r.Client)
+	for i := range r.Groups {
+		total += 80 + len(r.Groups[i].Value)
+	}
+	// Blockers are also listed by their stations.
+	for _, names := range [...][]string{r.Certain, r.Possible, r.Skipped, r.Blockers, r.Blockers, r.OutOfRange} {
+		for _, name := range names {
+			total += 16 + len(name)
+		}
+	}
+	return total
 }
 
 // Caller names the token and, if the caller gave one, its own name.

@@ -53,7 +53,7 @@ func (f *Filter) overlaps(s span) bool { return f.FromMs <= s.UntilMs && s.FromM
 type Coverage struct {
 	// KeptFromMs is the time of the oldest record that is kept, or 0 if there is none.
 	KeptFromMs int64 `json:"kept_from_ms,omitempty"`
-	// StoppedAtMs is set if the search ran out of time. Nothing before it was looked at.
+	// StoppedAtMs is set if the search ran out of time or room. Nothing before it was looked at.
 	StoppedAtMs int64 `json:"stopped_at_ms,omitempty"`
 	// Damaged says that some records could not be read, as after a loss of power.
 	Damaged bool `json:"damaged,omitempty"`
@@ -89,19 +89,30 @@ func (l *Log) eachSegment(ctx context.Context, v *view, f *Filter, c *Coverage, 
 	}
 }
 
+// maxFoundBytes has room for 10,000 replies that list nothing.
+const maxFoundBytes = 8 << 20
+
 // Search gives the newest records that the filter takes, newest first.
 func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, c Coverage) {
-	v := l.view(false, f.takes)
+	v, room := l.view(false, f.takes), maxFoundBytes
 	take := func(records []Record) (more bool) {
 		for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
-			if f.takes(&records[i]) {
-				found = append(found, records[i])
+			if !f.takes(&records[i]) {
+				continue
 			}
+			if room <= 0 {
+				c.StoppedAtMs = records[i].AtMs
+				return false
+			}
+			found, room = append(found, records[i]), room-records[i].bytes()
 		}
 		return len(found) < limit
 	}
 	more := take(v.waiting)
 	l.eachSegment(ctx, &v, &f, &c, func(s *segment, _ bool) bool {
+		if !more {
+			return false
+		}
 		for records := range s.read(f.overlaps, f.words(), &c.Damaged) {
 			if more = take(records); !more {
 				break

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.Server)
 	if z.Reply == nil {
 		o = msgp.AppendNil(o)
@@ -32,6 +32,10 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, za0001)
 		o = msgp.AppendDuration(o, za0002)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncleared)))
+	for za0003 := range z.Uncleared {
+		o = msgp.AppendString(o, z.Uncleared[za0003])
+	}
 	return
 }
 
@@ -43,8 +47,8 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Server, bts, err = msgp.ReadIntBytes(bts)
@@ -111,6 +115,24 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Runs[za0001] = za0002
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Uncleared")
+		return
+	}
+	if cap(z.Uncleared) >= int(zb0004) {
+		z.Uncleared = (z.Uncleared)[:zb0004]
+	} else {
+		z.Uncleared = make([]string, zb0004)
+	}
+	for za0003 := range z.Uncleared {
+		z.Uncleared[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncleared", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -131,6 +153,10 @@ func (z *Outcome) Msgsize() (s int) {
 			_ = za0002
 			s += msgp.StringPrefixSize + len(za0001) + msgp.DurationSize
 		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Uncleared {
+		s += msgp.StringPrefixSize + len(z.Uncleared[za0003])
 	}
 	return
 }

@@ -1,6 +1,10 @@
 package standing
 
 import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -29,12 +33,20 @@ func (e *entry) fresh(now clock.Time) bool {
 
 // next ends a run of yes at any other verdict, and at a gap in the results.
 func (e *entry) next(server int, asked clock.Time, reply *api.Reply, problem error) *result {
-	r := &result{Outcome{Server: server, Reply: reply}, asked}
+	r, uncleared := &result{Outcome{Server: server, Reply: reply}, asked}, map[string]time.Duration{}
+	if e.latest != nil {
+		maps.Copy(uncleared, e.latest.Runs)
+		for _, group := range e.latest.Uncleared {
+			uncleared[group] = 0
+		}
+	}
 	if reply == nil {
 		r.Problem = problem.Error()
-		return r
 	}
 	for _, group := range Groups(reply) {
+		if group.Verdict == api.Yes || group.Verdict == api.No {
+			delete(uncleared, group.Value)
+		}
 		if group.Verdict != api.Yes {
 			continue
 		}
@@ -48,37 +60,52 @@ func (e *entry) next(server int, asked clock.Time, reply *api.Reply, problem err
 			}
 		}
 	}
+	r.Uncleared = slices.Sorted(maps.Keys(uncleared))
+	r.Uncleared = r.Uncleared[:min(len(r.Uncleared), MaxGroups)]
 	return r
 }
 
-// Groups gives a reply's groups, or the whole of it as one with no name.
+// groups is how many of the site's groups a result holds.
+func (r *result) groups() int {
+	if r == nil || r.Reply == nil {
+		return 0
+	}
+	return len(r.Reply.Groups)
+}
+
+// Groups gives a reply's groups, or the whole of it as one with no name. No reply is like one that claims nothing.
 func Groups(r *api.Reply) []api.Group {
+	if r == nil || r.Unbounded() {
+		return []api.Group{{Status: api.Refusal, Low: math.Inf(-1), High: math.Inf(1)}}
+	}
 	if len(r.Groups) > 0 {
 		return r.Groups
 	}
 	return []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
 }
 
+// status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.
 func (e *entry) status(now clock.Time) api.StandingStatus {
-	s := api.StandingStatus{Standing: e.question, Parts: []api.Part{{State: api.StateUnknown}}, Problem: "no server has asked it lately"}
-	r := e.latest
-	if r == nil {
-		return s
-	}
-	fresh := e.fresh(now)
+	s := api.StandingStatus{Standing: e.question, Problem: "no server has asked it lately"}
+	r, fresh := cmp.Or(e.latest, new(result)), e.fresh(now)
 	if fresh {
 		s.Server, s.Reply, s.Problem = r.Server, r.Reply, r.Problem
 	}
-	if r.Reply == nil {
-		return s
+	gone := map[string]bool{}
+	for _, group := range r.Uncleared {
+		gone[group] = true
 	}
-	s.Parts = s.Parts[:0]
 	for _, group := range Groups(r.Reply) {
 		part := api.Part{Group: group.Value, State: api.StateUnknown}
-		if fresh {
+		if delete(gone, group.Value); fresh {
 			part.State, part.YesMs = state(group, r.Runs[group.Value] >= milliseconds(e.question.ForMs)), r.Runs[group.Value].Milliseconds()
 		}
 		s.Parts = append(s.Parts, part)
+	}
+	for _, group := range r.Uncleared {
+		if gone[group] {
+			s.Parts = append(s.Parts, api.Part{Group: group, State: api.StateUnknown})
+		}
 	}
 	return s
 }

@@ -6,6 +6,7 @@
 package standing
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -26,9 +27,21 @@ const (
 	lostAfter = 500 * time.Millisecond
 	// settleFor lets a server hear the others' results before it takes any question, so that no run of yes is lost.
 	settleFor = 500 * time.Millisecond
+	// A longer gap between ticks than pausedAfter makes the others seem lost to this server, or it to them.
+	pausedAfter = lostAfter - 2*postEvery
 	// grace is how long a result outlasts the time when the next was due. It covers a change of server.
 	grace = 2 * time.Second
 )
+
+// One question may be added with MaxGroups, up to MaxGroupsInAll, and as many each second.
+// A later inventory may give them more, and the results of twice that many are kept.
+const (
+	MaxGroups      = 1000
+	MaxGroupsInAll = 100_000
+	maxKept        = 2 * MaxGroupsInAll
+)
+
+var errTooManyGroups = fmt.Errorf("the standing questions have come to have over %d groups in all: remove some", maxKept)
 
 // Round is one asking of a question. Its outcome goes to Scheduler.Finish.
 type Round struct {
@@ -48,9 +61,11 @@ type Scheduler struct {
 	byName    map[string]*entry
 	peers     map[int]*peer
 	// asking is the servers that share the questions, sorted.
-	asking               []int
-	readySince, postedAt clock.Time
-	unposted             []*entry
+	asking                         []int
+	readySince, tickedAt, postedAt clock.Time
+	unposted                       []*entry
+	// groups is the number in all entries' results.
+	groups int
 }
 
 type peer struct {
@@ -84,7 +99,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 		return
 	}
 	before := b.byName
-	b.edition++
+	b.edition, b.groups = b.edition+1, 0
 	b.questions, b.entries, b.byName = questions, make([]*entry, len(questions)), make(map[string]*entry, len(questions))
 	for i, q := range questions {
 		e := before[q.Name]
@@ -93,6 +108,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 			e.own = first(e.hash, b.asking) == b.self
 		}
 		b.entries[i], b.byName[q.Name] = e, e
+		b.groups += e.latest.groups()
 	}
 }
 
@@ -101,7 +117,10 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 func (b *Scheduler) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Update) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.readySince = min(b.readySince, now); !ready {
+	if now.Sub(b.tickedAt) > pausedAfter {
+		b.readySince = clock.Never
+	}
+	if b.tickedAt, b.readySince = now, min(b.readySince, now); !ready {
 		b.readySince = clock.Never
 	}
 	b.share(now)
@@ -167,14 +186,25 @@ func (b *Scheduler) updates(now clock.Time, others []int) map[int]*Update {
 }
 
 // Finish takes a round's reply or, if there is none, the reason.
+// A lack of quorum is this server's trouble and no result, so the question stays due for whichever server can ask it.
 func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := r.entry
-	if e.begun = false; e.latest == nil || e.latest.asked < r.asked {
-		e.latest = e.next(b.self, r.asked, reply, problem)
-		b.unposted = append(b.unposted, e)
+	e.begun = false
+	if b.byName[e.question.Name] != e || reply != nil && reply.Reason == api.NoQuorum || e.latest != nil && e.latest.asked >= r.asked {
+		return
 	}
+	if reply != nil && len(reply.Groups) > 0 && b.groups-e.latest.groups()+len(reply.Groups) > maxKept {
+		reply, problem = nil, errTooManyGroups
+	}
+	b.keep(e, e.next(b.self, r.asked, reply, problem))
+	b.unposted = append(b.unposted, e)
+}
+
+func (b *Scheduler) keep(e *entry, r *result) {
+	b.groups += r.groups() - e.latest.groups()
+	e.latest = r
 }
 
 // Receive takes another server's update.
@@ -191,7 +221,7 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 		e, asked := b.byName[r.Question.Name], now.Add(-r.Age)
 		// One server's results come in order, even when a delay has made the earlier ones look newer than they are.
 		if e != nil && e.question == r.Question && (e.latest == nil || e.latest.asked < asked || e.latest.Server == from && r.Server == from) {
-			e.latest = &result{r.Outcome, asked}
+			b.keep(e, &result{r.Outcome, asked})
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package standing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -162,5 +166,76 @@ func TestEachGroupHasItsOwnRun(t *testing.T) {
 	s, _ := r.schedulers[1].Status(r.clock(1), "q000")
 	if got := fmt.Sprint(s.Parts[0].State, " ", s.Parts[1].State, " ", s.Parts[2].State); got != "holds pending unknown" {
 		t.Errorf("the groups are %s", got)
+	}
+}
+
+func TestAnAlarmHoldsThroughThePauseOfEachServer(t *testing.T) {
+	r := newRoom(t, 30)
+	r.run(8 * time.Second)
+	for server := 1; server <= 3; server++ {
+		others := func() { r.want(api.StateHolds, server%3+1, (server+1)%3+1) }
+		paused := r.schedulers[server]
+		delete(r.schedulers, server)
+		r.run(6*time.Second, others)
+		r.schedulers[server] = paused
+		r.tick(server) // before it has read what the others sent
+		r.run(2*time.Second, others)
+	}
+}
+
+func TestALackOfQuorumAtOneServerEndsNoRun(t *testing.T) {
+	r := newRoom(t, 30)
+	r.run(8 * time.Second)
+	holds := func() { r.want(api.StateHolds, 1, 2, 3) }
+	r.reply = &api.Reply{Status: api.Refusal, Reason: api.NoQuorum, Verdict: api.Unknown}
+	r.run(400*time.Millisecond, holds)
+	r.reply = yes
+	r.run(2*time.Second, holds)
+}
+
+func TestAGroupThatLosesItsSensorsWhileYesIsUnknownUntilItSaysNo(t *testing.T) {
+	r := newRoom(t, 1)
+	for _, step := range []struct {
+		verdicts map[string]api.Verdict
+		want     string
+	}{
+		{map[string]api.Verdict{"a": api.Yes, "b": api.No, "c": api.No}, "a=pending b=no c=no "},
+		{nil, "=unknown a=unknown "},
+		{map[string]api.Verdict{"c": api.No}, "c=no a=unknown "},
+		{map[string]api.Verdict{"a": api.No, "c": api.No}, "a=no c=no "},
+		{map[string]api.Verdict{"c": api.No}, "c=no "},
+	} {
+		r.reply = nil
+		for _, name := range slices.Sorted(maps.Keys(step.verdicts)) {
+			r.reply = cmp.Or(r.reply, new(api.Reply))
+			r.reply.Groups = append(r.reply.Groups, api.Group{Value: name, Status: api.Answer, Verdict: step.verdicts[name]})
+		}
+		r.run(2 * time.Second)
+		for server, b := range r.schedulers {
+			var got strings.Builder
+			for _, part := range b.Statuses(r.clock(server))[0].Parts {
+				fmt.Fprintf(&got, "%s=%s ", part.Group, part.State)
+			}
+			if got.String() != step.want {
+				t.Errorf("server %d shows %s, want %s", server, &got, step.want)
+			}
+		}
+	}
+}
+
+func TestGroupsThatAnInventoryAddsAreKeptOnlyUpToABound(t *testing.T) {
+	r := newRoom(t, 30)
+	r.reply = &api.Reply{Groups: slices.Repeat([]api.Group{{Status: api.Answer, Verdict: api.No}}, maxKept/20)}
+	r.run(5 * time.Second)
+	kept, told := 0, 0
+	for _, s := range r.schedulers[1].Statuses(r.clock(1)) {
+		if s.Reply != nil {
+			kept++
+		} else if s.Problem == errTooManyGroups.Error() {
+			told++
+		}
+	}
+	if kept != 20 || told != 10 {
+		t.Errorf("%d questions have their groups, and %d say why not", kept, told)
 	}
 }

@@ -38,6 +38,8 @@ type Outcome struct {
 	// Runs has the groups that are yes, and for how long each has been. A question without groups has the empty name.
 	// They travel with the result, so they outlast the server that began them.
 	Runs map[string]time.Duration
+	// Uncleared is the other groups whose last verdict was yes. They are shown even once they have no sensors, since that is no all-clear.
+	Uncleared []string
 }
 
 // The public types have one encoding, that of the HTTP interface, and keep it inside an update.

@@ -13,7 +13,7 @@ func TestAnUpdateArrivesAsItWasSent(t *testing.T) {
 	question := api.Standing{Name: "q", Request: api.Request{Query: "sum(load)", Accuracy: api.WithinPercent(0.07), DeadlineMs: 200}, EveryMs: 1000}
 	sent := Update{Edition: 7, Asking: true, Results: []Result{
 		{question, Outcome{Server: 2, Reply: &api.Reply{Status: api.Answer, Low: 0.1, High: 0.3}, Runs: map[string]time.Duration{"": 5}}, time.Second},
-		{question, Outcome{Server: 3, Problem: "retired", Runs: map[string]time.Duration{"a": 0}}, 0},
+		{question, Outcome{Server: 3, Problem: "retired", Runs: map[string]time.Duration{"a": 0}, Uncleared: []string{"b"}}, 0},
 	}}
 	var got Update
 	testtool.MustGet(got.UnmarshalMsg(testtool.MustGet(sent.MarshalMsg(nil))))

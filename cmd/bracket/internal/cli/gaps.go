@@ -19,7 +19,7 @@ func PrintGaps(g httpapi.Gaps, from time.Time) {
 		fmt.Println("Some records are damaged, as by a loss of power, and are left out.")
 	}
 	if g.StoppedAtMs != 0 {
-		fmt.Printf("There was time to look back only to %s.\n", DateText(g.StoppedAtMs))
+		fmt.Printf("There was time or room to look back only to %s.\n", DateText(g.StoppedAtMs))
 	} else if g.KeptFromMs > from.UnixMilli() {
 		fmt.Printf("Not every server's record reaches back before %s.\n", DateText(g.KeptFromMs))
 	}

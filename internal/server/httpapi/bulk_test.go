@@ -1,0 +1,112 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/share"
+)
+
+func feeders(n int) string {
+	csv := []byte("id,quantity,min,max,feeder,station\n")
+	for i := range n {
+		csv = fmt.Appendf(csv, "a-meter-with-a-long-name-%d,load,0,1,%[1]d,s%d\n", i, i/500)
+	}
+	return string(csv)
+}
+
+func TestOneTokensDownloadsArePacedAndHoldNoOtherUp(t *testing.T) {
+	h, _ := newHandlerOf(t, nil, feeders(5000))
+	h.bulk, h.IsSiteAdmin = share.NewLimiter(1, 1<<16), func(secret string) bool { return secret == "first" }
+	var greedy IssuedToken
+	exchange(t, h, "POST /v1/tokens", `{"name":"greedy"}`, &greedy, "Authorization", "Bearer first")
+	inVirtualTime(t, func(t *testing.T) {
+		began := time.Now()
+		download := func(secret string) int {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/inventory", nil)
+			r.Header.Set("Authorization", "Bearer "+secret)
+			if h.ServeHTTP(w, r); strings.Count(w.Body.String(), "\n") < 5000 {
+				t.Errorf("got %.100s", w.Body)
+			}
+			return w.Body.Len()
+		}
+		var downloads sync.WaitGroup
+		var bytes atomic.Int64
+		for range 50 {
+			downloads.Go(func() { bytes.Add(int64(download(greedy.Secret))) })
+		}
+		time.Sleep(10 * ms)
+		download("first")
+		other := time.Since(began)
+		downloads.Wait()
+		if all := time.Since(began); all < time.Duration(bytes.Load()/bulkPiece)*pieceCost || other > all/5 {
+			t.Errorf("%d bytes took %v, and another token's download %v", bytes.Load(), all, other)
+		}
+	})
+}
+
+func TestOneTokenHasOnlyAFewVastResponsesInHand(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	inVirtualTime(t, func(t *testing.T) {
+		var requests sync.WaitGroup
+		var served atomic.Int64
+		freed := make(chan struct{})
+		time.AfterFunc(2*roomWait, func() { close(freed) })
+		for range 20 {
+			requests.Go(func() {
+				w := stuckWriter{httptest.NewRecorder(), freed}
+				if h.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/v1/backup", nil)); w.Code == http.StatusOK {
+					served.Add(1)
+				}
+			})
+		}
+		if requests.Wait(); served.Load() < 2 || served.Load() > 8 || h.bulk.Held() != 0 {
+			t.Errorf("%d were served at once, and %d is still held", served.Load(), h.bulk.Held())
+		}
+	})
+}
+
+func TestStandingQuestionsHaveABoundOnAllTheirGroups(t *testing.T) {
+	h, _ := newHandlerOf(t, nil, feeders(1000))
+	put := func(n, everyMs int, by string) int {
+		return exchange(t, h, fmt.Sprint("PUT /v1/questions/q", n), fmt.Sprintf(`{"query":"max(load) %s > %d","every_ms":%d}`, by, n, everyMs), nil)
+	}
+	for n := range 100 {
+		if status := put(n, 1000, "by (feeder)"); status != http.StatusOK {
+			t.Fatalf("question %d has status %d", n, status)
+		}
+	}
+	got := [...]int{put(100, 60_000, "by (feeder)"), put(0, 500, "by (feeder)"), put(0, 2000, "by (feeder)"), put(100, 1000, "")}
+	if got != [...]int{400, 400, 200, 200} {
+		t.Errorf("one more, one sooner, one later and one without groups have the statuses %v", got)
+	}
+}
+
+func TestQuestionGaugesAreStreamedWithTheirGroupsAsText(t *testing.T) {
+	const odd = "a \"b\" \\ c\n"
+	reply := &api.Reply{Groups: []api.Group{{Value: odd, Low: 0.1, High: 2}}}
+	statuses := []api.StandingStatus{{Standing: api.Standing{Name: "q"}, Reply: reply, Parts: []api.Part{{Group: odd, State: api.StateHolds}, {Group: "gone", State: api.StateUnknown}}}}
+	page, writer := io.Pipe()
+	go func() { _ = writer.CloseWithError(writeQuestionGauges(bufio.NewWriter(writer), statuses)) }()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families := testtool.MustGet(parser.TextToMetricFamilies(page))
+	for name, want := range map[string]string{"low": "0.1 -Inf", "high": "2 +Inf", "answered": "1 0", "yes": "1 NaN", "holds": "1 NaN"} {
+		series := families["bracket_question_"+name].GetMetric()
+		if got := fmt.Sprint(series[0].GetGauge().GetValue(), series[1].GetGauge().GetValue()); got != want || series[0].GetLabel()[0].GetValue() != odd {
+			t.Errorf("%s: %v", name, series)
+		}
+	}
+}

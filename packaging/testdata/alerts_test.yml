@@ -1,0 +1,50 @@
+# Feeder 17 holds, and from 20 s on says nothing. Feeder 18 says no throughout.
+rule_files: [../alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a group vanishes, and later the question is removed
+    interval: 10s
+    input_series:
+      - {series: 'up{instance="one"}', values: 1x12}
+      - {series: 'bracket_ready{instance="one"}', values: 1x12}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 1 1 stale}
+      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: 1 1 stale}
+      - {series: 'bracket_question_holds{instance="one", question="over", group="17"}', values: 1 1 stale}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="18"}', values: 1x9 stale}
+      - {series: 'bracket_question_yes{instance="one", question="over", group="18"}', values: 0x9 stale}
+      - {series: 'bracket_question_holds{instance="one", question="over", group="18"}', values: 0x9 stale}
+    alert_rule_test:
+      - eval_time: 80s
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+      - eval_time: 80s
+        alertname: BracketQuestionCannotTell
+        exp_alerts:
+          - exp_labels: {severity: warning, question: over, group: "17"}
+            exp_annotations: {summary: "Bracket cannot tell over 17. `bracket history --question over` says why."}
+      - {eval_time: 120s, alertname: BracketQuestionHolds, exp_alerts: []}
+  - name: the targets have a label named group, and later the feeder says no
+    interval: 10s
+    input_series:
+      - {series: 'up{instance="one", group="production"}', values: 1x12}
+      - {series: 'bracket_ready{instance="one", group="production"}', values: 1x12}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 0x7 1x2}
+      - {series: 'bracket_question_yes{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 NaN NaN NaN NaN NaN NaN NaN NaN 0x2}
+      - {series: 'bracket_question_holds{instance="one", question="over", group="production", exported_group="17"}', values: 1 1 NaN NaN NaN NaN NaN NaN NaN NaN 0x2}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="production", exported_group="18"}', values: 1x12}
+      - {series: 'bracket_question_yes{instance="one", question="over", group="production", exported_group="18"}', values: 0x12}
+      - {series: 'bracket_question_holds{instance="one", question="over", group="production", exported_group="18"}', values: 0x12}
+    alert_rule_test:
+      - eval_time: 80s
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+      - eval_time: 80s
+        alertname: BracketQuestionCannotTell
+        exp_alerts:
+          - exp_labels: {severity: warning, question: over, group: "17"}
+            exp_annotations: {summary: "Bracket cannot tell over 17. `bracket history --question over` says why."}
+      - {eval_time: 120s, alertname: BracketQuestionHolds, exp_alerts: []}
