@@ -41,6 +41,9 @@ func runChaos(t *testing.T, seed uint64) *world {
 	sizes := []int{3, 5, 3, 5, 3, 1, 2, 4, 3, 5, 7, 3, 9}
 	w := newWorld(t, seed, sizes[seed%uint64(len(sizes))])
 	w.forgetful = w.random.IntN(2) == 0
+	if !w.forgetful { // Only a generation that disks have forgotten needs the wall clock.
+		forEach(w, func(h *host) { h.clockError = w.upTo(48*time.Hour) - 24*time.Hour })
+	}
 	c := &chaos{world: w, backups: map[int]*MemDisk{}}
 	w.run(w.upTo(time.Second))
 	c.backUp()
@@ -139,8 +142,7 @@ func (c *chaos) backUp() {
 	}
 }
 
-// destroyData wipes or rewinds a disk. It spares a majority, and does not rewind one disk to before
-// a generation that another has missed: those two would look as if it had never been founded.
+// destroyData wipes or rewinds a disk. It spares a majority: TestChaosWithOldDisks does not.
 func (c *chaos) destroyData(h *host) {
 	if !c.forgetful {
 		return
@@ -148,12 +150,6 @@ func (c *chaos) destroyData(h *host) {
 	disk := NewMemDisk()
 	if c.random.IntN(3) > 0 {
 		disk = c.backups[h.server].Copy()
-	}
-	var latest uint64
-	forEach(c.world, func(h *host) { latest = max(latest, h.disk.stored.promised) })
-	missedLatest := func(d *MemDisk) bool { return d.stored.snapshot != nil && d.stored.stamp().Generation < latest }
-	if missedLatest(disk) && slices.ContainsFunc(c.hosts, func(other *host) bool { return missedLatest(other.disk) }) {
-		return
 	}
 	damaged := 1
 	for _, other := range c.hosts {

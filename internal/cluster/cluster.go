@@ -17,8 +17,8 @@ const (
 	MaxServers = 9
 	// MaxServerNumber is the highest number that a server may have.
 	MaxServerNumber = 255
-	// EpochLimit is above every epoch.
-	EpochLimit = 1 << 21
+	// EpochLimit is above every epoch. A generation's epochs start from the Unix time in milliseconds.
+	EpochLimit = 1 << 46
 	// MaxProposal is the length of the longest proposal. The state must fit one peer message too.
 	MaxProposal = 200 << 20
 )

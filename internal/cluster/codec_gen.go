@@ -7,6 +7,172 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *history) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Runs[za0001].Group)
+		o = msgp.AppendUint64(o, z.Runs[za0001].Term)
+		o = msgp.AppendUint64(o, z.Runs[za0001].Index)
+	}
+	o = msgp.AppendUint64(o, z.Since)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Confirmed.Group)
+	o = msgp.AppendUint64(o, z.Confirmed.Term)
+	o = msgp.AppendUint64(o, z.Confirmed.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Supersedes)))
+	for za0002 := range z.Supersedes {
+		o = msgp.AppendString(o, z.Supersedes[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
+	for za0003 := range z.Listed {
+		o = msgp.AppendInt(o, z.Listed[za0003])
+	}
+	o = msgp.AppendBool(o, z.Untried)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *history) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]position, zb0002)
+	}
+	for za0001 := range z.Runs {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Runs[za0001].Group, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Group")
+			return
+		}
+		z.Runs[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Term")
+			return
+		}
+		z.Runs[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Index")
+			return
+		}
+	}
+	z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed")
+		return
+	}
+	if zb0004 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+		return
+	}
+	z.Confirmed.Group, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed", "Group")
+		return
+	}
+	z.Confirmed.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed", "Term")
+		return
+	}
+	z.Confirmed.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Confirmed", "Index")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Supersedes")
+		return
+	}
+	if cap(z.Supersedes) >= int(zb0005) {
+		z.Supersedes = (z.Supersedes)[:zb0005]
+	} else {
+		z.Supersedes = make([]string, zb0005)
+	}
+	for za0002 := range z.Supersedes {
+		z.Supersedes[za0002], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Supersedes", za0002)
+			return
+		}
+	}
+	var zb0006 uint32
+	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Listed")
+		return
+	}
+	if cap(z.Listed) >= int(zb0006) {
+		z.Listed = (z.Listed)[:zb0006]
+	} else {
+		z.Listed = make([]int, zb0006)
+	}
+	for za0003 := range z.Listed {
+		z.Listed[za0003], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed", za0003)
+			return
+		}
+	}
+	z.Untried, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Untried")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *history) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Runs) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Supersedes {
+		s += msgp.StringPrefixSize + len(z.Supersedes[za0002])
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Listed) * (msgp.IntSize)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *invite) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -109,28 +275,74 @@ func (z logStamp) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z position) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Group)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z position) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *seek) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
-	o = msgp.AppendString(o, z.Cluster)
+	// array header, size 9
+	o = append(o, 0x99)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendUint64(o, z.Group)
 	o = msgp.AppendUint64(o, z.Seat)
 	o = msgp.AppendUint64(o, z.Resigned)
 	o = msgp.AppendInt(o, z.Round)
 	o = msgp.AppendBool(o, z.Free)
-	o = msgp.AppendBool(o, z.Voter)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hears)))
 	for za0001 := range z.Hears {
 		o = msgp.AppendInt(o, z.Hears[za0001])
 	}
 	o = msgp.AppendUint64(o, z.Promised)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Log.Generation)
-	o = msgp.AppendUint64(o, z.Log.Term)
-	o = msgp.AppendUint64(o, z.Log.Index)
 	return
 }
 
@@ -142,13 +354,13 @@ func (z *seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
-	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+	bts, err = z.Disk.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Cluster")
+		err = msgp.WrapError(err, "Disk")
 		return
 	}
 	z.Address, bts, err = msgp.ReadStringBytes(bts)
@@ -181,11 +393,6 @@ func (z *seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Free")
 		return
 	}
-	z.Voter, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voter")
-		return
-	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -209,14 +416,72 @@ func (z *seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Promised")
 		return
 	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *seek) Msgsize() (s int) {
+	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Hears) * (msgp.IntSize)) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendString(o, z.Cluster)
+	o = msgp.AppendUint64(o, z.Group)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Log.Generation)
+	o = msgp.AppendUint64(o, z.Log.Term)
+	o = msgp.AppendUint64(o, z.Log.Index)
+	o, err = z.History.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "History")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
+	for za0001 := range z.Servers {
+		o = msgp.AppendInt(o, z.Servers[za0001])
+	}
+	o = msgp.AppendBool(o, z.Voter)
+	o = msgp.AppendBool(o, z.Barred)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cluster")
+		return
+	}
+	z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Group")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Log")
 		return
 	}
-	if zb0003 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
 		return
 	}
 	z.Log.Generation, bts, err = msgp.ReadUint64Bytes(bts)
@@ -234,13 +499,46 @@ func (z *seek) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Log", "Index")
 		return
 	}
+	bts, err = z.History.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "History")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Servers")
+		return
+	}
+	if cap(z.Servers) >= int(zb0003) {
+		z.Servers = (z.Servers)[:zb0003]
+	} else {
+		z.Servers = make([]int, zb0003)
+	}
+	for za0001 := range z.Servers {
+		z.Servers[za0001], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Servers", za0001)
+			return
+		}
+	}
+	z.Voter, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voter")
+		return
+	}
+	z.Barred, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Barred")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *seek) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Address) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Hears) * (msgp.IntSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *summary) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -249,7 +547,11 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	o = msgp.AppendString(o, z.Cluster)
+	o, err = z.Disk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disk")
+		return
+	}
 	o = msgp.AppendString(o, z.Address)
 	o = msgp.AppendUint64(o, z.Group)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -269,9 +571,9 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
-	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
+	bts, err = z.Disk.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Cluster")
+		err = msgp.WrapError(err, "Disk")
 		return
 	}
 	z.Address, bts, err = msgp.ReadStringBytes(bts)
@@ -300,6 +602,6 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *welcome) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Address) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Disk.Msgsize() + msgp.StringPrefixSize + len(z.Address) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }

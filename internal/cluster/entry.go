@@ -14,12 +14,14 @@ const partBytes = 256 << 10
 type entryKind byte
 
 const (
-	entryOther    entryKind = iota // Raft's own
-	entryWhole                     // a proposal
-	entryPart                      // a piece of a long proposal; whole ones may come between pieces
-	entryLastPart                  // its last piece
-	entryMark                      // nothing for the state machine; its commit is what matters
-	entryRenewal                   // begins a Renewal
+	entryOther     entryKind = iota // Raft's own
+	entryWhole                      // a proposal
+	entryPart                       // a piece of a long proposal; whole ones may come between pieces
+	entryLastPart                   // its last piece
+	entryMark                       // nothing for the state machine; its commit is what matters
+	entryRenewal                    // begins a Renewal
+	entryConfirmed                  // the position of a change that is on every server's disk
+	entryRestored                   // the identities of clusters that a restore has superseded
 )
 
 func newEntry(kind entryKind, data []byte) *raftpb.Entry {
@@ -54,7 +56,7 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	case entryLastPart:
 		pieces = a.pieces
 		pieces, a.pieces = append(pieces, entry.GetData()[1:]), nil
-	case entryOther, entryMark, entryRenewal:
+	case entryOther, entryMark, entryRenewal, entryConfirmed, entryRestored:
 	}
 	return pieces
 }
@@ -91,6 +93,7 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 	s, l := m.seat, m.lead
 	for _, entry := range entries {
 		s.applied = entry.GetIndex()
+		s.history.add(s.group, entry)
 		s.growth += len(entry.GetData()) + entryOverhead
 		if pieces := s.parts.add(entry); pieces != nil {
 			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})

@@ -73,7 +73,7 @@ func (d *fileDisk) Durable() uint64 { return d.durable.Load() }
 func (d *fileDisk) Write(w Write) {
 	if w.snapshot != nil {
 		for _, replaced := range d.queue.Take() {
-			w.promised = max(w.promised, replaced.promises())
+			w.promised, w.keepOld = max(w.promised, replaced.promises()), w.keepOld || replaced.keepOld
 		}
 	}
 	d.written++
@@ -105,6 +105,11 @@ func (d *fileDisk) run(ctx context.Context, synced func()) error {
 }
 
 func (d *fileDisk) store(writes []Write) error {
+	if slices.ContainsFunc(writes, func(w Write) bool { return w.keepOld }) {
+		if err := d.keepAside(); err != nil {
+			return err
+		}
+	}
 	for _, w := range writes {
 		d.stored.apply(w)
 	}

@@ -43,12 +43,12 @@ func writeSample(dir string) string {
 const sampleState = "snapshot,whole,two parts"
 
 func TestServerStartsFromStoredLog(t *testing.T) {
-	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "format 2": "testdata/format-2.db", "this version": writeSample(t.TempDir())} {
+	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "format 2": "testdata/format-2.db", "format 3": "testdata/format-3.db", "this version": writeSample(t.TempDir())} {
 		s := emptySite(t, 1)
 		check(os.WriteFile(filepath.Join(s.dirs[1], logFileName), must(os.ReadFile(path)), fileMode))
 		s.start(1)
 		p := s.settle()
-		if status := p.Status(); string(p.Snapshot()) != sampleState || status.Generation != 6 || status.Epoch <= 71 {
+		if status := p.Status(); string(p.Snapshot()) != sampleState || status.Generation <= 5 || status.Epoch <= 71 {
 			t.Errorf("%s: state %q, %+v", name, p.Snapshot(), status)
 		}
 	}
@@ -68,9 +68,9 @@ func TestUnusableDisksAreRefused(t *testing.T) {
 	d := must(openFileDisk(dir, 1, noLog))
 	refused(dir, 1, "another server is using it")
 
-	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":3}`)) }))
+	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":4}`)) }))
 	check(d.close())
-	refused(dir, 1, "disk format 3")
+	refused(dir, 1, "disk format 4")
 }
 
 // writeLong stores a log of many pages, part of which has been replaced.

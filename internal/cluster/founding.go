@@ -15,13 +15,16 @@ const (
 	// waitForMissing is how long a majority waits for the other servers before founding without them.
 	waitForMissing = 5 * time.Second
 	foundingLimit  = 5 * time.Second
+	maxDoublings   = 4
+	// generationsPerMs makes a generation the microsecond of its founding, unless an earlier one was higher.
+	generationsPerMs = 1000
 	// A generation's epochs start this far above any on its founders' disks, to clear those that
 	// old disks have forgotten. A missing server may have seen many more.
 	epochGap        = 64
 	epochGapMissing = 1024
 )
 
-// founding is an attempt to start a generation, made by the server with the most advanced log.
+// founding is an attempt to start a generation, made by the server with the best disk.
 //
 // In round 1 each invitee leaves its seat for one in the new group, and stores a promise to accept no
 // generation as low again. Round 2 finds them all still in those seats. So between the rounds there
@@ -29,14 +32,15 @@ const (
 // can commit or admit anyone. One round would not do: an invitee may give up and rejoin an
 // older group before the last invitee has left it.
 type founding struct {
-	memberList memberList
-	invitees   []int // this server too
-	round      int
-	answers    map[int]seek // to round 1
-	deadline   clock.Time
+	memberList       memberList
+	invitees         map[int]seek // what each was invited on, this server too
+	round            int
+	answers          map[int]seek // to round 1
+	lateAt, deadline clock.Time
 }
 
 func (m *Member) runFounding() {
+	m.watchGathering()
 	if m.founding == nil {
 		m.considerFounding()
 	}
@@ -44,12 +48,16 @@ func (m *Member) runFounding() {
 	if f == nil || f.round > 2 {
 		return
 	}
+	if m.now > f.deadline {
+		// Its own disk may be the slow one, so the others go next. If theirs are slow too, its next try is longer.
+		m.founding, m.freeAt, m.failures = nil, m.within(patience).Add(patience), m.failures+1
+		return
+	}
 	answered := true
-	for _, invitee := range f.invitees {
+	for _, invitee := range slices.Sorted(maps.Keys(f.invitees)) {
 		latest, present := m.seekOf(invitee)
 		first, seated := f.answers[invitee]
-		elsewhere := latest.Group != m.seat.group && latest.Promised >= m.seat.generation
-		if !present || elsewhere || m.now > f.deadline {
+		if elsewhere := latest.Group != m.seat.group && latest.Promised >= m.seat.generation; !present || elsewhere {
 			m.founding, m.freeAt = nil, m.within(patience)
 			return
 		}
@@ -58,6 +66,11 @@ func (m *Member) runFounding() {
 		} else if !seated {
 			f.answers[invitee] = latest
 		}
+	}
+	if _, own := f.answers[m.config.Self]; !answered && f.round == 1 && own && m.now >= f.lateAt && enough(f.answers, f.memberList) {
+		// An invitee that is this late counts as missing.
+		maps.DeleteFunc(f.invitees, func(invitee int, _ seek) bool { _, seated := f.answers[invitee]; return !seated })
+		return
 	}
 	if !answered {
 		return
@@ -78,53 +91,90 @@ func (m *Member) seekOf(server int) (seek, bool) {
 	return s.seek, slices.Contains(s.Hears, m.config.Self)
 }
 
-func (m *Member) considerFounding() {
-	if !m.free() || m.now < m.seekAt || m.mayBelongElsewhere() {
-		return
-	}
-	own, r := m.ownSeek(), m.knownMemberList()
-	if !own.Free || !own.Voter {
-		return
-	}
-	invitees := map[int]seek{}
-	var promised uint64
-	for _, server := range r.voters() {
-		other, present := m.seekOf(server)
-		ahead := other.Log.compare(own.Log)
-		switch {
-		case !present || !other.Free:
-		case other.Voter && cmp.Or(ahead, m.config.Self-server) > 0:
-			return // That one will found it.
-		case ahead <= 0:
-			invitees[server], promised = other, max(promised, other.Promised)
+// seeksOf returns those of the servers' seeks that seekOf does.
+func (m *Member) seeksOf(servers []int) map[int]seek {
+	seeks := map[int]seek{}
+	for _, server := range servers {
+		if s, present := m.seekOf(server); present {
+			seeks[server] = s
 		}
 	}
-	if !enough(invitees, r) || len(invitees) < len(r.voters()) && m.now.Sub(m.leaderAt) < waitForMissing {
-		return
-	}
-	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: promised + 1, Round: 1})
-	m.founding = &founding{
-		memberList: r, invitees: slices.Sorted(maps.Keys(invitees)), round: 1,
-		answers: map[int]seek{}, deadline: m.now.Add(foundingLimit),
+	return seeks
+}
+
+func (m *Member) watchGathering() {
+	if r := m.knownMemberList(); enough(m.seeksOf(r.voters()), r) {
+		m.gatheredAt = min(m.gatheredAt, m.now)
+	} else {
+		m.gatheredAt = clock.Never
 	}
 }
 
-// enough reports whether invitees hold a majority of disks that are not empty, or are all the voters.
-func enough(invitees map[int]seek, r memberList) bool {
-	disks := 0
+func (m *Member) considerFounding() {
+	if !m.free() || m.now < m.seekAt || m.now < clock.Time(m.config.ListenFirst) || m.mayBelongElsewhere() || !m.shouldFound() {
+		return
+	}
+	own, r := m.ownSummary(), m.knownMemberList()
+	invitees := m.seeksOf(r.voters())
+	// A log that is ahead and cannot found is a learner's, which a founder that is behind it must leave out.
+	maps.DeleteFunc(invitees, func(_ int, s seek) bool { return !s.Free || !s.Disk.Voter && !own.beats(&s.Disk) })
+	if !enough(invitees, r) || m.anyMissing(invitees) && m.now.Sub(m.gatheredAt) < waitForMissing {
+		return
+	}
+	generation := m.unixMs() * generationsPerMs
 	for _, invitee := range invitees {
-		if !invitee.Log.empty() {
+		generation = max(generation, invitee.Promised+1)
+	}
+	m.accept(invite{Group: m.drawSeat(m.config.Self), Generation: generation, Round: 1})
+	limit := foundingLimit << min(m.failures, maxDoublings)
+	m.founding = &founding{
+		memberList: r, invitees: invitees, round: 1, answers: map[int]seek{},
+		lateAt: m.now.Add(limit / 2), deadline: m.now.Add(limit),
+	}
+}
+
+// shouldFound reports whether this server has the best disk of those that are free to found, listed in its own log or not.
+func (m *Member) shouldFound() bool {
+	own := m.ownSeek()
+	if !own.Free || !own.Disk.Voter || m.outrankerOf(&own.Disk) != 0 || m.shutOutBy() != 0 {
+		return false
+	}
+	for server, other := range m.seeksOf(slices.Collect(maps.Keys(m.seekers))) {
+		ahead := cmp.Or(other.Disk.Log.compare(own.Disk.Log), m.config.Self-server) > 0
+		// An empty server founds only with its own list, which may leave this one out.
+		if other.Free && other.Disk.Voter && ahead && m.outrankerOf(&other.Disk) == 0 && (!other.Disk.Log.empty() || slices.Contains(own.Disk.Servers, server)) {
+			return false
+		}
+	}
+	return true
+}
+
+// anyMissing counts the configured servers too: a disk from before the cluster grew has never listed them.
+func (m *Member) anyMissing(invitees map[int]seek) bool {
+	for server := range m.config.Servers {
+		if _, heard := m.seekers[server]; !heard && server != m.config.Self && !slices.Contains(m.ownSummary().History.Listed, server) {
+			return true
+		}
+	}
+	return len(invitees) < len(m.knownMemberList().voters())
+}
+
+// enough reports whether the servers hold a majority of sound disks, or are all the voters.
+func enough(servers map[int]seek, r memberList) bool {
+	disks := 0
+	for server, s := range servers {
+		if r.sound(server, &s.Disk) {
 			disks++
 		}
 	}
 	voters := len(r.voters())
-	return len(invitees) == voters || isMajority(disks, voters)
+	return len(servers) == voters || isMajority(disks, voters)
 }
 
 func (m *Member) sendInvites() {
 	if f := m.founding; f != nil {
 		msg := encode(kindInvite, &invite{m.stored.identity(), m.seat.group, m.seat.generation, f.round})
-		for _, invitee := range f.invitees {
+		for _, invitee := range slices.Sorted(maps.Keys(f.invitees)) {
 			if invitee != m.config.Self {
 				m.config.Network.Send(invitee, msg, false)
 			}
@@ -155,12 +205,18 @@ func (m *Member) accept(msg invite) {
 func (m *Member) found(f *founding) {
 	s, old, own := m.seat, m.stored.clone(), m.stored.stamp()
 	first := &snapshot{logStamp: logStamp{s.generation, 0, own.Index + 1}, Cluster: cmp.Or(old.identity(), m.drawIdentity()), Group: s.group, MemberList: memberList{}}
+	first.History = m.stored.history()
+	first.History.list(f.memberList)
+	first.History.Untried = first.History.Untried || m.stored.snapshot == nil && len(f.memberList) == 1
 	conf, gap, safe := &raftpb.ConfState{}, uint64(epochGap), enough(f.answers, f.memberList)
 	for _, server := range f.memberList.servers() {
-		p := place{Address: f.memberList[server].Address}
+		p := place{Address: f.memberList[server].Address, Holds: f.memberList[server].Holds}
 		if answer, present := f.answers[server]; present {
-			p.Voter, first.Term = answer.Seat, max(first.Term, answer.Log.Term)
-			safe = safe && answer.Log.compare(own) <= 0
+			p.Voter, first.Term = answer.Seat, max(first.Term, answer.Disk.Log.Term)
+			safe = safe && answer.Disk.Log == f.invitees[server].Disk.Log
+			if !f.memberList.sound(server, &answer.Disk) { // The disk that it stands in for may turn up yet.
+				p.Holds = first.Index
+			}
 		} else if f.memberList[server].Voter != 0 {
 			p.Voter, p.Vacant, gap = m.drawSeat(server), true, epochGapMissing
 		}
@@ -173,7 +229,7 @@ func (m *Member) found(f *founding) {
 		m.founding = nil
 		return
 	}
-	first.Term += gap
+	first.Term = max(first.Term+gap, m.unixMs())
 	first.Renewal = Renewal{first.Term, first.Index, first.MemberList.voters()}
 	m.background(func() {
 		replay(old, m.config.State)

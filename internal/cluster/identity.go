@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"halden.example/bracket/internal/clock"
 )
@@ -11,7 +12,7 @@ import (
 // A cluster draws a random identity when it is founded on empty disks, and every snapshot carries it.
 // Nothing on two clusters' disks says which one is wanted: a restore after a total loss looks just like a start
 // on unmounted volumes. So a server neither joins nor founds with a stranger, a server whose disk is of another cluster.
-// It counts as missing, and only an operator replaces its disk.
+// It counts as missing, and only an operator replaces its disk. Where a log does tell, the unwanted side stops for good.
 
 // diskMemory is how long a message shows that its sender's disk is there. It spans several of a leader's calls.
 const diskMemory = 3 * seekMemory
@@ -40,18 +41,46 @@ func (m *Member) foreign(identity string) bool {
 	return own != "" && identity != "" && identity != own
 }
 
-// meet notes the identity that a server has shown, and reports whether it is a stranger.
-func (m *Member) meet(server int, identity string) bool {
-	if m.foreign(identity) {
+// meet notes the disk that a server has shown, and reports whether it is a stranger's.
+func (m *Member) meet(server int, disk *summary) bool {
+	if m.foreign(disk.Cluster) {
 		m.strangers[server] = m.now
 		delete(m.seekers, server)
+		delete(m.rivals, server)
+		if disk.supersedes(m.ownSummary()) {
+			m.leaveSeat()
+			m.bar(barSuperseded)
+		}
 		return true
 	}
 	delete(m.strangers, server)
-	if identity != "" {
+	if disk.Cluster != "" && !disk.Barred {
 		m.claimant, m.claimedAt = server, m.now
 	}
 	return false
+}
+
+// supersedes reports whether a's cluster has taken the place of b's. A server that founded b alone
+// did so only because it could not hear a, which lists it.
+func (a *summary) supersedes(b *summary) bool {
+	return !a.Barred && !slices.Contains(b.History.Supersedes, a.Cluster) &&
+		(slices.Contains(a.History.Supersedes, b.Cluster) || b.History.Untried && b.isOneOf(a))
+}
+
+// Restored records that a backup which names these clusters is being restored. Their servers stop when they hear of it.
+func (m *Member) Restored(clusters []string, done func(error)) {
+	if !m.leading() {
+		m.finish(done, ErrNotLeader)
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return cluster == m.stored.identity() })
+	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: []byte(strings.Join(others, " ")), done: done})
+}
+
+func (m *Member) bar(why bar) {
+	if m.stored.barred != why {
+		m.write(Write{barred: why})
+	}
 }
 
 // mayBelongElsewhere keeps an empty server out of a new cluster. It may belong to one that has grown
@@ -70,6 +99,10 @@ func (m *Member) mayFoundWith(identity string) bool {
 
 // conflict tells an operator of disks that only they can choose between, or returns "".
 func (m *Member) conflict() string {
+	if m.stored.barred == barSuperseded {
+		return fmt.Sprintf("server %d has a disk of cluster %s, whose place another has taken, so it serves nothing. "+
+			"Save it with `bracket backup --allow-stale` if it has changes that you want, and start it on an empty --data folder", m.config.Self, m.stored.identity())
+	}
 	strangers := slices.DeleteFunc(slices.Sorted(maps.Keys(m.strangers)), func(server int) bool {
 		return m.now.Sub(m.strangers[server]) > diskMemory
 	})
@@ -82,5 +115,5 @@ func (m *Member) conflict() string {
 		return fmt.Sprintf("server %d is empty, and founds no cluster while server %d has a log. Start the rest of that cluster, "+
 			"or else save it with `bracket backup --allow-stale`, empty every --data folder and restore", m.config.Self, m.claimant)
 	}
-	return ""
+	return m.rivalry()
 }

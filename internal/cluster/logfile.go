@@ -21,7 +21,7 @@ import (
 // A log file is a bbolt database of three buckets. bbolt does not check its pages, so each value
 // ends in a CRC-32C, and the header says what else must be there. It must stay readable in every later format.
 const (
-	diskFormat = 2
+	diskFormat = 3
 	// snapshotPiece keeps each value far below bbolt's limits, and each copy short.
 	snapshotPiece = 1 << 20
 )
@@ -40,6 +40,7 @@ type fileHeader struct {
 	Server        int    `json:"server"`
 	Promised      uint64 `json:"promised"`
 	SnapshotBytes int    `json:"snapshot_bytes"`
+	Barred        bar    `json:"barred,omitempty"`
 	// Entries is their fingerprint. A damaged page can hide some, or lead to ones that were since replaced.
 	Entries uint32 `json:"entries"`
 	// Commit is bbolt's number for the transaction that wrote this. A damaged page can lead to an earlier header too.
@@ -90,7 +91,7 @@ func eachValue(tx *bbolt.Tx, bucket []byte, visit func(value []byte) error) erro
 }
 
 func putHeader(tx *bbolt.Tx, server int, s *Stored) error {
-	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Entries: fingerprint(s.entries), Commit: tx.ID()}
+	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Barred: s.barred, Entries: fingerprint(s.entries), Commit: tx.ID()}
 	if s.snapshot != nil {
 		header.SnapshotBytes = len(s.snapshot.encoded)
 	}
@@ -171,7 +172,7 @@ func readLogFile(path string, server int) (s Stored, err error) {
 }
 
 func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
-	s.promised = header.Promised
+	s.promised, s.barred = header.Promised, header.Barred
 	encoded := make([]byte, 0, header.SnapshotBytes)
 	err = eachValue(tx, snapshotBucket, func(piece []byte) error {
 		if encoded = append(encoded, piece...); len(encoded) > header.SnapshotBytes {
@@ -206,6 +207,9 @@ func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
 		upgradeFormat1(s.snapshot)
 	case header.Entries != fingerprint(s.entries):
 		err = errors.New("its entries are not those that were written")
+	}
+	if err == nil && header.Format < 3 {
+		upgradeFormat2(&s)
 	}
 	return s, err
 }

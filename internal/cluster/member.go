@@ -19,8 +19,10 @@ type Config struct {
 	Network Network
 	Events  Events
 	State   StateMachine
-	// ListenFirst is how long an empty server listens for an existing cluster before it helps to found a new one.
+	// ListenFirst is how long a starting server listens for a cluster that its disk does not know of, before it founds one.
 	ListenFirst time.Duration
+	// UnixMs, if set, reads the wall clock. That puts a floor under generations and epochs, for when disks have forgotten some.
+	UnixMs func() int64
 	// CompactBytes is the least growth of the log between snapshots. Zero means 8 MiB.
 	CompactBytes int
 }
@@ -62,7 +64,8 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.Servers = maps.Clone(c.Servers)
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
-	m.seekers, m.met, m.strangers = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}
+	m.seekers, m.met, m.strangers, m.rivals = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}, map[int]rival{}
+	m.gatheredAt = clock.Never
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)
@@ -119,6 +122,14 @@ func (m *Member) setClock(now clock.Time) {
 	m.caller = now
 }
 
+// unixMs is never negative, and leaves half of the epochs whatever the clock says.
+func (m *Member) unixMs() uint64 {
+	if m.config.UnixMs == nil {
+		return 0
+	}
+	return uint64(min(max(m.config.UnixMs(), 0), EpochLimit/2))
+}
+
 // later has Tick call f, so that the user's callbacks never find Raft halfway through a step.
 func (m *Member) later(f func()) { m.due = append(m.due, f) }
 
@@ -136,7 +147,7 @@ func (m *Member) write(w Write) {
 	}
 	m.stored.apply(w)
 	m.written++
-	m.known = nil
+	m.known, m.summary = nil, nil
 	m.config.Disk.Write(w)
 }
 

@@ -23,6 +23,8 @@ type place struct {
 	// Admitted is the index of the entry that made the latest seat so, or zero if the founding did.
 	Admitted uint64 `json:"admitted,omitempty"`
 	Vacant   bool   `json:"vacant,omitempty"` // it missed the founding, so nobody holds its seat
+	// Holds is an index that its disk is known to have reached. A disk that ends earlier was put back, or is in a machine that was replaced.
+	Holds uint64 `json:"holds,omitempty"`
 }
 
 // serverOf returns the server that holds a seat: its number is the seat's low byte.
@@ -48,6 +50,11 @@ func (r memberList) with(server int, p place) memberList {
 	changed := maps.Clone(r)
 	changed[server] = p
 	return changed
+}
+
+// sound reports whether a server's disk can be the one with which it last voted.
+func (r memberList) sound(server int, disk *summary) bool {
+	return !disk.Log.empty() && !disk.Barred && disk.Log.Index >= r[server].Holds
 }
 
 // decodeChange reads a configuration entry. Its member list is nil if it only ends a joint configuration.

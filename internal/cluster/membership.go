@@ -114,7 +114,7 @@ func (m *Member) seatLearner() bool {
 			p.Learner = applicant
 		case p.Learner != 0 && progress[p.Learner].Match >= s.log.changed:
 			steps = append(removals(p.Voter), changeOf(raftpb.ConfChangeAddNode, p.Learner))
-			p.Voter, p.Learner = p.Learner, 0
+			p.Voter, p.Learner, p.Holds = p.Learner, 0, s.log.changed
 		case m.outlivesLearner(p):
 			steps, p.Learner = removals(p.Learner), 0
 		default:
@@ -166,6 +166,7 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 	if l := m.lead; l != nil {
 		if l.requested != nil { // It is safe once a majority of the new member list has it, which the mark shows.
 			l.short = append(l.short, &proposal{kind: entryMark, done: l.requested})
+			m.Propose(nil, true, func(error) {}) // Nobody waits for it to be confirmed, but the history must say when it is.
 		}
 		l.changing, l.changedAt, l.requested = false, m.now, nil
 		maps.DeleteFunc(l.followers, func(id uint64, _ *follower) bool {
@@ -176,6 +177,7 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 		m.noteApplied(m.stored.identity())
 		m.leaveSeat()
 		m.unlisted = true
+		m.bar(barRemoved)
 	}
 }
 
@@ -185,7 +187,7 @@ func (m *Member) setMemberList(r memberList, conf *raftpb.ConfState) {
 	clear(m.met)
 	if !s.promoted && !s.joint() && r[m.config.Self].Voter == s.id {
 		s.promoted = true
-		m.afterApplying(func() { s.caughtUp = true })
+		m.afterApplying(func() { s.caughtUp, m.outranked = true, m.outranked && m.seat != s })
 	}
 }
 

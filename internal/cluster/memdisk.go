@@ -5,6 +5,7 @@ type MemDisk struct {
 	stored   Stored
 	unsynced []Write
 	durable  uint64
+	kept     []Stored // logs that were copied aside
 }
 
 // NewMemDisk returns an empty disk.
@@ -29,6 +30,9 @@ func (d *MemDisk) Dirty() bool { return len(d.unsynced) > 0 }
 // Sync makes every write so far durable.
 func (d *MemDisk) Sync() {
 	for _, w := range d.unsynced {
+		if w.keepOld {
+			d.kept = append(d.kept, d.stored.clone())
+		}
 		d.stored.apply(w)
 		d.durable++
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:tuple seek welcome invite logStamp
+//msgp:tuple seek welcome invite logStamp summary history position
 //msgp:ignore messageKind
 
 // messageKind is a message's first byte. The peer link's greeting carries the format's version.
@@ -23,17 +23,48 @@ const (
 
 // seek is what a server without a leader keeps telling all the others.
 type seek struct {
-	Cluster  string // the identity on its disk
+	Disk     summary
 	Address  string // its own, if it was added later and so may be unknown
 	Group    uint64
 	Seat     uint64
 	Resigned uint64 // the last term that this seat led
 	Round    int    // the last round of the group's invitation that it has answered
 	Free     bool   // it would accept an invitation
-	Voter    bool   // its own log counts it as a voter
 	Hears    []int
 	Promised uint64
-	Log      logStamp
+}
+
+// summary is what a server tells others of its disk.
+type summary struct {
+	Cluster string // its identity
+	Group   uint64
+	Log     logStamp
+	History history
+	Servers []int // as the end of the log lists them
+	Voter   bool  // the log counts its own server as one
+	Barred  bool
+}
+
+// history is what a log has been through. The methods are in history.go.
+type history struct {
+	// Runs has the last change of each leader that made any, oldest first. It says nothing up to the index Since.
+	Runs  []position `json:"runs,omitempty"`
+	Since uint64     `json:"since,omitempty"`
+	// Confirmed is the last change that was on every server's disk.
+	Confirmed position `json:"confirmed,omitzero"`
+	// Supersedes names the clusters whose backups were restored into this one.
+	Supersedes []string `json:"supersedes,omitempty"`
+	// Listed has every server that has belonged, removed ones too.
+	Listed []int `json:"listed,omitempty"`
+	// Untried says that one server founded the cluster alone, and that no restore or change of servers has followed.
+	Untried bool `json:"untried,omitempty"`
+}
+
+// position names an entry among all the logs of a cluster.
+type position struct {
+	Group uint64 `json:"group"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
 }
 
 // logStamp says how advanced a log is. It is zero for an empty disk.
@@ -45,7 +76,7 @@ type logStamp struct {
 
 // welcome is what a leader tells a seeker from outside its group, and a server that it does not hear.
 type welcome struct {
-	Cluster    string
+	Disk       summary
 	Address    string // as in seek
 	Group      uint64
 	Generation uint64

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,8 @@ type proposal struct {
 	data        []byte // what is still to be put in the log
 	everyMember bool
 	done        func(error)
-	index       uint64 // of its last entry, once committed
+	index       uint64   // of its last entry, once committed
+	confirms    position // the last change by then
 }
 
 // proposals are a leader's, by stage. Short ones overtake long ones, and are otherwise in order.
@@ -86,9 +88,9 @@ func (m *Member) proposalCommitted(entry *raftpb.Entry) {
 	case entryOther:
 	case entryPart:
 		l.parts--
-	case entryWhole, entryLastPart, entryMark, entryRenewal:
+	case entryWhole, entryLastPart, entryMark, entryRenewal, entryConfirmed, entryRestored:
 		p := l.logged[0]
-		p.index, l.logged = entry.GetIndex(), l.logged[1:]
+		p.index, p.confirms, l.logged = entry.GetIndex(), m.seat.history.last(), l.logged[1:]
 		if p.done != nil {
 			m.afterApplying(func() { m.proposalApplied(l, p) })
 		}
@@ -116,8 +118,14 @@ func (m *Member) settleProposals() {
 		everywhere = min(everywhere, stored[server])
 	}
 	for len(l.spreading) > 0 && l.spreading[0].index <= everywhere {
-		m.finish(l.spreading[0].done, nil)
-		l.spreading = l.spreading[1:]
+		p := l.spreading[0]
+		if l.spreading = l.spreading[1:]; p.kind == entryConfirmed {
+			m.finish(p.done, nil)
+			continue
+		}
+		// Each disk must also know that the change is confirmed, since any one may be all that is left of it.
+		record := must(binary.Append(nil, binary.BigEndian, p.confirms))
+		l.short = append(l.short, &proposal{kind: entryConfirmed, data: record, everyMember: true, done: p.done})
 	}
 }
 
@@ -135,7 +143,7 @@ func (m *Member) abandonProposals(l *leadership) {
 		m.finish(p.done, ErrUnknownOutcome)
 	}
 	for _, p := range slices.Concat(l.short, l.long) {
-		if p.kind == entryMark { // It stands for a change that is already in the log.
+		if p.kind == entryMark || p.kind == entryConfirmed { // It stands for a change that is already in the log.
 			m.finish(p.done, ErrUnknownOutcome)
 		} else {
 			m.finish(p.done, ErrNotLeader)

@@ -12,6 +12,7 @@ func TestBlackoutKeepsEverything(t *testing.T) {
 		epoch := w.leader().epoch
 		forEach(w, (*host).kill)
 		forEach(w, (*host).start)
+		w.run(w.hosts[0].member.config.ListenFirst)
 		w.settle(300 * ms)
 		if w.leader().epoch <= epoch || len(w.kept) == 0 {
 			w.fail("epoch %d follows %d, with %d proposals", w.leader().epoch, epoch, len(w.kept))
@@ -123,10 +124,10 @@ func TestAbandonedGenerationDoesNotOutrankALaterOne(t *testing.T) {
 	w.run(100 * ms)
 	forEach(w, (*host).kill)
 	founder := w.hosts[0]
-	second := founder.disk.stored.stamp().Generation + 1
+	first := founder.disk.stored.stamp().Generation
 	founder.start()
 	w.hosts[1].start()
-	w.expect("a founding", 6*time.Second, func() bool { return founder.member.stored.stamp().Generation == second })
+	w.expect("a founding", 6*time.Second, func() bool { return founder.member.stored.stamp().Generation > first })
 	founder.disk.Sync()
 	founder.kill()
 	// Such a term would come of several abandoned foundings in a row.

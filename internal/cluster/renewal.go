@@ -14,9 +14,9 @@ type Renewal struct {
 // Renew makes a Renewal above the given epoch, unless there has been one, or this server does not lead.
 // If its own epoch is too low it only ends this leadership, and the next leader must be asked again.
 func (m *Member) Renew(above uint64) {
-	// An epoch above the cluster's own comes from the field, which may lie. So each such step multiplies the epoch,
-	// and none takes it past half of all there are: a liar can cause four at most, and cannot use the epochs up.
-	const most, factor = EpochLimit / 2, 32
+	// An epoch above the cluster's own comes from the field, which may lie. So each such step multiplies the epoch's lead over
+	// the time of the founding, and none takes it past half of all there are: a liar can cause four at most, and cannot use the epochs up.
+	const most, leastLead, factor = EpochLimit / 2, 1 << 15, 1 << 10
 	if !m.leading() || above < m.seat.renewal.Epoch {
 		return
 	}
@@ -28,7 +28,8 @@ func (m *Member) Renew(above uint64) {
 		return
 	case above == s.renewal.Epoch:
 	case above < most:
-		next = min(max(above, factor*l.term), most)
+		founded := min(s.generation/generationsPerMs, l.term)
+		next = min(max(above, founded+max(leastLead, factor*(l.term-founded))), most)
 	default:
 		return
 	}

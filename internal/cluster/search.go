@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,14 +20,21 @@ const (
 
 // search is the state of a server that is looking for a leader.
 type search struct {
-	leaderAt clock.Time // when a leader was last heard, or the start
-	freeAt   clock.Time
-	seekAt   clock.Time
-	known    memberList // loggedMemberList, kept while the log stands still
-	seekers  map[int]seeker
-	met      map[int]string // addresses that servers gave for themselves, newer than any member list here
-	founding *founding
-	unlisted bool // the leader says that this server is not in the cluster
+	leaderAt  clock.Time // when a leader was last heard, or the start
+	freeAt    clock.Time
+	seekAt    clock.Time
+	known     memberList // loggedMemberList, kept while the log stands still
+	summary   *summary
+	seekers   map[int]seeker
+	rivals    map[int]rival
+	met       map[int]string // addresses that servers gave for themselves, newer than any member list here
+	founding  *founding
+	unlisted  bool // the leader says that this server is not in the cluster
+	outranked bool // it has heard of a better log, and has not caught up since
+	// gatheredAt is since when enough servers to found a generation have been without a leader, or Never.
+	gatheredAt clock.Time
+	// failures counts its foundings in a row that have run out of time.
+	failures int
 }
 
 type seeker struct {
@@ -37,7 +45,7 @@ type seeker struct {
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }
 
 func (m *Member) free() bool {
-	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader()
+	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() && m.stored.barred == ""
 }
 
 func (m *Member) knownMemberList() memberList {
@@ -80,7 +88,7 @@ func (m *Member) addresses() map[int][]string {
 
 func (m *Member) runSearch() {
 	if m.hasLeader() {
-		m.freeAt = m.now.Add(patience)
+		m.freeAt, m.gatheredAt, m.failures = m.now.Add(patience), clock.Never, 0
 		return
 	}
 	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory })
@@ -103,13 +111,11 @@ func (m *Member) broadcast(msg []byte) {
 
 func (m *Member) ownSeek() seek {
 	own := seek{
-		Cluster:  m.stored.identity(),
+		Disk:     *m.ownSummary(),
 		Address:  m.knownMemberList()[m.config.Self].Address,
 		Free:     m.free() && m.flushed(),
-		Voter:    m.knownMemberList()[m.config.Self].Voter != 0,
 		Hears:    slices.Sorted(maps.Keys(m.seekers)),
 		Promised: m.stored.promised,
-		Log:      m.stored.stamp(),
 	}
 	if s := m.seat; s != nil {
 		own.Group, own.Seat, own.Resigned = s.group, s.id, s.resigned
@@ -124,13 +130,14 @@ func (m *Member) onSeek(from int, msg seek) {
 	if len(m.addresses()[from]) == 0 {
 		m.met[from] = msg.Address
 	}
-	if m.meet(from, msg.Cluster) {
+	if m.meet(from, &msg.Disk) {
 		if m.leading() {
 			m.welcome(from) // It learns of the conflict from that.
 		}
 		return
 	}
 	m.seekers[from] = seeker{msg, m.now}
+	m.hearRival(from, &msg.Disk, false)
 	s := m.seat
 	switch {
 	case m.leading():
@@ -148,7 +155,7 @@ func (m *Member) onSeek(from int, msg seek) {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.memberList[server]
-	m.config.Network.Send(server, encode(kindWelcome, &welcome{m.stored.identity(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
+	m.config.Network.Send(server, encode(kindWelcome, &welcome{*m.ownSummary(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
 }
 
 // callAbsent welcomes servers unasked, since one with an old member list may never have heard of this one.
@@ -165,14 +172,26 @@ func (m *Member) callAbsent() {
 }
 
 func (m *Member) onWelcome(from int, msg welcome) {
-	if m.meet(from, msg.Cluster) || m.hasLeader() {
+	if m.meet(from, &msg.Disk) || m.stored.barred == barSuperseded {
+		return
+	}
+	m.hearRival(from, &msg.Disk, !msg.Listed)
+	if m.hasLeader() && msg.Group != m.seat.group {
+		m.met[from] = cmp.Or(msg.Address, m.met[from])
+		m.meetOtherGroup(from, &msg)
+	}
+	if m.hasLeader() {
 		return
 	}
 	m.met[from] = msg.Address
-	switch s := m.seat; {
+	switch s, own := m.seat, m.ownSummary(); {
+	case m.outrankerOf(&msg.Disk) != 0: // That group will give way.
 	case !msg.Listed:
 		m.unlisted = true
-	case s == nil || s.group != msg.Group && (m.free() || msg.Generation > s.generation):
+		if !own.Log.empty() && msg.Disk.beats(own) && msg.Disk.History.has(own.History.last()) {
+			m.bar(barRemoved)
+		}
+	case s == nil || s.group != msg.Group && (m.now >= m.freeAt && m.founding == nil || msg.Generation > s.generation):
 		m.takeSeat(msg.Group, msg.Generation)
 	}
 }

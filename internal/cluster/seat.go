@@ -27,6 +27,7 @@ type seat struct {
 
 	memberList memberList
 	renewal    Renewal
+	history    history
 	conf       *raftpb.ConfState
 	applied    uint64
 	parts      assembly
@@ -135,7 +136,7 @@ func (m *Member) advance() {
 func (m *Member) appendToLog(msg *raftpb.Message) {
 	s, w := m.seat, Write{entries: msg.GetEntries()}
 	if msg.GetSnapshot() != nil {
-		w.snapshot = s.arrived
+		w.snapshot, w.keepOld = s.arrived, m.stored.divergesFrom(s.arrived)
 		m.install(w.snapshot, msg.GetSnapshot().GetMetadata().GetConfState())
 	}
 	if w.snapshot != nil || len(w.entries) > 0 {

@@ -19,7 +19,7 @@ import (
 const (
 	tickInterval   = 5 * time.Millisecond
 	statusInterval = 50 * time.Millisecond
-	// listenFirst gives a leader time to dial an empty server again and call it.
+	// listenFirst gives a leader time to dial a starting server again and call it.
 	listenFirst = 3 * seekMemory
 )
 
@@ -33,6 +33,8 @@ type Options struct {
 	State   StateMachine // called on one other goroutine, and may be slow
 	// Preview, if set, is given the disk's log before any peer is heard. That may be old, or end in entries that are not committed.
 	Preview LogReader
+	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes.
+	Salvage func(path string, replay func(LogReader)) error
 	Log     *slog.Logger
 }
 
@@ -49,6 +51,7 @@ type Server struct {
 	status   atomic.Pointer[Status]
 	statusAt clock.Time
 	applied  atomic.Pointer[Applied]
+	diverged atomic.Pointer[[]string]
 }
 
 // Open reads the disk. It sets a corrupt one aside, and refuses one of a newer format.
@@ -64,6 +67,7 @@ func Open(o Options) (*Server, error) {
 	s.member, err = NewMember(clock.Now(), Config{
 		Self: o.Self, Servers: o.Servers, Seed: binary.BigEndian.Uint64(seed[:]),
 		Disk: disk, Network: outputs{s}, Events: outputs{s}, State: o.State, ListenFirst: listenFirst,
+		UnixMs: func() int64 { return time.Now().UnixMilli() },
 	})
 	if err != nil {
 		return nil, errors.Join(err, disk.close())
@@ -102,6 +106,7 @@ func (s *Server) Run(ctx context.Context) error {
 		cancel()
 	})
 	helpers.Go(func() { s.runJobs(ctx) })
+	helpers.Go(func() { s.watchDiverged(ctx) })
 	s.runMember(ctx)
 	s.member.leaveSeat()
 	close(s.stopped)
@@ -148,6 +153,7 @@ func (s *Server) runJobs(ctx context.Context) {
 func (s *Server) publish() {
 	s.applied.Store(new(s.member.Applied()))
 	status := s.member.Status()
+	status.Conflict = cmp.Or(status.Conflict, s.divergence())
 	for server, addresses := range s.member.addresses() {
 		s.options.Mesh.SetAddresses(server, addresses...)
 	}
@@ -194,6 +200,11 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 
 // Renew is Member.Renew.
 func (s *Server) Renew(above uint64) { s.calls.Put(func() { s.member.Renew(above) }) }
+
+// Restored is Member.Restored.
+func (s *Server) Restored(ctx context.Context, clusters []string) error {
+	return s.await(ctx, func(done func(error)) { s.member.Restored(clusters, done) })
+}
 
 // Propose is Member.Propose. If ctx ends first, the change may still be made.
 func (s *Server) Propose(ctx context.Context, data []byte, everyMember bool) error {

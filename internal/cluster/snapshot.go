@@ -23,6 +23,7 @@ type snapshot struct {
 	Group      uint64     `json:"group"`
 	MemberList memberList `json:"roster"`
 	Renewal    Renewal    `json:"renewal"`
+	History    history    `json:"history"`
 
 	encoded []byte // kindSnapshot, the fields above as a line of JSON, then state
 	state   []byte
@@ -77,7 +78,7 @@ func (m *Member) compact() {
 	}
 	s.taking, s.growth = true, 0
 	conf := s.conf
-	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, MemberList: s.memberList, Renewal: s.renewal}
+	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, MemberList: s.memberList, Renewal: s.renewal, History: s.history.clone()}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {
 		if m.seat == s {
 			m.advance() // Raft must not be left holding an offer of the snapshot before.
@@ -145,7 +146,7 @@ func (m *Member) resetLog(from *snapshot, conf *raftpb.ConfState) {
 		Metadata: &raftpb.SnapshotMetadata{Index: new(from.Index), Term: new(from.Term), ConfState: conf},
 	}))
 	s.applied, s.log.changed, s.growth, s.parts = from.Index, from.Index, 0, assembly{}
-	s.renewal = from.Renewal
+	s.renewal, s.history = from.Renewal, from.History.clone()
 	m.setMemberList(from.MemberList, conf)
 	m.noteApplied(from.Cluster)
 }

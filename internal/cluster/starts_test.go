@@ -11,7 +11,7 @@ func (h *host) checkApplied() {
 	before, now := h.applied, h.member.Applied()
 	at := Start{now.Generation, now.Index}
 	switch order := at.Compare(Start{before.Generation, before.Index}); {
-	case order == 0:
+	case order == 0 || h.w.forked:
 		return
 	case order < 0:
 		h.w.fail("server %d went back from %+v to %+v", h.server, before, now)

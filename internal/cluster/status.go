@@ -1,13 +1,16 @@
 package cluster
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Status is one server's view of the cluster.
 type Status struct {
 	Self   int  `json:"self"`
 	Leader int  `json:"leader"`
 	Ready  bool `json:"ready"`
-	// Phase is "recovering", "catching up", "follower", "leader" or "removed".
+	// Phase is "recovering", "catching up", "follower", "leader", or one in which it is Withdrawn.
 	Phase      string         `json:"phase"`
 	Epoch      uint64         `json:"epoch"`
 	Generation uint64         `json:"generation"`
@@ -16,12 +19,16 @@ type Status struct {
 	Members    []MemberStatus `json:"members"`
 	// Cluster is the identity on this server's disk, and is empty on an empty one.
 	Cluster string `json:"cluster"`
+	// Supersedes names the clusters whose backups were restored into this one.
+	Supersedes []string `json:"-"`
 	// Conflict, unless empty, tells an operator of disks that only they can choose between.
 	Conflict string `json:"-"`
 }
 
 // Withdrawn reports whether the cluster goes on without this server, whose registry must then be used for nothing.
-func (s Status) Withdrawn() bool { return s.Phase == "removed" }
+func (s Status) Withdrawn() bool {
+	return s.Phase == "removed" || s.Phase == "superseded" || s.Phase == "outranked"
+}
 
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.
 type MemberStatus struct {
@@ -39,6 +46,11 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
 	status.Cluster, status.Conflict = m.stored.identity(), m.conflict()
+	if s := m.seat; s != nil && s.applied > 0 {
+		status.Supersedes = slices.Clone(s.history.Supersedes)
+	} else {
+		status.Supersedes = m.ownSummary().History.Supersedes
+	}
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()
@@ -66,8 +78,12 @@ func (m *Member) phase() string {
 		return "leader"
 	case m.Ready():
 		return "follower"
-	case m.unlisted:
+	case m.stored.barred == barSuperseded:
+		return "superseded"
+	case m.unlisted || m.stored.barred == barRemoved && m.seat == nil:
 		return "removed"
+	case m.outranked:
+		return "outranked"
 	case m.hasLeader():
 		return "catching up"
 	default:

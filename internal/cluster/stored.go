@@ -22,13 +22,24 @@ type Stored struct {
 	promised uint64    // the highest generation whose invitation was accepted
 	snapshot *snapshot // nil on an empty disk
 	entries  []*raftpb.Entry
+	barred   bar
 }
+
+// bar is why a log may not found a generation or count towards one. It lasts until a snapshot replaces the log.
+type bar string
+
+const (
+	barRemoved    bar = "removed"
+	barSuperseded bar = "superseded"
+)
 
 // Write is one atomic change to a disk.
 type Write struct {
 	promised uint64
 	snapshot *snapshot       // if set, replaces the whole log
 	entries  []*raftpb.Entry // replace any from their first index on
+	keepOld  bool            // the log that snapshot replaces must be copied aside first
+	barred   bar
 }
 
 // promises is the generation that the write promises, outright or by holding one of its snapshots.
@@ -42,8 +53,9 @@ func (w *Write) promises() uint64 {
 func (s *Stored) apply(w Write) {
 	s.promised = max(s.promised, w.promises())
 	if w.snapshot != nil {
-		s.snapshot, s.entries = w.snapshot, nil
+		s.snapshot, s.entries, s.barred = w.snapshot, nil, ""
 	}
+	s.barred = cmp.Or(w.barred, s.barred)
 	if len(w.entries) > 0 {
 		kept := w.entries[0].GetIndex() - s.snapshot.Index - 1
 		if kept < uint64(len(s.entries)) {
@@ -55,7 +67,7 @@ func (s *Stored) apply(w Write) {
 
 // clone returns a copy that can be written to separately.
 func (s *Stored) clone() Stored {
-	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries)}
+	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries), barred: s.barred}
 }
 
 func (a logStamp) empty() bool { return a == logStamp{} }

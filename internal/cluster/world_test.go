@@ -33,21 +33,24 @@ type world struct {
 	// forgetful is set once disks lose data, after which only proposals to every member are kept.
 	forgetful bool
 	keptByAll []uint64
-	applied   map[Start][]Seated // by generation and index
-	quiet     bool               // leaders propose nothing by themselves
+	// forked is set once so many disks are put back that two groups may lead at once. Only the outcome can then be judged.
+	forked  bool
+	applied map[Start][]Seated // by generation and index
+	quiet   bool               // leaders propose nothing by themselves
 }
 
 // host is one server: its process, if it has one, and its disk.
 type host struct {
-	w       *world
-	server  int
-	member  *Member
-	disk    *MemDisk
-	fsync   time.Duration
-	syncing bool
-	damaged bool // its disk lost data, and it has not caught up since
-	paused  bool
-	backlog []func()
+	w          *world
+	server     int
+	member     *Member
+	disk       *MemDisk
+	fsync      time.Duration
+	clockError time.Duration
+	syncing    bool
+	damaged    bool // its disk lost data, and it has not caught up since
+	paused     bool
+	backlog    []func()
 
 	state     []uint64 // the ids of the proposals applied
 	epoch     uint64   // zero unless it leads
@@ -182,6 +185,7 @@ func (h *host) startAmong(listed ...*host) {
 		Self: h.server, Servers: servers, Seed: h.w.random.Uint64(),
 		Disk: h.disk, Network: h, Events: h, State: h, CompactBytes: 4 << 10,
 		ListenFirst: 2 * seekMemory, // This network has no dialling to wait for.
+		UnixMs:      func() int64 { return 1_800_000_000_000 + (time.Duration(h.w.now) + h.clockError).Milliseconds() },
 	}))
 	h.slowStateMachine()
 }
@@ -201,7 +205,7 @@ func (h *host) slowStateMachine() {
 
 func (h *host) kill() {
 	h.disk.Crash()
-	*h = host{w: h.w, server: h.server, disk: h.disk, fsync: h.fsync, syncing: h.syncing, damaged: h.damaged}
+	*h = host{w: h.w, server: h.server, disk: h.disk, fsync: h.fsync, syncing: h.syncing, damaged: h.damaged, clockError: h.clockError}
 }
 
 func (h *host) resume() {
@@ -257,7 +261,7 @@ func (h *host) propose(size int, everyMember bool, done func(error)) {
 	binary.BigEndian.PutUint64(data[8:], uint64(size))
 	h.member.Propose(data, everyMember, func(err error) {
 		if err == nil {
-			if epoch < floor {
+			if epoch < floor && !w.forked {
 				w.fail("server %d commits in epoch %d what was proposed after a commit in %d", h.server, epoch, floor)
 			}
 			w.committed, h.succeeded = max(w.committed, epoch), h.succeeded+1
@@ -285,6 +289,10 @@ func (h *host) Send(to int, msg []byte, _ bool) {
 }
 
 func (h *host) Lead(epoch uint64) {
+	if h.w.forked {
+		h.epoch, h.following, h.succeeded = epoch, h.server, 0
+		return
+	}
 	if other, used := h.w.leaders[epoch]; used {
 		h.w.fail("server %d leads epoch %d, as server %d did", h.server, epoch, other)
 	}

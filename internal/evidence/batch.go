@@ -18,8 +18,6 @@ type Moment struct{ Earliest, Latest, TrustedFrom clock.Time }
 
 // Batch is what one server adds to its stream at a time. It holds no reading of that server's clock, and is never changed.
 type Batch struct {
-	// Second is the server's Unix time. It only makes versions rise.
-	Second uint32
 	// Bytes is what its field links have carried since its last batch.
 	Bytes uint64
 	// Gap is what its links leave between messages.

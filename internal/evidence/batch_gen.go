@@ -176,9 +176,8 @@ func (z *Asked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint32(o, z.Second)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Bytes)
 	o = msgp.AppendDuration(o, z.Gap)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
@@ -209,13 +208,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Second, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Second")
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
@@ -268,7 +262,7 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Batch) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Arrivals {
 		s += z.Arrivals[za0001].Msgsize()
 	}

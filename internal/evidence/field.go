@@ -15,8 +15,6 @@ type Field struct {
 	Cursors   []*Cursor
 	Processes []*Process
 	Totals    Totals
-	// Second is the highest of the applied batches'.
-	Second uint32
 
 	// byteRate was the recent bytes a second at countedAt.
 	byteRate  float64

@@ -61,7 +61,6 @@ type Listener interface {
 
 // Take applies a server's batch, which must be stable.
 func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Listener) {
-	s.Second = max(s.Second, b.Second)
 	s.countBytes(now, b.Bytes)
 	s.noteGap(gateway, b.Gap)
 	for i := range b.Arrivals {

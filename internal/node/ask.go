@@ -33,11 +33,14 @@ func (n outputs) Fallback(ticket uint64, r *api.Reply, instant clock.Time) {
 	n.Out.Fallback(ticket, n.dated(r, instant))
 }
 
-// dated gives a reply its version, which rests on what has been applied, so after a barrier it is as high as any before.
+// versionBase is above the versions of releases that had the generation in the high bits, and leaves room for every epoch below 2^53.
+const versionBase = 1<<53 - 1<<46
+
+// dated gives a reply its version, which after a barrier is as high as any before.
 // One that rests on no evidence may have had no barrier, and has no version.
 func (n *Node) dated(r *api.Reply, instant clock.Time) *api.Reply {
 	if instant != clock.Never {
-		r.InstantMs, r.Version = n.unixMs(instant), n.replica.Generation()<<32|uint64(n.store.Second)
+		r.InstantMs, r.Version = n.unixMs(instant), versionBase+n.replica.Generation()
 	}
 	return r
 }

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -31,7 +31,6 @@ func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint32(o, z.Second)
 	o = msgp.AppendBool(o, z.Last)
 	return
 }
@@ -44,8 +43,8 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Request.UnmarshalMsg(bts)
@@ -76,11 +75,6 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Second, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Second")
-		return
-	}
 	z.Last, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Last")
@@ -96,7 +90,7 @@ func (z *Copy) Msgsize() (s int) {
 	for za0001 := range z.Stations {
 		s += z.Stations[za0001].Msgsize()
 	}
-	s += msgp.Uint32Size + msgp.BoolSize
+	s += msgp.BoolSize
 	return
 }
 

@@ -58,7 +58,7 @@ func (n *Node) copy(confirmed clock.Time) {
 }
 
 func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
-	c := &Copy{Request: w.CopyRequest, At: evidence.Moment{Earliest: at, Latest: at, TrustedFrom: n.replica.TrustedFrom()}, Second: n.store.Second}
+	c := &Copy{Request: w.CopyRequest, At: evidence.Moment{Earliest: at, Latest: at, TrustedFrom: n.replica.TrustedFrom()}}
 	next := w.From
 	for sensors := 0; next < len(n.store.Cursors) && sensors < copySensors; next++ {
 		x := n.store.Export(at, n.store.Cursors[next])
@@ -74,7 +74,6 @@ func (n *Node) takeCopy(from int, c *Copy) {
 	if from != source || c.Request != n.asked || attempt != n.asked.Attempt || !ok {
 		return
 	}
-	n.store.Second = max(n.store.Second, c.Second)
 	for i := range c.Stations {
 		n.store.Import(n.now, at, &c.Stations[i], outputs{n})
 	}

@@ -28,6 +28,5 @@ type Copy struct {
 	Request  CopyRequest
 	At       evidence.Moment
 	Stations []evidence.Extract
-	Second   uint32
 	Last     bool
 }

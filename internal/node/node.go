@@ -275,7 +275,7 @@ func (n *Node) awaitsField() bool {
 }
 
 func (n *Node) append(b *evidence.Batch) {
-	b.Second, b.Gap = uint32(max(0, n.unixMs(n.now)/1000)), n.gateway.Gap(n.now)
+	b.Gap = n.gateway.Gap(n.now)
 	if n.FieldBytes != nil {
 		b.Bytes = n.FieldBytes() - n.toldBytes
 		n.toldBytes += b.Bytes

@@ -16,7 +16,7 @@ const MaxMessage = 256 << 20
 
 const (
 	magic         = "BRKP"
-	formatVersion = 3
+	formatVersion = 4
 	maxGreeting   = 1 << 10
 )
 

@@ -58,7 +58,7 @@ type modelQuery struct {
 	applied, used uint64
 }
 
-func (s *modelServer) Apply(_ Identity, e Entry) { s.evidence |= 1 << e.Batch.Second }
+func (s *modelServer) Apply(_ Identity, e Entry) { s.evidence |= 1 << e.Batch.Bytes }
 
 func begin(b bounds) *state {
 	s := &state{left: b}
@@ -203,7 +203,7 @@ func (s *state) delay(from, to int) {
 
 func (s *state) appendAt(i, _ int) {
 	s.left.appends--
-	s.touch(i, func(server *modelServer) { server.Append(s.now, &evidence.Batch{Second: s.batches}) })
+	s.touch(i, func(server *modelServer) { server.Append(s.now, &evidence.Batch{Bytes: uint64(s.batches)}) })
 	s.batches++
 }
 

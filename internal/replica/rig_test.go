@@ -111,14 +111,14 @@ func (s *rigServer) LostTime(most time.Duration) { s.lost += most }
 
 func (g *rig) write(server int, batch uint32) {
 	s := g.servers[server]
-	s.Append(s.now, &evidence.Batch{Second: batch})
+	s.Append(s.now, &evidence.Batch{Bytes: uint64(batch)})
 }
 
 func (g *rig) expect(server int, batches ...uint32) {
 	g.t.Helper()
 	var got []uint32
 	for _, e := range g.servers[server].applied {
-		got = append(got, e.Batch.Second)
+		got = append(got, uint32(e.Batch.Bytes))
 	}
 	if !slices.Equal(got, batches) {
 		g.t.Errorf("server %d has applied %v, want %v", server, got, batches)

@@ -44,6 +44,7 @@ type engine struct {
 	// leader is the registry's. voted says that this start has had its vote there.
 	leader                          atomic.Int64
 	voted, ready, caughtUp, removed atomic.Bool
+	sharedRevocations               atomic.Bool
 	// confirmed is the grid if the latest tick found its inventory to be in force, and otherwise nil.
 	confirmed atomic.Pointer[node.Grid]
 	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.

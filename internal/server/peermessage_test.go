@@ -12,8 +12,8 @@ import (
 
 func TestEachPeerGetsItsOwnRunsWhateverWasEncodedBefore(t *testing.T) {
 	var entries []replica.Entry
-	for second := range uint32(3) {
-		entries = append(entries, replica.Entry{Batch: &evidence.Batch{Second: second}})
+	for size := range uint64(3) {
+		entries = append(entries, replica.Entry{Batch: &evidence.Batch{Bytes: size}})
 	}
 	run := func(server int, first uint64, entries []replica.Entry) replica.Run {
 		return replica.Run{Stream: replica.Identity{Server: server, Start: 1}, First: first, Entries: entries}

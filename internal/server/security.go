@@ -62,13 +62,23 @@ func (g security) revoke(fingerprints []string) {
 	}
 }
 
-// shareRevocations puts those in this server's folder into the replicated log, until ctx ends.
-func (g security) shareRevocations(ctx context.Context, handler *httpapi.Handler) {
-	const every = 200 * time.Millisecond
-	for g.identity != nil && clock.Sleep(ctx, every) {
+// shareRevocations puts those that this server knows of into the replicated log, until ctx ends.
+// It calls tried after each try, the first of which covers those that the server's own log had at its start.
+func (g security) shareRevocations(ctx context.Context, handler *httpapi.Handler, tried func()) {
+	const every, untilJoined = 200 * time.Millisecond, 5 * time.Millisecond
+	if g.identity == nil {
+		tried()
+		return
+	}
+	for wait := untilJoined; clock.Sleep(ctx, wait); {
+		if !handler.Cluster.Ready() {
+			continue
+		}
 		if err := handler.ShareRevocations(ctx, g.identity.Revocations()); err != nil && ctx.Err() == nil {
 			slog.Warn("revocations are not yet in the replicated log", "cause", err)
 		}
+		tried()
+		wait = every
 	}
 }
 

@@ -2,11 +2,16 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/durable"
 )
 
 const (
@@ -15,17 +20,28 @@ const (
 	followerPatience = 5 * time.Second
 )
 
-// seed gives a new cluster the inventory named by --inventory. A cluster that has had one never reads the file.
-func (s *server) seed(ctx context.Context, path, raftDir string) error {
-	// The cluster had an inventory on that disk, and answers from the first one would drop the sensors added since.
-	if damaged, _ := fs.Glob(os.DirFS(raftDir), "*.corrupt"); damaged != nil {
-		slog.Warn("--inventory is not read after a damaged disk: if no other server has the inventory, restore or apply one", "damaged", damaged[0])
-		return nil
+// usedMarker lies beside the log's folder, so that it outlasts the log.
+const usedMarker = "had-inventory"
+
+// seed gives a new cluster the inventory named by --inventory, and marks --data once the cluster has one.
+// The file is not read for a folder that has had one, since answers from the first would drop the sensors added since.
+func (s *server) seed(ctx context.Context, c *Config) error {
+	path, marker := c.Inventory, filepath.Join(c.Data, usedMarker)
+	if _, err := os.Stat(marker); !errors.Is(err, fs.ErrNotExist) {
+		if path != "" {
+			slog.Info("--inventory is not read, since --data has had one: if its log is lost and no other server has it, restore or apply one", "marker", marker)
+		}
+		return err
 	}
-	lastTry := time.Now()
-	for ctx.Err() == nil && s.registry.State().InventoryVersion == 0 {
-		time.Sleep(seedPoll)
-		if !s.cluster.Ready() || s.registry.State().InventoryVersion > 0 ||
+	if damaged, _ := fs.Glob(os.DirFS(c.raftDir()), "*.corrupt"); damaged != nil && path != "" {
+		slog.Warn("--inventory is not read after a damaged disk: if no other server has the inventory, restore or apply one", "damaged", damaged[0])
+		path = ""
+	}
+	for lastTry := time.Now(); s.registry.State().InventoryVersion == 0; {
+		if !clock.Sleep(ctx, seedPoll) {
+			return nil
+		}
+		if path == "" || !s.cluster.Ready() || s.registry.State().InventoryVersion > 0 ||
 			(s.engine.Leader() != s.engine.self && time.Since(lastTry) < followerPatience) {
 			continue
 		}
@@ -37,6 +53,9 @@ func (s *server) seed(ctx context.Context, path, raftDir string) error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		lastTry = time.Now()
+	}
+	if err := durable.WriteFile(marker, nil); err != nil {
+		slog.Warn("--data is not marked as used", "cause", err) // A full disk is no reason to stop answering.
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func Run(stop context.Context, c Config) error {
 	}
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
 	parts := s.start(ctx, &c, fail)
-	parts.Go(func() { guards.shareRevocations(ctx, s.handler) })
+	parts.Go(func() { guards.shareRevocations(ctx, s.handler, func() { s.engine.sharedRevocations.Store(true) }) })
 	select {
 	case <-stop.Done():
 		s.drain(ctx)
@@ -144,7 +144,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.hub, s.peers = fieldlink.NewHub(e, guards.field), newPeers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry,
-		Preview: registry.RevocationReader(guards.revoke),
+		Preview: registry.RevocationReader(guards.revoke), Salvage: guards.salvage,
 	})
 	if err != nil {
 		return err
@@ -186,8 +186,6 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })
 	vital(func() error { return s.web.Serve(s.httpListener) })
-	if c.Inventory != "" {
-		vital(func() error { return s.seed(ctx, c.Inventory, c.raftDir()) })
-	}
+	vital(func() error { return s.seed(ctx, c) })
 	return parts
 }

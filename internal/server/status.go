@@ -34,8 +34,11 @@ func (e *engine) publish(now clock.Time) {
 
 func (e *engine) sinceTick() time.Duration { return clock.Now().Sub(clock.Time(e.tickedAt.Load())) }
 
-// Ready waits for the vote too, so that the next server may be restarted once this one is ready.
-func (e *engine) Ready() bool { return e.sinceTick() < stuckAfter && e.ready.Load() && e.voted.Load() }
+// Ready waits for the vote too, so that the next server may be restarted once this one is ready,
+// and for revocations that only its own disk had to reach the others.
+func (e *engine) Ready() bool {
+	return e.sinceTick() < stuckAfter && e.ready.Load() && e.voted.Load() && e.sharedRevocations.Load()
+}
 
 func (e *engine) Confirms(inventoryVersion uint64) bool {
 	if e.sinceTick() > node.ConfirmedFor {

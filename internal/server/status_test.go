@@ -14,6 +14,7 @@ func TestEngineThatStandsStillIsNotReady(t *testing.T) {
 		e := newEngine(t.Context(), 1)
 		e.ready.Store(true)
 		e.voted.Store(true)
+		e.sharedRevocations.Store(true)
 		e.confirmed.Store(&node.Grid{Version: 2})
 		e.tickedAt.Store(int64(clock.Now()))
 		if !e.Ready() || !e.Confirms(2) || e.Confirms(1) {

@@ -19,7 +19,8 @@ func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 	if state.InventoryVersion == 0 {
 		return conflict("this cluster has no inventory to back up")
 	}
-	saved, err := state.Backup()
+	status := h.Cluster.Status()
+	saved, err := state.Backup(append(slices.Clone(status.Supersedes), status.Cluster))
 	if err != nil {
 		return err
 	}
@@ -32,15 +33,12 @@ func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 func (h *Handler) stateOnDisk(ctx context.Context) (*registry.State, error) {
 	h.replaying.Lock()
 	defer h.replaying.Unlock()
-	var unreadable error
-	stored, err := registry.New(func(*inventory.Inventory, uint64) {}, func(err error) { unreadable = err })
-	if err != nil {
-		return nil, err
-	}
-	if err := h.Cluster.Replay(ctx, stored); err != nil {
-		return nil, clusterError(err)
-	}
-	return stored.State(), unreadable
+	return registry.Read(func(scratch *registry.Registry) error {
+		if err := h.Cluster.Replay(ctx, scratch); err != nil {
+			return clusterError(err)
+		}
+		return nil
+	})
 }
 
 func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
@@ -59,7 +57,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+	plan := func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := r.toInventory(state, file, call.Caller)
 		if err != nil {
 			return nil, err
@@ -76,6 +74,17 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		}
 		// Whoever comes back for a token may not mean to turn the inventory back as well.
 		return change, r.refuseLoss(state, state.History.CheckKeptBy(r.Changes.Cells()), "Add new tokens instead")
+	}
+	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+		change, err := plan(state, file)
+		if err != nil || r.DryRun {
+			return change, err
+		}
+		// This goes first, so that confirming the change confirms it too.
+		if err := h.Cluster.Restored(ctx, saved.Clusters); err != nil {
+			return nil, clusterError(err)
+		}
+		return change, nil
 	})
 }
 
@@ -112,7 +121,7 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 	if r.TokensKept = r.TokensRestored == nil; r.TokensKept {
 		return nil
 	}
-	if !state.NoneRevoked {
+	if !state.NoneRevoked || slices.ContainsFunc(tokens, state.RevokesToken) {
 		return conflict("%q may be among the tokens that this cluster has revoked; nothing was changed, so add a new token instead", r.TokensRestored[0])
 	}
 	if err := registry.CheckTokens(tokens); err != nil {

@@ -12,7 +12,7 @@ const revokeOperation = "revoke credentials"
 // ShareRevocations has the leader record those of the fingerprints that the registry lacks.
 func (h *Handler) ShareRevocations(ctx context.Context, fingerprints []string) error {
 	missing := h.Registry.State().NotYetRevoked(fingerprints)
-	if len(missing) == 0 || !h.Cluster.Ready() {
+	if len(missing) == 0 {
 		return nil
 	}
 	body, err := json.Marshal(missing)

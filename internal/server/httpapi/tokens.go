@@ -64,11 +64,12 @@ func (h *Handler) revokeToken(ctx context.Context, call *Call) (any, error) {
 	}
 	var found bool
 	changed, err := h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		tokens := slices.DeleteFunc(slices.Clone(state.Tokens), func(t registry.Token) bool { return t.Name == call.Name })
-		if found = len(tokens) < len(state.Tokens); !found {
+		i := slices.IndexFunc(state.Tokens, func(t registry.Token) bool { return t.Name == call.Name })
+		if found = i >= 0; !found {
 			return nil, nil
 		}
-		return &registry.Change{SetTokens: true, Tokens: tokens}, nil
+		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
+		return &registry.Change{Revoked: []string{state.Tokens[i].Fingerprint()}}, nil
 	})
 	switch {
 	case err != nil || found:

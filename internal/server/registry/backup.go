@@ -10,15 +10,17 @@ import (
 	"halden.example/bracket/api"
 )
 
-// backupFormat 1 has no checksum and no revocations.
-const backupFormat = 2
+// backupFormat 1 has no checksum and no revocations, and 2 names no cluster.
+const backupFormat = 3
 
 // Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
 // or the checksums of earlier backups would no longer match.
 type Backup struct {
 	Format int `json:"bracket_backup"`
 	// Checksum covers the values of the other fields, so the file may be indented or have its line endings changed.
-	Checksum  Hash           `json:"checksum"`
+	Checksum Hash `json:"checksum"`
+	// Clusters is the identity of the cluster that wrote it, after those that it had taken the place of.
+	Clusters  []string       `json:"clusters,omitempty"`
 	Tokens    []Token        `json:"tokens"`
 	Revoked   []string       `json:"revoked,omitempty"`
 	Questions []api.Standing `json:"questions,omitempty"`
@@ -27,13 +29,13 @@ type Backup struct {
 }
 
 // Backup returns the content of a backup file.
-func (s *State) Backup() ([]byte, error) {
+func (s *State) Backup(clusters []string) ([]byte, error) {
 	var csv strings.Builder
 	err := s.Inventory.Write(&csv)
 	if err != nil {
 		return nil, err
 	}
-	b := Backup{Format: backupFormat, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
+	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
 	if b.Checksum, err = b.sum(); err != nil {
 		return nil, err
 	}

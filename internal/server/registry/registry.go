@@ -30,7 +30,7 @@ type State struct {
 	Tokens     []Token
 	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
 	NoneRevoked bool
-	// Revoked holds the fingerprints of revoked certificates and administrators' tokens, sorted. It only grows.
+	// Revoked holds the fingerprints of revoked certificates and tokens, sorted. It only grows.
 	Revoked []string
 	// Questions is sorted by name.
 	Questions []api.Standing
@@ -63,7 +63,7 @@ type Change struct {
 	// SetTokens says that Tokens replaces the list, even if it is empty.
 	SetTokens bool
 	Tokens    []Token
-	// Revoked adds to State.Revoked.
+	// Revoked adds to State.Revoked, and removes the tokens that it names.
 	Revoked []string
 	// PutQuestions adds standing questions, or replaces those of the same names.
 	PutQuestions   []api.Standing
@@ -108,6 +108,19 @@ func New(adopt func(v *inventory.Inventory, version uint64), fail func(error)) (
 	r := &Registry{initial: &State{Inventory: empty, NoneRevoked: true}, adopt: adopt, fail: fail}
 	r.state.Store(r.initial)
 	return r, nil
+}
+
+// Read returns the state that replay builds in a registry which nobody else sees.
+func Read(replay func(*Registry) error) (*State, error) {
+	var unreadable error
+	scratch, err := New(func(*inventory.Inventory, uint64) {}, func(err error) { unreadable = err })
+	if err != nil {
+		return nil, err
+	}
+	if err := replay(scratch); err != nil {
+		return nil, err
+	}
+	return scratch.State(), unreadable
 }
 
 // OnRevoked has revoke given each new list of revocations before State shows it. Call it before the registry is used.
@@ -181,6 +194,9 @@ func (s *State) after(data []byte) (State, error) {
 		next.Tokens = c.Tokens
 		// No change both adds and revokes.
 		next.NoneRevoked = s.NoneRevoked && len(c.Tokens) >= len(s.Tokens)
+	}
+	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
+		next.Tokens, next.NoneRevoked = slices.DeleteFunc(slices.Clone(next.Tokens), next.RevokesToken), false
 	}
 	switch {
 	case len(c.Inventory) > 0:

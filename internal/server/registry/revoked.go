@@ -8,6 +8,9 @@ func (s *State) Revokes(fingerprint string) bool {
 	return found
 }
 
+// RevokesToken is Revokes for a client's token.
+func (s *State) RevokesToken(t Token) bool { return s.Revokes(t.Fingerprint()) }
+
 // NotYetRevoked returns those of the fingerprints that s lacks.
 func (s *State) NotYetRevoked(fingerprints []string) []string {
 	return slices.DeleteFunc(slices.Clone(fingerprints), s.Revokes)

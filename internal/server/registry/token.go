@@ -65,6 +65,9 @@ type Token struct {
 	Hash   Hash    `json:"sha256,omitzero"`
 }
 
+// Fingerprint names the token among the revoked credentials.
+func (t Token) Fingerprint() string { return hex.EncodeToString(t.Hash[:]) }
+
 // Hash is the SHA-256 of a secret. Secrets hold 128 random bits, so a slow hash would add nothing.
 type Hash [sha256.Size]byte
 

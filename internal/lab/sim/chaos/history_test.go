@@ -17,11 +17,25 @@ func (s scene) blackouts(times int) {
 	}
 }
 
-func (s scene) loseEveryDisk() {
+// loseEveryDisk brings the servers back with wall clocks that are wrong by so much.
+func (s scene) loseEveryDisk(clockError time.Duration) {
 	for server := range s.Servers {
+		s.servers[server].bootError = clockError
 		s.strike(0.1, workload.Fault{Kind: workload.Wipe, Server: server + 1})
 	}
 	clear(s.leaders) // The first epoch is used again.
+}
+
+func TestVersionRisesAfterEveryDiskIsLostThoughTheFieldIsSilent(t *testing.T) {
+	s := restless(t)
+	s.blackouts(3)
+	before := s.keepAsking("sum(load)", 1000, s.Now().Seconds()+1, api.Answer)
+	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return time.Minute }
+	s.loseEveryDisk(0)
+	s.wait(3)
+	if after := s.ask("sum(load)", 1000); after.Version < before.Version {
+		t.Errorf("after version %d: %+v", before.Version, after)
+	}
 }
 
 // The physical limits answer so loose a question, so the new generation needs nothing from the field for it.
@@ -29,7 +43,7 @@ func TestNoAnswerComesBeforeTheFieldCanTellOfLostHistory(t *testing.T) {
 	s := restless(t)
 	s.blackouts(3)
 	before := s.keepAsking("sum(load)", 1000, s.Now().Seconds()+1, api.Answer)
-	s.loseEveryDisk()
+	s.loseEveryDisk(-time.Hour)
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 400 * time.Millisecond }
 	var tickets []uint64
 	for range 1000 {

@@ -134,7 +134,7 @@ func TestVersionRisesAfterEveryDiskIsLost(t *testing.T) {
 		s := restless(t)
 		s.blackouts(earlierBlackouts)
 		before := s.keepAsking("sum(load)", 10, s.Now().Seconds()+10, api.Answer)
-		s.loseEveryDisk()
+		s.loseEveryDisk(-time.Hour)
 		s.wait(2)
 		if after := s.ask("sum(load)", 10); after.Status != api.Answer || after.Version <= before.Version {
 			t.Errorf("after %d blackouts and version %d: %+v", earlierBlackouts, before.Version, after)

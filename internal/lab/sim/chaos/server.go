@@ -15,6 +15,8 @@ type server struct {
 	number int
 	disk   *cluster.MemDisk
 	clock  *sim.DriftingClock
+	// Its wall clock is wrong by wallError, and by bootError at each start.
+	wallError, bootError time.Duration
 	// member says that callers know of it.
 	member bool
 	health health
@@ -42,7 +44,7 @@ func (s *server) start() {
 	if s.life, err = newLife(s); err != nil {
 		w.breachf("server %d cannot start: %v", s.number, err)
 	}
-	s.setWallClock(0)
+	s.setWallClock(s.bootError)
 }
 
 // suspend stops the process and its clock, or lets both go on.
@@ -53,10 +55,15 @@ func (s *server) suspend(change int) {
 	}
 }
 
-func (s *server) setWallClock(wrongBy time.Duration) {
+func (s *server) unixMs() int64 {
 	const timeZeroMs = 1_800_000_000_000
+	return timeZeroMs + (s.world.Now() + s.wallError).Milliseconds()
+}
+
+func (s *server) setWallClock(wrongBy time.Duration) {
+	s.wallError = wrongBy
 	if l := s.life; l != nil {
-		l.take(func(now clock.Time) { l.node.SetWallClock(now, timeZeroMs+(s.world.Now()+wrongBy).Milliseconds()) })
+		l.take(func(now clock.Time) { l.node.SetWallClock(now, s.unixMs()) })
 	}
 }
 

@@ -142,7 +142,7 @@ var bugs = []bug{
 	},
 	{
 		"the version counts the server's own seconds",
-		[]edit{{"node/ask.go", "uint64(n.store.Second)", "uint64(n.unixMs(n.now)/1000)"}},
+		[]edit{{"node/ask.go", "versionBase+n.replica.Generation()", "versionBase+n.replica.Generation()+uint64(n.unixMs(n.now)/1000)"}},
 		simulation("backwards: .*version"),
 	},
 	{

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+// copyDisk returns a function that puts the stopped server's disk back to what it is now.
+func (s *site) copyDisk(n int) (putBack func()) {
+	saved, data := s.t.TempDir(), s.configs[n].Data
+	testtool.Must(s.t, os.CopyFS(saved, os.DirFS(data)))
+	return func() {
+		testtool.Must(s.t, os.RemoveAll(data))
+		testtool.Must(s.t, os.CopyFS(data, os.DirFS(saved)))
+	}
+}
+
+func (s *site) startAndAwait(servers ...int) {
+	s.t.Helper()
+	for _, n := range servers {
+		s.start(n)
+	}
+	for _, n := range servers {
+		s.awaitReady(n)
+	}
+}
+
+func TestLateDiskKeepsItsChangesAsideAndItsRevocationsInForce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true)
+	var issued httpapi.IssuedToken
+	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
+	s.stopAll()
+	putBack := s.copyDisk(2)
+	s.startAndAwait(1, 2)
+	s.do(1, "DELETE /v1/tokens/contractor", "", nil)
+	s.do(1, "PUT /v1/inventory", sensorsCSV+"only-here,south,load,0,10,200,5,2\n", nil)
+	s.stopAll()
+	putBack()
+	s.startAndAwait(2, 3)
+	s.startAndAwait(1)
+
+	contractor := s.connect(issued.Secret)
+	for n := range s.configs {
+		testtool.Eventually(t, "the token is refused", func() bool {
+			err := s.callServer(contractor, n, "GET /v1/catalog", "", nil)
+			return err != nil && strings.Contains(err.Error(), "revoked")
+		})
+	}
+	testtool.Eventually(t, "the log is reported", func() bool { return strings.Contains(s.status(1).Conflict, "diverged-") })
+	backups := testtool.MustGet(filepath.Glob(filepath.Join(s.configs[1].Data, "raft", "diverged-*.json")))
+	if len(backups) != 1 || !strings.Contains(string(testtool.MustGet(os.ReadFile(backups[0]))), "only-here") {
+		t.Errorf("the backups are %q", backups)
+	}
+}
+
+func TestDiskFromBeforeARestoreServesNoToken(t *testing.T) {
+	t.Parallel()
+	s, backup := newSite(t, 3, true), ""
+	var issued httpapi.IssuedToken
+	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
+	s.do(1, "GET /v1/backup", "", &backup)
+	s.stopAll()
+	first, second := s.copyDisk(1), s.copyDisk(2)
+	for _, c := range s.configs {
+		testtool.Must(t, os.RemoveAll(c.Data))
+	}
+	s.startAndAwait(1, 2, 3)
+	s.do(1, "PUT /v1/backup", backup, nil)
+	s.stops[1]()
+	s.stops[2]()
+	first()
+	second()
+	for n := 1; n <= 2; n++ {
+		s.start(n)
+		s.awaitAlive(n)
+		testtool.Eventually(t, "it knows of the restore", func() bool { return s.status(n).Phase == "superseded" })
+		if s.callServer(s.connect(issued.Secret), n, "GET /v1/catalog", "", nil) == nil {
+			t.Errorf("server %d takes the token", n)
+		}
+	}
+}
+
+func TestDeletedLogDoesNotBringBackTheFirstInventory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/inventory", sensorsCSV+"d,south,load,0,10,200,5,2\n", nil)
+	s.stops[1]()
+	testtool.Must(t, os.RemoveAll(filepath.Join(s.configs[1].Data, "raft")))
+	s.start(1)
+	s.awaitAlive(1)
+	testtool.Eventually(t, "the server leads", func() bool { return s.status(1).Phase == "leader" })
+	time.Sleep(50 * seedPoll)
+	if status := s.status(1); status.Sensors != 0 {
+		t.Errorf("it has %d of 4 sensors", status.Sensors)
+	}
+}

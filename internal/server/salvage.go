@@ -1,0 +1,32 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strings"
+
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/durable"
+	"halden.example/bracket/internal/server/registry"
+)
+
+// salvage takes a log that was set aside. Its revocations join the cluster's, and the rest is written beside it as a backup.
+func (g security) salvage(path string, replay func(cluster.LogReader)) error {
+	replay(registry.RevocationReader(g.revoke))
+	backupPath := strings.TrimSuffix(path, ".db") + ".json"
+	if _, err := os.Stat(backupPath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	state, err := registry.Read(func(scratch *registry.Registry) error { replay(scratch); return nil })
+	if err != nil {
+		return err
+	}
+	backup, err := state.Backup(nil)
+	if err != nil {
+		return err
+	}
+	slog.Error("this server had changes that the cluster may lack", "log", path, "backup", backupPath)
+	return durable.WriteFile(backupPath, backup)
+}

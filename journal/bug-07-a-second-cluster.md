@@ -1,0 +1,30 @@
+# Bug 7: one old disk founds a second cluster
+
+**Found by** the two checks of the operator's tools.
+
+**How it showed.** A cluster grew from one server to three, and server 1's disk was put back to before that. It founded alone beside the running two, answered [10, 10] for 30,
+and confirmed changes that they never got. Three old disks of five did the same. So did a replaced machine that booted again, together with one server that was cut off.
+
+**Cause.** A founder looked only at the servers in its own log, only an empty disk listened before founding, and a server with a leader ignored every other leader.
+A founding counted any process with the right number and a disk that was not empty.
+
+**Fix.**
+
+- Every start listens for 0.9 s, and yields to a better disk whether or not it lists that server.
+- Two running groups of one cluster compare their histories ([bug 8](bug-08-diverged-histories.md)), and the worse gives way.
+- The member list records how far each server's disk had got when it last won its vote. A disk that ends earlier counts as empty.
+
+The last rule needs no identity for a disk, which the report suggested. An identity would have missed a machine that was moved by copying its disk, and a disk that was put back.
+The admission of the new machine is committed by a majority, which any founding majority meets, so the founder's log always has the record.
+
+**Tests.** `TestDiskFromBeforeTheClusterGrewRejoins`, `TestLoneOldDiskGivesWayToTheMajorityThatItFinds`, `TestOldDisksDoNotOutvoteAddedServers`,
+`TestReplacedMachineDoesNotCountInAFounding` and `TestChaosWithOldDisks`, in internal/cluster.
+
+**Cost.** A return from a blackout, and a lone server's restart, take 0.9 s longer. One sound disk and one that was put back to before its server's last restart now wait for the third.
+`TestBlackoutKeepsEverything` counts its 300 ms from the end of the listening.
+
+**Tried and dropped.** Waiting 5 s for every server in `--peers` that the log does not list slowed each restart of a cluster that had shrunk, and an existing test caught it.
+The history now remembers which servers have ever belonged.
+
+**Left.** A server that has reached the old machine keeps that connection, and stays unready until the old machine is switched off. It answers nothing wrong.
+A machine that was moved by copying its disk, during a blackout, is told from the old one only after its next restart.

@@ -1,0 +1,22 @@
+# Bug 9: an emptied, superseded or removed disk served as the cluster
+
+**Found by** the two checks of the operator's tools, from the project's own list of limits.
+
+**How it showed.** An emptied server that listed only itself booted 3 s early, and answered [10, 10] for 30 with the real majority in reach. Two lost disks took a revoked token beside the restored cluster.
+A lone server whose log was deleted read its first inventory again. A removed server that was left running founded the cluster anew.
+
+**Cause.** Two identities were only reported as a conflict. Only a `.corrupt` file stopped `--inventory`. A server passed over its own removal, in case that was not committed.
+
+**Fix.**
+
+- A backup names its cluster, and a restore logs that as superseded. Servers that hear so record it on disk and serve nothing.
+- So does a server that founded alone, when a cluster that lists it calls, unless an operator has since restored into it or changed its servers.
+- A marker beside the log's folder says that it has had an inventory.
+- A removal that is known to be committed is stored, and that disk never founds or counts.
+
+**Tests.** `TestServerThatFoundedAloneStopsWhenItsClusterCalls`, `TestDisksFromBeforeARestoreStopServing`, `TestRemovedServerNeverFounds`, `TestDiskFromBeforeARestoreServesNoToken` and `TestDeletedLogDoesNotBringBackTheFirstInventory`.
+
+**Cost.** Backups are format 3. If the rest are put back to before a removal and need that server's vote, an operator must empty its disk. `TestChaosWithOldDisks` found that, and the servers now say so.
+
+**What cannot be mended.** While every better disk is out of reach, a server that lists only itself and has an empty folder is in exactly the state of a first start, which must found a cluster.
+A majority of old disks is likewise in the state that it had on the day of the copy, when it had to serve. No rule can act differently on the same state and the same messages.
