@@ -13,6 +13,11 @@ test:
 build:
 	CGO_ENABLED=0 GOARCH=$(ARCH) go build -trimpath -o $(OUT)/bracket ./cmd/bracket
 
+# The cases that show open bugs. They take minutes, and some need the programs that .ci/run installs.
+.PHONY: known
+known: build
+	known/run.py $(OUT)/bracket
+
 # nfpm is run at a named version, which keeps its modules out of go.mod.
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.45.2
 .PHONY: deb
@@ -33,6 +38,7 @@ lint-python:
 	ruff check
 	ruff format --check
 	cd clients/python && mypy
+	mypy --strict known/run.py
 
 lint-console:
 	npm run --silent --prefix internal/server/console lint
