@@ -42,6 +42,8 @@ type LogReader interface {
 type StateMachine interface {
 	LogReader
 	Snapshot() []byte
+	// Scratch returns an empty one that nobody else can see.
+	Scratch() StateMachine
 }
 
 // Network may lose, delay, repeat and reorder messages. Bulk ones should not hold up the others.

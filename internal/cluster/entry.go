@@ -61,12 +61,6 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	return pieces
 }
 
-func applyPieces(state LogReader, pieces [][]byte) {
-	if pieces != nil {
-		state.Apply(join(pieces...))
-	}
-}
-
 // join copies a little at a time. The runtime cannot interrupt a copy, so a garbage collection
 // that starts during a long one stops the whole process, heartbeats included, until it ends.
 func join(pieces ...[]byte) []byte {
@@ -96,7 +90,8 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 		s.history.add(s.group, entry)
 		s.growth += len(entry.GetData()) + entryOverhead
 		if pieces := s.parts.add(entry); pieces != nil {
-			m.background(func() { applyPieces(m.config.State, pieces) }, func() {})
+			s.proposed++
+			m.background(func() { m.config.State.Apply(join(pieces...)) }, func() {})
 		}
 		if kindOf(entry) == entryRenewal && entry.GetTerm() > s.renewal.Epoch {
 			s.renewal = Renewal{entry.GetTerm(), s.applied, s.memberList.voters()}

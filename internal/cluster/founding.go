@@ -231,31 +231,19 @@ func (m *Member) found(f *founding) {
 	}
 	first.Term = max(first.Term+gap, m.unixMs())
 	first.Renewal = Renewal{first.Term, first.Index, first.MemberList.voters()}
-	m.background(func() {
-		replay(old, m.config.State)
-		first.fill(m.config.State.Snapshot())
-	}, func() {
+	scratch := m.config.State.Scratch() // Readers must not see the states that the log passes through.
+	for step := range replaySteps(old, scratch) {
+		m.background(step, func() {})
+	}
+	m.background(func() { first.fill(scratch.Snapshot()) }, func() {
 		if m.founding != f {
 			return
 		}
 		m.write(Write{snapshot: first})
-		m.resetLog(first, conf)
+		m.install(first, conf)
 		check(s.log.SetHardState(&raftpb.HardState{Term: new(first.Term), Commit: new(first.Index)}))
 		s.startRaft()
 		s.term, s.campaignAt = first.Term, m.now
 		m.founding, m.freeAt = nil, m.now.Add(patience)
 	})
-}
-
-// replay applies a whole log, whose last entries may or may not have been committed.
-func replay(log Stored, state LogReader) {
-	var start []byte
-	if log.snapshot != nil {
-		start = log.snapshot.state
-	}
-	state.Restore(start)
-	var parts assembly
-	for _, entry := range log.entries {
-		applyPieces(state, parts.add(entry))
-	}
 }

@@ -144,6 +144,9 @@ func (s *Server) runJobs(ctx context.Context) {
 		case <-s.jobs.Ready():
 		}
 		for _, job := range s.jobs.Take() {
+			if ctx.Err() != nil {
+				return
+			}
 			job()
 		}
 	}
@@ -192,10 +195,16 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 		log = s.member.stored.clone()
 		done(nil)
 	})
-	if err == nil {
-		replay(log, reader)
+	if err != nil {
+		return err
 	}
-	return err
+	for step := range replaySteps(log, reader) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		step()
+	}
+	return nil
 }
 
 // Renew is Member.Renew.

@@ -39,6 +39,8 @@ func (p *process) Apply(data []byte) {
 	p.state = append(p.state, data)
 }
 
+func (p *process) Scratch() StateMachine { return new(process) }
+
 func (p *process) Snapshot() []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -15,6 +15,10 @@ import (
 // entryOverhead is roughly what an entry takes in memory beyond its data.
 const entryOverhead = 128
 
+// maxReplayed is how many proposals may follow a snapshot. A founding applies them all again,
+// and a short one may take as long as the state is large.
+const maxReplayed = 32
+
 // snapshot is the state up to some entry. Its bytes never pass through Raft, which would copy them
 // between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
 type snapshot struct {
@@ -62,8 +66,8 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 
 // snapshots is a seat's progress in taking and receiving them.
 type snapshots struct {
-	growth int // bytes applied since the last one
-	taking bool
+	growth, proposed int // bytes and proposals applied since the last one
+	taking           bool
 	// A snapshot travels as two messages, and is accepted once both are here.
 	offer   *raftpb.Message
 	arrived *snapshot
@@ -73,10 +77,10 @@ type snapshots struct {
 func (m *Member) compact() {
 	s, last := m.seat, m.stored.snapshot
 	if s.applied == 0 || s.taking || len(s.parts.pieces) > 0 ||
-		!s.log.wanted && s.growth < max(m.config.CompactBytes, len(last.state)) {
+		!s.log.wanted && s.proposed < maxReplayed && s.growth < max(m.config.CompactBytes, len(last.state)) {
 		return
 	}
-	s.taking, s.growth = true, 0
+	s.taking, s.growth, s.proposed = true, 0, 0
 	conf := s.conf
 	taken := &snapshot{logStamp: logStamp{s.generation, must(s.log.Term(s.applied)), s.applied}, Cluster: last.Cluster, Group: s.group, MemberList: s.memberList, Renewal: s.renewal, History: s.history.clone()}
 	m.background(func() { taken.fill(m.config.State.Snapshot()) }, func() {

@@ -57,6 +57,7 @@ type host struct {
 	following int
 	applied   Applied
 	succeeded int // proposals in this epoch
+	owed      int // how many proposals had to be kept when its process started
 }
 
 func newWorld(t testing.TB, seed uint64, servers int) *world {
@@ -188,6 +189,7 @@ func (h *host) startAmong(listed ...*host) {
 		UnixMs:      func() int64 { return 1_800_000_000_000 + (time.Duration(h.w.now) + h.clockError).Milliseconds() },
 	}))
 	h.slowStateMachine()
+	h.owed = len(h.w.mustKeep())
 }
 
 // slowStateMachine runs the member's jobs a while later, as the real server's other goroutine does.
@@ -320,11 +322,7 @@ func (h *host) checkNothingLost() {
 		}
 		has[id] = true
 	}
-	kept := h.w.kept
-	if h.w.forgetful {
-		kept = h.w.keptByAll
-	}
-	for _, id := range kept {
+	for _, id := range h.w.mustKeep() {
 		if !has[id] {
 			h.w.fail("server %d leads epoch %d without proposal %d", h.server, h.epoch, id)
 		}
@@ -336,20 +334,6 @@ func (h *host) Follow(leader int) {
 		h.w.fail("server %d follows itself", leader)
 	}
 	h.epoch, h.following = 0, leader
-}
-
-func (h *host) Apply(data []byte) {
-	if size := binary.BigEndian.Uint64(data[8:]); size != uint64(len(data)) {
-		h.w.fail("server %d applies %d bytes of a proposal of %d", h.server, len(data), size)
-	}
-	h.state = append(h.state, binary.BigEndian.Uint64(data))
-}
-
-func (h *host) Snapshot() []byte { return must(binary.Append(nil, binary.BigEndian, h.state)) }
-
-func (h *host) Restore(snapshot []byte) {
-	h.state = make([]uint64, len(snapshot)/8)
-	must(binary.Decode(snapshot, binary.BigEndian, h.state))
 }
 
 type event struct {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -125,6 +126,13 @@ func Read(replay func(*Registry) error) (*State, error) {
 
 // OnRevoked has revoke given each new list of revocations before State shows it. Call it before the registry is used.
 func (r *Registry) OnRevoked(revoke func(fingerprints []string)) { r.revoke = revoke }
+
+// Scratch returns an empty registry that tells nobody of its inventories and revocations.
+func (r *Registry) Scratch() cluster.StateMachine {
+	scratch := &Registry{initial: r.initial, adopt: func(*inventory.Inventory, uint64) {}, fail: r.fail}
+	scratch.state.Store(r.initial)
+	return scratch
+}
 
 // State returns the latest revision that this server has applied.
 func (r *Registry) State() *State { return r.state.Load() }

@@ -173,3 +173,5 @@ func (l memberShell) Follow(leader int) { l.world.tracef("server %d follows %d",
 func (memberShell) Apply([]byte)     {}
 func (memberShell) Snapshot() []byte { return nil }
 func (memberShell) Restore([]byte)   {}
+
+func (l memberShell) Scratch() cluster.StateMachine { return l }
