@@ -14,11 +14,14 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"halden.example/bracket/internal/durable"
 )
 
 const (
 	authorityFolder = "authority"
+	lockFile        = "lock"
 	// AdminFolder holds the first administrator's token, and the authority's certificate for clients.
 	AdminFolder = "admin"
 	// Go's TLS refuses a certificate message above 256 KiB.
@@ -112,72 +115,113 @@ func (s *Site) Parties() ([]Party, error) {
 	return parties, nil
 }
 
+// locked keeps other commands out during a change, since each reads the lists of revocations and writes them anew.
+func (s *Site) locked(change func() error) error {
+	lock := flock.New(filepath.Join(s.Folder(authorityFolder), lockFile))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(change(), lock.Unlock())
+}
+
 // Issue makes the folder of a new party.
 func (s *Site) Issue(p Party) error {
-	if _, err := s.certificateOf(p.Name); err == nil {
-		return fmt.Errorf("%s already has credentials: replace or revoke them", p.Name)
+	identity, err := s.identityFor(p)
+	if err != nil {
+		return err
 	}
-	return s.writeFolder(p)
+	return s.locked(func() error {
+		switch _, err := s.certificateOf(p.Name); {
+		case err == nil:
+			return fmt.Errorf("%s already has credentials: replace or revoke them", p.Name)
+		case !errors.Is(err, errNoParty):
+			return err // A certificate that is overwritten unread could never be revoked.
+		}
+		return s.writeFolder(p, identity)
+	})
 }
 
 // Replace gives the named party a new key with the same rights, and revokes the old one.
 // For AdminFolder it makes a new token.
 func (s *Site) Replace(name string) error {
-	if name == AdminFolder {
-		token := rand.Text()
-		return errors.Join(WriteFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(TokenFingerprint(token)))
-	}
-	old, err := s.certificateOf(name)
-	if err != nil {
-		return err
-	}
-	return s.Reissue(partyIn(old))
+	return s.locked(func() error {
+		if filepath.Clean(name) == AdminFolder {
+			token := rand.Text()
+			return errors.Join(WriteFile(s.Folder(AdminFolder), TokenFile, []byte(token+"\n")), s.publishTokenHash(TokenFingerprint(token)))
+		}
+		old, err := s.certificateOf(name)
+		if err != nil {
+			return err
+		}
+		return s.reissue(partyIn(old))
+	})
 }
 
 // Reissue gives an existing party a new key with p's rights, and revokes the old one.
 func (s *Site) Reissue(p Party) error {
+	return s.locked(func() error { return s.reissue(p) })
+}
+
+func (s *Site) reissue(p Party) error {
 	old, err := s.certificateOf(p.Name)
 	if err != nil {
 		return err
 	}
-	if err := s.writeFolder(p); err != nil {
+	identity, err := s.identityFor(p)
+	if err != nil {
 		return err
 	}
-	return s.revoke(old)
+	// The folder has the only record of the old serial number, so it is overwritten last.
+	if err := s.revoke(old); err != nil {
+		return err
+	}
+	return s.writeFolder(p, identity)
 }
 
 // Revoke ends the named party's certificate, or for AdminFolder the token.
 func (s *Site) Revoke(name string) error {
-	if name == AdminFolder {
-		return errors.Join(s.publishTokenHash(""), durable.Remove(filepath.Join(s.Folder(name), TokenFile)))
-	}
-	old, err := s.certificateOf(name)
-	if err != nil {
-		return err
-	}
-	if err := s.revoke(old); err != nil {
-		return err
-	}
-	return durable.Remove(filepath.Join(s.Folder(name), identityFile))
+	return s.locked(func() error {
+		if filepath.Clean(name) == AdminFolder {
+			if err := s.publishTokenHash(""); err != nil {
+				return err
+			}
+			return durable.Remove(filepath.Join(s.Folder(name), TokenFile))
+		}
+		old, err := s.certificateOf(name)
+		if err != nil {
+			return err
+		}
+		if err := s.revoke(old); err != nil {
+			return err
+		}
+		return durable.Remove(filepath.Join(s.Folder(name), identityFile))
+	})
 }
 
+var errNoParty = errors.New("has no server or field process")
+
+// certificateOf takes a name as a shell completes it, but no path that leads elsewhere.
 func (s *Site) certificateOf(name string) (*x509.Certificate, error) {
 	c, err := readCertificate(filepath.Join(s.Folder(name), identityFile))
-	if errors.Is(err, os.ErrNotExist) || name == authorityFolder {
-		return nil, fmt.Errorf("%s has no server or field process named %q", s.dir, name)
+	if !folderName.MatchString(filepath.Clean(name)) || errors.Is(err, os.ErrNotExist) || err == nil && c.IsCA {
+		return nil, fmt.Errorf("%s %w named %q", s.dir, errNoParty, name)
 	}
 	return c, err
 }
 
-func (s *Site) writeFolder(p Party) error {
+func (s *Site) identityFor(p Party) ([]byte, error) {
 	template, err := p.template()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	identity, err := s.sign(template)
 	if err != nil {
-		return fmt.Errorf("%s: %w", p.Name, err)
+		return nil, fmt.Errorf("%s: %w", p.Name, err)
 	}
+	return identity, nil
+}
+
+func (s *Site) writeFolder(p Party, identity []byte) error {
 	shared := []string{revokedFile}
 	if p.Server {
 		shared = append(shared, tokenHashFile)
