@@ -35,6 +35,7 @@ func LayoutOf(inv *inventory.Inventory) *Layout {
 			l.StreamingCost += sensor.StreamingCost()
 		}
 		l.groupLive(inv, station)
+		specs = binary.AppendUvarint(specs, inv.Rosters()[station.Name])
 		l.digests[n] = max(xxhash.Sum64(specs), 1) // A station with no sensors has zero.
 		_, _ = whole.Write(binary.BigEndian.AppendUint64(rest, l.digests[n]))
 	}
@@ -44,7 +45,7 @@ func LayoutOf(inv *inventory.Inventory) *Layout {
 
 // SensorList is a station's sensors, as it is told them.
 func (s *Store) SensorList(station int32) *wire.SensorList {
-	sensorList := &wire.SensorList{Digest: s.Stations[station].WantedDigest}
+	sensorList := &wire.SensorList{Digest: s.Stations[station].WantedDigest, Roster: s.Inventory.Rosters()[s.Inventory.Stations[station].Name]}
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
 		sensorList.Sensors = append(sensorList.Sensors, s.Inventory.Sensors[i].Spec())
 	}

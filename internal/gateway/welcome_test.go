@@ -216,3 +216,18 @@ func TestLinkCannotHaveEndlessNamesRemembered(t *testing.T) {
 		t.Errorf("%d outlive the link", len(r.unlisted))
 	}
 }
+
+func TestIncarnationsRiseWithGenerationsOfAnySize(t *testing.T) {
+	var last uint64
+	for _, generation := range []uint64{1, 1<<32 - 1, 1 << 32, 1_800_000_000_000, 1<<46 - 1} {
+		r := newRecorder(t)
+		r.generation = generation
+		r.hear(r.now, hello{station: "a", link: r.links[1]})
+		r.Flush(r.now, r.now)
+		given := r.orders()[0].Incarnation
+		if given <= last {
+			t.Errorf("generation %d gives incarnation %d, after %d", generation, given, last)
+		}
+		last = given
+	}
+}

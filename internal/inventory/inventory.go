@@ -18,6 +18,7 @@ type Inventory struct {
 
 	unmarked     *lazyDigest
 	exportedFrom Digest
+	rosters      Rosters
 }
 
 // Find returns the index of the sensor with this ID.

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:tuple SensorList Spec
-//msgp:ignore ReplyID Traffic Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
+//msgp:ignore ReplyID Traffic Connection Up Down Frame Order Vouch Behind Standing Health Row Reading Codec Frames
 //msgp:limit arrays:65536 maps:16
 
 const (
@@ -19,7 +19,8 @@ const (
 	// Heartbeat is how often a station with on-demand sensors does, since nothing else would show the loss of its link.
 	Heartbeat = 3 * time.Second
 	// GenerationShift is where the generation that gave an incarnation stands in it, so that later ones are higher.
-	GenerationShift = 32
+	// The rest of its bits hold any epoch. A generation may give more than fit below, up to MaxIncarnations.
+	GenerationShift, MaxIncarnations = 17, 1 << 32
 )
 
 // Up is one message from a field process to a server.
@@ -179,7 +180,9 @@ type Order struct {
 
 // SensorList is a station's sensors, in the order that frames number them.
 type SensorList struct {
-	Digest  uint64
+	Digest uint64
+	// Roster rises by one with each inventory that gives the station other sensors.
+	Roster  uint64
 	Sensors []Spec
 }
 

@@ -144,8 +144,8 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 	s := &h.stations[index]
 	switch {
 	case o.Unlisted:
-		h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling))
-		s.welcomed, s.knockAt = false, clock.Never
+		h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling, false))
+		s.welcomed, s.knockAt = false, sampling.Add(unlistedKnock)
 	case o.Displaced:
 		if !s.displaced {
 			h.contested(s.name, true)
@@ -153,12 +153,9 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 		}
 	case o.Contested:
 		h.contested(s.name, false)
-	case o.Incarnation > s.incarnation:
-		if o.SensorList != nil {
-			h.Driver.Enrol(index, o.SensorList.Sensors, s.enrol(o.SensorList, sampling))
-		}
-		s.incarnation, s.welcomed, s.displaced, s.snapshotDue = o.Incarnation, true, false, true
-	case o.Incarnation == 0:
+	case o.Incarnation != 0:
+		h.welcome(index, o, sampling)
+	default:
 		if o.VouchNow {
 			s.recent = sampling.Add(-h.waits.patience())
 		}
@@ -200,6 +197,7 @@ func (h *Host) moved(now clock.Time, afresh bool) {
 		case afresh:
 			// The servers no longer know of any second copy that displaced it, so it must rank above all that they took then.
 			s.snapshotDue, s.incarnation = true, max(s.incarnation, h.generation<<wire.GenerationShift)
+			h.readAfresh(i, h.Driver.Sampling(i, now))
 		default:
 			s.resend(h.Driver.Sampling(i, now))
 		}

@@ -27,10 +27,10 @@ type station struct {
 	// A station that is not welcomed sends only hellos.
 	welcomed, displaced bool
 	// spent says that a sensor has run out of report numbers. They begin again with the next incarnation.
-	spent      bool
-	digest     uint64
-	sensorList []wire.Spec
-	members    []member
+	spent          bool
+	digest, roster uint64
+	sensorList     []wire.Spec
+	members        []member
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
@@ -58,7 +58,7 @@ func newStation(name string) station {
 }
 
 // enrol replaces the sensor list, and returns for each sensor its old index, or -1 if it starts afresh.
-func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time) (kept []int) {
+func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep bool) (kept []int) {
 	old := make(map[wire.Spec]int, len(s.sensorList))
 	for i, spec := range s.sensorList {
 		old[spec] = i
@@ -67,7 +67,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time) (kept 
 	s.periods = nil
 	for i, spec := range sensorList.Sensors {
 		was, ok := old[spec]
-		if ok {
+		if ok && keep {
 			members[i] = s.members[was]
 		} else {
 			members[i], was = newMember(spec, sampling), -1
@@ -77,7 +77,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time) (kept 
 			s.periods = append(s.periods, spec.Period)
 		}
 	}
-	s.sensorList, s.digest, s.members = sensorList.Sensors, sensorList.Digest, members
+	s.sensorList, s.digest, s.roster, s.members = sensorList.Sensors, sensorList.Digest, sensorList.Roster, members
 	s.reports, s.snapshotDue = nil, true
 	s.groupRequests()
 	return kept

@@ -85,6 +85,7 @@ type snapshot struct {
 	NoneRevoked                            bool
 	Revoked                                []string
 	Questions                              []api.Standing
+	Rosters                                inventory.Rosters
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -157,7 +158,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters()})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -217,6 +218,9 @@ func (s *State) after(data []byte) (State, error) {
 		next.InventoryVersion++
 		next.Inventory, err = s.Inventory.WithOutOfService(c.Mark.Sensor, c.Mark.Reason)
 	}
+	if err == nil && next.Inventory != s.Inventory {
+		next.Inventory = next.Inventory.Following(s.Inventory)
+	}
 	if c.Edit != nil {
 		c.Edit.Version = next.InventoryVersion
 		next.History = s.History.with(*c.Edit)
@@ -240,6 +244,9 @@ func restore(data []byte) (State, error) {
 		return State{}, err
 	}
 	sensors, err := inventory.Unmarshal(s.Inventory)
+	if err == nil {
+		sensors = sensors.WithRosters(s.Rosters)
+	}
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
 		Revoked: s.Revoked, Questions: s.Questions,

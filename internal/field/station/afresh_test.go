@@ -1,0 +1,70 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+// rereads is a driver that notes whether a sensor was started afresh.
+type rereads struct {
+	*yard
+	any bool
+}
+
+func (r *rereads) Enrol(_ int, _ []wire.Spec, kept []int) { r.any = r.any || slices.Contains(kept, -1) }
+
+func TestRealSensorsAreReadAfreshWhenAnotherProcessMayHaveSpokenForThem(t *testing.T) {
+	roster := func(number uint64) func(*yard) {
+		return func(y *yard) {
+			y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Roster: number, Sensors: y.stations[0].sensorList}})
+		}
+	}
+	for name, c := range map[string]struct {
+		happen func(*yard)
+		afresh bool
+	}{
+		"the next roster": {roster(1), false},
+		"a missed roster": {roster(2), true},
+		"a second copy has ended": {func(y *yard) {
+			y.order(wire.Order{Displaced: true})
+			y.order(wire.Order{Incarnation: firstIncarnation + 2})
+		}, true},
+		"the servers have forgotten all": {func(y *yard) {
+			newer := status(0)
+			newer.Generation++
+			y.Receive(y.now, 0, newer)
+		}, true},
+	} {
+		y := newYard()
+		driver := &rereads{yard: y}
+		y.Driver, y.stations[0].local = driver, true
+		c.happen(y)
+		y.pass(gatherFor + time.Millisecond)
+		frames := y.frames()
+		snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]
+		if driver.any != c.afresh || (len(snapshot.Promises) == 0) != c.afresh {
+			t.Errorf("%s: read afresh is %v, and the snapshot is %+v", name, driver.any, snapshot)
+		}
+	}
+}
+
+func TestUnlistedStationAsksAgainAboveItsLastIncarnation(t *testing.T) {
+	for wait, orders := range map[time.Duration][]wire.Order{
+		knockEvery:                 {{Unlisted: true}, {Incarnation: firstIncarnation, SensorList: &wire.SensorList{Digest: 1}}},
+		unlistedKnock + knockEvery: {{Unlisted: true}},
+	} {
+		y := newYard()
+		for _, o := range orders {
+			y.order(o)
+		}
+		for end := y.now.Add(wait); y.now < end; y.pass(10 * time.Millisecond) {
+			y.Receive(y.now, y.inUse, status(y.inUse))
+		}
+		if frames := y.frames(); len(frames) == 0 || !frames[0].Hello || frames[0].Incarnation != firstIncarnation {
+			t.Errorf("after %+v it sent %+v", orders, frames)
+		}
+	}
+}
