@@ -35,6 +35,8 @@ type Options struct {
 	Wait time.Duration
 	// FirstConnections are the RTUs, as HOST:PORT, that may be connected to without an approval in Dir. Connecting makes one.
 	FirstConnections []string
+	// Visitor says that this process reads each device once, perhaps beside a station.
+	Visitor bool
 }
 
 // Reading is a value in the inventory's unit, or NaN and the cause. The value may lie outside the sensor's limits.
@@ -118,7 +120,7 @@ func (n *Network) Open(request source.Request) *Reader {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.lines[request.Line] == nil {
-		n.lines[request.Line] = newLine(n.protocolOf(request.Line), 2*n.options.Wait)
+		n.lines[request.Line] = n.newLine(request.Line)
 	}
 	r.line = n.lines[request.Line]
 	r.line.readers++
@@ -126,16 +128,22 @@ func (n *Network) Open(request source.Request) *Reader {
 	return r
 }
 
-func (n *Network) protocolOf(line source.Line) protocol {
-	switch line := line.(type) {
+func (n *Network) newLine(to source.Line) *line {
+	var p protocol
+	var lock *lineLock
+	switch to := to.(type) {
 	case source.Gateway:
-		return newModbus(n, line)
+		if p = newModbus(n, to); to.RTU {
+			lock = newLineLock(n.options, to.Address)
+		}
 	case source.Endpoint:
-		return newOPCUA(n, line)
+		p = newOPCUA(n, to)
 	case source.Outstation:
-		return newOutstation(n, line)
+		p, lock = newOutstation(n, to), newLineLock(n.options, to.Address)
+	default:
+		panic("a line of no known protocol")
 	}
-	panic("a line of no known protocol")
+	return newLine(p, lock, 2*n.options.Wait)
 }
 
 // Close ends the line's connection, and any read on it, if no other Reader uses the line.

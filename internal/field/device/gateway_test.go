@@ -17,6 +17,8 @@ import (
 type gateway struct {
 	network *Network
 	rtu     bool
+	// toAll gives each reply to every connection instead.
+	toAll bool
 	// serve returns the reply's PDU, or nil for silence. It may sleep.
 	serve  func(query) []byte
 	serial chan query
@@ -25,8 +27,10 @@ type gateway struct {
 	mu       sync.Mutex
 	refusing bool
 	dials    int
-	conn     net.Conn
-	queries  []query
+	conns    []net.Conn
+	// unsent stands for the socket buffer of each of conns.
+	unsent  []chan []byte
+	queries []query
 }
 
 type query struct {
@@ -76,8 +80,20 @@ func (g *gateway) DialContext(context.Context, string, string) (net.Conn, error)
 		return nil, errors.New("refused")
 	}
 	near, far := net.Pipe()
-	g.conn = far
+	g.conns = append(g.conns, far)
+	unsent := make(chan []byte, 1000)
+	g.unsent = append(g.unsent, unsent)
 	go g.receive(far)
+	go func() {
+		for {
+			select {
+			case raw := <-unsent:
+				_, _ = far.Write(raw)
+			case <-g.ctx.Done():
+				return
+			}
+		}
+	}()
 	return near, nil
 }
 
@@ -124,16 +140,19 @@ func (g *gateway) send(reply frame) {
 // write returns once the bytes are taken or wait to be, as with a socket's buffer.
 func (g *gateway) write(raw []byte) {
 	g.mu.Lock()
-	conn := g.conn
+	for i, unsent := range g.unsent {
+		if g.toAll || i == len(g.conns)-1 {
+			unsent <- raw
+		}
+	}
 	g.mu.Unlock()
-	go func() { _, _ = conn.Write(raw) }()
 	time.Sleep(time.Microsecond)
 }
 
 func (g *gateway) hangUp() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.conn.Close()
+	g.conns[len(g.conns)-1].Close()
 }
 
 func (g *gateway) expectCounts(t *testing.T, dials, queries int) {

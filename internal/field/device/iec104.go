@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"reflect"
 	"time"
 
 	iec104 "github.com/otfabric/go-iec104"
@@ -15,25 +17,47 @@ import (
 	"halden.example/bracket/internal/inventory/source"
 )
 
-// interrogationWaits is how many times Options.Wait an interrogation may take, since a large one has many frames.
-const interrogationWaits = 3
+const (
+	// interrogationWaits is how many times Options.Wait an interrogation may take, since a large one has many frames.
+	interrogationWaits = 3
+	// framesHeld is how many frames may wait to be looked at. Any more are dropped, and their points unknown.
+	framesHeld = 4096
+)
 
-// outstation is the connection to one RTU. It takes values only from the replies to its own reads and interrogations.
+// outstation is the connection to one RTU, or to a gateway with one at each common address.
+// It takes values only from the replies to its own reads and interrogations.
 // Events are acknowledged and dropped: replies overtake them, a full queue loses them silently, and a reconnect repeats them.
 type outstation struct {
-	network *Network
-	address string
-	guard   *masterGuard
-	client  *client.Client
+	network  *Network
+	address  string
+	guard    *masterGuard
+	subjects *parts[subject]
+	doubts   rtuDoubts
+
+	client *client.Client
+	// frames has those that reply to some request.
+	frames chan *asdu.ASDU
+	// open ends with the connection, and has the cause.
+	open context.Context
+	// answeredAt is when the connection was made, or last gave a reply.
+	answeredAt time.Time
 }
 
 func newOutstation(n *Network, o source.Outstation) *outstation {
-	return &outstation{network: n, address: o.Address, guard: newMasterGuard(o, n.options)}
+	return &outstation{
+		network: n, address: o.Address, guard: newMasterGuard(o, n.options), subjects: newParts[subject](interrogationWaits * n.options.Wait),
+		doubts: rtuDoubts{
+			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
+			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
+		},
+	}
 }
 
-// rtuParams acknowledges every frame, which suits any k of the RTU's. It has no t3, and so sends no test frames:
+// rtuParams acknowledges every frame, which suits any k of the RTU's. With a testAfter of 0 it sends no test frames:
 // t1 finds a dead link at the next request.
-func rtuParams(wait time.Duration) apci.Params { return apci.Params{W: 1, T1: wait, T2: wait / 2} }
+func rtuParams(wait, testAfter time.Duration) apci.Params {
+	return apci.Params{W: 1, T1: wait, T2: wait / 2, T3: testAfter}
+}
 
 type dialerFunc func(ctx context.Context, address string) (net.Conn, error)
 
@@ -41,75 +65,115 @@ func (f dialerFunc) DialContext(ctx context.Context, _, address string) (net.Con
 	return f(ctx, address)
 }
 
-func (o *outstation) connect(ctx context.Context) (err error) {
+func (o *outstation) connect(ctx context.Context) error {
 	if err := o.guard.allow(); err != nil {
 		return err
 	}
-	o.client, err = client.Dial(ctx, o.address,
-		client.WithDialer(dialerFunc(o.network.dialCounted)),
-		client.WithParams(rtuParams(o.network.options.Wait)),
-		client.WithStateHandler(func(state iec104.State, cause error) {
-			if state == iec104.StateDisconnected {
-				o.guard.ended(cause != nil && !errors.Is(cause, iec104.ErrTimeout))
+	frames := make(chan *asdu.ASDU, framesHeld)
+	open, lose := context.WithCancelCause(context.Background())
+	c, err := client.New(o.address,
+		client.WithDialer(dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := o.network.dialCounted(ctx, address)
+			if err == nil {
+				o.guard.accepted()
 			}
+			return conn, err
+		})),
+		client.WithParams(rtuParams(o.network.options.Wait, o.guard.testAfter())),
+		client.WithHandler(client.HandlerFunc(func(a *asdu.ASDU) {
+			if _, replies := subjectOf(a); replies && len(frames) < cap(frames) {
+				frames <- a
+			}
+		})),
+		client.WithStateHandler(func(state iec104.State, cause error) {
+			if state != iec104.StateDisconnected {
+				return
+			}
+			timedOut := errors.Is(cause, iec104.ErrTimeout) || errors.Is(cause, context.DeadlineExceeded)
+			o.guard.ended(cause != nil && !timedOut)
+			if timedOut {
+				lose(errLate)
+			}
+			lose(errClosedByRTU)
 		}))
 	if err != nil {
+		lose(err)
 		return err
 	}
-	if err = o.guard.started(); err != nil {
-		o.hangUp()
+	if err = c.Connect(ctx); err == nil {
+		err = o.guard.started()
 	}
-	return err
+	if err != nil {
+		_ = c.Close()
+		return err
+	}
+	o.client, o.frames, o.open, o.answeredAt, o.doubts.line = c, frames, open, time.Now(), repeatsWithin
+	go o.guard.watchApproval(open, func() { _ = c.Close() })
+	return nil
 }
 
 func (o *outstation) hangUp() { _ = o.client.Close() }
 
+// follow keeps a check and a station from taking each other for a SCADA. Within a redundancy group, each ends the other's connection.
+func (o *outstation) follow(visit bool) bool {
+	if visit {
+		o.guard.excuse()
+	}
+	return visit
+}
+
 func (o *outstation) prepare(request *source.Request) asker {
 	objects := sourcesOf[source.Object](request)
 	return func(ctx context.Context, readings []Reading) error {
-		replies, err := o.request(ctx, objects[0])
-		if refusal, ok := errors.AsType[*iec104.NegativeError](err); ok {
-			return refusal
-		}
-		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, iec104.ErrTimeout) {
-			err = errLate
-		}
+		replies, err := o.requestUnlessResting(ctx, objects[0])
 		if err != nil {
-			// Replies carry no number, so on this connection a late one would pass for the next.
-			return broken{err}
+			return err
 		}
 		// A frame that could not be decoded is not among them, so its points stay unknown.
-		found := map[asdu.IOA]asdu.InformationObject{}
+		found, ambiguous := map[asdu.IOA]asdu.InformationObject{}, map[asdu.IOA]bool{}
 		for _, reply := range replies {
 			for _, object := range reply.Objects {
-				if !reply.Test && !reply.Negative {
-					found[object.Address()] = object
+				if at := object.Address(); !reply.Test && !reply.Negative {
+					ambiguous[at] = ambiguous[at] || found[at] != nil && reflect.TypeOf(found[at]) != reflect.TypeOf(object)
+					found[at] = object
 				}
 			}
 		}
 		for i, object := range objects {
-			if got := found[asdu.IOA(object.Address)]; got != nil {
-				readings[i] = reading(objectValue(got, object))
+			if at := asdu.IOA(object.Address); ambiguous[at] {
+				readings[i] = unknown(errTwoTypes)
+			} else if found[at] != nil {
+				readings[i] = reading(objectValue(found[at], object))
 			}
 		}
 		return nil
 	}
 }
 
-func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu.ASDU, error) {
-	if o.client.State() != iec104.StateStarted {
-		return nil, errors.New("the RTU has closed the connection")
+var errTwoTypes = errors.New("the RTU gives points of two types at this address")
+
+// requestUnlessResting keeps the connection after a timeout while any RTU answers on it.
+func (o *outstation) requestUnlessResting(ctx context.Context, object source.Object) ([]*asdu.ASDU, error) {
+	p, began := o.subjects.get(subjectFor(object)), time.Now()
+	if err := p.resting(); err != nil {
+		return nil, err
 	}
-	o.network.requests.Add(1)
-	if object.ByRead {
-		ctx, cancel := context.WithTimeout(ctx, o.network.options.Wait)
-		defer cancel()
-		reply, err := o.client.Read(ctx, asdu.CommonAddr(object.Common), asdu.IOA(object.Address))
-		return []*asdu.ASDU{reply}, err
+	replies, err := o.request(ctx, object)
+	o.guard.used()
+	switch _, lost := errors.AsType[broken](err); {
+	case lost:
+	case errors.Is(err, errMayBeOld): // The time that it took was ours.
+		o.answeredAt = time.Now()
+	case !errors.Is(err, errLate):
+		o.answeredAt = time.Now()
+		o.subjects.answered(p, began)
+	default:
+		o.subjects.failed(p, err, began)
+		if time.Since(o.answeredAt) > (interrogationWaits+1)*o.network.options.Wait {
+			err = broken{err}
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, interrogationWaits*o.network.options.Wait)
-	defer cancel()
-	return o.client.Interrogate(ctx, asdu.CommonAddr(object.Common), asdu.QOIStation+asdu.QOI(object.Group))
+	return replies, err
 }
 
 // objectValue ignores time tags, since an RTU's clock is often unset.

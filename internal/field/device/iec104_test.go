@@ -93,6 +93,7 @@ func TestRTUExchangeByteForByte(t *testing.T) {
 	listener := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	s, readings := openRTU(t, listener.Addr().String(), patience, "/513/66051", "/513/66052"), make(chan []Reading, 1)
+	s.readers[0].line.protocol.(*outstation).doubts.number = 0x2a
 	go func() { readings <- s.read() }()
 	conn := testtool.MustGet(listener.Accept())
 	defer conn.Close()
@@ -100,8 +101,8 @@ func TestRTUExchangeByteForByte(t *testing.T) {
 	for _, step := range [][2]string{
 		{"6804 07000000", "6804 0b000000"},
 		// The interrogation and its confirmation, two floats in sequence of which the second is invalid, and the termination.
-		{"680e 00000000 64010600 0102 000000 14", "680e 00000200 64010700 0102 000000 14" +
-			"6817 02000200 0d821400 0102 030201 3333be42 00 0000803f 80" + "680e 04000200 64010a00 0102 000000 14"},
+		{"680e 00000000 6401062b 0102 000000 14", "680e 00000200 6401072b 0102 000000 14" +
+			"6817 02000200 0d82142b 0102 030201 3333be42 00 0000803f 80" + "680e 04000200 64010a2b 0102 000000 14"},
 	} {
 		got := make([]byte, len(bytesOf(step[0])))
 		if _, err := io.ReadFull(conn, got); err != nil || !slices.Equal(got, bytesOf(step[0])) {
@@ -186,7 +187,7 @@ func TestIdleRTULinkCarriesNothing(t *testing.T) {
 	n := s.readers[0].network
 	// STARTDT and its confirmation, the read, its reply, and the acknowledgement.
 	testtool.Eventually(t, "the read is counted", func() bool { return n.Traffic().Bytes == 6+6+15+20+6 })
-	if n.dialer.(*net.Dialer).KeepAlive >= 0 || rtuParams(DefaultWait).T3 != 0 {
+	if n.dialer.(*net.Dialer).KeepAlive >= 0 || rtuParams(DefaultWait, s.readers[0].line.protocol.(*outstation).guard.testAfter()).T3 != 0 {
 		t.Error("keep-alives or test frames are on")
 	}
 }
@@ -228,7 +229,7 @@ func TestPausesGrowWhileAnRTUKeepsClosingTheConnection(t *testing.T) {
 		guard := newMasterGuard(source.Outstation{Address: "rtu"}, Options{Dir: t.TempDir(), FirstConnections: []string{"rtu"}})
 		var pauses []int
 		for _, lasted := range []int{9, 9, 9, 9, 9, 9, 9, 3600, 9} {
-			testtool.Must(t, guard.started())
+			guard.accepted()
 			time.Sleep(time.Duration(lasted) * time.Second)
 			guard.ended(true)
 			pause := 0

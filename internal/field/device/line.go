@@ -76,10 +76,13 @@ type line struct {
 	idle      *time.Timer
 	dialErr   error
 	dialedAt  time.Time
+	// lock is nil unless the protocol is a sharedProtocol.
+	lock       *lineLock
+	lockFailed bool
 }
 
-func newLine(p protocol, connectWithin time.Duration) *line {
-	l := &line{protocol: p, connectWithin: connectWithin, turn: newTurn()}
+func newLine(p protocol, lock *lineLock, connectWithin time.Duration) *line {
+	l := &line{protocol: p, lock: lock, connectWithin: connectWithin, turn: newTurn()}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.turn.take(l.ctx) // so that the timer's function sees its timer
 	defer l.turn.give()
@@ -92,11 +95,18 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 	l.idle.Stop()
 	defer l.idle.Reset(idleLimit)
 	reply := Reply{Asked: clock.Now(), Readings: allUnknown(request, errUnread)}
+	release, err := l.share()
+	defer release()
 	wasConnected := l.connected
-	err := l.attempt(ask, &reply)
+	if err == nil {
+		err = l.attempt(ask, &reply)
+	}
 	// Many devices drop idle connections, so a failure on an old one earns a try on a new one.
 	if wasConnected && !l.connected {
 		reply.Readings = allUnknown(request, errUnread)
+		err = l.attempt(ask, &reply)
+	}
+	if errors.Is(err, errMayBeOld) {
 		err = l.attempt(ask, &reply)
 	}
 	reply.Answered, reply.Unanswered = clock.Now(), err != nil && !reply.HasValue()
@@ -108,7 +118,11 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 	return reply, err
 }
 
-var errUnread = errors.New("the device's reply left it out")
+var (
+	errUnread = errors.New("the device's reply left it out")
+	// errMayBeOld is from a request that has cleared the line of old replies. It is repeated before another process can spoil that.
+	errMayBeOld = errors.New("the device's reply could be to an earlier request")
+)
 
 func (l *line) attempt(ask asker, reply *Reply) (err error) {
 	defer func() {

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/inventory/source"
 )
@@ -22,6 +24,8 @@ const (
 	contestedWithin = 2 * time.Minute
 	firstPause      = 5 * time.Second
 	longestPause    = 15 * time.Minute
+	// approvalPoll is how soon a station notices that an approval was deleted.
+	approvalPoll = 2 * time.Second
 )
 
 // ApprovalPath returns the file whose presence lets this machine connect to an RTU.
@@ -37,11 +41,20 @@ type masterGuard struct {
 	// first says that this process was told to make the first connection.
 	first bool
 
-	mu        sync.Mutex
-	startedAt time.Time
+	mu sync.Mutex
+	// acceptedAt is zero unless there is a connection, and usedAt is when it last ended a request.
+	acceptedAt, usedAt time.Time
+	pacing
+	// before is the pacing that the last connection began with.
+	before pacing
+}
+
+type pacing struct {
 	notBefore time.Time
 	// pause is what the next early disconnection will cost. The first is free, since RTUs also restart.
 	pause time.Duration
+	// idle is how long the connection had been unused when the RTU last closed it. idleLimit is an idle that came twice in a row.
+	idle, idleLimit time.Duration
 }
 
 func newMasterGuard(o source.Outstation, options Options) *masterGuard {
@@ -60,15 +73,35 @@ func (g *masterGuard) allow() error {
 	return nil
 }
 
-// started notes that data transfer has begun.
-func (g *masterGuard) started() error {
+// watchApproval calls hangUp if the approval is deleted before ctx ends.
+func (g *masterGuard) watchApproval(ctx context.Context, hangUp func()) {
+	for clock.Sleep(ctx, approvalPoll) {
+		if _, err := os.Stat(g.approval); errors.Is(err, os.ErrNotExist) {
+			hangUp()
+			return
+		}
+	}
+}
+
+// accepted notes a new TCP connection. An RTU that has none to spare closes it before data transfer begins.
+func (g *masterGuard) accepted() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.startedAt = time.Now()
+	g.acceptedAt, g.usedAt, g.before = time.Now(), time.Now(), g.pacing
+}
+
+// started notes that data transfer has begun.
+func (g *masterGuard) started() error {
 	if !g.first {
 		return nil
 	}
 	return creds.WriteFile(filepath.Dir(g.approval), filepath.Base(g.approval), nil)
+}
+
+func (g *masterGuard) used() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.usedAt = time.Now()
 }
 
 // ended notes the end of a connection, or of an attempt at one.
@@ -76,11 +109,31 @@ func (g *masterGuard) ended(byTheRTU bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
-	case g.startedAt.IsZero():
-	case byTheRTU && time.Since(g.startedAt) < contestedWithin:
+	case g.acceptedAt.IsZero():
+	case byTheRTU && time.Since(g.acceptedAt) < contestedWithin:
 		g.notBefore, g.pause = time.Now().Add(g.pause), min(max(4*g.pause, firstPause), longestPause)
+		idle := time.Since(g.usedAt)
+		if idle > 2*time.Second && (idle-g.idle).Abs() < idle/5 {
+			g.idleLimit = idle
+		}
+		g.idle = idle
 	default:
 		g.pause = 0
 	}
-	g.startedAt = time.Time{}
+	g.acceptedAt = time.Time{}
+}
+
+// testAfter is how long a connection may be idle before a test frame, or 0 for ever. A SCADA that always returns after
+// the same time looks like a limit on idleness, but only the limit is got round by test frames.
+func (g *masterGuard) testAfter() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.idleLimit / 2
+}
+
+// excuse lays the end of the last connection, past or to come, to a process of this machine.
+func (g *masterGuard) excuse() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.acceptedAt, g.pacing = time.Time{}, g.before
 }

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,36 +25,62 @@ type modbus struct {
 	network *Network
 	gateway source.Gateway
 	framing framing
-	units   *units
+	units   *parts[uint8]
+	// blocks rests, for each unit, the spans that it ignores while it gives others.
+	blocks map[uint8]*parts[block]
+	// backlog is nil unless the framing is RTU. inherited says that it has yet to learn of another process's use of the line.
+	backlog   *backlog
+	inherited bool
 
 	conn net.Conn
 	in   *bufio.Reader
 	// sent and heard say whether this connection has carried a request, and a reply.
 	sent, heard bool
-	quietSince  time.Time
+	// answeredAt is when this connection was made, or last gave the reply that was waited for.
+	answeredAt time.Time
+}
+
+type block struct {
+	table source.Table
+	span  source.Span
 }
 
 func newModbus(n *Network, gateway source.Gateway) *modbus {
-	m := &modbus{network: n, gateway: gateway, framing: newTCPFraming(), units: newUnits(n.options.Wait)}
+	m := &modbus{network: n, gateway: gateway, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
 	if gateway.RTU {
-		m.framing = rtuFraming{}
+		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
 	}
 	return m
 }
 
 func (m *modbus) connect(ctx context.Context) (err error) {
-	m.conn, err = m.network.dialCounted(ctx, m.gateway.Address)
-	m.in, m.sent, m.heard, m.quietSince = bufio.NewReader(m.conn), false, false, time.Now()
-	return err
+	if m.conn, err = m.network.dialCounted(ctx, m.gateway.Address); err != nil {
+		return err
+	}
+	m.in, m.sent, m.heard, m.answeredAt = bufio.NewReader(m.conn), false, false, time.Now()
+	if m.backlog != nil {
+		// Otherwise the kernel would go on trying to deliver a closed connection's requests.
+		m.conn.(countedConn).abortOnClose()
+		m.backlog.pathWasClear(time.Now())
+	}
+	return nil
 }
 
 func (m *modbus) hangUp() { m.conn.Close() }
 
+func (m *modbus) follow(bool) bool {
+	m.inherited = true
+	return false
+}
+
 // read returns one word for each address of the span.
 func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
-	u, began := m.units.get(id), time.Now()
-	if began.Before(u.restUntil) {
-		return nil, u.failure
+	if m.blocks[id] == nil {
+		m.blocks[id] = newParts[block](m.network.options.Wait)
+	}
+	u, b, began := m.units.get(id), m.blocks[id].get(block{table, span}), time.Now()
+	if err := cmp.Or(u.resting(), b.resting()); err != nil {
+		return nil, err
 	}
 	words, err := m.readOnce(ctx, id, table, span)
 	for _, pause := range retryPauses {
@@ -62,9 +89,10 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 		}
 	}
 	if _, lost := errors.AsType[broken](err); err == nil || concernsSpan(err) {
-		m.units.answered(u, began, time.Now())
-	} else if !lost {
-		m.units.failed(u, err, began, time.Now())
+		m.units.answered(u, began)
+		m.blocks[id].answered(b, began)
+	} else if !lost && !m.blocks[id].failed(b, err, began) {
+		m.units.failed(u, err, began)
 	}
 	return words, err
 }
@@ -72,17 +100,22 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
 	conn := m.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if m.gateway.RTU {
-		if err := m.skipWaitingFrames(); err != nil {
-			return nil, broken{err}
+	if m.backlog != nil {
+		if err := m.getInStep(id, table, span.First); err != nil {
+			return nil, err
 		}
 	}
+	return m.exchange(id, table, span, time.Time{})
+}
+
+// exchange makes one request. It waits as long as the unit is due, and at least until atLeast.
+func (m *modbus) exchange(id uint8, table source.Table, span source.Span, atLeast time.Time) ([]uint16, error) {
 	longest := m.network.options.Wait
-	wait, first, sentAt := longest, !m.sent, time.Now()
+	wait, first := longest, !m.sent
 	if m.heard {
 		wait = m.units.waitFor(m.units.get(id))
 	}
-	reply, err := m.roundTrip(frame{unit: id, pdu: readPDU(table, span)}, sentAt.Add(wait))
+	reply, err := m.roundTrip(frame{unit: id, pdu: readPDU(table, span)}, max(wait, time.Until(atLeast)))
 	if err == nil {
 		return wordsOf(reply, table, span)
 	}
@@ -90,14 +123,11 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 	if late {
 		err = errLate
 	}
-	if m.gateway.RTU {
-		// Nothing would tell this request's late reply from the reply to the unit's next.
-		m.units.get(id).rest(err, sentAt.Add(2*longest))
-	} else if late && !m.heard {
+	if late && !m.heard && !m.gateway.RTU {
 		err = fmt.Errorf("%w%s", err, rtuHint)
 	}
 	switch {
-	case !late || time.Since(m.quietSince) > 2*longest:
+	case !late || time.Since(m.answeredAt) > 2*longest:
 		return nil, broken{err}
 	case first:
 		return nil, askAgain{error: err}
@@ -105,9 +135,13 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 	return nil, err
 }
 
-func (m *modbus) roundTrip(request frame, deadline time.Time) (frame, error) {
-	if err := m.conn.SetDeadline(deadline); err != nil {
+func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
+	sentAt := time.Now()
+	if err := m.conn.SetDeadline(sentAt.Add(wait)); err != nil {
 		return frame{}, err
+	}
+	if m.backlog != nil {
+		m.backlog.sent(request)
 	}
 	if _, err := m.conn.Write(m.framing.encode(&request)); err != nil {
 		return frame{}, err
@@ -116,34 +150,33 @@ func (m *modbus) roundTrip(request frame, deadline time.Time) (frame, error) {
 	m.sent = true
 	for {
 		reply, err := m.receive()
-		if err != nil || reply.answers(request) {
+		if err != nil {
 			return reply, err
 		}
-		m.units.get(reply.unit).repliedLate()
-	}
-}
-
-// skipWaitingFrames drops what arrived before a request, and so cannot be its reply.
-func (m *modbus) skipWaitingFrames() error {
-	// A deadline that has already passed would not even look at the socket.
-	err := m.conn.SetDeadline(time.Now().Add(5 * time.Millisecond))
-	for err == nil {
-		var stray frame
-		if stray, err = m.receive(); err == nil {
-			m.units.get(stray.unit).repliedLate()
+		if !reply.answers(request) {
+			m.units.get(reply.unit).repliedLate()
+			continue
+		}
+		m.answeredAt = time.Now()
+		if code, _ := reply.exception(); code != acknowledge || m.backlog == nil {
+			return reply, nil
+		}
+		// The reply may follow, and could not be told from that of a second request.
+		if err := m.conn.SetDeadline(sentAt.Add(m.network.options.Wait)); err != nil {
+			return frame{}, err
 		}
 	}
-	if !errors.Is(err, os.ErrDeadlineExceeded) {
-		return err
-	}
-	_, err = m.in.Discard(m.in.Buffered())
-	return err
 }
 
 func (m *modbus) receive() (frame, error) {
+	if m.backlog != nil {
+		if err := m.skipEchoes(); err != nil {
+			return frame{}, err
+		}
+	}
 	reply, err := m.framing.decode(m.in)
 	if err == nil {
-		m.heard, m.quietSince = true, time.Now()
+		m.heard, reply.strangers = true, m.backlog != nil && m.backlog.received(reply)
 	}
 	return reply, err
 }

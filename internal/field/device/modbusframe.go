@@ -6,6 +6,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+
+	"halden.example/bracket/internal/inventory/source"
 )
 
 // frame is a Modbus request or reply.
@@ -17,6 +19,8 @@ type frame struct {
 	pdu []byte
 	// damaged says that an RTU frame has the wrong checksum.
 	damaged bool
+	// strangers says that an RTU frame may be the reply to another process.
+	strangers bool
 }
 
 // answers reports whether f is the reply to that request.
@@ -24,6 +28,26 @@ func (f frame) answers(request frame) bool {
 	// A gateway may give its own exceptions as unit 255.
 	ofUnit := f.unit == request.unit || f.unit == 255 && f.pdu[0]&exceptionFlag != 0
 	return f.transaction == request.transaction && ofUnit && f.pdu[0]&^exceptionFlag == request.pdu[0]
+}
+
+// fits reports whether f, which answers a read, is a refusal or of the length asked for.
+func (f frame) fits(request frame) bool {
+	if _, refused := f.exception(); refused {
+		return true
+	}
+	count := int(binary.BigEndian.Uint16(request.pdu[3:]))
+	want := 2 * count
+	if source.Table(request.pdu[0]).HoldsBits() {
+		want = (count + 7) / 8
+	}
+	return int(f.pdu[1]) == want && len(f.pdu) == 2+want
+}
+
+func (f frame) exception() (code exception, refused bool) {
+	if f.damaged || f.pdu[0]&exceptionFlag == 0 {
+		return 0, false
+	}
+	return exception(f.pdu[1]), true
 }
 
 // framing is one of the two ways of putting frames on a connection.

@@ -33,26 +33,77 @@ func TestTransactionNumbersDoNotRepeat(t *testing.T) {
 }
 
 func TestLateRTUReplyIsNotTakenForAnotherRegister(t *testing.T) {
+	for _, late := range []time.Duration{7 * time.Second, 12 * time.Second, 17 * time.Second} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			g.rtu = true
+			s := g.open(t, "20?unit=1", "400?unit=1")
+			expect(t, s.read(), 20.0, 400.0)
+			delay := late
+			g.serve = func(q query) []byte { time.Sleep(delay); delay = 30 * time.Millisecond; return q.give(0) }
+			expect(t, s.readers[0].Read(t.Context()).Readings, "no reply")
+			for range 5 {
+				expectTrueOrUnknown(t, s.readers[1].Read(t.Context()).Readings, 400)
+				expectTrueOrUnknown(t, s.read(), 20, 400)
+			}
+			expect(t, s.read(), 20.0, 400.0)
+		})
+	}
+}
+
+func TestIgnoredBlockTakesATenthOfTheLineAndReturns(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
-		g.rtu = true
-		delay := 7 * time.Second
-		g.serve = func(q query) []byte { time.Sleep(delay); delay = 30 * time.Millisecond; return q.give(0) }
-		s := g.open(t, "20?unit=1", "400?unit=1")
-		expect(t, s.read(), "no reply", "no reply")
-		time.Sleep(DefaultWait)
-		expect(t, g.open(t, "400?unit=1").read(), 400.0)
-		expect(t, s.read(), 20.0, 400.0)
+		mendedAt := time.Now().Add(time.Hour)
+		g.serve = func(q query) []byte {
+			if q.first > 7 && time.Now().Before(mendedAt) {
+				return nil
+			}
+			return q.give(0)
+		}
+		s, good := g.open(t, "7?unit=1", "100?unit=1"), 0
+		for ; time.Now().Before(mendedAt); time.Sleep(time.Second) {
+			if s.read()[0].Err == nil {
+				good++
+			}
+		}
+		if good < 3600*89/100 {
+			t.Errorf("the live block gave %d samples in an hour", good)
+		}
+		time.Sleep(longestRest)
+		expect(t, s.read(), 7.0, 100.0)
+	})
+}
+
+func TestConnectionThatIsOneReplyBehindIsReplaced(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		var held frame
+		g.serve = func(q query) []byte {
+			if q.connected < time.Second {
+				return q.give(0)
+			}
+			if held.pdu != nil {
+				g.send(held)
+			}
+			held = q.frame
+			held.pdu = q.give(0)
+			return nil
+		}
+		s := g.open(t, "7?unit=1")
+		expect(t, s.read(), 7.0)
+		time.Sleep(2 * time.Second)
+		expect(t, s.read(), "no reply")
+		expect(t, s.read(), 7.0)
 	})
 }
 
 func TestDamagedRTUReplyIsAskedForAgain(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		g.rtu = true
-		served := 0
+		damaged := false
 		g.serve = func(q query) []byte {
-			if served++; served > 1 {
+			if damaged || q.pdu[0] != 3 {
 				return q.give(0)
 			}
+			damaged = true
 			g.write([]byte{1, 3, 2, 0, 99, 0, 0})
 			return nil
 		}

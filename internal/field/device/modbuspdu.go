@@ -56,20 +56,19 @@ func readPDU(table source.Table, span source.Span) []byte {
 
 // wordsOf returns one word for each address, which for a table of bits is 0 or 1.
 func wordsOf(reply frame, table source.Table, span source.Span) ([]uint16, error) {
-	pdu := reply.pdu
-	if reply.damaged {
+	switch code, refused := reply.exception(); {
+	case reply.damaged:
 		return nil, errDamaged
-	}
-	if pdu[0]&exceptionFlag != 0 {
-		return nil, exception(pdu[1])
-	}
-	data, want := pdu[2:], 2*span.Len()
-	if table.HoldsBits() {
-		want = (span.Len() + 7) / 8
-	}
-	if int(pdu[1]) != want || len(data) != want {
+	case refused && !concernsSpan(code):
+		return nil, code
+	case reply.strangers:
+		return nil, errOutOfStep
+	case refused:
+		return nil, code
+	case !reply.fits(frame{pdu: readPDU(table, span)}):
 		return nil, errWrongLength
 	}
+	data := reply.pdu[2:]
 	words := make([]uint16, span.Len())
 	for i := range words {
 		if table.HoldsBits() {

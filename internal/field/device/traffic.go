@@ -26,6 +26,13 @@ type countedConn struct {
 	bytes *atomic.Int64
 }
 
+// abortOnClose has the kernel drop what is still unsent when the connection is closed, or the process ends.
+func (c countedConn) abortOnClose() {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // It fails only on a connection that has ended.
+	}
+}
+
 func (c countedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.bytes.Add(int64(n))

@@ -50,7 +50,7 @@ type checked struct {
 }
 
 func (c *checkCommand) Run(ctx context.Context) error {
-	devices, err := c.network(c.FirstConnection...)
+	devices, err := c.network(device.Options{FirstConnections: c.FirstConnection, Visitor: true})
 	if err != nil {
 		return err
 	}

@@ -20,11 +20,12 @@ type deviceFlags struct {
 	Wait      time.Duration `default:"5s" help:"The longest that a device may take to reply."`
 }
 
-func (f *deviceFlags) network(firstConnections ...string) (*device.Network, error) {
+func (f *deviceFlags) network(o device.Options) (*device.Network, error) {
 	if f.Wait <= 0 {
 		return nil, errors.New("--wait must be more than 0")
 	}
-	return device.NewNetwork(device.Options{Dir: f.DeviceDir, Wait: f.Wait, FirstConnections: firstConnections}), nil
+	o.Dir, o.Wait = f.DeviceDir, f.Wait
+	return device.NewNetwork(o), nil
 }
 
 type stationCommand struct {
@@ -42,7 +43,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if len(stations) == 0 {
 		return errors.New("name the stations to host with --station, or give a field process's --credentials")
 	}
-	devices, err := c.network()
+	devices, err := c.network(device.Options{})
 	if err != nil {
 		return err
 	}

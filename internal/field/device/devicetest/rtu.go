@@ -29,6 +29,12 @@ func StartRTU(tb testing.TB, handler server.HandlerFunc, options ...server.Optio
 	return &RTU{outstation, listener.Addr().String()}
 }
 
+func reply(request *asdu.ASDU, cause asdu.Cause, object asdu.InformationObject) *asdu.ASDU {
+	a := asdu.New(cause, 1, object)
+	a.Originator = request.Originator
+	return a
+}
+
 // Points answers reads and interrogations with those objects, each in its own frame. Any other command fails the test.
 func Points(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc {
 	return func(s *server.Session, request *asdu.ASDU) {
@@ -36,13 +42,13 @@ func Points(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc
 		case asdu.Interrogation:
 			_ = s.Confirm(request)
 			for _, object := range objects {
-				_ = s.Send(s.Context(), asdu.New(command.Qualifier.Cause(), 1, object))
+				_ = s.Send(s.Context(), reply(request, command.Qualifier.Cause(), object))
 			}
 			_ = s.Terminate(request)
 		case asdu.Read:
 			for _, object := range objects {
 				if object.Address() == command.IOA {
-					_ = s.Send(s.Context(), asdu.New(asdu.CauseRequest, 1, object))
+					_ = s.Send(s.Context(), reply(request, asdu.CauseRequest, object))
 					return
 				}
 			}

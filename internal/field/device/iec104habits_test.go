@@ -1,0 +1,322 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/otfabric/go-iec104/apci"
+	"github.com/otfabric/go-iec104/asdu"
+	"github.com/otfabric/go-iec104/server"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+// rtuGateway plays the habits of RTUs and their gateways, on a fake clock. It serves one request at a time,
+// and gives each reply to whichever connection is the newest.
+type rtuGateway struct {
+	dir      string
+	accepted chan net.Conn
+	closed   chan struct{}
+	close    func()
+
+	mu sync.Mutex
+	// serve may sleep.
+	serve func(request *asdu.ASDU) []*asdu.ASDU
+	// admit may close a connection, or wrap it.
+	admit func(net.Conn) net.Conn
+	conns []net.Conn
+}
+
+const rtuAddress = "rtu:2404"
+
+func withRTUGateway(t *testing.T, test func(*testing.T, *rtuGateway)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &rtuGateway{dir: t.TempDir(), accepted: make(chan net.Conn), closed: make(chan struct{}), admit: func(c net.Conn) net.Conn { return c }}
+		g.close = sync.OnceFunc(func() { close(g.closed) })
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU { return replyTo(request, request.Originator, float(1, 7)) }
+		requests := make(chan *asdu.ASDU, 1000)
+		var newest *server.Session
+		outstation := testtool.MustGet(server.New(server.HandlerFunc(func(s *server.Session, request *asdu.ASDU) {
+			g.locked(func() { newest = s })
+			requests <- request
+		}), server.WithParams(apci.Params{W: 1})))
+		go func() { _ = outstation.Serve(g) }()
+		go func() {
+			for request := range requests {
+				var serve func(*asdu.ASDU) []*asdu.ASDU
+				g.locked(func() { serve = g.serve })
+				for _, a := range serve(request) {
+					var s *server.Session
+					g.locked(func() { s = newest })
+					_ = s.Send(t.Context(), a)
+				}
+			}
+		}()
+		t.Cleanup(func() { _ = outstation.Close(); close(requests); time.Sleep(time.Hour) })
+		test(t, g)
+	})
+}
+
+func (g *rtuGateway) locked(f func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f()
+}
+
+func (g *rtuGateway) Accept() (net.Conn, error) {
+	select {
+	case conn := <-g.accepted:
+		return conn, nil
+	case <-g.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (g *rtuGateway) Close() error { g.close(); return nil }
+
+func (*rtuGateway) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (g *rtuGateway) DialContext(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	g.locked(func() { far = g.admit(far); g.conns = append(g.conns, far) })
+	g.accepted <- far
+	return near, nil
+}
+
+func (g *rtuGateway) dials() (n int) {
+	g.locked(func() { n = len(g.conns) })
+	return n
+}
+
+func (g *rtuGateway) open(t *testing.T, o Options, objects ...string) *site {
+	o.Dir, o.FirstConnections = g.dir, []string{rtuAddress}
+	n := NewNetwork(o)
+	n.dialer = g
+	for i, object := range objects {
+		objects[i] = "iec104://" + rtuAddress + object
+	}
+	return open(t, n, objects...)
+}
+
+func replyTo(request *asdu.ASDU, originator uint8, objects ...asdu.InformationObject) (frames []*asdu.ASDU) {
+	if request.Type == asdu.C_RD_NA_1 {
+		frames = append(frames, asdu.New(asdu.CauseRequest, request.CommonAddr, objects[0]))
+	} else {
+		frames = append(frames, asdu.New(asdu.CauseActivationCon, request.CommonAddr, request.First()))
+		for _, object := range objects {
+			frames = append(frames, asdu.New(asdu.CauseInterrogatedStation, request.CommonAddr, object))
+		}
+		frames = append(frames, asdu.New(asdu.CauseActivationTerm, request.CommonAddr, request.First()))
+	}
+	for _, a := range frames {
+		a.Originator = originator
+	}
+	return frames
+}
+
+// eachRTU runs a test for both kinds of request, and for RTUs that give back the originator address, 0, or their own.
+func eachRTU(t *testing.T, test func(t *testing.T, g *rtuGateway, object string, reply func(*asdu.ASDU, float32) []*asdu.ASDU)) {
+	for _, ask := range []string{"read", "interrogation"} {
+		for name, originator := range map[string]func(uint8) uint8{
+			"echo": func(n uint8) uint8 { return n }, "zero": func(uint8) uint8 { return 0 }, "own": func(uint8) uint8 { return 200 },
+		} {
+			t.Run(ask+"/"+name, func(t *testing.T) {
+				withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+					test(t, g, "/1/1?ask="+ask, func(request *asdu.ASDU, value float32) []*asdu.ASDU {
+						return replyTo(request, originator(request.Originator), float(1, value))
+					})
+				})
+			})
+		}
+	}
+}
+
+// numberFrom keeps a request's number from meeting another's by chance.
+func (s *site) numberFrom(n uint8) *site {
+	s.readers[0].line.protocol.(*outstation).doubts.number = n
+	return s
+}
+
+func TestRTUReplyRepeatedOnTheNextConnectionIsNotTaken(t *testing.T) {
+	eachRTU(t, func(t *testing.T, g *rtuGateway, object string, reply func(*asdu.ASDU, float32) []*asdu.ASDU) {
+		var kept []*asdu.ASDU
+		first := true
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if first {
+				first, kept = false, reply(request, 900)
+				return nil
+			}
+			frames := slices.Concat(kept, reply(request, 100))
+			kept = nil
+			return frames
+		}
+		killed := g.open(t, Options{}, object).numberFrom(10)
+		expect(t, killed.read(), "no reply")
+		killed.close()
+		s := g.open(t, Options{}, object).numberFrom(20)
+		expect(t, s.read(), 100.0)
+		began := time.Now()
+		if expect(t, s.read(), 100.0); time.Since(began) > 0 {
+			t.Error("a read that was in no doubt had to wait")
+		}
+	})
+}
+
+func TestRTUReplyThatAGatewayPassesOnLateIsNotTaken(t *testing.T) {
+	for _, late := range []time.Duration{7 * time.Second, 17 * time.Second} {
+		eachRTU(t, func(t *testing.T, g *rtuGateway, object string, reply func(*asdu.ASDU, float32) []*asdu.ASDU) {
+			start, held := time.Now(), false
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				frames := reply(request, float32(time.Since(start).Milliseconds()))
+				if time.Sleep(50 * time.Millisecond); !held && time.Since(start) > 5*time.Second {
+					held = true
+					time.Sleep(late)
+				}
+				return frames
+			}
+			s := g.open(t, Options{}, object).numberFrom(10)
+			for ; time.Since(start) < time.Minute; time.Sleep(time.Second) {
+				reply := s.readers[0].Read(t.Context())
+				asked := time.Since(start) - reply.Answered.Sub(reply.Asked)
+				if r := reply.Readings[0]; r.Err == nil && r.Value < float64(asked.Milliseconds()) || r.Err != nil && asked > 40*time.Second {
+					t.Fatalf("a read at %v gave %v ms, %v", asked, r.Value, r.Err)
+				}
+			}
+		})
+	}
+}
+
+func TestRTUThatIgnoresNumberedRequestsIsRead(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if request.Originator != 0 {
+				return nil
+			}
+			return replyTo(request, 0, float(1, 7))
+		}
+		s := g.open(t, Options{}, "/1/1")
+		expect(t, s.read(), "no reply")
+		expect(t, s.read(), 7.0)
+	})
+}
+
+func TestRTUAddressWithTwoTypesIsUnknownButAParameterIsNoType(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			return replyTo(request, request.Originator, float(1, 640), float(2, 7), asdu.SinglePoint{IOA: 1, Value: true}, asdu.ParameterFloat{IOA: 2, Value: 1})
+		}
+		expect(t, g.open(t, Options{}, "/1/1", "/1/2").read(), "two types", 7.0)
+	})
+}
+
+func TestDeadRTUBehindAGatewayTakesATenthOfTheLineAndReturns(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		mendedAt := time.Now().Add(time.Hour)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			if request.CommonAddr == 2 && time.Now().Before(mendedAt) {
+				return nil
+			}
+			return replyTo(request, request.Originator, float(1, 7))
+		}
+		s, good := g.open(t, Options{}, "/1/1", "/2/1"), 0
+		for ; time.Now().Before(mendedAt); time.Sleep(time.Second) {
+			if s.read()[0].Err == nil {
+				good++
+			}
+		}
+		if good < 3600*89/100 || g.dials() != 1 {
+			t.Errorf("the live RTU gave %d samples in an hour, on %d connections", good, g.dials())
+		}
+		time.Sleep(longestRest)
+		expect(t, s.read(), 7.0, 7.0)
+	})
+}
+
+func TestStationLetsGoOfAnRTUWhoseApprovalIsDeleted(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		check := g.open(t, Options{Visitor: true}, "/1/1")
+		expect(t, check.read(), 7.0)
+		check.close()
+		n := NewNetwork(Options{Dir: g.dir})
+		n.dialer = g
+		station := open(t, n, "iec104://"+rtuAddress+"/1/1")
+		expect(t, station.read(), 7.0)
+		testtool.Must(t, os.Remove(ApprovalPath(g.dir, rtuAddress)))
+		time.Sleep(5 * time.Second)
+		if _, err := g.conns[1].Write(nil); err == nil {
+			t.Error("the connection is still open")
+		}
+		expect(t, station.read(), "--first-connection")
+	})
+}
+
+func TestRTUThatTurnsConnectionsAwayIsTriedLessAndLess(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.admit = func(c net.Conn) net.Conn { c.Close(); return c }
+		s := g.open(t, Options{}, "/1/1")
+		for range 100 {
+			s.read()
+			time.Sleep(time.Second)
+		}
+		if g.dials() != 4 {
+			t.Errorf("%d connections in 100 s", g.dials())
+		}
+	})
+}
+
+func TestChecksCostTheStationNoPause(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.admit = func(c net.Conn) net.Conn {
+			for _, other := range g.conns {
+				other.Close()
+			}
+			return c
+		}
+		station := g.open(t, Options{}, "/1/1")
+		for range 5 {
+			expect(t, station.read(), 7.0)
+			check := g.open(t, Options{Visitor: true}, "/1/1")
+			expect(t, check.read(), 7.0)
+			check.close()
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// impatientConn ends once nothing has come for a while.
+type impatientConn struct{ net.Conn }
+
+func (c impatientConn) Read(b []byte) (int, error) {
+	timer := time.AfterFunc(6*time.Second, func() { c.Close() })
+	defer timer.Stop()
+	return c.Conn.Read(b)
+}
+
+func TestLimitOnIdlenessIsToldFromAPunctualSCADA(t *testing.T) {
+	for name, admit := range map[string]func(net.Conn) net.Conn{
+		"idle":  func(c net.Conn) net.Conn { return impatientConn{c} },
+		"SCADA": func(c net.Conn) net.Conn { time.AfterFunc(6*time.Second, func() { c.Close() }); return c },
+	} {
+		withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+			g.admit = admit
+			s := g.open(t, Options{}, "/1/1")
+			var failures error
+			for i := range 60 {
+				if err := s.read()[0].Err; i > 3 {
+					failures = errors.Join(failures, err)
+				}
+				time.Sleep(10 * time.Second)
+			}
+			if g.dials() > 6 || (failures == nil) != (name == "idle") {
+				t.Errorf("%s: %d connections in ten minutes, and failures: %v", name, g.dials(), failures)
+			}
+		})
+	}
+}

@@ -1,0 +1,26 @@
+# With `framing=rtu`, one register's value was given as another's
+
+**Found by** the two checks of the connectors.
+
+**How it showed.** A register at 20 was answered as [400, 400]: after a network outage, with an adapter that echoes, after exception 5,
+beside `bracket check`, and after a station's restart.
+
+**Cause.** RTU frames have no number, so the first reply of a unit was taken for the latest request. The only defence was a rest after a
+timeout, counted from the sending. It assumed that a reply comes within a fixed time, and that only a timeout leaves one outstanding.
+
+**Fix.** `modbusbacklog.go` lists every request that has had no valid reply, across connections. A read is made only when its unit owes
+no reply of that function. Otherwise the station first reads the same address of the other table. That reply, or its refusal, cannot be
+mistaken, and comes after all that is owed. A line that is new to the process is taken to owe one reply for each unit. Echoes are skipped before they
+are decoded, since for one address from 512 to 767 an echo begins with a reply whose checksum is right. Processes that share a device
+folder take turns by a lock file, and get in step after each other.
+
+For a unit that ignores the other table, a debt lapses after twice `--wait`, but only between two proofs that the network was passing.
+
+**Rejected.** Getting in step by a read of another length needs neighbouring addresses to exist, and its refusal looks like any other.
+Discarding input for `--wait` costs seconds at every damaged frame, and proves nothing after an outage.
+
+**Tests.** `modbusserial_test.go`, with 30 seeded mixes of faults. `TestLateRTUReplyIsNotTakenForAnotherRegister` expected no value
+while a reply was late. It now expects the true value or none, and adds delays of 12 and 17 s, which the old code got wrong.
+
+**Cost.** One more request for each unit at a start, after a fault, and after another process's turn. A unit that ignores the other table is first
+read 5 s later, and is unknown for up to 40 s after a lost reply, where it was 10 s. A master on another machine still cannot be told from the station itself.

@@ -1,0 +1,20 @@
+# An IEC 104 reply from before an outage was taken as fresh
+
+**Found by** the check of the connectors.
+
+**How it showed.** 14 s after a load fell to 100 it was answered as [900, 900], from frames that the RTU repeated on its next connection.
+A gateway that passed a late reply to the next connection did the same to an on-demand sensor.
+
+**Cause.** The station assumed that closing a connection loses its replies, and took the first reply that fitted.
+
+**Fix.** Every new connection, every request that got no reply and every frame that nobody asked for now raises a doubt (`iec104request.go`).
+A request in doubt carries a number as its originator address, and a reply that bears it in every frame is its own. Otherwise the station waits until
+the RTU has been silent, for a second or after a failure for `--wait`, discards all, and asks again. Data before a confirmation is dropped.
+
+The number alone is not enough. lib60870 and c104 mirror it only in confirmations (iec104-python issue 74), and give data 0 or an address of their own.
+Requests that are in no doubt still carry 0, and so does the one after a numbered request that failed, in case the RTU takes no other.
+
+**Tests.** `iec104habits_test.go`, for reads and interrogations and for each habit with the originator address.
+`TestRTUExchangeByteForByte` now has the number in its bytes.
+
+**Cost.** An RTU that does not give the number back is asked twice on each new connection, and its first value comes a second later.
