@@ -40,8 +40,11 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		index := first + int32(r.Sensor)
 		wasBad, wasOutOfRange := s.Sensors[index].Bad, s.Sensors[index].OutOfRange
 		loseRate(index, r.RateBroken)
-		if r.Seq > s.Sensors[index].Seq {
-			stretch(index, r.Values[len(r.Values)-1], r.Sample)
+		for back := 0; back < len(r.Values) && r.Seq > s.Sensors[index].Seq; back++ {
+			if v := r.Values[len(r.Values)-1-back]; isValue(s.Sensors[index].Limits, v) {
+				stretch(index, v, r.Sample-int64(back))
+				break
+			}
 		}
 		if s.Layout.RequestOf(index) != nil {
 			s.recordLive(index, r, f.Sampling)
@@ -64,9 +67,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
 		current := f.Sampling.Sample(s.SampleGroups[s.Sensors[first+int32(health.Sensor)].SampleGroup].SampleLength)
-		if health.OutOfRange != nil {
+		if health.OutOfRange != nil && isValue(s.Sensors[first+int32(health.Sensor)].Limits, *health.OutOfRange) {
 			stretch(first+int32(health.Sensor), *health.OutOfRange, current)
-		} else if health.Lag > 0 {
+		} else if health.Lag > 0 && !health.Bad {
 			stretch(first+int32(health.Sensor), math.NaN(), current)
 		}
 		if health.Lag > 0 {
@@ -115,7 +118,7 @@ func (s *Store) stretch(index int32, reading float64, sample int64) {
 	declared := s.Inventory.Sensors[index].Limits
 	if limits := declared.Stretch(reading); limits != sensor.Limits {
 		both, sampleGroup := limits.Hull(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
-		sensor.Limits, sensor.OutOfRange = limits, limits != declared
+		s.setLimits(index, limits)
 		s.forgetSensor(index) // A rate must not carry the old limits on.
 		// A round may still speak of an earlier sample, which the new limits need not hold.
 		for k := sample - sampleGroup.rowMask; k < sample && both != limits; k++ {
@@ -170,7 +173,7 @@ func (s *Store) report(index int32, r *wire.Report) {
 	for i, v := range r.Values {
 		value := interval.Point(v)
 		if bad = !declared.Contains(v); bad {
-			value = declared.Stretch(v)
+			value = sensor.Limits.Stretch(v)
 			s.upset(s.StationOf(index))
 		}
 		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -24,11 +25,13 @@ type Batch struct {
 	Gap      time.Duration
 	Arrivals []Arrival
 	Requests *Requests
+	// Excursions is those that a founder of the generation knew before it.
+	Excursions []inventory.Excursion
 }
 
 // Size is about how many sensors the batch speaks of.
 func (b *Batch) Size() int {
-	size := 1
+	size := 1 + len(b.Excursions)
 	for i := range b.Arrivals {
 		for j := range b.Arrivals[i].Frames {
 			size += b.Arrivals[i].Frames[j].Entries()

@@ -5,6 +5,7 @@ package evidence
 import (
 	"github.com/tinylib/msgp/msgp"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -176,8 +177,8 @@ func (z *Asked) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Bytes)
 	o = msgp.AppendDuration(o, z.Gap)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Arrivals)))
@@ -197,6 +198,14 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Excursions)))
+	for za0002 := range z.Excursions {
+		o, err = z.Excursions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Excursions", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -208,8 +217,8 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
@@ -256,6 +265,24 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Excursions")
+		return
+	}
+	if cap(z.Excursions) >= int(zb0003) {
+		z.Excursions = (z.Excursions)[:zb0003]
+	} else {
+		z.Excursions = make([]inventory.Excursion, zb0003)
+	}
+	for za0002 := range z.Excursions {
+		bts, err = z.Excursions[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excursions", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -270,6 +297,10 @@ func (z *Batch) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Requests.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Excursions {
+		s += z.Excursions[za0002].Msgsize()
 	}
 	return
 }

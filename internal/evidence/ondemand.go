@@ -27,7 +27,7 @@ func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
 	}
 	declared, value := s.Inventory.Sensors[index].Limits, interval.Point(reading)
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
-		value = declared.Stretch(reading)
+		value = sensor.Limits.Stretch(reading)
 	} else if !math.IsInf(sensor.Step, 1) {
 		reach := sensor.Step * float64(max(middle-from, until-middle)+1)
 		value = declared.Meet(interval.Interval{Lo: reading - reach, Hi: reading + reach})

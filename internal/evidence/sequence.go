@@ -63,6 +63,7 @@ type Listener interface {
 func (s *Store) Take(now clock.Time, gateway int, sealed Moment, b *Batch, to Listener) {
 	s.countBytes(now, b.Bytes)
 	s.noteGap(gateway, b.Gap)
+	s.Recall(b.Excursions)
 	for i := range b.Arrivals {
 		a, p := &b.Arrivals[i], s.process(b.Arrivals[i].Process)
 		echo := clock.After(sealed.Earliest, -a.EchoAge)

@@ -46,6 +46,9 @@ type Store struct {
 	lagsMs []uint16
 	// Upsets rises only with those that can take evidence away, such as a restart, a bad reading or a broken rate.
 	Upsets []uint32
+	// Stretchings counts the changes to limits, and outOfRange has the sensors whose limits are stretched.
+	Stretchings uint64
+	outOfRange  map[int32]bool
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
 	ClockLosses          int
 	trouble              Trouble
@@ -185,6 +188,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 		revisedWhole: make([]wholeRevisions, len(inv.Stations)), revised: make([]uint32, len(inv.Sensors)), lagsMs: make([]uint16, len(inv.Sensors)),
 		trouble: Trouble{Sensors: make([]SensorTrouble, len(inv.Sensors)), Stations: make([]bool, len(inv.Stations)), listedAt: -clock.Never},
 		Briefs:  make([]Brief, len(inv.Sensors)), sketches: make([]sketch, len(inv.Sensors)), onLineUntil: map[*DeviceRequest]clock.Time{},
+		outOfRange: map[int32]bool{},
 	}
 	for n, station := range inv.Stations {
 		firstSampleGroup, onDemand := int32(len(s.SampleGroups)), false

@@ -32,6 +32,7 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 		})
 	}
 	copying.Wait()
+	s.inheritExcursions(last)
 	s.Remark(s.Inventory)
 	return sampleGroups
 }

@@ -5,14 +5,15 @@ package node
 import (
 	"github.com/tinylib/msgp/msgp"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/replica"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Request.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Request")
@@ -32,6 +33,14 @@ func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Last)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Excursions)))
+	for za0002 := range z.Excursions {
+		o, err = z.Excursions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Excursions", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -43,8 +52,8 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	bts, err = z.Request.UnmarshalMsg(bts)
@@ -80,6 +89,24 @@ func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Excursions")
+		return
+	}
+	if cap(z.Excursions) >= int(zb0003) {
+		z.Excursions = (z.Excursions)[:zb0003]
+	} else {
+		z.Excursions = make([]inventory.Excursion, zb0003)
+	}
+	for za0002 := range z.Excursions {
+		bts, err = z.Excursions[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excursions", za0002)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -90,7 +117,10 @@ func (z *Copy) Msgsize() (s int) {
 	for za0001 := range z.Stations {
 		s += z.Stations[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Excursions {
+		s += z.Excursions[za0002].Msgsize()
+	}
 	return
 }
 

@@ -64,7 +64,9 @@ func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
 		x := n.store.Export(at, n.store.Cursors[next])
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
-	c.Last = next >= len(n.store.Cursors)
+	if c.Last = next >= len(n.store.Cursors); c.Last {
+		c.Excursions = n.Stretched().Excursions()
+	}
 	n.Out.ToPeer(w.server, &Message{Copy: c})
 }
 
@@ -78,6 +80,7 @@ func (n *Node) takeCopy(from int, c *Copy) {
 		n.store.Import(n.now, at, &c.Stations[i], outputs{n})
 	}
 	if n.asked.From, n.askedAt = n.asked.From+len(c.Stations), -clock.Never; c.Last {
+		n.store.Recall(c.Excursions)
 		n.replica.Copied()
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/replica"
 )
 
@@ -29,4 +30,6 @@ type Copy struct {
 	At       evidence.Moment
 	Stations []evidence.Extract
 	Last     bool
+	// Excursions comes with the last part. Those of a station that is out of step are in no extract.
+	Excursions []inventory.Excursion
 }

@@ -12,6 +12,7 @@ import (
 	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/gateway"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/planner"
 	"halden.example/bracket/internal/replica"
 	"halden.example/bracket/internal/wire"
@@ -57,6 +58,8 @@ type Config struct {
 	Policy string
 	Grid   *Grid
 	Out    Outputs
+	// Excursions is those that an earlier start of this server knew.
+	Excursions []inventory.Excursion
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
@@ -94,6 +97,7 @@ type Node struct {
 	// unresolved is other servers' notes of questions that the catalog has yet to find.
 	unresolved []unresolved
 	copying
+	stretching stretching
 	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
 	visits int
 	behind bool
@@ -122,7 +126,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.gateway = gateway.New(config.Self, &n.requests, outputs{n})
-	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
+	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
 
@@ -150,7 +154,11 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	n.leaving, n.fieldDue, n.tickedAt = false, now.Add(fieldWait), now
 	store := n.Grid.takeStore()
 	store.Open(now)
+	store.Recall(n.excursions())
 	n.use(store, n.newPolicy(store), nil)
+	if excursions := n.Stretched().Excursions(); m.Founder && excursions != nil {
+		n.append(&evidence.Batch{Excursions: excursions}) // Another founder may have been away when they were read.
+	}
 }
 
 func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []int32) {

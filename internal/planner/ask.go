@@ -65,7 +65,7 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 		return // The inventory has just changed. The server's own timer replies.
 	}
 	if p.pending >= maxPending || ask.Left <= 0 {
-		p.Out.Reply(ticket, q.AtLimits(api.Overloaded), clock.Never)
+		p.Out.Reply(ticket, q.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
 		return
 	}
 	arrived := clock.NoLater(now, -ask.Waited)

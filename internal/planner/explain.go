@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/interval"
 )
 
 func (p *replier) explain() []api.Explanation {
@@ -43,6 +43,14 @@ func (p *replier) explain() []api.Explanation {
 	return explained
 }
 
+// listed says whether a sensor surely, or perhaps, passes a count's test or holds the extreme. whole joins its set's terms.
+func (a arithmetic) listed(term, whole interval.Interval) (surely, perhaps bool) {
+	if a.extreme {
+		return term.Hi <= whole.Lo, term.Lo <= whole.Hi
+	}
+	return term.Lo == 1, term.Hi == 1
+}
+
 // list names the sensors that surely, or only perhaps, pass a count's test or hold the extreme.
 func (p *replier) list() (certain, possible []string) {
 	a := p.round.lane.arithmetic
@@ -51,11 +59,11 @@ func (p *replier) list() (certain, possible []string) {
 		whole, first := g.total.known(a), len(possible)
 		p.eachSensor(p.now, p.round, g, func(s *setting, sensor int32) {
 			have, _, _ := s.view.At(sensor)
-			term, id := a.term(sensor, have), p.store.Inventory.Sensors[sensor].ID
-			switch counting := a.question.Aggregate == query.Count; {
-			case counting && term.Lo == 1, a.extreme && term.Hi <= whole.Lo:
+			id := p.store.Inventory.Sensors[sensor].ID
+			switch surely, perhaps := a.listed(a.term(sensor, have), whole); {
+			case surely:
 				certain, first = append(certain, id), -1
-			case counting && term.Hi == 1, a.extreme && term.Lo <= whole.Hi:
+			case perhaps:
 				possible = append(possible, id)
 			}
 		})

@@ -77,7 +77,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		// A first round that began in the last third would be wasted, and thousands of refusals must not all leave at the last moment.
 		switch expired := now >= w.replyBy || w.notBefore == w.arrived && w.rounds == 0 && w.replyBy.Sub(now) < w.Left/3; {
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
-			p.send(w, w.question.AtLimits(api.NoQuorum), clock.Never)
+			p.send(w, w.question.AtLimits(api.NoQuorum, p.Stretched()), clock.Never)
 		case expired && w.rounds > 0:
 			w.done = true // It has lost its round. The server's own timer replies with its fallback, which is better than the limits.
 			p.pending--
@@ -86,7 +86,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		case expired && !unconfirmed && w.notBefore > w.arrived:
 			p.refuseUnsampled(now, w)
 		case expired:
-			p.send(w, w.question.AtLimits(api.Overloaded), clock.Never)
+			p.send(w, w.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
 		case w.notBefore <= p.confirmed.At:
 			if first == nil || w.turn(now) < first.turn(now) {
 				first = w

@@ -46,6 +46,8 @@ type Config struct {
 	Out     Outputs
 	// Requests is added to. The store has been told of them already.
 	Requests *evidence.Requests
+	// Stretched is the sensors that the store has as out of range. Without it there are none.
+	Stretched func() *query.Stretched
 	// Stopwatch times the planner's own work, to share it out. Without one, work takes no time.
 	Stopwatch func() clock.Time
 }
@@ -96,6 +98,9 @@ type Planner struct {
 func New(config Config, catalog *query.Catalog) *Planner {
 	if config.Stopwatch == nil {
 		config.Stopwatch = func() clock.Time { return 0 }
+	}
+	if config.Stretched == nil {
+		config.Stretched = func() *query.Stretched { return nil }
 	}
 	return &Planner{
 		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},

@@ -72,21 +72,6 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 	p.Out.Reply(w.ticket, reply, instant)
 }
 
-// refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
-// Older ones must not be mistaken for those, so every sensor stands at its limits.
-func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) {
-	reply := w.question.AtLimits(api.TooSlow)
-	for i := 0; i < len(w.question.Sets) && w.Request.Explain; i++ {
-		for _, sensor := range w.question.Sets[i].Members {
-			row := &p.store.Inventory.Sensors[sensor]
-			reply.Explain = append(reply.Explain, api.Explanation{
-				Sensor: row.ID, Station: row.Station, Low: row.Limits.Lo, High: row.Limits.Hi, Why: api.WhyTooSlow,
-			})
-		}
-	}
-	p.send(w, reply, now)
-}
-
 // bounds is w's reply as far as the tallies give it.
 func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	q := w.question

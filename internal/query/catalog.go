@@ -63,7 +63,7 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 	if err != nil {
 		return nil, err
 	}
-	q.InventoryVersion = c.Version
+	q.InventoryVersion, q.inventory = c.Version, c.inventory
 	const bytesPerLimit = 16
 	c.cache.add(&entry{key: key, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
 	return q, nil

@@ -132,7 +132,7 @@ func TestSkippingOutOfService(t *testing.T) {
 	if members(c, q) != "d|a|c" || q.Key == whole.Key || q.Sets[2].Key == whole.Sets[2].Key {
 		t.Errorf("got %s with key %s", members(c, q), q.Key)
 	}
-	if got := q.AtLimits(api.Overloaded).Skipped; !reflect.DeepEqual(got, []string{"b"}) {
+	if got := q.AtLimits(api.Overloaded, nil).Skipped; !reflect.DeepEqual(got, []string{"b"}) {
 		t.Errorf("skipped %v", got)
 	}
 	if _, err := c.Resolve(`sum(load{id="b"})`, true); err == nil || !strings.Contains(err.Error(), "out of service") {
@@ -148,7 +148,7 @@ func TestAtLimits(t *testing.T) {
 			{Value: "south", Status: api.Refusal, Verdict: api.Unknown, Low: 5, High: 50, Sensors: 2},
 		},
 	}
-	if got := mustResolve(t, siteCatalog(t), `sum(load) by (region) > 20`).AtLimits(api.NoQuorum); !reflect.DeepEqual(got, want) {
+	if got := mustResolve(t, siteCatalog(t), `sum(load) by (region) > 20`).AtLimits(api.NoQuorum, nil); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -1,7 +1,10 @@
 // Package query parses query text and resolves it against an inventory.
 package query
 
-import "halden.example/bracket/internal/interval"
+import (
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+)
 
 // Aggregate is what a query computes.
 type Aggregate uint8
@@ -82,4 +85,5 @@ type Question struct {
 	// Skipped are the out-of-service sensors that were left out of Sets on request.
 	Skipped    []int32
 	skippedIDs []string
+	inventory  *inventory.Inventory
 }

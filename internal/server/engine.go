@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/replica"
 	"halden.example/bracket/internal/server/members"
 	"halden.example/bracket/internal/server/resolver"
@@ -47,6 +48,8 @@ type engine struct {
 	sharedRevocations               atomic.Bool
 	// confirmed is the grid if the latest tick found its inventory to be in force, and otherwise nil.
 	confirmed atomic.Pointer[node.Grid]
+	// stretched is the node's, as of the latest tick.
+	stretched atomic.Pointer[query.Stretched]
 	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.
 	askWait, tickedAt atomic.Int64
 }

@@ -52,3 +52,22 @@ func TestLostFieldShowsAlthoughNobodyAsks(t *testing.T) {
 	s.startField()
 	testtool.Eventually(t, "the field is back", func() bool { return s.status(1).Field.Unreachable == 0 })
 }
+
+func TestReadingOutsideTheLimitsOutlastsARestartWithNoField(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, false)
+	holds := func() bool {
+		reply := s.ask(1, api.Request{Query: "count(load > 120)", Accuracy: api.Within(0), DeadlineMs: 300})
+		return reply.High == 1 && len(reply.OutOfRange) == 1
+	}
+	stop := s.startFieldWith(150)
+	testtool.Eventually(t, "the reading is known", holds)
+	stop()
+	s.stopAll()
+	s.start(1)
+	s.awaitReady(1)
+	testtool.Eventually(t, "the reading is known again", holds)
+	s.startField()
+	config := s.configs[0]
+	testtool.Eventually(t, "a reading in range ends it", func() bool { return loadExcursions(config.excursionsFile()) == nil })
+}

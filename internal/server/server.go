@@ -19,6 +19,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/query"
@@ -60,6 +61,8 @@ type server struct {
 	handler  *httpapi.Handler
 	web      *http.Server
 	alarms   chan alarm
+	// excursions is what the disk held at the start.
+	excursions []inventory.Excursion
 
 	httpListener, fieldListener net.Listener
 }
@@ -138,7 +141,9 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnRevoked(guards.revoke)
 	e.built = node.Prepare(query.NewCatalog(s.registry.State().Inventory), 0, nil)
 	e.grid.Store(e.built)
-	if e.node, err = node.New(clock.Now(), node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}); err != nil {
+	s.excursions = loadExcursions(c.excursionsFile())
+	config := node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Excursions: s.excursions, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
+	if e.node, err = node.New(clock.Now(), config); err != nil {
 		return err
 	}
 	s.hub, s.peers = fieldlink.NewHub(e, guards.field), newPeers(s.mesh, e)
@@ -181,6 +186,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(func() { s.logAlarms(ctx) })
 	parts.Go(func() { s.peers.run(ctx) })
 	parts.Go(s.engine.resolveForPeers)
+	parts.Go(func() { s.engine.keepExcursions(ctx, c.excursionsFile(), s.excursions) })
 	parts.Go(func() { s.keepRecord(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })

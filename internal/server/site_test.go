@@ -192,7 +192,10 @@ func (s *site) startFieldWith(c float64) (stop func()) {
 		}
 	})
 	s.t.Cleanup(running.Wait)
-	testtool.Eventually(s.t, "the field answers", func() bool { return s.ask(1, totalLoad).Status == api.Answer })
+	testtool.Eventually(s.t, "the field answers", func() bool {
+		reply := s.ask(1, totalLoad)
+		return reply.Status == api.Answer || c > 10 && reply.OutOfRange != nil
+	})
 	return stop
 }
 

@@ -10,17 +10,19 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 )
 
-// Catalog, Leader, Removed, Ready, Confirms and Field belong to httpapi.Engine.
+// Catalog, Stretched, Leader, Removed, Ready, Confirms and Field belong to httpapi.Engine.
 
-func (e *engine) Catalog() *query.Catalog { return e.grid.Load().Catalog }
-func (e *engine) Leader() int             { return int(e.leader.Load()) }
-func (e *engine) Removed() bool           { return e.removed.Load() }
+func (e *engine) Catalog() *query.Catalog     { return e.grid.Load().Catalog }
+func (e *engine) Stretched() *query.Stretched { return e.stretched.Load() }
+func (e *engine) Leader() int                 { return int(e.leader.Load()) }
+func (e *engine) Removed() bool               { return e.removed.Load() }
 
 // stuckAfter is how long an engine may go without a tick and still count as ready.
 const stuckAfter = 400 * time.Millisecond
 
 // publish stores the time last, and readers load it first, so that what was true before a pause is never taken for news.
 func (e *engine) publish(now clock.Time) {
+	e.stretched.Store(e.node.Stretched())
 	e.ready.Store(e.node.Answering(now))
 	e.caughtUp.Store(e.node.Ready(now))
 	e.removed.Store(e.node.Removed())

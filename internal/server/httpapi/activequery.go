@@ -160,7 +160,7 @@ func (h *Handler) Fallback(ticket uint64, refusal *api.Reply) {
 // refusalSoFar rests on the evidence if the engine has begun on the query.
 func (h *Handler) refusalSoFar(q *activeQuery) api.Reply {
 	if q.fallback == nil {
-		return *node.Unbegun(q.question.AtLimits(api.Overloaded), h.ready(), h.confirms(q.question.InventoryVersion))
+		return *node.Unbegun(q.question.AtLimits(api.Overloaded, h.Engine.Stretched()), h.ready(), h.confirms(q.question.InventoryVersion))
 	}
 	refusal := *q.fallback
 	if !h.ready() {

@@ -26,6 +26,8 @@ import (
 type Engine interface {
 	// Catalog is of the inventory that the engine has now.
 	Catalog() *query.Catalog
+	// Stretched is the sensors that it knows to be out of range. The pointer changes only when they do.
+	Stretched() *query.Stretched
 	// Ask queues a question, unless the engine is too far behind. The reply goes to Handler.Settle, and may never come.
 	// It is to share its time between the values of who.Name, and within each between those of request.Client, which is never empty.
 	Ask(ticket uint64, request *api.Request, left, overtime time.Duration, who *registry.Token) (queued bool)

@@ -26,17 +26,19 @@ import (
 type stuckEngine struct {
 	Engine
 	catalog           *query.Catalog
+	stretched         atomic.Pointer[query.Stretched]
 	leader            atomic.Int64
 	changing, removed atomic.Bool
 	tickets           chan uint64
 	asked             func(ticket uint64) // by default, it adds to tickets
 }
 
-func (e *stuckEngine) Catalog() *query.Catalog { return e.catalog }
-func (e *stuckEngine) Ready() bool             { return e.Leader() != 0 }
-func (e *stuckEngine) Confirms(uint64) bool    { return e.Ready() && !e.changing.Load() }
-func (e *stuckEngine) Removed() bool           { return e.removed.Load() }
-func (e *stuckEngine) Leader() int             { return int(e.leader.Load()) }
+func (e *stuckEngine) Catalog() *query.Catalog     { return e.catalog }
+func (e *stuckEngine) Stretched() *query.Stretched { return e.stretched.Load() }
+func (e *stuckEngine) Ready() bool                 { return e.Leader() != 0 }
+func (e *stuckEngine) Confirms(uint64) bool        { return e.Ready() && !e.changing.Load() }
+func (e *stuckEngine) Removed() bool               { return e.removed.Load() }
+func (e *stuckEngine) Leader() int                 { return int(e.leader.Load()) }
 func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _, _ time.Duration, _ *registry.Token) bool {
 	e.asked(ticket)
 	return true

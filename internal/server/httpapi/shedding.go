@@ -26,12 +26,13 @@ type refusalCache struct {
 // refusalBasis is all that a refusal depends on besides its request.
 type refusalBasis struct {
 	catalog          *query.Catalog
+	stretched        *query.Stretched
 	ready, confirmed bool
 }
 
 func (h *Handler) refusalBasis() refusalBasis {
 	catalog := h.Engine.Catalog()
-	return refusalBasis{catalog, h.ready(), h.confirms(catalog.Version)}
+	return refusalBasis{catalog, h.Engine.Stretched(), h.ready(), h.confirms(catalog.Version)}
 }
 
 type cachedRefusal struct {
@@ -55,7 +56,7 @@ func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error
 		return nil, err
 	}
 	basis := s.refusalCache.basis
-	made := &cachedRefusal{request: q.request, reply: node.Unbegun(question.AtLimits(api.Overloaded), basis.ready, basis.confirmed)}
+	made := &cachedRefusal{request: q.request, reply: node.Unbegun(question.AtLimits(api.Overloaded, basis.stretched), basis.ready, basis.confirmed)}
 	if made.refusal, err = made.reply.MarshalJSON(); err != nil {
 		return nil, err
 	}

@@ -106,7 +106,7 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 		}
 		refusal, ready := l.fallbacks[ticket], l.node.Answering(l.now())
 		if refusal == nil {
-			refusal = node.Unbegun(c.question.AtLimits(api.Overloaded), ready, l.node.ConfirmsInventory(l.now()))
+			refusal = node.Unbegun(c.question.AtLimits(api.Overloaded, l.node.Stretched()), ready, l.node.ConfirmsInventory(l.now()))
 			refusal.InventoryVersion = l.node.Grid.Version
 		} else if !ready {
 			refusal.Reason = api.NoQuorum

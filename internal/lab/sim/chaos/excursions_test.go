@@ -1,0 +1,73 @@
+package chaos
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/query"
+)
+
+// edit gives every server a new inventory at once.
+func (s scene) edit(change func(*inventory.Sensor)) {
+	sensors := slices.Clone(s.catalog.Inventory().Sensors)
+	for i := range sensors {
+		change(&sensors[i])
+	}
+	s.catalog, s.version = query.NewCatalog(testtool.MustGet(inventory.New(sensors, nil))), s.version+1
+	s.catalog.Version = s.version
+	for _, server := range s.servers {
+		server.life.build(s.catalog, s.version)
+	}
+}
+
+// withHotMeter has a meter that is known to read 150, at a station that has since been cut off.
+func withHotMeter(t *testing.T) scene {
+	s := newScene(t, meter{id: "hot", station: "s", reads: steady(150)}, meter{id: "other", station: "s", reads: steady(30)})
+	s.RunUntil(4 * time.Second)
+	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s"}})
+	s.RunUntil(12 * time.Second)
+	return s
+}
+
+func (s scene) expectHotOnEveryServer() {
+	s.t.Helper()
+	for range 5 * s.Servers {
+		s.expectOutOfRange("count(load > 120) > 0", 1, "hot")
+	}
+}
+
+func TestRefusalWithoutARoundHoldsAReadingOutsideTheLimits(t *testing.T) {
+	reply := withHotMeter(t).request(api.Request{Query: "max(load)", Accuracy: api.Within(1), SampledAfter: "now", List: true})
+	if reply.High != 150 || !slices.Equal(reply.OutOfRange, []string{"hot"}) || reply.Unreachable != 2 || len(reply.Possible) != 2 {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestReadingOutsideTheLimitsOutlastsAnEditOfItsStation(t *testing.T) {
+	s := withHotMeter(t)
+	s.edit(func(row *inventory.Sensor) { row.Unit = "kW" })
+	s.wait(0.5)
+	s.expectHotOnEveryServer()
+}
+
+func TestReadingOutsideTheLimitsOutlastsEveryServer(t *testing.T) {
+	for name, together := range map[string][][]int{"in turn": {{1}, {2}, {3}}, "a majority at once": {{1, 2}}} {
+		t.Run(name, func(t *testing.T) {
+			s := withHotMeter(t)
+			s.edit(func(row *inventory.Sensor) { row.Unit = "kW" }) // The station is now out of step, so no copy has its evidence.
+			for _, servers := range together {
+				s.wait(1)
+				for _, server := range servers {
+					s.strike(1, workload.Fault{Kind: workload.Kill, Server: server})
+				}
+				s.wait(15)
+			}
+			s.expectHotOnEveryServer()
+		})
+	}
+}

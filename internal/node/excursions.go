@@ -1,0 +1,31 @@
+package node
+
+import (
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+)
+
+// stretching is the store's excursions, as they were when it had made so many changes to limits.
+type stretching struct {
+	stretched *query.Stretched
+	store     *evidence.Store
+	inventory *inventory.Inventory
+	changes   uint64
+}
+
+// Stretched is the sensors that are known to be out of range. It returns the same pointer until they change.
+func (n *Node) Stretched() *query.Stretched {
+	if s, was := n.store, &n.stretching; s != nil && (was.store != s || was.inventory != s.Inventory || was.changes != s.Stretchings) {
+		*was = stretching{query.NewStretched(s.Inventory, s.Excursions()), s, s.Inventory, s.Stretchings}
+	}
+	return n.stretching.stretched
+}
+
+// excursions is what a new store starts from.
+func (n *Node) excursions() []inventory.Excursion {
+	if n.store == nil {
+		return n.Excursions
+	}
+	return n.store.Excursions()
+}

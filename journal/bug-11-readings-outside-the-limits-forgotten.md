@@ -1,0 +1,27 @@
+# Readings outside the limits were forgotten
+
+**Found by** the checks of the record of requests, of the evidence, of the clients and of a shift's work, each by another way in.
+
+**How it showed.** A meter with a `max` of 100 had read 150 for seconds, and replies said so. Then `count(> 120)` was `[0, 0]`:
+in a refusal that had no round, just after an edit of another sensor of its station, and after a restart with the station's link down.
+
+**Cause.** The stretched limits were ordinary evidence. They lived only in the store, and went with the rest: `AtLimits` saw only the
+inventory, `Succeed` copied only unchanged stations, a copy left out stations that were out of step, and a generation began empty.
+
+**Fix.** An *excursion* is a sensor's id, its source and the reading. It is kept apart from other evidence.
+
+- `AtLimits` requires the node's list of them, so no caller can forget it. It corrects the declared aggregate by the stretched
+  sensors alone, because a server that sheds has no time for a pass over the set. A `min` or `max` may so be looser than need be.
+- They pass to the next inventory and the next generation, come with the last part of a copy, and each founder tells its own.
+  New limits that leave out all that a sensor was known to be make one too.
+- Each server keeps them in `out-of-range.json`, written away from the engine.
+- A bad reading used to end the stretch, and no longer does: a dead meter says nothing about its limits.
+- The refusal of a `sampled_after` that cannot be met now counts the unreachable, and has its lists.
+
+**Tests.** `TestAtLimitsHoldsReadingsOutsideThem`, `TestUnbegunRefusalHoldsAReadingOutsideTheLimits`, the three in
+`internal/lab/sim/chaos/excursions_test.go`, and `TestReadingOutsideTheLimitsOutlastsARestartWithNoField`.
+
+**Cost.** Batches and copies between servers have one more field. A server that was away may bring back an excursion that has ended,
+which only widens, until the sensor is next heard. A reading is lost if every server dies within about 20 ms of it and its station stays out of reach.
+
+**Not taken.** Keeping the list in the catalog would have spared the argument, but the simulation's servers share one catalog.
