@@ -5,32 +5,12 @@ import (
 	"encoding/binary"
 	"hash"
 	"math"
-	"regexp"
-	"strconv"
 	"sync"
 )
 
 // Digest tells inventories apart by their content, marks included. Unlike a version, it means the same in every cluster.
 // Exports and the replicated log hold digests, so the way that they are computed is a stored format.
 type Digest uint64
-
-// stampPrefix begins the heading of an export's last column, which is empty and names the inventory exported.
-// A heading survives sorting, filtering and deleting rows, and a program that expects its header on line 1.
-const stampPrefix = "exported_from_"
-
-var stampHeading = regexp.MustCompile(`^` + stampPrefix + `([0-9a-f]{16})$`)
-
-func stampIn(heading string) (Digest, bool) {
-	match := stampHeading.FindStringSubmatch(heading)
-	if match == nil {
-		return 0, false
-	}
-	digest, err := strconv.ParseUint(match[1], 16, 64)
-	return Digest(digest), err == nil
-}
-
-// ExportedFrom is the digest that Export left in the file that v was read from, or zero.
-func (v *Inventory) ExportedFrom() Digest { return v.exportedFrom }
 
 // lazyDigest is the slow part of a digest, which copies that differ only in their marks share.
 type lazyDigest struct {

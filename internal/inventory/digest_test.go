@@ -10,7 +10,7 @@ import (
 func TestStampSurvivesASpreadsheet(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max,feeder\na,load,0,10,17\n")
 	var out strings.Builder
-	testtool.Must(t, v.Export(&out))
+	testtool.Must(t, v.Export(&out, 7))
 	export := out.String()
 	for form, text := range map[string]string{
 		"as written":         export,
@@ -19,7 +19,7 @@ func TestStampSurvivesASpreadsheet(t *testing.T) {
 		"no last comma":      strings.Replace(export, ",\n", "\n", 1),
 		"a column beyond it": strings.ReplaceAll(export, "\n", ",\n"),
 	} {
-		if back := mustRead(t, text); back.ExportedFrom() != v.Digest() || back.Digest() != v.Digest() || len(back.LabelNames()) != 1 {
+		if back := mustRead(t, text); back.ExportedFrom() != (Stamp{v.Digest(), 7}) || back.Digest() != v.Digest() || len(back.LabelNames()) != 1 {
 			t.Errorf("%s: stamp %x, digest %x and labels %v, from digest %x", form, back.ExportedFrom(), back.Digest(), back.LabelNames(), v.Digest())
 		}
 	}

@@ -25,7 +25,7 @@ type header struct {
 	columns   []heading
 	// stamp is the index of an export's stamp, or -1. Once its digest is taken, that column counts as having no heading.
 	stamp        int
-	exportedFrom Digest
+	exportedFrom Stamp
 }
 
 // heading names one column.
@@ -138,11 +138,11 @@ func (h header) labelNames() (names []string) {
 
 func (h *header) takeStamp() error {
 	for i, c := range h.columns {
-		if digest, ok := stampIn(c.name); ok {
+		if stamp, ok := stampIn(c.name); ok {
 			if h.stamp >= 0 {
 				return atLine(h.line, fmt.Errorf("there are two %s columns; keep that of the older export", stampPrefix))
 			}
-			h.stamp, h.exportedFrom, h.columns[i] = i, digest, heading{}
+			h.stamp, h.exportedFrom, h.columns[i] = i, stamp, heading{}
 		}
 	}
 	return nil

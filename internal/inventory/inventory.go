@@ -17,7 +17,7 @@ type Inventory struct {
 	labels []*Column
 
 	unmarked     *lazyDigest
-	exportedFrom Digest
+	exportedFrom Stamp
 	rosters      Rosters
 }
 

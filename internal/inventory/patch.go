@@ -14,11 +14,11 @@ type Patch struct {
 	sensors []Sensor
 	// labels[name][i] belongs to sensors[i].
 	labels       map[string][]string
-	exportedFrom Digest
+	exportedFrom Stamp
 }
 
-// ExportedFrom is the digest that Export left in the file that p was read from, or zero.
-func (p *Patch) ExportedFrom() Digest { return p.exportedFrom }
+// ExportedFrom is the stamp that Export left in the file that p was read from.
+func (p *Patch) ExportedFrom() Stamp { return p.exportedFrom }
 
 // Patched applies only the rules that stored inventories must pass, so a patch in the log outlives its release.
 // If it changes nothing but labels and marks, the result is MarkedFrom v.

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"encoding/csv"
-	"fmt"
 	"io"
 	"slices"
 )
@@ -11,8 +10,8 @@ import (
 func (v *Inventory) Write(w io.Writer) error { return v.write(w) }
 
 // Export is Write for a copy that may be edited and come back: it also says which inventory it was made from.
-func (v *Inventory) Export(w io.Writer) error {
-	return v.write(w, fmt.Sprintf("%s%016x", stampPrefix, v.Digest()))
+func (v *Inventory) Export(w io.Writer, point uint32) error {
+	return v.write(w, Stamp{v.Digest(), point}.heading())
 }
 
 func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {

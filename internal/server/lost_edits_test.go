@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -153,4 +154,34 @@ func TestExportsOutliveTheirCluster(t *testing.T) {
 
 	lost.do(1, "PUT /v1/inventory", withMax(latest, "c", 20), nil)
 	anyone.isRefused(lost.export(), "no record")
+}
+
+func TestOldExportUndoesNoEditThatPutThingsBack(t *testing.T) {
+	s := newSite(t, 1, false)
+	anyone, moved := operator{s, s.admin}, withMax(s.export(), "a", 20)
+	for range 2 {
+		anyone.applies(moved)
+		s.do(1, "PATCH /v1/inventory", "id,max\na,10\n", nil)
+		anyone.isRefused(withMax(moved, "b", 20), `max of sensor "a"`)
+		if err := s.callServer(s.admin, 1, "PATCH /v1/inventory", moved, nil); codeOf(err) != "conflict" {
+			t.Errorf("as a patch: %v", err)
+		}
+		anyone.isRefused(regexp.MustCompile(`(exported_from_.{16})\w*`).ReplaceAllString(moved, "$1"), `max of sensor "a"`) // as the last release stamped it
+		moved = withMax(s.export(), "a", 20)
+	}
+}
+
+func TestRestoreUndoesNoEditUnasked(t *testing.T) {
+	s := newSite(t, 1, false)
+	var backup string
+	s.do(1, "PUT /v1/out-of-service/b", `{"reason":"scrapped"}`, nil)
+	s.do(1, "GET /v1/backup", "", &backup)
+	s.do(1, "PUT /v1/backup", backup, nil)
+	s.do(1, "PUT /v1/out-of-service/a", `{"reason":"flooded"}`, nil)
+	if err := s.callServer(s.admin, 1, "PUT /v1/backup", backup, nil); codeOf(err) != "conflict" || !strings.Contains(s.export(), "flooded") {
+		t.Errorf("got %v, and\n%s", err, s.export())
+	}
+	if s.do(1, "PUT /v1/backup?if_version=3", backup, nil); strings.Contains(s.export(), "flooded") {
+		t.Errorf("got\n%s", s.export())
+	}
 }

@@ -69,11 +69,11 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		if r.Changes.Empty() {
 			change.Edit = nil
 		}
-		if err := r.restoreTokens(state, saved.Tokens, wanted, change); err != nil || trusted == "" {
-			return change, err
+		if err := r.restoreTokens(state, saved.Tokens, wanted, change); err != nil {
+			return nil, err
 		}
-		// Whoever comes back for a token may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.History.CheckKeptBy(r.Changes.Cells()), "Add new tokens instead")
+		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
+		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells()), "Add missing tokens and questions anew")
 	}
 	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := plan(state, file)

@@ -32,7 +32,7 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	if state.Inventory.Export(startDownload(w, "text/csv; charset=utf-8")) != nil {
+	if state.Inventory.Export(startDownload(w, "text/csv; charset=utf-8"), state.Point(h.Cluster.Status().Cluster)) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}
 	return nil
@@ -50,8 +50,8 @@ func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 		if err != nil || change.Edit == nil {
 			return change, err
 		}
-		change.Edit.OwnFile = file.ExportedFrom() == 0
-		unseen, err := state.Unseen(file.ExportedFrom(), call.Caller)
+		change.Edit.OwnFile = file.ExportedFrom() == inventory.Stamp{}
+		unseen, err := state.Unseen(file.ExportedFrom(), h.Cluster.Status().Cluster, call.Caller)
 		if r.Changes.Empty() {
 			if !change.Edit.OwnFile || len(unseen) == 0 {
 				change.Edit = nil

@@ -26,7 +26,7 @@ func (h *Handler) patchInventory(ctx context.Context, call *Call) (any, error) {
 		if r.Changes.Empty() {
 			return nil, nil
 		}
-		if err := cmp.Or(call.checkMayChange(state, r.Changes), r.checkPartOfExport(state, patch, call.Caller)); err != nil {
+		if err := cmp.Or(call.checkMayChange(state, r.Changes), r.checkPartOfExport(state, patch, h.Cluster.Status().Cluster, call.Caller)); err != nil {
 			return nil, err
 		}
 		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}
@@ -45,10 +45,10 @@ func (c *Call) checkMayChange(state *registry.State, changes inventory.Changes) 
 }
 
 // checkPartOfExport guards the edits made since an export. A patch with no stamp holds only cells that were meant.
-func (r *replacement) checkPartOfExport(state *registry.State, patch *inventory.Patch, by string) error {
-	if patch.ExportedFrom() == 0 {
+func (r *replacement) checkPartOfExport(state *registry.State, patch *inventory.Patch, cluster, by string) error {
+	if patch.ExportedFrom() == (inventory.Stamp{}) {
 		return nil
 	}
-	unseen, err := state.Unseen(patch.ExportedFrom(), by)
+	unseen, err := state.Unseen(patch.ExportedFrom(), cluster, by)
 	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells())), "Make your edit in a new export")
 }

@@ -3,6 +3,7 @@ package registry
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"halden.example/bracket/internal/inventory"
@@ -66,24 +67,75 @@ func (h History) with(edit Edit) History {
 
 var errUnknownExport = errors.New("this file was exported from an inventory that the cluster has no record of, so it may undo later edits")
 
-// Unseen returns the edits that a file gives no sign of knowing. An export, whose stamp is from, knows those before it.
+// Point names the present version in a stamp, if the inventory may have had this content before.
+func (s *State) Point(cluster string) uint32 {
+	digest := s.Inventory.Digest()
+	if !s.History.folded() && !slices.ContainsFunc(s.History, func(e Edit) bool { return e.Before == digest }) {
+		return 0
+	}
+	return pointOf(cluster, s.InventoryVersion)
+}
+
+// folded reports whether the oldest edits no longer say what they were made to.
+func (h History) folded() bool { return len(h) > 0 && h[0].Before == 0 }
+
+// pointOf takes the cluster's identity since others have versions of the same numbers.
+func pointOf(cluster string, version uint64) uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, cluster, "/", version))
+}
+
+// Unseen returns the edits that a file gives no sign of knowing. An export knows those before it.
 // Any other file is taken for the next draft of the last such file that its token applied.
-func (s *State) Unseen(from inventory.Digest, by string) (History, error) {
-	if s.InventoryVersion == 0 || from == s.Inventory.Digest() {
+func (s *State) Unseen(from inventory.Stamp, cluster, by string) (History, error) {
+	if s.InventoryVersion == 0 {
 		return nil, nil
 	}
+	if from != (inventory.Stamp{}) {
+		return s.sinceExport(from, cluster)
+	}
 	for i, edit := range slices.Backward(s.History) {
-		if from == 0 && edit.OwnFile && edit.By == by {
+		if edit.OwnFile && edit.By == by {
 			return s.History[i+1:], nil
 		}
-		if from != 0 && edit.Before == from {
-			return s.History[i:], nil
-		}
-	}
-	if from != 0 {
-		return nil, errUnknownExport
 	}
 	return s.History, nil
+}
+
+// sinceExport cannot go by content alone, since an edit may put things back as they were.
+func (s *State) sinceExport(from inventory.Stamp, cluster string) (History, error) {
+	h, present := s.History, from.Digest == s.Inventory.Digest()
+	if present && from.Point == pointOf(cluster, s.InventoryVersion) {
+		return nil, nil
+	}
+	if i := slices.IndexFunc(h, func(e Edit) bool { return e.Before == from.Digest && from.Point == pointOf(cluster, e.Version-1) }); i >= 0 {
+		return h[i:], nil
+	}
+	// It names no point of this history, so it is taken to be as old as it could be.
+	first := slices.IndexFunc(h, func(e Edit) bool { return e.Before == from.Digest })
+	switch {
+	case first < 0 && !present:
+		return nil, errUnknownExport
+	case h.folded():
+		return h, nil
+	case first < 0:
+		return nil, nil
+	}
+	return h[first:], nil
+}
+
+// AllEdits is the history, after one edit that stands for any that were made before it was kept.
+func (s *State) AllEdits() History {
+	unrecorded := s.InventoryVersion
+	if len(s.History) > 0 {
+		unrecorded = s.History[0].Version
+		if s.History[0].Everything || len(s.History[0].Cells) > 0 {
+			unrecorded--
+		}
+	}
+	if unrecorded <= 1 {
+		return s.History
+	}
+	return append(History{{Version: unrecorded, By: "others", Everything: true}}, s.History...)
 }
 
 // CheckKeptBy names the latest edit that changing these cells would undo, if there is one.

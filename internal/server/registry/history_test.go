@@ -22,7 +22,7 @@ func openThirdRelease(t *testing.T) *Registry {
 func TestSnapshotWithoutHistoryOpensWhole(t *testing.T) {
 	s := openThirdRelease(t).State()
 	var csv strings.Builder
-	testtool.Must(t, s.Inventory.Export(&csv))
+	testtool.Must(t, s.Inventory.Export(&csv, s.Point("c")))
 	// This also pins the digest, which exports and logs keep.
 	if want := ",feeder,exported_from_d54213dfbdde1f8b\na,default,load,,0,10,1000,,1,50,,,flooded,17,\n"; !strings.HasSuffix(csv.String(), want) {
 		t.Errorf("got\n%s", &csv)
@@ -60,5 +60,11 @@ func TestForgottenEditsAreStillKept(t *testing.T) {
 	}
 	if err := h.CheckKeptBy(first); err == nil || len(h) != maxNames/maxNamesInEdit+1 {
 		t.Errorf("%d edits gave %v", len(h), err)
+	}
+}
+
+func TestEditsFromBeforeTheHistoryCountAsEverything(t *testing.T) {
+	if openThirdRelease(t).State().AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}) == nil {
+		t.Error("the mark that made version 2 may be undone")
 	}
 }

@@ -1,0 +1,41 @@
+package inventory
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+)
+
+// Stamp says what an export was made from. It is zero for a file that is not an export.
+type Stamp struct {
+	Digest Digest
+	// Point tells apart the times at which an inventory had that content. Zero stands for the first.
+	Point uint32
+}
+
+// stampPrefix begins the heading of an export's last column, which is empty and names the inventory exported.
+// A heading survives sorting, filtering and deleting rows, and a program that expects its header on line 1.
+const stampPrefix = "exported_from_"
+
+var stampHeading = regexp.MustCompile(`^` + stampPrefix + `([0-9a-f]{16})([0-9a-f]{8})?$`)
+
+func (s Stamp) heading() string {
+	if s.Point == 0 {
+		return fmt.Sprintf("%s%016x", stampPrefix, s.Digest)
+	}
+	return fmt.Sprintf("%s%016x%08x", stampPrefix, s.Digest, s.Point)
+}
+
+func stampIn(heading string) (Stamp, bool) {
+	match := stampHeading.FindStringSubmatch(heading)
+	if match == nil {
+		return Stamp{}, false
+	}
+	// The pattern leaves nothing that could fail.
+	digest, _ := strconv.ParseUint(match[1], 16, 64)
+	point, _ := strconv.ParseUint("0"+match[2], 16, 32)
+	return Stamp{Digest(digest), uint32(point)}, true
+}
+
+// ExportedFrom is the stamp that Export left in the file that v was read from.
+func (v *Inventory) ExportedFrom() Stamp { return v.exportedFrom }
