@@ -56,5 +56,6 @@ var (
 	ErrNotLeader      = errors.New("this server is not the leader")
 	ErrBusy           = errors.New("too many changes are waiting to be stored")
 	ErrUnknownOutcome = errors.New("leadership was lost, so the change may or may not have been made")
+	ErrNotListed      = errors.New("not in the cluster")
 	ErrStopped        = errors.New("this server has stopped")
 )

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,11 +28,16 @@ type changes struct {
 type request struct {
 	plan func(memberList) (memberList, []*raftpb.ConfChangeSingle, error)
 	done func(error)
+	// early, if set, puts its turn off for as long as it reports true.
+	early func() bool
 }
+
+// diskWait is how long a removal waits for the servers that would be left to show that their disks work.
+const diskWait = 3 * time.Second
 
 // AddServer lists a server, or changes its address. It gets a vote once it has caught up.
 func (m *Member) AddServer(server int, address string, done func(error)) {
-	m.request(done, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
+	m.request(done, nil, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
 		p := r[server]
 		p.Address = address
 		r = r.with(server, p)
@@ -41,20 +48,37 @@ func (m *Member) AddServer(server int, address string, done func(error)) {
 // RemoveServer takes a server off the member list. Asked to remove itself, the leader passes leadership
 // on and returns ErrNotLeader.
 func (m *Member) RemoveServer(server int, done func(error)) {
-	m.request(done, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
+	// A server whose disk hangs still answers heartbeats, so each must also store a fresh entry.
+	fresh, deadline := uint64(math.MaxUint64), m.now.Add(diskWait)
+	m.Propose(nil, false, func(err error) {
+		if err == nil && m.seat != nil {
+			fresh = m.seat.applied
+		}
+	})
+	// working returns the others that are heard and have stored that entry, if they would be a majority.
+	working := func(index uint64) []int {
+		r, stored := m.seat.memberList, m.storedByServer()
+		left := slices.DeleteFunc(r.voters(), func(other int) bool { return other == server })
+		sound := slices.DeleteFunc(slices.Clone(left), func(other int) bool { return !m.reachable(r[other].Voter) || stored[other] < index })
+		if !isMajority(len(sound), len(left)) {
+			return nil
+		}
+		return sound
+	}
+	early := func() bool { return m.now < deadline && working(0) != nil && working(fresh) == nil }
+	m.request(done, early, func(r memberList) (memberList, []*raftpb.ConfChangeSingle, error) {
 		p, listed := r[server]
 		if !listed {
-			return nil, nil, fmt.Errorf("server %d is not in the cluster", server)
+			return nil, nil, fmt.Errorf("server %d is %w", server, ErrNotListed)
 		}
 		r = maps.Clone(r)
 		delete(r, server)
-		left := r.voters()
-		heard := slices.DeleteFunc(slices.Clone(left), func(other int) bool { return !m.reachable(r[other].Voter) })
-		if !isMajority(len(heard), len(left)) {
+		sound := working(fresh)
+		if sound == nil {
 			return nil, nil, errors.New("the servers that would be left have no working majority")
 		}
 		if server == m.config.Self {
-			m.seat.node.TransferLeader(r[heard[m.random.IntN(len(heard))]].Voter)
+			m.seat.node.TransferLeader(r[sound[m.random.IntN(len(sound))]].Voter)
 			return nil, nil, fmt.Errorf("server %d is passing leadership on so that it can be removed: %w", server, ErrNotLeader)
 		}
 		return r, removals(p.Voter, p.Learner), nil
@@ -66,9 +90,9 @@ func (m *Member) transferring() bool { return m.seat.node.BasicStatus().LeadTran
 
 func isMajority(some, all int) bool { return 2*some > all }
 
-func (m *Member) request(done func(error), plan func(memberList) (memberList, []*raftpb.ConfChangeSingle, error)) {
+func (m *Member) request(done func(error), early func() bool, plan func(memberList) (memberList, []*raftpb.ConfChangeSingle, error)) {
 	if m.leading() {
-		m.lead.requests = append(m.lead.requests, request{plan, done})
+		m.lead.requests = append(m.lead.requests, request{plan, done, early})
 	} else {
 		m.finish(done, ErrNotLeader)
 	}
@@ -87,6 +111,9 @@ func (m *Member) changeMemberList() {
 		return
 	}
 	next := l.requests[0]
+	if next.early != nil && next.early() {
+		return
+	}
 	l.requests = l.requests[1:]
 	r, steps, err := next.plan(s.memberList)
 	if err != nil {

@@ -139,3 +139,18 @@ func TestProposalToEveryMemberWaitsForTheLast(t *testing.T) {
 	absent.start()
 	w.expect("a confirmation", time.Second, func() bool { return done })
 }
+
+func TestRemovalMustLeaveAMajorityOfDisksThatWork(t *testing.T) {
+	w := settledWorld(t, 1, 3)
+	w.quiet = true
+	w.run(100 * ms)
+	leader, hung := w.leader(), w.follower()
+	sound := w.hosts[hung.server%len(w.hosts)]
+	hung.fsync = time.Hour
+	if err := w.call(2*diskWait, func(done func(error)) { leader.member.RemoveServer(sound.server, done) }); err == nil {
+		w.fail("the sound server was removed")
+	}
+	if err := w.call(time.Second, func(done func(error)) { leader.member.RemoveServer(hung.server, done) }); err != nil {
+		w.fail("the hung one was not: %v", err)
+	}
+}

@@ -24,7 +24,8 @@ const (
 
 var errCallLost = errors.New("the call or its outcome was lost between the servers")
 
-// envelope holds a call or its outcome. With neither, it asks whether that call is in hand, or says that it is Lost.
+// envelope holds a call or its outcome. With neither, it asks whether that call is in hand, or says that it is Lost:
+// the receiver does not have it, or the caller has given it up.
 type envelope struct {
 	ID      uint64
 	Call    *httpapi.Call
@@ -41,7 +42,7 @@ type calls struct {
 	send    func(server int, e *envelope)
 	slots   chan struct{}
 	pending sync.Map // ID to chan *envelope
-	inHand  sync.Map // ID to nothing
+	inHand  sync.Map // ID to context.CancelFunc
 }
 
 func newCalls(ctx context.Context) *calls {
@@ -73,6 +74,7 @@ func (c *calls) call(ctx context.Context, server int, call *httpapi.Call) (*http
 			}
 			return e.Outcome, nil
 		case <-ctx.Done():
+			c.send(server, &envelope{ID: id, Lost: true}) // A change that is not yet proposed must not overtake its own undoing.
 			return nil, ctx.Err()
 		case <-time.After(inquireEvery):
 		}
@@ -86,6 +88,8 @@ func (c *calls) receive(from int, e *envelope) {
 	case e.Outcome != nil || e.Lost:
 		if done, ok := c.pending.LoadAndDelete(e.ID); ok {
 			done.(chan *envelope) <- e
+		} else if cancel, ok := c.inHand.Load(e.ID); ok {
+			cancel.(context.CancelFunc)()
 		}
 	default:
 		if _, ok := c.inHand.Load(e.ID); !ok {
@@ -97,9 +101,11 @@ func (c *calls) receive(from int, e *envelope) {
 func (c *calls) start(from int, e *envelope) {
 	select {
 	case c.slots <- struct{}{}:
-		c.inHand.Store(e.ID, nil)
+		ctx, cancel := context.WithCancel(c.ctx)
+		c.inHand.Store(e.ID, cancel)
 		go func() {
-			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(c.ctx, e.Call)})
+			defer cancel()
+			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(ctx, e.Call)})
 			c.inHand.Delete(e.ID)
 			<-c.slots
 		}()

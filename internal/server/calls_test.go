@@ -44,3 +44,22 @@ func TestACallEndsSoonAfterItOrItsOutcomeIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestACallEndsWhenItsCallerGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ends := []*calls{newCalls(t.Context()), newCalls(t.Context())}
+		for from, end := range ends {
+			end.send = func(to int, e *envelope) { ends[to].receive(from, e) }
+		}
+		ends[1].perform = func(ctx context.Context, _ *httpapi.Call) *httpapi.Outcome {
+			<-ctx.Done()
+			return new(httpapi.Outcome)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := ends[0].call(ctx, 1, new(httpapi.Call))
+		if synctest.Wait(); err == nil || len(ends[1].slots) > 0 {
+			t.Errorf("the call gave %v, and %d are still in hand", err, len(ends[1].slots))
+		}
+	})
+}

@@ -5,17 +5,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
-	"strconv"
-	"sync"
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/server/registry"
 )
 
-const revisionOperation = "await revision"
+// majorityWait is how long a change waits for a majority of disks to show that they work.
+const majorityWait = 10 * time.Second
 
 var errUnknownOutcome = fail(http.StatusGatewayTimeout, "unknown_outcome",
 	"the registry's leader was lost, out of reach or too slow, so the change may or may not have been made: look before trying again")
@@ -38,33 +35,27 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 		slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", state.Revision)
 	}
 	// With nothing to do, this may be the repeat of a change that is still not on every disk.
-	patience := 2*time.Second + time.Duration(size>>20)*time.Second/2
+	patience := spreadWait + time.Duration(size>>20)*time.Second/2
 	changed := Changed{InventoryVersion: state.InventoryVersion, Unconfirmed: h.confirm(ctx, state.Revision, patience)}
 	if changed.Unconfirmed == nil {
-		return changed, h.awaitEveryDisk(ctx, patience)
+		changed.Unconfirmed = h.awaitEveryDisk(ctx, patience)
 	}
 	return changed, nil
-}
-
-// awaitEveryDisk is needed because a server may apply a change before its own disk has it.
-func (h *Handler) awaitEveryDisk(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if h.Cluster.Propose(ctx, nil, true) != nil {
-		return errUnknownOutcome
-	}
-	return nil
 }
 
 // commit returns the state after the change, and the size of the change in bytes.
 func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
 	select {
 	case h.changing <- struct{}{}:
-		defer func() { <-h.changing }()
 	case <-ctx.Done():
 		return nil, 0, unavailable("other changes took too long, so this one was not made")
 	}
-	before := h.Registry.State()
+	release := func() { <-h.changing }
+	defer func() { release() }()
+	before, err := h.latestState(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
 	if call.revokedIn(before) {
 		return nil, 0, errBadToken
 	}
@@ -77,7 +68,19 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := h.Cluster.Propose(ctx, entry, false); err != nil {
+	if ctx.Err() != nil {
+		return nil, 0, unavailable("the change took too long to prepare, so it was not made")
+	}
+	// The next change must wait for this one even if its caller goes, or it would be judged without it.
+	ended := make(chan error, 1)
+	go func() { ended <- h.Cluster.Propose(context.WithoutCancel(ctx), entry, false) }()
+	select {
+	case err = <-ended:
+	case <-ctx.Done():
+		release = func() { go func() { <-ended; <-h.changing }() }
+		return nil, 0, errUnknownOutcome
+	}
+	if err != nil {
 		return nil, 0, clusterError(err)
 	}
 	after := h.Registry.State()
@@ -87,48 +90,36 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	return after, len(entry), nil
 }
 
-// confirm waits until every server has applied a revision, so that it holds wherever the next request goes.
-// It returns the servers that did not in time.
-func (h *Handler) confirm(ctx context.Context, revision uint64, patience time.Duration) (missing []int) {
-	call := &Call{Operation: revisionOperation, Name: strconv.FormatUint(revision, 10)}
-	ctx, cancel := context.WithCancel(ctx)
+// latestState has a majority show that this server still leads. One that has been replaced may not know it yet.
+func (h *Handler) latestState(ctx context.Context) (*registry.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, majorityWait)
 	defer cancel()
-	var mutex sync.Mutex
-	h.onEveryServer(func(member cluster.MemberStatus) {
-		reachable := while(ctx, func() bool {
-			return slices.ContainsFunc(h.Cluster.Status().Members, func(m cluster.MemberStatus) bool { return m.Server == member.Server && m.Reachable })
-		})
-		if h.read(reachable, member.Server, call, patience, new(struct{})) != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			missing = append(missing, member.Server)
-		}
-	})
-	slices.Sort(missing)
-	return missing
-}
-
-func (h *Handler) awaitRevision(ctx context.Context, call *Call) (any, error) {
-	revision, err := strconv.ParseUint(call.Name, 10, 64)
-	if err != nil {
-		return nil, err
+	switch err := h.Cluster.Propose(ctx, nil, false); {
+	case err == nil:
+		return h.Registry.State(), nil
+	case ctx.Err() != nil:
+		return nil, unavailable("no majority of the servers can write to its disks, so nothing was changed")
+	default:
+		return nil, errNoLeader
 	}
-	for h.Registry.State().Revision < revision {
-		if !clock.Sleep(ctx, retryAfter/4) {
-			return nil, ctx.Err()
-		}
-	}
-	return struct{}{}, nil
 }
 
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,
 // which is how to save it from a cluster that has lost its majority.
 func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
+	unready := h.unready()
+	if unready == nil && !h.awaitLeader(r.Context()) {
+		unready = unavailable("this server does not hear the registry's leader, so its copy may be behind")
+	}
+	return h.stateUnless(r, unready)
+}
+
+// stateUnless is currentState, given why this server's copy may be behind.
+func (h *Handler) stateUnless(r *http.Request, unready error) (*registry.State, error) {
 	var allowStale bool
 	if err := (parameters{"allow_stale": &allowStale}).read(r.URL.RawQuery); err != nil {
 		return nil, err
 	}
-	unready := h.unready()
 	if unready == nil || !allowStale {
 		return h.Registry.State(), unready
 	}
@@ -137,4 +128,16 @@ func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
 		return nil, unready // Another server may have one.
 	}
 	return state, err
+}
+
+// awaitLeader waits out an election, and reports whether this server then follows a leader.
+func (h *Handler) awaitLeader(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for !h.Cluster.Ready() {
+		if !clock.Sleep(ctx, retryAfter) {
+			return false
+		}
+	}
+	return true
 }

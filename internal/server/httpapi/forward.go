@@ -91,7 +91,10 @@ func (h *Handler) whileLeading(ctx context.Context, leader int, call *Call) *Out
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout+readTimeout)
 	defer cancel()
 	leading := while(ctx, func() bool { return h.Engine.Leader() == leader })
-	for h.ping(leading, leader) != nil {
+	for giveUp := time.Now().Add(leaderWait); h.ping(leading, leader) != nil; {
+		if time.Now().After(giveUp) { // The leader's heartbeats may arrive over a link that is cut the other way.
+			return outcomeOf(nil, unavailable("this server cannot reach the registry's leader, so nothing was changed"))
+		}
 		if !clock.Sleep(leading, retryAfter) {
 			return outcomeOf(nil, errNoLeader)
 		}

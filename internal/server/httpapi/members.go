@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/creds"
 )
 
@@ -29,21 +32,31 @@ func (h *Handler) addServer(ctx context.Context, call *Call) (any, error) {
 			return nil, mistake("bad_address", "%v", err)
 		}
 	}
-	return changeMember(call, func(n int) error { return h.Cluster.AddServer(ctx, n, body.Address) })
+	return h.changeMember(ctx, call, func(n int) error { return h.Cluster.AddServer(ctx, n, body.Address) })
 }
 
 func (h *Handler) removeServer(ctx context.Context, call *Call) (any, error) {
-	return changeMember(call, func(n int) error { return h.Cluster.RemoveServer(ctx, n) })
+	return h.changeMember(ctx, call, func(n int) error { return h.Cluster.RemoveServer(ctx, n) })
 }
 
-func changeMember(call *Call, change func(n int) error) (any, error) {
+func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n int) error) (any, error) {
 	n, err := strconv.Atoi(call.Name)
 	if err != nil || n < 1 {
 		return nil, mistake("bad_server", "a server's number is a whole number from 1, not %.40q", call.Name)
 	}
-	if err := change(n); err != nil {
+	state, err := h.latestState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err = change(n); err != nil && !errors.Is(err, cluster.ErrNotListed) {
 		return nil, clusterError(err)
 	}
+	// The server itself need not have it: it is expected to be away until it is started at its address.
+	behind := slices.DeleteFunc(h.awaitEveryDisk(ctx, spreadWait), func(server int) bool { return server == n })
+	changed := Changed{InventoryVersion: state.InventoryVersion, Unconfirmed: behind}
+	if err != nil {
+		return nil, changed.nothingToRemove(clusterError(err))
+	}
 	slog.Info("changed the servers", "operation", call.Operation, "server", n, "by", call.Caller)
-	return struct{}{}, nil
+	return changed, nil
 }

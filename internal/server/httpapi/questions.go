@@ -41,7 +41,7 @@ func (h *Handler) scheduler() *standing.Scheduler {
 }
 
 func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if _, err := h.currentState(r); err != nil {
+	if _, err := h.stateUnless(r, h.unready()); err != nil {
 		return err
 	}
 	writeJSON(w, QuestionList{h.scheduler().Statuses(clock.Now())})
@@ -49,7 +49,7 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 }
 
 func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if _, err := h.currentState(r); err != nil {
+	if _, err := h.stateUnless(r, h.unready()); err != nil {
 		return err
 	}
 	status, found := h.scheduler().Status(clock.Now(), r.PathValue("name"))
@@ -133,12 +133,17 @@ func (h *Handler) checkStanding(wanted *api.Standing) error {
 }
 
 func (h *Handler) removeQuestion(ctx context.Context, call *Call) (any, error) {
-	return h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		if _, found := state.Question(call.Name); !found {
-			return nil, noSuchQuestion(call.Name)
+	var found bool
+	changed, err := h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		if _, found = state.Question(call.Name); !found {
+			return nil, nil
 		}
 		return &registry.Change{RemoveQuestion: call.Name}, nil
 	})
+	if err != nil || found {
+		return changed, err
+	}
+	return nil, changed.nothingToRemove(noSuchQuestion(call.Name))
 }
 
 // restoreQuestions brings back those that the cluster lacks. It changes and removes none, since each may guard something.

@@ -94,7 +94,10 @@ func (h *Handler) changeInventory(ctx context.Context, call *Call, r *replacemen
 		return plan(state)
 	}
 	if r.DryRun {
-		state := h.Registry.State()
+		var state *registry.State
+		if state, err = h.latestState(ctx); err != nil {
+			return nil, err
+		}
 		r.InventoryVersion = state.InventoryVersion
 		_, err = prepare(state)
 	} else {

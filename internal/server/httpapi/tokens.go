@@ -71,12 +71,8 @@ func (h *Handler) revokeToken(ctx context.Context, call *Call) (any, error) {
 		// A fingerprint, unlike a shorter list, can be merged from a log that has diverged.
 		return &registry.Change{Revoked: []string{state.Tokens[i].Fingerprint()}}, nil
 	})
-	switch {
-	case err != nil || found:
+	if err != nil || found {
 		return changed, err
-	case changed.Unconfirmed != nil:
-		return nil, fail(http.StatusNotFound, "not_found",
-			"there is no token named %.70q; if it was revoked, that is not confirmed while servers %v are away", call.Name, changed.Unconfirmed)
 	}
-	return nil, fail(http.StatusNotFound, "not_found", "there is no token named %.70q", call.Name)
+	return nil, changed.nothingToRemove(fail(http.StatusNotFound, "not_found", "there is no token named %.70q", call.Name))
 }

@@ -47,12 +47,7 @@ type questionRemoveCommand struct {
 }
 
 func (c *questionRemoveCommand) Run(ctx context.Context) error {
-	var changed httpapi.Changed
-	if err := c.CallJSON(ctx, http.MethodDelete, questionPath(c.Name), nil, &changed); err != nil {
-		return err
-	}
-	fmt.Printf("Removed %s.\n", c.Name)
-	return cli.Confirmed(changed)
+	return c.Remove(ctx, questionPath(c.Name), "Removed "+c.Name+".")
 }
 
 type questionListCommand struct {

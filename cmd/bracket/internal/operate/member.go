@@ -21,11 +21,12 @@ type memberAddCommand struct {
 }
 
 func (c *memberAddCommand) Run(ctx context.Context) error {
-	err := c.CallJSON(ctx, http.MethodPut, fmt.Sprint("/v1/servers/", c.Number), httpapi.NewServer{Address: c.Address}, new(struct{}))
-	if err == nil {
-		fmt.Printf("Server %d is a member, at %s. `bracket status` shows it as a follower once it has caught up.\n", c.Number, c.Address)
+	var changed httpapi.Changed
+	if err := c.CallJSON(ctx, http.MethodPut, fmt.Sprint("/v1/servers/", c.Number), httpapi.NewServer{Address: c.Address}, &changed); err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Server %d is a member, at %s. `bracket status` shows it as a follower once it has caught up.\n", c.Number, c.Address)
+	return cli.Confirmed(changed)
 }
 
 type memberRemoveCommand struct {
@@ -34,9 +35,5 @@ type memberRemoveCommand struct {
 }
 
 func (c *memberRemoveCommand) Run(ctx context.Context) error {
-	err := c.CallJSON(ctx, http.MethodDelete, fmt.Sprint("/v1/servers/", c.Number), nil, new(struct{}))
-	if err == nil {
-		fmt.Printf("Server %d is no longer a member. Stop it, and revoke its credentials.\n", c.Number)
-	}
-	return err
+	return c.Remove(ctx, fmt.Sprint("/v1/servers/", c.Number), fmt.Sprintf("Server %d is no longer a member. Stop it, and revoke its credentials.", c.Number))
 }

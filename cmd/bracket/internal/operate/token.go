@@ -41,12 +41,7 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	var changed httpapi.Changed
-	if err := c.CallJSON(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(c.Name), nil, &changed); err != nil {
-		return err
-	}
-	fmt.Printf("Revoked %s.\n", c.Name)
-	return cli.Confirmed(changed)
+	return c.Remove(ctx, "/v1/tokens/"+url.PathEscape(c.Name), "Revoked "+c.Name+".")
 }
 
 type tokenListCommand struct{ cli.ConnectionFlags }

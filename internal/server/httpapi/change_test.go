@@ -1,0 +1,147 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/cluster"
+)
+
+// troubledCluster is three servers. trouble may hold up or fail each proposal before it is applied.
+type troubledCluster struct {
+	soloCluster
+	trouble func(ctx context.Context, data []byte, everyMember bool) error
+}
+
+func (c troubledCluster) Propose(ctx context.Context, data []byte, everyMember bool) error {
+	if err := c.trouble(ctx, data, everyMember); err != nil {
+		return err
+	}
+	return c.soloCluster.Propose(ctx, data, everyMember)
+}
+
+func (troubledCluster) AddServer(context.Context, int, string) error { return nil }
+func (troubledCluster) RemoveServer(context.Context, int) error      { return cluster.ErrNotListed }
+func (troubledCluster) Status() cluster.Status {
+	return cluster.Status{Members: []cluster.MemberStatus{{Server: 1, Reachable: true}, {Server: 2, Reachable: true}, {Server: 3, Reachable: true, Lag: 1}}}
+}
+
+// inTrouble runs test on a simulated clock.
+func inTrouble(t *testing.T, trouble func(context.Context, []byte, bool) error, test func(*testing.T, *Handler, *stuckEngine)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		h, engine := newHandler(t, nil)
+		h.Cluster = troubledCluster{soloCluster{state: h.Registry}, trouble}
+		h.CallPeer = func(ctx context.Context, _ int, call *Call) (*Outcome, error) { return h.Perform(ctx, call), nil }
+		test(t, h, engine)
+	})
+}
+
+func takingOut() *Call {
+	return &Call{Operation: "PUT /v1/out-of-service/{name}", Name: "a", Body: []byte(`{"reason":"flooded"}`)}
+}
+
+func puttingBack() *Call { return &Call{Operation: "DELETE /v1/out-of-service/{name}", Name: "a"} }
+
+func TestReplacedLeaderJudgesNoChange(t *testing.T) {
+	inTrouble(t, func(context.Context, []byte, bool) error { return cluster.ErrUnknownOutcome }, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		for _, call := range []*Call{
+			puttingBack(),
+			{Operation: "DELETE /v1/tokens/{name}", Name: "new"},
+			{Operation: "DELETE /v1/servers/{name}", Name: "4"},
+			{Operation: applyInventoryRoute, Parameters: "if_version=2", Body: []byte(oneSensor)},
+			{Operation: applyInventoryRoute, Parameters: "dry_run=true", Body: []byte(oneSensor)},
+		} {
+			if outcome := h.Perform(t.Context(), call); outcome.Status != http.StatusServiceUnavailable {
+				t.Errorf("%s?%s gave %d %s", call.Operation, call.Parameters, outcome.Status, outcome.Body)
+			}
+		}
+	})
+}
+
+func TestUndoingWaitsForAnInterruptedChange(t *testing.T) {
+	inTrouble(t, func(context.Context, []byte, bool) error { return nil }, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		h.Cluster = slowCluster{h.Cluster}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		interrupted, undoing := h.Perform(ctx, takingOut()), h.Perform(t.Context(), puttingBack())
+		time.Sleep(time.Minute)
+		if reason := h.Registry.State().Inventory.Sensors[0].OutOfService; interrupted.Status != http.StatusGatewayTimeout || undoing.Status != http.StatusOK || reason != "" {
+			t.Errorf("got %d and then %d, and the mark is %q", interrupted.Status, undoing.Status, reason)
+		}
+	})
+}
+
+// slowCluster takes a second over a change, which goes on when its caller has gone.
+type slowCluster struct{ Cluster }
+
+func (c slowCluster) Propose(ctx context.Context, data []byte, everyMember bool) error {
+	ended := make(chan error, 1)
+	time.AfterFunc(time.Duration(min(len(data), 1))*time.Second, func() { ended <- c.Cluster.Propose(ctx, data, everyMember) })
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestHungDiskLeavesAChangeUnconfirmed(t *testing.T) {
+	inTrouble(t, func(ctx context.Context, _ []byte, everyMember bool) error {
+		if !everyMember {
+			return nil
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		var issued IssuedToken
+		err := h.Perform(t.Context(), &Call{Operation: "POST /v1/tokens", Body: []byte(`{"name":"desk"}`)}).into(&issued)
+		if err != nil || issued.Secret == "" || !slices.Equal(issued.Unconfirmed, []int{3}) {
+			t.Errorf("got %+v and %v", issued, err)
+		}
+		for server, want := range map[string][]int{"2": {3}, "3": nil} {
+			var changed Changed
+			err := h.Perform(t.Context(), &Call{Operation: "PUT /v1/servers/{name}", Name: server, Body: []byte(`{"address":"127.0.0.1:1"}`)}).into(&changed)
+			if err != nil || !slices.Equal(changed.Unconfirmed, want) {
+				t.Errorf("moving server %s gave %+v and %v", server, changed, err)
+			}
+		}
+		for _, kind := range []string{"tokens", "questions", "servers"} {
+			outcome := h.Perform(t.Context(), &Call{Operation: "DELETE /v1/" + kind + "/{name}", Name: "7"})
+			if !strings.Contains(string(outcome.Body), NotFoundUnconfirmed) {
+				t.Errorf("a repeated removal from the %s gave %s", kind, outcome.Body)
+			}
+		}
+	})
+}
+
+func TestChangeEndsSoonAtAServerThatCannotReachItsLeader(t *testing.T) {
+	inTrouble(t, nil, func(t *testing.T, h *Handler, engine *stuckEngine) {
+		engine.leader.Store(2)
+		h.CallPeer = func(ctx context.Context, _ int, _ *Call) (*Outcome, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		began := time.Now()
+		if outcome := h.atLeader(t.Context(), takingOut()); outcome.Status != http.StatusServiceUnavailable || time.Since(began) > 2*leaderWait {
+			t.Errorf("got %d after %v", outcome.Status, time.Since(began))
+		}
+	})
+}
+
+type leaderlessCluster struct{ Cluster }
+
+func (leaderlessCluster) Ready() bool { return false }
+
+func TestServerPartedFromTheLeaderGivesNoCopyAsCurrent(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.Cluster = leaderlessCluster{h.Cluster}
+	if status := exchange(t, h, "GET /v1/backup", "", nil); status != http.StatusServiceUnavailable {
+		t.Errorf("got %d", status)
+	}
+}

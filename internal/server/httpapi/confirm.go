@@ -1,0 +1,81 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+)
+
+const (
+	revisionOperation = "await revision"
+	spreadWait        = 2 * time.Second
+	// NotFoundUnconfirmed is the code of a removal that found nothing to remove, while some server may still have it.
+	NotFoundUnconfirmed = "not_found_unconfirmed"
+)
+
+// confirm waits until every server has applied a revision, so that it holds wherever the next request goes.
+// It returns the servers that did not in time.
+func (h *Handler) confirm(ctx context.Context, revision uint64, patience time.Duration) (missing []int) {
+	call := &Call{Operation: revisionOperation, Name: strconv.FormatUint(revision, 10)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	h.onEveryServer(func(member cluster.MemberStatus) {
+		reachable := while(ctx, func() bool {
+			return slices.ContainsFunc(h.Cluster.Status().Members, func(m cluster.MemberStatus) bool { return m.Server == member.Server && m.Reachable })
+		})
+		if h.read(reachable, member.Server, call, patience, new(struct{})) != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			missing = append(missing, member.Server)
+		}
+	})
+	slices.Sort(missing)
+	return missing
+}
+
+func (h *Handler) awaitRevision(ctx context.Context, call *Call) (any, error) {
+	revision, err := strconv.ParseUint(call.Name, 10, 64)
+	if err != nil {
+		return nil, err
+	}
+	for h.Registry.State().Revision < revision {
+		if !clock.Sleep(ctx, retryAfter/4) {
+			return nil, ctx.Err()
+		}
+	}
+	return struct{}{}, nil
+}
+
+// awaitEveryDisk is needed because a server may apply a change before its own disk has it.
+// It returns the servers whose disks did not take it in time, or all of them if it cannot tell which.
+func (h *Handler) awaitEveryDisk(ctx context.Context, patience time.Duration) (behind []int) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if h.Cluster.Propose(ctx, nil, true) == nil {
+		return nil
+	}
+	var all []int
+	for _, member := range h.Cluster.Status().Members {
+		if all = append(all, member.Server); member.Lag > 0 {
+			behind = append(behind, member.Server)
+		}
+	}
+	if behind == nil {
+		return all
+	}
+	return behind
+}
+
+// nothingToRemove adds to absent, so that repeating a removal tells whether it has been confirmed.
+func (c Changed) nothingToRemove(absent error) error {
+	if len(c.Unconfirmed) == 0 {
+		return absent
+	}
+	return fail(describe(absent).status, NotFoundUnconfirmed, "%v; if it was removed, that is not confirmed while servers %v are away", absent, c.Unconfirmed)
+}
