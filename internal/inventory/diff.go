@@ -24,10 +24,12 @@ type Edit struct {
 func MarkOf(id string) Edit { return Edit{ID: id, Columns: []string{fieldOutOfService}} }
 
 // Undoes reports whether e overwrites an earlier edit of the same sensor. One with no columns is of the whole row.
-func (e Edit) Undoes(earlier Edit) bool {
+// present is the inventory that e would be made to.
+func (e Edit) Undoes(earlier Edit, present *Inventory) bool {
 	if len(e.Columns) == 0 {
 		// Retiring a sensor that is out of service is the usual end of it.
-		return !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
+		i, found := present.Find(e.ID)
+		return !found || present.Sensors[i].OutOfService == "" || !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
 	}
 	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool { return slices.Contains(earlier.Columns, name) })
 }

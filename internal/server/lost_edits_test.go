@@ -109,6 +109,7 @@ func TestOldExportUndoesNoReturnToService(t *testing.T) {
 	anyone, old := operator{s, s.admin}, s.export()
 	s.do(1, "DELETE /v1/out-of-service/a", "", nil)
 	anyone.isRefused(withMax(old, "b", 20), `out_of_service of sensor "a"`)
+	anyone.isRefused(without(old, "a"), `out_of_service of sensor "a"`)
 	anyone.applies(strings.Replace(s.export(), "1,5,,,,", "1,5,,,flooded again,", 1))
 }
 

@@ -71,7 +71,7 @@ func TestRepeatedRevocationNamesTheServersThatMayLackIt(t *testing.T) {
 	leader, down := s.status(1).Leader, s.follower()
 	s.stops[down]()
 	s.do(leader, "DELETE /v1/tokens/scada", "", nil)
-	if err := s.callServer(s.admin, leader, "DELETE /v1/tokens/scada", "", nil); codeOf(err) != "not_found" || !strings.Contains(err.Error(), "not confirmed") {
+	if err := s.callServer(s.admin, leader, "DELETE /v1/tokens/scada", "", nil); codeOf(err) != "not_found_unconfirmed" || !strings.Contains(err.Error(), "not confirmed") {
 		t.Errorf("got %v", err)
 	}
 }

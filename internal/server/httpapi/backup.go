@@ -73,7 +73,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells()), "Add missing tokens and questions anew")
+		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Inventory), "Add missing tokens and questions anew")
 	}
 	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := plan(state, file)

@@ -72,16 +72,20 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 		return nil, 0, unavailable("the change took too long to prepare, so it was not made")
 	}
 	// The next change must wait for this one even if its caller goes, or it would be judged without it.
-	ended := make(chan error, 1)
-	go func() { ended <- h.Cluster.Propose(context.WithoutCancel(ctx), entry, false) }()
+	proposing, ended := context.WithCancel(context.WithoutCancel(ctx))
+	var failure error
+	go func() {
+		defer ended()
+		failure = h.Cluster.Propose(proposing, entry, false)
+	}()
 	select {
-	case err = <-ended:
+	case <-proposing.Done():
 	case <-ctx.Done():
-		release = func() { go func() { <-ended; <-h.changing }() }
+		release = func() { context.AfterFunc(proposing, func() { <-h.changing }) }
 		return nil, 0, errUnknownOutcome
 	}
-	if err != nil {
-		return nil, 0, clusterError(err)
+	if failure != nil {
+		return nil, 0, clusterError(failure)
 	}
 	after := h.Registry.State()
 	if after.LastChange != change.ID {

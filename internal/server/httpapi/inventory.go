@@ -58,7 +58,7 @@ func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 			}
 			return change, nil
 		}
-		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells()))
+		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Inventory))
 		return change, cmp.Or(r.refuseLoss(state, loss, "Make your edit in a new export"), r.confirmRetiring(state, retire))
 	})
 }

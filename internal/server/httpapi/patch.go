@@ -50,5 +50,5 @@ func (r *replacement) checkPartOfExport(state *registry.State, patch *inventory.
 		return nil
 	}
 	unseen, err := state.Unseen(patch.ExportedFrom(), cluster, by)
-	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells())), "Make your edit in a new export")
+	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Inventory)), "Make your edit in a new export")
 }

@@ -138,8 +138,8 @@ func (s *State) AllEdits() History {
 	return append(History{{Version: unrecorded, By: "others", Everything: true}}, s.History...)
 }
 
-// CheckKeptBy names the latest edit that changing these cells would undo, if there is one.
-func (h History) CheckKeptBy(cells []inventory.Edit) error {
+// CheckKeptBy names the latest edit that changing these cells of the present inventory would undo, if there is one.
+func (h History) CheckKeptBy(cells []inventory.Edit, present *inventory.Inventory) error {
 	if len(h) == 0 || len(cells) == 0 {
 		return nil
 	}
@@ -153,7 +153,7 @@ func (h History) CheckKeptBy(cells []inventory.Edit) error {
 		}
 		var undone []inventory.Edit
 		for _, made := range edit.Cells {
-			if cell, ok := changing[made.ID]; ok && cell.Undoes(made) {
+			if cell, ok := changing[made.ID]; ok && cell.Undoes(made, present) {
 				undone = append(undone, made)
 			}
 		}

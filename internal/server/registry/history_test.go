@@ -51,20 +51,21 @@ func TestForgottenEditsAreStillKept(t *testing.T) {
 		many[i].ID = fmt.Sprint(i)
 	}
 	first := []inventory.Edit{{ID: "first"}}
-	if s.History.with(*s.NewEdit("bob", many)).CheckKeptBy(many[:1]) == nil {
+	if s.History.with(*s.NewEdit("bob", many)).CheckKeptBy(many[:1], s.Inventory) == nil {
 		t.Error("an edit too large to list was not kept")
 	}
 	h := s.History.with(*s.NewEdit("bob", first))
 	for range 20 {
 		h = h.with(*s.NewEdit("bob", many[1:]))
 	}
-	if err := h.CheckKeptBy(first); err == nil || len(h) != maxNames/maxNamesInEdit+1 {
+	if err := h.CheckKeptBy(first, s.Inventory); err == nil || len(h) != maxNames/maxNamesInEdit+1 {
 		t.Errorf("%d edits gave %v", len(h), err)
 	}
 }
 
 func TestEditsFromBeforeTheHistoryCountAsEverything(t *testing.T) {
-	if openThirdRelease(t).State().AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}) == nil {
+	s := openThirdRelease(t).State()
+	if s.AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}, s.Inventory) == nil {
 		t.Error("the mark that made version 2 may be undone")
 	}
 }
