@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +42,9 @@ func readHeading(text string) heading {
 		return heading{name: columnName(rest), marked: true}
 	}
 	name := columnName(text)
+	if name == fieldMaxRate && strings.ContainsAny(text, "%‰") {
+		name += "_relative" // so that check refuses it as a look-alike
+	}
 	return heading{name: name, field: fieldNamed(name)}
 }
 
@@ -91,15 +93,6 @@ func splitHeader(text string, line int, separator rune) header {
 		h.columns = append(h.columns, readHeading(text))
 	}
 	return h
-}
-
-func (h header) rows(r io.Reader) *csv.Reader {
-	rows := csv.NewReader(r)
-	rows.Comma = h.separator
-	rows.FieldsPerRecord = -1
-	rows.ReuseRecord = true
-	rows.TrimLeadingSpace = h.separator != '\t'
-	return rows
 }
 
 func (h header) missing(required []*field) []string {

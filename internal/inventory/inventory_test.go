@@ -15,11 +15,18 @@ func checkRoundTrips(t *testing.T, v *Inventory) {
 	testtool.Must(t, err)
 	restored, err := Unmarshal(data)
 	testtool.Must(t, err)
-	for form, back := range map[string]*Inventory{"binary": restored, "CSV": mustRead(t, exported(t, v))} {
+	for form, back := range map[string]*Inventory{"binary": restored, "export": mustRead(t, stamped(t, v)), "backup": testtool.MustGet(ReadSaved(strings.NewReader(exported(t, v))))} {
 		if !slices.Equal(v.Sensors, back.Sensors) || !slices.Equal(v.LabelNames(), back.LabelNames()) || !Diff(v, back).Empty() {
 			t.Errorf("the %s form changed\n%s to\n%s", form, exported(t, v), exported(t, back))
 		}
 	}
+}
+
+func stamped(t *testing.T, v *Inventory) string {
+	t.Helper()
+	var out strings.Builder
+	testtool.Must(t, v.write(&out, stampPrefix+"0123456789abcdef"))
+	return out.String()
 }
 
 func TestEmptyInventoryRoundTrips(t *testing.T) {

@@ -16,6 +16,7 @@ func (v *Inventory) ReadPatch(r io.Reader) (*Patch, *Inventory, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	t.knownIDs = true
 	p, err := v.newPatch(&t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)
@@ -94,6 +95,13 @@ func (p *Patch) review(old, next *Inventory, labels []heading, lines map[string]
 		}
 	}
 	cells := make([]string, len(labels))
+	// stored has the options that each label left out of the patch may stand for.
+	stored := map[*Column][]sourceOption{}
+	for _, c := range old.labels {
+		if !slices.ContainsFunc(labels, func(h heading) bool { return h.name == c.name }) {
+			stored[c] = optionsMeantBy(c.name)
+		}
+	}
 	for row := range p.sensors {
 		i, _ := next.Find(p.sensors[row].ID)
 		s := &next.Sensors[i]
@@ -102,7 +110,7 @@ func (p *Patch) review(old, next *Inventory, labels []heading, lines map[string]
 		}
 		err := r.options(s, cells)
 		if err == nil && changed(s) {
-			err = r.source(s)
+			err = cmp.Or(r.source(s), checkStoredOptions(old, s, stored))
 		}
 		if err != nil {
 			return atLine(lines[s.ID], err)
@@ -113,6 +121,22 @@ func (p *Patch) review(old, next *Inventory, labels []heading, lines map[string]
 		err = cmp.Or(err, p.checkSpellings(old, next, old.Column(label.name), next.Column(label.name), lines))
 	}
 	return err
+}
+
+// checkStoredOptions refuses a sensor's first source if a label that the patch leaves out looks like an option that it lacks.
+func checkStoredOptions(old *Inventory, s *Sensor, stored map[*Column][]sourceOption) error {
+	i, _ := old.Find(s.ID)
+	if old.Sensors[i].Source != "" || s.Source == "" {
+		return nil
+	}
+	for _, c := range old.labels {
+		for _, option := range stored[c] {
+			if err := option.check(c.name, c.Of(i), s.Source); err != nil {
+				return fmt.Errorf("the stored %w, in this patch", err)
+			}
+		}
+	}
+	return nil
 }
 
 // checkSpellings looks at the column as patched, so that a patch can respell all of a value's sensors at once.

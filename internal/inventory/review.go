@@ -46,7 +46,8 @@ func originsOf(station string, parsed source.Source) (origins []origin) {
 	case source.Object:
 		origins = []origin{{station: station, device: p.Outstation.Address, unit: p.Common, register: p.Address, bit: p.Bit}}
 	case source.Node:
-		origins = []origin{{station: station, device: p.Endpoint.URL, node: p.ID}}
+		server, node := p.Plainly()
+		origins = []origin{{station: station, device: server, node: node}}
 	}
 	return origins
 }
@@ -87,10 +88,8 @@ func errSpelling(c *Column, value string, other int32, place string) error {
 	return fmt.Errorf(form, c.name, value, c.values[other], place)
 }
 
+// options also judges a sensor with no source, since one that is added later would not be read with them either.
 func (r *review) options(s *Sensor, labels []string) error {
-	if s.Source == "" {
-		return nil
-	}
 	for j, options := range r.meant {
 		for _, option := range options {
 			if err := option.check(r.labels[j].name, labels[j], s.Source); err != nil {
@@ -138,16 +137,12 @@ func (r *review) keep(s *Sensor) {
 	}
 }
 
-// checkQuotes refuses a cell that has swallowed rows. A stray quote is valid CSV if a later one, such as an inch mark, closes it.
-func checkQuotes(h *header, cells []string) error {
-	for i, cell := range cells {
-		if !strings.Contains(cell, "\n") {
-			continue
-		}
-		// A swallowed row's separators are in the cell, or else make this row too long.
-		if strings.Count(cell, string(h.separator))+max(0, len(cells)-len(h.columns)) >= h.width()-1 {
-			return fmt.Errorf("the quote in column %d runs over %d lines, which look like rows; close or remove it", i+1, 1+strings.Count(cell, "\n"))
-		}
+// checkQuote refuses a cell that has swallowed rows. A stray quote is valid CSV if a later one, such as an inch mark, closes it.
+func checkQuote(h *header, cells []string, column int) error {
+	// A swallowed row's separators are in the cell, or else make this row too long.
+	cell := cells[column]
+	if strings.Contains(cell, "\n") && strings.Count(cell, string(h.separator))+max(0, len(cells)-len(h.columns)) >= h.width()-1 {
+		return fmt.Errorf("the quote in column %d runs over %d lines, which look like rows; close or remove it", column+1, 1+strings.Count(cell, "\n"))
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func TestOptionOfASourceInItsOwnColumnIsRefused(t *testing.T) {
 	} {
 		checkRefused(t, fmt.Sprintf(form, c[0], meter, c[1]), fmt.Sprintf("line 2: column %s holds %q, which would not be applied; put it in the source as %s=", columnName(c[0]), c[1], c[2]))
 		checkRoundTrips(t, mustRead(t, fmt.Sprintf(form, labelMark+c[0], meter, c[1])))
-		mustRead(t, fmt.Sprintf(form, c[0], "", c[1]))
+		checkRefused(t, fmt.Sprintf(form, c[0], "", c[1]), "would not be applied")
 	}
 	mustRead(t, fmt.Sprintf(form, "Scale", meter+"&scale=0.1", "0.1"))
 	checkRefused(t, fmt.Sprintf(form, "Scale", meter+"&scale=0.1", "0.01"), "would not be applied")
@@ -104,6 +104,11 @@ func TestSourceIsReadByOneRow(t *testing.T) {
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://meter/holding/101?type=int16"), "register 101")
 	checkRefused(t, fmt.Sprintf(form, "iec104://rtu/1/7", "mill", "iec104://RTU:2404/1/7?ask=read"), "object 1/7")
 	checkRefused(t, fmt.Sprintf(form, node, "mill", node+"&scale=2"), "line 3: node i=7")
+	for _, same := range []string{"opc.tcp://plc/?node=i=7", "opc.tcp://PLC:4840?node=i=007", "opc.tcp://plc?node=ns=00;i=7"} {
+		checkRefused(t, fmt.Sprintf(form, node, "mill", same), "line 3: node i=7")
+	}
+	checkRefused(t, fmt.Sprintf(form, "opc.tcp://plc?node=ns=10;s=a", "mill", "opc.tcp://plc?node=ns=010;s=a"), "line 3: node ns=10;s=a")
+	mustRead(t, fmt.Sprintf(form, "opc.tcp://plc?node=ns=1;s=a", "mill", "opc.tcp://plc?node=ns=1;s=A"))
 	for _, other := range []string{meter + "&unit=2", "modbus://meter/holding/100?bit=0", "modbus://meter/coil/100", "modbus://meter/input/100?type=int32", "modbus://meter/holding/102?type=int32"} {
 		mustRead(t, fmt.Sprintf(form, meter, "mill", other))
 	}
@@ -129,6 +134,57 @@ func TestQuoteThatSwallowsRowsIsRefused(t *testing.T) {
 	}
 	if got := mustRead(t, header+"a,q,0,1,,\"old, rusty,\nand loud\"\n").Label(0, "note"); got != "old, rusty,\nand loud" {
 		t.Errorf("a note of two lines became %q", got)
+	}
+}
+
+func TestRowThatWouldBeMisreadIsRefused(t *testing.T) {
+	const header = "id,quantity,min,max,place,feeder,notes\n"
+	checkRefused(t, header+"a,q,0,1,Mill Road, east,17,\n", "line 2: the header has 7 columns but this row has 8")
+	checkRefused(t, header+"a,q,0,1,,,\n# b,q,0,1,,,\n", "line 3: the row begins with \"# b\"")
+	checkRefused(t, "id,quantity,min,max,Max rate (%)\na,q,0,500,2\n", "looks like max_rate")
+	v := mustRead(t, "quantity,id,min,max\nq,#1,0,1\n")
+	if _, _, err := v.ReadPatch(strings.NewReader("id,max,max_rate\n#1,2,500,\n")); err == nil || !strings.Contains(err.Error(), "this row has 4") {
+		t.Errorf("a patch with a cell too many gave %v", err)
+	}
+	_, _, err := v.ReadPatch(strings.NewReader("id,max\n#1,2\n"))
+	testtool.Must(t, err)
+}
+
+func TestFirstSourceMustHoldTheStoredScale(t *testing.T) {
+	v := mustRead(t, "id,quantity,min,max,label:scale\na,q,0,1,0.1\n")
+	for patch, refused := range map[string]bool{
+		"id,source\na," + meter: true, "id,source\na," + meter + "&scale=0.1": false, "id,source,label:scale\na," + meter + ",0.1": false,
+	} {
+		if _, _, err := v.ReadPatch(strings.NewReader(patch)); (err != nil) != refused {
+			t.Errorf("%q gave %v", patch, err)
+		}
+	}
+}
+
+func TestLongRowIsRefusedBeforeItIsRead(t *testing.T) {
+	for _, filling := range []string{",", "\"\",", "\"\n\","} {
+		file := strings.NewReader(clean + "x," + strings.Repeat(filling, 2<<20))
+		if _, err := Read(file); err == nil || !strings.Contains(err.Error(), "line 5: the row is longer") || file.Size()-int64(file.Len()) > 1<<20 {
+			t.Errorf("got %.200v, with %d bytes unread", err, file.Len())
+		}
+	}
+	mustRead(t, clean+strings.Repeat("\r\n", 1<<20))
+}
+
+func TestExportReadsBackWhateverIsStored(t *testing.T) {
+	for _, text := range []string{"n/a", "-", "0", "none", "#1", "north\u00a0yard", "pump\u200b", "Orders:\n" + strings.Repeat("4710, ", 20) + "and 1"} {
+		s := defaults
+		s.ID, s.Quantity, s.OutOfService = strings.ReplaceAll(text, "\n", " "), "q", text
+		s.Station = s.ID
+		v := testtool.MustGet(New([]Sensor{s}, map[string][]string{"note": {text}}))
+		checkRoundTrips(t, v)
+		if _, next, err := v.ReadPatch(strings.NewReader(stamped(t, v))); err != nil || !Diff(v, next).Empty() {
+			t.Errorf("the export with %q does not patch its own inventory: %v", text, err)
+		}
+	}
+	marked := testtool.MustGet(mustRead(t, clean).WithOutOfService("t1", "n/a"))
+	if edited := mustRead(t, strings.Replace(stamped(t, marked), "n/a", "no", 1)); edited.Digest() != mustRead(t, clean).Digest() {
+		t.Errorf("an edited cell was taken as it stands:\n%s", exported(t, edited))
 	}
 }
 

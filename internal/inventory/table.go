@@ -17,6 +17,8 @@ type table struct {
 	numbers numberReader
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
+	// knownIDs says that an id that is not in the inventory is refused.
+	knownIDs bool
 
 	sensor Sensor
 	cells  []string
@@ -42,11 +44,13 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			return atLine(t.line+bad.StartLine, fmt.Errorf("%w; a cell with a quote in it goes in quotes, with that quote doubled", bad.Err))
 		}
-		if err != nil {
+		if err != nil && len(cells) == 0 {
 			return err
 		}
 		line, _ := rows.FieldPos(0)
-		line += t.line
+		if line += t.line; err != nil {
+			return atLine(line, err)
+		}
 		blank, err := t.parseRow(line, cells)
 		if err == nil && !blank {
 			err = take(line, &t.sensor, t.cells)
@@ -66,7 +70,7 @@ func (t *table) checkLength() error {
 	rows := t.rows(io.TeeReader(t.body, &counted))
 	for sensors := 0; sensors <= maxSensors; {
 		cells, err := rows.Read()
-		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) {
+		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
 			t.body = io.MultiReader(&counted, t.body) // scan reports the mistake, or an earlier one.
 			return nil
 		}
@@ -85,14 +89,21 @@ func isBlank(cells []string) bool {
 }
 
 func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
-	if !t.saved {
-		if err := checkQuotes(&t.header, cells); err != nil {
-			return false, err
+	asIs := t.takeAsIs(cells)
+	typed := func(column int) bool { return !t.saved && !slices.Contains(asIs, column) }
+	for i, cell := range cells {
+		if typed(i) {
+			if err := checkQuote(&t.header, cells, i); err != nil {
+				return false, err
+			}
+			cells[i] = tidyCell(t.nameOf(i), cell)
 		}
-		t.tidy(cells)
 	}
 	if isBlank(cells) {
 		return true, nil
+	}
+	if typed(0) && isComment(cells[0]) && (!t.knownIDs || t.nameOf(0) != fieldID) {
+		return false, fmt.Errorf("the row begins with %.40q, but a # does not leave a row out; delete the row, or if the # is meant, put another column first", cells[0])
 	}
 	if len(cells) < t.width() {
 		return false, fmt.Errorf("the header has %d columns but this row has %d", t.width(), len(cells))
@@ -102,21 +113,32 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 		if err := t.parseCell(i, cell); err != nil {
 			return false, err
 		}
+		if cell != "" && t.nameOf(i) == fieldOutOfService && typed(i) && meansInService.MatchString(t.sensor.OutOfService) {
+			t.sensor.OutOfService = ""
+		}
 	}
-	if !t.saved && t.sensor.OutOfService != "" && meansInService.MatchString(t.sensor.OutOfService) {
-		t.sensor.OutOfService = ""
+	// The cell too many may be any of them, and an empty last one hides it.
+	if len(cells) > len(t.columns) {
+		return false, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator, or remove the one too many", len(t.columns), len(cells))
 	}
 	return false, nil
 }
 
-func (t *table) tidy(cells []string) {
-	for i, cell := range cells {
-		if i < len(t.columns) && t.columns[i].name == fieldSource {
-			cells[i] = strings.TrimFunc(cell, func(r rune) bool { return r == ' ' || Invisible(r) }) // A node's id is the device's to spell.
-		} else {
-			cells[i] = tidy(cell)
-		}
+// nameOf returns the name of a known column, and "" for any other.
+func (h *header) nameOf(column int) string {
+	if column >= len(h.columns) || h.columns[column].field == nil {
+		return ""
 	}
+	return h.columns[column].name
+}
+
+func isComment(firstCell string) bool { return strings.HasPrefix(firstCell, "#") }
+
+func tidyCell(field, cell string) string {
+	if field == fieldSource {
+		return strings.TrimFunc(cell, func(r rune) bool { return r == ' ' || Invisible(r) }) // A node's id is the device's to spell.
+	}
+	return tidy(cell)
 }
 
 func (t *table) parseCell(column int, cell string) error {
@@ -125,7 +147,7 @@ func (t *table) parseCell(column int, cell string) error {
 		case cell == "":
 			return nil
 		case column == t.stamp:
-			return fmt.Errorf("column %d holds %.40q, but the %s column must stay empty; quote a cell that contains the separator", column+1, cell, stampPrefix)
+			return fmt.Errorf("column %d holds %.40q, but the %s column takes nothing new; quote a cell that contains the separator", column+1, cell, stampPrefix)
 		}
 		return fmt.Errorf("column %d holds %.40q but has no heading; name the column, or quote a cell that contains the separator", column+1, cell)
 	}

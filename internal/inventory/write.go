@@ -6,15 +6,15 @@ import (
 	"slices"
 )
 
-// Write gives CSV that Read gives back whole, and whose text a spreadsheet shows as text.
+// Write gives CSV that ReadSaved gives back whole, and whose text a spreadsheet shows as text.
 func (v *Inventory) Write(w io.Writer) error { return v.write(w) }
 
-// Export is Write for a copy that may be edited and come back: it also says which inventory it was made from.
+// Export is Write for a copy that may be edited and come back through Read: it also says which inventory it was made from.
 func (v *Inventory) Export(w io.Writer, point uint32) error {
 	return v.write(w, Stamp{v.Digest(), point}.heading())
 }
 
-func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {
+func (v *Inventory) write(w io.Writer, stamp ...string) error {
 	var row []string
 	for _, f := range fields {
 		row = append(row, f.name)
@@ -25,10 +25,9 @@ func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {
 		row = append(row, labelHeading(c.name))
 	}
 	out := csv.NewWriter(w)
-	if err := out.Write(append(row, emptyColumns...)); err != nil {
+	if err := out.Write(append(row, stamp...)); err != nil {
 		return err
 	}
-	blanks := make([]string, len(emptyColumns))
 	for i := range v.Sensors {
 		row = row[:0]
 		for _, f := range fields {
@@ -37,7 +36,9 @@ func (v *Inventory) write(w io.Writer, emptyColumns ...string) error {
 		for _, c := range labels {
 			row = append(row, guard(c.Of(int32(i))))
 		}
-		row = append(row, blanks...)
+		if len(stamp) > 0 {
+			row = append(row, asIsNote(row))
+		}
 		if err := out.Write(row); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -30,6 +31,24 @@ type Node struct {
 }
 
 func (n Node) batch() batch { return batch{line: n.Endpoint} }
+
+// Plainly spells the server's URL and the node's id in one way, for comparing. Requests use them as they were written.
+func (n Node) Plainly() (server, id string) {
+	host, path, _ := strings.Cut(strings.TrimPrefix(n.Endpoint.URL, "opc.tcp://"), "/")
+	server = strings.TrimRight("opc.tcp://"+strings.ToLower(host)+"/"+path, "/")
+	parts := nodeID.FindStringSubmatch(n.ID)
+	namespace, name := parts[1], parts[2]
+	if number, ok := strings.CutPrefix(namespace, "ns="); ok {
+		namespace = strings.TrimPrefix("ns="+strings.TrimLeft(number, "0"), "ns=;")
+	}
+	switch name[0] {
+	case 'i':
+		name = "i=" + cmp.Or(strings.TrimLeft(name[2:], "0"), "0")
+	case 'g':
+		name = strings.ToLower(name)
+	}
+	return server, namespace + name
+}
 
 var (
 	nodeID      = regexp.MustCompile(`^(ns=\d{1,5};|nsu=[^;]+;)?(i=\d{1,10}|[sgb]=.+)$`)

@@ -1,0 +1,51 @@
+package inventory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Reading is lenient with what people type: it tidies a cell, and takes "n/a" for no reason at all. A stored cell must not be
+// treated so when it comes back in an export. Its row's cell under the stamp therefore holds asIsMark and the cell's hash,
+// which an edit of that cell no longer matches.
+const asIsMark = "as_is"
+
+func hashOf(cell string) string { return fmt.Sprintf("%08x", uint32(xxhash.Sum64String(cell))) }
+
+// asIsNote returns the cell under the stamp for a row of an export.
+func asIsNote(row []string) (note string) {
+	for i, cell := range row {
+		name := ""
+		if i < len(fields) {
+			name = fields[i].name
+		}
+		if cell != "" && (tidyCell(name, cell) != cell || strings.Contains(cell, "\n") || i == 0 && isComment(cell) || name == fieldOutOfService && meansInService.MatchString(unguard(cell))) {
+			note += " " + hashOf(cell)
+		}
+	}
+	if note == "" {
+		return ""
+	}
+	return asIsMark + note
+}
+
+// takeAsIs removes a row's note, and returns the columns that it names.
+func (h *header) takeAsIs(cells []string) (columns []int) {
+	if h.stamp < 0 || h.stamp >= len(cells) {
+		return nil
+	}
+	words := strings.Fields(cells[h.stamp])
+	if len(words) == 0 || words[0] != asIsMark {
+		return nil
+	}
+	cells[h.stamp] = ""
+	for i, cell := range cells[:min(len(cells), len(h.columns))] {
+		if cell != "" && slices.Contains(words[1:], hashOf(cell)) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}

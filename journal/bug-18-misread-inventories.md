@@ -1,0 +1,20 @@
+# Inventories that passed the guards and were misread
+
+**Found by** the check that played a shift in the control room, and the second check of the connectors.
+
+**How it showed.** `Mill Road, east` without quotes put a meter on feeder "east", and a feeder of 700 was answered as 300. A `Scale` column that was
+applied before its sources was ignored: 230 was answered as 2300. A row behind `#` became a sensor, and a node was counted twice if one URL ended in `/`.
+
+**Cause.** Empty cells beyond the header were let through, and the last column is usually empty. Options were reviewed only beside a
+source. Nodes were compared as text.
+
+**Fix.** A row with more cells than the header line is refused, and so is one that begins with `#`. A column that looks like an option
+is refused with or without a source, and a patch that gives a sensor its first source is checked against its stored labels.
+URLs and node ids are compared in one spelling. `Max rate (%)` is refused too, since headings lose their symbols and it was read as an absolute rate.
+
+Allowing long rows when every row is as long was rejected: a patch of one row would pass.
+
+**Tests.** `TestRowThatWouldBeMisreadIsRefused`, `TestFirstSourceMustHoldTheStoredScale` and `TestSourceIsReadByOneRow`.
+`TestOptionOfASourceInItsOwnColumnIsRefused` asserted the fault, that such a column is accepted without a source, and now asserts the opposite.
+
+**Cost.** A file whose rows end in a separator that its header lacks is refused. `nsu=` and `ns=` for one node cannot be told apart without the server.

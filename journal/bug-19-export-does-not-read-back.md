@@ -1,0 +1,18 @@
+# An unedited export did not read back
+
+**Found by** the checks of the operator's tools, of a shift in the control room and of the guards.
+
+**How it showed.** Patching with an unedited export cleared marks whose reason was `n/a`. A reason of two lines with many commas had the export refused.
+Names that an earlier release had stored with a no-break space were retired or moved to another station.
+
+**Cause.** Reading tidies and interprets what people type, and could not tell a stored cell from a typed one.
+
+**Fix.** An export notes each such cell by its hash, in that row's cell under the stamp (`asis.go`). A cell that matches is taken as it stands,
+on an empty cluster too, and one that was edited is read as typed.
+
+Two other ways were rejected. Escaping the cell changes what scripts read from an export, and an apostrophe is a real first letter of Dutch names.
+Comparing with the stored cell does nothing on an empty cluster.
+
+**Test.** `TestExportReadsBackWhateverIsStored`. `checkRoundTrips`, which the fuzzer uses, now reads the export and the backup, each as the product does.
+
+**Cost.** None. An export by an earlier release has no notes, nor has one whose stamp column was removed; they are read as typed.
