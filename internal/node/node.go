@@ -94,8 +94,7 @@ type Node struct {
 	toldBytes uint64
 	// peerRequests waits until the frames that came with it are applied, or a request made since those would seem a repeat.
 	peerRequests []replica.Entry
-	// unresolved is other servers' notes of questions that the catalog has yet to find.
-	unresolved []unresolved
+	unresolved   []unresolved
 	copying
 	stretching stretching
 	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
@@ -269,6 +268,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if n.requests.Size() > 0 {
 		requests := n.requests
 		if n.requests, requests.Layout = (evidence.Requests{}), n.store.Layout.ID; n.Ready(now) {
+			abridge(requests.Asked)
 			n.append(&evidence.Batch{Requests: &requests})
 		}
 	}

@@ -1,24 +1,14 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
 
-const (
-	// requestLife is how long a request is worth acting on, for a server that is catching up.
-	requestLife = time.Second
-	// maxUnresolved bounds the notes that wait for their questions. Losing one only costs money.
-	maxUnresolved = 4096
-)
-
-type unresolved struct {
-	evidence.Asked
-	at clock.Time
-}
+// requestLife is how long a request is worth acting on, for a server that is catching up.
+const requestLife = time.Second
 
 // actOnOwn passes on what the planner has asked for. The demand comes first, since probes carry its terms.
 func (n *Node) actOnOwn() {
@@ -42,13 +32,7 @@ func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
 	if at = min(at, n.now); r.Layout != n.store.Layout.ID || n.now.Sub(at) > requestLife {
 		return
 	}
-	for _, asked := range r.Asked {
-		if !n.resolve(asked) && len(n.unresolved) < maxUnresolved {
-			n.unresolved = append(n.unresolved, unresolved{asked, n.now})
-			n.Out.Resolve(n.Grid, asked.Query, asked.SkipOutOfService)
-		}
-	}
-	n.resolveWaiting()
+	n.takeNotes(r.Asked)
 	n.reprice()
 	for _, spent := range r.Spent {
 		n.planner.Spent(n.now, spent)
@@ -75,20 +59,6 @@ func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
 	for _, station := range r.Snapshots {
 		n.gateway.AskSnapshot(n.now, station)
 	}
-}
-
-// resolve notes a peer's demand if the catalog can give its question at once.
-func (n *Node) resolve(asked evidence.Asked) bool {
-	if asked.Question = n.Grid.Catalog.Quickly(asked.Query, asked.SkipOutOfService); asked.Question != nil {
-		n.noteDemand(asked)
-	}
-	return asked.Question != nil
-}
-
-func (n *Node) resolveWaiting() {
-	n.unresolved = slices.DeleteFunc(n.unresolved, func(u unresolved) bool {
-		return n.now.Sub(u.at) > requestLife || n.Grid.Catalog.Remembers(u.Query, u.SkipOutOfService) && n.resolve(u.Asked)
-	})
 }
 
 func (n *Node) noteDemand(asked evidence.Asked) {

@@ -29,7 +29,15 @@ func (c *Catalog) Inventory() *inventory.Inventory { return c.inventory }
 
 // Remembers reports whether Resolve has this query's result at hand.
 func (c *Catalog) Remembers(text string, skipOutOfService bool) bool {
-	return c.cache.get(cacheKey{text: text, skip: skipOutOfService}) != nil
+	return c.Remembered(text, skipOutOfService) != nil
+}
+
+// Remembered returns the result of Resolve if that is at hand, and otherwise nil.
+func (c *Catalog) Remembered(text string, skipOutOfService bool) *Question {
+	if e := c.cache.get(cacheKey{text: text, skip: skipOutOfService}); e != nil {
+		return e.question
+	}
+	return nil
 }
 
 // Resolve parses a query and finds its sensors. Errors are *api.Error.
@@ -51,9 +59,8 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 	if len(text) > maxTextBytes {
 		return nil, mistake(CodeMalformed, "malformed query: it is %d bytes long; the most is %d", len(text), maxTextBytes)
 	}
-	key := cacheKey{text: text, skip: skipOutOfService}
-	if e := c.cache.get(key); e != nil {
-		return e.question, nil
+	if q := c.Remembered(text, skipOutOfService); q != nil {
+		return q, nil
 	}
 	st, err := parse(text)
 	if err != nil {
@@ -65,7 +72,7 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 	}
 	q.InventoryVersion, q.inventory = c.Version, c.inventory
 	const bytesPerLimit = 16
-	c.cache.add(&entry{key: key, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
+	c.cache.add(&entry{key: cacheKey{text: text, skip: skipOutOfService}, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
 	return q, nil
 }
 

@@ -44,7 +44,7 @@ func combinationKey(operands []operand, parts []*selection) (key string) {
 	for i, part := range parts {
 		key += " " + strconv.FormatFloat(operands[i].factor, 'g', -1, 64) + " * " + part.key
 	}
-	return key[1:]
+	return brief(key[1:])
 }
 
 // combinedUnit is that of the sums with no factor. Only a factor can make different units fit.

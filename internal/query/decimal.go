@@ -15,10 +15,15 @@ type DecimalSum struct {
 	// byWeight holds the two ends of the terms that have each weight.
 	byWeight map[float64][2]decimals
 	terms    int64
+	// exact is nil until the ends of this aggregate have been worked out.
+	aggregate Aggregate
+	exact     [2]*big.Rat
+	nearest   [2]float64
 }
 
 // Add takes one finite term, and what it is multiplied by.
 func (s *DecimalSum) Add(v interval.Interval, weight float64) {
+	s.exact[0] = nil
 	if s.terms++; s.byWeight == nil {
 		s.byWeight = map[float64][2]decimals{}
 	}
@@ -36,24 +41,40 @@ func (s *DecimalSum) Add(v interval.Interval, weight float64) {
 
 // Result is the sum or the average, each end as the nearest float64. If an end would land on the decision's limit
 // without being equal to it, it is the next float64 on its own side. So Decide gives the exact verdict.
+// It works the sum out once, since each waiter asks several times.
 func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval {
+	if s.exact[0] == nil || s.aggregate != a {
+		s.workOut(a)
+	}
 	nearest := func(end int) float64 {
-		exact := new(big.Rat)
-		for weight, ends := range s.byWeight {
-			exact.Add(exact, new(big.Rat).Mul(ends[end].total(), decimalOf(weight)))
-		}
-		if a == Avg {
-			exact.Quo(exact, big.NewRat(s.terms, 1))
-		}
-		v, _ := exact.Float64()
+		v := s.nearest[end]
 		if decision != nil && v == decision.Limit {
-			if side := exact.Cmp(decimalOf(v)); side != 0 {
+			if side := s.exact[end].Cmp(decimalOf(v)); side != 0 {
 				return math.Nextafter(v, math.Inf(side))
 			}
 		}
 		return v
 	}
 	return interval.Interval{Lo: nearest(0), Hi: nearest(1)}
+}
+
+func (s *DecimalSum) workOut(a Aggregate) {
+	s.aggregate = a
+	for end := range s.exact {
+		exact := new(big.Rat)
+		for weight, ends := range s.byWeight {
+			total := ends[end].total()
+			if weight != 1 {
+				total.Mul(total, decimalOf(weight))
+			}
+			exact.Add(exact, total)
+		}
+		if a == Avg {
+			exact.Quo(exact, big.NewRat(s.terms, 1))
+		}
+		s.exact[end] = exact
+		s.nearest[end], _ = exact.Float64()
+	}
 }
 
 func decimalOf(v float64) *big.Rat {
@@ -90,11 +111,17 @@ func (d decimals) add(v float64) {
 	d[power].Add(d[power], big.NewInt(digits))
 }
 
+// total adds in whole numbers of the lowest power, since each sum of fractions costs a division.
 func (d decimals) total() *big.Rat {
-	sum := new(big.Rat)
-	for power, times := range d {
-		unit, _ := new(big.Rat).SetString("1e" + strconv.Itoa(power))
-		sum.Add(sum, unit.Mul(unit, new(big.Rat).SetInt(times)))
+	lowest, sum := 0, new(big.Int)
+	for power := range d {
+		lowest = min(lowest, power)
 	}
-	return sum
+	for power, times := range d {
+		unit := powerOfTen(power - lowest)
+		sum.Add(sum, unit.Mul(unit, times))
+	}
+	return new(big.Rat).SetFrac(sum, powerOfTen(-lowest))
 }
+
+func powerOfTen(n int) *big.Int { return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n)), nil) }

@@ -66,10 +66,11 @@ func (f *filter) compile(tree *syntax.Regexp, m *meter) (err error) {
 // list allows names that no sensor has, since a script's list may outlive a sensor. It refuses those that plainly
 // mean a value that some do have: the selector would quietly take or leave the wrong ones.
 func (f *filter) list(values []string, m *meter) error {
-	const stepsToLookUp = 64
-	m.spent += stepsToLookUp * len(values)
 	var absent []string
 	for _, value := range values {
+		if err := m.spend(stepsToLookUp(value)); err != nil {
+			return err
+		}
 		if code, held := find(f.column, value); held {
 			f.listed = append(f.listed, code)
 		} else {
@@ -79,6 +80,9 @@ func (f *filter) list(values []string, m *meter) error {
 	slices.Sort(f.listed)
 	f.listed = slices.Compact(f.listed)
 	for _, value := range absent {
+		if err := m.spend(stepsToLookUp(value)); err != nil {
+			return err
+		}
 		if code, ok := f.meantBy(value); ok && !f.lists(code) {
 			return mistake(CodeNoMatch, "no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), value, f.column.Values()[code])
 		}
@@ -93,6 +97,12 @@ func (f *filter) list(values []string, m *meter) error {
 		return mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values()))
 	}
 	return nil
+}
+
+// stepsToLookUp allows for normalizing, which is slow beyond ASCII.
+func stepsToLookUp(value string) int {
+	const perValue, perWideByte = 32, 128
+	return perValue + len(value) + perWideByte*(len(value)-utf8.RuneCountInString(value))
 }
 
 // meantBy also knows UTF-8 that was read as Windows-1252, as PowerShell reads a script with no byte-order mark.

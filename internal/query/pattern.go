@@ -12,8 +12,8 @@ const (
 	maxPatternSize = 10_000
 	// maxSlowClasses bounds the time to parse a pattern, which cannot be interrupted.
 	maxSlowClasses = 32
-	// maxNames is the most values that are looked up one by one. A pattern that stands for more is run.
-	maxNames = 2048
+	// maxNames is the most values that are looked up one by one, and maxNameBytes their length. A pattern that stands for more is run.
+	maxNames, maxNameBytes = 2048, 64 << 10
 )
 
 // slowClasses counts Unicode classes, and ranges beyond ASCII that may be case-folded, which goes one character at a time.
@@ -96,17 +96,26 @@ func expand(tree *syntax.Regexp) (all []string) {
 	case syntax.OpCapture:
 		return expand(tree.Sub[0])
 	case syntax.OpAlternate:
+		room := maxNameBytes
 		for _, sub := range tree.Sub {
 			more := expand(sub)
-			if all = append(all, more...); more == nil || len(all) > maxNames {
+			if all = append(all, more...); more == nil || len(all) > maxNames || bytesOf(more) > room {
 				return nil
 			}
+			room -= bytesOf(more)
 		}
 	case syntax.OpConcat:
 		return expandSequence(tree.Sub)
 	default:
 	}
 	return all
+}
+
+func bytesOf(names []string) (total int) {
+	for _, name := range names {
+		total += len(name)
+	}
+	return total
 }
 
 func expandClass(ranges []rune) (all []string) {
@@ -129,7 +138,7 @@ func expandSequence(parts []*syntax.Regexp) []string {
 	heads := []string{""}
 	for _, part := range parts {
 		tails := expand(part)
-		if tails == nil || len(heads)*len(tails) > maxNames {
+		if tails == nil || len(heads)*len(tails) > maxNames || bytesOf(heads)*len(tails)+bytesOf(tails)*len(heads) > maxNameBytes {
 			return nil
 		}
 		joined := make([]string, 0, len(heads)*len(tails))

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -30,7 +32,7 @@ type selection struct {
 
 // key is equal for selectors that are sure to give the same selection.
 func (s *selector) key(skip bool) string {
-	key := s.text()
+	key := brief(s.text())
 	if s.by != nil {
 		key += " by (" + s.byText() + ")"
 	}
@@ -38,6 +40,15 @@ func (s *selector) key(skip bool) string {
 		key += inService
 	}
 	return key
+}
+
+// brief stands a hash in for a long text, since keys are made for each group, and are held by every server.
+func brief(text string) string {
+	const longest = 200
+	if len(text) <= longest {
+		return text
+	}
+	return fmt.Sprintf("#%x", sha256.Sum256([]byte(text)))
 }
 
 func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
@@ -73,9 +84,13 @@ func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
 }
 
 // groups are in the order of their values. Sensors that lack the label form a group whose value is empty.
-// A group has the key of the selector that names it outright, so the two share evidence and probes.
+// A group has the key of the selector that names it outright, so the two share evidence and probes, unless that is long.
 func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
-	byValue := map[string]*Set{}
+	byValue, keyOf := map[string]*Set{}, s.text
+	if whole := s.text(); brief(whole) != whole {
+		hash := brief(whole)
+		keyOf = func(conditions ...string) string { return hash + strings.Join(conditions, ",") }
+	}
 	for len(members) > 0 {
 		run := 1 // Neighbours mostly share a value.
 		for run < len(members) && s.sameGroup(members[run], members[0]) {
@@ -91,7 +106,7 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 			for _, column := range s.by {
 				conditions = append(conditions, condition(column, "=", column.Of(members[0])))
 			}
-			set = &Set{Key: s.text(conditions...), Value: value}
+			set = &Set{Key: brief(keyOf(conditions...)), Value: value}
 			if skipped {
 				set.Key += inService
 			}
