@@ -16,14 +16,12 @@ const maxStates = 4096
 // automaton matches whole values against a pattern. It is a DFA that is built as far as the values need it.
 //
 // Package regexp has none: it tries every alternative on every value, which takes seconds for a hundred of them over
-// a fleet's ids. Nor can it be interrupted, or take ü for part of a word.
+// a fleet's ids. Nor can it be interrupted, or see the edge of a word beside ü.
 type automaton struct {
 	program *syntax.Prog
 	meter   *meter
-	// usesWords says that the pattern has \w or \W.
-	usesWords bool
-	states    map[stateKey]*state
-	start     *state
+	states  map[stateKey]*state
+	start   *state
 }
 
 type stateKey struct {
@@ -42,12 +40,12 @@ type state struct {
 
 const noRune = -1
 
-func newAutomaton(text string, tree *syntax.Regexp, m *meter) (*automaton, error) {
+func newAutomaton(tree *syntax.Regexp, m *meter) (*automaton, error) {
 	program, err := syntax.Compile(tree)
 	if err != nil {
 		return nil, err
 	}
-	a := &automaton{program: program, meter: m, usesWords: strings.Contains(strings.ToLower(text), `\w`)}
+	a := &automaton{program: program, meter: m}
 	a.forget()
 	return a, nil
 }
@@ -103,7 +101,7 @@ func (a *automaton) follow(s *state, r rune) (*state, error) {
 	}
 	threads := a.noThreads()
 	a.reach(s.stateKey, r, func(inst *syntax.Inst) {
-		if inst.Op != syntax.InstMatch && a.takes(inst, r) {
+		if inst.Op != syntax.InstMatch && inst.MatchRune(r) {
 			threads.add(inst.Out)
 		}
 	})
@@ -162,17 +160,6 @@ func (a *automaton) reach(from stateKey, r rune, visit func(*syntax.Inst)) {
 			walk(uint32(8*i + bits.TrailingZeros8(rest)))
 		}
 	}
-}
-
-func (a *automaton) takes(inst *syntax.Inst, r rune) bool {
-	if a.usesWords && r >= utf8.RuneSelf && kindOf(r) == 'a' {
-		// A class made from \w or \W treats all ASCII word characters alike, and everything beyond ASCII the other way.
-		word := !inst.MatchRune(unicode.MaxRune)
-		if !strings.ContainsFunc("0Za_", func(c rune) bool { return inst.MatchRune(c) != word }) {
-			return word
-		}
-	}
-	return inst.MatchRune(r)
 }
 
 // kindOf keeps what ^, $ and \b need to know of a character.

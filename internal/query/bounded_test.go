@@ -21,7 +21,7 @@ func manyMeters(count int) *Catalog {
 }
 
 func TestPatternOfManyLongNamesIsRunOrPaidForAsItGoes(t *testing.T) {
-	long := testtool.MustGet(parsePattern(&matcher{value: "[a-z][a-z][a-c](((\ufdfa{10}){10}){6})"}))
+	long := testtool.MustGet(parsePattern(&matcher{value: "[a-z][a-z][a-c](((\ufdfa{10}){10}){6})"}, &meter{pause: neverPause}))
 	if all := names(long); all != nil {
 		t.Errorf("it is written out as %d bytes of names", bytesOf(all))
 	}

@@ -45,7 +45,7 @@ func (f *filter) prepare(m *meter) error {
 	if err := m.spend(stepsToParse * len(f.value)); err != nil {
 		return err
 	}
-	tree, err := parsePattern(&f.matcher)
+	tree, err := parsePattern(&f.matcher, m)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (f *filter) compile(tree *syntax.Regexp, m *meter) (err error) {
 	if err := f.checkVisible(literals(tree), m); err != nil {
 		return err
 	}
-	f.pattern, err = newAutomaton(f.value, tree, m)
+	f.pattern, err = newAutomaton(tree, m)
 	return err
 }
 

@@ -88,12 +88,12 @@ func TestPatternsMatchAsPackageRegexpDoes(t *testing.T) {
 	}
 	for range 3000 {
 		text := pick(7, "a", "b", "1", "-", "€", ".", "|", "|", "*", "+", "?", "{2}", "(a|b1)", "(|-)", "[ab]", "[^a]", `\d`, `\w`, `\W`, `\b`, `\B`, "^", "$", "(?i)", "(?m)")
-		tree, err := parsePattern(&matcher{value: text})
+		tree, err := parsePattern(&matcher{value: text}, &meter{pause: neverPause})
 		if err != nil {
 			continue
 		}
 		twin, listed := regexp.MustCompile(`^(?s:`+text+`)$`), names(tree)
-		a := testtool.MustGet(newAutomaton(text, tree, &meter{pause: neverPause}))
+		a := testtool.MustGet(newAutomaton(tree, &meter{pause: neverPause}))
 		for i, value := range values {
 			if i == len(values)/2 {
 				a.forget()

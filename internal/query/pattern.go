@@ -10,8 +10,8 @@ import (
 const (
 	// maxPatternSize bounds a pattern with its repeats written out. Any text that fits in a query is within it.
 	maxPatternSize = 10_000
-	// maxSlowClasses bounds the time to parse a pattern, which cannot be interrupted.
-	maxSlowClasses = 32
+	// These bound the time to parse a pattern, which cannot be interrupted.
+	maxSlowClasses, maxWordClasses = 32, 256
 	// maxNames is the most values that are looked up one by one, and maxNameBytes their length. A pattern that stands for more is run.
 	maxNames, maxNameBytes = 2048, 64 << 10
 )
@@ -27,7 +27,7 @@ func slowClasses(text string) int {
 
 var wideRange = regexp.MustCompile(`-(\\x\{|[^\x00-\x7f])`)
 
-func parsePattern(m *matcher) (*syntax.Regexp, error) {
+func parsePattern(m *matcher, work *meter) (*syntax.Regexp, error) {
 	tooLarge := mistake(CodeSelectorTooSlow, "the pattern at character %d is too large for any deadline; use fewer repeats and Unicode classes", m.character)
 	if slowClasses(m.value) > maxSlowClasses {
 		return nil, tooLarge
@@ -38,6 +38,18 @@ func parsePattern(m *matcher) (*syntax.Regexp, error) {
 	}
 	if size(tree) > maxPatternSize {
 		return nil, tooLarge
+	}
+	if wide, count := widenWords(m.value); count > 0 {
+		const stepsPerClass = 1 << 14
+		if count > maxWordClasses {
+			return nil, tooLarge
+		}
+		if err := work.spend(stepsPerClass * count); err != nil {
+			return nil, err
+		}
+		if tree, err = syntax.Parse(wide, syntax.Perl|syntax.DotNL); err != nil {
+			return nil, tooLarge
+		}
 	}
 	return tree.Simplify(), nil
 }
@@ -119,7 +131,7 @@ func bytesOf(names []string) (total int) {
 }
 
 func expandClass(ranges []rune) (all []string) {
-	const most = 62 // fewer than \w, which also stands for letters beyond ASCII
+	const most = 62
 	for pair := range slices.Chunk(ranges, 2) {
 		for r := pair[0]; r <= pair[1]; r++ {
 			if all = append(all, string(r)); len(all) > most {

@@ -138,6 +138,8 @@ func unescape(text string, quote byte, isPattern bool) (value, rest string) {
 		return `\`, text[1:]
 	case !isRune && r >= utf8.RuneSelf:
 		return string([]byte{byte(r)}), rest
+	case isPattern && r == '-': // QuoteMeta leaves it, and in a class it would make a range.
+		return `\-`, rest
 	case isPattern && text[1] != '\\':
 		return regexp.QuoteMeta(string(r)), rest
 	}
