@@ -16,8 +16,10 @@ const (
 	streamed, gathered, vast = 1 << 8, 1 << 10, 1 << 13
 	// roomWait is how long a request waits for its caller's others to end.
 	roomWait = 5 * time.Second
-	// Each bulkPiece is charged pieceCost. That is a few times what it takes to make, which leaves the cores to queries.
-	bulkPiece, pieceCost = 32 << 10, 1500 * time.Microsecond
+	// Each bulkPiece, or part of one, is charged pieceCost. That is a few times what it takes to make, which leaves the cores to queries.
+	bulkPiece, pieceCost = 32 << 10, 2 * time.Millisecond
+	// While queries wait for a core, a piece is charged that wait too, up to mostLagCost.
+	mostLagCost = 4 * pieceCost
 )
 
 // bulky shares a part of the server between the callers of paths whose responses can be long. Queries have a limiter
@@ -25,17 +27,24 @@ const (
 func (h *Handler) bulky(memory int, serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 		caller := share.Caller{Owner: who.Name, Rank: who.Priority.Rank(), Name: r.Pattern}
-		holding, giveUp := share.Work{Caller: caller, Memory: memory}, clock.Now().Add(roomWait)
-		for {
-			if _, admitted := h.bulk.Admit(clock.Now(), &holding, idleTimeout); admitted {
-				break
-			}
-			if clock.Now() > giveUp || !clock.Sleep(r.Context(), retryAfter) {
-				return unavailable("this server has too many such requests in hand for this caller")
-			}
+		holding := share.Work{Caller: caller, Cost: pieceCost, Kind: share.LongReply, Memory: memory}
+		if !h.awaitRoom(r.Context(), &holding) {
+			return unavailable("this server has too many such requests in hand for this caller")
 		}
 		defer h.bulk.Release(&holding)
-		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), limiter: h.bulk, caller: caller}, r, who)
+		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), handler: h, caller: caller}, r, who)
+	}
+}
+
+func (h *Handler) awaitRoom(ctx context.Context, work *share.Work) bool {
+	for giveUp := clock.Now().Add(roomWait); ; {
+		if wait, admitted := h.bulk.Admit(clock.Now(), work, roomWait); admitted {
+			clock.Sleep(ctx, wait) // If the caller has gone, its response fails.
+			return true
+		}
+		if clock.Now() > giveUp || !clock.Sleep(ctx, retryAfter) {
+			return false
+		}
 	}
 }
 
@@ -43,7 +52,7 @@ func (h *Handler) bulky(memory int, serve endpoint) endpoint {
 type pacedWriter struct {
 	http.ResponseWriter
 	ctx     context.Context
-	limiter *share.Limiter
+	handler *Handler
 	caller  share.Caller
 	unpaid  int
 }
@@ -54,7 +63,8 @@ func (w *pacedWriter) Write(data []byte) (written int, err error) {
 	for piece := range slices.Chunk(data, bulkPiece) {
 		if w.unpaid >= bulkPiece {
 			w.unpaid -= bulkPiece
-			wait, _ := w.limiter.Admit(clock.Now(), &share.Work{Caller: w.caller, Cost: pieceCost, Kind: share.LongReply}, idleTimeout)
+			cost := pieceCost + min(w.handler.lag.estimate(), mostLagCost)
+			wait, _ := w.handler.bulk.Admit(clock.Now(), &share.Work{Caller: w.caller, Cost: cost, Kind: share.LongReply}, idleTimeout)
 			if !clock.Sleep(w.ctx, wait) {
 				return written, w.ctx.Err()
 			}

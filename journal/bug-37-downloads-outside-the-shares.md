@@ -1,0 +1,15 @@
+# One token's downloads made everyone's queries late
+
+**Found by** the project's own floods, and shown by the check of the guards. A low-priority reader with 96 downloads of the inventory going made 54 of 69 of a high-priority token's queries late.
+
+**Cause.** Only queries and watches were charged to anyone.
+
+**Fix.** Every other read of the API is charged to a second limiter, for each request and for each 32 KiB that it writes, and the writer waits its turn. That slows whatever is making the response.
+A piece costs more while queries wait for a core. Each request also holds memory there, which bounds how many one token has in hand.
+
+**Tests.** `TestOneTokensDownloadsArePacedAndHoldNoOtherUp`, `TestOneTokenHasOnlyAFewVastResponsesInHand`. On two shared cores the case then had 3 of 335 late.
+
+**Cost.** A server sends at most 24 MB of such responses a second, and 10 MB on two cores.
+
+**Wrong turns.** A fixed charge of three times the work still left one query in ten spoiled, hence the charge for lag. Requests for the catalog, the case's control, did harm too, so short reads are charged as well.
+The queries' own limiter was not used, since a flood of queries would then have shut out the scrape that shows it.
