@@ -52,6 +52,10 @@ const PromptAcksHeader = "Bracket-Prompt-Acks"
 // It holds a true refusal, for the caller to use if the reply does not come in time.
 const InterimHeader = "Bracket-Interim"
 
+// RoundTripHeader is the caller's round trip to the server in whole milliseconds, of which a proxy hides a part.
+// POST /v1/query takes that off the deadline, if it is longer than what the server sees.
+const RoundTripHeader = "Bracket-Round-Trip-Ms"
+
 // MaxClientBytes is the length of the longest Request.Client.
 const MaxClientBytes = 200
 

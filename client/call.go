@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"halden.example/bracket/api"
@@ -105,6 +106,15 @@ type caller struct {
 	header    http.Header
 }
 
+// from tells the server how far away the caller is.
+func (c caller) from(roundTripMs int64) caller {
+	if roundTripMs > 0 {
+		c.header = c.header.Clone()
+		c.header.Set(api.RoundTripHeader, strconv.FormatInt(roundTripMs, 10))
+	}
+	return c
+}
+
 func (c caller) call(ctx context.Context, url, method string, body []byte) ([]byte, error) {
 	response, err := c.send(ctx, url, method, bytes.NewReader(body))
 	if err != nil {
@@ -147,12 +157,19 @@ func (c caller) send(ctx context.Context, url, method string, body io.Reader) (*
 func errorOf(status int, body []byte) error {
 	failure := &serverError{status: status}
 	if json.Unmarshal(body, &failure.cause) != nil || failure.cause.Code == "" {
-		return fmt.Errorf("the response %d %s is not Bracket's: check the address, and any proxy on the way", status, http.StatusText(status))
+		return foreignError(status)
 	}
 	if status < http.StatusInternalServerError {
 		return &failure.cause
 	}
 	return failure
+}
+
+// foreignError is the status of a response that a proxy or another program made.
+type foreignError int
+
+func (status foreignError) Error() string {
+	return fmt.Sprintf("the response %d %s is not Bracket's: check the address, and any proxy on the way", int(status), http.StatusText(int(status)))
 }
 
 // serverError is a 5xx response: another server may do better.

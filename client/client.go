@@ -72,8 +72,8 @@ func New(config Config) (*Client, error) {
 		stop()
 		return nil, err
 	}
-	c := &Client{calls: caller{callTransport(trust), header}, name: config.Name, now: clock.Now, stop: stop}
-	c.streams = caller{streamTransport(trust), header}
+	c := &Client{calls: caller{callTransport(ctx, trust), header}, name: config.Name, now: clock.Now, stop: stop}
+	c.streams = caller{streamTransport(ctx, trust), header}
 	c.single = newPool(urls, func(s *server) carrier { return &posts{ctx: ctx, caller: c.calls, server: s} })
 	c.streamed = newPool(urls, func(s *server) carrier {
 		if config.NoStream {
@@ -101,7 +101,6 @@ func (c *Client) Connect(ctx context.Context) {
 func (c *Client) Close() {
 	c.stop()
 	c.monitors.Wait()
-	c.calls.transport.CloseIdleConnections()
 }
 
 // Servers returns each server's base URL, in the order given.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -11,6 +12,8 @@ import (
 type listeners struct {
 	members sync.Map
 	size    atomic.Int64
+	// untold counts the changes that a goroutine has yet to pass on.
+	untold atomic.Int64
 }
 
 func (a *listeners) join(s signal) {
@@ -25,10 +28,30 @@ func (a *listeners) leave(s signal) {
 
 func (a *listeners) present() bool { return a.size.Load() > 0 }
 
-func (a *listeners) tell() {
-	for s := range a.members.Range {
-		s.(signal).raise()
+// crowd lets the races that are woken run a few at a time, so that one whose time is up does not queue for a core behind thousands.
+type crowd int
+
+func (c *crowd) add() {
+	if *c++; *c%16 == 0 {
+		runtime.Gosched()
 	}
+}
+
+// tell never waits.
+func (a *listeners) tell() {
+	if a.untold.Add(1) > 1 {
+		return
+	}
+	go func() {
+		for changes := int64(1); changes > 0; changes = a.untold.Add(-changes) {
+			changes = a.untold.Load()
+			var woken crowd
+			for s := range a.members.Range {
+				s.(signal).raise()
+				woken.add()
+			}
+		}
+	}()
 }
 
 // signal wakes one goroutine. Raising it never waits, and twice is the same as once.

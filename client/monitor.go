@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,8 +18,9 @@ const (
 	checkEvery = 100 * time.Millisecond
 	// A server is silent once that check has taken this much longer than three usual ones.
 	checkGrace = 20 * time.Millisecond
-	// After as much silence as this and two such waits, the connection is given up.
-	checkTimeout = 500 * time.Millisecond
+	// After as much silence as checkTimeout and two such waits, the connection is given up.
+	// That doubles each time, up to longestCheck, since the server may only be far away.
+	checkTimeout, longestCheck = 500 * time.Millisecond, 4 * time.Second
 )
 
 var (
@@ -32,7 +36,7 @@ func (s *server) monitor(ctx context.Context) {
 			return
 		case <-s.wake:
 		}
-		for busy := true; busy && ctx.Err() == nil; busy = s.owed.Load() > 0 || s.races.present() {
+		for busy := true; busy && ctx.Err() == nil; busy = s.owed.Load() > 0 || s.pool.races.present() {
 			heard := s.heard.Load()
 			time.Sleep(quietSpell)
 			if s.health() != ready || (s.owed.Load() > 0 && s.heard.Load() == heard) || time.Since(checked) > checkEvery {
@@ -46,7 +50,7 @@ func (s *server) monitor(ctx context.Context) {
 func (s *server) check(ctx context.Context) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	start, patience := time.Now(), checkGrace+3*s.checkTime
+	start, patience, timeout := time.Now(), checkGrace+3*s.checkTime, max(s.timeout, checkTimeout)
 	result := make(chan error, 1)
 	go func() { result <- s.carrier.check(ctx) }()
 	for silence := time.Duration(0); ; {
@@ -56,23 +60,51 @@ func (s *server) check(ctx context.Context) {
 			// A timer that fires late means that this process was stalled, and may not have read what came.
 			if s.heard.Load() != heard || time.Since(due) >= quietSpell {
 				silence = 0
-			} else if silence += patience; silence > checkTimeout+2*patience {
+			} else if silence += patience; silence > timeout+2*patience {
+				s.timeout = min(2*timeout, longestCheck)
 				giveUp(errLost)
 			} else if s.health() < silent {
 				s.fail(errSilent)
 			}
 		case err := <-result:
-			// A server that refuses the token is well, and only a query can report that to the caller.
-			if err == nil || isMistake(err) {
-				s.setHealth(ready)
-			} else {
-				s.fail(err)
-			}
-			if s.health() < silent {
+			if s.judge(err); s.health() < silent {
+				took := time.Since(start)
 				// The cap keeps one long pause from teaching the client to put up with the next.
-				s.checkTime += (min(time.Since(start), patience) - s.checkTime) / 4
+				s.checkTime += (min(took, patience) - s.checkTime) / 4
+				s.timeout = min(2*took, longestCheck)
+				s.trips.note(took)
 			}
 			return
 		}
 	}
+}
+
+// judge takes the result of a health check.
+func (s *server) judge(err error) {
+	foreign, ok := errors.AsType[foreignError](err)
+	s.unchecked.Store(ok && foreign < http.StatusInternalServerError)
+	switch {
+	case err == nil || isMistake(err): // A server that refuses the token is well, and only a query can report that to the caller.
+		s.setHealth(ready)
+	case !s.unchecked.Load():
+		s.fail(err)
+	case s.health() == silent:
+		s.setHealth(ready)
+	case s.health() == down:
+		s.setHealth(unready)
+	}
+}
+
+// trips is how long the latest health checks took. Only the monitor notes them.
+type trips struct {
+	latest  [2]time.Duration
+	count   int
+	leastMs atomic.Int64
+}
+
+// note leaves leastMs at zero until there are two, since the first has opened a connection and any may have met a pause.
+func (t *trips) note(took time.Duration) {
+	t.latest[t.count%len(t.latest)] = took
+	t.count++
+	t.leastMs.Store(slices.Min(t.latest[:]).Milliseconds())
 }

@@ -1,12 +1,12 @@
 package client
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // pool is one way to each of the servers.
@@ -14,12 +14,13 @@ type pool struct {
 	servers []*server
 	turn    atomic.Uint32
 	races   listeners
+	outage
 }
 
 func newPool(urls []string, carry func(*server) carrier) *pool {
 	p := new(pool)
 	for _, url := range urls {
-		s := &server{url: url, wake: newSignal(), races: &p.races}
+		s := &server{url: url, wake: newSignal(), pool: p}
 		s.carrier = carry(s)
 		p.servers = append(p.servers, s)
 	}
@@ -42,7 +43,11 @@ func (p *pool) homeOf(query string) int {
 	return home
 }
 
-func rankFor(query, url string) uint64 { return xxhash.Sum64String(url + query) }
+// rankFor uses a hash that Python has too.
+func rankFor(query, url string) uint64 {
+	sum := sha256.Sum256([]byte(url + query))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // nextTurn goes round the ready servers, so that a sick server's share does not all fall on its neighbour.
 func (p *pool) nextTurn() (i int) {

@@ -22,6 +22,9 @@ func (r *RefusalError) Error() string {
 	if r.Cause != nil {
 		return fmt.Sprintf("refused (%s): %v", r.Reply.Reason, r.Cause)
 	}
+	if r.Reply.Unbounded() {
+		return fmt.Sprintf("refused (%s): nothing is known", r.Reply.Reason)
+	}
 	return fmt.Sprintf("refused (%s): between %g and %g", r.Reply.Reason, r.Reply.Low, r.Reply.High)
 }
 

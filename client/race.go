@@ -40,7 +40,7 @@ type race struct {
 	best     *api.Reply // the tightest refusal so far
 	interim  atomic.Pointer[api.Reply]
 
-	askedAnother bool
+	askedAnother, hastened bool
 }
 
 func newRace(p *pool, request api.Request, deadline time.Time) *race {
@@ -60,6 +60,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 	closing := time.NewTimer(r.allowed)
 	defer closing.Stop()
 	for ctx.Err() == nil {
+		r.hasten()
 		holder := r.advance()
 		if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 			return r.best, nil
@@ -83,6 +84,13 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		return r.lastLook()
 	}
 	return nil, ctx.Err()
+}
+
+// hasten brings the deadline forward once, if there is an outage. Servers that are asked later are told of it as time spent.
+func (r *race) hasten() {
+	if margin := r.pool.outageMargin(r.allowed); margin > 0 && !r.hastened {
+		r.deadline, r.allowed, r.hastened = r.deadline.Add(-margin), r.allowed-margin, true
+	}
 }
 
 // margin is kept back from the deadline for a timer that fires late, given the health of the best server that has the query.

@@ -20,7 +20,7 @@ type health int32
 const (
 	ready   health = iota
 	unready        // replies, but only to refuse
-	silent         // neither replies nor fails: paused, or cut off
+	silent         // neither replies nor fails: paused, cut off or far away
 	down           // connections fail
 )
 
@@ -39,7 +39,7 @@ type carrier interface {
 }
 
 // server is what the client knows about one server.
-// A sick server is tried again by health checks alone, so finding out never risks a query.
+// While another is better, a sick server is tried again by health checks alone, so finding out never risks a query.
 type server struct {
 	url     string
 	carrier carrier
@@ -48,11 +48,15 @@ type server struct {
 	owed    atomic.Int64          // queries sent and not yet finished
 	heard   atomic.Uint64         // rises whenever something arrives
 	wake    signal                // starts the monitor, which sleeps while nobody uses the client
-	races   *listeners
+	pool    *pool
 
 	fullUntil atomic.Int64 // a clock.Time
 
-	checkTime time.Duration // smoothed; only the monitor uses it
+	// unchecked says that a proxy does not pass health checks on, so only a query can show that the server is well.
+	unchecked atomic.Bool
+	trips     trips
+
+	checkTime, timeout time.Duration // Only the monitor uses these. checkTime is smoothed.
 }
 
 // ask never waits. The server's health has been brought up to date by the time that done is called.
@@ -83,6 +87,8 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 			s.fail(err)
 		case reply.Reason == api.NoQuorum:
 			s.setHealth(unready)
+		case s.unchecked.Load():
+			s.setHealth(ready)
 		}
 		s.owed.Add(-1)
 		done(reply, err)
@@ -107,8 +113,9 @@ func (s *server) health() health { return health(s.state.Load()) }
 
 func (s *server) setHealth(h health) {
 	if s.health() != h {
+		s.pool.noteOutage()
 		s.state.Store(int32(h))
-		s.races.tell()
+		s.pool.races.tell()
 	}
 }
 
@@ -120,7 +127,7 @@ func (s *server) fail(err error) {
 		return
 	case isUnready(err):
 		h = unready
-	case errors.Is(err, errSilent):
+	case errors.Is(err, errSilent), errors.Is(err, errLost):
 		h = silent
 	case errors.Is(err, io.ErrUnexpectedEOF) && strings.HasPrefix(s.url, "http:"):
 		err = fmt.Errorf("%w (a server with credentials needs HTTPS and the site's ca.pem)", err)

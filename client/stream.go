@@ -40,8 +40,9 @@ type streamer struct {
 // stream is one request. Its streamer's lock guards it.
 type stream struct {
 	*streamer
-	ctx context.Context
-	end context.CancelCauseFunc
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	opened atomic.Bool
 
 	lastTag uint64
 	waiting map[uint64]func([]byte, error)
@@ -54,6 +55,7 @@ type stream struct {
 func (c *streamer) ask(request []byte, _ time.Time, done func([]byte, error)) { c.send(request, done) }
 
 // check ends the stream if ctx ends with errLost, since TCP may be slow to recover even once the server is back.
+// One that is still connecting has its own timeout.
 func (c *streamer) check(ctx context.Context) error {
 	result := make(chan error, 1)
 	s := c.send(nil, func(_ []byte, err error) { result <- err })
@@ -61,7 +63,7 @@ func (c *streamer) check(ctx context.Context) error {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		if errors.Is(context.Cause(ctx), errLost) {
+		if errors.Is(context.Cause(ctx), errLost) && s.opened.Load() {
 			s.end(errLost)
 		}
 		return context.Cause(ctx)
@@ -88,6 +90,7 @@ func (c *streamer) send(body []byte, done func([]byte, error)) *stream {
 // Read is the request's body.
 func (s *stream) Read(p []byte) (int, error) {
 	s.connected.Store(true)
+	s.opened.Store(true)
 	time.Sleep(time.Until(s.nextWrite))
 	for {
 		s.mu.Lock()
@@ -156,8 +159,10 @@ func (s *stream) abandon() {
 	waiting := s.waiting
 	s.waiting, s.current = nil, nil
 	s.mu.Unlock()
+	var woken crowd
 	for _, done := range waiting {
 		done(nil, context.Cause(s.ctx))
+		woken.add()
 	}
 }
 

@@ -18,13 +18,32 @@ const (
 	idleConnections = 4096
 )
 
-func dial(ctx context.Context, _, address string) (net.Conn, error) {
-	return socket.Dial(ctx, &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}, address)
+type dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialUntil makes connections that are closed when life ends. A transport can close only those that it knows to be idle.
+func dialUntil(life context.Context) dialer {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := socket.Dial(ctx, &net.Dialer{Timeout: connectTimeout, Control: socket.ResendSoon.Control}, address)
+		if err != nil {
+			return nil, err
+		}
+		return ownedConn{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
+	}
+}
+
+type ownedConn struct {
+	net.Conn
+	disown func() bool
+}
+
+func (c ownedConn) Close() error {
+	c.disown()
+	return c.Conn.Close()
 }
 
 // callTransport speaks what any proxy does: HTTP/1.1, or HTTP/2 where TLS negotiates it.
-func callTransport(trust *trust) *http.Transport {
-	t := newTransport(trust, "h2", "http/1.1")
+func callTransport(life context.Context, trust *trust) *http.Transport {
+	t := newTransport(life, trust, "h2", "http/1.1")
 	t.Protocols.SetHTTP2(true)
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 	t.MaxIdleConnsPerHost, t.IdleConnTimeout = idleConnections, time.Minute
@@ -32,18 +51,18 @@ func callTransport(trust *trust) *http.Transport {
 }
 
 // streamTransport speaks only HTTP/1.1, which gives each stream its own socket and passes no line between goroutines.
-func streamTransport(trust *trust) *http.Transport {
-	t := newTransport(trust, "http/1.1")
+func streamTransport(life context.Context, trust *trust) *http.Transport {
+	t := newTransport(life, trust, "http/1.1")
 	t.DisableKeepAlives = true
 	t.ReadBufferSize, t.WriteBufferSize = bufferBytes, bufferBytes
 	return t
 }
 
-func newTransport(trust *trust, protocols ...string) *http.Transport {
+func newTransport(life context.Context, trust *trust, protocols ...string) *http.Transport {
 	t := &http.Transport{
 		Protocols:          new(http.Protocols),
-		DialContext:        dial,
-		DialTLSContext:     trust.dial(protocols),
+		DialContext:        dialUntil(life),
+		DialTLSContext:     trust.dial(dialUntil(life), protocols),
 		DisableCompression: true,
 	}
 	t.Protocols.SetHTTP1(true)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -32,6 +33,10 @@ func newTrust(ctx context.Context, caFile string) (*trust, error) {
 	t := &trust{sessions: tls.NewLRUClientSessionCache(0)}
 	if caFile == "" {
 		return t, nil
+	}
+	caFile, err := filepath.Abs(caFile) // A daemon changes its folder.
+	if err != nil {
+		return nil, err
 	}
 	text, err := os.ReadFile(caFile)
 	if err != nil {
@@ -70,7 +75,7 @@ func (t *trust) learn(text []byte) error {
 }
 
 // dial makes TLS connections that offer these protocols.
-func (t *trust) dial(protocols []string) func(ctx context.Context, network, address string) (net.Conn, error) {
+func (t *trust) dial(dial dialer, protocols []string) dialer {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()

@@ -69,10 +69,10 @@ class Race:
     def _margin(self, holder: Health) -> float:
         """What is kept back for a thread that wakes late, given the best server that has the query.
 
-        While a ready server owes the only reply, it is inside that server's own margin, so that the reply
-        comes first. It is twice the Go client's there, because a thread must also wait for the interpreter.
+        While a server that may answer owes the only reply, it is inside that server's own margin, so that
+        the reply comes first. It is twice the Go client's, as a thread must also wait for the interpreter.
         """
-        if holder == Health.READY and not self._refusals:
+        if holder in (Health.READY, Health.SILENT) and not self._refusals:
             return min(max(self._allowed * 0.08, 0.004), 0.02)
         return min(self._allowed / 4, 0.05)
 
@@ -95,6 +95,7 @@ class Race:
         if not isinstance(outcome, Refusal) or outcome.reason not in ("no_quorum", "overloaded"):
             return outcome
         if outcome.reason == "overloaded":
+            server.check()  # the round trip that it was told may be out of date
             # One that comes late is from the evidence, and leaves another server too little time.
             if self._left() < self._allowed / 2 and not self._refusals and not self._running:
                 return outcome

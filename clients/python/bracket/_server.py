@@ -1,25 +1,31 @@
 """One server: its connections and its health."""
 
 import contextlib
+import hashlib
 import http.client
 import ipaddress
 import json
+import math
 import socket
 import ssl
 import sys
 import threading
 import time
 from collections import deque
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
 from urllib.parse import urlsplit
 
+from ._tls import SecureConnection
 from ._trust import Trust
 from .replies import Answer, Refusal, RequestError, parse_reply
 
 # A server is silent once a health check has taken this much longer than three usual ones.
 CHECK_GRACE = 0.02
+# Its connections are given up after this. That doubles each time, since the server may only be far away.
 CHECK_TIMEOUT = 0.5
+LONGEST_CHECK = 4.0
 
 
 class Health(IntEnum):
@@ -27,34 +33,48 @@ class Health(IntEnum):
 
     READY = 0
     UNREADY = 1  # replies, but only to refuse
-    SILENT = 2  # neither replies nor fails: paused, or cut off
+    SILENT = 2  # neither replies nor fails: paused, cut off or far away
     DOWN = 3  # connections fail
 
 
 class Server:
-    """A sick server is tried again by health checks alone, so finding out never risks a query."""
+    """While another is better, a sick server is tried again by health checks alone, which risk no query."""
 
-    def __init__(self, address: str, token: str | None, ca: str | None) -> None:
+    def __init__(self, address: str, token: str | None, has_ca: bool, trust: Callable[[], Trust]) -> None:
         url = urlsplit(address if "://" in address else "//" + address)
         if not url.hostname or url.scheme not in ("", "http", "https"):
             raise ValueError(f"server address {address!r} is neither HOST:PORT nor an HTTP URL")
-        plain = url.scheme == "http" or (not url.scheme and not ca and _is_loopback(url.hostname))
+        plain = url.scheme == "http" or (not url.scheme and not has_ca and _is_loopback(url.hostname))
         self.address = address
-        self.health = Health.READY
-        self.fault = "no reply in time"
         self._host, self._port, self._prefix = url.hostname, url.port, url.path.rstrip("/")
-        self._trust = None if plain else Trust(ca)
+        self._url = f"{'http' if plain else 'https'}://{url.netloc}{self._prefix}"
+        self._trust = None if plain else trust()
         self._headers = {"Content-Type": "application/json"}
         if token:
             self._headers["Authorization"] = "Bearer " + token.strip()
+        self.start_afresh()
+
+    def start_afresh(self) -> None:
+        """Forgets all but whom to trust. On its parent's connections, a child would read others' replies."""
+        self.health = Health.READY
+        self.fault = "no reply in time"
         self._idle: deque[tuple[http.client.HTTPConnection, ssl.SSLContext | None]] = deque()
         self._checking = threading.Lock()
-        self._check_began = 0.0
+        self._check_began = math.inf
         self._check_time = 0.0
+        self._check_timeout = CHECK_TIMEOUT
+        # The first check opens a connection, and any may meet a pause, so it takes two to tell.
+        self._round_trips = [0.0] * 2
+        self._unchecked = False  # a proxy does not pass health checks on
+
+    def rank_for(self, query: str) -> bytes:
+        """Is highest for the question's home, as in the Go client."""
+        return hashlib.sha256((self._url + query).encode(errors="replace")).digest()
 
     def close(self) -> None:
-        while self._idle:
-            self._idle.pop()[0].close()
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle.pop()[0].close()
 
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
         """Returns None if the server failed."""
@@ -80,30 +100,48 @@ class Server:
             return None
         if isinstance(reply, Refusal) and reply.reason == "no_quorum":
             self.health = Health.UNREADY
+        elif self._unchecked:
+            self.health = Health.READY
         return reply
 
     def check(self) -> None:
         """Starts a health check, or notices that the running one is overdue. Never blocks."""
-        if self._checking.acquire(blocking=False):
-            self._check_began = time.monotonic()
-            threading.Thread(target=self._run_check, daemon=True).start()
+        if not self._checking.locked():
+            threading.Thread(target=self._check_once, daemon=True).start()
         elif time.monotonic() - self._check_began > self._patience():
             self.health = max(self.health, Health.SILENT)
 
     def _patience(self) -> float:
         return CHECK_GRACE + 3 * self._check_time
 
-    def _run_check(self) -> None:
+    def _check_once(self) -> None:
+        """Takes the lock itself, since a signal's handler may raise at any point of the caller's thread."""
+        checking = self._checking
+        if not checking.acquire(blocking=False):
+            return
+        self._check_began = began = time.monotonic()
         try:
-            status, _ = self._exchange("GET", "/readyz", None, CHECK_TIMEOUT + 2 * self._patience())
-            # The cap keeps one long pause from teaching the client to put up with the next.
-            took = min(time.monotonic() - self._check_began, self._patience())
-            self._check_time += (took - self._check_time) / 4
-            self.health = Health.READY if status == 200 else Health.UNREADY
+            status, _ = self._exchange("GET", "/readyz", None, self._check_timeout + 2 * self._patience())
+            self._checked(status, time.monotonic() - began)
+        except TimeoutError:
+            self._check_timeout = min(2 * self._check_timeout, LONGEST_CHECK)
+            self.fault, self.health = "no reply to a health check", Health.SILENT
         except (OSError, http.client.HTTPException) as error:
             self._fail(error)
         finally:
-            self._checking.release()
+            self._check_began = math.inf
+            checking.release()
+
+    def _checked(self, status: int, took: float) -> None:
+        # The cap keeps one long pause from teaching the client to put up with the next.
+        self._check_time += (min(took, self._patience()) - self._check_time) / 4
+        self._check_timeout = min(max(2 * took, CHECK_TIMEOUT), LONGEST_CHECK)
+        self._round_trips = [*self._round_trips[1:], took]
+        self._unchecked = 300 <= status < 500
+        if status == 200 or (self._unchecked and self.health in (Health.READY, Health.SILENT)):
+            self.health = Health.READY
+        else:
+            self.health = Health.UNREADY
 
     def _fail(self, error: Exception) -> None:
         self.fault, self.health = repr(error), Health.DOWN
@@ -113,6 +151,8 @@ class Server:
         while True:
             connection = self._connection(tls, timeout)
             reused, headers = connection.sock is not None, self._headers
+            if round_trip_ms := int(1000 * min(self._round_trips)):
+                headers = headers | {"Bracket-Round-Trip-Ms": str(round_trip_ms)}
             try:
                 if not reused:
                     connection.connect()
@@ -123,7 +163,9 @@ class Server:
                 result = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
                 connection.close()
-                if reused and not isinstance(error, TimeoutError):
+                if isinstance(error, TimeoutError):
+                    self.close()  # whatever lost this connection has lost the idle ones too
+                elif reused:
                     continue  # the server closed it while it was idle
                 raise
             self._idle.append((connection, tls))
@@ -137,7 +179,7 @@ class Server:
                 connection, made_with = self._idle.pop()
         except IndexError:
             if tls:
-                return http.client.HTTPSConnection(self._host, self._port, timeout=timeout, context=tls)
+                return SecureConnection(self._host, self._port, timeout, tls)
             return http.client.HTTPConnection(self._host, self._port, timeout=timeout)
         connection.timeout = timeout
         if connection.sock:

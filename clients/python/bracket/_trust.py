@@ -5,6 +5,8 @@ import os
 import ssl
 from pathlib import Path
 
+from ._tls import new_context
+
 LIST_BEGINS = b"-----BEGIN X509 CRL"
 
 
@@ -12,13 +14,13 @@ class Trust:
     """Follows a site's ca.pem, which holds its revocation list as well as its authority."""
 
     def __init__(self, ca: str | None) -> None:
-        self._ca = ca
+        self._ca = os.path.abspath(ca) if ca else None  # a daemon changes its folder
         self._changed = 0
         self._text = b""
-        if ca:
-            self._read(ca)
+        if self._ca:
+            self._read(self._ca)
         else:
-            self._context = ssl.create_default_context()
+            self._context = new_context(None)
 
     def context(self) -> ssl.SSLContext:
         """Returns a new object once the file has changed. Do not use connections made with an older one."""
@@ -30,7 +32,7 @@ class Trust:
     def _read(self, ca: str) -> None:
         changed, text = os.stat(ca).st_ctime_ns, Path(ca).read_bytes()
         if not self._revokes_less(text):
-            context = ssl.create_default_context(cafile=ca)
+            context = new_context(ca)
             if context.cert_store_stats()["crl"]:
                 context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
             self._context, self._text = context, text

@@ -1,10 +1,9 @@
 """The client's public calls."""
 
 import dataclasses
-import itertools
+import functools
 import json
 import os
-import random
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -12,6 +11,7 @@ from typing import Any
 
 from ._race import Race
 from ._server import Server
+from ._trust import Trust
 from .replies import Answer, Refusal, RequestError
 
 MIN_DEADLINE_MS = 20
@@ -43,13 +43,9 @@ class Client:
         if token and not (token.isascii() and token.strip().isprintable()):
             raise ValueError("the token holds a character that no token has")
         addresses = servers.split(",") if isinstance(servers, str) else servers
-        self._settings = [(address.strip(), token, ca) for address in addresses]
+        trust = functools.cache(lambda: Trust(ca))
+        self._servers = [Server(address.strip(), token, bool(ca), trust) for address in addresses]
         self._name = name or os.environ.get("BRACKET_CLIENT")
-        self._start_afresh()
-
-    def _start_afresh(self) -> None:
-        self._servers = [Server(*settings) for settings in self._settings]
-        self._turn = itertools.count(random.randrange(len(self._servers)))
         self._process = os.getpid()
 
     def query(
@@ -86,20 +82,31 @@ class Client:
             json.dumps(request)
         except TypeError as error:  # later, it would pass for a failure of each server
             raise RequestError("wrong_type", f"{error}: give a float or a str") from None
-        if self._process != os.getpid():  # on the parent's connections, it would read others' replies
-            self._start_afresh()
-        first = next(self._turn) % len(self._servers)
-        return Race(self._servers[first:] + self._servers[:first], request, deadline_ms / 1000).run()
+        if self._process != os.getpid():
+            for server in self._servers:
+                server.start_afresh()
+            self._process = os.getpid()
+        servers = sorted(self._servers, key=lambda server: server.rank_for(str(query)), reverse=True)
+        return Race(servers, request, deadline_ms / 1000).run()
 
     def watch(
         self, query: str, *, every_ms: int = 1000, deadline_ms: int = 1000, **options: Any
     ) -> Iterator[Answer | Refusal]:
         """Repeats a query whenever the loop is ready. No reply that it yields is older than the deadline."""
+        taken = False
         while True:
             asked = _now()
-            reply = self.query(query, deadline_ms=deadline_ms, **options)
-            if _now() - asked > deadline_ms / 1000 and not (isinstance(reply, Refusal) and reply.cause):
-                reply = Refusal(reason="no_server", cause="the reply was read after its deadline")
+            try:
+                reply = self.query(query, deadline_ms=deadline_ms, **options)
+            except RequestError as error:
+                # A selector that was found in time before has met a server that is cold or busy.
+                if not taken or error.code != "selector_too_slow":
+                    raise
+                reply = Refusal(reason="no_server", cause=str(error))
+            if not (isinstance(reply, Refusal) and reply.cause):
+                taken = True
+                if _now() - asked > deadline_ms / 1000:
+                    reply = Refusal(reason="no_server", cause="the reply was read after its deadline")
             yield dataclasses.replace(reply, query=query)
             time.sleep(max(0, asked + every_ms / 1000 - _now()))
 

@@ -6,7 +6,7 @@ A refusal has no `low`, `high` or `verdict`, so code that forgets about refusals
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
-from typing import Any, Literal, NamedTuple, NoReturn, TypeVar
+from typing import Any, ClassVar, Literal, NamedTuple, NoReturn, TypeVar
 
 Reason = Literal["unreachable", "too_slow", "no_quorum", "overloaded", "no_server"]
 
@@ -101,12 +101,26 @@ class _Reply:
 
 @dataclass(frozen=True, kw_only=True)
 class Answer(_Reply):
-    """An interval as tight as was asked. `verdict` is None unless the query is a decision."""
+    """An interval as tight as was asked. `verdict` is None unless the query is a decision.
+
+    A decision by groups has a verdict in each group, and reading its own raises TypeError.
+    """
 
     low: float
     high: float
     verdict: bool | None = None
     groups: Mapping[str, Group] = field(default_factory=dict)
+
+
+def _no_single_verdict(_: Answer) -> NoReturn:
+    raise TypeError("a decision by groups has no single verdict: read that of each of its groups")
+
+
+@dataclass(frozen=True, kw_only=True)
+class GroupVerdicts(Answer):
+    """The answer to a decision by groups. `None` would read as no, and "any group" is wrong for `<`."""
+
+    verdict: ClassVar[Any] = property(_no_single_verdict)  # type: ignore[misc]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -127,6 +141,8 @@ def parse_reply(data: dict[str, Any]) -> Answer | Refusal:
     data["explain"] = _build_all(Explanation, data.get("explain", []))
     data["groups"] = {group["value"]: _parse_group(group) for group in data.get("groups", [])}
     if data["status"] == "answer":
+        if any(getattr(group, "verdict", None) is not None for group in data["groups"].values()):
+            return _build(GroupVerdicts, data)
         return _build(Answer, data | {"verdict": _verdict(data)})
     data["blocked_stations"] = _build_all(BlockedStation, data.get("blocked_stations", []))
     if "reachable" in data:
@@ -144,7 +160,7 @@ def _verdict(data: dict[str, Any]) -> bool | None:
     return {"yes": True, "no": False, None: None}[data.get("verdict")]
 
 
-_T = TypeVar("_T", Answer, Refusal, BlockedStation, Explanation, Reachable)
+_T = TypeVar("_T", Answer, GroupVerdicts, Refusal, BlockedStation, Explanation, Reachable)
 
 
 def _build_all(kind: type[_T], items: list[dict[str, Any]]) -> list[_T]:

@@ -19,6 +19,8 @@ class Fake(ThreadingHTTPServer):
         self.status = 200
         self.reply: dict[str, Any] = {"status": "answer", "low": 1, "high": 2, "version": version}
         self.delay = 0.0
+        self.check_delay = 0.0
+        self.check_status = 200
         self.requests: list[dict[str, Any]] = []
         self.running = threading.Event()
         self.running.set()
@@ -41,11 +43,13 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self) -> None:
-        self.respond(503 if self.server.reply.get("reason") == "no_quorum" else 200)
+        time.sleep(self.server.check_delay)
+        self.respond(503 if self.server.reply.get("reason") == "no_quorum" else self.server.check_status)
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         caller = {"authorization": self.headers["Authorization"], "port": self.client_address[1]}
+        caller["round_trip_ms"] = int(self.headers["Bracket-Round-Trip-Ms"] or 0)
         self.server.requests.append(request | caller)
         time.sleep(self.server.delay)
         self.respond(self.server.status)

@@ -1,4 +1,5 @@
-import itertools
+import dataclasses
+import hashlib
 import math
 import os
 import subprocess
@@ -19,11 +20,16 @@ from .fake import Fake
 never_silent = mock.patch("bracket._server.CHECK_GRACE", 60)
 
 
+def rank(address: str) -> bytes:
+    return hashlib.sha256(f"http://{address}sum(load)".encode()).digest()
+
+
 class ClientTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.fakes = [Fake(version) for version in range(2)]
-        with mock.patch("random.randrange", return_value=0):
-            self.client = Client([fake.address for fake in self.fakes], token="secret")
+        # The usual question goes to the first that is well.
+        self.fakes = sorted((Fake(0) for _ in range(2)), key=lambda fake: rank(fake.address), reverse=True)
+        self.fakes[1].reply["version"] = 1
+        self.client = Client([fake.address for fake in reversed(self.fakes)], token="secret")
         self.addCleanup(self.client.close)
         for fake in self.fakes:
             self.addCleanup(fake.kill)
@@ -39,11 +45,17 @@ class ClientTest(unittest.TestCase):
         return reply
 
     @never_silent
-    def test_slow_replies_are_spread_and_not_hedged(self) -> None:
+    def test_slow_replies_are_not_hedged_and_a_question_keeps_its_server(self) -> None:
         for fake in self.fakes:
             fake.delay = 0.1
-        self.assertEqual([self.answer().version for _ in range(4)], [0, 1, 0, 1])
-        self.assertEqual([len(fake.requests) for fake in self.fakes], [2, 2])
+        self.assertEqual([self.answer().version for _ in range(4)], [0, 0, 0, 0])
+        self.assertEqual([len(fake.requests) for fake in self.fakes], [4, 0])
+
+    @never_silent
+    def test_questions_are_spread(self) -> None:
+        for limit in range(60):
+            self.client.query(f"sum(load) > {limit}", deadline_ms=10_000)
+        self.assertGreater(min(len(fake.requests) for fake in self.fakes), 5)
 
     def test_sends_token_and_zero_accuracy(self) -> None:
         self.answer()
@@ -107,14 +119,18 @@ class ClientTest(unittest.TestCase):
         site = os.environ["REVOKED_SITE"]
         stolen = Fake(7, f"{site}/before/identity.pem")
         self.addCleanup(stolen.kill)
-        ca = Path(site, "before/ca.pem")
-        self.client = Client(stolen.address, token="secret", ca=str(ca))
+        ca, folder = Path(site, "before/ca.pem"), os.getcwd()
+        os.chdir(ca.parent)
+        self.client = Client(stolen.address, token="secret", ca=ca.name)
+        os.chdir(folder)
         self.addCleanup(self.client.close)
         self.assertEqual(self.answer().version, 7)
         older, newer = ca.read_bytes(), Path(site, "admin/ca.pem").read_bytes()
         half_copied = newer[: newer.index(b"-----BEGIN X509 CRL")]
         for text in (newer, older, half_copied):
             ca.write_bytes(text)
+            self.assertIn("revoked", self.refusal(1000).cause)
+        with mock.patch("os.getpid", return_value=-1):  # as in a forked worker
             self.assertIn("revoked", self.refusal(1000).cause)
         self.assertEqual(len(stolen.requests), 1)
 
@@ -132,9 +148,16 @@ class ClientTest(unittest.TestCase):
 
     @never_silent
     def test_watch_yields_refusals_too(self) -> None:
-        self.fakes[1].refuse("too_slow")
+        home, answer = self.fakes[0], self.fakes[0].reply
         replies = self.client.watch("sum(load)", accuracy=1, every_ms=1, deadline_ms=10_000)
-        self.assertEqual([type(reply) for reply in itertools.islice(replies, 3)], [Answer, Refusal, Answer])
+        self.assertIsInstance(next(replies), Answer)
+        home.refuse("too_slow")
+        self.assertIsInstance(next(replies), Refusal)
+        home.status, home.reply = 400, {"code": "selector_too_slow", "error": "slow"}
+        self.assertIsInstance(next(replies), Refusal)
+        self.assertRaises(RequestError, next, self.client.watch("sum(load)", accuracy=1))
+        home.status, home.reply = 200, answer
+        self.assertIsInstance(next(replies), Answer)
 
     def test_a_watcher_gets_no_reply_from_before_a_suspend(self) -> None:
         def clock() -> float:
@@ -170,7 +193,29 @@ class ClientTest(unittest.TestCase):
     def test_the_example_rounds_outward(self) -> None:
         for verdict, status, text in (("no", 0, "at most 10 "), ("yes", 1, "at least 8 ")):
             self.fakes[0].reply = {"status": "answer", "verdict": verdict, "low": 8.9, "high": 9.1}
-            environment = os.environ | {"BRACKET_SERVER": self.fakes[0].address}
-            command = [sys.executable, "examples/shed_load.py", "1", "5"]
-            done = subprocess.run(command, env=environment, capture_output=True, text=True)
+            self.fakes[0].reply["unit"] = "kW"
+            done = self.shed_load("1")
             self.assertEqual((done.returncode, text in done.stdout), (status, True), done)
+
+    def shed_load(self, feeder: str) -> "subprocess.CompletedProcess[str]":
+        environment = os.environ | {"BRACKET_SERVER": self.fakes[0].address}
+        command = [sys.executable, "examples/shed_load.py", feeder, "5"]
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    def test_the_example_proves_nothing_about_another_feeder_or_unit(self) -> None:
+        self.fakes[0].reply = {"status": "answer", "verdict": "no", "low": 1, "high": 2, "unit": "MW"}
+        done = self.shed_load("017")
+        self.assertEqual((done.returncode, done.stdout), (1, ""))
+        self.assertIn('feeder="017"', self.fakes[0].requests[0]["query"])
+
+    @never_silent
+    def test_a_decision_by_groups_has_no_single_verdict(self) -> None:
+        group = {"value": "1", "status": "answer", "low": 1, "high": 2, "sensors": 3}
+        self.fakes[0].reply["groups"] = [group]
+        self.assertIsNone(self.answer().verdict)
+        group["verdict"] = "yes"
+        answer = next(self.client.watch("sum(load)", deadline_ms=10_000))
+        assert isinstance(answer, Answer), answer
+        self.assertRaisesRegex(TypeError, "groups", getattr, answer, "verdict")
+        self.assertTrue(dataclasses.asdict(answer)["groups"]["1"]["verdict"])
+        self.assertIn("verdict=True", repr(answer))

@@ -3,6 +3,7 @@ package console
 
 import (
 	"embed"
+	"io/fs"
 	"net/http"
 	"path"
 )
@@ -14,12 +15,20 @@ var files embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
+func fileAt(urlPath string) string { return path.Join("static", path.Clean("/"+urlPath)) }
+
+// Has reports whether there is a page or a file at that path.
+func Has(urlPath string) bool {
+	_, err := fs.Stat(files, fileAt(urlPath))
+	return err == nil
+}
+
 // Handler serves the console from the root. The files hold no data, so they need no token.
 func Handler() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
-		http.ServeFileFS(w, r, files, path.Join("static", path.Clean("/"+r.URL.Path)))
+		http.ServeFileFS(w, r, files, fileAt(r.URL.Path))
 	})
 }

@@ -116,8 +116,8 @@ func New(c Config) *Handler {
 	h.route("POST /v1/query", registry.Reader, h.query)
 	h.mux.HandleFunc("POST /v1/stream", h.stream)
 	h.route("GET /v1/watch", registry.Reader, h.watch)
-	h.route("GET /v1/status", registry.Reader, h.status)
-	h.route("GET /v1/catalog", registry.Reader, h.describeCatalog)
+	h.route("GET /v1/status", registry.Reader, h.bulky(streamed, h.status))
+	h.route("GET /v1/catalog", registry.Reader, h.bulky(streamed, h.describeCatalog))
 	h.route("GET /v1/replies", registry.Reader, h.bulky(vast, h.searchReplies))
 	h.route("GET /v1/replies/{name}", registry.Reader, h.bulky(gathered, h.showReply))
 	h.route("GET /v1/refusals", registry.Reader, h.bulky(gathered, h.summary(refusalsOf)))
@@ -239,7 +239,7 @@ func (h *Handler) consoleOrMistake(pages http.Handler) http.HandlerFunc {
 		case len(allowed) > 0:
 			w.Header().Set("Allow", strings.Join(allowed, ", "))
 			writeError(w, fail(http.StatusMethodNotAllowed, "bad_method", "this path takes %s, not %.20s", strings.Join(allowed, " or "), r.Method))
-		case strings.HasPrefix(r.URL.Path, "/v1/") || (r.Method != http.MethodGet && r.Method != http.MethodHead):
+		case !console.Has(r.URL.Path) || (r.Method != http.MethodGet && r.Method != http.MethodHead):
 			writeError(w, fail(http.StatusNotFound, "not_found", "there is nothing at %.100q", r.URL.Path))
 		default:
 			pages.ServeHTTP(w, r)

@@ -142,6 +142,15 @@ func TestSpentTimeComesOffTheDeadline(t *testing.T) {
 	}
 }
 
+func TestRoundTripThatTheCallerTellsComesOffTheDeadline(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	var reply api.Reply
+	exchange(t, h, "POST /v1/query", `{"query":"sum(load)","accuracy":1,"deadline_ms":3000}`, &reply, api.RoundTripHeader, "2990")
+	if reply.Reason != api.Overloaded || len(engine.tickets) > 0 {
+		t.Errorf("got %+v, after asking the engine %d times", reply, len(engine.tickets))
+	}
+}
+
 func TestMistakesNameTheirCause(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	const ask = "POST /v1/query"
@@ -164,6 +173,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{ask, strings.Repeat(" ", maxBodyBytes+1), 400, "body_too_large", "65536"},
 		{"GET /v1/query", ``, 405, "bad_method", "POST"},
 		{"GET /v1/nothing", ``, 404, "not_found", "/v1/nothing"},
+		{"GET /nothing", ``, 404, "not_found", "/nothing"},
 		{"POST /sandbox/kill?server=1", ``, 404, "not_found", "/sandbox/kill"},
 		{"GET /v1/watch?query=sum(load)&accuracy=1&every_ms=1", ``, 400, "bad_parameter", "every_ms"},
 		{"GET /v1/replies?status=late", ``, 400, "bad_parameter", "refusal"},

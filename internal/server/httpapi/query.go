@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"strconv"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -16,7 +18,8 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	q := &activeQuery{who: who, conn: connectionOf(r), received: clock.Now()}
-	q.sent = began.Add(-q.conn.age(began))
+	told, _ := strconv.ParseUint(r.Header.Get(api.RoundTripHeader), 10, 16) // Without one, it is zero.
+	q.sent = began.Add(-max(q.conn.age(began), time.Duration(told)*time.Millisecond))
 	if q.request, err = decodeRequest(body); err != nil {
 		return err
 	}

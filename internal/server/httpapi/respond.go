@@ -10,7 +10,7 @@ import (
 const (
 	// writeTimeout frees what a response holds when its client has stopped reading.
 	writeTimeout = 30 * time.Second
-	// stuckReaderTimeout drops a watch or a stream that is not being read, before it can be fed old intervals.
+	// stuckReaderTimeout drops a watch or a stream whose reader has let the sockets fill. Until then a paused reader cannot be seen.
 	stuckReaderTimeout = 2 * time.Second
 )
 

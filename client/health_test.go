@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"encoding/pem"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+const answerJSON = `{"status":"answer","low":1,"high":2}`
+
+// farCarrier takes a round trip over everything.
+type farCarrier struct{ roundTrip time.Duration }
+
+func (c farCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+	time.AfterFunc(c.roundTrip, func() { done([]byte(answerJSON), nil) })
+}
+
+func (c farCarrier) check(ctx context.Context) error {
+	select {
+	case <-time.After(c.roundTrip):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func TestDistantServerIsAskedAndComesToCountAsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool([]string{"a"}, func(*server) carrier { return farCarrier{700 * time.Millisecond} })
+		ctx, stop := context.WithCancel(t.Context())
+		go p.servers[0].monitor(ctx)
+		for i := range 20 {
+			if reply, cause, _ := p.ask(ctx, aQuestion); reply.Status != api.Answer {
+				t.Errorf("query %d: %v", i, cause)
+			}
+		}
+		if s := p.servers[0]; s.health() != ready || s.trips.leastMs.Load() != 700 {
+			t.Errorf("its health is %d, and its round trip %d ms", s.health(), s.trips.leastMs.Load())
+		}
+		stop()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestProxyThatPassesNoHealthCheckVetoesNothing(t *testing.T) {
+	f := new(fake)
+	f.reply.Store(&anAnswer)
+	f.delay.Store(int64(100 * time.Millisecond))
+	var told atomic.Int64
+	proxy := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if time.Sleep(5 * time.Millisecond); r.URL.Path != "/v1/query" {
+			http.NotFound(w, r)
+			return
+		}
+		ms, _ := strconv.Atoi(r.Header.Get(api.RoundTripHeader))
+		told.Store(int64(ms))
+		f.ServeHTTP(w, r)
+	}))
+	proxy.Start()
+	c := connect(t, Config{Servers: []string{proxy.URL}, NoStream: true})
+	c.streamed.servers[0].state.Store(int32(down))
+	testtool.Eventually(t, "the server is ready, and is told the round trip", func() bool {
+		mustAnswer(t, c)
+		return c.streamed.servers[0].health() == ready && told.Load() >= 5
+	})
+}
+
+func TestQueriesEndSoonerInAnOutageAndJustAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return cannedCarrier("") })
+		spare := func(healths ...health) time.Duration {
+			for i, h := range healths {
+				p.servers[i].setHealth(h)
+			}
+			deadline := time.Now().Add(time.Second)
+			testtool.MustGet(newRace(p, aQuestion, deadline).run(t.Context()))
+			return time.Until(deadline)
+		}
+		minority, blackout, after := spare(down, unready, silent), spare(down, down, down), spare(ready, ready, ready)
+		time.Sleep(recovery)
+		if later := spare(); max(minority, later) > longestMargin || min(blackout, after) < longestOutageMargin {
+			t.Errorf("spare time is %v with a minority lost, %v in a blackout, %v just after, and %v later", minority, blackout, after, later)
+		}
+	})
+}
+
+func TestCloseEndsConnectionsThatAreInUse(t *testing.T) {
+	var open atomic.Int64
+	asked := make(chan struct{}, 100)
+	server := unstarted(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/query" {
+			asked <- struct{}{}
+			<-r.Context().Done()
+		}
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+	}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	testtool.Must(t, os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	for range 20 {
+		c := connect(t, Config{Servers: []string{server.URL}, CAFile: authority, NoStream: true})
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = c.Query(ctx, aQuestion) }()
+		<-asked
+		cancel()
+		c.Close()
+	}
+	testtool.Eventually(t, "every connection is closed", func() bool { return open.Load() == 0 })
+}
+
+// The Python client ranks servers in the same way.
+func TestRankIsTheStartOfASHA256(t *testing.T) {
+	if got := rankFor("c", "ab"); got != 0xba7816bf8f01cfea {
+		t.Errorf("got %x", got)
+	}
+}

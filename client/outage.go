@@ -1,0 +1,41 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// In an outage thousands of queries wait, and are all moved at once as each server goes or returns. The servers may be starting
+// on this machine's cores too. Timers then fire far later than usual, so until recovery after it, queries end sooner.
+const recovery, longestOutageMargin = 5 * time.Second, 300 * time.Millisecond
+
+// outage is a time in which no server is ready, and the connections to most fail.
+type outage struct {
+	// endedAt is nil if there has been none.
+	endedAt atomic.Pointer[clock.Time]
+}
+
+func (p *pool) inOutage() bool {
+	var have [down + 1]int
+	for _, s := range p.servers {
+		have[s.health()]++
+	}
+	return have[ready] == 0 && 2*have[down] > len(p.servers)
+}
+
+// noteOutage is called before any change of health.
+func (p *pool) noteOutage() {
+	if p.inOutage() {
+		p.endedAt.Store(new(clock.Now()))
+	}
+}
+
+// outageMargin is how much sooner than its deadline a query is to end, whoever replies.
+func (p *pool) outageMargin(allowed time.Duration) time.Duration {
+	if ended := p.endedAt.Load(); p.inOutage() || ended != nil && clock.Now().Sub(*ended) < recovery {
+		return min(allowed/3, longestOutageMargin)
+	}
+	return 0
+}

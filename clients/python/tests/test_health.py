@@ -1,0 +1,88 @@
+import http.client
+import os
+import socket
+import ssl
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from unittest import mock
+
+from bracket import Answer, Client
+from bracket._server import Health
+from bracket._tls import SecureConnection, new_context, openssl
+
+from .fake import Fake
+
+
+class HealthTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.fake = Fake(0)
+        self.client = Client(self.fake.address)
+        self.server = self.client._servers[0]
+        self.addCleanup(self.client.close)
+        self.addCleanup(self.fake.kill)
+
+    def check_until(self, holds: Callable[[], bool]) -> None:
+        limit = time.monotonic() + 20
+        while not holds():
+            self.assertLess(time.monotonic(), limit)
+            self.server.check()
+            time.sleep(0.01)
+
+    def expect_answer(self) -> None:
+        self.assertIsInstance(self.client.query("sum(load)", accuracy=0, deadline_ms=10_000), Answer)
+
+    def test_a_distant_server_is_asked_and_told_how_far_it_is(self) -> None:
+        self.fake.check_delay = 0.7
+        self.check_until(lambda: "time" not in self.server.fault or self.server.health == Health.DOWN)
+        self.expect_answer()
+        self.check_until(lambda: min(self.server._round_trips) > 0)
+        self.expect_answer()
+        self.assertGreaterEqual(self.fake.requests[-1]["round_trip_ms"], 700)
+
+    def test_a_proxy_that_passes_no_health_check_vetoes_nothing(self) -> None:
+        self.fake.check_status, self.server.health = 404, Health.DOWN
+        self.expect_answer()
+        self.check_until(lambda: self.server.health == Health.READY)
+
+    def test_one_lost_connection_ends_all_the_idle_ones(self) -> None:
+        with socket.create_server(("127.0.0.1", 0), backlog=100) as firewall:
+            for _ in range(60):
+                lost = http.client.HTTPConnection(*firewall.getsockname())
+                lost.connect()
+                self.server._idle.append((lost, None))
+            self.server.health = Health.SILENT
+            self.check_until(lambda: self.server.health == Health.READY)
+
+    def test_an_interrupted_check_is_not_the_last(self) -> None:
+        self.server.health = Health.DOWN
+        with mock.patch("threading.Thread.start", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, self.server.check)
+        self.expect_answer()
+
+    def test_a_fork_waits_for_openssl_and_not_for_the_network(self) -> None:
+        inside, left = threading.Event(), threading.Event()
+
+        def work() -> None:
+            with openssl:
+                inside.set()
+                time.sleep(0.2)
+                left.set()
+
+        def shake_hands(port: int) -> None:
+            connection = SecureConnection("127.0.0.1", port, 3600, new_context(None))
+            with self.assertRaises((ssl.SSLError, ConnectionError)):
+                connection.connect()
+            connection.close()
+
+        with socket.create_server(("127.0.0.1", 0)) as mute:
+            threading.Thread(target=shake_hands, args=(mute.getsockname()[1],), daemon=True).start()
+            with mute.accept()[0] as link:
+                link.recv(1)
+                threading.Thread(target=work).start()
+                inside.wait()
+                if not (child := os.fork()):
+                    with openssl:
+                        os._exit(0 if left.is_set() else 1)
+                self.assertEqual(os.waitpid(child, 0)[1], 0)
