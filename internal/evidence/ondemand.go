@@ -28,18 +28,19 @@ func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
 	declared, value := s.Inventory.Sensors[index].Limits, interval.Point(reading)
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.Limits.Stretch(reading)
-	} else if !math.IsInf(sensor.Step, 1) {
-		reach := sensor.Step * float64(max(middle-from, until-middle)+1)
+	} else {
+		reach := sensor.declaredStep * float64(max(middle-from, until-middle)+1)
 		value = declared.Meet(interval.Interval{Lo: reading - reach, Hi: reading + reach})
 	}
+	sensor.ReadAt = from
 	s.record(index, middle, value, 2*r.Seq)
 }
 
-// withoutRate is for a sensor whose rate bounds nothing. A live one that has broken its rate is then like one that
-// declares none: its read stands as its sample, for about a period.
+// withoutRate is for a sensor whose rate is not trusted. A live one's read then stands for only about a period.
+// It still widens by the declared rate meanwhile, since distrust must never narrow an interval.
 func (sensor *Sensor) withoutRate(steps int64, sampleGroup *SampleGroup) (interval.Interval, uint32) {
 	if sampleGroup.Kind == wire.Live && steps <= int64((sampleGroup.Period+sensor.Lag)/wire.LiveSample) {
-		return sensor.Latest, sensor.latestSeq
+		return sensor.widenedBy(sensor.declaredStep * float64(steps))
 	}
 	return sensor.Limits, 0
 }
@@ -49,12 +50,12 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	sensor := &s.Sensors[index]
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	switch {
+	case sampleGroup.Kind == wire.Live:
+		return 2 * sensor.declaredStep * float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant))) / float64(sampleGroup.SampleLength)
 	case math.IsInf(sensor.Step, 1):
 		return 0
-	case sampleGroup.Kind == wire.Stepped:
-		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(sampleGroup.SampleLength))
 	default:
-		return 2 * sensor.Step * float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant))) / float64(sampleGroup.SampleLength)
+		return 2 * sensor.Step * math.Ceil(float64(max(0, instant.Sub(asked)))/float64(sampleGroup.SampleLength))
 	}
 }
 

@@ -75,8 +75,11 @@ type Sensor struct {
 	// Profile came with the latest report.
 	Profile wire.Profile
 	// Reading is the latest value that was reported, of sample ReadAt. It proves nothing about later samples.
+	// A live sensor has only ReadAt, which is the earliest that its latest read can have been true.
 	Reading float64
 	ReadAt  int64
+	// declaredStep is Step as the inventory gives it. A live sensor's is finite.
+	declaredStep float64
 }
 
 type state struct {
@@ -244,7 +247,7 @@ func (s *Store) newSampleGroup(station, first, stationEnd int32) SampleGroup {
 			SampleGroup: int32(len(s.SampleGroups)), Limits: row.Limits, Latest: row.Limits, Cost: row.Cost, OutOfService: row.OutOfService != "",
 			Step: row.Spec().MaxStep(),
 		}
-		sensor.Lag, sensor.SilentSince = row.Latency/2, clock.Never
+		sensor.Lag, sensor.SilentSince, sensor.declaredStep = row.Latency/2, clock.Never, sensor.Step
 		s.Briefs[sampleGroup.End] = Brief{row.Latency, float32(row.StreamingCost()), sensor.SampleGroup}
 		s.redraw(sampleGroup.End)
 	}
@@ -295,6 +298,9 @@ func (sensor *Sensor) widened(k int64, sampleGroup *SampleGroup) (interval.Inter
 	} else if math.IsInf(sensor.Step, 1) {
 		return sensor.withoutRate(steps, sampleGroup)
 	}
-	reach := sensor.Step * float64(steps)
+	return sensor.widenedBy(sensor.Step * float64(steps))
+}
+
+func (sensor *Sensor) widenedBy(reach float64) (interval.Interval, uint32) {
 	return sensor.Limits.Meet(interval.Interval{Lo: sensor.Latest.Lo - reach, Hi: sensor.Latest.Hi + reach}), sensor.latestSeq
 }
