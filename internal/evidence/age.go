@@ -36,3 +36,19 @@ func (v *View) TakenAt(sample int64) clock.Time {
 	}
 	return at
 }
+
+// MeasuredFrom is the earliest that anything behind a sensor's interval can have been measured, or Never if nothing is.
+func (v *View) MeasuredFrom(sensor int32) clock.Time {
+	_, _, sample := v.Dated(sensor)
+	if sample == NoSample {
+		return clock.Never
+	} else if v.sampleGroup.Kind == wire.Live {
+		sample = v.store.Sensors[sensor].ReadAt
+	}
+	return v.EarliestMeasurement(sensor, sample)
+}
+
+// EarliestMeasurement is when a sample began, less the age that its source allows it.
+func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
+	return v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength - v.store.Inventory.Sensors[sensor].SampleMayBeOld())
+}

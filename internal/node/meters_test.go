@@ -108,8 +108,13 @@ func (m *meters) pass(d time.Duration) {
 // ask waits for the reply, and checks that it holds the live value at its instant.
 func (m *meters) ask(text string, accuracy float64, deadline time.Duration) *api.Reply {
 	m.t.Helper()
+	return m.request(api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: int(deadline.Milliseconds()), Explain: true})
+}
+
+func (m *meters) request(request api.Request) *api.Reply {
+	m.t.Helper()
 	m.tickets++
-	request := api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: int(deadline.Milliseconds()), Explain: true}
+	text, deadline := request.Query, time.Duration(request.DeadlineMs)*time.Millisecond
 	sent := m.now
 	m.node.Ask(m.now, m.tickets, Ask{Request: request, Left: deadline * 9 / 10})
 	for m.replies[m.tickets] == nil {
@@ -160,7 +165,7 @@ func (m *meters) Command(_ int, c *wire.Command) {
 	if m.busy[meter] {
 		return
 	}
-	request, trip := m.requests[meter], m.trip+m.trip*time.Duration(meter)/500
+	points, request, trip := m.points, m.requests[meter], m.trip+m.trip*time.Duration(meter)/500
 	asked := max(m.now, m.freeAt[request.Line])
 	m.reads, m.longestQueue = m.reads+1, max(m.longestQueue, asked.Sub(m.now))
 	m.busy[meter], m.freeAt[request.Line] = true, asked.Add(trip)
@@ -171,8 +176,10 @@ func (m *meters) Command(_ int, c *wire.Command) {
 		earliest := asked.Add(-request.Period)
 		shown := []clock.Time{earliest, m.now}[m.random.IntN(2)]
 		for _, i := range request.Sensors {
-			report := m.points[i].Report(uint16(i), earliest.Sample(wire.LiveSample), m.now.Sample(wire.LiveSample)+1, m.value(i, shown))
-			m.host.Read(m.now, 0, report, trip)
+			report := points[i].Report(uint16(i), earliest.Sample(wire.LiveSample), m.now.Sample(wire.LiveSample)+1, m.value(i, shown))
+			if len(points) == len(m.points) { // A driver drops the reads of a list that it has replaced.
+				m.host.Read(m.now, 0, report, trip)
+			}
 		}
 	})
 }

@@ -162,3 +162,28 @@ func TestBrokenRateIsNoLongerReliedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFalseReadNeverNarrowsLaterAnswers(t *testing.T) {
+	const point = `avg(level{id="p000"})`
+	m := newMeters(t, meterCount, 300*ms)
+	for _, m.offset = range []float64{0, 30, 0} {
+		m.pass(5 * time.Second)
+		m.ask(point, 0.2, time.Second)
+	}
+	// Each reply is checked against the live value.
+	if refused, _ := m.repeat(50, 700*ms, point, 5, time.Second); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestSampledAfterReadsADeviceWhoseRateWouldDo(t *testing.T) {
+	const point = `avg(level{id="p000"})`
+	m := newMeters(t, meterCount, 300*ms)
+	m.ask(point, 0.2, time.Second)
+	m.pass(100 * ms)
+	m.offset = 30
+	reply := m.request(api.Request{Query: point, Accuracy: api.Within(5), DeadlineMs: 3000, SampledAfter: "now"})
+	if reply.Status != api.Answer || reply.Low < 45 || m.reads > 3 {
+		t.Errorf("%d reads gave %+v", m.reads, reply)
+	}
+}

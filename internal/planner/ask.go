@@ -47,6 +47,8 @@ type waiter struct {
 	payer   payer
 	// A barrier must pass notBefore, which is never before arrived. The instant may be as early as sent, if those two are equal.
 	sent, arrived, notBefore, replyBy clock.Time
+	// floor is Never, or else nothing that was measured before it may be used.
+	floor clock.Time
 
 	// The round has changed since the last fallback was made if outdated is set. The next is not made before nextFallback.
 	outdated     bool
@@ -73,13 +75,14 @@ func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock
 		Ask: ask, ticket: ticket, account: p.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client),
 		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
 	}
-	if sampledAfter != clock.Never {
-		w.notBefore = max(arrived, clock.NoLater(sampledAfter, p.catalog.LongestPeriod(q)))
-		w.sent = w.notBefore
-	}
+	w.floor = sampledAfter
+	w.startAt(p.inventorySince)
 	p.pending++
 	p.enqueue(now, w)
 }
+
+// startAt rules out the instants before a time.
+func (w *waiter) startAt(t clock.Time) { w.sent, w.notBefore = max(w.sent, t), max(w.notBefore, t) }
 
 func (w *waiter) deadline() time.Duration {
 	return time.Duration(w.Request.DeadlineMs) * time.Millisecond

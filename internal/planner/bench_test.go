@@ -35,6 +35,8 @@ type meter struct {
 	trip, actual time.Duration
 	// From the second cutAt on, if that is not zero, nothing is heard of it.
 	cutAt int64
+	// rate is its max_rate, if that is not zero.
+	rate float64
 
 	frames  uint64
 	reports uint32
@@ -90,7 +92,7 @@ func newBench(t *testing.T, meters ...meter) *bench {
 		m.actual = cmp.Or(m.actual, m.trip)
 		sensors = append(sensors, inventory.Sensor{
 			ID: name, Station: name, Quantity: "load", Limits: interval.Interval{Hi: 100},
-			Period: time.Second, MaxRate: math.Inf(1), Cost: cmp.Or(m.cost, 1), Latency: m.trip,
+			Period: time.Second, MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip,
 		})
 	}
 	inv, err := inventory.New(sensors, nil)

@@ -16,7 +16,7 @@ func (p *replier) explain() []api.Explanation {
 	explained := make([]api.Explanation, 0, count)
 	for i := range r.groups {
 		p.eachSensor(p.now, r, &r.groups[i], func(s *setting, sensor int32) {
-			have, basis, seq := s.view.At(sensor)
+			have, basis, seq := s.at(sensor)
 			row := &p.store.Inventory.Sensors[sensor]
 			x := api.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Seq: seq, Why: api.WhyTightEnough}
 			if seq != 0 {
@@ -58,7 +58,7 @@ func (p *replier) list() (certain, possible []string) {
 		g := &p.round.groups[i]
 		whole, first := g.total.known(a), len(possible)
 		p.eachSensor(p.now, p.round, g, func(s *setting, sensor int32) {
-			have, _, _ := s.view.At(sensor)
+			have, _, _ := s.at(sensor)
 			id := p.store.Inventory.Sensors[sensor].ID
 			switch surely, perhaps := a.listed(a.term(sensor, have), whole); {
 			case surely:

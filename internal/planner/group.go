@@ -112,7 +112,7 @@ func (p *Planner) showWitness(r *round, g *group, index int32) {
 }
 
 func (p *Planner) read(now clock.Time, r *round, g *group, part int32) {
-	if p.showWitness(r, g, part); p.readQuickly(now, r, g, part) {
+	if p.showWitness(r, g, part); !r.lane.floored && p.readQuickly(now, r, g, part) {
 		return
 	}
 	var t partTally
@@ -142,7 +142,7 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {
 		g.decimals = new(query.DecimalSum)
 		p.eachSensor(now, r, g, func(s *setting, sensor int32) {
-			have, _, _ := s.view.At(sensor)
+			have, _, _ := s.at(sensor)
 			g.decimals.Add(have, a.question.Weights.Of(sensor))
 		})
 	}

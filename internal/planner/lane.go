@@ -20,6 +20,8 @@ type laneKey struct {
 	class    int
 	// caller is set for queries that list their sensors. That is dear, so they share a round with nobody else.
 	caller caller
+	// floored is set for those with sampled_after, whose rounds ignore evidence that others may use.
+	floored bool
 }
 
 func classOf(deadline time.Duration) int { return int(4 * math.Log2(float64(deadline))) }
@@ -27,6 +29,7 @@ func classOf(deadline time.Duration) int { return int(4 * math.Log2(float64(dead
 // lane is the queries that ask one question with about one deadline. Those that wait together share a round.
 type lane struct {
 	arithmetic
+	floored, detailed bool
 	// deadline is the longest that the lane's queries have had.
 	deadline, openingTime time.Duration
 	// layouts is nil until the first round.
@@ -55,13 +58,16 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 		p.pending-- // The inventory no longer has its sensors. The server's own timer replies.
 		return
 	}
-	key := laneKey{question: q.Key, class: classOf(w.deadline())}
+	key := laneKey{question: q.Key, class: classOf(w.deadline()), floored: w.floor != clock.Never}
+	if key.floored {
+		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))
+	}
 	if w.detailed() {
 		key.caller = caller{w.Client, w.Request.Client, true}
 	}
 	l := p.lanes[key]
 	if l == nil {
-		l = &lane{arithmetic: arithmeticOf(q), openingTime: openingTime(q), nextRound: now, nextRenewal: now}
+		l = &lane{arithmetic: arithmeticOf(q), floored: key.floored, detailed: w.detailed(), openingTime: openingTime(q), nextRound: now, nextRenewal: now}
 		p.lanes[key] = l
 	}
 	if !l.queued {

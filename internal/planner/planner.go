@@ -65,6 +65,8 @@ type Planner struct {
 	// Since steadySince there has been a store to read, and the clock has not stood still. clockLosses is that store's.
 	steadySince clock.Time
 	clockLosses int
+	// inventorySince is when the catalog was taken on. Its sensors may not have been the question's before.
+	inventorySince clock.Time
 
 	lanes   map[laneKey]*lane
 	layouts map[string]*layout
@@ -103,7 +105,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stretched = func() *query.Stretched { return nil }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
+		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, inventorySince: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}
@@ -126,6 +128,9 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 		}
 		p.rounds, p.needs, p.sampleGroups = nil, make([]evidence.Need, len(store.SampleGroups)), make([]sampleGroupSummary, len(store.SampleGroups))
 	}
+	if catalog != p.catalog {
+		p.changeInventory(now, catalog, waiters)
+	}
 	p.catalog, p.store, p.queued = catalog, store, nil
 	clear(p.lanes)
 	clear(p.layouts)
@@ -134,6 +139,25 @@ func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.St
 	}
 	for _, w := range waiters {
 		p.enqueue(now, w)
+	}
+}
+
+// changeInventory keeps each instant with the inventory that was in force at it. The rounds that go on keep the old one.
+func (p *Planner) changeInventory(now clock.Time, catalog *query.Catalog, waiters []*waiter) {
+	p.inventorySince = now
+	for _, r := range p.rounds {
+		r.inventoryUntil = min(r.inventoryUntil, now)
+	}
+	same := map[*query.Question]bool{}
+	for _, w := range waiters {
+		old := w.question
+		q, err := w.Resolve(catalog)
+		if _, known := same[old]; !known {
+			same[old] = err == nil && old.SameSensors(q)
+		}
+		if !same[old] {
+			w.startAt(now)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *setting) readStatus(sensor int32, have interval.Interval) status {
 	}
 	// A device shows a new value only once a period, so a second read this soon would tell little.
 	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.sampleGroup.Period/2
-	if last.Sent && !last.InFlight && fresh || !s.mayFit(state) {
+	if last.Sent && !last.InFlight && fresh && !s.belowFloor(sensor) || !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
@@ -90,7 +90,7 @@ func (rs *reads) reset() {
 // consider takes an idle sensor for which widensOn holds.
 func (rs *reads) consider(s *setting, a arithmetic, sensor int32, term interval.Interval) {
 	state, width := &s.store.Sensors[sensor], s.widthAfterRead(sensor, s.now)
-	if have, _, _ := s.view.At(sensor); have.Width() <= width {
+	if have, _, _ := s.at(sensor); have.Width() <= width {
 		return
 	}
 	first := s.store.Layout.ProbedAs(sensor)

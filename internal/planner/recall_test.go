@@ -54,3 +54,21 @@ func TestPartThatIsIdleForALongDeadlineIsNotRecalledForOneThatItsProbeWouldMiss(
 		t.Error("it is recalled")
 	}
 }
+
+func TestListAddsUpAlthoughAnEarlierTallyWasNarrower(t *testing.T) {
+	near := within(1)
+	near.rate = 2
+	b := newBench(t, near, within(40).cut(2))
+	b.vouchEvery(100)
+	count := request("count(load > 46)", 0, 5000)
+	count.Hurry = true
+	b.send(2100*ms, count)
+	count.List = true
+	b.send(2200*ms, count)
+	// The rate had settled the near one from sample 1. From sample 5 it no longer does.
+	b.after(2900*ms, func() { b.hear(0, b.report(0, 5, 5, true)) })
+	b.runUntil(8 * time.Second)
+	if r := b.replies[len(b.replies)-1]; len(r.Possible) == 0 || float64(len(r.Certain)) != r.Low || float64(len(r.Certain)+len(r.Possible)) != r.High {
+		t.Errorf("got %+v", r)
+	}
+}

@@ -29,6 +29,10 @@ type round struct {
 	nextInstant clock.Time
 	// waitUntil is later than the instant if the round may wait for later samples.
 	waitUntil clock.Time
+	// floor is the latest of its waiters', if its lane is floored.
+	floor clock.Time
+	// inventoryUntil is when its inventory was replaced, or Never.
+	inventoryUntil clock.Time
 	// clockLosses is the store's when the round began.
 	clockLosses int
 	groups      []group
@@ -52,17 +56,21 @@ type round struct {
 
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	instant := p.instantFor(waiters)
-	r := &round{lane: l, instant: instant, nextInstant: instant.At, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
+	r := &round{lane: l, instant: instant, nextInstant: instant.At, inventoryUntil: clock.Never, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
+	r.floor = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.floor, b.floor) }).floor
 	r.waitUntil, r.nextReread = p.waitUntil(now, r), instant.At.Add(longestWait)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At}
-		layout.used, g.memory = now, layout.memoryOf(now, l.question)
+		// An earlier round's tally may rest on evidence that a list would no longer show, or that is below the floor.
+		if layout.used = now; !l.detailed && !l.floored {
+			g.memory = layout.memoryOf(now, l.question)
+		}
 		p.readAll(now, r, g)
 		p.noteDemand(r, g)
 	}
@@ -104,8 +112,8 @@ func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
 
 // look takes in what has arrived for a round, and acts on it.
 func (p *Planner) look(now clock.Time, r *round) {
-	if r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory {
-		// The evidence about its instant can no longer be told.
+	if r.clockLosses != p.store.ClockLosses || now.Sub(r.instant.At) > evidence.Memory || r.nextInstant > r.inventoryUntil {
+		// The evidence about its instant can no longer be told, or the instant that it needs is of another inventory.
 		for _, w := range r.waiters {
 			w.notBefore = now
 			p.enqueue(now, w)
@@ -135,6 +143,9 @@ func (p *Planner) look(now clock.Time, r *round) {
 func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	if changed || now >= r.replyBy {
 		p.settle(now, r, false)
+	}
+	for i := 0; changed && r.lane.floored && len(r.waiters) > 0 && i < len(r.groups); i++ {
+		p.passOldSamples(now, r, &r.groups[i])
 	}
 	for i := 0; changed && len(r.waiters) > 0 && !r.moving() && i < len(r.groups); i++ {
 		p.tighten(now, r, &r.groups[i])

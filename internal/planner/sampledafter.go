@@ -3,7 +3,46 @@ package planner
 import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
+
+// A query with sampled_after has a floor. To its round, evidence that may have been measured before that is no evidence:
+// the sensor stands at its limits, and is probed or vouched for like any other of which nothing is known.
+
+// dated is View.Dated, for the evidence that the round may use.
+func (s *setting) dated(sensor int32) (interval.Interval, evidence.Basis, int64) {
+	if s.belowFloor(sensor) {
+		return s.store.Sensors[sensor].Limits, evidence.Missing, evidence.NoSample
+	}
+	return s.view.Dated(sensor)
+}
+
+// at is the same for View.At.
+func (s *setting) at(sensor int32) (interval.Interval, evidence.Basis, uint32) {
+	if s.belowFloor(sensor) {
+		return s.store.Sensors[sensor].Limits, evidence.Missing, 0
+	}
+	return s.view.At(sensor)
+}
+
+func (s *setting) belowFloor(sensor int32) bool {
+	return s.round.lane.floored && s.view.MeasuredFrom(sensor) < s.round.floor
+}
+
+// passOldSamples moves a round on if a sample from before its floor may still be current, since no probe helps with that.
+func (p *Planner) passOldSamples(now clock.Time, r *round, g *group) {
+	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, _ *status) bool {
+		view := &s.view
+		if view.Known && s.now < s.silentAt && s.sampleGroup.Kind != wire.Live && view.EarliestMeasurement(sensor, view.First) < r.floor {
+			if next := r.pastBoundary(view); next.Add(batchTimeOf(s.linkTrip)) < r.replyBy {
+				r.nextInstant = max(r.nextInstant, next)
+			}
+		}
+		return true
+	})
+}
 
 // refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
 // Older ones must not be mistaken for those, so every sensor stands at its limits.

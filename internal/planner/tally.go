@@ -101,7 +101,7 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 	members, unread, counting := g.members[part.first:part.end], part.everyone(), a.question.Aggregate == query.Count
 	// plain joins the terms that will stay as they are unless they are probed.
 	plain, stride, oldest := a.none(), int32(0), evidence.NoSample
-	if counting && s.view.Known {
+	if counting && s.view.Known && !r.lane.floored {
 		sides := s.view.Sides(members, a.cut)
 		if under := a.question.Under; under != nil {
 			sides = sides.Outside(s.view.Sides(members, under.Cut()))
@@ -121,8 +121,8 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 		sensor := members[bits.TrailingZeros32(unread)]
 		have, basis, held := s.view.Held(sensor)
 		sample := s.view.Last
-		if !held {
-			have, basis, sample = s.view.Dated(sensor)
+		if !held || r.lane.floored {
+			have, basis, sample = s.dated(sensor)
 		}
 		oldest = min(oldest, sample)
 		term := a.term(sensor, have)

@@ -136,12 +136,12 @@ func (c *Catalog) selected(text string, pause Pause, find func(*meter) (*selecti
 	return c.cache.add(e)
 }
 
-// LongestPeriod is how long it takes for all of a question's sensors to take a new sample.
-func (c *Catalog) LongestPeriod(q *Question) (longest time.Duration) {
-	sensors := c.Inventory().Sensors
+// TimeToSample is how long it takes until all of the question's sensors can show a new measurement.
+func (q *Question) TimeToSample() (longest time.Duration) {
+	sensors := q.inventory.Sensors
 	for _, set := range q.Sets {
 		for _, sensor := range set.Members {
-			longest = max(longest, sensors[sensor].Period)
+			longest = max(longest, sensors[sensor].Period+sensors[sensor].SampleMayBeOld())
 		}
 	}
 	return longest

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 )
@@ -25,6 +26,12 @@ func (h hearing) admit(t *trial) *instantSearch {
 		if flaw := in.flaw(&in.claims[i]); flaw != "" {
 			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
 		}
+	}
+	if age := time.Duration(r.SampleAgeMs) * time.Millisecond; t.Request.SampledAfter == "now" && age > t.Received-t.Sent+h.ClockError+clockDrift(age) {
+		h.offences.add(t, stale, "it rests on a sample that is %v old, despite sampled_after", age)
+	}
+	if flaw := in.listFlaw(); flaw != "" {
+		h.offences.add(t, wrong, "%s", flaw)
 	}
 	// A server without a quorum, or without the time, has nothing to explain.
 	if t.Request.Explain && (len(r.Explain) > 0 || r.Status == api.Answer) {
@@ -53,6 +60,26 @@ func (in *instantSearch) flaw(claim *api.Group) string {
 		return fmt.Sprintf("is answered with width %.17g", s.width())
 	case decision.operator != "" && (claim.Verdict == api.Unknown || string(claim.Verdict) != decision.verdict(s.low, s.high)):
 		return fmt.Sprintf("is answered with the verdict %q, which %v does not prove", claim.Verdict, s)
+	}
+	return ""
+}
+
+// clockDrift is more than a server's clock gains on the sender's in that time.
+func clockDrift(d time.Duration) time.Duration { return d / 500 }
+
+// listFlaw says how a count's lists contradict its bounds, if they do. A refusal may have had no time for lists.
+func (in *instantSearch) listFlaw() string {
+	r := in.Reply
+	certain, listed := float64(len(r.Certain)), float64(len(r.Certain)+len(r.Possible))
+	if !in.Request.List || in.question.aggregate != "count" || r.Status != api.Answer && listed == 0 {
+		return ""
+	}
+	var total span
+	for _, claim := range in.claims {
+		total = span{total.low + claim.Low, total.high + claim.High}
+	}
+	if total != (span{certain, listed}) {
+		return fmt.Sprintf("its lists add up to %v", span{certain, listed})
 	}
 	return ""
 }

@@ -246,11 +246,34 @@ func TestBadAndOutOfRangeReadings(t *testing.T) {
 		{"stretched too far", "bad refusal", 400, asked(20100, "sum(load)", 5, 61, 470, blocked, named)},
 		{"too soon to be known", "", 400, asked(10100, "sum(load)", 100, 61, 161)},
 		{"refusal for a bad reading", "", math.NaN(), asked(20100, "sum(load)", 5, 61, 161, blocked)},
+		{"one end of the limits for a bad reading", "dropped", math.NaN(), asked(20100, "sum(load)", 5, 61, 62)},
 		{"refusal long before it", "bad refusal", math.NaN(), asked(5100, "sum(load)", 5, 61, 161, blocked)},
 	} {
 		run := smallRun(t, c.record)
 		run.Truth[2].Values = append(slices.Repeat([]float64{30}, 10), c.reading)
 		if r := Judge(run); len(r.Offences) > 0 != (c.want != "") || c.want != "" && r.Offences[0].Kind != c.want {
+			t.Errorf("%s: want %q, got %v", c.name, c.want, r)
+		}
+	}
+}
+
+func TestOptionsOfAQueryAreJudged(t *testing.T) {
+	aged := func(ageMs int64) func(*Record) {
+		return func(r *Record) { r.Request.SampledAfter, r.Reply.SampleAgeMs = "now", ageMs }
+	}
+	listing := func(certain, possible []string) func(*Record) {
+		return func(r *Record) { r.Request.List, r.Reply.Certain, r.Reply.Possible = true, certain, possible }
+	}
+	for _, c := range []struct {
+		name, want string
+		record     Record
+	}{
+		{"sampled since", "", asked(2100, "sum(load)", 5, 88, 92, deadline(2000), taking(1100), aged(1000))},
+		{"sampled before", "stale", asked(2100, "sum(load)", 5, 88, 92, deadline(2000), taking(1100), aged(1200))},
+		{"lists that add up", "", asked(2100, "count(load > 20)", 1, 1, 2, listing([]string{"b"}, []string{"c"}))},
+		{"lists that do not", "wrong", asked(2100, "count(load > 20)", 1, 2, 2, listing([]string{"b"}, []string{"c"}))},
+	} {
+		if r := Judge(smallRun(t, c.record)); len(r.Offences) > 0 != (c.want != "") || c.want != "" && r.Offences[0].Kind != c.want {
 			t.Errorf("%s: want %q, got %v", c.name, c.want, r)
 		}
 	}

@@ -9,6 +9,9 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
+// rateTrusted is how long a declared rate may stand in for samples that are not known.
+const rateTrusted = 5 * time.Second
+
 // spell is a run of one sensor's samples that are all bad, or all beyond the same limit.
 type spell struct {
 	period
@@ -49,6 +52,13 @@ func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 			next.most = next.least
 		}
 		last := len(spells) - 1
+		if !next.outside && last >= 0 && spells[last].until == next.from {
+			// A bad reading does not end the stretch of the one before.
+			if next.most = spells[last].most; !spells[last].outside {
+				spells[last].until = next.until
+				continue
+			}
+		}
 		if last < 0 || spells[last].until != next.from || spells[last].outside != next.outside || (spells[last].most.low < limits.low) != (next.most.low < limits.low) {
 			spells = append(spells, next)
 			continue
@@ -89,9 +99,9 @@ func (h hearing) unreadable(in *instantSearch, t *track, unknown []bound) []boun
 	return unknown
 }
 
-// outOfRange is the sensors that have read outside their limits for so long, with no fault in the way, that every server must know.
+// knownSpoiled is the sensors that have read badly, or outside their limits, for so long and with no fault in the way, that every server must know.
 // An on-demand sensor is never among them, since no query may have needed it.
-func (h hearing) outOfRange(in *instantSearch, t *track) (known []bound) {
+func (h hearing) knownSpoiled(in *instantSearch, t *track) (known []bound) {
 	if !in.ordered() || in.excused {
 		return nil
 	}
@@ -102,7 +112,11 @@ func (h hearing) outOfRange(in *instantSearch, t *track) (known []bound) {
 			return f.struck[sensor] && (period{f.from, f.until + h.Inventory.Sensors[sensor].Period}).touches(lately)
 		}
 		for _, s := range h.spells[sensor] {
-			if s.outside && s.covers(lately) && h.Inventory.Sensors[sensor].Read != inventory.OnDemand && !slices.ContainsFunc(h.faults.field, struck) {
+			told := lately
+			if !s.outside && !math.IsInf(h.Inventory.Sensors[sensor].MaxRate, 1) {
+				told.from -= rateTrusted // A sensor that holds no promise tells nobody, and its rate stands in meanwhile.
+			}
+			if s.covers(told) && h.Inventory.Sensors[sensor].Read != inventory.OnDemand && !slices.ContainsFunc(h.faults.field, struck) {
 				known = append(known, bound{place, s.least})
 			}
 		}
@@ -113,8 +127,8 @@ func (h hearing) outOfRange(in *instantSearch, t *track) (known []bound) {
 // judgeNaming requires a reply to name the sensors that are out of range, unless its list is full.
 func (h hearing) judgeNaming(in *instantSearch) {
 	for _, t := range h.tracks {
-		for _, b := range h.outOfRange(in, t) {
-			if id := h.Inventory.Sensors[t.sensors[b.place]].ID; len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {
+		for _, b := range h.knownSpoiled(in, t) {
+			if id := h.Inventory.Sensors[t.sensors[b.place]].ID; b.span != t.limits[b.place] && len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {
 				h.offences.add(in.trial, dropped, "%s reads outside its limits, and is not named", id)
 			}
 		}

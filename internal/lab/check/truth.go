@@ -168,11 +168,16 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		if said := (span{e.Low, e.High}); !said.covers(at(now), 0) && !said.covers(at(now-h.skew), 0) {
 			return nothingHolds, objection{e.Sensor, at(now)}
 		}
+		// What it says of this sensor must also be true of a sample that was taken after the query was sent.
+		older := in.Request.SampledAfter == "now" && truth.TakenAt(truth.SampleAt(now, spec.Period), spec.Period) < in.Sent-h.ClockError
+		if older && (e.Low > spec.Limits.Lo || e.High < spec.Limits.Hi) {
+			return nothingHolds, objection{e.Sensor + ", which had taken no new sample,", at(now)}
+		}
 	}
 	silent := h.outOfReach(h.faults.silence(in.trial))
 	for i, t := range h.tracks {
 		unknown := silent[i]
-		for _, b := range h.outOfRange(in, t) {
+		for _, b := range h.knownSpoiled(in, t) {
 			unknown = with(unknown, b)
 		}
 		if unknown == nil {

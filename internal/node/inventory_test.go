@@ -1,0 +1,54 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/query"
+)
+
+// retire gives the meters' server an inventory in which their station has lost the last point, and returns when it has taken that on.
+func (m *meters) retire() clock.Time {
+	sensors := m.catalog.Inventory().Sensors
+	catalog := query.NewCatalog(testtool.MustGet(inventory.New(sensors[:len(sensors)-1:len(sensors)-1], nil)))
+	catalog.Version = 2
+	m.node.Built(m.now, Prepare(catalog, 2, m.node.Grid))
+	for m.node.Grid.Version != 2 {
+		m.pass(ms)
+	}
+	return m.now
+}
+
+func TestNewInventoryIsNeverJoinedToAnEarlierInstant(t *testing.T) {
+	request := api.Request{Query: "sum(level)", Accuracy: api.Within(500), DeadlineMs: 3000}
+	check := func(reply *api.Reply, changedAt clock.Time) {
+		t.Helper()
+		if reply == nil || reply.InventoryVersion != 2 || reply.InstantMs < changedAt.Sub(0).Milliseconds() {
+			t.Errorf("after a change at %v, got %+v", changedAt.Sub(0), reply)
+		}
+	}
+	m := newMeters(t, meterCount, time.Second)
+	m.node.Ask(m.now, 1000, Ask{Request: request, Left: 2900 * ms})
+	m.pass(300 * ms)
+	changedAt := m.retire()
+	m.pass(3 * time.Second)
+	check(m.replies[1000], changedAt)
+
+	m = newMeters(t, meterCount, 20*ms)
+	changedAt = m.retire()
+	m.pass(50 * ms)
+	request.SpentMs, request.AgeMs = 1000, 1000
+	check(m.request(request), changedAt)
+}
+
+func TestSampledAfterWaitsOutTheCacheOfAnOPCUAServer(t *testing.T) {
+	v := testtool.MustGet(inventory.Read(strings.NewReader("id,quantity,min,max,period_ms,source\nf,load,0,9,2000,OPC.TCP://plc?node=i=1\n")))
+	if got := testtool.MustGet(query.NewCatalog(v).Resolve("sum(load)", false)).TimeToSample(); got != 4*time.Second {
+		t.Errorf("it waits %v", got)
+	}
+}

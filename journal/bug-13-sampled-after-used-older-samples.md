@@ -1,0 +1,19 @@
+# `sampled_after` answered from older samples
+
+**Found by** the checks of the record of requests, of the evidence and of the devices.
+
+**How it showed.** With `sampled_after: "now"`, a sensor with a `max_rate` was answered from a sample 2 s older than the query, and an
+on-demand device was not read at all. An OPC UA value that its server stamped before the query gave `[900, 900]` for 0.
+A patch that brought in a sensor with a longer period gave its old sample.
+
+**Cause.** The option only put the instant off by the longest period, worked out once. Evidence that a rate had widened to that instant still counted.
+
+**Fix.** The waiter keeps a floor, and works out its wait each time that it is queued. Such queries have lanes of their own, whose rounds
+take evidence from before the floor for none, use no cached tallies, and move their instant past a sample that is too old.
+A live read is dated by the earliest that its value can have been true. A periodic OPC UA sample may be a period older than its period's start.
+
+**Tests.** `TestSampledAfterLetsNoRateStandInForANewSample`, `TestSampledAfterReadsADeviceWhoseRateWouldDo` and
+`TestSampledAfterWaitsOutTheCacheOfAnOPCUAServer`. The checker now holds `sample_age_ms` and each explanation to `sampled_after`, so every simulation judges it.
+
+**Cost.** These queries probe more, and wait two periods for a periodic OPC UA sensor even if its server has no cache.
+Sending each sample's age would spare that, at a cost in bytes for every sample.
