@@ -18,6 +18,8 @@ interface Reply {
   sample_age_ms?: number;
   probed: number;
   cost: number;
+  inventory_version?: number;
+  blockers?: string[];
   blocked_stations?: { station: string; sensors: string[]; silent_ms: number }[];
   out_of_range?: string[];
   reachable?: { sensors: number; low: number; high: number };
@@ -52,12 +54,24 @@ interface Explanation {
   why: string;
 }
 
+/** A reply that explains a card's question. */
+interface Explained {
+  reply: Reply;
+  sensors: Explanation[];
+  /** Whether it or the card is a refusal, and whether the card may have slow sensors that it did not name. */
+  refused: boolean;
+  cut: boolean;
+  ageMs: () => number;
+  timeoutMs: number;
+}
+
 interface Field {
   stations: number;
   stations_synced: number;
   unreachable: number;
   unreachable_sensors?: { sensor: string; station: string; silent_ms: number }[];
   out_of_range: number;
+  out_of_range_sensors?: string[];
   probes: number;
   pushes: number;
   vouches: number;
@@ -98,16 +112,29 @@ interface Cost {
   shared_cost: number;
 }
 
-interface Costs {
+interface Gaps {
+  missing_servers: number[];
+  kept_from_ms?: number;
+  stopped_at_ms?: number;
+  damaged?: boolean;
+}
+
+interface Costs extends Gaps {
   from_ms?: number;
   until_ms?: number;
   all: Cost;
   questions: Cost[];
   clients: Cost[];
-  missing_servers: number[];
 }
 
-interface Refusals {
+interface Blocker {
+  name: string;
   refusals: number;
-  sensors: { name: string; refusals: number; alone?: number }[];
+  alone?: number;
+}
+
+interface Refusals extends Gaps {
+  refusals: number;
+  stations: Blocker[];
+  sensors: Blocker[];
 }

@@ -2,6 +2,7 @@
 import { Card } from "./card.js";
 import { find } from "./dom.js";
 import { go, keyOf, MAX_QUESTIONS, readPlace } from "./link.js";
+import { giveBack } from "./question.js";
 
 /** @type {Map<string, Card>} */
 let cards = new Map();
@@ -65,6 +66,7 @@ function newCard(question, chosenChanged) {
   /** @type {Card} */
   const card = new Card(question, {
     changed: () => card === chosenCard && chosenChanged(),
+    mistaken: () => giveBack(question),
     choose: () => go({ chosen: indexOf(question) }),
     stop: () => {
       const { questions, chosen } = readPlace();

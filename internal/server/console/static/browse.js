@@ -1,12 +1,15 @@
 // The quantities and labels that can be asked about. Picking one starts a question.
 import { button, find, make } from "./dom.js";
-import { naturally, number } from "./format.js";
+import { counted, naturally, number } from "./format.js";
 import { draft, questionAbout } from "./question.js";
+
+/** The lists that are open, which a new inventory must not close. */
+const opened = new Set();
 
 /** @param {Catalog} catalog */
 export function showCatalog({ quantities = [] }) {
   find("#catalog").replaceChildren(...quantities.map(({ name, unit, sensors, min, max, labels = [] }) => {
-    const about = make("span", `${number(sensors)} sensors, from ${number(min, 6)} to ${number(max, 6)} ${unit}`);
+    const about = make("span", `${counted(sensors, "sensor")}, from ${number(min, 6)} to ${number(max, 6)} ${unit}`);
     const section = make("section", make("h2", button(name, () => draft(questionAbout(name))), about), ...labels.map((label) => valuesOf(name, label)));
     [about.className, section.className] = ["muted", "panel"];
     return section;
@@ -19,10 +22,13 @@ export function showCatalog({ quantities = [] }) {
  */
 function valuesOf(quantity, { name, distinct, values }) {
   const shown = values.length < distinct ? `, the first ${number(values.length)} shown` : "";
-  const list = make("details", make("summary", `${name}: ${number(distinct)} ${distinct === 1 ? "value" : "values"}${shown}`));
+  const list = make("details", make("summary", `${name}: ${counted(distinct, "value")}${shown}`));
   list.addEventListener("toggle", () => list.append(
     button(`by (${name})`, () => draft(`${questionAbout(quantity)} by (${name})`)),
     ...values.toSorted(naturally).map((value) => button(value, () => draft(questionAbout(quantity, name, value)))),
   ), { once: true });
+  const key = JSON.stringify([quantity, name]);
+  list.toggleAttribute("open", opened.has(key));
+  list.addEventListener("toggle", () => (list.hasAttribute("open") ? opened.add(key) : opened.delete(key)));
   return list;
 }

@@ -1,6 +1,8 @@
 // One question on the board: its watch, its latest reply, and its last minute.
-import { findAs, setText } from "./dom.js";
-import { duration, interval, naturally, number, outcomeOf, someOf } from "./format.js";
+import { findAs, make, setText } from "./dom.js";
+import { explain } from "./explain.js";
+import { counted, duration, groupName, interval, naturally, number, outcomeOf, REASONS, someOf } from "./format.js";
+import { sleep } from "./http.js";
 import { WINDOW_MS } from "./plot.js";
 import { watch } from "./watch.js";
 
@@ -10,35 +12,33 @@ const EXPLAIN_EVERY_MS = 2000;
 // A reader would not expect a sample to be older than this.
 const OLD_SAMPLE_MS = 2000;
 
-/** @type {Record<string, string>} */
-const REASONS = {
-  unreachable: "Some sensors cannot be reached.",
-  too_slow: "Some sensors did not reply within the deadline.",
-  no_quorum: "This server cannot reach a majority of the cluster.",
-  overloaded: "The servers, or this token's budget, have no room.",
-  no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
-};
-
 export class Card {
   /** @type {Reply | undefined} only while it is current */
   reply;
   /** @type {Step[]} */
   steps = [];
-  #mode = "";
-  #watching = new AbortController();
+  /** @type {Explained | undefined} only while it is current */
+  explained;
+  /** How many the question had, when that was last known. */
+  sensors = 0;
+  /** @type {AbortController | undefined} */
+  #watching;
+  /** @type {AbortController | undefined} */
+  #explaining;
   #ageMs = () => 0;
   #lastsMs = 0;
 
   /**
    * @param {Question} question
-   * @param {{changed: () => void, choose: () => void, stop: () => void}} on
+   * @param {{changed: () => void, choose: () => void, stop: () => void, mistaken: () => void}} on
    */
   constructor(question, on) {
     this.question = question;
     this.changed = on.changed;
+    this.mistaken = on.mistaken;
     this.element = /** @type {HTMLElement} */ (findAs("#card", HTMLTemplateElement).content.firstElementChild?.cloneNode(true));
     this.chooser = findAs(".asked", HTMLButtonElement, this.element);
-    this.chooser.textContent = question.query;
+    this.chooser.append(make("span", question.query));
     this.chooser.addEventListener("click", on.choose);
     const stop = findAs(".stop", HTMLButtonElement, this.element);
     stop.setAttribute("aria-label", `Stop ${question.query}`);
@@ -47,25 +47,47 @@ export class Card {
 
   /** @param {"paused" | "plain" | "explained"} mode */
   run(mode) {
-    if (mode === this.#mode) return;
-    this.#mode = mode;
-    this.#watching.abort();
-    this.#watching = new AbortController();
+    this.#watching = switched(this.#watching, mode !== "paused", (signal) => this.#watch(signal));
+    this.#explaining = switched(this.#explaining, mode === "explained", (signal) => this.#explain(signal));
+    if (mode !== "explained") this.explained = undefined;
+    if (mode === "paused") this.#show(undefined, "ASKING", "Waiting for the first reply.");
+  }
+
+  /** @param {AbortSignal} signal */
+  #watch(signal) {
     this.#show(undefined, "ASKING", "Waiting for the first reply.");
-    if (mode === "paused") return;
-    const [explain, { deadline_ms }] = [mode === "explained", this.question];
-    const everyMs = explain ? EXPLAIN_EVERY_MS : REPLY_EVERY_MS;
-    this.#lastsMs = Math.max(everyMs, deadline_ms) + deadline_ms;
-    watch(this.question, { everyMs, explain, signal: this.#watching.signal }, (reply, ageMs) => {
+    watch(this.question, { everyMs: REPLY_EVERY_MS, signal }, (reply, ageMs) => {
       this.#ageMs = ageMs;
+      // The next is asked when it is due, or now, and is given a little time to wait for a connection.
+      this.#lastsMs = Math.max(REPLY_EVERY_MS, ageMs()) + this.question.deadline_ms + REPLY_EVERY_MS;
+      this.sensors = reply.sensors || this.sensors;
       this.#remember(reply);
       this.#show(reply, outcomeOf(overall(reply)), meaningOf(reply));
-    }, (mistake) => this.#show(undefined, "✕ MISTAKE", mistake));
+    }, (mistake) => {
+      this.#show(undefined, "✕ MISTAKE", mistake);
+      this.mistaken();
+    });
+  }
+
+  /** @param {AbortSignal} signal */
+  async #explain(signal) {
+    while (!signal.aborted) {
+      const explained = this.reply?.sensors ? await explain(this, signal).catch(() => undefined) : undefined;
+      if (signal.aborted) return;
+      this.explained = explained;
+      this.showAge();
+      this.changed();
+      await sleep(explained ? EXPLAIN_EVERY_MS - explained.ageMs() : REPLY_EVERY_MS);
+    }
   }
 
   /** Also withdraws a reply once the next is overdue, as it is when the page has been frozen. */
   showAge() {
     if (this.reply && this.#ageMs() > this.#lastsMs) this.#show(undefined, "ASKING", "The last reply is too old to show.");
+    if (this.explained && this.explained.ageMs() > EXPLAIN_EVERY_MS + this.explained.timeoutMs) {
+      this.explained = undefined;
+      this.changed();
+    }
     const { accuracy, deadline_ms } = this.question;
     const terms = [accuracy && `within ${accuracy}`, `deadline ${number(deadline_ms)} ms`, this.reply && `asked ${duration(this.#ageMs())} ago`];
     const sampleAgeMs = this.reply?.sample_age_ms ?? 0;
@@ -101,6 +123,20 @@ export class Card {
 }
 
 /**
+ * Starts or ends some work, unless it is as wanted already.
+ * @param {AbortController | undefined} running
+ * @param {boolean} wanted
+ * @param {(signal: AbortSignal) => void} start
+ */
+function switched(running, wanted, start) {
+  if (!wanted) return void running?.abort();
+  if (running) return running;
+  const started = new AbortController();
+  start(started.signal);
+  return started;
+}
+
+/**
  * A decision by groups is yes if any group is, whatever became of the others, and no if they all are.
  * @param {Reply} reply
  */
@@ -125,6 +161,6 @@ function tallyOf(groups) {
   const outcomes = groups.map(({ status, verdict }) => (status === "answer" ? verdict ?? "answered" : "refused"));
   const kinds = groups.some(({ verdict }) => verdict) ? ["yes", "no", "refused"] : ["answered", "refused"];
   const counts = kinds.map((kind) => `${number(outcomes.filter((outcome) => outcome === kind).length)} ${kind}`);
-  const yes = groups.filter(({ verdict }) => verdict === "yes").map(({ value }) => value).sort(naturally);
-  return `${yes.length > 0 ? `Yes for ${someOf(yes)}. ` : ""}${number(groups.length)} groups: ${counts.join(", ")}.`;
+  const yes = groups.filter(({ verdict }) => verdict === "yes").map(({ value }) => groupName(value)).sort(naturally);
+  return `${yes.length > 0 ? `Yes for ${someOf(yes)}. ` : ""}${counted(groups.length, "group")}: ${counts.join(", ")}.`;
 }

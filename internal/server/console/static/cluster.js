@@ -1,6 +1,6 @@
 // Servers, stations, and field cost against streaming.
 import { find, findAs, setText, showFigures } from "./dom.js";
-import { duration, number, someOf } from "./format.js";
+import { counted, duration, number, someOf } from "./format.js";
 import { Plot, WINDOW_MS } from "./plot.js";
 import { showTable } from "./table.js";
 
@@ -33,7 +33,7 @@ function showConnection(status) {
   const up = servers.filter(({ reachable }) => reachable).length;
   const well = Boolean(status?.ready) && up === servers.length;
   let text = "No connection to this page's server";
-  if (status?.ready) text = `${up} of ${servers.length} servers up · ${number(status.sensors)} sensors`;
+  if (status?.ready) text = `${up} of ${servers.length} servers up · ${counted(status.sensors, "sensor")}`;
   else if (status) text = `Server ${status.server} does not hear a majority, or has not caught up`;
   setText("#connection", well ? text : `✕ ${text}`);
   find("#connection").classList.toggle("alarm", !well);
@@ -77,8 +77,10 @@ function continues(field) {
 
 /** @param {Field | undefined} field */
 function showStations(field) {
+  const listed = field?.unreachable_sensors?.length ?? 0;
   setText("#stations-summary", !field ? "Nothing is known until this server is ready." :
     `${number(field.stations_synced)} of ${number(field.stations)} are heard. Unreachable sensors: ${number(field.unreachable)}.` +
+    (listed < field.unreachable ? ` Only the first ${number(listed)} are listed.` : "") +
     (field.out_of_range ? ` Outside their limits: ${number(field.out_of_range)}.` : ""));
   /** @type {Map<string, {ids: string[], silentMs: number}>} */
   const stations = new Map();

@@ -41,6 +41,15 @@ export function setText(selector, text, within = document) {
 
 /**
  * @param {string} selector
+ * @param {string} text hides it, if empty
+ */
+export function showNotice(selector, text) {
+  setText(selector, text);
+  find(selector).hidden = text === "";
+}
+
+/**
+ * @param {string} selector
  * @param {Record<string, string>} figures
  */
 export function showFigures(selector, figures) {

@@ -40,10 +40,40 @@ export function words(code = "") {
   return code.replaceAll("_", " ");
 }
 
-/** @param {string[]} ids */
-export function someOf(ids) {
-  return ids.slice(0, 5).join(", ") + (ids.length > 5 ? ` and ${ids.length - 5} more` : "");
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function counted(count, noun) {
+  return `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
+
+/** A reply names no more blockers than this, and no more sensors that are out of range. */
+export const MOST_NAMED = 100;
+
+/**
+ * @param {string[]} names
+ * @param {boolean} cut whether there may be others
+ */
+export function someOf(names, cut = false) {
+  const rest = names.length > 5 ? ` and ${cut ? "at least " : ""}${names.length - 5} more` : "";
+  return names.slice(0, 5).join(names.some((name) => name.includes(",")) ? "; " : ", ") + rest;
+}
+
+/** @param {string} value is empty for the sensors that lack the label */
+export function groupName(value) {
+  return value || "(none)";
+}
+
+/** @type {Record<string, string>} */
+export const REASONS = {
+  unreachable: "Some sensors are silent, read badly or outside their limits, or are out of service.",
+  too_slow: "Some sensors did not reply within the deadline.",
+  no_quorum: "This server cannot reach a majority of the cluster, or has not caught up.",
+  overloaded: "The servers, or this token's budget, have no room.",
+  no_server: "This page has lost its server, or had no reply in time. It keeps asking.",
+  no_token: "This page needs a token.",
+};
 
 /** Orders text as people do, with 9 before 10. */
 export const naturally = new Intl.Collator("en", { numeric: true }).compare;

@@ -3,6 +3,9 @@ import { find, findAs, setText } from "./dom.js";
 /** The server's complaint about a request. */
 export class Mistake extends Error {}
 
+/** Calls fail at once while a token is asked for, so that nothing old stays on show behind the dialog. */
+export class NoToken extends Error {}
+
 const dialog = findAs("#sign-in", HTMLDialogElement);
 dialog.addEventListener("cancel", (event) => event.preventDefault());
 find("#sign-in form").addEventListener("submit", () => {
@@ -15,7 +18,6 @@ find("#sign-in form").addEventListener("submit", () => {
 function askForToken(rejected) {
   setText("#sign-in-note", rejected ? "That token was not accepted." : "It is kept only until this tab is closed.");
   if (!dialog.open) dialog.showModal();
-  return new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
 }
 
 /**
@@ -24,13 +26,14 @@ function askForToken(rejected) {
  * @param {RequestInit} options
  */
 export async function call(path, options) {
+  if (dialog.open) throw new NoToken("This page needs a token.");
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
   if (response.ok) return response;
   const { error } = await response.json(); // A proxy's own page is not JSON, and throws.
   if (response.status === 401) {
-    if (token === sessionStorage.getItem("token")) await askForToken(token !== null);
-    throw new Error(error);
+    if (token === sessionStorage.getItem("token")) askForToken(token !== null);
+    throw new NoToken(error);
   }
   throw response.status < 500 ? new Mistake(error) : new Error(error);
 }

@@ -1,8 +1,8 @@
 // A question's sensors, each drawn as its interval. Drawing is bounded by pixels, not by sensors.
 import { find, findAs, setText } from "./dom.js";
-import { interval, number, words } from "./format.js";
+import { TROUBLES } from "./explain.js";
+import { counted, interval, number, words } from "./format.js";
 import { Plot } from "./plot.js";
-import { TROUBLES } from "./repairs.js";
 
 const ZOOMED_SENSORS = 300;
 
@@ -11,7 +11,7 @@ const ORDERS = { value: (s) => s.low + s.high, width: (s) => s.high - s.low };
 
 const canvas = findAs("#intervals", HTMLCanvasElement);
 const order = findAs("#order", HTMLSelectElement);
-/** @type {Reply | undefined} */
+/** @type {Explained | undefined} */
 let current;
 /** @type {Explanation[]} */
 let shown = [];
@@ -24,14 +24,22 @@ let area = { left: 0, right: 1 };
 order.addEventListener("change", () => arrange());
 find("#zoom-out").addEventListener("click", () => zoomTo(undefined));
 canvas.addEventListener("pointerleave", () => point(undefined));
-canvas.addEventListener("pointermove", (event) => point((event.offsetX - area.left) / (area.right - area.left)));
-canvas.addEventListener("click", zoomIn);
+canvas.addEventListener("pointermove", pointAt);
+canvas.addEventListener("click", (event) => {
+  pointAt(event); // A finger has not moved there first.
+  zoomIn();
+});
 canvas.addEventListener("keydown", ({ key }) => {
   const step = Math.max(1 / shown.length, 1 / ZOOMED_SENSORS);
   if (key === "ArrowRight") point((pointer ?? -step / 2) + step);
   if (key === "ArrowLeft") point((pointer ?? 1 + step / 2) - step);
   if (key === "Enter") zoomIn();
 });
+
+/** @param {MouseEvent} event */
+function pointAt(event) {
+  point((event.offsetX - area.left) / (area.right - area.left));
+}
 
 function zoomIn() {
   if (pointer !== undefined && shown.length > ZOOMED_SENSORS) zoomTo(Math.round(pointer * (shown.length - ZOOMED_SENSORS)));
@@ -42,9 +50,10 @@ export function resetIntervals() {
   zoomTo(undefined);
 }
 
-/** @param {Reply | undefined} reply */
-export function showIntervals(reply) {
-  current = reply;
+/** @param {Explained | undefined} explained */
+export function showIntervals(explained) {
+  if (explained === current) return;
+  current = explained;
   arrange();
 }
 
@@ -56,20 +65,20 @@ function zoomTo(first) {
 }
 
 function arrange() {
-  const all = current?.explain ?? [];
+  const all = current?.sensors ?? [];
   const key = ORDERS[order.value];
   shown = key ? all.toSorted((a, b) => key(a) - key(b)) : all;
   if (zoom !== undefined) shown = shown.slice(zoom, zoom + ZOOMED_SENSORS);
-  const part = zoom === undefined ? "" : ` of ${number(all.length)}`;
+  const part = zoom === undefined ? "" : `${number(shown.length)} of `;
   const counts = `${number(shown.filter((s) => s.probed).length)} probed, ${number(shown.filter(blocks).length)} blocking`;
-  setText("#sensors-title", shown.length > 0 ? `${number(shown.length)}${part} sensors: ${counts}` : "Sensors");
+  setText("#sensors-title", shown.length > 0 ? `${part}${counted(all.length, "sensor")}: ${counts}` : "Sensors");
   drawIntervals();
   point(pointer);
 }
 
 /** @param {Explanation} sensor */
 function blocks(sensor) {
-  return current?.status === "refusal" && sensor.why in TROUBLES;
+  return Boolean(current?.refused) && sensor.why in TROUBLES;
 }
 
 /** @param {number | undefined} place */

@@ -3,17 +3,19 @@
 export const MAX_QUESTIONS = 12;
 const VIEWS = ["live", "sensors", "browse", "cluster", "wall"];
 
-/** @typedef {{view: string, questions: Question[], chosen: number}} Place */
+/** @typedef {{view: string, questions: Question[], chosen: number, leftOut: number}} Place */
 
 /** @returns {Place} */
 export function readPlace() {
   const [view, ...rest] = location.hash.slice(1).split("?");
   const values = new URLSearchParams(rest.join("?"));
   const [accuracies, deadlines] = [values.getAll("accuracy"), values.getAll("deadline_ms")];
-  const questions = values.getAll("query").slice(0, MAX_QUESTIONS)
+  const named = values.getAll("query")
     .map((query, i) => ({ query, accuracy: accuracies[i] ?? "", deadline_ms: Math.abs(Math.round(Number(deadlines[i]))) || 1000 }));
+  const distinct = [...new Map(named.map((question) => [keyOf(question), question])).values()];
+  const questions = distinct.slice(0, MAX_QUESTIONS);
   const chosen = Number(values.get("chosen"));
-  return { view: VIEWS.includes(view) ? view : VIEWS[0], questions, chosen: chosen in questions ? chosen : 0 };
+  return { view: VIEWS.includes(view) ? view : VIEWS[0], questions, chosen: chosen in questions ? chosen : 0, leftOut: distinct.length - questions.length };
 }
 
 /** @param {Place} place */

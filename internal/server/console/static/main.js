@@ -4,15 +4,17 @@ import { add, chosen, showAges, showBoard } from "./board.js";
 import { showCatalog } from "./browse.js";
 import { drawCost, showCluster } from "./cluster.js";
 import { showDetails } from "./details.js";
-import { find, setText } from "./dom.js";
+import { find, setText, showNotice } from "./dom.js";
 import { showElsewhere } from "./elsewhere.js";
+import { counted } from "./format.js";
 import { getJSON, sleep } from "./http.js";
 import { drawIntervals, resetIntervals, showIntervals } from "./intervals.js";
-import { hashOf, readPlace } from "./link.js";
+import { hashOf, MAX_QUESTIONS, readPlace } from "./link.js";
 import { offerQuestions, onQuestion } from "./question.js";
 import { showRankings } from "./rankings.js";
-import { enableRepairs, resetRepairs } from "./repairs.js";
+import { dateRepairs, enableRepairs, resetRepairs } from "./repairs.js";
 import { enableSandbox, showSandbox } from "./sandbox.js";
+import { turnToStart } from "./table.js";
 
 const STATUS_EVERY_MS = 1000;
 const DRAW_EVERY_MS = 200;
@@ -28,24 +30,27 @@ function showPlace() {
     link.setAttribute("href", hashOf({ ...place, view }));
     link.setAttribute("aria-current", `${view === place.view}`);
   }
+  showNotice("#left-out", place.leftOut ? `A board holds ${MAX_QUESTIONS} questions, so this link's last ${counted(place.leftOut, "question")} cannot be shown.` : "");
   showBoard(showChosen);
   find("#chosen").hidden = !chosen();
   setText("#chosen-query", chosen()?.question.query ?? "");
   if (chosen() !== before) {
     resetIntervals();
     resetRepairs();
+    turnToStart("#groups table", "#blockers table");
   }
   showChosen();
 }
 
 function showChosen() {
   showDetails(chosen()?.reply);
-  showIntervals(chosen()?.reply);
+  showIntervals(chosen()?.explained);
   draw();
 }
 
 function draw() {
   showAges();
+  dateRepairs(chosen()?.reply);
   drawBand(chosen()?.steps ?? [], chosen()?.question.query ?? "");
   drawCost();
 }
@@ -57,9 +62,9 @@ async function pollStatus() {
     const status = await getJSON("v1/status").catch(() => undefined);
     showCluster(status);
     showElsewhere(status);
+    showRankings(status);
     if (!status) continue;
     showSandbox(status);
-    showRankings();
     if (status.inventory_version === offeredFor) continue;
     /** @type {Catalog | undefined} */
     const catalog = await getJSON("v1/catalog").catch(() => undefined);

@@ -1,5 +1,6 @@
 // The form in which an operator types or picks a question.
-import { button, find, findAs } from "./dom.js";
+import { button, find, findAs, showNotice } from "./dom.js";
+import { keyOf } from "./link.js";
 
 const MAX_EXAMPLES = 6;
 
@@ -7,16 +8,29 @@ const query = findAs("#query", HTMLInputElement);
 const accuracy = findAs("#accuracy", HTMLInputElement);
 const deadline = findAs("#deadline", HTMLSelectElement);
 const form = findAs("#question", HTMLFormElement);
+let typed = "";
 
 /** @param {(question: Question) => string} ask returns why it would not, or nothing */
 export function onQuestion(ask) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    const objection = ask({ query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) });
-    find("#mistake").textContent = objection;
-    find("#mistake").hidden = objection === "";
+    const question = { query: query.value.trim(), accuracy: accuracy.value.trim(), deadline_ms: Number(deadline.value) };
+    const objection = ask(question);
+    showNotice("#mistake", objection);
+    typed = keyOf(question);
     if (!objection) query.value = accuracy.value = ""; // Only a card's own text may stand by its answer.
   });
+  addEventListener("hashchange", () => showNotice("#mistake", ""));
+}
+
+/**
+ * Puts a question that was just typed, and is mistaken, back in the form for mending.
+ * @param {Question} question
+ */
+export function giveBack(question) {
+  if (keyOf(question) !== typed) return;
+  if (query.value === "") [query.value, accuracy.value] = [question.query, question.accuracy];
+  typed = "";
 }
 
 /**
@@ -35,7 +49,12 @@ export function draft(text) {
  */
 export function questionAbout(quantity, label, value) {
   const aggregate = quantity === "load" ? "sum" : quantity === "voltage" ? "min" : "max";
-  return `${aggregate}(${label ? selector(quantity, label, value ?? "") : quantity})`;
+  return `${aggregate}(${label ? selector(quantity, label, value ?? "") : quoted(quantity)})`;
+}
+
+/** @param {string} quantity */
+function quoted(quantity) {
+  return /^[\p{L}\p{Nd}\p{M}_.:/+-]+$/u.test(quantity) ? quantity : JSON.stringify(quantity);
 }
 
 /**
@@ -44,7 +63,7 @@ export function questionAbout(quantity, label, value) {
  * @param {string} value
  */
 function selector(quantity, label, value) {
-  return `${quantity}{${label}=${JSON.stringify(value)}}`;
+  return `${quoted(quantity)}{${label}=${JSON.stringify(value)}}`;
 }
 
 /**

@@ -1,33 +1,69 @@
 // Who cost what, and which sensors blocked, by the servers' records of their replies.
 import { setText } from "./dom.js";
-import { number } from "./format.js";
+import { counted, number } from "./format.js";
 import { getJSON } from "./http.js";
 import { showTable } from "./table.js";
+import { stopwatch } from "./watch.js";
 
-const SINCE = "1h";
+const SINCE_MS = 3_600_000;
 /** Every server reads its disk for these, so they are asked for seldom, and only while they are seen. */
 const EVERY_MS = 10_000;
+const UNREAD = "The record of replies could not be read.";
 
 let askedAt = -Infinity;
+let shownAgeMs = () => 0;
 
-export async function showRankings() {
-  if (document.hidden || document.body.dataset.view !== "cluster" || performance.now() - askedAt < EVERY_MS) return;
+/** @param {Status | undefined} status undefined when the server did not reply */
+export async function showRankings(status) {
+  if (!status || shownAgeMs() > 3 * EVERY_MS) show(undefined, undefined, status ? "Asking." : UNREAD);
+  if (!status) askedAt = -Infinity;
+  if (!status || document.hidden || document.body.dataset.view !== "cluster" || performance.now() - askedAt < EVERY_MS) return;
   askedAt = performance.now();
-  const get = (/** @type {string} */ name) => getJSON(`v1/${name}?since=${SINCE}`, { signal: AbortSignal.timeout(EVERY_MS) }).catch(() => undefined);
+  const ageMs = stopwatch();
+  const get = (/** @type {string} */ name) => getJSON(`v1/${name}?since=${SINCE_MS}ms`, { signal: AbortSignal.timeout(EVERY_MS) }).catch(() => undefined);
   /** @type {[Costs | undefined, Refusals | undefined]} */
   const [costs, refusals] = await Promise.all([get("costs"), get("refusals")]);
+  show(costs, refusals, !costs || !refusals ? UNREAD :
+    [`${number(costs.all.replies)} ${costs.all.replies === 1 ? "reply" : "replies"} and ${counted(refusals.refusals, "refusal")} in the last hour.`,
+      ...new Set([costs, refusals].flatMap(gapsOf))].join(" "));
+  shownAgeMs = ageMs;
+}
 
+/** @param {Gaps} gaps */
+function gapsOf({ missing_servers, damaged, stopped_at_ms, kept_from_ms = 0 }) {
+  const time = (/** @type {number} */ ms) => new Date(ms).toLocaleTimeString();
+  return [
+    missing_servers.length > 0 && `Those of server ${missing_servers.join(", ")} are missing until it returns.`,
+    damaged && "Some records are damaged, and are left out.",
+    stopped_at_ms ? `There was time to look back only to ${time(stopped_at_ms)}.` :
+      kept_from_ms > Date.now() - SINCE_MS && `Not every server's record reaches back before ${time(kept_from_ms)}.`,
+  ].filter(Boolean);
+}
+
+/**
+ * @param {Costs | undefined} costs
+ * @param {Refusals | undefined} refusals
+ * @param {string} note
+ */
+function show(costs, refusals, note) {
   const seconds = Math.max(1, ((costs?.until_ms ?? 0) - (costs?.from_ms ?? 0)) / 1000);
   const cells = (/** @type {Cost} */ { name, replies, probe_cost, shared_cost }) =>
     [name, ...[probe_cost + shared_cost, probe_cost, shared_cost].map((cost) => number(cost / seconds, 1)), number(replies)];
   const figures = ["Cost per second", "Probes", "Pushes and vouches", "Replies"];
   showTable("#dear-questions table", ["Question", ...figures], costs?.questions ?? [], cells, () => false);
   showTable("#dear-clients table", ["Client", ...figures], costs?.clients ?? [], cells, () => false);
-  showTable("#blocking-sensors table", ["Sensor", "Blocked alone", "Blocked in all"], refusals?.sensors ?? [],
-    ({ name, alone, refusals }) => [name, number(alone ?? 0), number(refusals)], () => false);
+  showBlockers("#blocking-stations table", "Station", refusals?.stations);
+  showBlockers("#blocking-sensors table", "Sensor", refusals?.sensors);
+  setText("#rankings-note", note);
+}
 
-  const missing = costs?.missing_servers.join(", ");
-  setText("#rankings-note", !costs || !refusals ? "The record of replies could not be read." :
-    `${number(costs.all.replies)} replies and ${number(refusals.refusals)} refusals in the last hour.` +
-    (missing ? ` Those of server ${missing} are missing until it returns.` : ""));
+/**
+ * Those that fail together never block alone, so the order is by all their refusals.
+ * @param {string} selector
+ * @param {string} kind
+ * @param {Blocker[]} blockers
+ */
+function showBlockers(selector, kind, blockers = []) {
+  showTable(selector, [kind, "Blocked in all", "Blocked alone"], blockers.toSorted((a, b) => b.refusals - a.refusals),
+    ({ name, alone = 0, refusals }) => [name, number(refusals), number(alone)], () => false);
 }

@@ -1,24 +1,16 @@
 // Every sensor of the chosen question that cannot be tightened, and why. A refusal names only the first hundred.
 import { find, setText } from "./dom.js";
-import { naturally, number } from "./format.js";
+import { explain, TROUBLES } from "./explain.js";
+import { counted, MOST_NAMED, naturally } from "./format.js";
 import { call, getJSON } from "./http.js";
-import { showTable } from "./table.js";
+import { showTable, turnToStart } from "./table.js";
 
 const HEADER = ["Station", "Sensor", "Trouble"];
-// What a server keeps back from the deadline for each sensor that it explains.
-const MS_TO_EXPLAIN = 0.005;
-const LONGEST_DEADLINE_MS = 60_000;
-
-/** @type {Record<string, string>} */
-export const TROUBLES = {
-  silent: "silent",
-  too_slow: "too slow for this deadline",
-  bad_reading: "bad reading",
-  out_of_service: "out of service",
-};
 
 /** @type {string[][]} */
 let rows = [];
+/** @type {{note: string, inventory: number | undefined, refused: boolean} | undefined} what was so when the rows were listed */
+let listed;
 
 /** @param {() => import("./card.js").Card | undefined} chosen */
 export function enableRepairs(chosen) {
@@ -26,14 +18,20 @@ export function enableRepairs(chosen) {
     const card = chosen();
     if (!card) return;
     show([], "Asking.");
-    const [found, note] = await troublesOf(card.question, card.reply?.sensors ?? 0).then(
-      (list) => /** @type {const} */ ([list, `${number(list.length)} sensors in trouble at ${new Date().toLocaleTimeString()}.`]),
-      (error) => /** @type {[string[][], string]} */ ([[], `✕ ${error.message}`]));
-    if (card === chosen()) show(found, note);
+    try {
+      const explained = await explain(card);
+      const { found, cut } = await troublesOf(explained);
+      if (card !== chosen()) return;
+      const note = `${cut ? "At least " : ""}${counted(found.length, "sensor")} in trouble at ${new Date().toLocaleTimeString()}.`;
+      show(found, note);
+      listed = { note, inventory: explained.reply.inventory_version, refused: card.reply?.status === "refusal" };
+    } catch (error) {
+      if (card === chosen()) show([], `✕ ${/** @type {Error} */ (error).message}`);
+    }
   });
   find("#copy-repairs").addEventListener("click", async () => {
     const text = [HEADER, ...rows].map((row) => `${row.map(asCell).join("\t")}\n`).join("");
-    setText("#repairs-note", await navigator.clipboard.writeText(text).then(() => `Copied ${number(rows.length)} rows.`, (error) => `✕ ${error.message}`));
+    setText("#copy-note", await navigator.clipboard.writeText(text).then(() => `Copied ${counted(rows.length, "row")}.`, (error) => `✕ ${error.message}`));
   });
 }
 
@@ -42,38 +40,70 @@ export function resetRepairs() {
 }
 
 /**
+ * Marks the list once the card shows that things have changed. Its rows stay, since somebody may be working through them.
+ * @param {Reply | undefined} reply
+ */
+export function dateRepairs(reply) {
+  if (!listed || !reply?.sensors) return;
+  if ((reply.inventory_version ?? 0) <= (listed.inventory ?? 0) && (reply.status === "refusal") === listed.refused) return;
+  setText("#repairs-note", `✕ ${listed.note} That is out of date, so list again.`);
+  find("#repairs").classList.add("outdated");
+  listed = undefined;
+}
+
+/**
  * @param {string[][]} found
  * @param {string} note
  */
 function show(found, note) {
-  rows = found;
+  [rows, listed] = [found, undefined];
   setText("#repairs-note", note);
+  setText("#copy-note", "");
+  find("#repairs").classList.remove("outdated");
   find("#copy-repairs").hidden = rows.length === 0;
+  turnToStart("#repairs table");
   showTable("#repairs table", HEADER, rows, (row) => row, () => false);
 }
 
-/**
- * @param {Question} question
- * @param {number} sensors
- */
-async function troublesOf(question, sensors) {
-  const deadline_ms = Math.min(LONGEST_DEADLINE_MS, question.deadline_ms + Math.ceil(sensors * MS_TO_EXPLAIN));
-  const body = JSON.stringify({ ...question, accuracy: question.accuracy || null, deadline_ms, explain: true, hurry: true, client: "console" });
-  /** @type {Reply} */
-  const { explain, out_of_range = [] } = await getJSON("v1/query", { method: "POST", body, signal: AbortSignal.timeout(2 * deadline_ms + 1000) });
-  if (!explain) throw new Error("The server had no time to explain. Try again, or allow a longer deadline.");
-  const troubled = explain.filter(({ why, sensor }) => why in TROUBLES || out_of_range.includes(sensor));
+/** @param {Explained} explained */
+async function troublesOf({ reply, sensors, cut }) {
+  const outside = await outOfRange(reply);
+  const troubled = sensors.filter(({ why, sensor }) => why in TROUBLES || outside.names.has(sensor));
   const reasons = troubled.some(({ why }) => why === "out_of_service") ? await reasonsOutOfService() : new Map();
-  return troubled
-    .map(({ station, sensor, why }) => [station, sensor, [TROUBLES[why] ?? "outside its limits", reasons.get(sensor)].filter(Boolean).join(": ")])
+  // A server gives a reading outside the limits as a bad one.
+  const trouble = (/** @type {Explanation} */ { sensor, why }) =>
+    (outside.names.has(sensor) && (why === "bad_reading" || !(why in TROUBLES)) ? "outside its limits" : TROUBLES[why]);
+  const found = troubled
+    .map((row) => [row.station, row.sensor, [trouble(row), reasons.get(row.sensor)].filter(Boolean).join(": ")])
     .sort((a, b) => naturally(a[0], b[0]) || naturally(a[1], b[1]));
+  return { found, cut: cut || outside.cut };
+}
+
+/**
+ * The status names more of them than a reply does.
+ * @param {Reply} reply
+ */
+async function outOfRange({ out_of_range = [] }) {
+  if (out_of_range.length < MOST_NAMED) return { names: new Set(out_of_range), cut: false };
+  /** @type {Status} */
+  const { field } = await getJSON("v1/status");
+  const others = field?.out_of_range_sensors ?? [];
+  return { names: new Set([...out_of_range, ...others]), cut: !field || others.length < field.out_of_range };
 }
 
 /** @returns {Promise<Map<string, string>>} by sensor */
 async function reasonsOutOfService() {
   const [header, ...sensors] = parseCSV(await (await call("v1/inventory", {})).text());
   const [id, reason] = [header.indexOf("id"), header.indexOf("out_of_service")];
-  return new Map(sensors.filter((row) => row[reason]).map((row) => [row[id], row[reason]]));
+  return new Map(sensors.filter((row) => row[reason]).map((row) => [unguard(row[id]), unguard(row[reason])]));
+}
+
+/**
+ * An export puts an apostrophe before text that a spreadsheet would take for a formula, a number or a date.
+ * @param {string} cell
+ */
+function unguard(cell) {
+  return /^'+([=+\-@]|(0\d+|\d{12,}|\d+[.,\-+/:%eE ][\d.,\-+/:%eE ]*)$)/.test(cell) ? cell.slice(1) : cell;
 }
 
 /** @param {string} text as a server exports it */

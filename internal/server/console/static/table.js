@@ -53,3 +53,8 @@ function addPager(selector) {
   pagers.set(selector, pager);
   return pager;
 }
+
+/** @param {...string} selectors of tables that are about to show something else */
+export function turnToStart(...selectors) {
+  for (const selector of selectors) (pagers.get(selector) ?? addPager(selector)).page = 0;
+}

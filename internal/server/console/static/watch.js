@@ -1,4 +1,9 @@
-import { call, Mistake, sleep } from "./http.js";
+import { takeConnection } from "./connections.js";
+import { number } from "./format.js";
+import { call, Mistake, NoToken, sleep } from "./http.js";
+
+const SHORTEST_DEADLINE_MS = 20;
+export const LONGEST_DEADLINE_MS = 60_000;
 
 /** @type {Reply} */
 const NO_SERVER = {
@@ -15,24 +20,9 @@ function withInfinities(reply) {
 }
 
 /** Returns a function that tells the time since. It errs high: one clock stops in a suspend, and the other can be set back. */
-function stopwatch() {
+export function stopwatch() {
   const [steady, wall] = [performance.now(), Date.now()];
   return () => Math.max(performance.now() - steady, Date.now() - wall);
-}
-
-// Without TLS a browser has six connections to a server, and one is left for the status. A request that queued in the
-// browser would spend its deadline there, unknown to the server.
-let freeConnections = location.protocol === "http:" ? 5 : Infinity;
-/** @type {((value?: unknown) => void)[]} */
-const waiting = [];
-
-async function takeConnection() {
-  if (--freeConnections < 0) await new Promise((resolve) => waiting.push(resolve));
-}
-
-function releaseConnection() {
-  freeConnections++;
-  waiting.shift()?.();
 }
 
 // A mistake may end with the next inventory, and nobody reloads a wall.
@@ -42,24 +32,28 @@ const RETRY_MISTAKE_MS = 5000;
  * Asks over and over until the signal ends it. Each round is a request of its own,
  * so a reply's age is known whatever a proxy or a frozen tab does. One that is older than the deadline is a no_server refusal.
  * @param {Question} question
- * @param {{everyMs: number, explain: boolean, signal: AbortSignal}} options
+ * @param {{everyMs: number, signal: AbortSignal}} options
  * @param {(reply: Reply, ageMs: () => number) => void} onReply
  * @param {(message: string) => void} onMistake
  */
-export async function watch({ query, accuracy, deadline_ms }, { everyMs, explain, signal }, onReply, onMistake) {
-  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), deadline_ms, explain, hurry: true, client: "console" });
+export async function watch({ query, accuracy, deadline_ms }, { everyMs, signal }, onReply, onMistake) {
+  if (deadline_ms < SHORTEST_DEADLINE_MS || deadline_ms > LONGEST_DEADLINE_MS) {
+    return onMistake(`The deadline must be from ${SHORTEST_DEADLINE_MS} to ${number(LONGEST_DEADLINE_MS)} ms.`);
+  }
+  const body = JSON.stringify({ query, ...(accuracy && { accuracy }), deadline_ms, hurry: true, client: "console" });
   while (!signal.aborted) {
-    await takeConnection();
+    const release = await takeConnection(deadline_ms);
     const ageMs = stopwatch();
-    /** @type {Reply | Mistake} */
+    /** @type {Reply | Error} */
     const reply = await call("v1/query", { method: "POST", body, signal: AbortSignal.any([signal, AbortSignal.timeout(deadline_ms)]) })
       .then((response) => response.json())
       .then(withInfinities)
-      .catch((error) => (error instanceof Mistake ? error : NO_SERVER))
-      .finally(releaseConnection);
+      .catch((error) => error)
+      .finally(release);
     if (signal.aborted) return;
     if (reply instanceof Mistake) onMistake(reply.message);
-    else if (reply === NO_SERVER || ageMs() > deadline_ms) onReply(NO_SERVER, stopwatch());
+    else if (reply instanceof NoToken) onReply({ ...NO_SERVER, reason: "no_token" }, stopwatch());
+    else if (reply instanceof Error || ageMs() > deadline_ms) onReply(NO_SERVER, stopwatch());
     else onReply(reply, ageMs);
     await sleep(reply instanceof Mistake ? RETRY_MISTAKE_MS : everyMs - ageMs());
   }

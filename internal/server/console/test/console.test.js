@@ -21,6 +21,7 @@ beforeEach(async () => {
   await shows(`${CHOSEN} .outcome`, "ANSWER");
 });
 afterEach(async () => {
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.close();
   assert.deepEqual(problems, []);
 });
@@ -121,7 +122,7 @@ test("the repair list says why, and is copied as text", async () => {
   await page.click("#list-repairs");
   await shows("#repairs", "too slow for this deadline");
   await page.click("#copy-repairs");
-  await shows("#repairs-note", "Copied");
+  await shows("#copy-note", "Copied");
   const copied = await page.evaluate(() => navigator.clipboard.readText());
   for (const line of [`${station}\t${sensor}\tout of service: meter swap, "north"\n`, "'=1+1\ts149\tsilent\n"]) assert.ok(copied.includes(line), copied);
   await page.unrouteAll({ behavior: "wait" });
@@ -221,6 +222,153 @@ test("no rate is taken across totals that started again", async () => {
   await shows("#totals", /Field cost per second\d/);
   step = -step; // A new inventory lowers the totals.
   await shows("#totals", "Field cost per second–");
+});
+
+/**
+ * Has the server's replies say more.
+ * @param {string} path
+ * @param {(reply: any, request: any) => object} change
+ */
+function doctor(path, change) {
+  return page.route(`**/${path}*`, async (route) => {
+    const reply = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...reply, ...change(reply, route.request().postDataJSON()) } });
+  });
+}
+
+/** @param {string} query */
+async function sensorsOf(query) {
+  const data = { query, accuracy: 1e9, deadline_ms: 5000, explain: true };
+  return /** @type {Explanation[]} */ ((await (await page.request.post(`${home}/v1/query`, { data })).json()).explain);
+}
+
+test("rankings put the worst blockers first, tell of gaps, and go with the server", async () => {
+  const sensors = [{ name: "once", refusals: 1, alone: 1 }, { name: "together", refusals: 1500 }];
+  await doctor("v1/refusals", () => ({ sensors, stations: [{ name: "north", refusals: 1500 }], kept_from_ms: Date.now() - 60_000 }));
+  await page.click("nav >> text=Cluster");
+  await shows("#blocking-stations", "north");
+  assert.deepEqual(await page.locator("#blocking-sensors td:first-child").allInnerTexts(), ["together", "once"]);
+  await shows("#rankings-note", "reaches back");
+  await page.route("**/v1/**", (route) => route.abort());
+  await shows("#rankings-note", "could not be read");
+  assert.equal(await page.locator("#dear-questions td, #blocking-sensors td").count(), 0);
+});
+
+test("lists that are cut say so, and the repair list has the card's blockers and the true cause", async () => {
+  const all = await sensorsOf("sum(load)");
+  const [slow, outside] = [all.slice(0, 100), all.slice(100, 250)].map((some) => some.map(({ sensor }) => sensor));
+  await doctor("v1/status", ({ field }) => ({ field: { ...field, out_of_range: 150, out_of_range_sensors: outside } }));
+  await doctor("v1/query", (reply, request) => ({
+    out_of_range: outside.slice(0, 100),
+    ...(request.explain
+      ? { explain: reply.explain?.map((/** @type {Explanation} */ s) => ({ ...s, why: outside.includes(s.sensor) ? "bad_reading" : "probed" })) }
+      : { status: "refusal", reason: "too_slow", blockers: slow, blocked_stations: [{ station: "north", sensors: slow, silent_ms: 0 }] }),
+  }));
+  await ask("sum(load)", "50%");
+  await shows("#chosen-query", /^sum\(load\)$/);
+  await shows("#blockers", "only the first 100");
+  await shows("#facts", "and at least 95 more");
+  await page.click("#list-repairs");
+  await shows("#repairs-note", "At least 250 sensors");
+  await page.click("#copy-repairs");
+  await shows("#copy-note", "250 rows");
+  const copied = await page.evaluate(() => navigator.clipboard.readText());
+  assert.deepEqual([copied.match(/too slow/g)?.length, copied.match(/outside its limits/g)?.length], [100, 150]);
+});
+
+test("a repair list gives reasons as they were written, and says when it is out of date", async () => {
+  const [{ sensor }] = await sensorsOf('sum(load{feeder="6"})');
+  await page.request.put(`${home}/v1/out-of-service/${sensor}`, { data: { reason: "12/3" } });
+  await ask(`sum(load{id="${sensor}"})`, "1");
+  await shows(`${CHOSEN} .meaning`, "out of service");
+  await page.click("#list-repairs");
+  await shows("#repairs td", /^out of service: 12\/3$/);
+  await page.click("#copy-repairs");
+  await shows("#copy-note", "Copied 1 row.");
+  await shows("#repairs-note", /^1 sensor in trouble at [^✕]*$/);
+  await page.request.delete(`${home}/v1/out-of-service/${sensor}`);
+  await shows("#repairs-note", "out of date");
+  await doctor("v1/query", () => ({ status: "refusal", reason: "no_quorum", low: -Number.MAX_VALUE, high: Number.MAX_VALUE, sensors: 0, explain: undefined }));
+  await shows(`${CHOSEN} .bound`, "No current value");
+  await page.click("#list-repairs");
+  await shows("#repairs-note", "majority");
+});
+
+test("opening Sensors changes no card's result, and a tap reads the plot", async () => {
+  await doctor("v1/query", (_, request) => (request.explain ? { status: "refusal", reason: "overloaded" } : {}));
+  await page.click("nav >> text=Sensors");
+  await shows("#sensors-title", "sensors:");
+  await shows(`${CHOSEN} .outcome`, "ANSWER");
+  const box = await page.locator("#intervals").boundingBox();
+  await page.dispatchEvent("#intervals", "click", { clientX: (box?.x ?? 0) + 200, clientY: (box?.y ?? 0) + 50 });
+  await shows("#pointed", " at ");
+});
+
+test("slow cards leave connections for a quick one", async () => {
+  const reply = { status: "answer", low: 777, high: 777, unit: "", sensors: 1, unreachable: 0, probed: 0, cost: 0 };
+  await page.route("**/v1/query", (route) => route.request().postDataJSON().deadline_ms > 1000 || route.fulfill({ json: reply }));
+  const slow = Array.from({ length: 6 }, (_, i) => `query=sum(load)>${i}&deadline_ms=60000`);
+  await page.goto(`${home}/#live?${slow.join("&")}&query=sum(load)>7&deadline_ms=1000`);
+  await shows(".bound", "777");
+});
+
+test("a quantity with a space is quoted, and Browse stays open through a new inventory", async () => {
+  let version = 1e6;
+  await doctor("v1/status", () => ({ inventory_version: version }));
+  await doctor("v1/catalog", () => ({ quantities: [{ name: "air flow", unit: "", sensors: version, min: 0, max: 1, labels: [{ name: "duct", distinct: 1, values: ["a"] }] }] }));
+  await page.click("nav >> text=Browse");
+  await page.click("text=duct: 1 value");
+  await page.getByRole("button", { name: "a", exact: true }).waitFor();
+  version++;
+  await shows("#catalog h2", "1,000,001");
+  await page.getByRole("button", { name: "a", exact: true }).click();
+  assert.equal(await page.inputValue("#query"), 'max("air flow"{duct="a"})');
+});
+
+test("a typo goes back to the form", async () => {
+  await ask("sum(lod)", "7");
+  await shows(`${CHOSEN} .outcome`, "MISTAKE");
+  assert.deepEqual([await page.inputValue("#query"), await page.inputValue("#accuracy")], ["sum(lod)", "7"]);
+});
+
+test("groups with no name or two labels can be told apart, and another question starts on its first page", async () => {
+  const groups = ["", ...Array.from({ length: 44 }, (_, i) => `0,${i}`)].map((value) => ({ value, status: "answer", verdict: "yes", low: 1, high: 2, sensors: 1 }));
+  await doctor("v1/query", () => ({ groups }));
+  await shows(`${CHOSEN} .meaning`, "Yes for (none); 0,0; 0,1;");
+  await page.click("#groups >> text=Next");
+  await ask("sum(load) > 1", "");
+  await shows("#groups .pager", "1 to 20 of 45");
+});
+
+test("a link's faults are named", async () => {
+  const questions = ["0&deadline_ms=1", "1&deadline_ms=1e99", "2&deadline_ms=1000", ...Array.from({ length: 11 }, (_, i) => `${i + 2}`)];
+  await page.goto(`${home}/#live?${questions.map((rest) => `query=sum(load)>${rest}`).join("&")}`);
+  await shows("#left-out", "last 1 question ");
+  assert.equal(await page.locator(".meaning", { hasText: "from 20 to 60,000" }).count(), 2);
+  await ask("sum(load) > 99", "");
+  await shows("#mistake", "Stop one first");
+  await page.getByLabel("Stop sum(load)>2", { exact: true }).click();
+  await page.locator("#mistake").waitFor({ state: "hidden" });
+  assert.equal(await page.locator(".card").count(), 11);
+});
+
+test("a long question leaves its result on a wall's card", async () => {
+  await page.setViewportSize({ width: 1280, height: 800 });
+  const long = `sum(load{feeder=~"${Array.from({ length: 80 }, (_, i) => i).join("|")}"}) by (feeder)`;
+  await page.goto(`${home}/#wall?${Array.from({ length: 12 }, (_, i) => `query=${encodeURIComponent(`${long} > ${i}`)}`).join("&")}`);
+  await page.locator('.card[data-state="yes"]').nth(11).waitFor();
+  const hidden = await page.locator(".card").evaluateAll((cards) =>
+    cards.filter((card) => (card.querySelector(".bound")?.getBoundingClientRect().bottom ?? Infinity) > card.getBoundingClientRect().bottom).length);
+  assert.equal(hidden, 0);
+});
+
+test("nothing old stays behind the dialog for a token", async () => {
+  await page.click("nav >> text=Cluster");
+  await shows("#servers", "leader");
+  await page.route("**/v1/**", (route) => route.fulfill({ status: 401, json: { error: "no", code: "unauthorized" } }));
+  await page.locator("#sign-in[open]").waitFor();
+  await shows("#totals", "Streaming would cost–");
+  assert.equal(await page.locator("#servers td").count(), 0);
 });
 
 test("a token is asked for, and then sent", async () => {
