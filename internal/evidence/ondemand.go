@@ -25,7 +25,8 @@ func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
 	if sensor.latestSeq != 0 {
 		middle = max(middle, sensor.LatestSample) // The later read must replace the earlier, whatever its age.
 	}
-	declared, value := s.Inventory.Sensors[index].Limits, interval.Point(reading)
+	declared := s.Inventory.Sensors[index].Limits
+	var value interval.Interval
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.Limits.Stretch(reading)
 	} else {
