@@ -24,4 +24,5 @@ Notes of one question travel and wait as one. A long key is a hash. The exact re
 
 **Tried on paper.** A key that adds up its conditions' hashes would keep that sharing, but such sums can be made to collide, and a collision is a wrong answer.
 
-**Left.** A query that is waiting when the inventory changes is resolved again on its own server's engine. A costly pattern then holds that server up for as long as it took the first time.
+**The same elsewhere.** A query that was waiting when the inventory changed was resolved again on its own server's engine, with no bound. The planner now gives that 20 ms of counted work
+between ticks, and sets the rest aside until another goroutine has found them. `TestCostlySelectorThatWaitsAcrossAChangeIsFoundAwayFromThePlanner` shows it.

@@ -21,6 +21,10 @@ func (n outputs) FieldAhead(generation uint64) {
 	n.fieldGeneration, n.fieldDue = generation, n.now.Add(fieldWait)
 }
 
+func (n outputs) Resolve(query string, skipOutOfService bool) {
+	n.Out.Resolve(n.Grid, query, skipOutOfService)
+}
+
 func (n outputs) Confirm() {
 	if n.replica != nil {
 		n.replica.Confirm()

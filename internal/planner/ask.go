@@ -62,12 +62,10 @@ type waiter struct {
 
 // Ask takes a query. Unless sampledAfter is Never, only samples taken since then may answer it.
 func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock.Time) {
-	q, err := ask.Resolve(p.catalog)
-	if err != nil {
-		return // The inventory has just changed. The server's own timer replies.
-	}
 	if p.pending >= maxPending || ask.Left <= 0 {
-		p.Out.Reply(ticket, q.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
+		if p.find(&ask, p.catalog) == nil { // Otherwise the inventory has just changed, and the server's own timer replies.
+			p.Out.Reply(ticket, ask.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
+		}
 		return
 	}
 	arrived := clock.NoLater(now, -ask.Waited)

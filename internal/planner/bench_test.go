@@ -81,6 +81,8 @@ type bench struct {
 	asked  int
 	needs  []evidence.Need
 	noted  []evidence.Asked
+	// wanted is the questions that it has left to others to find.
+	wanted []string
 }
 
 func newBench(t *testing.T, meters ...meter) *bench {
@@ -114,6 +116,7 @@ func newBench(t *testing.T, meters ...meter) *bench {
 
 func (b *bench) Reply(_ uint64, r *api.Reply, _ clock.Time)    { b.replies = append(b.replies, r) }
 func (b *bench) Fallback(_ uint64, r *api.Reply, _ clock.Time) { b.fallbacks = append(b.fallbacks, r) }
+func (b *bench) Resolve(text string, _ bool)                   { b.wanted = append(b.wanted, text) }
 func (b *bench) Confirm()                                      {}
 func (b *bench) Moved(*evidence.Process)                       {}
 func (b *bench) Alarm(_, _ string)                             {}

@@ -53,11 +53,10 @@ type lane struct {
 }
 
 func (p *Planner) enqueue(now clock.Time, w *waiter) {
-	q, err := w.Resolve(p.catalog)
-	if err != nil {
-		p.pending-- // The inventory no longer has its sensors. The server's own timer replies.
+	if !p.findOrSetAside(w) {
 		return
 	}
+	q := w.question
 	key := laneKey{question: q.Key, class: classOf(w.deadline()), floored: w.floor != clock.Never}
 	if key.floored {
 		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))

@@ -30,6 +30,8 @@ type Outputs interface {
 	Fallback(ticket uint64, r *api.Reply, instant clock.Time)
 	// Confirm asks for a barrier.
 	Confirm()
+	// Resolve asks for a question to be put in the catalog's memory, away from the planner's goroutine.
+	Resolve(query string, skipOutOfService bool)
 }
 
 // Witness is told what a round's bounds are computed from, so that a simulation can check that.
@@ -75,6 +77,9 @@ type Planner struct {
 	tasks   []task
 	spares  spares
 	pending int
+	// unfound is the waiters whose sensors are being found elsewhere.
+	unfound     []*waiter
+	findingLeft time.Duration
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
 	sampleGroups []sampleGroupSummary
@@ -105,7 +110,7 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stretched = func() *query.Stretched { return nil }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, inventorySince: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
+		Config: config, catalog: catalog, findingLeft: findingTime, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, inventorySince: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}
@@ -113,7 +118,8 @@ func New(config Config, catalog *query.Catalog) *Planner {
 
 // Use moves to another inventory or store. The rounds under way go on if the store is the same.
 func (p *Planner) Use(now clock.Time, catalog *query.Catalog, store *evidence.Store) {
-	var waiters []*waiter
+	waiters := p.unfound
+	p.unfound = nil
 	for _, l := range p.queued {
 		waiters, l.waiters = append(waiters, l.waiters...), nil
 	}
@@ -151,11 +157,11 @@ func (p *Planner) changeInventory(now clock.Time, catalog *query.Catalog, waiter
 	same := map[*query.Question]bool{}
 	for _, w := range waiters {
 		old := w.question
-		q, err := w.Resolve(catalog)
+		err := p.find(&w.Ask, catalog)
 		if _, known := same[old]; !known {
-			same[old] = err == nil && old.SameSensors(q)
+			same[old] = err == nil && old != nil && old.SameSensors(w.question)
 		}
-		if !same[old] {
+		if !same[old] || err != nil {
 			w.startAt(now)
 		}
 	}
@@ -172,6 +178,7 @@ func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clo
 	if p.store != nil && (p.store.ClockLosses != p.clockLosses || confirmed.At == -clock.Never) {
 		p.steadySince, p.clockLosses = now, p.store.ClockLosses
 	}
+	p.takeFound(now)
 	behind = p.work(now, touchedAt)
 	if now >= p.cleanups {
 		p.cleanups = now.Add(cleanupEvery)

@@ -47,11 +47,22 @@ func (c *Catalog) Resolve(text string, skipOutOfService bool) (*Question, error)
 
 // Quickly is Resolve for a caller that cannot wait. It returns nil if the query is mistaken, or would take a while.
 func (c *Catalog) Quickly(text string, skipOutOfService bool) *Question {
-	q, _ := c.resolve(text, skipOutOfService, func(time.Duration) error { return errLengthy })
+	q, _ := c.Within(text, skipOutOfService, new(time.Duration))
 	return q
 }
 
-var errLengthy = errors.New("the selector would take a while")
+// Within is Resolve, but takes the work off the time that is left, and gives ErrLengthy if that runs out.
+func (c *Catalog) Within(text string, skipOutOfService bool, left *time.Duration) (*Question, error) {
+	return c.resolve(text, skipOutOfService, func(cost time.Duration) error {
+		if *left -= cost; *left < 0 {
+			return ErrLengthy
+		}
+		return nil
+	})
+}
+
+// ErrLengthy says nothing against the query.
+var ErrLengthy = errors.New("the selector would take a while")
 
 func neverPause(time.Duration) error { return nil }
 
