@@ -187,3 +187,12 @@ func TestSampledAfterReadsADeviceWhoseRateWouldDo(t *testing.T) {
 		t.Errorf("%d reads gave %+v", m.reads, reply)
 	}
 }
+
+func TestDeviceIsReadAgainAtOnceIfAnAnswerDependsOnIt(t *testing.T) {
+	const point = `avg(level{id="p000"})`
+	m := newMeters(t, meterCount, 20*ms)
+	// A read leaves the width of about one period, and a third of a period later that is too much.
+	if refused, _ := m.repeat(30, 350*ms, point, 2*rate*1.2, 300*ms); refused > 0 {
+		t.Errorf("an accuracy within reach was refused %d times", refused)
+	}
+}

@@ -61,9 +61,8 @@ func (p *Planner) noteRecurring(r *round, g *group) {
 	asked := evidence.Asked{Ahead: true, Width: math.Inf(1), Deadline: r.lane.deadline}
 	for _, w := range r.waiters {
 		// Nobody is billed for reading ahead, so a client with a budget gets it only if it could pay for the worst case.
-		if w.rounds == 0 && (w.account == nil || w.account.budget >= g.streamingCost) {
-			width, _ := w.wanted(r.lane.arithmetic, g)
-			asker, asked.Width = w, min(asked.Width, width)
+		if w.rounds == 0 && w.affordsStreaming(r.lane) {
+			asker, asked.Width = w, min(asked.Width, w.wanted(r.lane.arithmetic, g))
 		}
 	}
 	if asker != nil {

@@ -54,6 +54,8 @@ type waiter struct {
 	outdated     bool
 	nextFallback clock.Time
 
+	earlier earlier
+
 	probed          int
 	cost            float64
 	rounds          int
@@ -90,13 +92,14 @@ func (w *waiter) deadline() time.Duration {
 func (w *waiter) bounds(a arithmetic, g *group) (interval.Interval, bool) {
 	proven := g.proven(a)
 	if g.decimals != nil && w.needsDecimals(proven, g) {
-		proven = g.decimals.Result(w.question.Aggregate, w.question.Decision)
+		// The decimals were read later, when the doubt about the instant may have grown.
+		proven = proven.Meet(g.decimals.Result(w.question.Aggregate, w.question.Decision))
 	}
 	return proven, w.meets(proven)
 }
 
 func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
-	return w.question.NeedsDecimals(proven, g.total.magnitude, len(g.members), w.Request.Accuracy)
+	return w.question.NeedsDecimals(proven, g.total.magnitude, len(g.members), w.Request.Accuracy) || w.question.Swamped(g.index, g.total.magnitude, len(g.members))
 }
 
 func (w *waiter) meets(v interval.Interval) bool { return w.question.Settles(v, w.Request.Accuracy) }

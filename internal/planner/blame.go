@@ -7,14 +7,18 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
-// blockers returns the part of a refusal that says what was in the way.
-func (p *replier) blockers() *api.Reply {
-	if p.blame != nil {
+// blockers returns the part of a refusal that says what was in the way. Nothing was, in the groups that are answered.
+func (p *replier) blockers(groups []api.Group) *api.Reply {
+	if p.blame != nil && slices.EqualFunc(groups, p.blamed, func(x, y api.Group) bool { return x.Status == y.Status }) {
 		return p.blame
 	}
+	p.blamed = groups
 	r, a := p.round, p.round.lane.arithmetic
 	p.blame = &api.Reply{Reason: api.TooSlow}
 	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
+		if groups != nil && groups[i].Status == api.Answer {
+			continue
+		}
 		g := &r.groups[i]
 		p.eachHeldUp(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
 			// What is still on its way at the deadline has blocked too.

@@ -28,6 +28,11 @@ func (p *Planner) accountOf(now clock.Time, client string, budget float64) *acco
 	return a
 }
 
+// affordsStreaming reports whether the waiter's budget could stream the sensors of all its question's groups.
+func (w *waiter) affordsStreaming(l *lane) bool {
+	return w.account == nil || w.account.budget >= l.streamingCost
+}
+
 // spend reports whether the cost was paid. The other servers are told, so that a budget holds for the whole cluster.
 func (p *Planner) spend(w *waiter, cost float64) bool {
 	if w.account == nil {

@@ -32,7 +32,7 @@ func (p *Planner) noteDemand(r *round, g *group) {
 	asked := evidence.Asked{Width: math.Inf(1), Deadline: math.MaxInt64}
 	var asker *waiter
 	for _, w := range r.waiters {
-		if width, counts := w.demand(r.lane.arithmetic, g); counts && w.rounds == 0 {
+		if width, counts := w.demand(r.lane, g); counts && w.rounds == 0 {
 			asker, asked.Width, asked.Deadline = w, min(asked.Width, width), min(asked.Deadline, w.deadline())
 		}
 	}
@@ -56,7 +56,7 @@ func (p *Planner) noteSqueeze(r *round, g *group, payer *waiter, target float64)
 	if g.total.blockers == 0 || g.plans > 0 || !g.periodic || l.extreme || l.question.Aggregate == query.Count || payer.account != nil {
 		return
 	}
-	if width, _ := payer.wanted(l.arithmetic, g); target < spareShare*width {
+	if width := payer.wanted(l.arithmetic, g); target < spareShare*width {
 		if r.instant.At < l.squeezedUntil {
 			p.note(payer, g, evidence.Asked{Width: target, Deadline: payer.deadline()})
 		}
@@ -64,9 +64,9 @@ func (p *Planner) noteSqueeze(r *round, g *group, payer *waiter, target float64)
 	}
 }
 
-// wanted is the width of joined terms that w is likely to need, and what they are expected to be.
-func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.Interval) {
-	joined = g.total.expected
+// wanted is the width of joined terms that w is likely to need.
+func (w *waiter) wanted(a arithmetic, g *group) float64 {
+	joined := g.total.expected
 	if !a.extreme || g.total.blockers == int32(len(g.members)) {
 		joined = a.join(joined, g.total.blocked)
 	}
@@ -75,23 +75,19 @@ func (w *waiter) wanted(a arithmetic, g *group) (width float64, joined interval.
 		likely = joined.Hi
 	}
 	likely = a.mirror(interval.Point(likely)).Lo / a.scale(g)
-	width = w.Request.Accuracy.Allows(likely, likely)
+	width := w.Request.Accuracy.Allows(likely, likely)
 	if d := w.question.Decision; d != nil {
 		width = decisionShare * math.Abs(likely-d.Limit)
 		if a.extreme {
 			width /= 2
 		}
 	}
-	return width * a.scale(g), joined
+	return width * a.scale(g)
 }
 
 // demand takes no notice of blockers.
-func (w *waiter) demand(a arithmetic, g *group) (width float64, counts bool) {
-	width, joined := w.wanted(a, g)
+func (w *waiter) demand(l *lane, g *group) (width float64, counts bool) {
 	// Promises cost pushes that nobody is billed for, so a client with a budget shapes them only if it could pay for the
 	// worst case. Even a demand for the width that a sum has now would ratchet, as each of the client's probes narrows that.
-	if w.account != nil && w.account.budget < g.streamingCost {
-		return max(width, joined.Width()), a.extreme || a.question.Aggregate == query.Count
-	}
-	return width, true
+	return w.wanted(l.arithmetic, g), w.affordsStreaming(l)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
 
@@ -19,6 +20,20 @@ func TestPolicyHearsWhatABlockerLeavesOnlyIfTheOthersAreOftenProbedForIt(t *test
 		b.send(3600*ms+gap, r)
 		if b.await(); !slices.Contains(b.probed, 1) || slices.ContainsFunc(b.noted, squeezed) != want {
 			t.Errorf("after %v it probed %v and noted %+v", gap, b.probed, b.noted)
+		}
+	}
+}
+
+func TestSmallBudgetShapesNoPromises(t *testing.T) {
+	for _, text := range []string{"max(load)", "count(load > 50)", "sum(load) by (id)"} {
+		for budget, want := range map[float64]bool{1.5: false, 3: true} {
+			b := newBench(t, within(10), within(10), within(10))
+			b.runUntil(2500 * ms)
+			b.noted = nil
+			b.Ask(b.now, 0, Ask{Request: request(text, 0, 500), Left: 450 * ms, Client: "script", Budget: budget}, clock.Never)
+			if b.await(); len(b.noted) > 0 != want {
+				t.Errorf("%s with a budget of %v noted %+v", text, budget, b.noted)
+			}
 		}
 	}
 }

@@ -26,6 +26,8 @@ type group struct {
 	yetToFail float64
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
+	// retalliedFor is the instant for which tryAgain last tallied it.
+	retalliedFor clock.Time
 
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64
@@ -146,6 +148,20 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 			g.decimals.Add(have, a.question.Weights.Of(sensor))
 		})
 	}
+}
+
+// outdatesDecimals reports whether a waiter is left short because the sum without rounding is wider than the tally.
+// Some part that was exact has come near a boundary as the instant aged, which only a fresh tally shows and can move past.
+func (r *round) outdatesDecimals(g *group) bool {
+	if g.decimals == nil {
+		return false
+	}
+	a := r.lane.arithmetic
+	proven, exact := g.proven(a), g.decimals.Result(a.question.Aggregate, nil)
+	return (exact.Lo < proven.Lo || exact.Hi > proven.Hi) && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
+		bounds, _ := w.bounds(a, g)
+		return !w.meets(w.question.Trim(bounds, w.Request.Accuracy))
+	})
 }
 
 // proven is the interval that the evidence proves.

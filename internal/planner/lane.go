@@ -33,8 +33,9 @@ type lane struct {
 	// deadline is the longest that the lane's queries have had.
 	deadline, openingTime time.Duration
 	// layouts is nil until the first round.
-	layouts []*layout
-	parts   int
+	layouts       []*layout
+	parts         int
+	streamingCost float64
 	// heard says that all its sensors have been heard from, or given up.
 	heard  bool
 	survey survey
@@ -57,6 +58,7 @@ func (p *Planner) enqueue(now clock.Time, w *waiter) {
 		return
 	}
 	q := w.question
+	w.earlier = earlier{} // It may be of another inventory or generation.
 	key := laneKey{question: q.Key, class: classOf(w.deadline()), floored: w.floor != clock.Never}
 	if key.floored {
 		w.startAt(max(w.arrived, clock.NoLater(w.floor, q.TimeToSample())))
@@ -109,7 +111,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 	if l.layouts == nil {
 		for _, set := range l.question.Sets {
 			layout := p.layoutOf(set)
-			l.layouts, l.parts = append(l.layouts, layout), l.parts+len(layout.parts)
+			l.layouts, l.parts, l.streamingCost = append(l.layouts, layout), l.parts+len(layout.parts), l.streamingCost+layout.streamingCost
 		}
 	}
 	var waiters []*waiter

@@ -32,12 +32,43 @@ func (s *setting) readStatus(sensor int32, have interval.Interval) status {
 		}
 		return o
 	}
-	// A device shows a new value only once a period, so a second read this soon would tell little.
-	fresh := last.SentAt >= s.instant || have != state.Limits && min(s.now, s.instant).Sub(last.SentAt) < s.sampleGroup.Period/2
+	fresh := last.SentAt >= s.instant || !s.round.rereads && s.readLately(sensor, have)
 	if last.Sent && !last.InFlight && fresh && !s.belowFloor(sensor) || !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
+}
+
+// readLately reports whether a second read would gain so little that it is made only if an answer depends on it.
+func (s *setting) readLately(sensor int32, have interval.Interval) bool {
+	return have != s.store.Sensors[sensor].Limits && min(s.now, s.instant).Sub(s.store.Probes[sensor].SentAt) < s.sampleGroup.Period/2
+}
+
+// worthRereading reports whether some waiter's accuracy would be met if the devices that were read lately were read again.
+// Their rates have widened them since, and a new read takes that back. Nothing tells whether it would settle a count or a verdict.
+func (p *Planner) worthRereading(now clock.Time, r *round) bool {
+	a, gains := r.lane.arithmetic, false
+	if a.question.Aggregate == query.Count || !slices.ContainsFunc(r.groups, func(g group) bool { return g.onDemand }) {
+		return false
+	}
+	hoped := make([]interval.Interval, len(r.groups))
+	for i := range r.groups {
+		g := &r.groups[i]
+		joined := g.total.proven
+		p.eachHeldUp(now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+			have, _, _ := s.at(sensor)
+			if s.sampleGroup.Kind == wire.Live && o.why == api.WhyTooSlow && s.store.Probes[sensor].SentAt < s.instant && s.readLately(sensor, have) &&
+				now.Add(batchTimeOf(s.roundTrip(&s.store.Sensors[sensor]))) < r.lastReplyBy {
+				term, gains = a.read(sensor, term, s.widthAfterRead(sensor, now)), true
+			}
+			joined = a.join(joined, term)
+			return true
+		})
+		hoped[i] = a.result(joined, g.total.magnitude, len(g.members))
+	}
+	return gains && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
+		return w.question.Decision == nil && !slices.ContainsFunc(hoped, func(v interval.Interval) bool { return !w.meets(v) })
+	})
 }
 
 func (s *setting) widthAfterRead(sensor int32, asked clock.Time) float64 {

@@ -14,6 +14,8 @@ type replier struct {
 	// fresh and whole say that the loose parts, or all parts, have been read again at this moment.
 	fresh, whole   bool
 	blame, trouble *api.Reply
+	// blamed is the groups of the refusal that blame was found for.
+	blamed []api.Group
 }
 
 // reply is w's answer or, if it is over, its refusal. Otherwise it is nil.
@@ -39,7 +41,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:
-		blame := p.blockers()
+		blame := p.blockers(reply.Groups)
 		reply.Reason = blame.Reason
 		// If time ran out before even the others were tight, there is no reachable part to speak of.
 		if part := blame.Reachable; part != nil && (w.question.Decision != nil || w.meets(interval.Interval{Lo: part.Low, Hi: part.High})) {
@@ -66,6 +68,7 @@ func (p *replier) finish(reply *api.Reply) {
 }
 
 func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
+	reply, instant = w.tightest(reply, instant)
 	reply.Probed, reply.Cost = w.probed, w.cost
 	w.done = true
 	p.pending--

@@ -19,6 +19,8 @@ const (
 	rereadEvery = time.Second
 	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
 	oldestInstant = 200 * time.Millisecond
+	// A new round spends at most one part in clearShare of its time on getting clear of a boundary.
+	clearShare = 4
 )
 
 // round answers queries about one instant, by which all of them had been sent.
@@ -49,6 +51,8 @@ type round struct {
 	needsNoted bool
 	// paced says that it has sent a plan too large to leave at once.
 	paced bool
+	// rereads says that devices which were read a moment ago may be read again.
+	rereads bool
 	// resent says that some waiter came with part of its deadline spent.
 	resent  bool
 	witness Witness
@@ -66,7 +70,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r.waitUntil, r.nextReread = p.waitUntil(now, r), instant.At.Add(longestWait)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At}
+		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedFor: clock.Never}
 		// An earlier round's tally may rest on evidence that a list would no longer show, or that is below the floor.
 		if layout.used = now; !l.detailed && !l.floored {
 			g.memory = layout.memoryOf(now, l.question)
@@ -80,7 +84,10 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 		r.payers = append(r.payers, w.payer)
 	}
 	if p.settle(now, r, false); len(r.waiters) > 0 {
-		r.nextInstant = p.clearInstant(r)
+		// A long way to go is a station's doubt after a long silence. Any frame ends that, and a moving round asks for none.
+		if next := p.clearInstant(r); next.Sub(now) <= r.replyBy.Sub(now)/clearShare {
+			r.nextInstant = next
+		}
 	}
 	if p.advance(now, r, true); len(r.waiters) > 0 {
 		p.rounds = append(p.rounds, r)
@@ -125,6 +132,9 @@ func (p *Planner) look(now clock.Time, r *round) {
 		p.settle(now, r, true) // No more evidence will come, and the caller should hear from another server.
 		return
 	}
+	if r.moving() && r.nextInstant <= p.confirmed.At {
+		p.keepTightest(now, r)
+	}
 	changed, reread := r.moving() && p.move(now, r), now >= r.nextReread
 	if reread {
 		r.nextReread = now.Add(rereadEvery)
@@ -157,6 +167,10 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 			p.advance(now, r, true)
 			return
 		}
+		if p.tryAgain(now, r) {
+			p.advance(now, r, true)
+			return
+		}
 		// Where only the instant is in the way, a later one is tried before a refusal.
 		for i := range r.groups {
 			if g := &r.groups[i]; g.total.spent > 0 && g.total.spent == g.total.blockers {
@@ -179,6 +193,21 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	r.took = p.shares.charge(p.Stopwatch(), r.payers)
 	shared := min(lookShare*time.Duration(len(p.rounds))*r.took, slack(now, now, r.replyBy))
 	r.nextLook = min(r.replyBy, now.Add(max(gap, workWeight*r.took, shared)))
+}
+
+// tryAgain is the last resort of a round that is about to refuse. It reports whether it has tallied anything afresh,
+// which it does at most once for each reason and instant.
+func (p *Planner) tryAgain(now clock.Time, r *round) (tallied bool) {
+	rereads := !r.rereads && p.worthRereading(now, r)
+	r.rereads = r.rereads || rereads
+	for i := range r.groups {
+		g := &r.groups[i]
+		if outdated := g.retalliedFor != r.instant.At && r.outdatesDecimals(g); outdated || rereads && g.onDemand {
+			g.memory, g.planned, g.retalliedFor, tallied = memory{}, 0, r.instant.At, true
+			p.readAll(now, r, g)
+		}
+	}
+	return tallied
 }
 
 // waiting reports whether anything that is worth waiting for is on its way.

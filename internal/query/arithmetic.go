@@ -167,6 +167,18 @@ func (q *Question) NeedsDecimals(total interval.Interval, magnitude float64, n i
 	return q.Settles(q.Trim(interval.Interval{Lo: total.Lo + doubt, Hi: total.Hi - doubt}, accuracy), accuracy)
 }
 
+// swampedShare of the width of a sum's limits is more than its rounding ever takes, while its readings are within them.
+const swampedShare = 1e-6
+
+// Swamped reports whether a huge reading has made the rounding of a set's sum so coarse that it would loosen the other end.
+func (q *Question) Swamped(set int, magnitude float64, n int) bool {
+	slack, limits := sumSlack(magnitude, q.roundings(n)), q.Limits[set]
+	if q.Aggregate == Avg {
+		slack /= float64(n)
+	}
+	return (q.Aggregate == Sum || q.Aggregate == Avg) && n > 1 && slack > swampedShare*max(limits.Width(), limits.Hi, -limits.Lo)
+}
+
 // divide rounds outward, but only where the quotient is inexact.
 func divide(sum interval.Interval, n int) interval.Interval {
 	divisor := float64(n)

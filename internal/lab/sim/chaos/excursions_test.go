@@ -71,3 +71,11 @@ func TestReadingOutsideTheLimitsOutlastsEveryServer(t *testing.T) {
 		})
 	}
 }
+
+func TestHugeReadingLeavesTheOtherEndOfASumTight(t *testing.T) {
+	s := newScene(t, meter{id: "wild", station: "s", reads: steady(9.9e37)}, meter{id: "other", station: "s", reads: steady(30)})
+	s.RunUntil(4300 * time.Millisecond)
+	if reply := s.ask("sum(load)", 1); reply.Low < 29 || reply.Low > 30 || reply.High < 9.9e37 {
+		t.Errorf("got %+v", reply)
+	}
+}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -19,6 +20,42 @@ func TestSampledAfterLetsNoRateStandInForANewSample(t *testing.T) {
 			if reply.Status != api.Answer || time.Duration(reply.SampleAgeMs)*time.Millisecond > s.Now()-sent {
 				t.Errorf("%s of a meter that is read %q gave %+v after %v", query, read, reply, s.Now()-sent)
 			}
+		}
+	}
+}
+
+func TestStationThatHasLongBeenIdleAnswersAShortDeadline(t *testing.T) {
+	const stations = 40
+	s := sceneOf(t, 1, loneMeters(stations, time.Second, twenty)...)
+	s.RunUntil(170 * time.Second)
+	for i := range stations {
+		s.wait(0.13)
+		if reply := s.request(api.Request{Query: fmt.Sprintf(`sum(load{id="m%d"})`, i), Accuracy: api.Within(1), DeadlineMs: 200}); reply.Status != api.Answer {
+			t.Errorf("at %v: got %+v", s.Now(), reply)
+		}
+	}
+}
+
+func TestExactSumIsAnsweredAlthoughItsInstantHasAged(t *testing.T) {
+	s := sceneOf(t, 1, loneMeters(30, time.Second, func(i, second int) float64 { return float64(380+(second*7+i*3)%40) / 10 })...)
+	var tickets []uint64
+	for s.wait(3); len(tickets) < 150; s.wait(0.31) {
+		tickets = append(tickets, s.SendAs(Client{Name: "client"}, 1, api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 5000}))
+	}
+	s.wait(5)
+	for _, ticket := range tickets {
+		if r := s.Record(ticket); r.Reply.Status != api.Answer {
+			t.Errorf("at %v: got %+v", r.Sent, r.Reply)
+		}
+	}
+}
+
+func TestRoundThatMovesKeepsItsTightestBounds(t *testing.T) {
+	// Among so many stations every instant is near some boundary, so no exact sum can be had.
+	s := sceneOf(t, 1, loneMeters(150, time.Second, func(i, second int) float64 { return float64(40 + (i+second)%2) })...)
+	for s.wait(3); s.Now() < 20*time.Second; s.wait(0.13) {
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500, Hurry: true}); reply.High-reply.Low > 10 {
+			t.Errorf("at %v: got [%v, %v]", s.Now(), reply.Low, reply.High)
 		}
 	}
 }

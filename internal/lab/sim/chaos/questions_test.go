@@ -120,3 +120,13 @@ func TestSensorOutOfServiceCountsAtItsLimitsUnlessItIsSkipped(t *testing.T) {
 		t.Errorf("got %+v", reply)
 	}
 }
+
+func TestRefusalBlamesOnlyTheGroupsThatItRefuses(t *testing.T) {
+	s := newScene(t, meter{id: "high", station: "east", reads: steady(80)}, meter{id: "out", station: "east", reads: steady(5), outOfService: "repair"},
+		meter{id: "dead", station: "west", reads: steady(50)})
+	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"west"}})
+	s.RunUntil(9300 * time.Millisecond)
+	if reply := s.request(api.Request{Query: "sum(load) by (station) > 60"}); !slices.Equal(reply.Blockers, []string{"dead"}) || len(reply.BlockedStations) != 1 {
+		t.Errorf("got %+v", reply)
+	}
+}

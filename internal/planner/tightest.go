@@ -1,0 +1,51 @@
+package planner
+
+import (
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+// A round that moves starts again, and may run out of time before it is as tight as it was. What it proved of an earlier
+// instant is still true, and within each waiter's window.
+
+// earlier is the tightest refusal of the instants that a waiter's round has left. Its reply is nil until there is one.
+type earlier struct {
+	reply   *api.Reply
+	instant clock.Time
+}
+
+// keepTightest is for a round that is about to move. One that moves before it has gathered anything has nothing to lose.
+func (p *Planner) keepTightest(now clock.Time, r *round) {
+	if !slices.ContainsFunc(r.groups, func(g group) bool { return g.total.spent > 0 }) {
+		return
+	}
+	replier := replier{Planner: p, now: now, round: r}
+	for _, w := range r.waiters {
+		if w.earlier.reply == nil || looseness(replier.bounds(w, true)) < looseness(w.earlier.reply) {
+			w.earlier.reply, w.earlier.instant = w.tightest(replier.reply(w, true), r.instant.At)
+		}
+	}
+}
+
+// tightest chooses between a reply and the waiter's earlier one.
+func (w *waiter) tightest(reply *api.Reply, instant clock.Time) (*api.Reply, clock.Time) {
+	if kept := w.earlier.reply; kept != nil && reply.Status != api.Answer && (kept.Status == api.Answer || looseness(kept) < looseness(reply)) {
+		if kept.Status == api.Refusal && reply.Reason == api.NoQuorum {
+			kept.Reason = api.NoQuorum // The caller should still try another server.
+		}
+		return kept, w.earlier.instant
+	}
+	return reply, instant
+}
+
+func looseness(reply *api.Reply) (width float64) {
+	if reply.Groups == nil {
+		return reply.High - reply.Low
+	}
+	for i := range reply.Groups {
+		width += reply.Groups[i].High - reply.Groups[i].Low
+	}
+	return width
+}
