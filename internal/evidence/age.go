@@ -20,7 +20,7 @@ func (v *View) Dated(sensor int32) (interval.Interval, Basis, int64) {
 	case v.sampleGroup.Kind == wire.Live:
 		return have, basis, latest
 	default:
-		return have, basis, min(latest, v.First)
+		return have, basis, min(latest, v.Of(sensor).First)
 	}
 }
 

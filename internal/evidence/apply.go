@@ -33,6 +33,7 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 			alarm(sensor, fmt.Sprintf("read %v, which is outside its min and max", reading))
 		}
 	}
+	s.takeTimings(station, f)
 	s.prefetchReports(station, f.Reports)
 	healthChanged := len(f.Health) > 0
 	for i := range f.Reports {
@@ -142,8 +143,10 @@ func (s *Store) forgetSamples(station int32) {
 	s.forgetPromises(station)
 	s.changed(station)
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
+		s.Sensors[i].timing = timing{}
 		s.forgetSensor(i)
 	}
+	s.joinTimings(station)
 }
 
 func (s *Store) forgetSensor(index int32) {
@@ -171,12 +174,15 @@ func (s *Store) report(index int32, r *wire.Report) {
 		declared = s.Inventory.Sensors[index].Limits
 	}
 	for i, v := range r.Values {
-		value := interval.Point(v)
+		value, age := interval.Point(v), len(r.Values)-1-i
+		if age > 0 && r.Skipped>>age&1 == 1 {
+			continue
+		}
 		if bad = !declared.Contains(v); bad {
 			value = sensor.Limits.Stretch(v)
 			s.upset(s.StationOf(index))
 		}
-		s.record(index, r.Sample-int64(len(r.Values)-1-i), value, 2*r.Seq)
+		s.record(index, r.Sample-int64(age), value, 2*r.Seq)
 	}
 	if r.Seq > sensor.Seq {
 		sensor.Reading, sensor.ReadAt = r.Values[len(r.Values)-1], r.Sample
@@ -221,9 +227,12 @@ func (s *Store) extend(sampleGroup *SampleGroup, index int32, through int64) (ad
 		return false
 	}
 	from := max(sensor.Promise.Start, through-sampleGroup.rowMask)
-	if sensor.latestSeq != 0 {
+	switch {
+	case sensor.latestSeq != 0 && sensor.Carried() && !sensor.latestRead:
+		// The row may answer a probe for samples that had only their bands.
+	case sensor.latestSeq != 0:
 		from = max(from, sensor.LatestSample+1)
-	} else {
+	default:
 		// Filling the whole memory would be most of a new generation's work, for instants before it had any query.
 		from = max(from, through-max(1, int64(time.Second/sampleGroup.Period)))
 	}

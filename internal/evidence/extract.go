@@ -51,6 +51,7 @@ type SensorExtract struct {
 	Lag                    time.Duration
 	// SilentFor is zero unless the sensor is silent.
 	SilentFor time.Duration
+	Lateness  wire.Lateness
 }
 
 // Export returns one of the Cursors as of a time at which this server's clock is known to have been right.
@@ -80,6 +81,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
 			Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
 			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
+			Lateness: sensor.timing.lateness,
 		}
 		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
 			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
@@ -135,6 +137,7 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 		}
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
+		sensor.timing.lateness = from.Lateness
 		if from.Mark != 0 && sensor.OutOfRange == from.OutOfRange {
 			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
 		}
@@ -143,5 +146,6 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		s.summarize(&s.SampleGroups[b])
 	}
+	s.joinTimings(station)
 	s.changed(station)
 }

@@ -41,6 +41,14 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 			check(reading.Sensor, row.Sample)
 		}
 	}
+	for _, t := range f.Timings {
+		check(t.Sensor, 0)
+		ok = ok && isSpan(t.Late) && isSpan(t.Before) && t.Late <= t.Before && isReading(t.From) && isReading(t.Since)
+	}
+	for _, u := range f.Unread {
+		check(u.Sensor, 0)
+		ok = ok && isReading(u.Until)
+	}
 	for _, sensor := range f.Resent {
 		check(sensor, 0)
 	}

@@ -165,7 +165,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		s.reviseOne(station, sensor)
 		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
-		} else if p.InFlight && r.Sample >= p.Through && r.Sample-int64(len(r.Values)) < p.From {
+		} else if p.InFlight && r.Sample >= p.Through-s.unreadSamples(sensor, p.Through) && r.Sample-int64(len(r.Values)) < p.From {
 			// A push, or the reply to another probe, may begin too late to stand in for this one's.
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
 			s.SampleGroups[s.Sensors[sensor].SampleGroup].LastProbe.join(p)
@@ -175,7 +175,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		for _, r := range row.Readings {
 			// A reading that has not changed since the sample before is listed under that one.
 			if p := &s.Probes[own.First+int32(r.Sensor)]; p.Through <= row.Sample+1 {
-				p.InFlight = false
+				p.InFlight, p.Through = false, p.Through-s.unreadSamples(own.First+int32(r.Sensor), p.Through)
 			}
 		}
 	}

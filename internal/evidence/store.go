@@ -80,6 +80,7 @@ type Sensor struct {
 	ReadAt  int64
 	// declaredStep is Step as the inventory gives it. A live sensor's is finite.
 	declaredStep float64
+	timing       timing
 }
 
 type state struct {
@@ -148,6 +149,7 @@ type SampleGroup struct {
 	Carries bool
 	// LastProbe covers whatever the latest probe of any of its sensors does.
 	LastProbe Probe
+	timing    timing
 	// trusted is how many samples a declared rate may stand in for.
 	trusted int64
 	// The sample group has a row of cells for each of the last rowMask+1 samples. They start at firstCell, rowGap apart.

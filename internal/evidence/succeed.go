@@ -54,6 +54,7 @@ func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sample
 func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGroup, index int32) {
 	to := &s.SampleGroups[index]
 	to.Troubled, to.SlowestLag, to.Carries, to.LastProbe = from.Troubled, from.SlowestLag, from.Carries, from.LastProbe
+	to.timing = from.timing
 	copy(s.Sensors[to.First:to.End], last.Sensors[from.First:])
 	copy(s.Probes[to.First:to.End], last.Probes[from.First:])
 	copy(s.lagsMs[to.First:to.End], last.lagsMs[from.First:])

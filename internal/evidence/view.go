@@ -10,16 +10,21 @@ import (
 
 // View is one sample group at one instant of this server's clock. It is good until the next Take.
 type View struct {
-	// The sample current at the instant is one of First to Last. They differ when a boundary lies within the clocks' doubt.
+	// The sample current at the instant is one of First to Last. They differ when a boundary lies within the clocks' doubt,
+	// or a real device may not have been read yet.
 	First, Last int64
 	// Began is about when sample Last began, and Ends is the soonest that it may end, on this server's clock.
 	Began, Ends clock.Time
-	Doubt       time.Duration
+	// Settled is about when sample Last has replaced those before. It is later than Began for real devices.
+	Settled clock.Time
+	Doubt   time.Duration
 	// Known is false until the station's clock has been related to this server's. The other fields are then zero.
 	Known bool
 
 	store       *Store
 	sampleGroup *SampleGroup
+	// The sampling clock read from earliest to latest.
+	earliest, latest clock.Time
 	// row is the cells of sample Last, or nil unless that is the only sample that may be current.
 	row []cell
 }
@@ -72,11 +77,15 @@ func (s *Store) View(sampleGroup int32, at Instant) View {
 	if earliest < began {
 		first, row = earliest.Sample(b.SampleLength), nil
 	}
-	return View{
+	v := View{
 		First: first, Last: last, Doubt: latest.Sub(earliest), Known: true,
 		Began: instant.Add(began.Sub(earliest)), Ends: instant.Add(clock.Soonest(latest, began.Add(b.SampleLength))),
-		store: s, sampleGroup: b, row: row,
+		store: s, sampleGroup: b, row: row, earliest: earliest, latest: latest,
 	}
+	if v.Settled = v.Began; b.Timed() {
+		v.dateSampleGroup()
+	}
+	return v
 }
 
 // Basis is what an interval rests on. Where several samples may apply, it is the weakest of theirs.
@@ -147,11 +156,12 @@ func (v *View) hull(sensor int32) (hull interval.Interval, weakest Basis, newest
 		last, _ := state.widened(v.Last, v.sampleGroup)
 		return first.Hull(last), Missing, seq
 	}
-	if !v.Known || v.Last-v.First > v.sampleGroup.rowMask {
+	own := v.Of(sensor)
+	if !v.Known || own.Last-own.First > v.sampleGroup.rowMask {
 		return state.Limits, Missing, 0
 	}
 	hull = interval.Interval{Lo: state.Limits.Hi, Hi: state.Limits.Lo}
-	for k := v.First; k <= v.Last; k++ {
+	for k := own.First; k <= own.Last; k++ {
 		c := v.store.row(v.sampleGroup, k)[sensor-v.sampleGroup.First]
 		basis, seq := Basis(c.mark&1), c.mark>>1
 		if !c.holds(k) {

@@ -196,6 +196,7 @@ func (m *meters) ToField(_ uint64, down *wire.Down) {
 	}
 }
 
+func (m *meters) LastTurn(int, uint16) clock.Time         { return m.now }
 func (*meters) Sampling(_ int, now clock.Time) clock.Time { return now }
 func (m *meters) Reply(ticket uint64, r *api.Reply)       { m.replies[ticket] = r }
 func (*meters) Redial(int)                                {}

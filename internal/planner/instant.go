@@ -10,11 +10,11 @@ import (
 // Near a boundary between samples either may be current, so a sensor is no tighter than the hull of two readings. No probe
 // helps with that. A few milliseconds later it is gone, and nearly all else that the round has gathered still applies.
 
-// pastBoundary is an instant at which a view's last sample has surely begun. Clocks may drift, so doubt about an instant
+// pastBoundary is an instant at which a view's last sample has surely replaced the others. Clocks may drift, so doubt about an instant
 // grows on both sides as it ages.
 func (r *round) pastBoundary(view *evidence.View) clock.Time {
 	age := 2 * min(r.lane.deadline, evidence.Memory)
-	return clock.NoLater(view.Began, age).Add(-age)
+	return clock.NoLater(view.Settled, age).Add(-age)
 }
 
 // nearBoundary reports whether either of two samples may be current for a part at the given time.
@@ -31,7 +31,7 @@ func (p *Planner) clearInstant(r *round) clock.Time {
 		g := &r.groups[i]
 		for _, tallies := range [...][]partTally{g.open, g.loose} {
 			for j := range tallies {
-				if view, near := p.nearBoundary(r, &g.parts[tallies[j].part], r.instant.At); near {
+				if view, near := p.nearBoundary(r, &g.parts[tallies[j].part], r.instant.At); near && view.Settled <= max(view.Began, r.instant.At.Add(evidence.Slack)) {
 					next = max(next, r.pastBoundary(&view))
 				}
 			}
@@ -63,14 +63,20 @@ func (p *Planner) mustMove(now clock.Time, r *round, g *group) bool {
 
 // passSpent sets the next instant past the boundaries of a group's spent sensors.
 func (p *Planner) passSpent(now clock.Time, r *round, g *group) {
-	p.eachHeldUp(now, r, g, func(s *setting, _ int32, _ interval.Interval, o *status) bool {
-		if o.prospect == spent && s.instant < s.station.JumpedAt() {
+	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
+		if view := s.view.Of(sensor); o.prospect == spent && s.instant < s.station.JumpedAt() {
 			r.nextInstant = max(r.nextInstant, s.station.JumpedAt())
-		} else if o.prospect == spent && s.view.First != s.view.Last {
-			r.nextInstant = max(r.nextInstant, r.pastBoundary(&s.view))
+		} else if o.prospect == spent && view.First != view.Last && s.settlesInTime(&view) {
+			r.nextInstant = max(r.nextInstant, r.pastBoundary(&view))
 		}
 		return true
 	})
+}
+
+// settlesInTime reports whether a round can wait for a late read to have replaced the sample before it.
+// It sends no probes meanwhile, so a wait in vain would loosen its refusal.
+func (s *setting) settlesInTime(view *evidence.View) bool {
+	return view.Settled == view.Began || view.Settled.Add(batchTimeOf(s.linkTrip)) < s.round.replyBy
 }
 
 // move gives a round its next instant, once a barrier has passed that, and reports whether it did.

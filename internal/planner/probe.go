@@ -20,7 +20,8 @@ func (p *Planner) probe(now, instant clock.Time, sensor int32) { p.probeAfter(no
 func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Duration) {
 	sampleGroup := p.store.Sensors[sensor].SampleGroup
 	current := p.store.View(sampleGroup, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
-	request := evidence.ProbeRequest{Sensor: sensor, From: p.store.View(sampleGroup, evidence.Instant{At: instant}).First, Through: current.First}
+	then := p.store.View(sampleGroup, evidence.Instant{At: instant})
+	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun()}
 	if p.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait
 	}

@@ -120,6 +120,16 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	if s.surelyIdle(sensor, basis) {
 		return status{prospect: idle, changes: s.silentAt}
 	}
+	if s.sampleGroup.Timed() {
+		own := *s
+		own.view = s.view.Of(sensor)
+		return own.judge(sensor, have, basis)
+	}
+	return s.judge(sensor, have, basis)
+}
+
+// judge needs the view to be the sensor's own.
+func (s *setting) judge(sensor int32, have interval.Interval, basis evidence.Basis) status {
 	state, last := &s.store.Sensors[sensor], &s.store.Probes[sensor]
 	switch {
 	case state.OutOfService:
@@ -144,7 +154,8 @@ func (s *setting) status(sensor int32, have interval.Interval, basis evidence.Ba
 	promised := basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start &&
 		(s.view.Last > state.LatestSample || state.Latest == state.Limits)
 	if last.Covers(&s.view, s.instant) && !last.Skips(&s.view) && !s.overtakes(state, last) {
-		if !last.InFlight && last.From <= s.view.First {
+		// A device that was waiting for its turn gave the sample before.
+		if !last.InFlight && last.From <= s.view.First && (!s.sampleGroup.Timed() || last.Through >= s.view.Last) {
 			return blocked(spent, api.WhyTooSlow)
 		}
 		sentAt := last.LeftAt(&s.view, s.instant)

@@ -28,6 +28,8 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		if o.askVouch, o.changes = !coming, due; !coming {
 			o.changes = s.now.Add(evidence.Slack)
 		}
+	} else if s.sampleGroup.Timed() {
+		o.askVouch, o.changes = s.askAgain(state)
 	} else if o.changes = heardBy; s.now >= heardBy {
 		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
 		return s.askedAfter(heardBy, s.missedSignal(s.view.Began.Add(state.Lag)))
@@ -38,6 +40,18 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		o.askVouch = askVouch
 	}
 	return o
+}
+
+// askAgain is for a device that the last vouch left out. Its turn on the line may come at any time, and the next vouch
+// gives its sample, or says that it has not been asked for, or that the device is silent.
+func (s *setting) askAgain(state *evidence.Sensor) (ask bool, changes clock.Time) {
+	if s.station.OwedSince != clock.Never {
+		return false, s.silentAt
+	}
+	if due := max(s.instant.Add(s.view.Doubt), s.station.AskedAt.Add(max(state.Lag, evidence.Slack))); s.now < due {
+		return false, due
+	}
+	return true, s.now.Add(evidence.Slack)
 }
 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.

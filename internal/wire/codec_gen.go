@@ -4,6 +4,7 @@ package wire
 
 import (
 	"github.com/tinylib/msgp/msgp"
+	"halden.example/bracket/internal/clock"
 )
 
 // Size limits for msgp deserialization
@@ -121,6 +122,68 @@ func (z *Kind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Kind) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Lateness) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendDuration(o, z.Late)
+	o = msgp.AppendDuration(o, z.Before)
+	o = msgp.AppendInt64(o, int64(z.From))
+	o = msgp.AppendInt64(o, int64(z.Since))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lateness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Late, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Late")
+		return
+	}
+	z.Before, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	{
+		var zb0002 int64
+		zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		z.From = clock.Time(zb0002)
+	}
+	{
+		var zb0003 int64
+		zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		z.Since = clock.Time(zb0003)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Lateness) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

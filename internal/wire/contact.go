@@ -1,5 +1,10 @@
 package wire
 
+import (
+	"math"
+	"slices"
+)
+
 // A contact is coded exactly, against what the link has last said of its sensor.
 
 func (c *Codec) report(r *Report, s *stationState) {
@@ -13,6 +18,9 @@ func (c *Codec) report(r *Report, s *stationState) {
 		*v, usual = c.level(*v, &last.near, last.grain, usual), &last.move
 		round = round && last.near.units%10 == 0
 	})
+	if slices.ContainsFunc(r.Values, math.IsNaN) {
+		r.Skipped = c.gamma(r.Skipped)
+	}
 	near := last.near
 	if round && near.places > 0 {
 		// Otherwise one reading with many places would lengthen all the later ones.

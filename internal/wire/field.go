@@ -90,6 +90,8 @@ type Frame struct {
 	Health   []Health
 	Rows     []Row
 	Vouch    *Vouch
+	Timings  []Timing
+	Unread   []Unread
 	// Resent names the sensors in Promises whose reports were sent before and never acknowledged. Each is a retry.
 	Resent []uint16
 }

@@ -34,9 +34,10 @@ func (c *Codec) frame(f *Frame, s *stationState) {
 		reports, promises = len(f.Reports) > 0, len(f.Promises) > 0
 		health, rows      = len(f.Health) > 0, len(f.Rows) > 0
 		resent, digest    = len(f.Resent) > 0, f.Digest != 0
+		timings, unread   = len(f.Timings) > 0, len(f.Unread) > 0
 		renumbered        = f.Incarnation != s.incarnation || f.Seq != s.seq+1
 	)
-	c.flags(&reports, &noVouch, &promises, &rows, &health, &behind, &offGrid, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot)
+	c.flags(&reports, &noVouch, &promises, &rows, &health, &behind, &offGrid, &renumbered, &resent, &digest, &f.Hello, &f.Displaced, &f.Snapshot, &unread, &timings)
 	if s.seq++; renumbered {
 		s.incarnation, s.seq = c.uint(f.Incarnation), c.uint(f.Seq)
 	}
@@ -51,6 +52,7 @@ func (c *Codec) frame(f *Frame, s *stationState) {
 	f.Health = list(&c.coder, health, f.Health, func(h *Health) { c.health(h, &next) })
 	f.Resent = list(&c.coder, resent, f.Resent, func(sensor *uint16) { *sensor = uint16(c.uint(uint64(*sensor))) })
 	f.Rows = list(&c.coder, rows, f.Rows, func(row *Row) { c.row(row, s) })
+	f.Timings, f.Unread = c.timings(timings, f), c.unread(unread, f)
 	if noVouch {
 		return
 	}

@@ -54,7 +54,7 @@ func (c *ends) down(down *Down) (got *Down, size int) {
 // It finds the fields by reflection, so one that the codec does not know of fails the test.
 func fill(random *rand.Rand, v reflect.Value) {
 	switch v.Interface().(type) {
-	case Command, Terms, Promise:
+	case Command, Terms, Promise, Report:
 		defer dropUnused(v.Addr().Interface())
 	case time.Duration, clock.Time:
 		v.SetInt(random.Int64N(1<<random.IntN(40)) * int64(time.Millisecond))
@@ -100,6 +100,8 @@ func dropUnused(message any) {
 		if !m.Probe {
 			m.From, m.Through = 0, 0
 		}
+	case *Report:
+		m.Skipped = 0 // No value here is NaN.
 	case *Terms:
 		if m.Rule == Unchanged {
 			*m = Terms{Rule: Unchanged}
@@ -115,6 +117,13 @@ func filled[T any](random *rand.Rand) *T {
 	message := new(T)
 	fill(random, reflect.ValueOf(message).Elem())
 	return message
+}
+
+func TestSkippedSamplesSurviveTheLink(t *testing.T) {
+	sent := Report{Seq: 1, Values: []float64{1, math.NaN(), math.NaN(), 2}, Skipped: 0b100}
+	if got, _ := connect(t).up(&Up{Frames: []Frame{{Reports: []Report{sent}}}}); got.Frames[0].Reports[0].Skipped != sent.Skipped {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestEveryFieldSurvivesTheLink(t *testing.T) {

@@ -17,8 +17,10 @@ type Report struct {
 	Seq    uint32
 	Pushed bool
 	// Values are the last few samples, ending with sample Sample. NaN is a bad reading, and others may be outside the limits.
-	Sample     int64
-	Values     []float64
+	Sample int64
+	Values []float64
+	// Skipped has bit i set if no read was made for sample Sample-i, which is NaN among the Values.
+	Skipped    uint64
 	Promise    Promise
 	Profile    Profile
 	RateBroken bool

@@ -105,7 +105,8 @@ type Reader struct {
 	ask     asker
 
 	// begun counts the times that the request got its turn on the line.
-	begun atomic.Uint64
+	begun    atomic.Uint64
+	lastTurn atomic.Int64
 	// busy is held during a read, and guards last.
 	busy turn
 	last Reply
@@ -180,6 +181,7 @@ func (r *Reader) Read(ctx context.Context) Reply {
 	}
 	for attempt := 1; r.line.turn.take(ctx); attempt++ {
 		r.begun.Add(1)
+		r.lastTurn.Store(int64(clock.Now()))
 		var err error
 		r.last, err = r.line.exchange(&r.request, r.ask)
 		r.line.turn.give()
@@ -190,6 +192,9 @@ func (r *Reader) Read(ctx context.Context) Reply {
 	}
 	return r.unasked(ctx.Err())
 }
+
+// LastTurn is when the request last got its turn on the line, which is no later than that reply's Asked. It is zero before the first.
+func (r *Reader) LastTurn() clock.Time { return clock.Time(r.lastTurn.Load()) }
 
 func (r *Reader) unasked(cause error) Reply {
 	now := clock.Now()

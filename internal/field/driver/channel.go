@@ -11,7 +11,7 @@ import (
 
 // channel is one sensor of a station's sensor list.
 type channel struct {
-	// Sensor is nil for one that is read on demand, through poller.
+	// Sensor is nil for one that is read on demand.
 	*sensor.Sensor
 	onDemand *sensor.OnDemand
 	poller   *poller
@@ -19,7 +19,6 @@ type channel struct {
 	id      string
 	station int
 	index   uint16
-	retired bool
 	// next is the earliest sample that the sensor has not been given.
 	next    int64
 	spacing spacing

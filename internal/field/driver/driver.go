@@ -97,14 +97,16 @@ func (d *driver) receive(in fieldlink.Incoming) {
 }
 
 func (d *driver) take(s sample) {
-	if s.asker != nil {
+	if s.from.ctx.Err() != nil {
+		return // Its sensors have another poller, or are gone.
+	} else if s.from.onDemand {
 		d.takeRead(s)
 		return
 	}
 	now := clock.Now()
-	for i, c := range s.channels {
+	for i, c := range s.from.channels {
 		// Around a change of sensor list, an old poller and a new one can both read the same sample.
-		if c.retired || s.number < c.next {
+		if s.number < c.next {
 			continue
 		}
 		c.next = s.number + 1
@@ -112,7 +114,7 @@ func (d *driver) take(s sample) {
 		if r.Err == nil && !c.spacing.admits(s.number, s.Asked.Add(-r.Age), s.Answered) {
 			r.Value = math.NaN()
 		}
-		d.host.Reading(now, c.station, c.index, s.number, r.Value)
+		d.host.Reading(now, c.station, c.index, s.number, s.Asked, r.Value)
 		if signal, report := c.Sample(s.number, r.Value); report != nil {
 			d.host.Report(now, c.station, report)
 		} else {
@@ -133,9 +135,6 @@ func logContest(station string, displaced bool) {
 func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	d.replies = slices.DeleteFunc(d.replies, func(r reply) bool { return r.station == station })
 	old := d.channels[station]
-	for _, c := range old {
-		c.retired = true
-	}
 	channels := make([]*channel, len(sensorList))
 	for i, spec := range sensorList {
 		if kept[i] >= 0 {
@@ -143,7 +142,7 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 		} else {
 			channels[i] = newChannel(station, spec)
 		}
-		channels[i].index, channels[i].retired = uint16(i), false
+		channels[i].index = uint16(i)
 		if spec.Kind == wire.Periodic {
 			channels[i].Renumber(uint16(i))
 		}
@@ -157,19 +156,22 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 	old := d.pollers[station]
 	d.pollers[station] = nil
 	for _, request := range source.Group(sensorList) {
-		p := &poller{period: request.Period}
+		p := &poller{period: request.Period, onDemand: request.Kind != wire.Periodic}
 		for _, i := range request.Sensors {
 			p.channels = append(p.channels, d.channels[station][i])
 		}
 		if i := slices.IndexFunc(old, func(o *poller) bool { return slices.Equal(o.channels, p.channels) }); i >= 0 {
 			p, old = old[i], slices.Concat(old[:i], old[i+1:])
 		} else {
-			ctx, stop := context.WithCancel(d.ctx)
-			p.reader, p.stop = d.Devices.Open(request), stop
-			if request.Kind != wire.Periodic {
-				d.standBy(ctx, p)
+			p.ctx, p.stop = context.WithCancel(d.ctx)
+			p.reader = d.Devices.Open(request)
+			for _, c := range p.channels {
+				c.poller = p
+			}
+			if p.onDemand {
+				d.standBy(p)
 			} else {
-				d.running.Go(func() { p.run(ctx, d.samples) })
+				d.running.Go(func() { p.run(d.samples) })
 			}
 		}
 		d.pollers[station] = append(d.pollers[station], p)
@@ -186,6 +188,11 @@ func (d *driver) Command(station int, c *wire.Command) {
 	} else if report := channel.Obey(c); report != nil {
 		d.replies = append(d.replies, reply{station, report})
 	}
+}
+
+// LastTurn implements station.Driver.
+func (d *driver) LastTurn(station int, sensor uint16) clock.Time {
+	return d.channels[station][sensor].poller.reader.LastTurn()
 }
 
 // Sampling implements station.Driver. This process takes the samples, so it is its own clock.

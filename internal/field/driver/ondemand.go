@@ -8,13 +8,9 @@ import (
 )
 
 // standBy opens a poller that reads only when it is asked to. It holds no goroutine in between.
-func (d *driver) standBy(ctx context.Context, p *poller) {
-	p.ctx = ctx
-	for _, c := range p.channels {
-		c.poller = p
-	}
+func (d *driver) standBy(p *poller) {
 	d.running.Add(1)
-	context.AfterFunc(ctx, func() {
+	context.AfterFunc(p.ctx, func() {
 		defer d.running.Done()
 		p.reader.Close()
 	})
@@ -29,7 +25,7 @@ func (d *driver) read(p *poller) {
 	d.running.Go(func() {
 		reply := p.reader.Read(p.ctx)
 		select {
-		case d.samples <- sample{Reply: reply, channels: p.channels, asker: p}:
+		case d.samples <- sample{Reply: reply, from: p}:
 		case <-p.ctx.Done():
 		}
 	})
@@ -37,14 +33,12 @@ func (d *driver) read(p *poller) {
 
 // takeRead reports all that a reply holds. A device that gave none stays overdue, and widens by its rate meanwhile.
 func (d *driver) takeRead(s sample) {
-	p := s.asker
-	if p.busy = false; p.ctx.Err() != nil {
-		return
-	}
+	p := s.from
+	p.busy = false
 	p.logChange(s.Readings)
-	for i := 0; i < len(s.channels) && !s.Unanswered; i++ {
+	for i := 0; i < len(p.channels) && !s.Unanswered; i++ {
 		// A device may show a value up to a period late.
-		c, from := s.channels[i], s.Asked.Add(-s.Readings[i].Age-p.period).Sample(wire.LiveSample)
+		c, from := p.channels[i], s.Asked.Add(-s.Readings[i].Age-p.period).Sample(wire.LiveSample)
 		report := c.onDemand.Report(c.index, from, s.Answered.Sample(wire.LiveSample)+1, s.Readings[i].Value)
 		d.host.Read(clock.Now(), c.station, report, s.Answered.Sub(s.Asked))
 	}

@@ -11,13 +11,12 @@ import (
 	"halden.example/bracket/internal/field/device"
 )
 
-// sample is one reply of a device. Readings[i] is of channels[i].
+// sample is one reply of a device. Readings[i] is of its poller's channels[i].
 type sample struct {
 	device.Reply
-	number   int64
-	channels []*channel
-	// asker is set for a read on demand, which has no number.
-	asker *poller
+	from *poller
+	// A read on demand has no number.
+	number int64
 }
 
 // poller makes one request at the start of each period, on a goroutine of its own.
@@ -26,16 +25,17 @@ type poller struct {
 	reader   *device.Reader
 	period   time.Duration
 	channels []*channel
+	ctx      context.Context
 	stop     context.CancelFunc
 	// failing is the sensors that were unknown at the last read.
 	failing []string
 
 	// A poller that reads on demand does not run. It belongs to the driver's goroutine, and is busy during a read.
-	ctx  context.Context
-	busy bool
+	onDemand, busy bool
 }
 
-func (p *poller) run(ctx context.Context, samples chan<- sample) {
+func (p *poller) run(samples chan<- sample) {
+	ctx := p.ctx
 	// Closing also ends a read that is under way, if it is the line's last.
 	closeReader := sync.OnceFunc(p.reader.Close)
 	context.AfterFunc(ctx, closeReader)
@@ -51,7 +51,7 @@ func (p *poller) run(ctx context.Context, samples chan<- sample) {
 			number = reply.Asked.Sample(p.period)
 		}
 		select {
-		case samples <- sample{Reply: reply, number: number, channels: p.channels}:
+		case samples <- sample{Reply: reply, number: number, from: p}:
 		case <-ctx.Done():
 			return
 		}

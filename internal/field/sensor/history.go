@@ -16,6 +16,8 @@ type history struct {
 	values [historyLen]float64
 	latest int64
 	count  int64
+	// skipped has bit i set if sample latest-i was never taken.
+	skipped uint64
 }
 
 // add records sample k, and reports whether it follows the last with none missed.
@@ -27,7 +29,7 @@ func (h *history) add(k int64, v float64) (unbroken bool) {
 	for j := k - missed; j < k; j++ {
 		h.values[j&(historyLen-1)] = math.NaN()
 	}
-	h.values[k&(historyLen-1)] = v
+	h.values[k&(historyLen-1)], h.skipped = v, ((h.skipped+1)<<missed-1)<<1
 	h.latest, h.count = k, min(h.count+missed+1, historyLen)
 	return missed == 0
 }

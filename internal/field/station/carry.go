@@ -50,11 +50,13 @@ type readings struct {
 func (m *member) carried() bool { return m.promise.Number == wire.Carried }
 
 // Reading takes a sample of a device that the station reads for nothing. Its signal or report must follow.
-func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64, value float64) {
-	s, m, _ := h.member(now, station, sensor)
+// asked is on the sampling clock.
+func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64, asked clock.Time, value float64) {
+	s, m, sampling := h.member(now, station, sensor)
 	if m == nil {
 		return
 	}
+	m.timeRead(sample, asked, sampling, !math.IsNaN(value))
 	switch follows := m.run.Live() && sample == m.readThrough+1; {
 	case !m.limits.Contains(value):
 		m.readings = readings{}

@@ -15,8 +15,11 @@ type Driver interface {
 	Enrol(station int, sensorList []wire.Spec, kept []int)
 	// Command carries c to its sensor.
 	Command(station int, c *wire.Command)
-	// Sampling reads the station's sampling clock, on which sample k of a sensor with period P is current from k*P until (k+1)*P.
+	// Sampling reads the station's sampling clock, on which sample k of a sensor with period P is due at k*P.
 	Sampling(station int, now clock.Time) clock.Time
+	// LastTurn is when, on that clock, a request for a sensor last got its turn on the line. That is no later than it
+	// was asked. It is called only for sensors that have had a Reading.
+	LastTurn(station int, sensor uint16) clock.Time
 }
 
 // Uplink is the servers' side. A link is named by an index from 0, and a message may be lost.
@@ -162,6 +165,7 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 		if s.local && h.waits.patience() > slowLink {
 			s.carry(true)
 		}
+		h.noteTurns(index, sampling)
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
 	}
 }
@@ -232,6 +236,7 @@ func (h *Host) look(now clock.Time, index int) *wire.Frame {
 		h.Restart(now, index)
 	}
 	s, sampling := &h.stations[index], h.Driver.Sampling(index, now)
+	h.noteTurns(index, sampling)
 	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index] && now.Add(-2*h.waits.patience()) >= h.spokeAt[index])
 	switch {
 	case s.resendDue > 0 && s.welcomed:

@@ -22,6 +22,7 @@ type yard struct {
 
 func (y *yard) Enrol(int, []wire.Spec, []int)             {}
 func (y *yard) Command(_ int, c *wire.Command)            { y.commands = append(y.commands, *c) }
+func (y *yard) LastTurn(int, uint16) clock.Time           { return y.now }
 func (y *yard) Sampling(_ int, now clock.Time) clock.Time { return now }
 func (y *yard) Redial(link int)                           { y.redialed = append(y.redialed, link) }
 func (y *yard) Send(link int, up *wire.Up) {

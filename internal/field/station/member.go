@@ -55,6 +55,7 @@ type member struct {
 	probedAt                  clock.Time
 	demand
 	readings
+	timing
 }
 
 func newMember(spec wire.Spec, sampling clock.Time) member {
@@ -67,7 +68,11 @@ func newMember(spec wire.Spec, sampling clock.Time) member {
 
 // learnLag notes that sample k was heard of at the given time.
 func (m *member) learnLag(k int64, sampling clock.Time) {
-	m.noteLag(max(0, sampling.Sub(clock.StartOf(k, m.period))))
+	taken := clock.StartOf(k, m.period)
+	if m.reads > 0 {
+		taken = max(taken, m.lastAsked) // The wait for its turn on the line delays no probe.
+	}
+	m.noteLag(max(0, sampling.Sub(taken)))
 }
 
 func (m *member) noteLag(lag time.Duration) {
@@ -157,6 +162,8 @@ func (m *member) silentFor(sampling clock.Time) time.Duration {
 	overdue := sampling.Sub(clock.StartOf(m.heard+1, m.period))
 	if m.kind != wire.Periodic {
 		overdue = sampling.Sub(m.askedAt)
+	} else if m.awaitsRead(sampling) {
+		overdue = min(overdue, sampling.Sub(m.idleUntil))
 	}
 	if overdue < max(minSilence, 3*m.lag) {
 		return 0

@@ -128,8 +128,11 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 			if c.From > current+1 {
 				c.From, c.Through = current, current // This clock has stood still. The reply shows the servers that.
 			}
-			c.Through = max(c.Through, current)
-			if m.repeats(&c, sampling) {
+			if c.Through = max(c.Through, current); c.Through == current && m.queued && m.awaitsRead(sampling) {
+				// The last sample is still the latest, and the reply's frame will say so.
+				c.From, c.Through = min(c.From, m.lastRead), m.lastRead
+				m.probedFrom, m.probedThrough = c.From, c.Through
+			} else if m.repeats(&c, sampling) {
 				continue
 			}
 		default:
@@ -214,6 +217,9 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 		if due || len(frame.Reports) == 0 || sampling >= s.speakBy || s.onDemand {
 			s.tell(frame, sampling)
 		}
+		if due || slices.ContainsFunc(frame.Reports, func(r wire.Report) bool { return !r.Pushed }) {
+			s.tellUnread(frame, sampling)
+		}
 		s.weigh(frame, sampling)
 	}
 	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy)
@@ -225,6 +231,7 @@ func (s *station) frame(sampling clock.Time) *wire.Frame {
 	for i := range s.reports {
 		s.members[s.reports[i].Sensor].reportFrame = s.sent
 	}
+	s.tellTimings(frame)
 	s.reports, s.reportBy, s.knockAt = nil, clock.Never, sampling.Add(knockEvery)
 	return frame
 }
@@ -258,6 +265,7 @@ func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 			m.reportFrame = s.sent + 1
 		}
 		m.told, m.probedThrough, m.oldestUseful, m.listed = m.promise.Start-1, math.MinInt64, m.seq, false
+		m.latenessChanged = m.lateness != wire.Lateness{}
 	}
 	s.reports = slices.DeleteFunc(s.reports, func(r wire.Report) bool { return r.Seq < s.members[r.Sensor].oldestUseful })
 	frame := s.frame(sampling)
@@ -269,5 +277,6 @@ func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 	// A snapshot waits for nobody. The punctual sensors that it left behind must not wait for the late ones.
 	s.waiting = sampling < s.beat.Add(s.patience) && !s.punctualHeard()
 	s.tell(frame, sampling)
+	s.tellUnread(frame, sampling)
 	return frame
 }

@@ -114,7 +114,7 @@ func (s *station) vouch(sampling clock.Time) *wire.Vouch {
 		}
 		missing := m.missing(s.beat)
 		if first {
-			m.late = missing && (m.lag > s.patience/2 || m.heard < s.beat.Sample(m.period)-1)
+			m.late = missing && (m.lag > s.patience/2 || m.lateness.Late > s.patience || m.heard < s.beat.Sample(m.period)-1)
 		}
 		if missing {
 			vouch.Behind = append(vouch.Behind, wire.Behind{Sensor: uint16(i), Through: m.through})

@@ -21,6 +21,8 @@ type device struct {
 	sensor   *sensor.Sensor
 	onDemand *sensor.OnDemand
 	series   *workload.Series
+	// reads is nil unless the station reads the device itself.
+	reads Reads
 	// period is what the sensor list asks for, and truePeriod that of the series.
 	period, truePeriod time.Duration
 	taken              int64
@@ -37,6 +39,7 @@ const (
 	signalArrives
 	reportArrives
 	readArrives
+	readEnds
 	commandArrives
 	faultsChange
 )
@@ -111,7 +114,9 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 	}
 	if id, ok := f.config.Inventory.Find(spec.ID); ok && spec.Kind != wire.Live && s.First <= id && id < s.End {
 		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.Sensors[id].Period
-		f.afflict(&d)
+		if f.afflict(&d); f.config.Reads != nil {
+			d.reads = f.config.Reads[id]
+		}
 	}
 	return d
 }
@@ -126,6 +131,10 @@ func (f *Field) scheduleSample(station int, first uint16, k int64) {
 func (f *Field) take(station int, index uint16, k int64) (signal wire.Signal, signals bool) {
 	d := &f.sites[station].devices[index]
 	if d.series == nil || d.sensor == nil || k <= d.taken {
+		return wire.Signal{}, false
+	}
+	if d.reads != nil {
+		f.beginRead(station, index, k)
 		return wire.Signal{}, false
 	}
 	d.taken = k
@@ -151,7 +160,10 @@ func (f *Field) carry(station int, e event) {
 	if d.cut || d.series == nil {
 		return
 	}
-	e.station, e.enrolment = int32(station), s.enrolment
+	if e.station, e.enrolment = int32(station), s.enrolment; d.reads != nil {
+		f.wheel.Add(f.now, e)
+		return
+	}
 	f.wheel.Add(f.now+clock.Time(float64(d.latency)/2*math.Exp(delaySigma*f.random.NormFloat64())), e)
 }
 
@@ -175,6 +187,8 @@ func (f *Field) handle(now clock.Time, e *event) {
 		f.host.Report(now, station, e.report)
 	case readArrives:
 		f.host.Read(now, station, e.report, now.Sub(e.askedAt))
+	case readEnds:
+		f.endRead(station, e.sensor, e.sample)
 	default:
 		if s.devices[e.sensor].onDemand != nil {
 			f.read(station, e)
@@ -222,6 +236,10 @@ func (f *Field) obey(station int, c *wire.Command) {
 	}
 	if reply := f.sites[station].devices[c.Sensor].sensor.Obey(c); reply != nil {
 		f.meter.report(station, c.Sensor, false)
-		f.carry(station, event{kind: reportArrives, sensor: c.Sensor, report: reply})
+		if f.sites[station].devices[c.Sensor].reads != nil {
+			f.bare.Report(f.now, station, reply)
+		} else {
+			f.carry(station, event{kind: reportArrives, sensor: c.Sensor, report: reply})
+		}
 	}
 }

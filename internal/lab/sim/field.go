@@ -28,6 +28,8 @@ type Host interface {
 type Config struct {
 	Inventory *inventory.Inventory
 	Truth     []workload.Series
+	// Reads, unless it is nil, is for each sensor nil, or when its station reads it as it would a real device.
+	Reads []Reads
 	// Faults that strike servers, or stations hosted elsewhere, are ignored.
 	Faults []workload.Fault
 	// Hosts picks this process's stations from the inventory. Nil picks all.
@@ -47,7 +49,9 @@ type Config struct {
 type Field struct {
 	config Config
 	now    clock.Time
+	// host is bare, unless it is intercepted.
 	host   Host
+	bare   *station.Host
 	sites  []site
 	byName map[string]int
 	wheel  *Wheel[event]
@@ -85,8 +89,8 @@ func NewField(now clock.Time, c Config) *Field {
 	}
 	f.meter = newMeter(len(names))
 	f.meter.unsized = c.Unsized
-	f.host = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed})
-	if c.Intercept != nil {
+	f.bare = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed})
+	if f.host = f.bare; c.Intercept != nil {
 		f.host = c.Intercept(f.host)
 	}
 	for _, fault := range c.Faults {

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -23,6 +24,8 @@ type meter struct {
 	reads, truth func(second int) float64
 	outOfService string
 	phase        time.Duration
+	// timed, unless it is nil, has its station read it as a real device.
+	timed sim.Reads
 	// declare, unless it is nil, changes its row of the inventory.
 	declare func(*inventory.Sensor)
 }
@@ -86,14 +89,14 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 	}
 	site := Site{
 		Trace: sceneTrace(t), Seed: *firstSeed, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
-		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)),
+		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)), Reads: make([]sim.Reads, len(meters)),
 	}
 	for _, m := range meters {
 		if m.truth == nil {
 			m.truth = m.reads
 		}
 		i, _ := v.Find(m.id)
-		site.Readings[i].Phase, site.Truth[i].Phase = m.phase, m.phase
+		site.Readings[i].Phase, site.Truth[i].Phase, site.Reads[i] = m.phase, m.phase, m.timed
 		for second := range sceneSeconds {
 			site.Readings[i].Values = append(site.Readings[i].Values, m.reads(second))
 			site.Truth[i].Values = append(site.Truth[i].Values, m.truth(second))

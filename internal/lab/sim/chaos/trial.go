@@ -23,6 +23,8 @@ const (
 	OnDemandSeeds = 1_000_000_000
 	// From SecondTrySeeds on, half the queries under faults come as second tries, and only odd seeds have on-demand sensors.
 	SecondTrySeeds = 2_000_000_000
+	// From LateReadSeeds on, most stations also read their devices as real ones do.
+	LateReadSeeds = 3_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -35,6 +37,9 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	site, err := d.site(healed, end, seed >= OnDemandSeeds && (seed < SecondTrySeeds || seed%2 == 1))
 	if err != nil {
 		return nil, err
+	}
+	if seed >= LateReadSeeds {
+		d.readLate(&site, healed)
 	}
 	site.Seed, site.Seams, site.Trace = seed, seams, trace
 	w := NewWorld(site)

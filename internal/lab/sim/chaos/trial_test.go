@@ -40,6 +40,10 @@ func TestPromisesHoldForSecondTries(t *testing.T) {
 	runTrials(t, SecondTrySeeds+*firstSeed, *seeds/6)
 }
 
+func TestPromisesHoldWithLateReads(t *testing.T) {
+	runTrials(t, LateReadSeeds+*firstSeed, *seeds/2)
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {
@@ -88,6 +92,16 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 		_, _ = Trial(seed, Seams{}, &second)
 		if first.Len() == 0 || first.String() != second.String() {
 			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
+
+// In the first seed a second copy starts after periods with no read. In the second a sensor returns from a long silence.
+// In the third a row answers a probe for a sample that had been vouched for.
+func TestLateReadSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{LateReadSeeds + 1100, LateReadSeeds + 1267, LateReadSeeds + 2010} {
+		if _, err := survive(seed, Seams{}, nil); err != nil {
+			t.Error(err)
 		}
 	}
 }

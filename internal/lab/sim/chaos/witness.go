@@ -60,7 +60,7 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 		have, restsOn, seq := view.At(sensor)
 		t, station := term{}, &b.store.Stations[b.store.StationOf(sensor)]
 		if limits := b.store.Inventory.Sensors[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
-			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.First, view.Last}
+			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last}
 		}
 		b.terms[sensor] = t
 	}
@@ -122,6 +122,9 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 // takenAt is the true time of a sensor's sample.
 func (w *World) takenAt(sensor int32, sample int64) time.Duration {
 	reading := clock.StartOf(sample, w.Inventory.Sensors[sensor].Period).Add(w.Truth[sensor].Phase)
+	if w.Reads != nil {
+		reading = reading.Add(w.Reads[sensor].At(sample).Taken)
+	}
 	return time.Duration(w.machineOfSensor(sensor).clock.When(reading))
 }
 

@@ -33,6 +33,8 @@ type Site struct {
 	Inventory *inventory.Inventory
 	// Readings is what the sensors read. Truth differs from it only under a bad reading.
 	Readings, Truth []workload.Series
+	// Reads is nil unless stations read some sensors themselves. The clocks must then be Drifting.
+	Reads []sim.Reads
 	// Processes is how many field processes share the stations.
 	Processes int
 	// Start is the true time at which every machine starts.

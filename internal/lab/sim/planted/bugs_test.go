@@ -6,6 +6,8 @@ func test(pkg, name string) catcher  { return catcher{pkg, name, "--- FAIL: " + 
 
 const missedBatch, olderReport = "passed a barrier without a batch", "(stale|backwards): report"
 
+var lateReads = catcher{"lab/sim/chaos", "LateReads", "no instant|wrong:"}
+
 var bugs = []bug{
 	{
 		"a batch is applied before a majority holds it",
@@ -169,5 +171,25 @@ var bugs = []bug{
 		"a peer that started after a loss of time is taken for a witness",
 		[]edit{{"replica/clocks.go", "now, !r.related, true", "now, true, true"}},
 		test("replica", "TestPeerThatStartedAfterALossOfTimeIsNoWitness"),
+	},
+	{
+		"a late read is dated from the start of its period",
+		[]edit{{"field/station/station.go", "s.tellTimings(frame)", ""}},
+		lateReads,
+	},
+	{
+		"lateness leaves out the periods that had no read",
+		[]edit{{"field/station/timing.go", "answered.Sub(clock.StartOf(m.lastRead+1, m.period))", "answered.Sub(clock.StartOf(k, m.period))"}},
+		lateReads,
+	},
+	{
+		"a lower bound on lateness reaches back",
+		[]edit{{"wire/timing.go", "l.Before == 0 || t >= l.Since", "true"}},
+		lateReads,
+	},
+	{
+		"a read that is under way counts as not begun",
+		[]edit{{"field/station/timing.go", "turn <= m.lastAsked, turn", "true, turn"}},
+		lateReads,
 	},
 }

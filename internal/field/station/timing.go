@@ -1,0 +1,130 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	// A bound on lateness is raised by two reads that break it within steadyReads, and lowered after so many well inside it.
+	steadyReads = 8
+	// leastLateness is room for the scheduling of a quick line, so that its bound is seldom told again.
+	leastLateness = 2 * time.Millisecond
+	// latenessMemory is how far back a bound speaks. It is well beyond any instant that a server asks about.
+	latenessMemory = 10 * time.Second
+)
+
+// timing is when the station reads a periodic device. Its times are on the sampling clock.
+//
+// The invariant: lateness covers every sample that has been taken in, and no frame speaks of one without it.
+type timing struct {
+	lateness        wire.Lateness
+	latenessChanged bool
+	// past is the bounds within latenessMemory that no later one exceeds, oldest first.
+	past []pastBound
+	// reads counts the samples. That was brokenAt when one last broke the bound, with a lateness of brokenBy.
+	// worst is the most in this run of steadyReads.
+	reads, brokenAt int
+	brokenBy, worst time.Duration
+	// The latest sample, lastRead, was asked for at lastAsked.
+	lastRead  int64
+	lastAsked clock.Time
+	// The device had not been asked again before idleUntil. queued says that it has not been yet.
+	idleUntil clock.Time
+	queued    bool
+}
+
+// pastBound is a bound that was needed until a time.
+type pastBound struct {
+	late  time.Duration
+	until clock.Time
+}
+
+// timeRead takes in that sample k, asked for at one time, has come at another.
+func (m *member) timeRead(k int64, asked, answered clock.Time, hasValue bool) {
+	switch m.reads++; {
+	case m.reads == 1:
+		m.boundFrom(answered, leastLateness, 0)
+		m.lateness.From = m.lateness.Since // The latest until now was another process's, of any age.
+	case hasValue: // A failure puts the sensor at its limits, which hold the sample before too.
+		// The last sample stayed the latest through any periods that had no read.
+		m.bound(answered.Sub(clock.StartOf(m.lastRead+1, m.period)), answered)
+	}
+	m.lastRead, m.lastAsked, m.idleUntil, m.queued = k, asked, asked, false
+}
+
+func (m *member) bound(late time.Duration, now clock.Time) {
+	if m.worst = max(m.worst, min(late, m.period)); late >= m.lateness.Late {
+		// One late read says nothing of the next, and nor does one that comes after a gap.
+		usual := m.lateness.Late
+		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.period {
+			usual = max(usual, m.withRoom(again))
+		}
+		m.boundFrom(now, usual, m.withRoom(late))
+		m.brokenAt, m.brokenBy = m.reads, late
+	}
+	if m.reads%steadyReads == 0 {
+		if enough := m.withRoom(m.worst); 2*enough < m.lateness.Late {
+			m.boundFrom(now, enough, 0)
+		}
+		m.worst = 0
+	}
+}
+
+// boundFrom starts a bound just after a read. Earlier times keep the old ones, and need at least before.
+func (m *member) boundFrom(now clock.Time, late, before time.Duration) {
+	since, before := wire.WholeMillisecond(now).Add(time.Millisecond), max(before, late, m.lateness.Late)
+	m.past = slices.DeleteFunc(m.past, func(b pastBound) bool { return b.late <= before || since.Sub(b.until) > latenessMemory })
+	m.past = append(m.past, pastBound{before, since})
+	from := max(m.lateness.From, since.Add(-latenessMemory))
+	m.lateness, m.latenessChanged = wire.Lateness{Late: late, Before: m.past[0].late, From: from, Since: since}, true
+}
+
+func (m *member) withRoom(late time.Duration) time.Duration {
+	return (late + min(late/4, m.period/10) + leastLateness).Truncate(time.Millisecond)
+}
+
+// noteTurn must be given the device's last turn as it was found after the clock was read.
+func (m *member) noteTurn(turn, sampling clock.Time) {
+	if m.queued, m.idleUntil = turn <= m.lastAsked, turn; m.queued {
+		m.idleUntil = sampling
+	}
+}
+
+// awaitsRead reports whether the device's latest sample is that of the last period.
+// One that has missed a whole period counts as silent, however good its excuse.
+func (m *member) awaitsRead(sampling clock.Time) bool {
+	return m.reads > 0 && m.lastRead == sampling.Sample(m.period)-1
+}
+
+// noteTurns must come before anything is said of a station's real devices.
+func (h *Host) noteTurns(index int, sampling clock.Time) {
+	s := &h.stations[index]
+	for i := 0; i < len(s.members) && s.local; i++ {
+		if m := &s.members[i]; m.awaitsRead(sampling) {
+			m.noteTurn(h.Driver.LastTurn(index, uint16(i)), sampling)
+		}
+	}
+}
+
+// tellTimings adds the bounds that the server lacks. A sensor that has never reported has no evidence to date.
+func (s *station) tellTimings(frame *wire.Frame) {
+	for i := 0; i < len(s.members) && s.local; i++ {
+		if m := &s.members[i]; m.seq > 0 && m.latenessChanged {
+			frame.Timings, m.latenessChanged = append(frame.Timings, wire.Timing{Sensor: uint16(i), Lateness: m.lateness}), false
+		}
+	}
+}
+
+// tellUnread adds the devices whose last samples have stayed their latest into this period.
+func (s *station) tellUnread(frame *wire.Frame, sampling clock.Time) {
+	for i := 0; i < len(s.members) && s.local; i++ {
+		m := &s.members[i]
+		if until := wire.WholeMillisecond(min(m.idleUntil, sampling)); m.seq > 0 && m.awaitsRead(sampling) && until > clock.StartOf(m.lastRead+1, m.period) {
+			frame.Unread = append(frame.Unread, wire.Unread{Sensor: uint16(i), Until: until})
+		}
+	}
+}
