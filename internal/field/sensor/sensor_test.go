@@ -139,3 +139,31 @@ func TestProbeForTheNextSampleWaitsForItAndBringsTheEarlierOnes(t *testing.T) {
 		t.Errorf("got %+v", report)
 	}
 }
+
+// Each read takes three periods, so the station's probes are always for a later sample than the one that comes next.
+func TestLaterProbeDoesNotPutOffAnEarlierOne(t *testing.T) {
+	s := promised()
+	for k := int64(3); k < 30; k += 3 {
+		for through := k; through < k+3; through++ {
+			s.Obey(&wire.Command{Probe: true, From: through, Through: through})
+		}
+		if _, report := s.Sample(k, 50); report == nil || report.Pushed {
+			t.Fatalf("sample %d answered no probe", k)
+		}
+	}
+	if _, report := s.Sample(30, 50); report == nil {
+		t.Error("the last probes were forgotten")
+	}
+	if _, report := s.Sample(31, 50); report != nil {
+		t.Errorf("no probe was left, but it sent %+v", report)
+	}
+}
+
+func TestReportTellsPeriodsWithNoReadFromBadReadings(t *testing.T) {
+	s := promised()
+	s.Sample(2, math.NaN())
+	s.Sample(5, 50)
+	if r := s.Obey(&wire.Command{Probe: true, Through: 5}); len(r.Values) != 6 || r.Skipped != 0b10110 {
+		t.Errorf("got %+v", r)
+	}
+}
