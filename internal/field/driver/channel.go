@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -30,6 +31,8 @@ func newChannel(station int, spec wire.Spec) *channel {
 	}
 	return &channel{Sensor: sensor.New(0, spec), id: spec.ID, station: station, spacing: spacingOf(spec)}
 }
+
+var errTooLate = errors.New("the read came too long after the last one for its max_rate to bound the time between")
 
 // spacing keeps the samples of a sensor with a max_rate as close together as servers take them to be when they widen by it.
 type spacing struct {

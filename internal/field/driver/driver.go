@@ -103,16 +103,19 @@ func (d *driver) take(s sample) {
 		d.takeRead(s)
 		return
 	}
-	now := clock.Now()
+	now, readings := clock.Now(), slices.Clone(s.Readings)
 	for i, c := range s.from.channels {
 		// Around a change of sensor list, an old poller and a new one can both read the same sample.
 		if s.number < c.next {
 			continue
 		}
 		c.next = s.number + 1
-		r := s.Readings[i]
+		r := &readings[i]
 		if r.Err == nil && !c.spacing.admits(s.number, s.Asked.Add(-r.Age), s.Answered) {
-			r.Value = math.NaN()
+			r.Value, r.Err = math.NaN(), errTooLate
+		}
+		if s.Unanswered {
+			d.host.Unanswered(now, c.station, c.index, s.number)
 		}
 		d.host.Reading(now, c.station, c.index, s.number, s.Asked, r.Value)
 		if signal, report := c.Sample(s.number, r.Value); report != nil {
@@ -121,6 +124,7 @@ func (d *driver) take(s sample) {
 			d.host.Signal(now, c.station, c.index, signal)
 		}
 	}
+	s.from.logChange(readings)
 }
 
 func logContest(station string, displaced bool) {

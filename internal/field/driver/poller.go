@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"log/slog"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +28,9 @@ type poller struct {
 	channels []*channel
 	ctx      context.Context
 	stop     context.CancelFunc
-	// failing is the sensors that were unknown at the last read.
-	failing []string
+	// failing is the sensors that were unknown at the last read, and causes the kinds that have been logged for them.
+	// Both belong to the driver's goroutine.
+	failing, causes []string
 
 	// A poller that reads on demand does not run. It belongs to the driver's goroutine, and is busy during a read.
 	onDemand, busy bool
@@ -55,7 +57,6 @@ func (p *poller) run(samples chan<- sample) {
 		case <-ctx.Done():
 			return
 		}
-		p.logChange(reply.Readings)
 		if !clock.Sleep(ctx, clock.StartOf(reply.Answered.Sample(p.period)+1, p.period).Sub(clock.Now())) {
 			return
 		}
@@ -74,12 +75,23 @@ func (p *poller) logChange(readings []device.Reading) {
 			cause = r.Err
 		}
 	}
-	switch {
-	case slices.Equal(failing, p.failing):
-	case cause != nil:
-		slog.Warn("sensors are unknown", "count", len(failing), "first", failing[0], "cause", cause)
-	default:
-		slog.Info("sensors are known again", "count", len(p.failing), "first", p.failing[0])
+	if !slices.Equal(failing, p.failing) {
+		if p.causes = nil; cause == nil {
+			slog.Info("sensors are known again", "count", len(p.failing), "first", p.failing[0])
+		}
+		p.failing = failing
 	}
-	p.failing = failing
+	if cause == nil {
+		return
+	}
+	// A port or an age differs each time, and makes no new cause.
+	if kind := numbers.ReplaceAllString(cause.Error(), ""); !slices.Contains(p.causes, kind) {
+		p.causes = append(p.causes[max(0, len(p.causes)+1-maxCauses):], kind)
+		slog.Warn("sensors are unknown", "count", len(failing), "first", failing[0], "cause", cause)
+	}
 }
+
+// maxCauses is how many kinds of cause can take turns in one outage without filling the log.
+const maxCauses = 8
+
+var numbers = regexp.MustCompile(`[0-9][0-9.hms]*`)

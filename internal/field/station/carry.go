@@ -56,6 +56,9 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 	if m == nil {
 		return
 	}
+	if sample != m.unansweredThrough {
+		m.unansweredSince = clock.Never
+	}
 	m.timeRead(sample, asked, sampling, !math.IsNaN(value))
 	switch follows := m.run.Live() && sample == m.readThrough+1; {
 	case !m.limits.Contains(value):

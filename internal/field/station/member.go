@@ -33,6 +33,9 @@ type member struct {
 	signals int
 	// odd is +1 or -1 if the last lag was oddly long or short.
 	odd int8
+	// Unless unansweredSince is Never, the device has not replied since it was due then, as of sample unansweredThrough.
+	unansweredSince   clock.Time
+	unansweredThrough int64
 	// newest is kept because it may have overtaken the report that it follows.
 	newest wire.Signal
 	// late is set while the sensor is not worth holding a vouch back for.
@@ -60,14 +63,18 @@ type member struct {
 
 func newMember(spec wire.Spec, sampling clock.Time) member {
 	return member{
-		demand: demand{kind: spec.Kind, askedAt: clock.Never},
-		period: spec.SampleLength(), limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
+		demand:          demand{kind: spec.Kind, askedAt: clock.Never},
+		unansweredSince: clock.Never,
+		period:          spec.SampleLength(), limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
 		heard: sampling.Sample(spec.Period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64,
 	}
 }
 
 // learnLag notes that sample k was heard of at the given time.
 func (m *member) learnLag(k int64, sampling clock.Time) {
+	if m.unansweredSince != clock.Never {
+		return
+	}
 	taken := clock.StartOf(k, m.period)
 	if m.reads > 0 {
 		taken = max(taken, m.lastAsked) // The wait for its turn on the line delays no probe.
@@ -157,14 +164,23 @@ func (m *member) repeats(c *wire.Command, sampling clock.Time) bool {
 	return false
 }
 
-// silentFor is how long the sensor's next signal, or its reply to a read, has been missing, or zero while lag can explain it.
-func (m *member) silentFor(sampling clock.Time) time.Duration {
-	overdue := sampling.Sub(clock.StartOf(m.heard+1, m.period))
-	if m.kind != wire.Periodic {
-		overdue = sampling.Sub(m.askedAt)
-	} else if m.awaitsRead(sampling) {
-		overdue = min(overdue, sampling.Sub(m.idleUntil))
+// overdue is how long the sensor's next signal, or its reply to a read, has been missing.
+func (m *member) overdue(sampling clock.Time) time.Duration {
+	switch due := clock.StartOf(m.heard+1, m.period); {
+	case m.kind != wire.Periodic:
+		return sampling.Sub(m.askedAt)
+	case m.unansweredSince != clock.Never:
+		return sampling.Sub(m.unansweredSince)
+	case m.awaitsRead(sampling):
+		return sampling.Sub(max(due, m.idleUntil))
+	default:
+		return sampling.Sub(due)
 	}
+}
+
+// silentFor is overdue, or zero while lag can explain that.
+func (m *member) silentFor(sampling clock.Time) time.Duration {
+	overdue := m.overdue(sampling)
 	if overdue < max(minSilence, 3*m.lag) {
 		return 0
 	}

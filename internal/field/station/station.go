@@ -47,11 +47,13 @@ type station struct {
 	// speakBy is when a frame must leave even if there is nothing to vouch for, on the sampling clock.
 	// The reports must by reportBy.
 	speakBy, knockAt, reportBy clock.Time
+	// watchAt is when to look for sensors that have been silent for long.
+	watchAt clock.Time
 }
 
 func newStation(name string) station {
 	return station{
-		name: name, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never,
+		name: name, speakBy: clock.Never, reportBy: clock.Never, knockAt: -clock.Never, resentAt: -clock.Never, watchAt: -clock.Never,
 		vouching: vouching{until: -clock.Never, beat: -clock.Never, nextWave: clock.Never},
 		carrying: carrying{recent: clock.Never},
 	}
@@ -201,6 +203,7 @@ func (s *station) next(sampling clock.Time, mayKnock bool) (frame *wire.Frame, w
 func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time) {
 	var vouch *wire.Vouch
 	var rows []wire.Row
+	s.watchSilence(sampling)
 	mustSpeak := sampling >= min(s.speakBy, s.knockAt, s.reportBy)
 	due, wake := s.vouchDue(sampling)
 	if due {
@@ -222,7 +225,7 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 		}
 		s.weigh(frame, sampling)
 	}
-	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy)
+	return frame, min(wake, s.speakBy, s.knockAt, s.reportBy, s.watchAt)
 }
 
 func (s *station) frame(sampling clock.Time) *wire.Frame {

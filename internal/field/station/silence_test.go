@@ -1,0 +1,62 @@
+package station
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/wire"
+)
+
+// healthAfter has both sensors take samples for some seconds with nobody asking, and returns the health that is told.
+func (y *yard) healthAfter(seconds int, sample func(sensor uint16, k int64)) (told []wire.Health) {
+	for range seconds {
+		sample(0, y.now.Sample(time.Second))
+		sample(1, y.now.Sample(time.Second))
+		for range 100 {
+			y.pass(10 * time.Millisecond)
+			y.Receive(y.now, y.inUse, status(y.inUse))
+			for _, f := range y.frames() {
+				told = append(told, f.Health...)
+				y.order(wire.Order{Ack: f.Seq})
+			}
+		}
+	}
+	return told
+}
+
+func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
+	signal := func(y *yard, sensor uint16, k int64) {
+		y.Signal(y.now, 0, sensor, wire.Signal{Sample: k, Promise: firstPromise})
+	}
+	read := func(y *yard, sensor uint16, k int64, value float64) {
+		y.Reading(y.now, 0, sensor, k, y.now, value)
+		signal(y, sensor, k)
+	}
+	for name, c := range map[string]struct{ well, lost func(*yard, uint16, int64) }{
+		"no signal": {signal, func(*yard, uint16, int64) {}},
+		"no reply from its device": {
+			func(y *yard, sensor uint16, k int64) { read(y, sensor, k, 1) },
+			func(y *yard, sensor uint16, k int64) {
+				y.Unanswered(y.now, 0, sensor, k)
+				read(y, sensor, k, math.NaN())
+			},
+		},
+	} {
+		y := newYard()
+		well := func(sensor uint16, k int64) { c.well(y, sensor, k) }
+		oneLost := func(sensor uint16, k int64) { []func(*yard, uint16, int64){c.well, c.lost}[sensor](y, sensor, k) }
+		if told := y.healthAfter(10, well); len(told) > 0 {
+			t.Errorf("%s: while all was well it told %+v", name, told)
+		}
+		if told := y.healthAfter(5, oneLost); len(told) != 1 || told[0].Sensor != 1 || told[0].SilentFor < tellSilenceAfter {
+			t.Errorf("%s: in 5 s it told %+v", name, told)
+		}
+		if told := y.healthAfter(20, oneLost); len(told) > 0 {
+			t.Errorf("%s: it told again %+v", name, told)
+		}
+		if told := y.healthAfter(1, well); len(told) != 1 || told[0].SilentFor != 0 {
+			t.Errorf("%s: on its return it told %+v", name, told)
+		}
+	}
+}
