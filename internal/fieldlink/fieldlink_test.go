@@ -36,12 +36,15 @@ func (r recorder) expect(t *testing.T, want string) {
 	}
 }
 
-func serve(t *testing.T, addr string) (hub *Hub, events recorder, bound string, stop func()) {
+func serve(t *testing.T, addr string, adjust ...func(*Hub)) (hub *Hub, events recorder, bound string, stop func()) {
 	t.Helper()
 	listener, err := socket.Listen(t.Context(), addr, socket.ResendInCrowds)
 	testtool.Must(t, err)
 	events = make(recorder, 100)
 	hub = NewHub(events, nil)
+	for _, change := range adjust {
+		change(hub)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var served sync.WaitGroup
 	served.Go(func() { hub.Serve(ctx, listener) })
@@ -58,6 +61,16 @@ func roundTrip(t *testing.T, hub *Hub, events recorder, links *Links, generation
 	}
 	links.Send(0, &wire.Up{Generation: generation})
 	events.expect(t, fmt.Sprint("generation ", generation, " on 1"))
+}
+
+func TestSilentConnectionsDoNotKeepAFieldProcessOut(t *testing.T) {
+	_, events, addr, _ := serve(t, "127.0.0.1:0", func(h *Hub) { h.lobby.places = make(chan struct{}, 4) })
+	for range 6 {
+		conn := testtool.MustGet(new(net.Dialer).DialContext(t.Context(), "tcp", addr))
+		t.Cleanup(func() { _ = conn.Close() })
+	}
+	Dial(t.Context(), []string{addr}, nil)
+	events.expect(t, "up 7")
 }
 
 func TestLinkReturnsAfterServerRestart(t *testing.T) {

@@ -20,9 +20,6 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// maxGreeting bounds the connections that have not yet proved who they are.
-const maxGreeting = 1024
-
 // Handler hears about links. For one link the calls come in order from one goroutine, and blocking slows only that link.
 type Handler interface {
 	LinkUp(link uint64)
@@ -45,6 +42,7 @@ type Hub struct {
 	handler  Handler
 	guard    *Guard
 	links    sync.Map // link number to *link
+	lobby    lobby
 	writers  writers
 	turns    chan struct{}
 	complain rate.Sometimes
@@ -62,6 +60,7 @@ func NewHub(handler Handler, guard *Guard) *Hub {
 	share := max(1, runtime.GOMAXPROCS(0)/2)
 	return &Hub{
 		handler: handler, guard: guard, writers: writers{most: share}, turns: make(chan struct{}, share),
+		lobby:    lobby{places: make(chan struct{}, maxGreeting)},
 		complain: rate.Sometimes{First: 10, Interval: 10 * time.Second},
 	}
 }
@@ -90,7 +89,6 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	var links sync.WaitGroup
 	defer links.Wait()
 	links.Go(func() { h.recheck(ctx) })
-	greeting := make(chan struct{}, maxGreeting)
 	for number := uint64(1); ; number++ {
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -101,7 +99,11 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(redialAfter)
 			continue
 		}
-		greeting <- struct{}{}
+		guest := h.lobby.enter(ctx, socket)
+		if guest == nil {
+			_ = socket.Close()
+			return
+		}
 		end := func(cause error) {
 			_ = socket.Close()
 			if ctx.Err() == nil && !hungUp(cause) {
@@ -109,8 +111,8 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 			}
 		}
 		links.Go(func() {
-			l, err := h.admit(ctx, socket)
-			<-greeting
+			l, err := h.admit(ctx, guest)
+			h.lobby.leave(guest)
 			if err != nil {
 				end(err)
 				return
@@ -121,7 +123,7 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
+func (h *Hub) admit(ctx context.Context, socket *guest) (*link, error) {
 	var conn net.Conn = countingConn{socket, &h.bytes}
 	l := &link{allow: func([]wire.Frame) error { return nil }}
 	if h.guard != nil {
@@ -135,7 +137,7 @@ func (h *Hub) admit(ctx context.Context, socket net.Conn) (*link, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		l.allow = h.guard.Rights(secured.ConnectionState())
 	}
-	if err := cmp.Or(l.allow(nil), giveUpWhenUnheard(socket)); err != nil {
+	if err := cmp.Or(l.allow(nil), giveUpWhenUnheard(socket.Conn)); err != nil {
 		return nil, err
 	}
 	l.stream = newStream(ctx, conn, &h.writers)
