@@ -37,7 +37,7 @@ func (r *Replica) startOver() {
 
 func (r *Replica) catchUp(now clock.Time) {
 	usable := func(p *peer) bool {
-		return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
+		return p.live() && p.heardWithin(now, giveUpAfter) && p.answeredAt >= now.Add(-giveUpAfter) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
 	}
 	trimmedAway := func(p *peer) bool {
 		return usable(p) && slices.ContainsFunc(p.latest.Positions, func(at Position) bool {

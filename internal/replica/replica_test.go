@@ -221,3 +221,27 @@ func TestPositionIsNotCountedWithOneThatARestartHasLost(t *testing.T) {
 		t.Error("the three that lack the batch passed no barrier")
 	}
 }
+
+func TestServerThatIsDeafToAnotherDoesNotUnseatIt(t *testing.T) {
+	g := newRig(t, 1, 2, 3)
+	for batch := range uint32(2 * keepFor / tick) {
+		g.cut[[2]int{2, 3}] = time.Duration(batch)*tick < keepFor+time.Second
+		g.write(3, batch)
+		if g.pass(tick); !g.servers[2].Live() || g.servers[2].copies > 0 {
+			t.Fatalf("after %v the healthy server started over", time.Duration(batch)*tick)
+		}
+	}
+}
+
+func TestServerCopiesOnlyFromOneThatHearsIt(t *testing.T) {
+	g := newRig(t, 1, 2, 3, 4, 5)
+	g.start(5)
+	g.pass(50 * tick)
+	g.cut[[2]int{5, 1}] = true
+	g.pass(2 * giveUpAfter)
+	s := g.servers[5]
+	s.startOver()
+	if s.Advance(s.now); s.source == nil || s.source.Server == 1 {
+		t.Errorf("its source is %+v", s.source)
+	}
+}

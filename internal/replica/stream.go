@@ -112,10 +112,10 @@ func (r *Replica) applyStable(s *stream) (behind bool) {
 func (r *Replica) trim(now clock.Time, s *stream) {
 	everywhere := s.applied
 	for _, p := range r.peers {
-		if p.latest == nil && r.listed(p.Server) {
-			everywhere = 0
-		} else if p.heardWithin(now, keepFor) {
+		if p.heardWithin(now, keepFor) {
 			everywhere = min(everywhere, p.latest.position(s.Identity).Held)
+		} else if r.listed(p.Server) {
+			everywhere = 0 // It may still hear this server, and be getting its entries through another.
 		}
 	}
 	for s.trimmed < s.applied && (s.trimmed < everywhere || now.Sub(s.log[0].heldAt) > keepFor) {

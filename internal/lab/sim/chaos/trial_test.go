@@ -21,13 +21,13 @@ var (
 )
 
 // survive turns a panic into an error, so that its seed is reported.
-func survive(seed uint64, seams Seams, trace io.Writer) (result *check.Result, err error) {
+func survive(seed uint64, trace io.Writer) (result *check.Result, err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			result, err = &check.Result{}, fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 		}
 	}()
-	return Trial(seed, seams, trace)
+	return Trial(seed, Seams{}, trace)
 }
 
 func TestPromisesHoldUnderRandomFaults(t *testing.T) { runTrials(t, *firstSeed, *seeds) }
@@ -56,7 +56,7 @@ func runTrials(t *testing.T, first, count uint64) {
 	failFast := flag.Lookup("test.failfast").Value.String() == "true"
 	for seed := first; seed < first+count && (!failFast || !t.Failed()); seed++ {
 		trials.Go(func() error {
-			result, err := survive(seed, Seams{}, trace)
+			result, err := survive(seed, trace)
 			if err != nil {
 				t.Errorf("seed %d: %v\nreplay: go test ./internal/lab/sim/chaos -run RandomFaults -seed %d -seeds 1", seed, err, seed)
 				return nil
@@ -73,14 +73,14 @@ func runTrials(t *testing.T, first, count uint64) {
 
 // In this seed a station with no standing order is sent acknowledgements in nearly every sample.
 func TestOrderWithoutALeaseIsNotTakenForOne(t *testing.T) {
-	if _, err := survive(9637, Seams{}, nil); err != nil {
+	if _, err := survive(9637, nil); err != nil {
 		t.Error(err)
 	}
 }
 
 // In this seed two copies of a station get the same incarnation, and the snapshot of the one that ranks higher is lost.
 func TestCopyWithTheSameIncarnationIsAskedForASnapshot(t *testing.T) {
-	if _, err := survive(102094, Seams{}, nil); err != nil {
+	if _, err := survive(102094, nil); err != nil {
 		t.Error(err)
 	}
 }
@@ -100,7 +100,7 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 // In the third a row answers a probe for a sample that had been vouched for.
 func TestLateReadSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{LateReadSeeds + 1100, LateReadSeeds + 1267, LateReadSeeds + 2010} {
-		if _, err := survive(seed, Seams{}, nil); err != nil {
+		if _, err := survive(seed, nil); err != nil {
 			t.Error(err)
 		}
 	}
