@@ -85,6 +85,13 @@ func TestCopyWithTheSameIncarnationIsAskedForASnapshot(t *testing.T) {
 	}
 }
 
+// In this seed a station's clock stands still for 3.4 s, and its last sample then seems to be later than a query's sampled_after.
+func TestSampleFromBeforeAClockStoodStillKeepsItsAge(t *testing.T) {
+	if _, err := survive(LateReadSeeds+89, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder
