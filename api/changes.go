@@ -6,7 +6,7 @@ import "slices"
 // that is the verdict. For any other question it is an interval that holds next's, so r is as true now as it was.
 func (r *Reply) Covers(next *Reply) bool {
 	whole := func(r *Reply) Group { return Group{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High} }
-	if r == nil || r.Reason != next.Reason || !slices.Equal(r.Certain, next.Certain) || !slices.Equal(r.Possible, next.Possible) ||
+	if r == nil || r.Reason != next.Reason || r.Unit != next.Unit || !slices.Equal(r.Certain, next.Certain) || !slices.Equal(r.Possible, next.Possible) ||
 		!slices.Equal(r.Skipped, next.Skipped) || !slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) {
 		return false
 	}

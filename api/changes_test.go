@@ -23,6 +23,7 @@ func TestWhatCountsAsAChange(t *testing.T) {
 		"the same groups":   {groups(Yes, No), groups(Yes, No), false},
 		"one group changed": {groups(Yes, No), groups(Yes, Unknown), true},
 		"one is skipped":    {decision(No, 1), &Reply{Status: Answer, Verdict: No, Skipped: []string{"a"}}, true},
+		"another unit":      {value(1, 4), &Reply{Status: Answer, Low: 2, High: 3, Unit: "MW"}, true},
 		"other sensors":     {&Reply{Certain: []string{"a"}}, &Reply{Certain: []string{"b"}}, true},
 	} {
 		if c.last.Covers(c.next) == c.changed {

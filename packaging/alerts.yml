@@ -80,12 +80,13 @@ groups:
   - name: bracket-questions
     rules:
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
+      # One rule reads all four gauges, so that no scrape can land between them.
       - record: bracket:question:max
         expr: >-
           max by (question, group, gauge) (label_replace(
-          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds"}
+          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_ready"}
           and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", ".*_(.*)")
-          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds"}
+          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_ready"}
           unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", ".*_(.*)"))
       # Only a "no", or removing the question, ends this alert. Losing its sensors or every server must not look like an all-clear.
       - alert: BracketQuestionHolds
@@ -95,7 +96,7 @@ groups:
           unless on (question, group) bracket:question:max{gauge="yes"} == 0)
           and on (question) bracket:question:max
           or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          unless on () bracket_ready == 1
+          unless on () bracket:question:max{gauge="ready"} == 1
         labels: {severity: critical}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."

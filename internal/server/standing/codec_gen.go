@@ -12,9 +12,11 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.Server)
+	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendInt64(o, z.Asked)
 	if z.Reply == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -47,13 +49,23 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Server, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Server")
+		return
+	}
+	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
+		return
+	}
+	z.Asked, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -139,7 +151,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + msgp.IntSize
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size
 	if z.Reply == nil {
 		s += msgp.NilSize
 	} else {
@@ -234,27 +246,35 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.Edition)
+	o = msgp.AppendInt64(o, z.Sent)
+	o = msgp.AppendInt64(o, z.YourClock)
+	o = msgp.AppendUint64(o, z.YourStart)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hears)))
+	for za0001 := range z.Hears {
+		o = msgp.AppendInt(o, z.Hears[za0001])
+	}
 	o = msgp.AppendBool(o, z.Asking)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
-	for za0001 := range z.Results {
+	for za0002 := range z.Results {
 		// array header, size 3
 		o = append(o, 0x93)
 		var zb0001 string
-		zb0001, err = toJSON(z.Results[za0001].Question)
+		zb0001, err = toJSON(z.Results[za0002].Question)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Question")
+			err = msgp.WrapError(err, "Results", za0002, "Question")
 			return
 		}
 		o = msgp.AppendString(o, zb0001)
-		o, err = z.Results[za0001].Outcome.MarshalMsg(o)
+		o, err = z.Results[za0002].Outcome.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Outcome")
+			err = msgp.WrapError(err, "Results", za0002, "Outcome")
 			return
 		}
-		o = msgp.AppendDuration(o, z.Results[za0001].Age)
+		o = msgp.AppendDuration(o, z.Results[za0002].Age)
 	}
 	return
 }
@@ -267,8 +287,13 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
 		return
 	}
 	z.Edition, bts, err = msgp.ReadUint64Bytes(bts)
@@ -276,55 +301,88 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Edition")
 		return
 	}
-	z.Asking, bts, err = msgp.ReadBoolBytes(bts)
+	z.Sent, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Asking")
+		err = msgp.WrapError(err, "Sent")
+		return
+	}
+	z.YourClock, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "YourClock")
+		return
+	}
+	z.YourStart, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "YourStart")
 		return
 	}
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
+		err = msgp.WrapError(err, "Hears")
+		return
+	}
+	if cap(z.Hears) >= int(zb0002) {
+		z.Hears = (z.Hears)[:zb0002]
+	} else {
+		z.Hears = make([]int, zb0002)
+	}
+	for za0001 := range z.Hears {
+		z.Hears[za0001], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hears", za0001)
+			return
+		}
+	}
+	z.Asking, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Asking")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
 		err = msgp.WrapError(err, "Results")
 		return
 	}
-	if cap(z.Results) >= int(zb0002) {
-		z.Results = (z.Results)[:zb0002]
+	if cap(z.Results) >= int(zb0003) {
+		z.Results = (z.Results)[:zb0003]
 	} else {
-		z.Results = make([]Result, zb0002)
+		z.Results = make([]Result, zb0003)
 	}
-	for za0001 := range z.Results {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0002 := range z.Results {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Results", za0002)
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+		if zb0004 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 			return
 		}
 		{
-			var zb0004 string
-			zb0004, bts, err = msgp.ReadStringBytes(bts)
+			var zb0005 string
+			zb0005, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Results", za0001, "Question")
+				err = msgp.WrapError(err, "Results", za0002, "Question")
 				return
 			}
-			z.Results[za0001].Question, err = fromJSON[api.Standing](zb0004)
+			z.Results[za0002].Question, err = fromJSON[api.Standing](zb0005)
 
 			if err != nil {
-				err = msgp.WrapError(err, "Results", za0001, "Question")
+				err = msgp.WrapError(err, "Results", za0002, "Question")
 				return
 			}
 		}
-		bts, err = z.Results[za0001].Outcome.UnmarshalMsg(bts)
+		bts, err = z.Results[za0002].Outcome.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Outcome")
+			err = msgp.WrapError(err, "Results", za0002, "Outcome")
 			return
 		}
-		z.Results[za0001].Age, bts, err = msgp.ReadDurationBytes(bts)
+		z.Results[za0002].Age, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Age")
+			err = msgp.WrapError(err, "Results", za0002, "Age")
 			return
 		}
 	}
@@ -334,12 +392,12 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Update) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Results {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Hears) * (msgp.IntSize)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Results {
 		s += 1
 		var zb0001 string
-		_ = z.Results[za0001].Question
-		s += msgp.StringPrefixSize + len(zb0001) + z.Results[za0001].Outcome.Msgsize() + msgp.DurationSize
+		_ = z.Results[za0002].Question
+		s += msgp.StringPrefixSize + len(zb0001) + z.Results[za0002].Outcome.Msgsize() + msgp.DurationSize
 	}
 	return
 }

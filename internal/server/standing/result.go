@@ -13,16 +13,16 @@ import (
 
 type result struct {
 	Outcome
+	// asked is on this server's clock. Another server's result may have been asked a little later.
 	asked clock.Time
 }
 
-func results(now clock.Time, entries []*entry) (recent []Result) {
-	for _, e := range entries {
-		if e.fresh(now) {
-			recent = append(recent, Result{e.question, e.latest.Outcome, now.Sub(e.latest.asked)})
-		}
+// newerThan is exact for two results of one server, whose order no delay can hide.
+func (r *result) newerThan(other *result) bool {
+	if r.Server == other.Server && r.Start == other.Start {
+		return r.Asked > other.Asked
 	}
-	return recent
+	return r.asked > other.asked
 }
 
 // fresh allows for the wait until the next round begins, and for that round itself.
@@ -31,9 +31,9 @@ func (e *entry) fresh(now clock.Time) bool {
 	return e.latest != nil && now.Sub(e.latest.asked) <= milliseconds(max(q.EveryMs, q.DeadlineMs)+q.DeadlineMs)+grace
 }
 
-// next ends a run of yes at any other verdict, and at a gap in the results.
-func (e *entry) next(server int, asked clock.Time, reply *api.Reply, problem error) *result {
-	r, uncleared := &result{Outcome{Server: server, Reply: reply}, asked}, map[string]time.Duration{}
+// next ends a run of yes at any other verdict, and unless it follows on from the latest result.
+func (e *entry) next(asked clock.Time, reply *api.Reply, problem error, follows bool) *result {
+	r, uncleared := &result{Outcome{Asked: int64(asked), Reply: reply}, asked}, map[string]time.Duration{}
 	if e.latest != nil {
 		maps.Copy(uncleared, e.latest.Runs)
 		for _, group := range e.latest.Uncleared {
@@ -54,7 +54,7 @@ func (e *entry) next(server int, asked clock.Time, reply *api.Reply, problem err
 			r.Runs = map[string]time.Duration{}
 		}
 		r.Runs[group.Value] = 0
-		if e.fresh(asked) {
+		if follows {
 			if run, was := e.latest.Runs[group.Value]; was {
 				r.Runs[group.Value] = run + asked.Sub(e.latest.asked)
 			}
@@ -85,10 +85,10 @@ func Groups(r *api.Reply) []api.Group {
 }
 
 // status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.
-func (e *entry) status(now clock.Time) api.StandingStatus {
-	s := api.StandingStatus{Standing: e.question, Problem: "no server has asked it lately"}
-	r, fresh := cmp.Or(e.latest, new(result)), e.fresh(now)
-	if fresh {
+func (e *entry) status(current bool) api.StandingStatus {
+	s := api.StandingStatus{Standing: e.question, Problem: "this server knows of no recent result"}
+	r := cmp.Or(e.latest, new(result))
+	if current {
 		s.Server, s.Reply, s.Problem = r.Server, r.Reply, r.Problem
 	}
 	gone := map[string]bool{}
@@ -97,7 +97,7 @@ func (e *entry) status(now clock.Time) api.StandingStatus {
 	}
 	for _, group := range Groups(r.Reply) {
 		part := api.Part{Group: group.Value, State: api.StateUnknown}
-		if delete(gone, group.Value); fresh {
+		if delete(gone, group.Value); current {
 			part.State, part.YesMs = state(group, r.Runs[group.Value] >= milliseconds(e.question.ForMs)), r.Runs[group.Value].Milliseconds()
 		}
 		s.Parts = append(s.Parts, part)

@@ -2,7 +2,8 @@
 //
 // One server asks each question, and posts the result to the others. That is the ready server which ranks first by a
 // hash of the query, so nothing is elected. While servers disagree about who is ready, a question is asked twice or
-// late, and every result is still true. A result that is too old is not shown: the question's state is then unknown.
+// late, and every result is still true. A result is not shown if it is too old, or if this server has been away and may have
+// missed a later one: the question's state is then unknown.
 package standing
 
 import (
@@ -53,6 +54,8 @@ type Round struct {
 // Scheduler is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
 type Scheduler struct {
 	self int
+	// start tells this start of the server, and so its clock, from others.
+	start uint64
 
 	mu        sync.Mutex
 	edition   uint64
@@ -64,29 +67,25 @@ type Scheduler struct {
 	asking                         []int
 	readySince, tickedAt, postedAt clock.Time
 	unposted                       []*entry
+	// It was last ready at readyAt. It came back at backAt from its last absence, and at resumedAt from the last that outlasted grace.
+	readyAt, backAt, resumedAt clock.Time
 	// groups is the number in all entries' results.
 	groups int
-}
-
-type peer struct {
-	edition uint64
-	asking  bool
-	heardAt clock.Time
-	// behind says that it may lack results.
-	behind bool
 }
 
 type entry struct {
 	question api.Standing
 	// hash is of the query, so that questions which differ only in accuracy are asked together and share their probes.
-	hash       uint64
-	own, begun bool
-	latest     *result
+	hash                 uint64
+	own, begun, unposted bool
+	latest               *result
+	// newestAt is when latest was last known to be the newest result on any server.
+	newestAt clock.Time
 }
 
 // NewScheduler takes a random number.
-func NewScheduler(self int, edition uint64) *Scheduler {
-	return &Scheduler{self: self, edition: edition, peers: map[int]*peer{}, readySince: clock.Never, postedAt: -clock.Never}
+func NewScheduler(self int, start uint64) *Scheduler {
+	return &Scheduler{self: self, start: start, peers: map[int]*peer{}, readySince: clock.Never, readyAt: -clock.Never, postedAt: -clock.Never}
 }
 
 // Use takes the registry's list, which is never changed. A question that is as it was keeps its result.
@@ -104,7 +103,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 	for i, q := range questions {
 		e := before[q.Name]
 		if e == nil || e.question != q {
-			e = &entry{question: q, hash: xxhash.Sum64String(q.Query)}
+			e = &entry{question: q, hash: xxhash.Sum64String(q.Query), newestAt: -clock.Never}
 			e.own = first(e.hash, b.asking) == b.self
 		}
 		b.entries[i], b.byName[q.Name] = e, e
@@ -113,7 +112,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 }
 
 // Tick returns the rounds to begin, and an update for each of the other servers if one is due.
-// A server that is not ready, or has no questions, is silent. The others send it everything once it speaks.
+// A server that has no questions is silent. The others send it everything once it speaks.
 func (b *Scheduler) Tick(now clock.Time, ready bool, others []int) (rounds []Round, posts map[int]*Update) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -123,17 +122,35 @@ func (b *Scheduler) Tick(now clock.Time, ready bool, others []int) (rounds []Rou
 	if b.tickedAt, b.readySince = now, min(b.readySince, now); !ready {
 		b.readySince = clock.Never
 	}
+	if ready {
+		b.noteReady(now)
+	}
 	b.share(now)
 	for _, e := range b.entries {
-		if e.own && !e.begun && e.due(now) {
+		if e.own && !e.begun && (e.due(now) || e.newestAt < b.backAt) {
 			e.begun = true
 			rounds = append(rounds, Round{e.question, e, now})
 		}
 	}
-	if ready && len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
+	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
 		b.postedAt, posts = now, b.updates(now, others)
 	}
 	return rounds, posts
+}
+
+// noteReady has the others send everything again after an absence.
+func (b *Scheduler) noteReady(now clock.Time) {
+	if away := now.Sub(b.readyAt); away > lostAfter {
+		if b.edition, b.backAt, b.postedAt = b.edition+1, now, -clock.Never; away > grace {
+			b.resumedAt = now
+		}
+	}
+	b.readyAt = now
+}
+
+// current reports whether an entry's result may be shown, or passed on.
+func (b *Scheduler) current(now clock.Time, e *entry) bool {
+	return e.fresh(now) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt
 }
 
 func (b *Scheduler) share(now clock.Time) {
@@ -173,18 +190,6 @@ func (e *entry) due(now clock.Time) bool {
 	return e.latest == nil || now.Add(phase).Sample(every) > e.latest.asked.Add(phase).Sample(every)
 }
 
-func (b *Scheduler) updates(now clock.Time, others []int) map[int]*Update {
-	posts, news := map[int]*Update{}, results(now, b.unposted)
-	b.unposted = nil
-	for _, server := range others {
-		posts[server] = &Update{Edition: b.edition, Asking: slices.Contains(b.asking, b.self), Results: news}
-		if p := b.peers[server]; p != nil && p.behind {
-			p.behind, posts[server].Results = false, results(now, b.entries)
-		}
-	}
-	return posts
-}
-
 // Finish takes a round's reply or, if there is none, the reason.
 // A lack of quorum is this server's trouble and no result, so the question stays due for whichever server can ask it.
 func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) {
@@ -198,31 +203,16 @@ func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) {
 	if reply != nil && len(reply.Groups) > 0 && b.groups-e.latest.groups()+len(reply.Groups) > maxKept {
 		reply, problem = nil, errTooManyGroups
 	}
-	b.keep(e, e.next(b.self, r.asked, reply, problem))
-	b.unposted = append(b.unposted, e)
+	made := e.next(r.asked, reply, problem, e.fresh(r.asked) && e.newestAt >= b.resumedAt)
+	made.Server, made.Start = b.self, b.start
+	b.keep(e, made)
+	e.newestAt = max(e.newestAt, r.asked)
 }
 
 func (b *Scheduler) keep(e *entry, r *result) {
 	b.groups += r.groups() - e.latest.groups()
-	e.latest = r
-}
-
-// Receive takes another server's update.
-func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	p := b.peers[from]
-	if p == nil || p.edition != post.Edition {
-		p = &peer{edition: post.Edition, behind: true}
-		b.peers[from] = p
-	}
-	p.asking, p.heardAt = post.Asking, now
-	for _, r := range post.Results {
-		e, asked := b.byName[r.Question.Name], now.Add(-r.Age)
-		// One server's results come in order, even when a delay has made the earlier ones look newer than they are.
-		if e != nil && e.question == r.Question && (e.latest == nil || e.latest.asked < asked || e.latest.Server == from && r.Server == from) {
-			b.keep(e, &result{r.Outcome, asked})
-		}
+	if e.latest = r; !e.unposted {
+		e.unposted, b.unposted = true, append(b.unposted, e)
 	}
 }
 
@@ -232,7 +222,7 @@ func (b *Scheduler) Statuses(now clock.Time) []api.StandingStatus {
 	defer b.mu.Unlock()
 	all := make([]api.StandingStatus, len(b.entries))
 	for i, e := range b.entries {
-		all[i] = e.status(now)
+		all[i] = e.status(b.current(now, e))
 	}
 	return all
 }
@@ -242,7 +232,7 @@ func (b *Scheduler) Status(now clock.Time, name string) (api.StandingStatus, boo
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.byName[name]; e != nil {
-		return e.status(now), true
+		return e.status(b.current(now, e)), true
 	}
 	return api.StandingStatus{}, false
 }

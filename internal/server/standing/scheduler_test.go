@@ -24,6 +24,9 @@ type room struct {
 	starts     uint64
 	reply      *api.Reply
 	rounds     map[int]int
+	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
+	cut     func(from, to int) bool
+	delayed map[[2]int][]*Update
 }
 
 var (
@@ -33,7 +36,7 @@ var (
 )
 
 func newRoom(t *testing.T, questions int) *room {
-	r := &room{t: t, schedulers: map[int]*Scheduler{}, unready: map[int]bool{}, reply: yes}
+	r := &room{t: t, schedulers: map[int]*Scheduler{}, unready: map[int]bool{}, reply: yes, delayed: map[[2]int][]*Update{}}
 	for i := range questions {
 		request := api.Request{Query: fmt.Sprint("sum(load) > ", i), DeadlineMs: 200}
 		r.questions = append(r.questions, api.Standing{Name: fmt.Sprintf("q%03d", i), Request: request, EveryMs: 1000, ForMs: 5000})
@@ -74,9 +77,16 @@ func (r *room) tick(server int) {
 		r.rounds[server]++
 		b.Finish(round, r.reply, errors.New("no sensor matches"))
 	}
-	for to, post := range posts {
-		if r.schedulers[to] != nil {
-			r.schedulers[to].Receive(r.clock(to), server, post)
+	for to := 1; to <= 3; to++ {
+		link := [2]int{server, to}
+		if posts[to] != nil && r.schedulers[to] != nil {
+			r.delayed[link] = append(r.delayed[link], posts[to])
+		}
+		if r.schedulers[to] != nil && (r.cut == nil || !r.cut(server, to)) {
+			for _, post := range r.delayed[link] {
+				r.schedulers[to].Receive(r.clock(to), server, post)
+			}
+			delete(r.delayed, link)
 		}
 	}
 }

@@ -14,8 +14,13 @@ import (
 
 // Update is what one server posts to another. It may be lost.
 type Update struct {
-	// Edition changes when the server starts and when its questions change, which is when it may lack results.
-	Edition uint64
+	// Edition changes when the server's questions do, and when it has been away, which is when it may lack results.
+	Start, Edition uint64
+	// Sent is on the sender's clock. By then the receiver's had reached YourClock, if YourStart is the receiver's.
+	Sent, YourClock int64
+	YourStart       uint64
+	// Hears is the servers whose results the sender gets from themselves.
+	Hears []int
 	// Asking says that the server takes its share of the questions.
 	Asking  bool
 	Results []Result
@@ -31,7 +36,10 @@ type Result struct {
 
 // Outcome is what a round found. It is never changed.
 type Outcome struct {
+	// Asked is on the clock of that Start of the Server.
 	Server int
+	Start  uint64
+	Asked  int64
 	// Reply is nil if the question could not be asked, as when its sensors have been retired. Problem then says why.
 	Reply   *api.Reply
 	Problem string
