@@ -77,6 +77,12 @@ func TestAnOperatorsDay(t *testing.T) {
 			t.Errorf("bracket %s: exit status %d, and said: %s", step.line, status, out)
 		}
 	}
+	unprinted := program(t, "token", "add", "unprinted", "--server", address(0))
+	readOnly := testtool.MustGet(os.Open(os.DevNull))
+	defer func() { _ = readOnly.Close() }()
+	if unprinted.Stdout = readOnly; unprinted.Run() == nil {
+		t.Error("a token that could not be printed passed for a success")
+	}
 	if err := server.Process.Signal(syscall.SIGTERM); err != nil {
 		t.Error(err)
 	}

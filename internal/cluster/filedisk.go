@@ -11,9 +11,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/mailbox"
 )
@@ -21,6 +24,7 @@ import (
 const (
 	logFileName = "log.db"
 	fileMode    = 0o600
+	writeAgain  = time.Second
 )
 
 // fileDisk is the real Disk: one log file, written by one goroutine that syncs all waiting writes
@@ -33,6 +37,10 @@ type fileDisk struct {
 	queue   *mailbox.Box[queuedWrite]
 	written uint64
 	durable atomic.Uint64
+	lock    *flock.Flock
+	log     *slog.Logger
+	// fault is why the last write failed, if it did. The file's content is then in doubt, and is written afresh.
+	fault atomic.Pointer[error]
 }
 
 // queuedWrite has its number among all the disk's writes.
@@ -42,14 +50,17 @@ type queuedWrite struct {
 }
 
 func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
-	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: mailbox.New[queuedWrite]()}
+	d := &fileDisk{path: filepath.Join(dir, logFileName), server: server, queue: mailbox.New[queuedWrite](), log: log}
+	d.lock = flock.New(filepath.Join(dir, "lock")) // The log's own lock goes each time that it is replaced.
 	err := durable.MkdirAll(dir)
 	if err == nil {
-		d.stored, err = readLogFile(d.path, server)
+		err = d.takeLock()
+	}
+	if err == nil {
+		d.stored, err = readSurely(d.path, func() (Stored, error) { return readLogFile(d.path, server) })
 	}
 	if errors.Is(err, errCorrupt) {
-		log.Warn("starting with an empty log, to catch up from the other servers", "cause", err, "kept_as", d.path+".corrupt")
-		err = os.Rename(d.path, d.path+".corrupt")
+		err = d.keepCorrupt(err)
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		err = d.replaceFile()
@@ -58,6 +69,42 @@ func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
 		return nil, fmt.Errorf("open %s: %w", d.path, errors.Join(err, d.close()))
 	}
 	return d, nil
+}
+
+func (d *fileDisk) takeLock() error {
+	locked, err := d.lock.TryLock()
+	if err == nil && !locked {
+		return errInUse
+	}
+	return err
+}
+
+// readSurely calls a file corrupt only if all of it can be read, and it looks so twice.
+// bbolt reports some failed reads as damage, and one through its memory map is a fault like any other.
+func readSurely(path string, read func() (Stored, error)) (Stored, error) {
+	stored, err := read()
+	if !errors.Is(err, errCorrupt) {
+		return stored, err
+	}
+	if _, err := os.ReadFile(filepath.Clean(path)); err != nil {
+		return Stored{}, err
+	}
+	return read()
+}
+
+// keepCorrupt sets the file aside, and overwrites none that was set aside before.
+func (d *fileDisk) keepCorrupt(cause error) error {
+	kept := d.path + ".corrupt"
+	for n := 2; ; n++ {
+		if _, err := os.Lstat(kept); errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err != nil {
+			return err
+		}
+		kept = fmt.Sprintf("%s.%d.corrupt", d.path, n)
+	}
+	d.log.Warn("starting with an empty log, to catch up from the other servers", "cause", cause, "kept_as", kept)
+	return os.Rename(d.path, kept)
 }
 
 // isSystemError tells a failure to reach a file from a fault in its contents.
@@ -80,12 +127,13 @@ func (d *fileDisk) Write(w Write) {
 	d.queue.Put(queuedWrite{w, d.written})
 }
 
-// run stores writes until ctx ends or one fails. It calls synced after each batch.
-func (d *fileDisk) run(ctx context.Context, synced func()) error {
+// run stores writes until ctx ends. It calls synced after each batch.
+// A disk that fails is tried until it works, and so looks like one that hangs.
+func (d *fileDisk) run(ctx context.Context, synced func()) {
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-d.queue.Ready():
 		}
 		var writes []Write
@@ -96,24 +144,40 @@ func (d *fileDisk) run(ctx context.Context, synced func()) error {
 		if len(writes) == 0 {
 			continue
 		}
-		if err := d.store(writes); err != nil {
-			return fmt.Errorf("stopping, because %s cannot be written: %w", d.path, err)
+		for err := d.store(writes); err != nil; err = d.store(writes) {
+			if d.fault.Swap(&err) == nil {
+				d.log.Error("the log cannot be written, so this server stores no change until it can", "file", d.path, "cause", err)
+			}
+			if !clock.Sleep(ctx, writeAgain) {
+				return
+			}
+		}
+		if d.fault.Swap(nil) != nil {
+			d.log.Info("the log can be written again", "file", d.path)
 		}
 		d.durable.Store(last)
 		synced()
 	}
 }
 
-func (d *fileDisk) store(writes []Write) error {
+// store may be given the same writes again if it fails.
+func (d *fileDisk) store(writes []Write) (err error) {
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.keepOld }) {
 		if err := d.keepAside(); err != nil {
 			return err
 		}
 	}
-	for _, w := range writes {
+	before := d.stored
+	defer func() {
+		if err != nil {
+			d.stored = before
+		}
+	}()
+	for i, w := range writes {
+		writes[i].keepOld = false
 		d.stored.apply(w)
 	}
-	if slices.ContainsFunc(writes, func(w Write) bool { return w.snapshot != nil }) {
+	if d.fault.Load() != nil || slices.ContainsFunc(writes, func(w Write) bool { return w.snapshot != nil }) {
 		return d.replaceFile()
 	}
 	return commit(d.db, func(tx *bbolt.Tx) error {
@@ -145,11 +209,13 @@ func (d *fileDisk) replaceFile() error {
 	if err != nil {
 		return errors.Join(err, db.Close(), os.Remove(next))
 	}
-	err, d.db = d.close(), db
+	err, d.db = d.closeFile(), db
 	return errors.Join(err, durable.SyncName(d.path))
 }
 
-func (d *fileDisk) close() error {
+func (d *fileDisk) close() error { return errors.Join(d.closeFile(), d.lock.Close()) }
+
+func (d *fileDisk) closeFile() error {
 	if d.db == nil {
 		return nil
 	}

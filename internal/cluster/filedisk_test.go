@@ -141,26 +141,68 @@ func stateOf(log Stored) string {
 	return string(p.Snapshot())
 }
 
-func TestFullDiskStopsTheServer(t *testing.T) {
+func TestFullDiskHoldsUpChangesUntilItHasRoom(t *testing.T) {
 	var old syscall.Rlimit
 	check(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &old))
+	makeRoom := func() { check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old)) }
+	defer makeRoom()
 	s := emptySite(t, 1)
-	s.wantErr = syscall.EFBIG.Error()
 	s.start(1)
 	p := s.settle()
 	s.store([]byte("before"))
 
 	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: old.Max}))
-	err := p.Propose(t.Context(), make([]byte, 2<<20), false)
-	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old))
-	if !errors.Is(err, ErrStopped) || p.Ready() {
-		t.Errorf("got %v, and ready is %v", err, p.Ready())
+	long, result := bytes.Repeat([]byte("long"), 1<<19), make(chan error, 1)
+	go func() { result <- p.Propose(t.Context(), long, false) }()
+	s.await("the fault to show", func() bool { return strings.Contains(p.Status().DiskFault, syscall.EFBIG.Error()) })
+	if len(result) > 0 || !p.Ready() {
+		t.Errorf("%d proposals have ended, and ready is %v", len(result), p.Ready())
+	}
+	makeRoom()
+	if err := <-result; err != nil {
+		t.Errorf("with room again: %v", err)
 	}
 	p.stop()
-
-	s.wantErr = ""
 	s.start(1)
-	s.expectEverywhere([]byte("before"))
+	s.expectEverywhere(append([]byte("before"), long...))
+}
+
+func TestFailedReadIsNotTakenForDamage(t *testing.T) {
+	path, reads := writeSample(t.TempDir()), 0
+	stored, err := readSurely(path, func() (Stored, error) {
+		if reads++; reads == 1 {
+			return Stored{}, errCorrupt
+		}
+		return readLogFile(path, 1)
+	})
+	if err != nil || stateOf(stored) != sampleState {
+		t.Errorf("after a passing fault: %v", err)
+	}
+	unreadable := t.TempDir()
+	if _, err := readSurely(unreadable, func() (Stored, error) { return Stored{}, errCorrupt }); !isSystemError(err) {
+		t.Errorf("with a lasting one: %v", err)
+	}
+}
+
+func TestEveryCorruptLogIsKept(t *testing.T) {
+	dir := t.TempDir()
+	for _, content := range []string{"first", "second", "third"} {
+		check(os.WriteFile(filepath.Join(dir, logFileName), []byte(content), fileMode))
+		check(must(openFileDisk(dir, 1, noLog)).close())
+	}
+	if kept := must(filepath.Glob(filepath.Join(dir, "*.corrupt"))); len(kept) != 3 {
+		t.Errorf("got %v", kept)
+	}
+}
+
+func TestFolderIsInUseWhileItsLogIsReplaced(t *testing.T) {
+	dir := t.TempDir()
+	d := must(openFileDisk(dir, 1, noLog))
+	check(os.Remove(d.path))
+	if _, err := openFileDisk(dir, 1, noLog); !errors.Is(err, errInUse) {
+		t.Errorf("got %v", err)
+	}
+	check(d.close())
 }
 
 func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
@@ -180,7 +222,8 @@ func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
 		d.queue.Put(w)
 	}
 	ctx, synced := context.WithCancel(t.Context())
-	check(errors.Join(d.run(ctx, synced), d.close()))
+	d.run(ctx, synced)
+	check(d.close())
 	stored := must(readLogFile(d.path, 1))
 	if d.Durable() != 201 || stored.promised != 9 || string(stored.snapshot.state) != "199," || stored.stamp().Index != 200 {
 		t.Errorf("%d writes are durable, and the disk holds %+v", d.Durable(), stored)

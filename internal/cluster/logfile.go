@@ -33,6 +33,7 @@ var (
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errCorrupt = errors.New("the log file is corrupt")
+	errInUse   = errors.New("another server is using it")
 )
 
 type fileHeader struct {
@@ -136,7 +137,7 @@ func readLogFile(path string, server int) (s Stored, err error) {
 	db, err := bbolt.Open(path, fileMode, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
-		return s, errors.New("another server is using it")
+		return s, errInUse
 	case isSystemError(err):
 		return s, err
 	case err != nil:
@@ -161,6 +162,8 @@ func readLogFile(path string, server int) (s Stored, err error) {
 		return err
 	})
 	switch {
+	case isSystemError(err):
+		return Stored{}, err
 	case err != nil:
 		return Stored{}, fmt.Errorf("%w: %w", errCorrupt, err)
 	case header.Format > diskFormat:

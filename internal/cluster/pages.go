@@ -48,6 +48,9 @@ func (w pageWalk) walk(page int64) error {
 	if w.seen[page] {
 		return fmt.Errorf("page %d is reached twice", page)
 	}
+	if page < 0 || page >= w.fileBytes/w.pageBytes { // Reading it could look like a fault of the disk.
+		return fmt.Errorf("page %d is outside the file", page)
+	}
 	w.seen[page] = true
 	header := make([]byte, pageHeaderBytes)
 	if _, err := w.file.ReadAt(header, page*w.pageBytes); err != nil {

@@ -95,16 +95,12 @@ func (s *Server) receive(from int, msg []byte) {
 	}
 }
 
-// Run serves until ctx ends, and then returns nil. It returns an error if the disk fails.
+// Run serves until ctx ends, and then returns nil. It returns an error if the member cannot go on.
 func (s *Server) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var helpers sync.WaitGroup
-	var diskErr error
-	helpers.Go(func() {
-		diskErr = s.disk.run(ctx, func() { s.calls.Put(func() {}) })
-		cancel()
-	})
+	helpers.Go(func() { s.disk.run(ctx, func() { s.calls.Put(func() {}) }) })
 	helpers.Go(func() { s.runJobs(ctx) })
 	helpers.Go(func() { s.watchDiverged(ctx) })
 	s.runMember(ctx)
@@ -112,7 +108,7 @@ func (s *Server) Run(ctx context.Context) error {
 	close(s.stopped)
 	cancel()
 	helpers.Wait()
-	return errors.Join(s.member.Err(), diskErr, s.disk.close())
+	return errors.Join(s.member.Err(), s.disk.close())
 }
 
 func (s *Server) runMember(ctx context.Context) {
@@ -156,6 +152,9 @@ func (s *Server) runJobs(ctx context.Context) {
 func (s *Server) publish() {
 	s.applied.Store(new(s.member.Applied()))
 	status := s.member.Status()
+	if fault := s.disk.fault.Load(); fault != nil {
+		status.DiskFault = (*fault).Error()
+	}
 	status.Conflict = cmp.Or(status.Conflict, s.divergence())
 	for server, addresses := range s.member.addresses() {
 		s.options.Mesh.SetAddresses(server, addresses...)

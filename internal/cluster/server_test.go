@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,7 +55,6 @@ type site struct {
 	t         testing.TB
 	dirs      map[int]string
 	processes map[int]*process
-	wantErr   string // part of the error that Run should end with
 }
 
 func emptySite(t testing.TB, servers int) *site {
@@ -100,7 +97,7 @@ func (s *site) start(server int) {
 		cancel()
 		p.mesh.Close()
 		delete(s.processes, server)
-		if err := <-result; (err == nil) != (s.wantErr == "") || !strings.Contains(fmt.Sprint(err), s.wantErr) {
+		if err := <-result; err != nil {
 			s.t.Errorf("server %d: %v", server, err)
 		}
 	})

@@ -23,6 +23,8 @@ type Status struct {
 	Supersedes []string `json:"-"`
 	// Conflict, unless empty, tells an operator of disks that only they can choose between.
 	Conflict string `json:"-"`
+	// DiskFault, unless empty, is why this server's log cannot be written.
+	DiskFault string `json:"-"`
 }
 
 // Withdrawn reports whether the cluster goes on without this server, whose registry must then be used for nothing.

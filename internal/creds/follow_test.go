@@ -56,3 +56,15 @@ func TestTokenThatWasNeverSeenIsRevokedToo(t *testing.T) {
 		}
 	})
 }
+
+func TestEmptyTokenFileLocksNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newSite(t)
+		server, token := open(t, site, "server-1"), testtool.MustGet(os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile)))
+		testtool.Must(t, WriteFile(site.Folder("server-1"), tokenHashFile, nil))
+		time.Sleep(2 * reloadEvery)
+		if !server.IsAdminToken(strings.TrimSpace(string(token))) {
+			t.Error("the token was dropped")
+		}
+	})
+}

@@ -65,6 +65,9 @@ func readTokenHashes(dir string) (hashes tokenHashes, err error) {
 	if err != nil {
 		return hashes, err
 	}
+	if len(text) == 0 { // With no token there is still an empty line.
+		return hashes, fmt.Errorf("%s is damaged: it is empty", path)
+	}
 	for line := range strings.Lines(string(text)) {
 		hash, revoked := strings.CutPrefix(strings.TrimSpace(line), revokedPrefix)
 		switch sum, err := hex.DecodeString(hash); {

@@ -3,6 +3,8 @@ package durable
 import (
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"halden.example/bracket/internal/lab/testtool"
@@ -23,4 +25,24 @@ func TestFileIsPrivateAndLeavesNothingBehind(t *testing.T) {
 	}
 	testtool.Must(t, Remove(path))
 	testtool.Must(t, os.Remove(dir)) // It fails unless the folder is empty.
+}
+
+func TestFileIsWrittenThroughLinks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	testtool.Must(t, MkdirAll("volume/backups"))
+	for link, target := range map[string]string{"mount": "volume/backups", "mount/latest": "../file", "site": "mount/latest", "round": "round"} {
+		testtool.Must(t, os.Symlink(target, strings.Replace(link, "mount/", "volume/backups/", 1)))
+	}
+	for _, content := range []string{"new", "replaced"} {
+		testtool.Must(t, WriteFile("site", []byte(content)))
+		if got, err := os.ReadFile("volume/file"); string(got) != content {
+			t.Errorf("got %q and %v", got, err)
+		}
+	}
+	testtool.Must(t, syscall.Mkfifo("pipe", 0o600))
+	for _, path := range []string{"round", "pipe", "mount"} {
+		if WriteFile(path, nil) == nil {
+			t.Errorf("%s was replaced", path)
+		}
+	}
 }

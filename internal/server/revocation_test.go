@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/testtool"
@@ -147,4 +148,23 @@ func TestRestoreBringsRevocationsBack(t *testing.T) {
 	s.awaitReady(1)
 	testtool.Must(t, s.callServer(s.connect(tokenOf(old)), 1, "PUT /v1/backup", backup, nil))
 	s.expectShutOut(old, 1)
+}
+
+func TestRevokedLeaderIsCutOffOnceOneServerIsTold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true, func(c *Config) { // The site's commands do not change a copy.
+		testtool.Must(t, os.CopyFS(c.Data+"-credentials", os.DirFS(c.Credentials)))
+		c.Credentials = c.Data + "-credentials"
+	})
+	leader := s.status(1).Leader
+	told, third := leader%3+1, (leader+1)%3+1
+	s.stops[told]() // So it has no link to the leader, over which the news could yet slip.
+	testtool.Must(t, s.authority.Revoke(fmt.Sprint("server-", leader)))
+	list := testtool.MustGet(os.ReadFile(filepath.Join(s.authority.Folder(fmt.Sprint("server-", told)), "revoked.pem")))
+	testtool.Must(t, creds.WriteFile(s.configs[told].Credentials, "revoked.pem", list))
+	s.start(told)
+	testtool.Within(t, time.Minute, "the third server follows another", func() bool {
+		var status httpapi.Status
+		return s.callServer(s.admin, third, "GET /v1/status", "", &status) == nil && status.Ready && status.Leader != 0 && status.Leader != leader
+	})
 }

@@ -91,6 +91,7 @@ func Run(stop context.Context, c Config) error {
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
 	parts := s.start(ctx, &c, fail)
 	parts.Go(func() { guards.shareRevocations(ctx, s.handler, func() { s.engine.sharedRevocations.Store(true) }) })
+	parts.Go(func() { s.tellRevocations(ctx, guards) })
 	select {
 	case <-stop.Done():
 		s.drain(ctx)

@@ -45,10 +45,15 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 
 // commit returns the state after the change, and the size of the change in bytes.
 func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The others can commit without this server's disk, but theirs have often filled up with it.
+	giveUp := time.Now().Add(majorityWait)
+	ctx = while(ctx, func() bool { return time.Now().Before(giveUp) || h.Cluster.Status().DiskFault == "" })
 	select {
 	case h.changing <- struct{}{}:
 	case <-ctx.Done():
-		return nil, 0, unavailable("other changes took too long, so this one was not made")
+		return nil, 0, h.heldUp("other changes took too long, so this one was not made")
 	}
 	release := func() { <-h.changing }
 	defer func() { release() }()
@@ -102,10 +107,17 @@ func (h *Handler) latestState(ctx context.Context) (*registry.State, error) {
 	case err == nil:
 		return h.Registry.State(), nil
 	case ctx.Err() != nil:
-		return nil, unavailable("no majority of the servers can write to its disks, so nothing was changed")
+		return nil, h.heldUp("no majority of the servers stored anything in time, so nothing was changed")
 	default:
 		return nil, errNoLeader
 	}
+}
+
+func (h *Handler) heldUp(why string) error {
+	if fault := h.Cluster.Status().DiskFault; fault != "" {
+		why += "; the leader's log cannot be written: " + fault
+	}
+	return unavailable(why)
 }
 
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,

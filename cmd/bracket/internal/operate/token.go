@@ -31,7 +31,9 @@ func (c *tokenAddCommand) Run(ctx context.Context) error {
 	if err := c.CallJSON(ctx, http.MethodPost, "/v1/tokens", wanted, &issued); err != nil {
 		return err
 	}
-	fmt.Println(issued.Secret)
+	if _, err := fmt.Println(issued.Secret); err != nil {
+		return fmt.Errorf("the token was made, but its secret is lost, so revoke %s and add it again: %w", c.Name, err)
+	}
 	return cli.Confirmed(issued.Changed)
 }
 
