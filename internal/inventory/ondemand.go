@@ -51,6 +51,20 @@ func (s *Sensor) checkRead() error {
 	return nil
 }
 
+// checkStep refuses a register that jumps by more than its rate allows, since its reads would seem more exact than they are.
+func (s *Sensor) checkStep(parsed source.Source) error {
+	register, ok := parsed.(source.Register)
+	if !ok || s.Read != OnDemand {
+		return nil
+	}
+	// The margin is for rounding.
+	if needed := 1000 * register.FixedStep() / s.MaxRate; needed > milliseconds(s.Period)*(1+1e-9) {
+		return fmt.Errorf("its register moves in steps of %v, which %s × the period does not cover; raise %s to %.0f, or leave %s empty",
+			register.FixedStep(), fieldMaxRate, fieldPeriod, math.Ceil(needed), fieldRead)
+	}
+	return nil
+}
+
 func isBit(parsed source.Source) bool {
 	switch p := parsed.(type) {
 	case source.Register:

@@ -25,8 +25,9 @@ func TestReadColumnGivesEachSensorItsKind(t *testing.T) {
 
 func TestWhatCannotBeReadOnDemandIsRefused(t *testing.T) {
 	for row, want := range map[string]string{
-		"a,load,0,9,,,on_demand":                                          "needs a max_rate",
-		"a,load,0,9,1,,yes":                                               "label:read",
+		"a,load,0,9,,,on_demand": "needs a max_rate",
+		"a,load,0,9,1,,yes":      "label:read",
+		"a,heat,0,9,0.05,modbus://m:502/input/0?type=uint16,on_demand":    "raise period_ms to 20000",
 		"a,open,0,1,1,modbus://m:502/coil/0,on_demand":                    "a bit can change at any time",
 		"a,open,0,1,1,modbus://m:502/input/0?type=uint16&bit=3,on_demand": "a bit can change at any time",
 	} {

@@ -116,6 +116,9 @@ func (r *review) source(s *Sensor) error {
 	case s.Read == OnDemand && isBit(parsed):
 		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty", OnDemand, fieldRead)
 	}
+	if err := s.checkStep(parsed); err != nil {
+		return err
+	}
 	for _, at := range originsOf(s.Station, parsed) {
 		if other, taken := r.readBy[at]; taken && other != s.ID {
 			return fmt.Errorf("%v is read by sensor %q too; check the address and the type", at, other)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"slices"
@@ -22,7 +23,7 @@ import (
 // DefaultWait covers a satellite or a poor cellular link.
 const DefaultWait = 5 * time.Second
 
-// maxAttempts bounds how often one Read follows an askAgain.
+// maxAttempts bounds how often one Read follows an askAgain, once its atLeast has passed.
 const maxAttempts = 5
 
 var errLate = errors.New("no reply in time")
@@ -43,8 +44,11 @@ type Options struct {
 type Reading struct {
 	Value float64
 	// Age is how old the device said that the value was when it replied. It is zero if the device does not say.
+	// On demand it also covers the time since a heartbeat, and the time that the live value may take to move by a step.
 	Age time.Duration
 	Err error
+	// step is the least by which a whole number's value can change. It is 0 for a float.
+	step float64
 }
 
 func unknown(cause error) Reading { return Reading{Value: math.NaN(), Err: cause} }
@@ -54,6 +58,38 @@ func reading(value float64, err error) Reading {
 		return unknown(err)
 	}
 	return Reading{Value: value}
+}
+
+// scaled takes any type that source.Decimal does.
+func scaled(raw any, scaling source.Scaling) Reading {
+	number, err := source.Decimal(raw)
+	if err != nil {
+		return unknown(err)
+	}
+	r := reading(scaling.Apply(number))
+	switch raw.(type) {
+	case float32, float64:
+	default:
+		r.step = scaling.Step()
+	}
+	return r
+}
+
+// longestStep is as long as the longest period.
+const longestStep = time.Hour
+
+// coverSteps dates back each value that is read on demand, until the widening by its rate covers its step.
+func coverSteps(request *source.Request, readings []Reading) {
+	for i, r := range readings {
+		if r.Err != nil || r.step == 0 {
+			continue
+		}
+		if seconds := r.step / request.MaxRates[i]; seconds > longestStep.Seconds() {
+			readings[i] = unknown(fmt.Errorf("its max_rate takes over %v to cover its step of %v, so read it each period", longestStep, r.step))
+		} else {
+			readings[i].Age += max(0, time.Duration(seconds*float64(time.Second))-request.Period)
+		}
+	}
 }
 
 // Reply is the outcome of one request.
@@ -179,14 +215,14 @@ func (r *Reader) Read(ctx context.Context) Reply {
 	if r.begun.Load() > begunBefore {
 		return r.last
 	}
-	for attempt := 1; r.line.turn.take(ctx); attempt++ {
+	for attempt, start := 1, time.Now(); r.line.turn.take(ctx); attempt++ {
 		r.begun.Add(1)
 		r.lastTurn.Store(int64(clock.Now()))
 		var err error
 		r.last, err = r.line.exchange(&r.request, r.ask)
 		r.line.turn.give()
 		again, ok := errors.AsType[askAgain](err)
-		if !ok || attempt == maxAttempts || !clock.Sleep(ctx, again.after) {
+		if !ok || attempt >= maxAttempts && time.Since(start) >= again.atLeast || !clock.Sleep(ctx, again.after) {
 			return r.last
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ import (
 // patience is long enough for any live device on a busy machine.
 const patience = 20 * time.Second
 
-// site is the readers of some sensors with a period of 1 s.
+// site is the readers of some sensors, by default with a period of 1 s.
 type site struct {
 	tb      testing.TB
 	sensors int
@@ -26,9 +27,14 @@ type site struct {
 
 func open(tb testing.TB, n *Network, sources ...string) *site {
 	tb.Helper()
-	specs := make([]wire.Spec, len(sources))
+	return openLike(tb, n, wire.Spec{Period: time.Second}, sources...)
+}
+
+func openLike(tb testing.TB, n *Network, spec wire.Spec, sources ...string) *site {
+	tb.Helper()
+	specs := slices.Repeat([]wire.Spec{spec}, len(sources))
 	for i, s := range sources {
-		specs[i] = wire.Spec{Period: time.Second, Source: s}
+		specs[i].Source = s
 	}
 	s := &site{tb: tb, sensors: len(specs)}
 	for _, request := range source.Group(specs) {

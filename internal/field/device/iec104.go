@@ -143,7 +143,7 @@ func (o *outstation) prepare(request *source.Request) asker {
 			if at := asdu.IOA(object.Address); ambiguous[at] {
 				readings[i] = unknown(errTwoTypes)
 			} else if found[at] != nil {
-				readings[i] = reading(objectValue(found[at], object))
+				readings[i] = objectReading(found[at], object)
 			}
 		}
 		return nil
@@ -176,8 +176,8 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 	return replies, err
 }
 
-// objectValue ignores time tags, since an RTU's clock is often unset.
-func objectValue(got asdu.InformationObject, want source.Object) (float64, error) {
+// objectReading ignores time tags, since an RTU's clock is often unset.
+func objectReading(got asdu.InformationObject, want source.Object) Reading {
 	var value any
 	var quality asdu.Quality
 	moving := false
@@ -197,22 +197,22 @@ func objectValue(got asdu.InformationObject, want source.Object) (float64, error
 	case asdu.MeasuredFloat:
 		value, quality = got.Value, got.Quality
 	default:
-		return 0, fmt.Errorf("it is an %T, not a present value", got)
+		return unknown(fmt.Errorf("it is an %T, not a present value", got))
 	}
 	bits, isBitstring := value.(uint32)
 	switch {
 	case quality != 0:
-		return 0, fmt.Errorf("its quality is not good: %v", quality)
+		return unknown(fmt.Errorf("its quality is not good: %v", quality))
 	case moving:
-		return 0, errors.New("it is between positions")
+		return unknown(errors.New("it is between positions"))
 	case want.Bit >= 0 && !isBitstring:
-		return 0, errors.New("bit needs a bitstring")
+		return unknown(errors.New("bit needs a bitstring"))
 	case want.Bit >= 0:
 		value = bits >> want.Bit & 1
 	}
-	number, err := source.Decimal(value)
-	if err != nil {
-		return 0, err
+	r := scaled(value, want.Scaling)
+	if _, normalized := got.(asdu.MeasuredNormalized); normalized {
+		r.step = want.Step() / (1 << 15)
 	}
-	return want.Apply(number)
+	return r
 }

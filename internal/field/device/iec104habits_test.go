@@ -239,6 +239,16 @@ func TestDeadRTUBehindAGatewayTakesATenthOfTheLineAndReturns(t *testing.T) {
 	})
 }
 
+func TestSlowRTUBesideAQuickOneIsReadAtOnce(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			time.Sleep(time.Duration(request.CommonAddr-1) * 4 * time.Second)
+			return replyTo(request, request.Originator, float(1, 7))
+		}
+		expect(t, g.open(t, Options{}, "/1/1", "/2/1").read(), 7.0, 7.0)
+	})
+}
+
 func TestStationLetsGoOfAnRTUWhoseApprovalIsDeleted(t *testing.T) {
 	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
 		check := g.open(t, Options{Visitor: true}, "/1/1")

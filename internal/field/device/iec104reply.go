@@ -68,7 +68,7 @@ func (r *rtuReply) add(a *asdu.ASDU) {
 	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == asdu.CauseActivationTerm:
 		r.confirmed, r.last = false, a
-	case a.Cause == r.cause:
+	case a.Cause == r.cause && isData(a):
 		r.data = append(r.data, a)
 	}
 }

@@ -95,7 +95,11 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 	if err := o.client.Send(ctx, reply.request); err != nil {
 		return false, broken{err}
 	}
-	timer := time.NewTimer(min(within, o.subjects.waitFor(o.subjects.get(s))))
+	firstWithin := within
+	if p := o.subjects.get(s); p.failure != nil {
+		firstWithin = min(within, o.subjects.waitFor(p))
+	}
+	timer := time.NewTimer(firstWithin)
 	defer timer.Stop()
 	for {
 		select {

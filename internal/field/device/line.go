@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -37,6 +38,8 @@ func (b broken) Unwrap() error { return b.error }
 type askAgain struct {
 	error
 	after time.Duration
+	// atLeast is how long it is worth going on.
+	atLeast time.Duration
 }
 
 func (a askAgain) Unwrap() error { return a.error }
@@ -107,7 +110,11 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 		err = l.attempt(ask, &reply)
 	}
 	if errors.Is(err, errMayBeOld) {
+		reply.Readings = allUnknown(request, errUnread)
 		err = l.attempt(ask, &reply)
+	}
+	if request.Kind == wire.Live {
+		coverSteps(request, reply.Readings)
 	}
 	reply.Answered, reply.Unanswered = clock.Now(), err != nil && !reply.HasValue()
 	for i, r := range reply.Readings {
@@ -120,7 +127,8 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 
 var (
 	errUnread = errors.New("the device's reply left it out")
-	// errMayBeOld is from a request that has cleared the line of old replies. It is repeated before another process can spoil that.
+	// errMayBeOld is from a request that has only cleared the line of old replies, or learnt new addresses.
+	// It is repeated in the same turn, before another process can spoil that.
 	errMayBeOld = errors.New("the device's reply could be to an earlier request")
 )
 

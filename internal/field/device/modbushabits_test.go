@@ -245,6 +245,34 @@ func TestLimitOnTheSizeOfAReadIsLearnt(t *testing.T) {
 	})
 }
 
+func TestPassingExceptionSplitsNoRequestForLong(t *testing.T) {
+	for _, refusals := range []int{1, 3, 40, 1000} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			served := 0
+			g.serve = func(q query) []byte {
+				if served++; served <= refusals {
+					return q.refuse(deviceFailure)
+				}
+				return q.give(0)
+			}
+			var registers []string
+			for i := range 20 {
+				registers = append(registers, fmt.Sprint(i, "?unit=1"))
+			}
+			s := g.open(t, registers...)
+			for ; served <= refusals; time.Sleep(time.Second) {
+				s.read()
+			}
+			time.Sleep(shortestRefusal)
+			s.read()
+			before := served
+			if s.read(); served != before+1 {
+				t.Errorf("after %d refusals, a read took %d requests", refusals, served-before)
+			}
+		})
+	}
+}
+
 func TestValuesBehindAStoppedHeartbeatAreUnknown(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		start, stopsAfter := time.Now(), 200*time.Second

@@ -18,9 +18,11 @@ import (
 func isTooLarge(err error) bool {
 	code, _ := errors.AsType[ua.StatusCode](err)
 	return slices.Contains([]ua.StatusCode{
-		ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge, ua.StatusBadEncodingLimitsExceeded,
+		ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge,
 	}, code)
 }
+
+var namespaceArray = ua.NewNumericNodeID(0, id.Server_NamespaceArray)
 
 // opcuaServer uses plain reads. With a subscription, silence could mean a deadband or a lost message.
 type opcuaServer struct {
@@ -30,29 +32,35 @@ type opcuaServer struct {
 	session *opcuaSession
 	uris    []string
 	first   *namespaces
-	// perRead is the most nodes that the server is known to give at once.
-	perRead int
+	// perRead is the most nodes that the server gives at once. It is below published while tooMany stands.
+	perRead, published int
+	tooMany            refusal
+	// quickest is the session's shortest round trip.
+	quickest time.Duration
+	// requests rests the nodes that each one reads apart.
+	requests *parts[*opcuaRequest]
 }
 
 func newOPCUA(n *Network, endpoint source.Endpoint) *opcuaServer {
-	return &opcuaServer{network: n, endpoint: endpoint}
+	return &opcuaServer{network: n, endpoint: endpoint, requests: newParts[*opcuaRequest](n.options.Wait)}
 }
 
 func (s *opcuaServer) connect(ctx context.Context) (err error) {
 	if s.session, err = openSession(ctx, s.network, s.endpoint); err != nil {
 		return err
 	}
+	s.quickest = s.network.options.Wait
 	uris, err := s.property(ctx, id.Server_NamespaceArray)
 	if err != nil {
 		s.hangUp()
 		return err
 	}
 	s.uris, _ = uris.([]string)
-	s.first, s.perRead = namespacesOf(s.endpoint.URL, s.network.options.Dir), math.MaxInt
+	s.first, s.published, s.tooMany = namespacesOf(s.endpoint.URL, s.network.options.Dir), math.MaxInt, refusal{}
 	// A server need not publish its limit, and 0 means that it has none.
 	published, _ := s.property(ctx, id.Server_ServerCapabilities_OperationLimits_MaxNodesPerRead)
 	if most, _ := published.(uint32); most > 0 {
-		s.perRead = int(min(most, math.MaxInt32))
+		s.published = int(min(most, math.MaxInt32))
 	}
 	return nil
 }
@@ -70,7 +78,7 @@ func (s *opcuaServer) property(ctx context.Context, number uint32) (any, error) 
 // read tries a refused request once more, since a new session would not help a server that is busy or fails each session's first read.
 func (s *opcuaServer) read(ctx context.Context, ids []*ua.NodeID) (*ua.ReadResponse, error) {
 	response, err := s.readOnce(ctx, ids)
-	if _, refused := errors.AsType[ua.StatusCode](err); refused && !isTooLarge(err) && clock.Sleep(ctx, 100*time.Millisecond) {
+	if _, refused := errors.AsType[ua.StatusCode](err); refused && !isTooLarge(err) && !isUndecodable(err) && clock.Sleep(ctx, 100*time.Millisecond) {
 		return s.readOnce(ctx, ids)
 	}
 	return response, err
@@ -85,7 +93,9 @@ func (s *opcuaServer) readOnce(ctx context.Context, ids []*ua.NodeID) (*ua.ReadR
 	ctx, cancel := context.WithTimeout(ctx, s.network.options.Wait)
 	defer cancel()
 	s.network.requests.Add(1)
+	began := time.Now()
 	response, err := call[*ua.ReadResponse](ctx, s.session, request)
+	s.quickest = min(s.quickest, time.Since(began))
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
 		return nil, errLate
@@ -112,39 +122,30 @@ func (s *opcuaServer) resolve(text string) (*ua.NodeID, error) {
 	return ua.NewNodeIDFromExpandedNodeID(node), nil
 }
 
-func (s *opcuaServer) prepare(request *source.Request) asker {
-	nodes := sourcesOf[source.Node](request)
-	return func(ctx context.Context, readings []Reading) error {
-		return s.ask(ctx, nodes, request.Period, readings)
+// readSome reads as many of the first nodes as the server gives at once.
+func (s *opcuaServer) readSome(ctx context.Context, ids []*ua.NodeID) (*ua.ReadResponse, error) {
+	if !s.tooMany.stands() {
+		s.perRead = s.published
+	}
+	for {
+		n := min(len(ids), s.perRead)
+		response, err := s.read(ctx, ids[:n])
+		if !isTooLarge(err) || n == 1 {
+			return response, err
+		}
+		s.perRead, s.tooMany = (n+1)/2, s.tooMany.repeated()
 	}
 }
 
-func (s *opcuaServer) ask(ctx context.Context, nodes []source.Node, period time.Duration, readings []Reading) error {
-	var points []int
-	var ids []*ua.NodeID
-	for point, node := range nodes {
-		if resolved, err := s.resolve(node.ID); err != nil {
-			readings[point] = unknown(err)
-		} else {
-			points, ids = append(points, point), append(ids, resolved)
+// clockOf asks for the time if the reply's header leaves it out.
+func (s *opcuaServer) clockOf(ctx context.Context, response *ua.ReadResponse, asked time.Time) (serverClock, error) {
+	repliedAt := response.ResponseHeader.Timestamp
+	if repliedAt.IsZero() {
+		now, err := s.property(ctx, id.Server_ServerStatus_CurrentTime)
+		if err != nil {
+			return serverClock{}, err
 		}
+		repliedAt, _ = now.(time.Time)
 	}
-	for len(ids) > 0 {
-		n, began := min(len(ids), s.perRead), time.Now()
-		response, err := s.read(ctx, ids[:n])
-		switch {
-		case isTooLarge(err) && n > 1:
-			s.perRead = (n + 1) / 2
-			continue
-		case err != nil:
-			return broken{err}
-		}
-		// The server may have taken a value from its cache as soon as the request came, and stamped its reply last.
-		oldest := period + time.Since(began)
-		for i, data := range response.Results {
-			readings[points[i]] = opcuaReading(data, nodes[points[i]], response.ResponseHeader.Timestamp, oldest)
-		}
-		points, ids = points[n:], ids[n:]
-	}
-	return nil
+	return serverClock{repliedAt, time.Since(asked)}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestOPCUAPlain(t *testing.T) {
@@ -94,6 +96,82 @@ func TestOPCUANamespaceThatChangesItsMeaningIsNotRead(t *testing.T) {
 	expect(t, start().read(), "cannot remember", "not found", 12.5)
 }
 
+func TestOPCUANamespacesAreFollowedWithinASession(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	server.Do("set load Double 12.5 0")
+	at := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node="
+	all := openPatient(t, at+"ns=2;s=load", at+"nsu=urn:bracket:test;s=load", at+"nsu=urn:other;s=load")
+	alone := openPatient(t, at+"nsu=urn:other;s=load")
+	expect(t, all.read(), 12.5, 12.5, "not found")
+	expect(t, alone.read(), "not found")
+	server.Do("rename-namespace urn:other")
+	expect(t, all.read(), "is now urn:other", "not found", 12.5)
+	expect(t, alone.read(), 12.5)
+}
+
+func TestOPCUANodesThatSpoilAReadAreReadApart(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	var sources []string
+	for i := range 8 {
+		server.Do("set n%d Double 7.0 0", i)
+		sources = append(sources, fmt.Sprintf("opc.tcp://%s?security=none&stamps=changes&node=ns=2;s=n%d", server.Address, i))
+	}
+	t.Run("one that cannot be decoded", func(t *testing.T) {
+		server.Do("spoil n1 undecodable")
+		s := openPatient(t, sources...)
+		for range 2 {
+			expect(t, s.read(), 7.0, "EncodingLimits", 7.0, 7.0, 7.0, 7.0, 7.0, 7.0)
+		}
+	})
+	t.Run("one that holds the read up", func(t *testing.T) {
+		server.Do("spoil n1 silent")
+		s := openHasty(t, sources...)
+		testtool.Within(t, 3*time.Minute, "the others are read", func() bool {
+			return !slices.ContainsFunc(slices.Delete(slices.Clone(s.read()), 1, 2), func(r Reading) bool { return r.Err != nil })
+		})
+		server.Do("spoil none silent")
+		s.readers[0].line.protocol.(*opcuaServer).endRests()
+		testtool.Within(t, 3*time.Minute, "it is read again", func() bool { return s.read()[1].Err == nil })
+	})
+}
+
+func (s *opcuaServer) endRests() {
+	for _, p := range s.requests.byID {
+		p.restUntil = time.Time{}
+	}
+}
+
+func TestOPCUAReadsGrowAgainAfterAPassingLimit(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	var sources []string
+	for i := range 20 {
+		sources = append(sources, fmt.Sprintf("opc.tcp://%s?security=none&node=i=%d", server.Address, 90000+i))
+	}
+	s := openPatient(t, sources...)
+	server.Do("max-nodes 1 hidden")
+	expect(t, s.read()[19:], "BadNodeIDUnknown")
+	server.Do("max-nodes 1000 hidden")
+	o := s.readers[0].line.protocol.(*opcuaServer)
+	o.tooMany.last = o.tooMany.last.Add(-longestRefusal)
+	before := o.network.Traffic().Requests
+	if s.read(); o.network.Traffic().Requests != before+1 {
+		t.Errorf("20 nodes took %d reads", o.network.Traffic().Requests-before)
+	}
+}
+
+func TestOPCUAStampThatStoppedInTheFutureNeverComesTrue(t *testing.T) {
+	q := opcuaRequest{nodes: []source.Node{testtool.MustGet(source.Parse("opc.tcp://plc?node=i=1")).(source.Node)}, period: time.Second, ahead: map[int]time.Time{}}
+	stamp := time.Date(2020, 1, 1, 1, 0, 0, 0, time.UTC)
+	at := func(stamp, now time.Time) Reading {
+		return q.readingOf(0, &ua.DataValue{Value: ua.MustVariant(5.0), SourceTimestamp: stamp}, serverClock{repliedAt: now})
+	}
+	later := stamp.Add(time.Minute)
+	expect(t, []Reading{at(stamp, time.Time{}), at(stamp, stamp.Add(-time.Hour)), at(stamp, stamp), at(later, later)}, "does not give its time", "ahead", "older", 5.0)
+}
+
 func TestOPCUAEncrypted(t *testing.T) {
 	t.Parallel()
 	server := devicetest.OPCUA(t, true)
@@ -125,10 +203,15 @@ func TestOPCUAEncrypted(t *testing.T) {
 func TestOPCUAOldValueIsUnknownUnlessTheServerStampsOnlyChanges(t *testing.T) {
 	t.Parallel()
 	server := devicetest.OPCUA(t, false)
-	server.Do("set fresh Double 1.0 0 -3600")
+	server.Do("set fresh Double 1.0 0")
+	server.Do("set ahead Double 3.0 0 -3600")
 	server.Do("set old Double 2.0 0 3600")
 	at := "opc.tcp://" + server.Address + "?security=none&node=ns=2;s="
-	expect(t, openPatient(t, at+"fresh", at+"old", at+"old&stamps=changes").read(), 1.0, "timestamps", 2.0)
+	s := openLike(t, NewNetwork(Options{Dir: t.TempDir(), Wait: patience}), wire.Spec{Period: 10 * time.Minute},
+		at+"fresh", at+"old", at+"old&stamps=changes", at+"ahead", at+"ahead&stamps=changes")
+	expect(t, s.read(), 1.0, "timestamps", 2.0, "ahead of the server's clock", 3.0)
+	server.Do("undated-replies")
+	expect(t, s.read(), 1.0, "timestamps", 2.0, "ahead of the server's clock", 3.0)
 }
 
 func TestOPCUAAgeIsJudgedOnTheServersOwnClock(t *testing.T) {
@@ -138,9 +221,9 @@ func TestOPCUAAgeIsJudgedOnTheServersOwnClock(t *testing.T) {
 	var got []Reading
 	for _, stamps := range [][2]time.Time{{recent, old}, {old, recent}, {{}, old}, {}} {
 		data := &ua.DataValue{Value: ua.MustVariant(5.0), ServerTimestamp: stamps[0], SourceTimestamp: stamps[1]}
-		got = append(got, opcuaReading(data, node, now, time.Second))
+		got = append(got, opcuaReading(data, node, serverClock{repliedAt: now}, time.Second))
 	}
-	got = append(got, opcuaReading(&ua.DataValue{}, node, now, time.Second))
+	got = append(got, opcuaReading(&ua.DataValue{}, node, serverClock{repliedAt: now}, time.Second))
 	expect(t, got, 5.0, "timestamps", "timestamps", 5.0, "not a number")
 	if got[0].Age != 300*time.Millisecond {
 		t.Errorf("a value stamped 300 ms before its reply has the age %v", got[0].Age)

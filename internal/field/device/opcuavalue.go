@@ -17,36 +17,53 @@ const codeBits, severityBits, limitBits = 0xFFFF << 16, 0b11 << 30, 0b11 << 8
 // measured lists the codes that leave a value a measurement. Other "Good" codes mark it as forced, edited, clamped or absent.
 var measured = []ua.StatusCode{ua.StatusOK, ua.StatusGoodOverload, ua.StatusGoodEntryInserted, ua.StatusGoodEntryReplaced}
 
-// ErrStale is the cause of a value that its server's timestamps show to be old.
-var ErrStale = errors.New("the server's timestamps show it to be older than its period")
+var (
+	// ErrStale is the cause of a value that its server's timestamps show to be old.
+	ErrStale = errors.New("the server's timestamps show it to be older than its period")
+	// ErrUndated is the cause of a value whose timestamp cannot be compared with its server's clock.
+	ErrUndated = errors.New("its age cannot be told")
+	errQuality = errors.New("its quality is not good")
+)
+
+// serverClock is the time of a reply by the server's own clock, or zero. The server may have read that at any time in the round trip.
+type serverClock struct {
+	repliedAt time.Time
+	roundTrip time.Duration
+}
 
 // opcuaReading compares only times from the server's own clock, so it does not matter how wrong that is.
-func opcuaReading(data *ua.DataValue, node source.Node, repliedAt time.Time, oldest time.Duration) Reading {
+func opcuaReading(data *ua.DataValue, node source.Node, clock serverClock, period time.Duration) Reading {
 	switch code := data.Status & codeBits; {
 	case code&severityBits != 0:
-		return unknown(fmt.Errorf("its quality is not good: %w", code))
+		return unknown(fmt.Errorf("%w: %w", errQuality, code))
 	case data.Status&limitBits != 0, code == ua.StatusGoodClamped:
 		return unknown(fmt.Errorf("the device holds it at a limit (status %#x)", uint32(data.Status)))
 	case !slices.Contains(measured, code):
 		return unknown(fmt.Errorf("it is not a measurement: %w", code))
 	}
-	number, err := source.Decimal(valueOf(data))
-	if err != nil {
-		return unknown(err)
+	r, stamp := scaled(valueOf(data), node.Scaling), stampOf(data)
+	if r.Err != nil || node.StampsChanges || stamp.IsZero() {
+		return r
 	}
-	r := reading(node.Apply(number))
-	// By the standard, the server's stamp is when the value was last known to be right, and the source's when it last changed.
-	stamp := data.ServerTimestamp
-	if stamp.IsZero() {
-		stamp = data.SourceTimestamp
+	switch age := clock.repliedAt.Sub(stamp); {
+	case clock.repliedAt.IsZero():
+		return unknown(fmt.Errorf("%w: the server does not give its time", ErrUndated))
+	case age < -min(period, time.Second)-clock.roundTrip:
+		return unknown(fmt.Errorf("%w: its timestamp is %v ahead of the server's clock", ErrUndated, age.Abs().Round(time.Millisecond)))
+	case age > period+clock.roundTrip:
+		return unknown(fmt.Errorf("%w (%v)", ErrStale, age.Round(time.Millisecond)))
+	default:
+		r.Age = max(0, age)
+		return r
 	}
-	if !node.StampsChanges && !stamp.IsZero() {
-		r.Age = max(0, repliedAt.Sub(stamp))
+}
+
+// By the standard, the server's stamp is when the value was last known to be right, and the source's when it last changed.
+func stampOf(data *ua.DataValue) time.Time {
+	if data.ServerTimestamp.IsZero() {
+		return data.SourceTimestamp
 	}
-	if r.Age > oldest {
-		return unknown(fmt.Errorf("%w (%v)", ErrStale, r.Age.Round(time.Millisecond)))
-	}
-	return r
+	return data.ServerTimestamp
 }
 
 func valueOf(data *ua.DataValue) any {

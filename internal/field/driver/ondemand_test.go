@@ -33,10 +33,11 @@ var twoPoints = map[string]func(*testing.T) (string, []string){
 	},
 }
 
+// enrolOnDemand gives a rate that covers a register's step in a period.
 func (l *cluster) enrolOnDemand(sources ...string) {
 	sensorList := &wire.SensorList{Digest: 1}
 	for _, s := range sources {
-		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: 1, Source: s, Kind: wire.Live})
+		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{ID: s, Max: 1000, Period: period, MaxRate: 2 / period.Seconds(), Source: s, Kind: wire.Live})
 	}
 	l.order(wire.Order{Incarnation: 1, SensorList: sensorList})
 }

@@ -28,8 +28,9 @@ type Request struct {
 	Period time.Duration
 	Kind   wire.Kind
 	// Sensors[i] is the index, among the specs given to Group, of the sensor that Sources[i] reads.
-	Sensors []int
-	Sources []Source
+	Sensors  []int
+	Sources  []Source
+	MaxRates []float64
 	// Err says why a sensor cannot be read at all. Its request has no Line and no Sources.
 	Err error
 }
@@ -65,6 +66,7 @@ func Group(specs []wire.Spec) []Request {
 			r := Request{Line: k.line, Period: k.period, Kind: k.kind}
 			for _, p := range points {
 				r.Sensors, r.Sources = append(r.Sensors, p.sensor), append(r.Sources, p.source)
+				r.MaxRates = append(r.MaxRates, specs[p.sensor].MaxRate)
 			}
 			requests = append(requests, r)
 		}

@@ -123,14 +123,34 @@ func (r Register) Decode(first int, words []uint16) (float64, error) {
 	}
 	if r.scaleRegister != absent {
 		// SunSpec allows -10 to 10, and marks a missing factor with 0x8000.
-		exponent := int16(r.assemble(words[r.scaleRegister-first:][:1]))
+		exponent := r.exponent(first, words)
 		if exponent < -10 || exponent > 10 {
 			return 0, fmt.Errorf("its scale register holds %d, which is not from -10 to 10", exponent)
 		}
-		factor, _ := Decimal(math.Pow10(int(exponent)))
+		factor, _ := Decimal(math.Pow10(exponent))
 		number.Mul(number, factor)
 	}
 	return r.scaling.Apply(number)
+}
+
+// Step returns the least by which Decode's value can change, or 0 for a float.
+func (r Register) Step(first int, words []uint16) float64 {
+	if !r.kind.float && r.scaleRegister != absent {
+		return r.scaling.Step() * math.Pow10(r.exponent(first, words))
+	}
+	return r.FixedStep()
+}
+
+// FixedStep is Step, or 0 if only a reply can tell that.
+func (r Register) FixedStep() float64 {
+	if r.kind.float || r.scaleRegister != absent {
+		return 0
+	}
+	return r.scaling.Step()
+}
+
+func (r Register) exponent(first int, words []uint16) int {
+	return int(int16(r.assemble(words[r.scaleRegister-first:][:1])))
 }
 
 func (r Register) assemble(words []uint16) (bits uint64) {

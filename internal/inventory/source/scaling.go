@@ -40,6 +40,12 @@ func (s Scaling) Apply(raw *big.Rat) (float64, error) {
 	return value, nil
 }
 
+// Step is what one count of the device's number comes to.
+func (s Scaling) Step() float64 {
+	step, _ := s.scale.Float64()
+	return math.Abs(step)
+}
+
 func (o options) scaling() (Scaling, error) {
 	scale, scaleErr := o.decimal("scale", 1)
 	offset, offsetErr := o.decimal("offset", 0)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"text/tabwriter"
@@ -29,6 +30,9 @@ var advice = []struct {
 An OPC UA server's timestamps show a value to be old. If the server refreshes it only so often, lengthen period_ms.
 Some servers stamp a value only when it changes. To see if this one does, add stamps=changes to the source, make the
 quantity change at the device, and check again. Keep the option if the new value shows at once. A frozen value then goes unnoticed.
+`}, {device.ErrUndated, `
+An OPC UA value's timestamp cannot be compared with its server's clock. Set the clocks of the server and of the devices behind it
+alike, in UTC. Or add stamps=changes to the source, which ignores timestamps. A frozen value then goes unnoticed.
 `}, {device.ErrFirstConnection, `
 An RTU sends data to one master in each redundancy group, so a new master can disconnect the control room's SCADA.
 Have the RTU's engineer give this machine's IP address a redundancy group of its own. Then, while someone watches the
@@ -91,7 +95,7 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 			text = fmt.Sprintf("OUT OF RANGE: %v is not within its limits, %g to %g", r.Value, spec.Min, spec.Max)
 			failed++
 		case r.load > 1:
-			text += fmt.Sprintf(" (slow: its line needs periods %.1f times as long to give every sample)", r.load)
+			text += fmt.Sprintf(" (slow: its line needs periods %.1f times as long to give every sample)", math.Ceil(10*r.load)/10)
 		}
 		fmt.Fprintf(table, "%s\t%d ms\t%s\n", cli.TerminalSafe(spec.ID), r.took.Milliseconds(), cli.TerminalSafe(text))
 	}
@@ -146,7 +150,9 @@ func readLine(ctx context.Context, devices *device.Network, requests []source.Re
 		defer reader.Close() // Open readers keep the line's connection.
 		reply := reader.Read(ctx)
 		// Some devices fail their first read, and a station would try again. One that was silent has had its time.
-		if !reply.HasValue() && reply.Answered.Sub(reply.Asked) < time.Second {
+		// On a serial line, the time of a first read includes getting in step.
+		gateway, _ := request.Line.(source.Gateway)
+		if reply.HasValue() && gateway.RTU || !reply.HasValue() && reply.Answered.Sub(reply.Asked) < time.Second {
 			reply = reader.Read(ctx)
 		}
 		took := reply.Answered.Sub(reply.Asked)

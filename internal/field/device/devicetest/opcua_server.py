@@ -7,6 +7,8 @@ It prints its address and its certificate's SHA-256, then takes one order a line
     rename-namespace URI
     max-nodes COUNT published|hidden
     refuse-every-other-read
+    spoil NAME undecodable|silent
+    undated-replies
     send-chain
     sessions
 """
@@ -25,6 +27,7 @@ from asyncua.common.utils import ServiceError
 from asyncua.crypto.cert_gen import setup_self_signed_certificate
 from asyncua.server import internal_server
 from asyncua.server.internal_session import InternalSession
+from asyncua.server.uaprocessor import UaProcessor
 from asyncua.server.user_managers import User, UserRole
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
@@ -47,6 +50,7 @@ class Session(InternalSession):
     max_nodes = 1000
     refusing = False
     reads = 0
+    spoilt = ("", "")
 
     async def create_session(self, *args: Any, **kwargs: Any) -> Any:
         Session.created += 1
@@ -63,7 +67,24 @@ class Session(InternalSession):
             raise ServiceError(ua.StatusCodes.BadResourceUnavailable)
         if len(params.NodesToRead) > Session.max_nodes:
             raise ServiceError(ua.StatusCodes.BadTooManyOperations)
+        name, how = Session.spoilt
+        if any(node.NodeId.Identifier == name for node in params.NodesToRead):
+            if how == "silent":
+                await asyncio.sleep(60)
+            raise ServiceError(ua.StatusCodes.BadEncodingLimitsExceeded)
         return await super().read(params)
+
+
+def undate_replies() -> None:
+    send = UaProcessor.send_response
+
+    def send_undated(
+        self: Any, handle: Any, header: Any, reply: Any, *more: Any
+    ) -> Any:
+        reply.ResponseHeader.Timestamp = datetime(1601, 1, 1, tzinfo=UTC)
+        return send(self, handle, header, reply, *more)
+
+    UaProcessor.send_response = send_undated
 
 
 async def encrypt(server, folder):
@@ -121,6 +142,10 @@ async def main():
                     )
                 case ["refuse-every-other-read"]:
                     Session.refusing = True
+                case ["spoil", name, how]:
+                    Session.spoilt = (name, how)
+                case ["undated-replies"]:
+                    undate_replies()
                 case ["send-chain"]:
                     for endpoint in server.iserver.endpoints:
                         endpoint.ServerCertificate *= 2

@@ -1,0 +1,24 @@
+# False values passed as live
+
+**Found by** the two checks of the connectors.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| On demand, a dead meter's value was answered for up to `heartbeat_ms` | The read was dated from its request | It is dated from the last beat that can be proven | `TestValueOnDemandIsAsOldAsItsLastHeartbeat` |
+| 640 was answered as [0, 0] when a gateway zeroed a dead unit | The heartbeat's fall counted as a beat | Values that are all zeros or all ones count only between two reads of the heartbeat that are not | `TestRegistersThatAGatewayHasBlankedAreUnknown` |
+| A frozen OPC UA value was fresh if its stamp lay ahead, or its reply had no time | A negative age was taken as 0 | The server's time is asked for. Without it, or with a stamp ahead of it, the value is unknown | `TestOPCUAOldValueIsUnknownUnlessTheServerStampsOnlyChanges`, `TestOPCUAStampThatStoppedInTheFutureNeverComesTrue` |
+| 640 was answered as [1, 1] | Of two types at one IEC 104 address, the last won | The point is unknown. A parameter is no type | `TestRTUAddressWithTwoTypesIsUnknownButAParameterIsNoType` |
+| A register in whole degrees gave replies that held neither it nor the temperature | Nothing enforced that `max_rate` covers the step | Such a row is refused. Where only a reply shows the step, or the row is already stored, the read is dated back | `TestWideningOnDemandCoversARegistersStep`, and the refusals in `internal/inventory/ondemand_test.go` |
+
+The heartbeat now also goes by the clock that counts a suspension. No test shows that.
+
+**Wrong guesses.** Not counting a change to 0 as a beat would stop a heartbeat that toggles, and misses a gateway that zeroes between the two requests.
+Widening alone was tried for the coarse register. It is true, but refuses every accuracy under two steps without saying why.
+
+**Tests changed.** The test of old OPC UA values used a stamp an hour ahead for its fresh one; it now has a true stamp, and expects the other to be unknown.
+The driver's on-demand tests declared a rate that did not cover their register's step; the rate is raised and the assertions are as they were.
+
+**Cost.** An on-demand read with a heartbeat is wider, by twice `max_rate` times the time since the beat. A true 0 with a heartbeat takes one more request, and waits while the heartbeat is 0.
+A controller whose clock is over a second ahead of its OPC UA server's needs it set, or `stamps=changes`.
+
+**Left.** A gateway that serves a dead device's last value with no sign of life cannot be told from a steady one. A periodic sensor with a heartbeat keeps that value for up to `heartbeat_ms`.

@@ -1,0 +1,22 @@
+# Healthy devices went unread
+
+**Found by** the two checks of the connectors.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A dead RTU silenced the other behind its gateway | Each timeout took 15 s, hung up and was repeated | The connection is kept, and the dead one rests as a Modbus unit does | `TestDeadRTUBehindAGatewayTakesATenthOfTheLineAndReturns` |
+| An ignored block starved its meter | Any answer cleared the unit's failure | Blocks rest too | `TestIgnoredBlockTakesATenthOfTheLineAndReturns` |
+| A passing exception 4 split a request for 10 minutes, and BadTooManyOperations for a session | Refusals were believed for a fixed time | Each is believed for as long as it has lasted, from 10 s to 10 minutes | `TestPassingExceptionSplitsNoRequestForLong`, `TestOPCUAReadsGrowAgainAfterAPassingLimit` |
+| Checks paused a station for up to 15 minutes | The guard took them for a SCADA | They take turns by the line's lock, which names the last user | `TestChecksCostTheStationNoPause` |
+| An RTU that closes idle connections was given up | The same guard | After two closes at the same idle time, the station sends test frames at half of it | `TestLimitOnIdlenessIsToldFromAPunctualSCADA` |
+| A dead controller or an undecodable node lost the other nodes | They shared a read, which was repeated whole | A failed read is halved, and the nodes at fault are read apart, with rests | `TestOPCUANodesThatSpoilAReadAreReadApart` |
+| A gateway one reply behind was never reconnected | Skipped replies counted as life | Only awaited ones do | `TestConnectionThatIsOneReplyBehindIsReplaced` |
+| A 10 s heartbeat was called frozen at a period of 20 s | It was watched for only 3 s | It is watched for `heartbeat_ms` | `TestSlowHeartbeatIsWatchedUntilItBeats` |
+
+**Rejected.** Not counting closes that come after a steady idle time: a SCADA with a fixed delay for reconnecting looks the same, and would be
+displaced for ever. Test frames tell the two apart. A short wait for every RTU beside a quick one made `check` fail a healthy slow one, so only a failing one gets it.
+
+**Cost.** 12 bytes for each test frame, only to such RTUs. A standing limit on a read's size is tried seven more times in its first 10 minutes.
+`bracket check` waits up to `heartbeat_ms` for a heartbeat that stands still.
+
+Fuzzing the frames found that an interrogation's mirror with a data cause was gathered as data. It could only have made a point at address 0 unknown.
