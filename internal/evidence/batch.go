@@ -113,8 +113,6 @@ type Asked struct {
 	// Width was wanted within Deadline, if that is not zero.
 	Width    float64
 	Deadline time.Duration
-	// Wait is how long the round may wait for later samples.
-	Wait time.Duration
 	// Spare says that the promises left width to spare.
 	Spare bool
 	// Otherwise probes were sent, and Dearest is the most that a unit of width cost.

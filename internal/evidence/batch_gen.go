@@ -93,14 +93,13 @@ func (z *Arrival) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Asked) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Query)
 	o = msgp.AppendBool(o, z.SkipOutOfService)
 	o = msgp.AppendInt32(o, z.Set)
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendDuration(o, z.Deadline)
-	o = msgp.AppendDuration(o, z.Wait)
 	o = msgp.AppendBool(o, z.Spare)
 	o = msgp.AppendFloat64(o, z.Dearest)
 	o = msgp.AppendBool(o, z.Ahead)
@@ -115,8 +114,8 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Query, bts, err = msgp.ReadStringBytes(bts)
@@ -144,11 +143,6 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Deadline")
 		return
 	}
-	z.Wait, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Wait")
-		return
-	}
 	z.Spare, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Spare")
@@ -170,7 +164,7 @@ func (z *Asked) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Asked) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Int32Size + msgp.Float64Size + msgp.DurationSize + msgp.BoolSize + msgp.Float64Size + msgp.BoolSize
 	return
 }
 

@@ -39,8 +39,6 @@ func (p *Planner) noteDemand(r *round, g *group) {
 	if asker == nil {
 		return
 	}
-	// Probes are put off only while two batches still fit, and a push takes half as long as one.
-	asked.Wait = max(0, min(r.waitUntil, r.lastReplyBy.Add(-5*batchTimeOf(g.slowest)/2)).Sub(r.instant.At))
 	a, width := r.lane.arithmetic, g.total.expected.Width()
 	asked.Spare = a.question.Aggregate != query.Count && (width < spareShare*asked.Width || a.extreme && width <= asked.Width)
 	// Most new questions never come again, and every server would have to look this one up and pass over its members.

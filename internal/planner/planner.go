@@ -88,7 +88,6 @@ type Planner struct {
 	visited                          []partMembers
 	accounts                         map[string]*account
 	shares                           shares
-	recent                           recent
 	cleanups                         clock.Time
 
 	candidates []cover.Candidate

@@ -48,9 +48,6 @@ type summedPart struct {
 
 // urgency is higher for a round that needs its vouches sooner.
 func (r *round) urgency() uint16 {
-	if r.waitUntil > r.instant.At {
-		return 0
-	}
 	return math.MaxUint16 - uint16(r.lane.deadline.Milliseconds())
 }
 

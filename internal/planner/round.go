@@ -29,8 +29,6 @@ type round struct {
 	instant evidence.Instant
 	// nextInstant is later than the instant while the round waits to move there.
 	nextInstant clock.Time
-	// waitUntil is later than the instant if the round may wait for later samples.
-	waitUntil clock.Time
 	// floor is the latest of its waiters', if its lane is floored.
 	floor clock.Time
 	// inventoryUntil is when its inventory was replaced, or Never.
@@ -67,7 +65,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
 	r.floor = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.floor, b.floor) }).floor
-	r.waitUntil, r.nextReread = p.waitUntil(now, r), instant.At.Add(longestWait)
+	r.nextReread = instant.At.Add(longestWait)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedFor: clock.Never}
@@ -185,9 +183,6 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 		open += len(r.groups[i].open)
 	}
 	gap := 1 + min(time.Duration(open)*lookSpacing, r.lane.deadline/25)
-	if now < r.waitUntil {
-		gap = max(gap, evidence.Slack)
-	}
 	// Evidence trickles in, and each look reads a part again for any of it. So a round's looks get a share of the
 	// planner's time: a small one if it has slack and many others are under way.
 	r.took = p.shares.charge(p.Stopwatch(), r.payers)

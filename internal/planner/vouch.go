@@ -56,17 +56,14 @@ func (s *setting) askAgain(state *evidence.Sensor) (ask bool, changes clock.Time
 
 // vouchDue is when the station's vouch for the view's sample is overdue, or false if it must be asked for.
 func (s *setting) vouchDue() (due clock.Time, coming bool) {
-	l, began, later := &s.station.Link, s.view.Began, s.round.samplesToWait(s.sampleGroup, s.view.Began)
+	l, began := &s.station.Link, s.view.Began
 	// A request from before the sample had surely begun may have been answered for the last one.
 	asked := s.view.Known && l.AskedAt >= began
-	last := began.Add(time.Duration(later) * s.sampleGroup.Period)
 	beat, leased := s.nextBeat()
-	switch leased = leased && beat <= s.round.waitFor(s.sampleGroup, began); {
+	switch leased = leased && beat <= began; {
 	case asked:
 		beat = began.Add(max(0, l.AskedAt.Sub(began)).Truncate(s.sampleGroup.Period))
 	case leased:
-	case s.now < last && later > 0:
-		return last, true
 	default:
 		beat = began
 	}
@@ -77,7 +74,7 @@ func (s *setting) vouchDue() (due clock.Time, coming bool) {
 		due = max(due, l.AskedAt.Add(s.linkTrip+evidence.Slack))
 	}
 	// The station was told to suit longer deadlines, so one missing signal could hold its vouch past this one.
-	if patience := evidence.PatienceFor(s.round.vouchDeadline(s.sampleGroup, began, later)); patience < l.Patience {
+	if patience := evidence.PatienceFor(s.round.vouchDeadline(began)); patience < l.Patience {
 		due = min(due, beat.Add(patience-s.linkTrip))
 	}
 	return due, s.now < due && (asked || leased)
@@ -94,25 +91,20 @@ func (s *setting) nextBeat() (beat clock.Time, leased bool) {
 	return beat, beat < l.LeaseUntil
 }
 
-// vouchDeadline is how soon after it begins a sample must be vouched for, if that is so many after the round's own.
+// vouchDeadline is how soon after it begins a sample must be vouched for.
 // A query that another server has failed to answer has less than its deadline.
-func (r *round) vouchDeadline(sampleGroup *evidence.SampleGroup, began clock.Time, later int32) time.Duration {
+func (r *round) vouchDeadline(began clock.Time) time.Duration {
 	deadline := max(r.lane.deadline, leastVouchDeadline)
-	if later > 0 {
-		deadline /= 2
-	}
 	if r.lane.deadline < leastVouchDeadline && !r.resent {
 		return deadline
 	}
-	return min(deadline, r.lastReplyBy.Sub(began)-time.Duration(later)*sampleGroup.Period+2*evidence.Slack)
+	return min(deadline, r.lastReplyBy.Sub(began)+2*evidence.Slack)
 }
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (p *Planner) askVouch(now clock.Time, r *round, part *part) {
 	view := p.store.View(part.sampleGroup, r.instant)
-	sampleGroup := &p.store.SampleGroups[part.sampleGroup]
-	deadline := r.vouchDeadline(sampleGroup, view.Began, r.samplesToWait(sampleGroup, view.Began))
-	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: p.store.Stations[part.station].Seq, Deadline: deadline}
+	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: p.store.Stations[part.station].Seq, Deadline: r.vouchDeadline(view.Began)}
 	if p.store.NoteVouch(now, request) {
 		p.Requests.Vouches = append(p.Requests.Vouches, request)
 	}
@@ -123,8 +115,7 @@ func (p *Planner) need(r *round, sampleGroup, stride int32, sample int64, began 
 	if r.needsNoted {
 		return
 	}
-	later := r.samplesToWait(&p.store.SampleGroups[sampleGroup], began)
-	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: min(stride+later, evidence.MaxStride), Sample: sample, Deadline: r.vouchDeadline(&p.store.SampleGroups[sampleGroup], began, later)}
+	wanted := evidence.Need{SampleGroup: sampleGroup, Stride: stride, Sample: sample, Deadline: r.vouchDeadline(began)}
 	last := &p.needs[sampleGroup]
 	if last.Stride != 0 && wanted.Sample == last.Sample {
 		if wanted.Stride >= last.Stride && wanted.Deadline >= last.Deadline {

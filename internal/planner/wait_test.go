@@ -5,40 +5,15 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/wire"
 )
 
-func TestOnlyARecurringQuestionWithTimeToSpareWaitsForALaterVouch(t *testing.T) {
-	for name, c := range map[string]struct {
-		deadlineMs          int
-		isNew, hurry, waits bool
-	}{
-		"recurring": {deadlineMs: 2000, waits: true},
-		"new":       {deadlineMs: 2000, isNew: true},
-		"hurried":   {deadlineMs: 2000, hurry: true},
-		"short":     {deadlineMs: 1000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
-			if b.vouchEvery(2); !c.isNew {
-				b.expect(2100*ms, r, api.Answer)
-			}
-			r.Hurry = c.hurry
-			took := b.expect(3600*ms, r, api.Answer)
-			if waited := took > 300*ms; waited != c.waits || (b.asked == 0) != c.waits || (b.needs[0].Stride == 2) != c.waits || took > 500*ms {
-				t.Errorf("it took %v, asked for %d vouches and noted %+v", took, b.asked, b.needs)
-			}
-		})
-	}
-}
-
-func TestRoundWaitsNoFurtherThanAPushReachesBack(t *testing.T) {
-	b, r := newBench(t, within(1).jumps(5, 70)), request("sum(load)", 5, 20_000)
-	b.vouchEvery(5)
-	b.expect(1600*ms, r, api.Answer)
-	b.expect(2600*ms, r, api.Answer)
-	if b.needs[0].Stride != wire.RecentSamples {
-		t.Errorf("it noted %+v", b.needs)
+// A link that slowed during such a wait would leave no time for the vouch, or for a probe.
+func TestRecurringQuestionDoesNotWaitForALaterVouch(t *testing.T) {
+	b, r := newBench(t, within(1)), request("sum(load)", 5, 5000)
+	b.vouchEvery(2)
+	b.expect(2100*ms, r, api.Answer)
+	if took := b.expect(3600*ms, r, api.Answer); took > 300*ms || b.asked == 0 || b.needs[0].Stride != 1 {
+		t.Errorf("it took %v, asked for %d vouches and noted %+v", took, b.asked, b.needs)
 	}
 }
 
@@ -48,17 +23,6 @@ func TestWaitLeavesTimeToProbeASlowSensor(t *testing.T) {
 	b.expect(1600*ms, r, api.Answer)
 	if took := b.expect(3600*ms, r, api.Answer); took > 50*ms {
 		t.Errorf("it took %v", took)
-	}
-}
-
-func TestRoundsThatWaitShareOneProbeOverTwoSamples(t *testing.T) {
-	b, r := newBench(t, within(5)), request("sum(load)", 1, 2000)
-	b.expect(1600*ms, r, api.Answer, 0)
-	b.send(2600*ms, r)
-	b.runUntil(3100 * ms)
-	b.Ask(b.now, 1, Ask{Request: r, Left: 1965 * ms}, clock.Never)
-	if b.await(); len(b.probed) != 1 || b.replies[0].Status != api.Answer || b.replies[1].Status != api.Answer {
-		t.Errorf("probes of %v gave %+v and %+v", b.probed, b.replies[0], b.replies[1])
 	}
 }
 

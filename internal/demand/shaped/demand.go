@@ -39,8 +39,6 @@ type demand struct {
 	// width and deadline are the strictest of the latest episodes.
 	width    float64
 	deadline time.Duration
-	// wait is the least that the questions of the last two episodes may wait for later samples, and episodeWait that of the latest.
-	wait, episodeWait time.Duration
 
 	// The present run of episodes began at since, and its latest at began. last is the latest question.
 	since, began, last clock.Time
@@ -103,7 +101,7 @@ func (d *demand) leastRate() float64 { return leastRate / max(1, d.period.Second
 
 // hurries reports whether the deadline leaves a sensor no time to lapse and be probed.
 func (d *demand) hurries(state *evidence.Sensor) bool {
-	// A question may spend half of a long deadline waiting for a shared instant.
+	// A question may spend half of a long deadline waiting for pushes that are on their way.
 	left := max(d.deadline/2, min(d.deadline, time.Second))
 	// A declared rate keeps a lapsed sensor's interval narrow, and a count has slack for a few of those.
 	return lapseLags*state.Lag > left && (d.kind != query.Count || math.IsInf(state.Step, 1))

@@ -83,10 +83,9 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 		return
 	}
 	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
-		d.price.spare, d.wait, d.episodeWait = asked.Spare, d.episodeWait, asked.Wait
+		d.price.spare = asked.Spare
 		p.hasten(now, d)
 	}
-	d.wait, d.episodeWait = min(d.wait, asked.Wait), min(d.episodeWait, asked.Wait)
 	if d.kind == query.Count {
 		for _, test := range q.Tests() {
 			d.thresholds.asked(now, test)

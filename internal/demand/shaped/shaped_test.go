@@ -99,20 +99,6 @@ func TestOverlappingSumsAreEachJustFilledAndASlackOnePaysNothing(t *testing.T) {
 	}
 }
 
-func TestSumThatWaitsForLaterPushesHandsOutMoreThanItsAccuracy(t *testing.T) {
-	widthIfItWaits := func(wait time.Duration) float64 {
-		s, all := newSite(t, 100), set(0, 100)
-		over := &query.Question{Aggregate: query.Sum, Sets: []*query.Set{all}}
-		s.pass(30, func() {
-			s.Policy.Asked(s.now, &evidence.Asked{Question: over, Width: 40, Deadline: 5 * time.Second, Wait: wait})
-		})
-		return s.width(all)
-	}
-	if prompt, waiting := widthIfItWaits(0), widthIfItWaits(2*time.Second); waiting < 1.15*prompt {
-		t.Errorf("the bands add up to %g, and to %g if it waits", prompt, waiting)
-	}
-}
-
 func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 	s, some := newSite(t, 20), set(0, 10)
 	s.pass(10, func() {

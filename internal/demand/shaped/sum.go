@@ -62,8 +62,6 @@ type sumSurvey struct {
 	beat        wire.Beat
 	chance      float64
 	asked, next int64
-	// later is how many more samples' pushes an episode waits for.
-	later float64
 }
 
 func (p *Policy) beginSum() {
@@ -95,7 +93,6 @@ func (p *Policy) enterSampleGroup(sampleGroup int32) {
 	period, view := p.store.SampleGroups[sampleGroup].Period, p.store.View(sampleGroup, evidence.Instant{At: s.began})
 	v.sampleGroup, v.beat, v.chance = sampleGroup, wire.Beat{}, min(s.expected*period.Seconds(), 1)
 	v.asked, v.next = view.Last, view.Last+int64(max(1, math.Round(s.gap/period.Seconds())))
-	v.later = min(float64(s.wait)/float64(period), wire.RecentSamples-1)
 	every := int64((s.lastGap + period/2) / period)
 	if s.regular && every > 1 && every <= math.MaxUint8 && (s.lastGap-time.Duration(every)*period).Abs() <= jitter && view.Known &&
 		p.store.View(sampleGroup, evidence.Instant{At: s.began.Add(-s.lastGap)}).Last == view.Last-every {
@@ -116,8 +113,6 @@ type member struct {
 	ease float64
 	// idle is how many samples pass from a lapse until the sensor is next needed.
 	idle float64
-	// later is as in sumSurvey.
-	later float64
 }
 
 func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
@@ -128,7 +123,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		others -= totalOf(s.price.charges[i].price)
 	}
 	scale := math.Abs(s.weights.Of(s.members[i]))
-	m := member{widths: &a.widths, scale: scale, later: v.later, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
+	m := member{widths: &a.widths, scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
 	if probeLags*state.Lag <= s.deadline {
 		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
 	}
@@ -154,12 +149,7 @@ func (m *member) shown(worth float64) float64 {
 	if m.ease > 0 {
 		width += m.ease * m.others / (price + tiny)
 	}
-	return m.scale * width * m.kept(worth, width) * m.unpushed(exits) / (1 + m.idle*exits)
-}
-
-// unpushed is the chance that no push comes while an episode waits. One would carry the episode's sample too, exactly.
-func (m *member) unpushed(exits float64) float64 {
-	return (1 - min(m.later, 1)*exits) * (1 - max(m.later-1, 0)*exits)
+	return m.scale * width * m.kept(worth, width) / (1 + m.idle*exits)
 }
 
 // heldAt is the width that the sensor's promise gives a sample.
@@ -194,10 +184,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		if state.LatestSample != v.asked {
 			held = heldAt(state, v.asked)
 		}
-		if held *= m.kept(s.price.worth, held); m.later > 0 {
-			_, exits := m.widths.At(m.others + s.price.worth*m.own)
-			held *= m.unpushed(exits)
-		}
+		held *= m.kept(s.price.worth, held)
 		v.known, v.held = v.known+m.scale*span, v.held+m.scale*held
 	}
 	return visits + (to-from)*(1+v.tried/trials)/s.stride
@@ -279,8 +266,8 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 	if a.drawn {
 		// A member that the sum would probe anyway gains nothing by a narrower band.
 		m := p.member(i, state, a)
-		width, exits := a.widths.At(m.others + own)
-		own *= m.kept(c.worth, width+m.ease) * m.unpushed(exits)
+		width, _ := a.widths.At(m.others + own)
+		own *= m.kept(c.worth, width+m.ease)
 	}
 	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
 	live := state.Expected().Live()

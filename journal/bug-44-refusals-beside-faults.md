@@ -1,0 +1,27 @@
+# Bug 44: answers that were owed were refused while the field was faulty
+
+**Found by** the project's own replays. The second check of the core found the flood below.
+
+**How it showed.** With 5% of the field slow or cut off, about one generated site in ten had a class with under 99% good replies, even in replay.
+On `--case site --faults --seed 9113`, sums with a 5 s deadline were refused when a link slowed.
+And a recurring 5 s sum over 1,000 real meters sent 26 times the bytes that it did with `hurry`. On a link of 4 kB/s, two queries in three were refused.
+
+**One cause.** A recurring question [waited for later vouches](waiting-for-later-vouches.md) to save field cost. A link that slowed during the wait left no time to probe.
+A station that sends rows lists only its last samples, so after the wait the round's own was missing, and nearly every sensor was probed.
+
+**Fix.** That waiting is removed, with the policy's allowance for it and their tests. `TestRecurringQuestionDoesNotWaitForALaterVouch` takes their place.
+
+**Cost.** 45 sites with faults, at a scale of 0.05 to 0.1, replayed once each:
+
+| | field cost | bad refusals | runs not valid |
+| --- | --- | --- | --- |
+| before | 1 | 69 | 6 |
+| no waiting for later vouches | 1.087 | 52 | 3 |
+| nor for pushes, unless a fault is spreading | 1.088 | 48 | 4 |
+| no waiting at all | 1.097 | 48 | 5 |
+
+The last two gained nothing that stood out from the noise, so they were not kept.
+
+**Tried and failed.** Letting a round wait only one sample for a station that sends rows, as the report suggested. The flood stayed, at 21 times.
+
+**Still open.** Outside site 308 refuses at once for 3 s after slow sensors recover, and site 319 in the first 2 s of a cut. Neither has been traced.
