@@ -24,4 +24,8 @@ The last two gained nothing that stood out from the noise, so they were not kept
 
 **Tried and failed.** Letting a round wait only one sample for a station that sends rows, as the report suggested. The flood stayed, at 21 times.
 
-**Still open.** Outside site 308 refuses at once for 3 s after slow sensors recover, and site 319 in the first 2 s of a cut. Neither has been traced.
+**A second cause.** Outside site 308 refused at once, 3 s after its slow sensors had recovered. Their periods were 4 and 5 s, and a delay is learned only from signals.
+A blocker with rare signals that is far slower than declared is now probed once a second, and waited for as long as its declared delay, as an on-demand sensor already was.
+That cost nothing that showed, and left 41 bad refusals and 2 runs not valid. `TestSlowedSensorWithRareSignalsIsTriedInCaseItHasRecovered` shows it.
+
+**Still open.** Site 319 is refused by a little in the first 2 s of a cut, and site 531 beside stations whose round trip is over half the deadline. Neither has been traced.

@@ -37,6 +37,8 @@ type meter struct {
 	cutAt int64
 	// rate is its max_rate, if that is not zero.
 	rate float64
+	// period is 1 s unless it is given. A meter with another must neither jump nor be cut.
+	period time.Duration
 
 	frames  uint64
 	reports uint32
@@ -94,7 +96,7 @@ func newBench(t *testing.T, meters ...meter) *bench {
 		m.actual = cmp.Or(m.actual, m.trip)
 		sensors = append(sensors, inventory.Sensor{
 			ID: name, Station: name, Quantity: "load", Limits: interval.Interval{Hi: 100},
-			Period: time.Second, MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip,
+			Period: cmp.Or(m.period, time.Second), MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip,
 		})
 	}
 	inv, err := inventory.New(sensors, nil)
@@ -200,7 +202,7 @@ func (b *bench) step() {
 func (b *bench) obey(requests *evidence.Requests) {
 	for _, p := range requests.Probes {
 		m := &b.meters[p.Sensor]
-		through := max(p.Through, b.now.Add(m.actual/2).Sample(time.Second))
+		through := max(p.Through, b.now.Add(m.actual/2).Sample(cmp.Or(m.period, time.Second)))
 		if b.probed = append(b.probed, p.Sensor); !m.isCut(through) {
 			b.after(m.actual, func() { b.hear(p.Sensor, b.report(p.Sensor, p.From, through, false)) })
 		}

@@ -79,10 +79,12 @@ func (p *Planner) recheckBlocker(s *setting, sensor int32, o *status) {
 	}
 }
 
-// hasSlowed reports whether an on-demand sensor was too slow for the deadline when it was last read, and slower than declared.
+// hasSlowed reports whether a sensor was too slow for the deadline when it was last heard, and slower than declared.
+// It is false if signals come so often that they would soon show a recovery.
 func (s *setting) hasSlowed(sensor int32) bool {
 	state := &s.store.Sensors[sensor]
-	return s.sampleGroup.Kind != wire.Periodic && !s.mayFit(state) && state.Lag > s.store.Inventory.Sensors[sensor].Latency
+	return (s.sampleGroup.Kind != wire.Periodic || s.sampleGroup.Period > rareSignals) &&
+		!s.mayFit(state) && state.Lag > s.store.Inventory.Sensors[sensor].Latency
 }
 
 // recoveredBy is when its latest read will be back if it is as quick as declared again.

@@ -31,9 +31,13 @@ func (p *Planner) renewBlockers(now clock.Time, r *round, g *group) {
 		matters := !a.extreme || term.Lo <= g.total.expected.Lo
 		standing := o.why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.deadline && o.prospect == hopeless &&
 			(!state.Promise.Live() || s.view.Last-state.Promise.Start > 8)
-		if matters && s.sampleGroup.Kind != wire.Periodic {
+		switch last := &p.store.Probes[sensor]; {
+		case !matters:
+		case s.sampleGroup.Kind != wire.Periodic:
 			p.recheckBlocker(s, sensor, o)
-		} else if matters && (standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading) {
+		case o.why == api.WhyTooSlow && s.hasSlowed(sensor) && !state.Carried() && (!last.Sent || now.Sub(last.SentAt) > renewEvery):
+			p.probe(now, r.instant.At, sensor) // Nothing else would show before its next sample that it is quick again.
+		case standing || o.why == api.WhySilent && state.SilentSince != clock.Never || o.why == api.WhyBadReading:
 			p.Renew(now, sensor)
 		}
 		visits++

@@ -1,0 +1,16 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+func TestSlowedSensorWithRareSignalsIsTriedInCaseItHasRecovered(t *testing.T) {
+	slowed := within(5)
+	slowed.period, slowed.actual = 3*time.Second, 2400*ms
+	b := newBench(t, slowed)
+	b.meters[0].actual = b.meters[0].trip // Its next signal would be the first news of that.
+	b.expect(3600*ms, request("sum(load)", 1, 500), api.Answer, 0)
+}
