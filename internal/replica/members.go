@@ -30,9 +30,21 @@ func (r *Replica) Configure(m Members) {
 
 // followVoters is needed after a peer's lists too, since the servers may have changed and changed back unseen.
 func (r *Replica) followVoters() {
-	if last := r.lists[len(r.lists)-1]; r.voters.Index > last.Index && !slices.Equal(r.voters.Servers, last.Servers) {
+	if last := r.lists[len(r.lists)-1]; r.voters.Index > last.Index && !slices.Equal(r.voters.Servers, last.Servers) && !r.awaitsNewcomer(last) {
 		r.learnLists([]List{r.lists[0], r.voters})
 	}
+}
+
+// awaitsNewcomer reports whether the voters only add to a list, and some new one has yet to catch up. Until then it would raise
+// the majority without counting towards it, and beside a dead server none would be left for it to join by.
+// To put a list off is safe, since a server may be as slow to hear of it.
+func (r *Replica) awaitsNewcomer(last List) bool {
+	removed := func(server int) bool { return !slices.Contains(r.voters.Servers, server) }
+	return !slices.ContainsFunc(last.Servers, removed) && slices.ContainsFunc(r.voters.Servers, func(server int) bool {
+		p := r.peer(server)
+		live := server == r.self.Server && r.live || p != nil && p.live()
+		return !live && !slices.Contains(last.Servers, server)
+	})
 }
 
 // raised returns the identities with one that replaces its server's, unless that is already as high.
@@ -100,7 +112,10 @@ func (r *Replica) listed(server int) bool {
 }
 
 // Removed reports whether the cluster has settled on a list without this server. The others' beats tell it sooner than the registry can.
-func (r *Replica) Removed() bool { return r.wasListed && !r.listed(r.self.Server) }
+func (r *Replica) Removed() bool {
+	addedAgain := r.voters.Index > r.lists[len(r.lists)-1].Index && slices.Contains(r.voters.Servers, r.self.Server)
+	return r.wasListed && !r.listed(r.self.Server) && !addedAgain
+}
 
 // Servers is the newest list.
 func (r *Replica) Servers() []int { return r.lists[len(r.lists)-1].Servers }
