@@ -18,5 +18,11 @@ A lone server whose log was deleted read its first inventory again. A removed se
 
 **Cost.** Backups are format 3. If the rest are put back to before a removal and need that server's vote, an operator must empty its disk. `TestChaosWithOldDisks` found that, and the servers now say so.
 
+**Our first fix went too far.** The attempt to break it found two ways in which one disk stopped a sound site for good.
+
+- A backup had been tried out on a spare machine, which was later added with its folder not emptied. Restores and confirmations now carry their time,
+  and a cluster that was running or whole after the restore is not superseded. `TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved`.
+- One machine of a retired cluster booted for 3 s beside a new lone server. Only a leader's call now stops that for good. `TestStrayDiskStopsALoneServerOnlyWhileItIsHeard`.
+
 **What cannot be mended.** While every better disk is out of reach, a server that lists only itself and has an empty folder is in exactly the state of a first start, which must found a cluster.
 A majority of old disks is likewise in the state that it had on the day of the copy, when it had to serve. No rule can act differently on the same state and the same messages.

@@ -18,6 +18,12 @@ const (
 	maxSuperseded = 16
 )
 
+// confirmation is the data of an entryConfirmed.
+type confirmation struct {
+	Change position
+	UnixMs uint64
+}
+
 func (h history) clone() history {
 	h.Runs, h.Supersedes, h.Listed = slices.Clone(h.Runs), slices.Clone(h.Supersedes), slices.Clone(h.Listed)
 	return h
@@ -27,13 +33,15 @@ func (h history) clone() history {
 func (h *history) add(group uint64, entry *raftpb.Entry) {
 	switch kind, data := kindOf(entry), entry.GetData(); kind {
 	case entryConfirmed:
-		var confirmed position
-		if must(binary.Decode(data[1:], binary.BigEndian, &confirmed)); confirmed.Index > h.Confirmed.Index {
-			h.Confirmed = confirmed
+		var c confirmation
+		if must(binary.Decode(data[1:], binary.BigEndian, &c)); c.Change.Index > h.Confirmed.Index {
+			h.Confirmed = c.Change
 		}
+		h.ConfirmedMs = c.UnixMs
 	case entryWhole, entryLastPart, entryMark, entryRestored:
 		if kind == entryRestored {
-			h.supersede(strings.Fields(string(data[1:])))
+			h.RestoredMs = binary.BigEndian.Uint64(data[1:])
+			h.supersede(strings.Fields(string(data[1+8:])))
 		}
 		h.Untried = h.Untried && kind != entryMark && kind != entryRestored
 		if (kind != entryWhole || len(data) > 1) && entry.GetIndex() > h.Since {

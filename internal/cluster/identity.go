@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,8 @@ type otherDisks struct {
 	// claimant is the last server with a log that sought or welcomed this one.
 	claimant  int
 	claimedAt clock.Time
+	// Until doubtedUntil this server, which founded alone, hears a disk of a cluster that lists it.
+	doubtedUntil clock.Time
 }
 
 func (m *Member) drawIdentity() string { return fmt.Sprintf("%016x", m.random.Uint64()) }
@@ -42,15 +45,12 @@ func (m *Member) foreign(identity string) bool {
 }
 
 // meet notes the disk that a server has shown, and reports whether it is a stranger's.
-func (m *Member) meet(server int, disk *summary) bool {
+func (m *Member) meet(server int, disk *summary, leads bool) bool {
 	if m.foreign(disk.Cluster) {
 		m.strangers[server] = m.now
 		delete(m.seekers, server)
 		delete(m.rivals, server)
-		if disk.supersedes(m.ownSummary()) {
-			m.leaveSeat()
-			m.bar(barSuperseded)
-		}
+		m.heed(disk, leads)
 		return true
 	}
 	delete(m.strangers, server)
@@ -60,11 +60,21 @@ func (m *Member) meet(server int, disk *summary) bool {
 	return false
 }
 
-// supersedes reports whether a's cluster has taken the place of b's. A server that founded b alone
-// did so only because it could not hear a, which lists it.
-func (a *summary) supersedes(b *summary) bool {
-	return !a.Barred && !slices.Contains(b.History.Supersedes, a.Cluster) &&
-		(slices.Contains(a.History.Supersedes, b.Cluster) || b.History.Untried && b.isOneOf(a))
+// heed stops this server if the stranger's cluster has taken the place of its own.
+func (m *Member) heed(stranger *summary, leads bool) {
+	own, restored := m.ownSummary(), stranger.History.RestoredMs
+	// A cluster that has run through the restore, or has had all its disks since, was not lost. Somebody only tried its backup out.
+	alive := own.History.ConfirmedMs > restored || m.hasLeader() && m.seat.generation/generationsPerMs < restored
+	// A server that founded alone did so only because it could not hear the cluster that lists it, unless that has been retired.
+	listed := own.History.Untried && own.isOneOf(stranger)
+	switch {
+	case stranger.Barred || slices.Contains(own.History.Supersedes, stranger.Cluster):
+	case slices.Contains(stranger.History.Supersedes, own.Cluster) && !alive, listed && leads:
+		m.leaveSeat()
+		m.bar(barSuperseded)
+	case listed:
+		m.doubtedUntil = m.now.Add(diskMemory)
+	}
 }
 
 // Restored records that a backup which names these clusters is being restored. Their servers stop when they hear of it.
@@ -74,7 +84,8 @@ func (m *Member) Restored(clusters []string, done func(error)) {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return cluster == m.stored.identity() })
-	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: []byte(strings.Join(others, " ")), done: done})
+	data := append(binary.BigEndian.AppendUint64(nil, m.unixMs()), strings.Join(others, " ")...)
+	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: data, done: done})
 }
 
 func (m *Member) bar(why bar) {

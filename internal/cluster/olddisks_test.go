@@ -280,6 +280,43 @@ func TestDisksFromBeforeARestoreStopServing(t *testing.T) {
 	w.expectSuperseded(w.hosts[0], identity)
 }
 
+func TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, spare := quietWorld(t, 3), settledWorld(t, 2, 3)
+		spare.run(time.Second)
+		identity := w.leader().member.Status().Cluster
+		check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restored([]string{identity}, done) }))
+		spare.run(100 * ms)
+		w.run(2 * time.Second)
+		if restarts {
+			w.change(w.leader(), true)
+			forEach(w, (*host).kill)
+		}
+		w.hosts[2].kill()
+		w.hosts[2].disk = spare.hosts[2].disk.Copy()
+		forEach(w, (*host).start)
+		if w.run(8 * time.Second); w.leader() == nil || w.leader().member.Status().Withdrawn() {
+			w.fail("the cluster has stopped")
+		}
+	}
+}
+
+func TestStrayDiskStopsALoneServerOnlyWhileItIsHeard(t *testing.T) {
+	w, first := grownFromOne(t, 1)
+	w.forked = true
+	forEach(w, (*host).kill)
+	first.startAmong(first)
+	w.settle(time.Second)
+	w.hosts[1].start()
+	if w.run(3 * time.Second); !first.member.Status().Withdrawn() {
+		w.fail("it serves beside a disk of a cluster that lists it")
+	}
+	w.hosts[1].kill()
+	if w.run(2 * time.Second); first.member.Status().Withdrawn() {
+		w.fail("it does not serve again")
+	}
+}
+
 func TestSlowDisksDoNotKeepAClusterDown(t *testing.T) {
 	for _, c := range []struct {
 		slow  []int

@@ -130,7 +130,7 @@ func (m *Member) onSeek(from int, msg seek) {
 	if len(m.addresses()[from]) == 0 {
 		m.met[from] = msg.Address
 	}
-	if m.meet(from, &msg.Disk) {
+	if m.meet(from, &msg.Disk, false) {
 		if m.leading() {
 			m.welcome(from) // It learns of the conflict from that.
 		}
@@ -172,7 +172,7 @@ func (m *Member) callAbsent() {
 }
 
 func (m *Member) onWelcome(from int, msg welcome) {
-	if m.meet(from, &msg.Disk) || m.stored.barred == barSuperseded {
+	if m.meet(from, &msg.Disk, true) || m.stored.barred == barSuperseded {
 		return
 	}
 	m.hearRival(from, &msg.Disk, !msg.Listed)

@@ -76,12 +76,12 @@ func (m *Member) Status() Status {
 
 func (m *Member) phase() string {
 	switch {
+	case m.stored.barred == barSuperseded || m.now < m.doubtedUntil:
+		return "superseded"
 	case m.leading():
 		return "leader"
 	case m.Ready():
 		return "follower"
-	case m.stored.barred == barSuperseded:
-		return "superseded"
 	case m.unlisted || m.stored.barred == barRemoved && m.seat == nil:
 		return "removed"
 	case m.outranked:
