@@ -10,9 +10,10 @@ Names that an earlier release had stored with a no-break space were retired or m
 **Fix.** An export notes each such cell by its hash, in that row's cell under the stamp (`asis.go`). A cell that matches is taken as it stands,
 on an empty cluster too, and one that was edited is read as typed.
 
-Two other ways were rejected. Escaping the cell changes what scripts read from an export, and an apostrophe is a real first letter of Dutch names.
-Comparing with the stored cell does nothing on an empty cluster.
+A patch also takes as they stand an id that the inventory has and, if it is stamped, a cell that repeats the stored one. That alone would do nothing on an empty cluster.
+
+Escaping the cell was rejected: it changes what scripts read from an export, and an apostrophe is a real first letter of Dutch names.
 
 **Test.** `TestExportReadsBackWhateverIsStored`. `checkRoundTrips`, which the fuzzer uses, now reads the export and the backup, each as the product does.
 
-**Cost.** None. An export by an earlier release has no notes, nor has one whose stamp column was removed; they are read as typed.
+**Cost.** None. An export by an earlier release has no notes, nor has one whose stamp column was removed; `apply` reads them as typed.

@@ -49,3 +49,29 @@ func (h *header) takeAsIs(cells []string) (columns []int) {
 	}
 	return columns
 }
+
+// asStored returns the columns of a patch's row that need no note: an id that the inventory has, and in an export
+// any other cell that repeats the stored one. Without a stamp, "n/a" may be meant to clear a mark.
+func (t *table) asStored(cells []string) (columns []int) {
+	if t.patched == nil || len(cells) < t.width() {
+		return nil
+	}
+	id := slices.IndexFunc(t.columns, func(c heading) bool { return c.field != nil && c.name == fieldID })
+	sensor, found := t.patched.Find(unguard(cells[id]))
+	if !found {
+		return nil
+	}
+	for i, c := range t.columns[:t.width()] {
+		switch {
+		case i == id:
+		case t.stamp < 0:
+			continue
+		case c.field != nil && cells[i] != c.field.format(&t.patched.Sensors[sensor]):
+			continue
+		case c.field == nil && unguard(cells[i]) != t.patched.Label(sensor, c.name):
+			continue
+		}
+		columns = append(columns, i)
+	}
+	return columns
+}

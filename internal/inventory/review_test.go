@@ -182,6 +182,23 @@ func TestExportReadsBackWhateverIsStored(t *testing.T) {
 			t.Errorf("the export with %q does not patch its own inventory: %v", text, err)
 		}
 	}
+	a := defaults
+	a.ID, a.Quantity, a.OutOfService = "pump 1", "q", "n/a"
+	b := a
+	b.ID = "pump\u00a01"
+	v := testtool.MustGet(New([]Sensor{a, b}, nil))
+	// The first is from a release that wrote no notes.
+	for patch, want := range map[string][2]string{
+		"id,out_of_service," + stampPrefix + "0123456789abcdef\npump 1,n/a,": {"n/a", "n/a"},
+		"id,out_of_service\npump 1,n/a":                                      {"", "n/a"},
+		"id,out_of_service\npump\u00a01,flooded":                             {"n/a", "flooded"},
+	} {
+		_, next, err := v.ReadPatch(strings.NewReader(patch))
+		testtool.Must(t, err)
+		if got := [2]string{next.Sensors[0].OutOfService, next.Sensors[1].OutOfService}; got != want {
+			t.Errorf("%q left the reasons %q", patch, got)
+		}
+	}
 	marked := testtool.MustGet(mustRead(t, clean).WithOutOfService("t1", "n/a"))
 	if edited := mustRead(t, strings.Replace(stamped(t, marked), "n/a", "no", 1)); edited.Digest() != mustRead(t, clean).Digest() {
 		t.Errorf("an edited cell was taken as it stands:\n%s", exported(t, edited))

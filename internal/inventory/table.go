@@ -17,8 +17,8 @@ type table struct {
 	numbers numberReader
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
-	// knownIDs says that an id that is not in the inventory is refused.
-	knownIDs bool
+	// patched is nil unless the file is a patch of it.
+	patched *Inventory
 
 	sensor Sensor
 	cells  []string
@@ -89,7 +89,7 @@ func isBlank(cells []string) bool {
 }
 
 func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
-	asIs := t.takeAsIs(cells)
+	asIs := append(t.takeAsIs(cells), t.asStored(cells)...)
 	typed := func(column int) bool { return !t.saved && !slices.Contains(asIs, column) }
 	for i, cell := range cells {
 		if typed(i) {
@@ -102,7 +102,7 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 	if isBlank(cells) {
 		return true, nil
 	}
-	if typed(0) && isComment(cells[0]) && (!t.knownIDs || t.nameOf(0) != fieldID) {
+	if typed(0) && isComment(cells[0]) {
 		return false, fmt.Errorf("the row begins with %.40q, but a # does not leave a row out; delete the row, or if the # is meant, put another column first", cells[0])
 	}
 	if len(cells) < t.width() {
