@@ -15,5 +15,9 @@ A live read is dated by the earliest that its value can have been true. A period
 **Tests.** `TestSampledAfterLetsNoRateStandInForANewSample`, `TestSampledAfterReadsADeviceWhoseRateWouldDo` and
 `TestSampledAfterWaitsOutTheCacheOfAnOPCUAServer`. The checker now holds `sample_age_ms` and each explanation to `sampled_after`, so every simulation judges it.
 
+**Left.** One of 1,500 new seeds broke the checker's new rule: a field machine had stood still for 3 s, so its clock put an old sample after the floor.
+The value was still that sensor's latest. Waiting a period after every new relation of a station's clock would cure it, but would refuse idle stations.
+The checker now takes a sample's age by its own clock, and the manual says so.
+
 **Cost.** These queries probe more, and wait two periods for a periodic OPC UA sensor even if its server has no cache.
 Sending each sample's age would spare that, at a cost in bytes for every sample.
