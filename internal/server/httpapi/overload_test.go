@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/api"
@@ -103,5 +105,39 @@ func TestQueriesThatTheEngineHasNoTimeForGetLaterOnesShedOnArrival(t *testing.T)
 		if answers && asked.Load() < lines || !answers && asked.Load() > lines*2/3 {
 			t.Errorf("an engine that answers (%v) was given %d of %d", answers, asked.Load(), lines)
 		}
+	}
+}
+
+func TestConnectionsOfAFloodAreHeldBackOnlyWhileCoresAreShort(t *testing.T) {
+	const shed = `{"query":"sum(load)","accuracy":1,"deadline_ms":200,"spent_ms":200,"client":%q}`
+	for _, lag := range []time.Duration{0, 4 * starvedAt} {
+		h, _ := newHandler(t, nil)
+		h.holds = share.NewLimiter(0.1, 1)
+		h.lag.sampling.Store(true)
+		h.lag.mean.Store(int64(lag))
+		inVirtualTime(t, func(t *testing.T) {
+			post := func(client string) time.Duration {
+				began, w := time.Now(), patientRecorder{httptest.NewRecorder()}
+				h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/query", bytes.NewReader(fmt.Appendf(nil, shed, client))))
+				if w.Code != http.StatusOK || time.Since(began) > 0 && !w.Flushed {
+					t.Errorf("the refusal itself was held back, or is %s", w.Body)
+				}
+				return time.Since(began)
+			}
+			var flood sync.WaitGroup
+			var held atomic.Int64
+			for range 1000 {
+				flood.Go(func() {
+					if post("") > 0 {
+						held.Add(1)
+					}
+				})
+			}
+			synctest.Wait()
+			other := post("desk")
+			if flood.Wait(); other > 0 || lag == 0 && held.Load() > 0 || lag > 0 && (held.Load() < 500 || held.Load() > 700) {
+				t.Errorf("with a lag of %v, %d were held, and another caller for %v", lag, held.Load(), other)
+			}
+		})
 	}
 }

@@ -23,7 +23,11 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	if q.request, err = decodeRequest(body); err != nil {
 		return err
 	}
-	return h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
+	if err := h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) }); err != nil {
+		return err
+	}
+	h.holdBack(w, r, q)
+	return nil
 }
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.
