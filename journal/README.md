@@ -41,7 +41,7 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
-- [Waiting for later vouches](waiting-for-later-vouches.md)
+- [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md)
 - [Pricing promises](pricing-promises.md)
@@ -111,3 +111,71 @@ Three changes outdated many entries, which are marked:
 - [A million sensors](a-million-sensors.md). Replaced: **leader**.
 - [The first whole version](first-whole-version.md). Replaced: **leader**, **link**, **policy**.
 - [Past runs, with one answering leader](past-runs.md). Replaced: **leader**, **link**, **policy**.
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, its fix and its test. Those with a number were known when the mending began.
+
+- [A founding showed readers every old state of the registry](bug-01-founding-replays-the-live-registry.md)
+- [A real read was dated from the start of its period](bug-02-late-reads.md)
+- [A plain restore undid confirmed edits](bug-03-restore-undoes-edits.md)
+- [An old export undid an edit that had put things back](bug-04-stamp-after-a-revert.md)
+- [A change with nothing to do was judged on stale state](bug-05-nothing-to-do-on-stale-state.md)
+- [Bug 7: one old disk founds a second cluster](bug-07-a-second-cluster.md)
+- [Bug 8: histories that had diverged were ordered by number](bug-08-diverged-histories.md)
+- [Bug 9: an emptied, superseded or removed disk served as the cluster](bug-09-emptied-and-superseded-disks.md)
+- [A server judged by an inventory that it could not confirm](bug-10-unconfirmed-inventory.md)
+- [Readings outside the limits were forgotten](bug-11-readings-outside-the-limits-forgotten.md)
+- [Bug 12: answers went back to an older reading](bug-12-older-readings.md)
+- [`sampled_after` answered from older samples](bug-13-sampled-after-used-older-samples.md)
+- [With `framing=rtu`, one register's value was given as another's](bug-14-crossed-serial-replies.md)
+- [An IEC 104 reply from before an outage was taken as fresh](bug-15-old-rtu-reply.md)
+- [False values passed as live](bug-16-false-values-pass-as-live.md)
+- [OPC UA namespaces were read once a session](bug-17-namespaces-read-once.md)
+- [Inventories that passed the guards and were misread](bug-18-misread-inventories.md)
+- [An unedited export did not read back](bug-19-export-does-not-read-back.md)
+- [Alarms that ended, or began again, with no "no"](bug-20-false-all-clear.md)
+- [Python read a grouped decision as "no", and the example called the wrong feeder safe](bug-21-verdict-by-groups.md)
+- [Bug 22: `version` fell after disks were lost](bug-22-version-falls.md)
+- [`--changes-only` hid a skipped sensor](bug-24-changes-only-hides-skipped.md)
+- [A count's list contradicted its bounds](bug-25-list-contradicts-the-count.md)
+- [A revoked server that led the registry was never cut off](bug-26-revoked-leader.md)
+- [A removed server stayed ready, and served revoked tokens](bug-27-removed-server-stays-ready.md)
+- [Bug 28: one query stalled every server](bug-28-stalled-engines.md)
+- [A look at the history, or a scrape, took gigabytes](bug-29-history-and-scrape.md)
+- [A row of commas took gigabytes on the leader](bug-29-row-of-commas.md)
+- [Bug 30: running stations were never heard after a restore](bug-30-unheard-after-a-restore.md)
+- [A one-way cut unseated a healthy server](bug-31-deaf-server.md)
+- [Changes hung, or lost their result, beside a one-way cut or a hung disk](bug-32-changes-hang.md)
+- [Full disks stopped every server](bug-33-full-disks.md)
+- [Clients gave healthy servers up](bug-34-healthy-servers-given-up.md)
+- [A server's trouble was called the caller's mistake](bug-35-trouble-called-a-mistake.md)
+- [A forked Python worker could hang, or send its token to a revoked server](bug-36-forked-workers.md)
+- [Extremes and counts escaped a token's budget](bug-37-budget-escaped-by-extremes.md)
+- [One token's downloads made everyone's queries late](bug-37-downloads-outside-the-shares.md)
+- [Idle connections kept field processes out](bug-37-idle-field-connections.md)
+- [One caller's many connections made others late](bug-37-many-connections.md)
+- [Healthy devices went unread](bug-38-healthy-devices-unread.md)
+- [On a slow line each new probe put off the last](bug-38-probe-put-off.md)
+- [A station kept or retook an RTU that it should have left to the SCADA](bug-39-rtu-kept-from-its-scada.md)
+- [Gaps in credentials](bug-40-gaps-in-credentials.md)
+- [A dead meter was never counted as unreachable](bug-41-silent-sensors-not-counted.md)
+- [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
+- [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
+- [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
+- [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
+- [Refusals that were looser than the evidence, or blamed the wrong sensors](bug-46-loose-refusals.md)
+- [The console showed old things as current, cut lists silently, and named the wrong cause](bug-47-console.md)
+- [The station did not log why a sensor was unknown](bug-48-cause-never-logged.md)
+- [Smaller faults of the clients](bug-48-clients.md)
+- [Repeating a change did not always tell whether it was confirmed](bug-48-repeat-to-learn-confirmation.md)
+- [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
+- [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
+- [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)
+- [A new inventory was joined to an earlier instant](bug-54-new-inventory-at-an-old-instant.md)
+- [Commands reported success for what they had not saved](bug-55-success-for-what-was-not-saved.md)
+- [Bug 56: one slow disk kept a sound majority down](bug-56-a-slow-disk-at-a-founding.md)
+- [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
+- [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
+- [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
+- [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
