@@ -19,8 +19,8 @@ const (
 	MaxServerNumber = 255
 	// EpochLimit is above every epoch. A generation's epochs start from the Unix time in milliseconds.
 	EpochLimit = 1 << 46
-	// MaxProposal is the length of the longest proposal. The state must fit one peer message too.
-	MaxProposal = 200 << 20
+	// MaxProposal is the length of the longest proposal.
+	MaxProposal = 1792 << 20
 )
 
 // Events tells the user who leads. A member starts as if after Follow(0).

@@ -20,8 +20,8 @@ type leadership struct {
 }
 
 type follower struct {
-	heardAt         clock.Time
-	snapshotOverdue clock.Time // zero unless a snapshot is on its way
+	heardAt  clock.Time
+	transfer *transfer // nil unless a snapshot is on its way
 }
 
 func (l *leadership) follower(id uint64) *follower {
@@ -77,7 +77,7 @@ func (m *Member) runLeadership() {
 	}
 	if m.now >= l.beatAt {
 		l.beatAt = m.now.Add(heartbeatInterval)
-		m.retrySnapshots()
+		m.watchTransfers()
 		m.seat.node.Tick()
 	}
 }

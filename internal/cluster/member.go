@@ -103,7 +103,10 @@ func (m *Member) Receive(now clock.Time, from int, msg []byte) {
 	case kindRaft:
 		m.onRaft(from, body)
 	case kindSnapshot:
-		m.onSnapshot(msg)
+	case kindPart:
+		handle(from, body, m.onPart)
+	case kindReceipt:
+		handle(from, body, m.onReceipt)
 	case kindSeek:
 		handle(from, body, m.onSeek)
 	case kindWelcome:

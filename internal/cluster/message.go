@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported
-//msgp:tuple seek welcome invite logStamp summary history position
+//msgp:tuple snapshotPart receipt seek welcome invite logStamp summary history position
 //msgp:ignore messageKind
 
 // messageKind is a message's first byte. The peer link's greeting carries the format's version.
@@ -14,11 +14,13 @@ import (
 type messageKind byte
 
 const (
-	kindRaft messageKind = iota + 1
-	kindSnapshot
+	kindRaft     messageKind = iota + 1
+	kindSnapshot             // begins a stored snapshot, and is not sent
 	kindSeek
 	kindWelcome
 	kindInvite
+	kindPart
+	kindReceipt
 )
 
 // seek is what a server without a leader keeps telling all the others.
@@ -92,6 +94,19 @@ type invite struct {
 	Group      uint64
 	Generation uint64
 	Round      int
+}
+
+// snapshotPart is a piece of an encoded snapshot, with Raft's offer of the whole.
+type snapshotPart struct {
+	Seat, Transfer      uint64
+	Round, Size, Offset int
+	Offer, Data         []byte
+}
+
+// receipt answers a part with how much of the snapshot has arrived.
+type receipt struct {
+	Seat, Transfer uint64
+	Round, Bytes   int
 }
 
 func encode(kind messageKind, body msgp.Marshaler) []byte {

@@ -95,8 +95,7 @@ func (m *Member) onRaft(from int, body []byte) {
 	case isLeaders(kind) && said.Seat == msg.GetFrom() && said.Resigned == msg.GetTerm():
 		return // Its resignation overtook this.
 	case kind == raftpb.MsgSnap:
-		s.offer = msg
-		m.acceptSnapshot()
+		m.acceptSnapshot(msg)
 	default:
 		s.step(msg)
 	}
@@ -181,9 +180,10 @@ func (m *Member) deliver(msg *raftpb.Message) {
 	case isLeaders(kind) && m.lead == nil:
 		return
 	case kind == raftpb.MsgSnap:
-		m.sendSnapshot(to)
+		m.sendSnapshot(msg)
+		return
 	}
-	m.config.Network.Send(serverOf(to), encodeRaft(msg), kind == raftpb.MsgApp || kind == raftpb.MsgSnap)
+	m.config.Network.Send(serverOf(to), encodeRaft(msg), kind == raftpb.MsgApp)
 }
 
 // isLeaders reports whether a message of this kind makes its receiver follow its sender.

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"maps"
-	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,7 +17,7 @@ const entryOverhead = 128
 const maxReplayed = 32
 
 // snapshot is the state up to some entry. Its bytes never pass through Raft, which would copy them
-// between heartbeats. They are encoded once, and that one slice goes to the disk and to peers.
+// between heartbeats. They are encoded once, and that one slice goes to the disk and, in parts, to peers.
 type snapshot struct {
 	logStamp
 	Cluster    string     `json:"cluster"`
@@ -68,16 +65,16 @@ func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
 type snapshots struct {
 	growth, proposed int // bytes and proposals applied since the last one
 	taking           bool
-	// A snapshot travels as two messages, and is accepted once both are here.
-	offer   *raftpb.Message
-	arrived *snapshot
+	arriving         arrival
+	arrived          *snapshot // only while Raft is given its offer
 }
 
 // compact takes a snapshot when the log has outgrown the last one, or a follower needs one.
 func (m *Member) compact() {
 	s, last := m.seat, m.stored.snapshot
-	if s.applied == 0 || s.taking || len(s.parts.pieces) > 0 ||
-		!s.log.wanted && s.proposed < maxReplayed && s.growth < max(m.config.CompactBytes, len(last.state)) {
+	// A follower that is being sent one will need the entries after it.
+	many := s.proposed >= maxReplayed && !m.sendingSnapshot()
+	if s.applied == 0 || s.taking || len(s.parts.pieces) > 0 || !s.log.wanted && !many && s.growth < max(m.config.CompactBytes, len(last.state)) {
 		return
 	}
 	s.taking, s.growth, s.proposed = true, 0, 0
@@ -98,44 +95,6 @@ func (m *Member) compact() {
 		}
 		m.write(Write{snapshot: taken, entries: m.stored.entries[taken.Index-before:]})
 	})
-}
-
-func (m *Member) sendSnapshot(to uint64) {
-	const slowestBytesPerSecond = 10 << 20
-	encoded := m.stored.snapshot.encoded
-	allowed := time.Second + time.Duration(len(encoded))*time.Second/slowestBytesPerSecond
-	m.lead.follower(to).snapshotOverdue = m.now.Add(allowed)
-	m.config.Network.Send(serverOf(to), encoded, true)
-}
-
-// retrySnapshots has Raft try again where a snapshot may be lost. It ignores that if it was not.
-func (m *Member) retrySnapshots() {
-	for _, id := range slices.Sorted(maps.Keys(m.lead.followers)) {
-		if f := m.lead.followers[id]; f.snapshotOverdue != 0 && m.now >= f.snapshotOverdue {
-			f.snapshotOverdue = 0
-			m.seat.node.ReportSnapshot(id, raft.SnapshotFailure)
-		}
-	}
-}
-
-func (m *Member) onSnapshot(encoded []byte) {
-	if arrived, err := decodeSnapshot(encoded); err == nil && m.seat != nil && arrived.Group == m.seat.group {
-		m.seat.arrived = arrived
-		m.acceptSnapshot()
-	}
-}
-
-func (m *Member) acceptSnapshot() {
-	s := m.seat
-	if s.offer == nil || s.arrived == nil || s.arrived.Index != s.offer.GetSnapshot().GetMetadata().GetIndex() {
-		return
-	}
-	m.advance() // Entries committed before it must be applied before it.
-	if m.seat == s {
-		s.step(s.offer)
-		m.advance()
-	}
-	s.offer, s.arrived = nil, nil
 }
 
 // install replaces the seat's log and the state machine's state.

@@ -11,8 +11,9 @@ import (
 const (
 	// copySensors bounds one part of a copy, so that neither server's other work waits for long.
 	copySensors = 4096
-	// askCopyAgain is how long a part may take.
-	askCopyAgain = 200 * time.Millisecond
+	// askCopyAgain is how long a part may take at first.
+	askCopyAgain    = 200 * time.Millisecond
+	longestCopyWait = 30 * time.Second
 )
 
 // copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
@@ -20,7 +21,9 @@ const (
 type copying struct {
 	asked   CopyRequest
 	askedAt clock.Time
-	wanted  []wantedCopy
+	// patience doubles with each repeat, since on a thin link the answers to repeats hold up the next part.
+	patience time.Duration
+	wanted   []wantedCopy
 }
 
 type wantedCopy struct {
@@ -31,7 +34,10 @@ type wantedCopy struct {
 
 // takeCopyRequest waits for a barrier. That brings in all that the asker has skipped, and tests the clock that the copy's times rest on.
 func (n *Node) takeCopyRequest(from int, r *CopyRequest) {
-	n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
+	// A repeat keeps its place, since repeats may come faster than a barrier passes.
+	if !slices.ContainsFunc(n.wanted, func(w wantedCopy) bool { return w.server == from && w.CopyRequest == *r }) {
+		n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
+	}
 	n.replica.Confirm()
 }
 
@@ -49,9 +55,12 @@ func (n *Node) copy(confirmed clock.Time) {
 	}
 	if attempt != n.asked.Attempt {
 		n.asked = CopyRequest{Generation: r.Generation(), Start: r.Latest(source).Start, Asker: r.Self().Start, Attempt: attempt}
-		n.askedAt = -clock.Never
+		n.askedAt, n.patience = -clock.Never, askCopyAgain
 	}
-	if n.askedAt.Add(askCopyAgain) <= n.now {
+	if n.askedAt.Add(n.patience) <= n.now {
+		if n.askedAt != -clock.Never {
+			n.patience = min(2*n.patience, longestCopyWait)
+		}
 		n.askedAt = n.now
 		n.Out.ToPeer(source, &Message{CopyRequest: new(n.asked)})
 	}
@@ -78,6 +87,9 @@ func (n *Node) takeCopy(from int, c *Copy) {
 	}
 	for i := range c.Stations {
 		n.store.Import(n.now, at, &c.Stations[i], outputs{n})
+	}
+	if n.askedAt.Add(n.patience/8) > n.now { // It was a loss, and not the link, that took the time.
+		n.patience = max(n.patience/2, askCopyAgain)
 	}
 	if n.asked.From, n.askedAt = n.asked.From+len(c.Stations), -clock.Never; c.Last {
 		n.store.Recall(c.Excursions)

@@ -34,7 +34,9 @@ type rig struct {
 	field   *sim.Field
 	next    []func()
 	// lose, unless it is nil, picks the messages between servers that are lost.
-	lose      func(from, to int, m *Message) bool
+	lose func(from, to int, m *Message) bool
+	// delay, unless it is nil, gives the time that such a message takes beyond its tick.
+	delay     func(from, to int, m *Message) time.Duration
 	snapshots int
 }
 
@@ -154,7 +156,19 @@ func (g *rig) Send(link int, up *wire.Up) {
 
 func (s *rigServer) ToPeer(server int, m *Message) {
 	if g := s.rig; g.lose == nil || !g.lose(s.Self, server, m) {
-		g.later(server, func(peer *rigServer) { peer.FromPeer(g.now, g.now, s.Self, m) })
+		due := g.now
+		if g.delay != nil {
+			due = due.Add(g.delay(s.Self, server, m))
+		}
+		var arrive func(*rigServer)
+		arrive = func(peer *rigServer) {
+			if g.now <= due {
+				g.next = append(g.next, func() { arrive(peer) })
+			} else {
+				peer.FromPeer(g.now, g.now, s.Self, m)
+			}
+		}
+		g.later(server, arrive)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 //go:generate go tool msgp -file framing.go -o codec_gen.go -io=false -tests=false -unexported
 //msgp:tuple greeting
 
-// MaxMessage is the length of the longest message.
-const MaxMessage = 256 << 20
+// MaxMessage is the length of the longest message, which is the largest backup on its way to the leader.
+const MaxMessage = 1800 << 20
 
 const (
 	magic         = "BRKP"

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 )
@@ -16,7 +17,11 @@ type joining struct {
 	// attempt rises with each new source.
 	attempt uint64
 	copied  bool
+	// silences counts the sources that have gone silent. On a thin link the copy itself holds up their beats, so each gets twice as long.
+	silences int
 }
+
+const maxSilences = 5
 
 // Source returns the server whose evidence must be copied, or zero. The copy must begin again if attempt has changed.
 func (r *Replica) Source() (server int, attempt uint64) {
@@ -36,15 +41,21 @@ func (r *Replica) startOver() {
 }
 
 func (r *Replica) catchUp(now clock.Time) {
-	usable := func(p *peer) bool {
-		return p.live() && p.heardWithin(now, giveUpAfter) && p.answeredAt >= now.Add(-giveUpAfter) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
+	usableWithin := func(p *peer, silence time.Duration) bool {
+		return p.live() && p.heardWithin(now, silence) && p.answeredAt >= now.Add(-silence) && p.latest.EchoOf == r.self.Start && r.listed(p.Server)
 	}
+	usable := func(p *peer) bool { return usableWithin(p, giveUpAfter) }
 	trimmedAway := func(p *peer) bool {
 		return usable(p) && slices.ContainsFunc(p.latest.Positions, func(at Position) bool {
 			return !r.isRetired(at.Stream) && at.Trimmed > r.stream(at.Stream).held()
 		})
 	}
-	if slices.ContainsFunc(r.peers, trimmedAway) || !r.copied && r.source != nil && (r.peer(r.source.Server) != r.source || !usable(r.source)) {
+	switch p := r.source; {
+	case slices.ContainsFunc(r.peers, trimmedAway):
+		r.startOver()
+	case r.copied || p == nil:
+	case r.peer(p.Server) != p || !usableWithin(p, giveUpAfter<<r.silences):
+		r.silences = min(r.silences+1, maxSilences)
 		r.startOver()
 	}
 	if r.live || r.source != nil {
@@ -71,7 +82,7 @@ func (r *Replica) catchUp(now clock.Time) {
 
 func (r *Replica) finishJoining() bool {
 	if r.copied {
-		r.live, r.news = true, r.news+1
+		r.live, r.news, r.silences = true, r.news+1, 0
 	}
 	return r.live
 }

@@ -18,6 +18,8 @@ const (
 // peers carries the node's messages between servers, and keeps their encoding off its goroutine.
 type peers struct {
 	stream *peer.Stream
+	// copies of the evidence would hold up the beats behind them on a thin link.
+	copies *peer.Stream
 	queue  chan outgoing
 }
 
@@ -27,18 +29,16 @@ type outgoing struct {
 }
 
 func newPeers(mesh *peer.Mesh, e *engine) *peers {
-	return &peers{
-		queue: make(chan outgoing, peerQueue),
-		stream: mesh.Stream(nodeStream, func(from int, data []byte) {
-			arrived := clock.Now()
-			m, err := decodeMessage(data)
-			if err != nil {
-				slog.Warn("dropped a malformed message", "server", from, "cause", err)
-				return
-			}
-			e.feed(func(now clock.Time) { e.node.FromPeer(now, arrived, from, m) })
-		}),
+	receive := func(from int, data []byte) {
+		arrived := clock.Now()
+		m, err := decodeMessage(data)
+		if err != nil {
+			slog.Warn("dropped a malformed message", "server", from, "cause", err)
+			return
+		}
+		e.feed(func(now clock.Time) { e.node.FromPeer(now, arrived, from, m) })
 	}
+	return &peers{queue: make(chan outgoing, peerQueue), stream: mesh.Stream(nodeStream, receive), copies: mesh.Stream(nodeStream+"-copy", receive)}
 }
 
 // send loses the message if the queue is full.
@@ -56,7 +56,11 @@ func (p *peers) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case out := <-p.queue:
-			p.stream.Send(out.server, encoder.encode(out.message))
+			stream := p.stream
+			if out.message.Copy != nil {
+				stream = p.copies
+			}
+			stream.Send(out.server, encoder.encode(out.message))
 		}
 	}
 }

@@ -23,6 +23,11 @@ const (
 
 var errNoLeader = unavailable("no server leads the registry at the moment, so nothing was changed")
 
+// timeout allows for a large file to cross a link of 1 MiB a second.
+func (c *Call) timeout() time.Duration {
+	return changeTimeout + time.Duration(len(c.Body)>>20)*time.Second
+}
+
 func (c *Call) revokedIn(state *registry.State) bool {
 	if c.Caller == registry.SiteAdmin {
 		return state.Revokes(hex.EncodeToString(c.Token[:]))
@@ -39,7 +44,7 @@ func (h *Handler) Perform(ctx context.Context, call *Call) *Outcome {
 	if !known {
 		return outcomeOf(nil, fail(http.StatusNotImplemented, "old_server", "server %d does not know %q: upgrade it", h.Self, call.Operation))
 	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, call.timeout())
 	defer cancel()
 	return outcomeOf(perform(ctx, call))
 }
@@ -88,7 +93,7 @@ func (h *Handler) atLeader(ctx context.Context, call *Call) *Outcome {
 // whileLeading stops waiting for a server soon after it has stopped leading. It sends the call only once that server has
 // shown itself to be there, so a leader that is lost already leaves no doubt about the outcome.
 func (h *Handler) whileLeading(ctx context.Context, leader int, call *Call) *Outcome {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout+readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, call.timeout()+readTimeout)
 	defer cancel()
 	leading := while(ctx, func() bool { return h.Engine.Leader() == leader })
 	for giveUp := time.Now().Add(leaderWait); h.ping(leading, leader) != nil; {

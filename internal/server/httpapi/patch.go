@@ -29,6 +29,9 @@ func (h *Handler) patchInventory(ctx context.Context, call *Call) (any, error) {
 		if err := cmp.Or(call.checkMayChange(state, r.Changes), r.checkPartOfExport(state, patch, h.Cluster.Status().Cluster, call.Caller)); err != nil {
 			return nil, err
 		}
+		if err := state.CheckGrowth(next); err != nil {
+			return nil, mistake("bad_inventory", "%v", err)
+		}
 		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}
 		change.Patch, err = patch.MarshalBinary()
 		return change, err

@@ -8,10 +8,26 @@ import (
 	"strings"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 )
 
 // backupFormat 1 has no checksum and no revocations, and 2 names no cluster.
 const backupFormat = 3
+
+const (
+	// MaxText is how far patches may grow an inventory's TextBytes.
+	MaxText = 256 << 20
+	// MaxBackup is the largest that is restored. JSON may take six bytes for each of MaxText, and numbers and tokens less than one more.
+	MaxBackup = 7 * MaxText
+)
+
+// CheckGrowth refuses an inventory whose backup might be too large to restore, unless it is no larger than the present one.
+func (s *State) CheckGrowth(next *inventory.Inventory) error {
+	if size := next.TextBytes(); size > MaxText && size > s.Inventory.TextBytes() {
+		return fmt.Errorf("the inventory would hold %d MiB of text, and may grow to only %d", size>>20+1, MaxText>>20)
+	}
+	return nil
+}
 
 // Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
 // or the checksums of earlier backups would no longer match.

@@ -37,6 +37,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err := durable.WriteFile(c.File, saved); err != nil {
 		return err
 	}
+	if len(saved) > registry.MaxBackup {
+		return fmt.Errorf("%s was written, but is over the %d MiB that can be restored: make the inventory smaller", c.File, registry.MaxBackup>>20)
+	}
 	fmt.Printf("Saved the inventory, the standing questions and the tokens to %s.\n", c.File)
 	return nil
 }

@@ -1,0 +1,17 @@
+package inventory
+
+// TextBytes is the size of all the cells that are not numbers, each with its separator and with no quotes.
+func (v *Inventory) TextBytes() int {
+	size := 0
+	for i := range v.Sensors {
+		for _, f := range fields {
+			if f.text != nil {
+				size += len(*f.text(&v.Sensors[i])) + 1
+			}
+		}
+		for _, c := range v.labels {
+			size += len(c.Of(int32(i))) + 1
+		}
+	}
+	return size
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+func (g *rig) mustRejoin(server int, limit time.Duration) {
+	g.t.Helper()
+	g.restart(server)
+	for end := g.now.Add(limit); !g.servers[server-1].Ready(g.now); g.pass(rigTick) {
+		if g.now > end {
+			g.t.Fatalf("server %d is not ready after %v", server, limit)
+		}
+	}
+}
+
+func TestServerRejoinsOverALongLink(t *testing.T) {
+	g := newRig(t, 1)
+	g.delay = func(int, int, *Message) time.Duration { return 140 * time.Millisecond }
+	g.pass(2 * time.Second)
+	g.mustRejoin(3, 2*time.Second)
+}
+
+func TestServerRejoinsOverAThinLink(t *testing.T) {
+	const parts, eachTakes = 4, 700 * time.Millisecond
+	for _, beatsWait := range []bool{false, true} {
+		g := newRig(t, parts*copySensors/(perStation+1))
+		var freeAt clock.Time
+		g.delay = func(_, to int, m *Message) time.Duration {
+			if m.Copy != nil {
+				freeAt = max(freeAt, g.now).Add(eachTakes)
+			}
+			if to != 3 || m.Copy == nil && !beatsWait {
+				return 0
+			}
+			return max(0, freeAt.Sub(g.now))
+		}
+		g.mustRejoin(3, 12*parts*eachTakes)
+	}
+}

@@ -1,0 +1,14 @@
+# A server could not rejoin over a long or thin link
+
+**Found by** the check of upkeep.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With a round trip of 210 ms, a restarted server was never ready. | It asked for a part of the evidence every 200 ms, and each repeat began the wait for a barrier again. | A repeat keeps its place. | `TestServerRejoinsOverALongLink` |
+| At 20 Mbit/s it was sent 298 MB in a minute, and was never ready. | A part held up the beats behind it, so it gave its source up and began again. | Parts have their own connection. In case the two share a bottleneck, the wait before a repeat doubles, and so does the silence that a source is allowed. | `TestServerRejoinsOverAThinLink` |
+| At 4 Mbit/s a return from a blackout took 50 s. | A snapshot was sent again if it did not cross at 10 MiB/s. | After a stall the leader asks what has arrived, and sends only the rest. | `TestLargeSnapshotCrossesAnyLinkAboutOnce` |
+| SIGTERM waited 30 s for a founding's replay. | The replay was one job. | It is one for each entry, and [far shorter](bug-01-founding-replays-the-live-registry.md). | `TestFewProposalsFollowASnapshot` |
+
+Smaller parts of evidence were considered, but a station's evidence cannot be divided.
+
+**Cost.** Where messages are lost, a copy of the evidence waits longer before each repeat.
