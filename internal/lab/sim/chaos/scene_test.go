@@ -73,6 +73,10 @@ type scene struct {
 func newScene(t *testing.T, meters ...meter) scene { return sceneOf(t, len(meters), meters...) }
 
 func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
+	return seededScene(t, *firstSeed, mostProcesses, meters...)
+}
+
+func seededScene(t *testing.T, seed uint64, mostProcesses int, meters ...meter) scene {
 	var sensors []inventory.Sensor
 	for _, m := range meters {
 		sensors = append(sensors, inventory.Sensor{
@@ -88,7 +92,7 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 		t.Fatal(err)
 	}
 	site := Site{
-		Trace: sceneTrace(t), Seed: *firstSeed, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Trace: sceneTrace(t), Seed: seed, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)), Reads: make([]sim.Reads, len(meters)),
 	}
 	for _, m := range meters {

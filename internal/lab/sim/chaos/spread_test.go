@@ -12,8 +12,8 @@ import (
 
 // cutOneInFive has 400 meters that sample in turn, and cuts 80 of them from 20 s to 30 s. A quarter of those would fit the accuracy.
 // It returns the most probes that one query took between two times.
-func cutOneInFive(t *testing.T, from, until time.Duration) (mostProbed int) {
-	s := sceneOf(t, 4, loneMeters(400, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
+func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (mostProbed int) {
+	s := seededScene(t, seed, 4, loneMeters(400, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
 	cut := workload.Fault{Kind: workload.Cut, At: 20 * time.Second, For: 10 * time.Second}
 	for i := 0; i < 400; i += 5 {
 		cut.Sensors = append(cut.Sensors, fmt.Sprint("m", i))
@@ -33,14 +33,20 @@ func cutOneInFive(t *testing.T, from, until time.Duration) (mostProbed int) {
 	return mostProbed
 }
 
+// One run says little: its dearest query takes from 40 to 95 probes, and from 50 to 130 if the fault's spread is not foreseen.
 func TestOthersDoNotMakeUpForAFaultThatIsStillSpreading(t *testing.T) {
-	if probed := cutOneInFive(t, 19*time.Second, 22*time.Second); probed > 40 {
-		t.Errorf("one query took %d probes", probed)
+	const runs = 16
+	probed := 0
+	for run := range uint64(runs) {
+		probed += cutOneInFive(t, *firstSeed+run, 19*time.Second, 22*time.Second)
+	}
+	if t.Logf("the dearest query took %d probes on average", probed/runs); probed > 66*runs {
+		t.Fail()
 	}
 }
 
 func TestOthersDoNotMakeUpForTheLastSensorsToReturn(t *testing.T) {
-	if probed := cutOneInFive(t, 29*time.Second, 32*time.Second); probed > 40 {
+	if probed := cutOneInFive(t, *firstSeed, 29*time.Second, 32*time.Second); probed > 40 {
 		t.Errorf("one query took %d probes", probed)
 	}
 }
