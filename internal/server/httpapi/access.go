@@ -50,6 +50,9 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 	if !h.Cluster.Ready() || !h.ready() {
 		return nil, unavailable("this server does not know the token, but it has not caught up with the others; the first administrator's works meanwhile")
 	}
+	if state := h.Registry.State(); state.InventoryVersion == 0 && len(state.Tokens) == 0 && state.NoneRevoked {
+		return nil, unavailable("this server does not know the token, but its cluster is empty and may be waiting for a restore; the first administrator's works meanwhile")
+	}
 	return nil, errBadToken
 }
 

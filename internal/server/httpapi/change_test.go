@@ -145,3 +145,15 @@ func TestServerPartedFromTheLeaderGivesNoCopyAsCurrent(t *testing.T) {
 		t.Errorf("got %d", status)
 	}
 }
+
+func TestClusterThatAwaitsItsRestoreBlamesNoCaller(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.Registry.Restore(nil)
+	if status := exchange(t, h, "POST /v1/query", `{"query":"sum(load)","accuracy":1,"deadline_ms":100}`, nil); status != http.StatusServiceUnavailable {
+		t.Errorf("a query got %d", status)
+	}
+	h.IsSiteAdmin = func(string) bool { return false }
+	if status := exchange(t, h, "GET /v1/status", "", nil, "Authorization", "Bearer in-the-backup"); status != http.StatusServiceUnavailable {
+		t.Errorf("a token got %d", status)
+	}
+}

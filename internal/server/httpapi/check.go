@@ -16,7 +16,7 @@ const confirmWait, confirmPoll = 250 * time.Millisecond, 2 * time.Millisecond
 
 // check finds a query's sensors, or its mistake. It waits for nothing beyond giveUp.
 func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, error) {
-	if h.Registry.State().InventoryVersion == 0 && h.unready() != nil {
+	if h.Registry.State().InventoryVersion == 0 { // It may be waiting for a restore, which the query will fit.
 		return nil, errNoInventory
 	}
 	caller := resolver.Caller{Caller: q.caller(), Gone: q.gone}
