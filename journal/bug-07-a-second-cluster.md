@@ -26,5 +26,9 @@ The admission of the new machine is committed by a majority, which any founding 
 **Tried and dropped.** Waiting 5 s for every server in `--peers` that the log does not list slowed each restart of a cluster that had shrunk, and an existing test caught it.
 The history now remembers which servers have ever belonged.
 
+**What the attempt to break it found.** An old lone disk that booted first shared the revocations in its credentials folder, and confirmed them by itself. It then had changes of its own and the later founding,
+and shut the real majority out. Shared revocations are no longer recorded as confirmed, and a lone server no longer shuts out servers that list it.
+`TestLoneOldDiskDoesNotShutOutAMajorityThatStartsLater` and `TestSharedRevocationsAreNotRecordedAsConfirmed` show the two.
+
 **Left.** A server that has reached the old machine keeps that connection, and stays unready until the old machine is switched off. It answers nothing wrong.
 A machine that was moved by copying its disk, during a blackout, is told from the old one only after its next restart.

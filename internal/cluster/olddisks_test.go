@@ -104,6 +104,21 @@ func TestLoneOldDiskGivesWayToTheMajorityThatItFinds(t *testing.T) {
 	}
 }
 
+func TestLoneOldDiskDoesNotShutOutAMajorityThatStartsLater(t *testing.T) {
+	w := quietWorld(t, 1)
+	first := w.hosts[0]
+	alone := copyDisks(first)
+	w.grow(3)
+	id := w.change(w.leader(), true)
+	forEach(w, (*host).kill)
+	putBack(alone, first)
+	first.startAmong(first)
+	w.settle(time.Second)
+	w.change(first, true)
+	forEach(w, (*host).start)
+	w.expectEverywhere(id, 8*time.Second)
+}
+
 func TestOldDisksDoNotOutvoteAddedServers(t *testing.T) {
 	w := quietWorld(t, 3)
 	old := slices.Clone(w.hosts)

@@ -12,7 +12,7 @@ func TestBlackoutKeepsEverything(t *testing.T) {
 		epoch := w.leader().epoch
 		forEach(w, (*host).kill)
 		forEach(w, (*host).start)
-		w.run(w.hosts[0].member.config.ListenFirst)
+		w.run(600 * ms) // Every start listens first.
 		w.settle(300 * ms)
 		if w.leader().epoch <= epoch || len(w.kept) == 0 {
 			w.fail("epoch %d follows %d, with %d proposals", w.leader().epoch, epoch, len(w.kept))
@@ -131,7 +131,7 @@ func TestAbandonedGenerationDoesNotOutrankALaterOne(t *testing.T) {
 	founder.disk.Sync()
 	founder.kill()
 	// Such a term would come of several abandoned foundings in a row.
-	founder.disk.stored.snapshot.Term += 10 * epochGapMissing
+	founder.disk.stored.snapshot.Term += uint64(time.Hour.Milliseconds())
 
 	w.quiet = false
 	w.hosts[2].start()

@@ -72,10 +72,10 @@ func (m *Member) outrankerOf(disk *summary) int {
 
 // shutOutBy returns the leader of a better group that does not list this server, or zero.
 func (m *Member) shutOutBy() int {
-	return m.rivalThat(func(r *rival) bool { return r.excludes && r.beats(m.ownSummary()) })
+	return m.rivalThat(func(r *rival) bool { return r.excludes && prevails(&r.summary, m.ownSummary()) })
 }
 
-// prevails chooses between two groups that both have a leader. A server confirms whatever it is given while it
+// prevails chooses between two groups that have a leader, or could found one. A server confirms whatever it is given while it
 // is alone, so being founded later is no reason for it to stop a majority that lists it.
 func prevails(a, b *summary) bool {
 	switch {

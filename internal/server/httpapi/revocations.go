@@ -27,10 +27,15 @@ func (h *Handler) recordRevocations(ctx context.Context, call *Call) (any, error
 	if err := json.Unmarshal(call.Body, &fingerprints); err != nil {
 		return nil, err
 	}
-	return h.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+	state, _, err := h.commit(ctx, call, func(state *registry.State) (*registry.Change, error) {
 		if missing := state.NotYetRevoked(fingerprints); len(missing) > 0 {
 			return &registry.Change{Revoked: missing}, nil
 		}
 		return nil, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	// Nobody is told that this is confirmed, so it is not recorded as such. It would make old disks seem to have changes of their own.
+	return Changed{InventoryVersion: state.InventoryVersion, Unconfirmed: h.confirm(ctx, state.Revision, spreadWait)}, nil
 }

@@ -37,7 +37,7 @@ func printStatus(s *httpapi.Status) {
 	if s.Conflict != "" {
 		fmt.Printf("DISKS IN CONFLICT: %s.\n", s.Conflict)
 	}
-	if s.Field == nil {
+	if s.Field == nil || !s.Ready && s.Leader == 0 {
 		fmt.Printf("Server %d is NOT READY (%s). It refuses queries until it has caught up with a majority.\n", s.Server, s.Phase)
 		cli.PrintTable("SERVER\tADDRESS", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any { return []any{m.Server, m.Address} }))
 		return
