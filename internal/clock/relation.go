@@ -43,9 +43,6 @@ func (r *Relation) Observe(earliest, latest, theirs Time) (gained, most time.Dur
 // Widen allows for our clock having stood still for up to d.
 func (r *Relation) Widen(d time.Duration) { r.most += d }
 
-// Lower allows for their clock having stood still for up to d.
-func (r *Relation) Lower(d time.Duration) { r.least -= d }
-
 func (r *Relation) offsets(ours Time) (least, most time.Duration) {
 	doubt := drift(ours.Sub(r.anchor))
 	return r.least - doubt, r.most + doubt

@@ -51,10 +51,6 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 // EarliestMeasurement is when a sample began, less the age that its source allows it.
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	began := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
-	if station := &v.store.Stations[v.sampleGroup.Station]; began < station.jumpedAt && station.earlier.Known() {
-		// The station's clock may have stood still since.
-		then, _ := station.earlier.Ours(clock.StartOf(sample, v.sampleGroup.SampleLength))
-		began = min(began, then)
-	}
+	began = v.store.Stations[v.sampleGroup.Station].firstRead(clock.StartOf(sample, v.sampleGroup.SampleLength), began)
 	return began.Add(-v.store.Inventory.Sensors[sensor].SampleMayBeOld())
 }

@@ -139,7 +139,7 @@ func (s *Store) forgetPromises(station int32) {
 // forgetSamples puts all a station's sensors back at their limits.
 func (s *Store) forgetSamples(station int32) {
 	state := &s.Stations[station]
-	state.Vouched, state.sampling, state.jumpedAt = -clock.Never, clock.Relation{}, -clock.Never
+	state.Vouched, state.stationClock = -clock.Never, stationClock{jumpedAt: -clock.Never}
 	s.forgetPromises(station)
 	s.changed(station)
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {

@@ -46,3 +46,25 @@ func TestStationsClockMayHaveStoodStillBeforeItWasFirstRelated(t *testing.T) {
 	b.expectSampling(midway(7), midway(5))
 	b.expectSampling(midway(7), midway(3))
 }
+
+// The stop is too short, and the round trip too long, for any contradiction.
+func TestBoundsOnAClockHoldOnBothSidesOfAShortStop(t *testing.T) {
+	const stop, down = 20 * time.Millisecond, 100 * time.Millisecond
+	for _, trip := range []time.Duration{0, down} {
+		b := newBench(t)
+		take := func(seq uint64, at, sampling clock.Time, trip time.Duration) {
+			f := wire.Frame{Station: "s", Incarnation: 2, Seq: seq, Snapshot: seq == 1, Digest: b.Stations[0].WantedDigest, Sampling: sampling}
+			b.Take(at, 1, Moment{at, at, -clock.Never}, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: trip, Frames: []wire.Frame{f}}}}, b)
+		}
+		// The first frame was as slow as the stop is long, so the lower bound has room for the stop or the upper has none.
+		before, after := midway(3), midway(3).Add(2*stop)
+		if trip == 0 {
+			take(1, before, before.Add(-stop), stop)
+		} else {
+			take(1, before, before, trip)
+		}
+		take(2, after, after.Add(-stop), trip)
+		b.expectSampling(before, before)
+		b.expectSampling(after, after.Add(-stop))
+	}
+}

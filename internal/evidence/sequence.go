@@ -11,9 +11,6 @@ import (
 // maxWaiting bounds a station's frames that wait for an earlier one.
 const maxWaiting = 64
 
-// veryLate is a delay that ordinary links do not add, so that allowing for it costs them nothing.
-const veryLate = 8 * Slack
-
 // Cursor is how far a station's frames have been taken. They come in several streams, in any order and more than once.
 //
 // The invariant: while Synced, the evidence is that of all frames up to Seq. A frame that cannot be used is never just
@@ -205,33 +202,6 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		s.count(c.station, r.Frame, vouchCost)
 	}
 	to.Frame(now, r.from, c.station, r.Frame, Taken)
-}
-
-// observe relates a station's clock to this server's by a frame that left when it read sampling.
-func (s *Store) observe(now clock.Time, station int32, left Moment, sampling clock.Time) {
-	if left.Earliest < left.TrustedFrom {
-		return
-	}
-	state := &s.Stations[station]
-	before := state.sampling
-	gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling)
-	if gained != 0 || !before.Known() {
-		state.earlier = before
-	}
-	// A wide relation is not contradicted by a clock that stood still. It only narrows, and that must not reach back either.
-	_, was := before.Theirs(now)
-	if _, is := state.sampling.Theirs(now); gained != 0 || !before.Known() || was.Sub(is) > Slack {
-		state.jumpedAt = max(state.jumpedAt, min(now, left.Latest))
-		s.upset(station)
-	}
-	// A frame that seems very late may come from a clock that stood still. The next prompt one narrows the relation again.
-	if expected, _ := state.sampling.Theirs(left.Latest); expected.Sub(sampling) > veryLate {
-		state.sampling.Lower(expected.Sub(sampling))
-		s.upset(station)
-	}
-	if gained < 0 {
-		s.forgetProbes(station) // They named samples that are still to come.
-	}
 }
 
 func (s *Store) countDevices(p *Process, a *Arrival) {

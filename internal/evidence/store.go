@@ -161,6 +161,7 @@ type SampleGroup struct {
 type Station struct {
 	*Cursor
 	Link
+	stationClock
 	// WantedDigest is that of its sensors in the inventory.
 	WantedDigest uint64
 	// Cheapest is the lowest cost of any of its sensors, and so the least that a vouch costs.
@@ -170,9 +171,6 @@ type Station struct {
 	FirstSampleGroup, EndSampleGroup int32
 	// OnDemand says that some of its sensors are.
 	OnDemand bool
-	// sampling relates its clock to this server's. It was begun at jumpedAt, and replaced earlier if a round trip contradicted that.
-	sampling, earlier clock.Relation
-	jumpedAt          clock.Time
 }
 
 // cell is the evidence about one sample. It is empty while mark is zero.
@@ -205,7 +203,7 @@ func NewStore(inv *inventory.Inventory, layout *Layout) *Store {
 			s.SampleGroups, first = append(s.SampleGroups, sampleGroup), sampleGroup.End
 		}
 		s.Stations[n] = Station{
-			WantedDigest: layout.digests[n], Vouched: -clock.Never, jumpedAt: -clock.Never, FirstSampleGroup: firstSampleGroup, EndSampleGroup: int32(len(s.SampleGroups)), OnDemand: onDemand,
+			WantedDigest: layout.digests[n], Vouched: -clock.Never, stationClock: stationClock{jumpedAt: -clock.Never}, FirstSampleGroup: firstSampleGroup, EndSampleGroup: int32(len(s.SampleGroups)), OnDemand: onDemand,
 			Cheapest: slices.MinFunc(inv.Sensors[station.First:station.End], func(a, b inventory.Sensor) int { return cmp.Compare(a.Cost, b.Cost) }).Cost,
 		}
 	}
@@ -275,9 +273,6 @@ func (s *Store) upset(station int32) {
 	s.revise(station)
 	s.Upsets[station]++
 }
-
-// JumpedAt is when the station's clock last contradicted what was known of it.
-func (s *Station) JumpedAt() clock.Time { return s.jumpedAt }
 
 // StationOf returns a sensor's station.
 func (s *Store) StationOf(sensor int32) int32 {

@@ -43,7 +43,7 @@ func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sample
 	}
 	state := &s.Stations[old.station]
 	state.Synced, state.Link, state.Vouched = true, old.Link, old.Vouched
-	state.sampling, state.earlier, state.jumpedAt = old.sampling, old.earlier, old.jumpedAt
+	state.stationClock = old.stationClock
 	for b := range state.EndSampleGroup - state.FirstSampleGroup {
 		sampleGroups[state.FirstSampleGroup+b] = old.FirstSampleGroup + b
 		s.inheritSampleGroup(now, last, &last.SampleGroups[old.FirstSampleGroup+b], state.FirstSampleGroup+b)

@@ -38,14 +38,7 @@ type Instant struct {
 // SamplingClock bounds a station's sampling clock at an instant, if that has been related to this server's.
 func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest clock.Time, known bool) {
 	state := &s.Stations[station]
-	earliest, latest = state.sampling.Theirs(instant.At)
-	if instant.At < state.jumpedAt {
-		// Its clock may have stood still since the instant, or this server's may have.
-		_, latest = state.sampling.Theirs(state.jumpedAt)
-		if from, _ := state.earlier.Theirs(instant.At); state.earlier.Known() {
-			earliest = min(earliest, from)
-		}
-	}
+	earliest, latest = state.bounds(instant.At)
 	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
 }
 

@@ -114,7 +114,7 @@ func (p *Planner) showWitness(r *round, g *group, index int32) {
 }
 
 func (p *Planner) read(now clock.Time, r *round, g *group, part int32) {
-	if p.showWitness(r, g, part); !r.lane.floored && p.readQuickly(now, r, g, part) {
+	if p.showWitness(r, g, part); !r.lane.floored && !r.lane.detailed && p.readQuickly(now, r, g, part) {
 		return
 	}
 	var t partTally

@@ -107,7 +107,9 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 			sides = sides.Outside(s.view.Sides(members, under.Cut()))
 		}
 		plain, unread, stride = a.sides(part, sides)
-		oldest = sides.Oldest
+		if oldest = sides.Oldest; r.lane.detailed {
+			plain, unread = a.none(), part.everyone() // A sketch may prove more than the intervals that the reply lists.
+		}
 	}
 	if counting {
 		p.prefetchSensors(members, unread)

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
 )
 
 func counting(second int) float64 { return float64(second) }
@@ -30,3 +32,26 @@ func TestIdleStationWhoseClockLostTimeAnswersItsFirstProbe(t *testing.T) {
 	s.RunUntil(15500 * time.Millisecond)
 	s.keepAsking("max(load)", 0, 17, api.Answer)
 }
+
+// A slow way down hides a stop from the round trips. The checks at the end of the scene hold each reply to one instant.
+func TestStationThatStoodStillBrieflyIsNotJoinedToOthersAtAnotherInstant(t *testing.T) {
+	quick := func(s *inventory.Sensor) { s.Period, s.Latency = 100*time.Millisecond, 2*time.Millisecond }
+	for _, stop := range []float64{0.02, 0.06, 0.15} {
+		s := newScene(t, meter{id: "a", station: "s", reads: wobbling, declare: quick}, meter{id: "b", station: "t", reads: wobbling, declare: quick})
+		s.askThroughout(2, exactSum)
+		s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+			up.Echo = up.Echo.Add(-190 * time.Millisecond) // as if orders took so long
+			return 0
+		}
+		s.strike(stop, workload.Fault{Kind: SuspendField})
+		s.askThroughout(4, exactSum)
+		s.Seams.Up = nil
+		if refused := s.askThroughout(3, exactSum); refused > 0 {
+			t.Errorf("after a stop of %g s, %d were refused although the link was quick again", stop, refused)
+		}
+	}
+}
+
+var exactSum = api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 1000}
+
+func wobbling(sample int) float64 { return float64(sample * 7 % 97) }

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"slices"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/sim"
@@ -18,7 +17,6 @@ type machine struct {
 	// faults is on its own clock, for the processes that it has yet to start.
 	faults    []workload.Fault
 	suspended int
-	resumedAt time.Duration
 }
 
 func newMachine(w *World, index int) *machine {
@@ -37,8 +35,6 @@ func (w *World) machineOfSensor(sensor int32) *machine {
 	station, _ := w.Inventory.Station(w.Inventory.Sensors[sensor].Station)
 	return w.machineOf(int(station))
 }
-
-func (m *machine) stoodStillSince(t time.Duration) bool { return m.suspended > 0 || m.resumedAt > t }
 
 func (m *machine) processes() []*process {
 	return slices.DeleteFunc(slices.Clone(m.world.processes), func(p *process) bool { return p.machine != m || p.ended })
@@ -63,6 +59,6 @@ func (m *machine) inject(f workload.Fault) {
 }
 
 func (m *machine) suspend(change int) {
-	m.suspended, m.resumedAt = m.suspended+change, m.world.Now()
+	m.suspended += change
 	m.clock.SetStopped(m.world.now, m.suspended > 0)
 }

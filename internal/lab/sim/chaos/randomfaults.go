@@ -98,3 +98,12 @@ func (d dice) restarts(servers int, healed time.Duration) (faults []workload.Fau
 	}
 	return faults
 }
+
+// standstills draws a stop of one field machine every second or so.
+func (d dice) standstills(site *Site, healed time.Duration) (faults []workload.Fault) {
+	machine := d.IntN(site.Processes)
+	for at := time.Second; at < healed-time.Second/4; at += d.between(time.Second/2, 2*time.Second) {
+		faults = append(faults, workload.Fault{At: at, For: d.between(5*time.Millisecond, time.Second/4), Kind: SuspendField, Server: machine})
+	}
+	return faults
+}

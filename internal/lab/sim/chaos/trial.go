@@ -25,6 +25,8 @@ const (
 	SecondTrySeeds = 2_000_000_000
 	// From LateReadSeeds on, most stations also read their devices as real ones do.
 	LateReadSeeds = 3_000_000_000
+	// From StandstillSeeds on, a field machine's clock also stands still many times, mostly for too short a time to show.
+	StandstillSeeds = 4_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -46,8 +48,17 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	w.Weather = d.weather()
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
+		if seed >= StandstillSeeds && f.Kind == Suspend {
+			continue // Only one machine's clock loses time.
+		}
 		if w.Inject(f); f.Kind == SuspendField {
 			exam, end = exam+f.For, end+f.For // Its sensors' bad readings and faults end later by as much.
+		}
+	}
+	if seed >= StandstillSeeds {
+		for _, f := range d.standstills(&site, healed) {
+			w.Inject(f)
+			exam, end = exam+f.For, end+f.For
 		}
 	}
 	if seed%3 == 0 {

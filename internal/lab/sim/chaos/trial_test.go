@@ -44,6 +44,10 @@ func TestPromisesHoldWithLateReads(t *testing.T) {
 	runTrials(t, LateReadSeeds+*firstSeed, *seeds/2)
 }
 
+func TestPromisesHoldWhileFieldClocksStandStill(t *testing.T) {
+	runTrials(t, StandstillSeeds+*firstSeed, *seeds/3)
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

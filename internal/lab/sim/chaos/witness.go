@@ -109,10 +109,7 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 		if !t.sampled {
 			continue
 		}
-		// No server can tell a field machine that stood still from a slow link, so its sample may be later than the others.
-		if until = min(until, w.takenAt(sensor, t.last+1)); !w.machineOfSensor(sensor).stoodStillSince(c.sent) {
-			from = max(from, w.takenAt(sensor, t.first))
-		}
+		from, until = max(from, w.takenAt(sensor, t.first)), min(until, w.takenAt(sensor, t.last+1))
 	}
 	if from > until {
 		breachf("no instant: one sample began at %v, and another ended at %v", from, until)
