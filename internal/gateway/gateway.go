@@ -33,6 +33,8 @@ type Gateway struct {
 	policy     demand.Policy
 	// accepting says that frames can become stable, and serving that links are wanted too.
 	accepting, serving bool
+	// distant says that links are better off elsewhere.
+	distant bool
 	// While it is cutOff, the links that have pinged wait.
 	cutOff bool
 	pinged []*link

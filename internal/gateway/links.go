@@ -31,6 +31,10 @@ type link struct {
 	servedIn uint64
 	// used says that its process may be using it.
 	greeted, used, pinged, closed bool
+	toldDistant                   bool
+	// move is the process's latest Move on this link. spare is the link that its orders took before this one, if any.
+	move  uint64
+	spare *link
 }
 
 type arrival struct {
@@ -64,8 +68,11 @@ func (g *Gateway) LinkDown(number uint64) {
 	l.closed = true
 	delete(g.links, number)
 	if g.byProcess[l.process] == l {
-		delete(g.byProcess, l.process)
+		if delete(g.byProcess, l.process); l.spare != nil && !l.spare.closed {
+			g.byProcess[l.process] = l.spare
+		}
 	}
+	l.spare = nil
 	if l.unlisted > 0 {
 		maps.DeleteFunc(g.unlisted, func(_ string, from *link) bool { return from == l })
 	}
@@ -77,15 +84,12 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	if l == nil || up.Process == 0 || l.process != 0 && l.process != up.Process {
 		return
 	}
-	l.process, l.used = up.Process, up.Move != 0
+	g.route(l, up)
 	reports := 0
 	for i := range up.Frames {
 		reports += len(up.Frames[i].Reports)
 	}
 	g.crowd.count(now, l, reports)
-	if other := g.byProcess[l.process]; other == nil || other.number < number {
-		g.byProcess[l.process] = l
-	}
 	if up.Ping && !l.pinged {
 		l.pinged, g.pinged = true, append(g.pinged, l)
 	}
@@ -111,6 +115,16 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		}
 	}
 	g.arrivals = append(g.arrivals, arrival{arrived, &passed})
+}
+
+// route sends a process's orders down the link that it uses. It may have several to this server, and any may have gone silent.
+// A new link is also taken, since it may replace one whose loss this server has yet to notice.
+func (g *Gateway) route(l *link, up *wire.Up) {
+	first := l.process == 0
+	l.process, l.used, l.move = up.Process, up.Move != 0, max(l.move, up.Move)
+	if other := g.byProcess[l.process]; other == nil || other != l && (first && other.number < l.number || up.Move > other.move) {
+		g.byProcess[l.process], l.spare = l, other
+	}
 }
 
 // Arrivals returns what has come since the last call, for a batch that is sealed now.

@@ -156,3 +156,25 @@ func TestFirstServerToServeTellsEveryLinkAtOnce(t *testing.T) {
 		t.Errorf("it told %d", len(r.sent))
 	}
 }
+
+func TestOrdersTakeTheLinkInUseWhenAProcessHasTwoToOneServer(t *testing.T) {
+	g := newSite(t, stations{"a": 1}).servers[0]
+	g.ends[1], g.ends[2] = &connection{muteDown: true}, &connection{muteDown: true}
+	hear := func(link, move, want uint64) {
+		t.Helper()
+		if g.Receive(0, 0, link, &wire.Up{Process: 7, Move: move}); g.byProcess[7].number != want {
+			t.Fatalf("after move %d on link %d, orders take link %d", move, link, g.byProcess[7].number)
+		}
+	}
+	g.LinkUp(0, 1)
+	g.LinkUp(0, 2)
+	hear(1, 1, 1)
+	hear(2, 0, 2)
+	hear(1, 1, 1)
+	hear(2, 0, 1)
+	hear(2, 2, 2)
+	hear(1, 1, 2)
+	if g.LinkDown(2); g.byProcess[7].number != 1 {
+		t.Error("the other link was forgotten")
+	}
+}

@@ -14,13 +14,14 @@ import (
 const tellEvery, tellBurst = time.Millisecond, 20 * time.Millisecond
 
 func (g *Gateway) status(now clock.Time) *wire.Down {
-	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Gap: g.Gap(now), Sent: now}
+	return &wire.Down{Generation: g.generation, Server: g.self, Serving: g.serving, Distant: g.distant, Gap: g.Gap(now), Sent: now}
 }
 
 func (g *Gateway) send(now clock.Time, l *link, d *wire.Down) {
 	if l.greeted, l.servedIn = true, 0; d.Serving {
 		l.servedIn = d.Generation
 	}
+	l.toldDistant = d.Distant
 	commands := 0
 	for i := range d.Orders {
 		commands += len(d.Orders[i].Commands)
@@ -41,6 +42,20 @@ func (g *Gateway) SetState(now clock.Time, accepting, serving bool) {
 		case !serving && l.used, serving && (l.used || len(g.store.Processes) == 0):
 			g.send(now, l, g.status(now))
 		case serving:
+			g.untold = append(g.untold, l)
+		}
+	}
+}
+
+// SetDistant says whether the field would be served much more quickly by another server. Its links stay usable,
+// since a process may reach no other.
+func (g *Gateway) SetDistant(distant bool) {
+	if distant == g.distant {
+		return
+	}
+	g.distant = distant
+	for _, number := range slices.Sorted(maps.Keys(g.links)) {
+		if l := g.links[number]; l.used || !distant {
 			g.untold = append(g.untold, l)
 		}
 	}
@@ -69,7 +84,7 @@ func (g *Gateway) answerPings(now clock.Time) {
 
 func (g *Gateway) tell(now clock.Time) {
 	for ; len(g.untold) > 0 && g.tellAt <= now; g.untold = g.untold[1:] {
-		if l := g.untold[0]; !l.closed && (!l.greeted || g.serving && l.servedIn != g.generation) {
+		if l := g.untold[0]; !l.closed && (!l.greeted || g.serving && (l.servedIn != g.generation || l.toldDistant != g.distant)) {
 			g.send(now, l, g.status(now))
 			g.tellAt = max(g.tellAt, now.Add(-tellBurst)).Add(tellEvery)
 		}

@@ -25,6 +25,7 @@ func (n *Node) watchPeers() {
 	}
 	n.settle(now.Sub(before) > longestTick)
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving && r.WantsLinks())
+	n.gateway.SetDistant(r.Distant())
 	n.gateway.SetCutOff(now, !r.InTouch(now, stallAfter))
 	serving := make([]int, 0, 16)
 	for _, server := range r.Servers() {

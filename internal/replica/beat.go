@@ -51,6 +51,8 @@ type Beat struct {
 	Positions []Position
 	// Built is the newest inventory that the sender could use, and Wanted the one that it agrees to.
 	Built, Wanted uint64
+	// Trip is the sender's round trip to a majority.
+	Trip time.Duration
 	// Suspects is the servers that the sender has not heard from lately.
 	Suspects []int
 

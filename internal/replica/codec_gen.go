@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -61,6 +61,7 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Built)
 	o = msgp.AppendUint64(o, z.Wanted)
+	o = msgp.AppendDuration(o, z.Trip)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspects)))
 	for za0006 := range z.Suspects {
 		o = msgp.AppendInt(o, z.Suspects[za0006])
@@ -84,8 +85,8 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
@@ -286,6 +287,11 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wanted")
 		return
 	}
+	z.Trip, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Trip")
+		return
+	}
 	var zb0012 uint32
 	zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -340,7 +346,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0005 := range z.Positions {
 		s += z.Positions[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Suspects) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Suspects) * (msgp.IntSize)) + msgp.ArrayHeaderSize
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}

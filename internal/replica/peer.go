@@ -33,6 +33,8 @@ type peer struct {
 	// allowedTwice is a loss that its last beat showed, and for which its clock was then widened too. That must not hide a further loss.
 	allowedTwice time.Duration
 
+	trips trips
+
 	sentAt clock.Time
 	// told is the replica's news at the last beat, and owed says that the peer wants another.
 	told   uint64
@@ -48,7 +50,7 @@ type passed struct {
 
 func newPeer(id Identity) *peer {
 	const never = -clock.Never
-	return &peer{Identity: id, heardAt: never, echoed: never, answeredAt: never, trustedFrom: never, sentAt: never, passed: map[Identity]passed{}}
+	return &peer{Identity: id, heardAt: never, echoed: never, answeredAt: never, trustedFrom: never, sentAt: never, trips: trips{unknownTrip, unknownTrip, never}, passed: map[Identity]passed{}}
 }
 
 func (p *peer) live() bool { return p.latest != nil && p.latest.Live }

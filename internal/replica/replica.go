@@ -53,6 +53,9 @@ type Replica struct {
 	joining
 	inventories
 	clocks
+	// trip is the round trip to a majority.
+	trip    time.Duration
+	distant bool
 	// news counts the changes that peers should hear of at once.
 	news uint64
 }
@@ -60,7 +63,7 @@ type Replica struct {
 // New returns a replica that holds nothing, on a server that is using the given version of the inventory.
 func New(m Members, inventory uint64, out Outputs) *Replica {
 	r := &Replica{
-		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder,
+		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder, trip: unknownTrip,
 		clocks:      clocks{trustedFrom: -clock.Never},
 		members:     members{lists: []List{m.Founders}},
 		barriers:    barriers{confirmed: -clock.Never},
@@ -116,6 +119,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 	hidden := r.checkClocks(now, arrived, p, b)
 	if b.Echo > p.echoed {
 		p.echoed, p.answeredAt = b.Echo, now
+		p.trips.note(now, max(0, arrived.Sub(b.Echo)-b.Held))
 	}
 	for i := range b.Runs {
 		r.take(now, p, &b.Runs[i], b.Echo >= r.trustedFrom)
@@ -129,6 +133,7 @@ func (r *Replica) Advance(now clock.Time) (behind bool) {
 		return false
 	}
 	r.replaceWitnesses(now)
+	r.measureDistance(now)
 	r.catchUp(now)
 	for _, s := range r.streams {
 		behind = r.applyStable(s) || behind
@@ -187,7 +192,7 @@ func (p *peer) address(now clock.Time, b Beat) *Beat {
 func (r *Replica) describe(now clock.Time) *Beat {
 	b := &Beat{
 		Cluster: r.cluster, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
-		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted,
+		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted, Trip: r.trip,
 	}
 	for _, p := range r.peers {
 		if !p.heardWithin(now, SuspectAfter) {

@@ -57,6 +57,8 @@ type Down struct {
 	Server     int
 	// Serving says that the link may be used, and Call that it should be, because the one in use has failed.
 	Serving, Call bool
+	// Distant says that the server is slow to reach a majority, so that any other is a better choice.
+	Distant bool
 	// Stations, in the answer to a ping, is how many the servers hear through this process. With orders, zero says nothing.
 	Stations int
 	// Gap is the least time that the process should leave between messages with frames, unless they are full.

@@ -135,13 +135,15 @@ func (c *Codec) codeUp(up Up) Up {
 
 func (c *Codec) codeDown(down Down) Down {
 	last := &c.down
-	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Gap != last.Gap
+	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
-		c.flags(&down.Serving, &down.Call)
+		c.flags(&down.Serving, &down.Call, &down.Distant)
+		last.Distant = down.Distant
 		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
 		last.Gap = time.Duration(c.uint(uint64(ticks(down.Gap)))) * Tick
 	}
 	down.Generation, down.Server, down.Serving, down.Gap = last.Generation, last.Server, last.Serving, last.Gap
+	down.Distant = last.Distant
 	down.Stations = int(c.gamma(uint64(down.Stations)))
 	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	return down

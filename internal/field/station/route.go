@@ -64,11 +64,18 @@ func (r *route) usable(l *link) bool { return l.last.Serving && l.last.Generatio
 func (r *route) best(test func(*link) bool) int {
 	best := none
 	for i := range r.links {
-		if l := &r.links[i]; test(l) && (best == none || wire.Rank(r.key, l.last.Server) > wire.Rank(r.key, r.links[best].last.Server)) {
+		if l := &r.links[i]; test(l) && (best == none || r.prefers(&l.last, &r.links[best].last)) {
 			best = i
 		}
 	}
 	return best
+}
+
+func (r *route) prefers(server, other *wire.Down) bool {
+	if server.Distant != other.Distant {
+		return other.Distant
+	}
+	return wire.Rank(r.key, server.Server) > wire.Rank(r.key, other.Server)
 }
 
 // sendAt is when frames may next leave. A server that wants a gap must also have answered, since a longer gap may be in the answer.
@@ -89,6 +96,9 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 	l, bare := &h.links[index], len(down.Orders) == 0
 	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, h.usable(l)
 	took := now.Sub(l.pingedAt)
+	if index == h.inUse && down.Distant && !l.last.Distant {
+		h.homeAt = now
+	}
 	l.last, l.heardAt = *down, now
 	if l.last.Orders = nil; bare {
 		l.pingedAt = clock.Never
@@ -113,7 +123,7 @@ func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
 		if h.usable(l) && bare && wasPinged && !down.Call {
 			h.checkStations(now, down.Stations)
 		}
-	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 && 2*took < h.waited(now) || now <= h.homeBy)):
+	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 && 2*took < h.waited(now) || now <= h.homeBy && h.prefers(down, &h.links[h.inUse].last))):
 		h.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
 	case h.inUse != none && now < h.settledAt && !wasUsable && index == h.best(h.usable):
 		h.move(now, index)

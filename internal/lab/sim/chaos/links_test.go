@@ -97,3 +97,23 @@ func TestIdleStationOfABusyProcessRecoversFromASecondCopy(t *testing.T) {
 	}
 	s.keepAsking("sum(load)", 0, 11, api.Answer)
 }
+
+func TestServerThatIsFarFromTheOthersGivesUpItsLinksUntilItIsNearAgain(t *testing.T) {
+	s := newScene(t, loneMeters(12, time.Second, twenty)...)
+	linksAt := func(server int) int {
+		l := s.servers[0].life
+		return l.node.Report(l.now()).StationsAt[server]
+	}
+	held := linksAt(3)
+	s.Weather.Far, s.Weather.FarBy = 3, 120*time.Millisecond
+	if s.wait(4); held == 0 || linksAt(3) > 0 {
+		t.Fatalf("the far server had %d links, and has %d", held, linksAt(3))
+	}
+	if s.wait(30); linksAt(3) > 0 {
+		t.Fatalf("%d links went back to it", linksAt(3))
+	}
+	s.Weather = Calm
+	if s.wait(40); linksAt(3) != held {
+		t.Errorf("it had %d links, and has %d again", held, linksAt(3))
+	}
+}

@@ -14,6 +14,9 @@ type Weather struct {
 	Passage time.Duration
 	// Reach is added to every message between the field and a server, and Span to every one between servers.
 	Reach, Span time.Duration
+	// FarBy is added to every message between server Far and another.
+	Far   int
+	FarBy time.Duration
 	// SensorLoss is the share of signals and reports that never reach their station.
 	SensorLoss float64
 	// Sync is the longest that a disk takes to make a write durable.
@@ -39,7 +42,9 @@ func (w *World) carry(r route, arrive func()) {
 			delay += w.upTo(strayDelay)
 		}
 		if r.from > 0 && r.to > 0 {
-			delay += w.Weather.Span
+			if delay += w.Weather.Span; r.from == w.Weather.Far || r.to == w.Weather.Far {
+				delay += w.Weather.FarBy
+			}
 		} else {
 			delay += w.Weather.Reach
 		}
