@@ -20,6 +20,8 @@ const (
 	fade, faint = 0.7, 0.001
 	// mostTightness is that of an exact question, which would otherwise be infinite.
 	mostTightness = 1e4
+	// mostBytes bounds the accounts, and apart from them what has been heard. A question that finds no room is charged no share.
+	mostBytes, accountBytes = 32 << 20, 256
 )
 
 // Spending is the pushes of each sensor and the other exchanges of each station, as field cost, in a catalog's order.
@@ -35,39 +37,49 @@ type account struct {
 	// latest is of the block that is being charged.
 	latest Use
 	// owed waits for this server's next replies to the question.
-	owed     float64
+	owed float64
+	// question is set only during Charge. Its memory is the catalog's, to count and to free.
 	question *query.Question
-	catalog  *query.Catalog
 }
 
 // Accounts is one server's. Hear may be called at any time, and Charge by one goroutine.
 type Accounts struct {
-	mu    sync.Mutex
-	heard []Uses
+	mu         sync.Mutex
+	heard      []Uses
+	heardBytes int
 
 	byKey map[Key]*account
+	bytes int
 	rates *rates
 }
 
 // Hear takes what another server's Charge returned.
 func (a *Accounts) Hear(uses Uses) {
-	const mostWaiting = 64 // Charge has stopped, with the disk.
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if len(a.heard) < mostWaiting {
-		a.heard = append(a.heard, uses)
+	if a.heardBytes >= mostBytes {
+		return // Charge has stopped, with the disk.
+	}
+	a.heard = append(a.heard, uses)
+	for _, use := range uses {
+		a.heardBytes += use.Key.bytes()
 	}
 }
+
+func (k Key) bytes() int { return accountBytes + len(k.Query) }
 
 // Charge takes what was spent since it was last called, sets the records' SharedCost, and returns what to tell the others.
 func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 	a.mu.Lock()
 	heard := a.heard
-	a.heard = nil
+	a.heard, a.heardBytes = nil, 0
 	a.mu.Unlock()
 	for key, c := range a.byKey {
 		if c.Replies, c.own, c.Tightness = fade*c.Replies, fade*c.own, fade*c.Tightness; c.Replies < faint {
 			delete(a.byKey, key)
+			a.bytes -= key.bytes()
+		} else {
+			c.question = spent.Catalog.Remembered(key.Query, key.SkipOutOfService)
 		}
 	}
 	var asked []*account
@@ -77,7 +89,7 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 		if r.InstantMs == 0 {
 			continue // It was refused without a look at the field.
 		}
-		if c := a.account(Key{r.Query, r.SkipOutOfService}, spent.Catalog); c.question != nil {
+		if c := a.account(Key{r.Query, r.SkipOutOfService}, spent.Catalog); c != nil && c.question != nil {
 			if c.latest.Replies == 0 {
 				asked = append(asked, c)
 			}
@@ -90,8 +102,9 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 	}
 	for _, uses := range append(heard, own) {
 		for _, use := range uses {
-			c := a.account(use.Key, spent.Catalog)
-			c.Replies, c.Tightness = c.Replies+use.Replies, max(c.Tightness, use.Tightness)
+			if c := a.account(use.Key, spent.Catalog); c != nil {
+				c.Replies, c.Tightness = c.Replies+use.Replies, max(c.Tightness, use.Tightness)
+			}
 		}
 	}
 	a.divide(spent)
@@ -103,20 +116,27 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 	for _, c := range asked {
 		c.owed, c.latest = 0, Use{}
 	}
+	for _, c := range a.byKey {
+		c.question = nil
+	}
 	return own
 }
 
-// account has no question if the catalog cannot give it at once. The node has looked up all that are asked.
+// account is nil if there is no room. It has no question if the catalog cannot give it at once. The node has looked up all that are asked.
 func (a *Accounts) account(key Key, catalog *query.Catalog) *account {
 	c := a.byKey[key]
 	if c == nil {
+		if a.bytes+key.bytes() > mostBytes {
+			return nil
+		}
+		a.bytes += key.bytes()
 		if c = (&account{Use: Use{Key: key}}); a.byKey == nil {
 			a.byKey = map[Key]*account{}
 		}
 		a.byKey[key] = c
 	}
-	if c.catalog != catalog || c.question == nil {
-		c.question, c.catalog = catalog.Quickly(key.Query, key.SkipOutOfService), catalog
+	if c.question == nil {
+		c.question = catalog.Quickly(key.Query, key.SkipOutOfService)
 	}
 	return c
 }
@@ -143,7 +163,7 @@ func rounded(cost float64) float64 {
 func (a *Accounts) divide(spent Spending) {
 	claims := map[*query.Set]claim{}
 	for _, c := range a.byKey {
-		if c.claims(spent.Catalog) {
+		if c.claims() {
 			for _, set := range c.question.Sets {
 				claims[set] = claim{claims[set].onPushes + c.Tightness, claims[set].onStations + c.Replies}
 			}
@@ -158,7 +178,7 @@ func (a *Accounts) divide(spent Spending) {
 	a.rates.set(spent, claims)
 	prices := map[*query.Set]claim{}
 	for _, c := range a.byKey {
-		if c.own == 0 || !c.claims(spent.Catalog) {
+		if c.own == 0 || !c.claims() {
 			continue
 		}
 		for _, set := range c.question.Sets {
@@ -172,6 +192,4 @@ func (a *Accounts) divide(spent Spending) {
 	}
 }
 
-func (c *account) claims(catalog *query.Catalog) bool {
-	return c.question != nil && c.catalog == catalog && c.Tightness > 0
-}
+func (c *account) claims() bool { return c.question != nil && c.Tightness > 0 }

@@ -1,6 +1,7 @@
 package costs
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -72,5 +73,30 @@ func TestARareQuestionPaysForTheTimeBetweenItsReplies(t *testing.T) {
 	}
 	if len(accounts.byKey) > 0 {
 		t.Error("a question that is no longer asked is still charged")
+	}
+}
+
+func TestEndlessQuestionsTakeBoundedRoomAndCrowdNoneOut(t *testing.T) {
+	var asker, hearer, stopped Accounts
+	spent, padding := spending(), strings.Repeat(" ", 4000)
+	for block := range 4 {
+		records := []record.Record{asked("max(heat)", 5)}
+		for i := range 3000 {
+			records = append(records, asked(fmt.Sprint("sum(wind) >", padding, 3000*block+i), 0))
+		}
+		uses := asker.Charge(spent, records)
+		wantShares(t, records[:1], 26)
+		hearer.Hear(uses)
+		hearer.Charge(spent, nil)
+		stopped.Hear(uses)
+		stopped.Hear(uses)
+	}
+	for _, a := range []*Accounts{&asker, &hearer} {
+		if len(a.byKey)*len(padding) > mostBytes {
+			t.Errorf("%d accounts are kept", len(a.byKey))
+		}
+	}
+	if len(stopped.heard) > 4 {
+		t.Errorf("%d messages wait", len(stopped.heard))
 	}
 }
