@@ -49,6 +49,25 @@ func TestAnyServerLooksUpAnyReply(t *testing.T) {
 	testtool.Eventually(t, "its record is back", func() bool { return lookUp(1, 2) == nil })
 }
 
+func TestTheHistoryDoesNotClaimTheTimeOfARemovedServer(t *testing.T) {
+	s := newSite(t, 3, false)
+	s.startField()
+	var last record.Record
+	s.do(1, "GET /v1/replies/"+s.ask(3, totalLoad).ID, "", &last)
+	s.stops[3]()
+	testtool.Eventually(t, "server 3 is removed", func() bool { return s.callServer(s.admin, 1, "DELETE /v1/servers/3", "", nil) == nil })
+	for _, n := range []int{1, 2} {
+		var history httpapi.History
+		testtool.Eventually(t, "it is no longer missed", func() bool {
+			s.do(n, "GET /v1/replies", "", &history)
+			return len(history.MissingServers) == 0
+		})
+		if history.KeptFromMs < last.AtMs {
+			t.Errorf("server %d claims the records from %d on, but one of %d is gone", n, history.KeptFromMs, last.AtMs)
+		}
+	}
+}
+
 func TestVouchesAreChargedToTheQuestionThatNeedsThem(t *testing.T) {
 	s := newSite(t, 3, false)
 	s.startField()

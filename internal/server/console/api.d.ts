@@ -117,6 +117,7 @@ interface Gaps {
   kept_from_ms?: number;
   stopped_at_ms?: number;
   damaged?: boolean;
+  undercounted?: boolean;
 }
 
 interface Costs extends Gaps {

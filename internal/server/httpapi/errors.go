@@ -44,7 +44,9 @@ func unavailable(why string) error {
 }
 
 func clusterError(err error) error {
-	switch {
+	switch _, described := errors.AsType[*statusError](err); {
+	case described:
+		return err
 	case errors.Is(err, cluster.ErrNotLeader):
 		return errNoLeader
 	case errors.Is(err, cluster.ErrBusy):

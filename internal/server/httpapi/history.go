@@ -57,11 +57,17 @@ type part[T any] struct {
 
 // fromEveryRecord makes a call of all servers, and returns what those that answered found.
 func fromEveryRecord[T any](h *Handler, r *http.Request, operation string) (found []T, gaps Gaps, _ error) {
-	if len(h.Cluster.Status().Members) == 0 {
+	members := h.Cluster.Status().Members
+	if len(members) == 0 {
 		return nil, gaps, unavailable("this server does not know the others yet")
 	}
 	var mutex sync.Mutex
 	gaps.MissingServers = []int{}
+	for _, removal := range h.Registry.State().Removals {
+		if !isMember(members, removal.Server) { // It took its record along.
+			gaps.KeptFromMs = max(gaps.KeptFromMs, removal.AtMs)
+		}
+	}
 	h.onEveryServer(func(member cluster.MemberStatus) {
 		var p part[T]
 		err := h.readRecord(r.Context(), member.Server, &Call{Operation: operation, Parameters: r.URL.RawQuery}, &p)
@@ -92,23 +98,29 @@ func (h *Handler) showReply(w http.ResponseWriter, r *http.Request, _ *registry.
 		return fail(http.StatusNotFound, "not_found", "%.60q is not the id of a reply", text)
 	}
 	members := h.Cluster.Status().Members
-	if len(members) > 0 && !slices.ContainsFunc(members, func(m cluster.MemberStatus) bool { return m.Server == id.Server() }) {
+	if len(members) > 0 && !isMember(members, id.Server()) {
 		return fail(http.StatusNotFound, "not_found", "that id is of server %d, which is not in this cluster", id.Server())
 	}
-	var found *record.Record
-	if err := h.readRecord(r.Context(), id.Server(), &Call{Operation: findOperation, Name: text}, &found); err != nil {
+	var p part[*record.Record]
+	if err := h.readRecord(r.Context(), id.Server(), &Call{Operation: findOperation, Name: text}, &p); err != nil || p.Coverage.StoppedAtMs != 0 {
 		return fail(http.StatusServiceUnavailable, "unavailable", "server %d made that reply and does not answer, so its record is missing until it returns", id.Server())
 	}
-	if found == nil {
+	if p.Coverage.Damaged {
+		return fail(http.StatusNotFound, "not_found", "server %d cannot find that reply, and some of its record of that time could not be written or read", id.Server())
+	}
+	if p.Found == nil {
 		return fail(http.StatusNotFound, "not_found", "server %d has no record of that reply: it is too old, or was lost in a crash", id.Server())
 	}
-	writeJSON(w, found)
+	writeJSON(w, p.Found)
 	return nil
 }
 
-func (h *Handler) findOwnReply(_ context.Context, call *Call) (any, error) {
+func (h *Handler) findOwnReply(ctx context.Context, call *Call) (any, error) {
 	id, _ := wire.ParseReplyID(call.Name) // The first server has checked it.
-	return h.Record.Find(id), nil
+	ctx, cancel := context.WithTimeout(ctx, searchFor)
+	defer cancel()
+	found, coverage := h.Record.Find(ctx, id)
+	return part[*record.Record]{found, coverage}, nil
 }
 
 func readSearch(rawQuery string) (f record.Filter, limit int, _ error) {

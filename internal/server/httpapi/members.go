@@ -7,9 +7,11 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/server/registry"
 )
 
 // NewServer is the body of PUT /v1/servers/{n}.
@@ -36,7 +38,22 @@ func (h *Handler) addServer(ctx context.Context, call *Call) (any, error) {
 }
 
 func (h *Handler) removeServer(ctx context.Context, call *Call) (any, error) {
-	return h.changeMember(ctx, call, func(n int) error { return h.Cluster.RemoveServer(ctx, n) })
+	return h.changeMember(ctx, call, func(n int) error {
+		// The note comes first, so that no server leaves without one.
+		if _, _, err := h.commit(ctx, call, func(*registry.State) (*registry.Change, error) {
+			if !isMember(h.Cluster.Status().Members, n) {
+				return nil, nil
+			}
+			return &registry.Change{Removal: &registry.Removal{Server: n, AtMs: time.Now().UnixMilli()}}, nil
+		}); err != nil {
+			return err
+		}
+		return h.Cluster.RemoveServer(ctx, n)
+	})
+}
+
+func isMember(members []cluster.MemberStatus, server int) bool {
+	return slices.ContainsFunc(members, func(m cluster.MemberStatus) bool { return m.Server == server })
 }
 
 func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n int) error) (any, error) {

@@ -27,7 +27,16 @@ type span struct {
 	FirstMade, LastMade clock.Time
 }
 
-var noSpan = span{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64}
+var (
+	noSpan = span{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64}
+	// anySpan is that of a segment which could not be read at the start.
+	anySpan = span{0, math.MaxInt64, math.MinInt64, math.MaxInt64}
+)
+
+func (r *Record) span() (span, wire.ReplyID) {
+	id, _ := wire.ParseReplyID(r.ID) // Every reply has been given one.
+	return span{r.AtMs, r.AtMs, id.Made, id.Made}, id
+}
 
 func (s span) with(t span) span {
 	return span{min(s.FromMs, t.FromMs), max(s.UntilMs, t.UntilMs), min(s.FirstMade, t.FirstMade), max(s.LastMade, t.LastMade)}
@@ -59,8 +68,8 @@ func encodeBlock(records []Record) (block []byte, _ span, _ error) {
 	c, covered := columns{Rest: records}, noSpan
 	for i := range records {
 		r := &records[i]
-		id, _ := wire.ParseReplyID(r.ID) // Every reply has been given one.
-		covered = covered.with(span{r.AtMs, r.AtMs, id.Made, id.Made})
+		own, id := r.span()
+		covered = covered.with(own)
 		c.Origin, c.Made, c.Serial = append(c.Origin, int64(id.Origin)), append(c.Made, int64(id.Made)), append(c.Serial, int64(id.Serial))
 		c.AtMs, c.Age, c.Version = append(c.AtMs, r.AtMs), append(c.Age, r.AtMs-r.InstantMs), append(c.Version, int64(r.Version))
 		c.Low, c.High, c.SharedCost = append(c.Low, r.Low), append(c.High, r.High), append(c.SharedCost, r.SharedCost)

@@ -26,6 +26,7 @@ const (
 type Log struct {
 	dir                    string
 	maxBytes, segmentBytes int64
+	openedMs               int64
 	lost                   atomic.Int64
 
 	// adding is never held across I/O, so a slow disk cannot delay a reply.
@@ -33,10 +34,13 @@ type Log struct {
 	waiting      []Record
 	waitingBytes int
 	full         chan struct{}
+	// missed spans the records that found no room to wait.
+	missed span
 
-	// writing is held from taking the waiting records until they can be read from the disk.
-	writing  sync.Mutex
+	// writing is held from taking the waiting records until they can be read from the disk. It is a channel, so that a search can give up.
+	writing  chan struct{}
 	segments []segment
+	next     int
 	// open counts the last segment while that takes more blocks, and is otherwise nil.
 	open *Tally
 	// spare is the last block's memory, for the next but one.
@@ -51,12 +55,14 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), searching: make(chan struct{}, 1), full: make(chan struct{}, 1)}
-	var err error
-	if l.segments, err = loadSegments(dir); err != nil {
-		slog.Warn("cannot read all of the record of replies", "cause", err)
+	segments, next, err := loadSegments(dir)
+	if err != nil {
+		return nil, err
 	}
-	return l, nil
+	return &Log{
+		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), openedMs: time.Now().UnixMilli(), segments: segments, next: next,
+		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
+	}, nil
 }
 
 // Add never waits. If the disk has fallen too far behind, the record is lost and counted.
@@ -67,6 +73,8 @@ func (l *Log) Add(r *Record) {
 	l.adding.Lock()
 	defer l.adding.Unlock()
 	if l.waitingBytes >= mostWaitingBytes {
+		own, _ := r.span()
+		l.missed = l.missed.with(own)
 		l.lost.Add(int64(1 + r.Repeats))
 		return
 	}
@@ -101,11 +109,11 @@ func (l *Log) Run(ctx context.Context, complete func([]Record)) {
 }
 
 func (l *Log) write(complete func([]Record)) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
 	l.adding.Lock()
-	records := l.waiting
-	l.waiting, l.waitingBytes = l.spare, 0
+	records, missed := l.waiting, l.missed
+	l.waiting, l.waitingBytes, l.missed = l.spare, 0, noSpan
 	l.adding.Unlock()
 	// The next but one can use this block's memory, unless that is left from a flood.
 	defer func() {
@@ -114,31 +122,66 @@ func (l *Log) write(complete func([]Record)) error {
 			l.spare = records[:0]
 		}
 	}()
-	if complete(records); len(records) == 0 {
-		return nil
+	var err error
+	if complete(records); len(records) > 0 {
+		var unwritten span
+		unwritten, err = l.store(records)
+		missed = missed.with(unwritten)
 	}
-	if l.open == nil {
-		next := segment{dir: l.dir, span: noSpan}
-		if n := len(l.segments); n > 0 {
-			next.number = l.segments[n-1].number + 1
-		}
-		l.segments, l.open = append(l.segments, next), new(Tally)
-	}
-	l.open.count(records)
-	s := &l.segments[len(l.segments)-1]
-	block, covered, err := encodeBlock(records)
-	if err == nil {
-		err = s.append(block, covered)
-	}
-	if err != nil {
-		l.lost.Add(int64(len(records)))
-	}
-	// Nothing after a torn block could be read.
-	if err != nil || s.bytes >= l.segmentBytes {
-		err = errors.Join(err, s.writeSummary(l.open.Summary()))
-		l.open = nil
+	if missed != noSpan {
+		err = errors.Join(err, l.noteGap(missed))
 	}
 	return errors.Join(err, l.trim())
+}
+
+func (l *Log) last() *segment { return &l.segments[len(l.segments)-1] }
+
+func (l *Log) addSegment() {
+	l.segments, l.next = append(l.segments, segment{dir: l.dir, number: l.next, span: noSpan}), l.next+1
+}
+
+// store counts the records only once they are written.
+func (l *Log) store(records []Record) (unwritten span, _ error) {
+	if l.open == nil {
+		l.addSegment()
+		l.open = new(Tally)
+	}
+	var counted Tally
+	counted.count(records)
+	block, covered, err := encodeBlock(records)
+	if err == nil {
+		err = l.last().append(block, covered)
+	}
+	if err != nil {
+		l.lost.Add(int64(counted.total.Costs.All.Replies))
+		return covered, err
+	}
+	if l.open.merge(&counted); l.last().bytes >= l.segmentBytes {
+		err = l.closeSegment()
+	}
+	return noSpan, err
+}
+
+func (l *Log) closeSegment() error {
+	total := l.open
+	if l.open = nil; total == nil {
+		return nil
+	}
+	s := l.last()
+	if s.bytes == 0 {
+		l.segments = l.segments[:len(l.segments)-1]
+		return s.remove()
+	}
+	return s.writeSummary(total)
+}
+
+// noteGap keeps one gap for a whole run of losses.
+func (l *Log) noteGap(missed span) error {
+	err := l.closeSegment()
+	if len(l.segments) == 0 || l.last().bytes > 0 {
+		l.addSegment()
+	}
+	return errors.Join(err, l.last().widenGap(missed))
 }
 
 func (l *Log) trim() error {
@@ -162,22 +205,42 @@ type view struct {
 	// open is the last segment's summary, if that has no file yet.
 	open    *Summary
 	waiting []Record
+	missed  span
 }
 
-func (l *Log) view(summarize bool, keep func(*Record) bool) view {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+// view reports false if a write to the disk outlasts ctx.
+func (l *Log) view(ctx context.Context, summarize bool, keep func(*Record) bool) (view, bool) {
+	if !acquire(ctx, l.writing) {
+		return view{}, false
+	}
+	defer func() { <-l.writing }()
 	v := view{segments: slices.Clone(l.segments)}
 	if summarize && l.open != nil {
-		v.open = l.open.Summary()
+		v.open = l.open.part(mostHeldBytes)
 	}
 	l.adding.Lock()
 	waiting := l.waiting // Add only appends.
+	v.missed = l.missed
 	l.adding.Unlock()
 	for i := range waiting {
 		if keep(&waiting[i]) {
 			v.waiting = append(v.waiting, waiting[i])
 		}
 	}
-	return v
+	return v, true
+}
+
+// acquire takes a lock that is free even if ctx has ended.
+func acquire(ctx context.Context, lock chan<- struct{}) bool {
+	select {
+	case lock <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case lock <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

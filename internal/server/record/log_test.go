@@ -56,7 +56,8 @@ func fill(t *testing.T, dir string, maxBytes int64, records []Record) *Log {
 
 func find(l *Log, r *Record) *Record {
 	id, _ := wire.ParseReplyID(r.ID)
-	return l.Find(id)
+	found, _ := l.Find(context.Background(), id)
+	return found
 }
 
 func TestEveryRecordComesBackAsItWas(t *testing.T) {
@@ -140,7 +141,7 @@ func TestASearchThatRunsOutOfTimeSaysWhere(t *testing.T) {
 
 func TestAStuckDiskCostsRecordsAndNotMemory(t *testing.T) {
 	l, r := testtool.MustGet(Open(t.TempDir(), 1<<30)), Record{Reply: Reply{Query: string(make([]byte, 1<<20))}}
-	l.writing.Lock()
+	l.writing <- struct{}{}
 	for range 100 {
 		l.Add(&r)
 	}

@@ -5,26 +5,31 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/wire"
 )
 
-// Find gives the record of one reply, or nil.
-func (l *Log) Find(id wire.ReplyID) *Record {
+// Find gives the record of one reply, or nil and what it could not see.
+func (l *Log) Find(ctx context.Context, id wire.ReplyID) (_ *Record, c Coverage) {
 	text := id.String()
 	mayHold := func(s span) bool { return s.FirstMade <= id.Made && id.Made <= s.LastMade }
-	v := l.view(false, func(r *Record) bool { return r.ID == text })
-	if len(v.waiting) > 0 {
-		return &v.waiting[0]
+	v, ok := l.view(ctx, false, func(r *Record) bool { return r.ID == text })
+	if !ok {
+		return nil, stoppedAt(math.MaxInt64)
 	}
+	if len(v.waiting) > 0 {
+		return &v.waiting[0], c
+	}
+	c.Damaged = mayHold(v.missed)
 	for _, s := range slices.Backward(v.segments) {
-		for records := range s.read(mayHold, nil, new(bool)) {
+		for records := range s.read(mayHold, nil, &c.Damaged) {
 			if i := slices.IndexFunc(records, func(r Record) bool { return r.ID == text }); i >= 0 {
-				return &records[i]
+				return &records[i], Coverage{}
 			}
 		}
 	}
-	return nil
+	return nil, c
 }
 
 // read yields the records of each block that is wanted, newest block first, and sets damaged if it cannot read one.
@@ -33,7 +38,7 @@ func (s *segment) read(wanted func(span) bool, words []string, damaged *bool) it
 		if !wanted(s.span) {
 			return
 		}
-		blocks, whole := s.blocks()
+		blocks, whole, _ := s.blocks() // It is not whole then.
 		*damaged = *damaged || !whole
 		for _, b := range slices.Backward(blocks) {
 			if !wanted(b.span) {
@@ -51,11 +56,11 @@ func (f *Filter) overlaps(s span) bool { return f.FromMs <= s.UntilMs && s.FromM
 
 // Coverage says what a search could not see.
 type Coverage struct {
-	// KeptFromMs is the time of the oldest record that is kept, or 0 if there is none.
+	// KeptFromMs is the time of the oldest record that is kept or, if there is none, that from which one would have been.
 	KeptFromMs int64 `json:"kept_from_ms,omitempty"`
 	// StoppedAtMs is set if the search ran out of time or room. Nothing before it was looked at.
 	StoppedAtMs int64 `json:"stopped_at_ms,omitempty"`
-	// Damaged says that some records could not be read, as after a loss of power.
+	// Damaged says that some records could not be written or read, as with a full disk or after a loss of power.
 	Damaged bool `json:"damaged,omitempty"`
 }
 
@@ -64,22 +69,33 @@ func (c Coverage) With(d Coverage) Coverage {
 	return Coverage{max(c.KeptFromMs, d.KeptFromMs), max(c.StoppedAtMs, d.StoppedAtMs), c.Damaged || d.Damaged}
 }
 
+// stoppedAt is that of a search which saw nothing.
+func stoppedAt(untilMs int64) Coverage {
+	return Coverage{StoppedAtMs: min(untilMs, time.Now().UnixMilli())}
+}
+
+// keptFromMs allows for a server whose disk was replaced, and one that records nothing.
+func (l *Log) keptFromMs(v *view) int64 {
+	switch {
+	case l.maxBytes == 0:
+		return time.Now().UnixMilli()
+	case len(v.segments) == 0:
+		return l.openedMs
+	}
+	return v.segments[0].span.FromMs
+}
+
 // eachSegment visits those that the filter overlaps, newest first, until visit reports false or ctx ends.
 func (l *Log) eachSegment(ctx context.Context, v *view, f *Filter, c *Coverage, visit func(s *segment, last bool) bool) {
-	if len(v.segments) == 0 {
-		return
-	}
-	if oldest := v.segments[0].span; oldest != noSpan {
-		c.KeptFromMs = oldest.FromMs
-	}
-	select {
-	case l.searching <- struct{}{}:
+	c.KeptFromMs, c.Damaged = l.keptFromMs(v), f.overlaps(v.missed)
+	if acquire(ctx, l.searching) {
 		defer func() { <-l.searching }()
-	case <-ctx.Done():
 	}
 	for i, s := range slices.Backward(v.segments) {
 		switch {
 		case !f.overlaps(s.span):
+		case ctx.Err() != nil && s.span == anySpan:
+			c.Damaged = true
 		case ctx.Err() != nil:
 			c.StoppedAtMs = min(s.span.UntilMs, f.UntilMs)
 			return
@@ -94,7 +110,11 @@ const maxFoundBytes = 8 << 20
 
 // Search gives the newest records that the filter takes, newest first.
 func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, c Coverage) {
-	v, room := l.view(false, f.takes), maxFoundBytes
+	v, ok := l.view(ctx, false, f.takes)
+	if !ok {
+		return nil, stoppedAt(f.UntilMs)
+	}
+	room := maxFoundBytes
 	take := func(records []Record) (more bool) {
 		for i := len(records) - 1; i >= 0 && len(found) < limit; i-- {
 			if !f.takes(&records[i]) {
@@ -123,15 +143,18 @@ func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, 
 	return found, c
 }
 
-// Since adds up the replies from that time on. It decodes only the segment in which that time lies.
+// Since adds up the replies from that time on, for a Tally of all servers. It decodes only the segment in which that time lies, and damaged ones.
 func (l *Log) Since(ctx context.Context, fromMs int64) (_ *Summary, c Coverage) {
 	f := Filter{FromMs: fromMs, UntilMs: math.MaxInt64}
-	v := l.view(true, f.takes)
 	var total Tally
+	v, ok := l.view(ctx, true, f.takes)
+	if !ok {
+		return total.Summary(), stoppedAt(f.UntilMs)
+	}
 	total.count(v.waiting)
 	l.eachSegment(ctx, &v, &f, &c, func(s *segment, last bool) bool {
 		var saved Summary
-		switch whole := fromMs <= s.span.FromMs; {
+		switch whole := fromMs <= s.span.FromMs && !s.damaged && s.span != anySpan; {
 		case whole && last && v.open != nil:
 			total.Add(v.open)
 		case whole && s.readSummary(&saved) == nil:
@@ -143,5 +166,5 @@ func (l *Log) Since(ctx context.Context, fromMs int64) (_ *Summary, c Coverage) 
 		}
 		return true
 	})
-	return total.Summary(), c
+	return total.part(mostHeldBytes), c
 }

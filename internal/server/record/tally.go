@@ -2,14 +2,9 @@ package record
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"halden.example/bracket/api"
 )
-
-// maxRanked bounds each list in a summary.
-const maxRanked = 200
 
 // Count is the refusals that one cause, station, sensor or client had a part in.
 type Count struct {
@@ -29,6 +24,8 @@ type Refusals struct {
 	Stations []Count `json:"stations"`
 	Sensors  []Count `json:"sensors"`
 	Clients  []Count `json:"clients"`
+	// Undercounted says that there were too many names to count them all, so the lists' figures may be too low.
+	Undercounted bool `json:"undercounted,omitempty"`
 }
 
 // Cost is the field cost that one question or client caused.
@@ -51,6 +48,8 @@ type Costs struct {
 	All       Cost   `json:"all"`
 	Questions []Cost `json:"questions"`
 	Clients   []Cost `json:"clients"`
+	// Undercounted is as in Refusals.
+	Undercounted bool `json:"undercounted,omitempty"`
 }
 
 // Summary is what is known of some replies without reading them.
@@ -100,6 +99,7 @@ func blocker(name string, refusals, among int) Count {
 func (t *Tally) Add(s *Summary) {
 	if r := &s.Refusals; r.Refusals > 0 {
 		t.addRefusals(r.FromMs, r.UntilMs, r.Refusals)
+		t.total.Refusals.Undercounted = t.total.Refusals.Undercounted || r.Undercounted
 		t.causes.add(r.Causes...)
 		t.stations.add(r.Stations...)
 		t.sensors.add(r.Sensors...)
@@ -107,10 +107,13 @@ func (t *Tally) Add(s *Summary) {
 	}
 	if c := &s.Costs; c.All.Replies > 0 {
 		t.addReplies(c.FromMs, c.UntilMs, c.All)
+		t.total.Costs.Undercounted = t.total.Costs.Undercounted || c.Undercounted
 		t.questions.add(c.Questions...)
 		t.clients.add(c.Clients...)
 	}
 }
+
+func (t *Tally) merge(u *Tally) { t.Add(u.part(mostHeldBytes)) }
 
 func (t *Tally) addRefusals(fromMs, untilMs int64, n int) {
 	r := &t.total.Refusals
@@ -122,49 +125,24 @@ func (t *Tally) addReplies(fromMs, untilMs int64, cost Cost) {
 	c.FromMs, c.UntilMs, c.All = min(cmp.Or(c.FromMs, fromMs), fromMs), max(c.UntilMs, untilMs), cost.plus(c.All)
 }
 
-// Summary ranks what has been added.
-func (t *Tally) Summary() *Summary {
+// Summary ranks what has been added, for a report. Its lists are short, so it must not be added to anything.
+func (t *Tally) Summary() *Summary { return t.ranked(0) }
+
+// part is for adding to others. What its lists have no room for is then missing from the sum.
+func (t *Tally) part(listBytes int) *Summary {
+	s := t.ranked(listBytes)
+	r, c := &s.Refusals, &s.Costs
+	r.Undercounted = r.Undercounted || len(r.Stations) < len(t.stations.byName) || len(r.Sensors) < len(t.sensors.byName) || len(r.Clients) < len(t.refused.byName)
+	c.Undercounted = c.Undercounted || len(c.Questions) < len(t.questions.byName) || len(c.Clients) < len(t.clients.byName)
+	return s
+}
+
+func (t *Tally) ranked(listBytes int) *Summary {
 	s := t.total
-	r := &s.Refusals
-	r.Causes, r.Stations, r.Sensors, r.Clients = t.causes.top(), t.stations.top(), t.sensors.top(), t.refused.top()
-	s.Costs.Questions, s.Costs.Clients = t.questions.top(), t.clients.top()
+	r, c := &s.Refusals, &s.Costs
+	r.Causes, r.Stations, r.Sensors, r.Clients = t.causes.top(listBytes), t.stations.top(listBytes), t.sensors.top(listBytes), t.refused.top(listBytes)
+	c.Questions, c.Clients = t.questions.top(listBytes), t.clients.top(listBytes)
+	r.Undercounted = r.Undercounted || t.stations.cut || t.sensors.cut || t.refused.cut
+	c.Undercounted = c.Undercounted || t.questions.cut || t.clients.cut
 	return &s
-}
-
-type ranked[T any] interface {
-	name() string
-	plus(T) T
-	// compare is negative if this is the more telling.
-	compare(T) int
-}
-
-func (c Count) name() string       { return c.Name }
-func (c Count) plus(d Count) Count { return Count{c.Name, c.Refusals + d.Refusals, c.Alone + d.Alone} }
-func (c Count) compare(d Count) int {
-	return cmp.Or(cmp.Compare(d.Alone, c.Alone), cmp.Compare(d.Refusals, c.Refusals), cmp.Compare(c.Name, d.Name))
-}
-
-func (c Cost) name() string { return c.Name }
-func (c Cost) plus(d Cost) Cost {
-	return Cost{c.Name, c.Replies + d.Replies, c.Probes + d.Probes, c.Shared + d.Shared}
-}
-func (c Cost) compare(d Cost) int {
-	return cmp.Or(cmp.Compare(d.Total(), c.Total()), cmp.Compare(d.Replies, c.Replies), cmp.Compare(c.Name, d.Name))
-}
-
-type ranking[T ranked[T]] map[string]T
-
-func (r *ranking[T]) add(more ...T) {
-	if *r == nil {
-		*r = ranking[T]{}
-	}
-	for _, m := range more {
-		(*r)[m.name()] = m.plus((*r)[m.name()])
-	}
-}
-
-func (r ranking[T]) top() []T {
-	list := slices.AppendSeq([]T{}, maps.Values(r))
-	slices.SortFunc(list, T.compare)
-	return list[:min(len(list), maxRanked)]
 }

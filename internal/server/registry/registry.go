@@ -35,6 +35,8 @@ type State struct {
 	Revoked []string
 	// Questions is sorted by name.
 	Questions []api.Standing
+	// Removals has the latest of each server that was ever to be removed.
+	Removals []Removal
 
 	byHash map[Hash]*Token
 }
@@ -69,6 +71,13 @@ type Change struct {
 	// PutQuestions adds standing questions, or replaces those of the same names.
 	PutQuestions   []api.Standing
 	RemoveQuestion string
+	Removal        *Removal
+}
+
+// Removal says when a server was to leave the cluster, with its record of replies, in Unix milliseconds.
+type Removal struct {
+	Server int
+	AtMs   int64
 }
 
 // Mark has an empty reason for a sensor that returns to service.
@@ -86,6 +95,7 @@ type snapshot struct {
 	Revoked                                []string
 	Questions                              []api.Standing
 	Rosters                                inventory.Rosters
+	Removals                               []Removal
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -158,7 +168,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters()})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -196,6 +206,9 @@ func (s *State) after(data []byte) (State, error) {
 	next.Revision++
 	next.LastChange = c.ID
 	next.Questions = s.questionsAfter(&c)
+	if c.Removal != nil {
+		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
+	}
 	if len(c.Revoked) > 0 {
 		next.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Revoked, c.Revoked))))
 	}
@@ -249,7 +262,7 @@ func restore(data []byte) (State, error) {
 	}
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
-		Revoked: s.Revoked, Questions: s.Questions,
+		Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 	}, err

@@ -16,7 +16,7 @@ func PrintGaps(g httpapi.Gaps, from time.Time) {
 		fmt.Printf("Servers %v did not answer, so their replies are missing until they return.\n", g.MissingServers)
 	}
 	if g.Damaged {
-		fmt.Println("Some records are damaged, as by a loss of power, and are left out.")
+		fmt.Println("Some records are damaged or were never written, as with a loss of power or a full disk, and are left out.")
 	}
 	if g.StoppedAtMs != 0 {
 		fmt.Printf("There was time or room to look back only to %s.\n", DateText(g.StoppedAtMs))

@@ -25,6 +25,7 @@ func (c *costsCommand) print(costs *record.Costs) {
 	rate := func(total float64) string { return fmt.Sprintf("%.1f", total/seconds) }
 	fmt.Printf("%d replies, from %s to %s, caused a field cost of %s a second.\n",
 		costs.All.Replies, cli.DateText(costs.FromMs), cli.DateText(costs.UntilMs), rate(costs.All.Total()))
+	printUndercount(costs.Undercounted)
 	row := func(c record.Cost) []any {
 		return []any{rate(c.Total()), rate(c.Probes), rate(c.Shared), c.Replies, c.Name}
 	}

@@ -32,6 +32,12 @@ func (f *sinceFlags) report(ctx context.Context, path string, into any, gaps *ht
 	return nil
 }
 
+func printUndercount(undercounted bool) {
+	if undercounted {
+		fmt.Println("There were too many names to count them all, so the figures below may be too low.")
+	}
+}
+
 type refusalsCommand struct{ sinceFlags }
 
 func (c *refusalsCommand) Run(ctx context.Context) error {
@@ -45,6 +51,7 @@ func (c *refusalsCommand) print(r *record.Refusals) {
 		return
 	}
 	fmt.Printf("%d refusals, from %s to %s.\n", r.Refusals, cli.DateText(r.FromMs), cli.DateText(r.UntilMs))
+	printUndercount(r.Undercounted)
 	if len(r.Stations) > 0 && r.Stations[0].Alone > 0 {
 		fmt.Printf("Repair station %q first: it alone blocked %d of them.\n", r.Stations[0].Name, r.Stations[0].Alone)
 	}

@@ -30,11 +30,12 @@ export async function showRankings(status) {
 }
 
 /** @param {Gaps} gaps */
-function gapsOf({ missing_servers, damaged, stopped_at_ms, kept_from_ms = 0 }) {
+function gapsOf({ missing_servers, damaged, undercounted, stopped_at_ms, kept_from_ms = 0 }) {
   const time = (/** @type {number} */ ms) => new Date(ms).toLocaleTimeString();
   return [
     missing_servers.length > 0 && `Those of server ${missing_servers.join(", ")} are missing until it returns.`,
     damaged && "Some records are damaged, and are left out.",
+    undercounted && "There were too many names to count them all, so figures may be too low.",
     stopped_at_ms ? `There was time to look back only to ${time(stopped_at_ms)}.` :
       kept_from_ms > Date.now() - SINCE_MS && `Not every server's record reaches back before ${time(kept_from_ms)}.`,
   ].filter(Boolean);

@@ -1,0 +1,129 @@
+package record
+
+import (
+	"context"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/wire"
+)
+
+func put(l *Log, records []Record) error {
+	for i := range records {
+		l.Add(&records[i])
+	}
+	return l.write(func([]Record) {})
+}
+
+// wantSeen checks a search and a sum of the night from that millisecond on.
+func wantSeen(t *testing.T, l *Log, from int64, replies int, damaged bool) {
+	t.Helper()
+	found, searched := l.Search(t.Context(), Filter{FromMs: midnight + from, UntilMs: math.MaxInt64}, math.MaxInt)
+	sum, summed := l.Since(t.Context(), midnight+from)
+	if len(found) != replies || sum.Costs.All.Replies != replies || searched.Damaged != damaged || summed.Damaged != damaged {
+		t.Errorf("from %d: found %d with %+v and counted %d with %+v, want %d and damaged %v", from, len(found), searched, sum.Costs.All.Replies, summed, replies, damaged)
+	}
+}
+
+func TestAPassingReadErrorHidesNothing(t *testing.T) {
+	dir, records := t.TempDir(), night(100)
+	testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<30)), records))
+	// The link is as long as the file, and leads to what cannot be read.
+	file, aside, target := filepath.Join(dir, "0000000000"+blocksSuffix), filepath.Join(dir, "aside"), "."
+	for int64(len(target)) < testtool.MustGet(os.Stat(file)).Size() {
+		target += "/"
+	}
+	testtool.Must(t, os.Rename(file, aside))
+	testtool.Must(t, os.Symlink(target, file))
+	l := testtool.MustGet(Open(dir, 1<<30))
+	wantSeen(t, l, 0, 0, true)
+	id, _ := wire.ParseReplyID(records[0].ID)
+	if _, coverage := l.Find(t.Context(), id); !coverage.Damaged {
+		t.Error("a reply that cannot be read is called unknown")
+	}
+	testtool.Must(t, os.Rename(aside, file))
+	wantSeen(t, l, 0, 100, false)
+	wantSeen(t, testtool.MustGet(Open(dir, 1<<30)), 0, 100, false)
+}
+
+func TestASummaryOfNothingIsMadeAgain(t *testing.T) {
+	dir := t.TempDir()
+	testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<30)), night(100)))
+	testtool.Must(t, (&segment{dir: dir, span: noSpan}).writeSummary(new(Tally)))
+	wantSeen(t, testtool.MustGet(Open(dir, 1<<30)), 0, 100, false)
+}
+
+func TestWhatCouldNotBeWrittenIsAGap(t *testing.T) {
+	dir, records := t.TempDir(), night(500)
+	l := testtool.MustGet(Open(dir, 1<<30))
+	testtool.Must(t, put(l, records[:100]))
+	testtool.Must(t, l.closeSegment())
+	for block := range slices.Chunk(records[100:400], 100) {
+		testtool.Must(t, os.Symlink("/dev/full", (&segment{dir: dir, number: l.next}).path(blocksSuffix)))
+		if put(l, block) == nil {
+			t.Fatal("the disk is not full")
+		}
+	}
+	testtool.Must(t, put(l, records[400:]))
+	if len(l.segments) != 3 || l.Lost() != 300 {
+		t.Errorf("%d replies are lost, among %d segments", l.Lost(), len(l.segments))
+	}
+	for _, l := range []*Log{l, testtool.MustGet(Open(dir, 1<<30))} {
+		wantSeen(t, l, 0, 200, true)
+		wantSeen(t, l, 399, 100, true)
+		wantSeen(t, l, 400, 100, false)
+		if _, coverage := l.Search(t.Context(), Filter{UntilMs: midnight + 99}, 1000); coverage.Damaged {
+			t.Error("the time before the gap is called damaged")
+		}
+	}
+}
+
+func TestALostEndWithNoSummaryReachesToTheFilesLastChange(t *testing.T) {
+	for _, left := range []string{"", "torn"} {
+		dir := t.TempDir()
+		testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<30)), night(100)))
+		file := filepath.Join(dir, "0000000001"+blocksSuffix)
+		testtool.Must(t, os.WriteFile(file, []byte(left), 0o600))
+		testtool.Must(t, os.Chtimes(file, time.Time{}, time.UnixMilli(midnight+5000)))
+		for range 2 {
+			l := testtool.MustGet(Open(dir, 1<<30))
+			wantSeen(t, l, 0, 100, true)
+			wantSeen(t, l, 4000, 0, true)
+			wantSeen(t, l, 6000, 0, false)
+		}
+	}
+}
+
+func TestWhatFoundNoRoomToWaitIsAGap(t *testing.T) {
+	l, records := testtool.MustGet(Open(t.TempDir(), 1<<30)), night(2)
+	l.waitingBytes = mostWaitingBytes
+	l.Add(&records[1])
+	wantSeen(t, l, 1, 0, true)
+	testtool.Must(t, put(l, nil))
+	wantSeen(t, l, 1, 0, true)
+}
+
+func TestALookUpGivesUpOnAStuckDisk(t *testing.T) {
+	l := fill(t, t.TempDir(), 1<<30, night(1000))
+	l.writing <- struct{}{}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, one := l.Find(ctx, wire.ReplyID{})
+	_, searched := l.Search(ctx, Filter{UntilMs: math.MaxInt64}, 1)
+	if _, summed := l.Since(ctx, 0); one.StoppedAtMs == 0 || searched.StoppedAtMs == 0 || summed.StoppedAtMs == 0 {
+		t.Errorf("got %+v, %+v and %+v", one, searched, summed)
+	}
+}
+
+func TestAnEmptyRecordDoesNotClaimThePast(t *testing.T) {
+	for _, bound := range []int64{0, 1 << 20} {
+		if _, coverage := testtool.MustGet(Open(t.TempDir(), bound)).Since(t.Context(), 0); coverage.KeptFromMs == 0 {
+			t.Errorf("with a bound of %d: %+v", bound, coverage)
+		}
+	}
+}
