@@ -133,7 +133,7 @@ type Reply struct {
 // MaxBlockers keeps a refusal small when a whole region is cut off.
 const MaxBlockers = 100
 
-// BlockedStation groups a refusal's blockers.
+// BlockedStation groups a refusal's blockers. Up to MaxBlockers stations are listed, and one whose sensors found no room in Blockers has none.
 type BlockedStation struct {
 	Station  string   `json:"station"`
 	Sensors  []string `json:"sensors"`

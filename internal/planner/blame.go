@@ -15,18 +15,12 @@ func (p *replier) blockers(groups []api.Group) *api.Reply {
 	p.blamed = groups
 	r, a := p.round, p.round.lane.arithmetic
 	p.blame = &api.Reply{Reason: api.TooSlow}
-	for i := 0; i < len(r.groups) && len(p.blame.Blockers) < api.MaxBlockers; i++ {
+	for i := 0; i < len(r.groups) && len(p.blame.BlockedStations) < api.MaxBlockers; i++ {
 		if groups != nil && groups[i].Status == api.Answer {
 			continue
 		}
 		g := &r.groups[i]
-		p.eachHeldUp(p.now, r, g, func(s *setting, sensor int32, term interval.Interval, o *status) bool {
-			// What is still on its way at the deadline has blocked too.
-			if (o.blocks() || a.expected(sensor, term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
-				p.blameSensor(s, sensor, o)
-			}
-			return len(p.blame.Blockers) < api.MaxBlockers
-		})
+		p.blameGroup(g)
 		if g.total.unreachable > 0 && len(p.blame.Blockers) > 0 {
 			p.blame.Reason = api.Unreachable
 		}
@@ -38,6 +32,35 @@ func (p *replier) blockers(groups []api.Group) *api.Reply {
 	return p.blame
 }
 
+// blameGroup goes on when the list of sensors is full, with the first blocker of each further station.
+// Otherwise one large station would seem to block alone.
+func (p *replier) blameGroup(g *group) {
+	a, blame := p.round.lane.arithmetic, p.blame
+	hasRoom := func() bool { return len(blame.Blockers) < api.MaxBlockers }
+	visit := func(s *setting, sensor int32, term interval.Interval, o *status) bool {
+		// What is still on its way at the deadline has blocked too.
+		if (o.blocks() || a.expected(sensor, term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+			p.blameSensor(s, sensor, o)
+			return hasRoom()
+		}
+		return true
+	}
+	parts, listed := appendParts(p.visited[:0], g, heldUp), int32(-1)
+	for i := 0; i < len(parts) && len(blame.BlockedStations) < api.MaxBlockers; i++ {
+		station := g.parts[parts[i].part].station
+		if !hasRoom() && (station == listed || p.placeOf(p.store.Inventory.Stations[station].Name) >= 0) {
+			listed = station
+			continue
+		}
+		p.visitParts(p.now, p.round, g, parts[i:i+1], visit)
+	}
+	p.visited = parts
+}
+
+func (p *replier) placeOf(station string) int {
+	return slices.IndexFunc(p.blame.BlockedStations, func(b api.BlockedStation) bool { return b.Station == station })
+}
+
 func (p *replier) blameSensor(s *setting, sensor int32, o *status) {
 	blame := p.blame
 	// A silent sensor is only late until it counts as unreachable.
@@ -45,14 +68,15 @@ func (p *replier) blameSensor(s *setting, sensor int32, o *status) {
 		blame.Reason = api.Unreachable
 	}
 	row := &p.store.Inventory.Sensors[sensor]
-	blame.Blockers = append(blame.Blockers, row.ID)
-	at := slices.IndexFunc(blame.BlockedStations, func(b api.BlockedStation) bool { return b.Station == row.Station })
+	at := p.placeOf(row.Station)
 	if at < 0 {
 		at = len(blame.BlockedStations)
-		blame.BlockedStations = append(blame.BlockedStations, api.BlockedStation{Station: row.Station})
+		blame.BlockedStations = append(blame.BlockedStations, api.BlockedStation{Station: row.Station, Sensors: []string{}})
 	}
 	station := &blame.BlockedStations[at]
-	station.Sensors = append(station.Sensors, row.ID)
+	if len(blame.Blockers) < api.MaxBlockers {
+		blame.Blockers, station.Sensors = append(blame.Blockers, row.ID), append(station.Sensors, row.ID)
+	}
 	if o.blocks() {
 		station.SilentMs = max(station.SilentMs, s.now.Sub(o.silentSince).Milliseconds())
 	}

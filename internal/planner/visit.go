@@ -38,8 +38,10 @@ func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit visito
 
 // eachHeldUp visits those that blocked, or were awaited, when they were last read.
 func (p *Planner) eachHeldUp(now clock.Time, r *round, g *group, visit visitor) {
-	p.visitParts(now, r, g, appendParts(p.visited[:0], g, func(t *partTally) memberMask { return t.heldUp }), visit)
+	p.visitParts(now, r, g, appendParts(p.visited[:0], g, heldUp), visit)
 }
+
+func heldUp(t *partTally) memberMask { return t.heldUp }
 
 func appendParts(parts []partMembers, g *group, wanted func(*partTally) memberMask) []partMembers {
 	for _, tallies := range [...][]partTally{g.loose, g.open} {
