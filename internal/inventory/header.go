@@ -37,7 +37,7 @@ type heading struct {
 }
 
 func readHeading(text string) heading {
-	text = strings.ToLower(tidy(text))
+	text = strings.ToLower(Tidy(text))
 	if rest, marked := strings.CutPrefix(text, labelMark); marked && columnName(rest) != "" {
 		return heading{name: columnName(rest), marked: true}
 	}

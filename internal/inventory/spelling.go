@@ -13,8 +13,8 @@ func Invisible(r rune) bool {
 	return r != ' ' && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Z, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 }
 
-// tidy removes what comes along when a cell is pasted from a web page or a PDF.
-func tidy(cell string) string {
+// Tidy removes what comes along when a cell is pasted from a web page or a PDF.
+func Tidy(cell string) string {
 	if isPlain(cell) || !utf8.ValidString(cell) { // The latter is refused later, by name.
 		return cell
 	}

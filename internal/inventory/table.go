@@ -138,7 +138,7 @@ func tidyCell(field, cell string) string {
 	if field == fieldSource {
 		return strings.TrimFunc(cell, func(r rune) bool { return r == ' ' || Invisible(r) }) // A node's id is the device's to spell.
 	}
-	return tidy(cell)
+	return Tidy(cell)
 }
 
 func (t *table) parseCell(column int, cell string) error {

@@ -178,7 +178,9 @@ func reports(values []float64, band float64) (n int) {
 func usualGap(readings []reading, length time.Duration) time.Duration {
 	gaps := []time.Duration{length}
 	for i := 1; i < len(readings); i++ {
-		gaps = append(gaps, readings[i].at-readings[i-1].at)
+		if gap := readings[i].at - readings[i-1].at; gap > 0 {
+			gaps = append(gaps, gap)
+		}
 	}
 	return median(gaps)
 }

@@ -29,6 +29,10 @@ func TestEveryFormOfAnExportReadsAlike(t *testing.T) {
 		"wide":            "Timestamp (UTC),a,b,z\n2027-01-06T23:59:59Z,1.5,2,\n2027-01-07T01:00:01.000+01:00,I/O Timeout,,1\n",
 		"German":          "\ufeffBericht\r\n\r\nDate;Time;z;b;a\r\n06.01.2027;23:59:59;;2;1,5\r\n07.01.2027;00:00:01;1;;NaN\r\n;;;;\r\n",
 		"American":        "time\ta\tb\tz\n1/13/2027 11:59:59 PM\t1.5\t2\n1/14/2027 12:00:01 AM\tBad\t\t1\n",
+		"pasted tag":      strings.ReplaceAll(long, ",b,", ",b\u200b,"),
+		"one zone":        "time,a,b,z\n2027-01-06 23:59:59 NZDT,1.5,2\n2027-01-07 00:00:01 NZDT,Bad,,1\n",
+		"OPC Classic":     "tag,time,value,quality\na,1799280001,7,0\nz,1799280001,1,192\nb,1799279999,2,192\na,1799279999,1.5,192\n",
+		"OPC UA":          "tag,time,value,quality\na,1799280001,7,2147483648\nz,1799280001,1,0\nb,1799279999,2,0\na,1799279999,1.5,0\n",
 		"CR":              strings.ReplaceAll(long, "\n", "\r"),
 		"units, capitals": "Time,A,B,z\n,kW,kW,V\n6 Jan 2027 23:59:59,1.5,2,\n7 Jan 2027 00:00:01,Bad,,1\n",
 		"no heading":      ",a,b,z\n1799279999000,1.5,2\n1799280001000,Bad,,1\n",
@@ -44,19 +48,39 @@ func TestEveryFormOfAnExportReadsAlike(t *testing.T) {
 
 func TestAnExportThatCouldBeMisreadIsRefused(t *testing.T) {
 	for text, cause := range map[string]string{
-		"when,a\n1,2\n":                                       "no header",
-		"time,tag,value\n1799280001,PLANT.A,1\n":              "PLANT.A",
-		"time,a\n1/2/2027 23:59,1\n1/3/2027 00:01,1\n":        "day or the month",
-		"time,a\n2027-01-06 03:12,1\nyesterday,1\n":           `line 3: cannot read the time "yesterday"`,
-		"time,a\n46393.13,1\n":                                "cannot read the time",
-		"time,a\n2027-01-06 03:12,1,5\n":                      "line 2: the header has 2 columns",
-		"time;a\n2027-01-06 03:12;1.234\n":                    "could mean",
-		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n": `the first is "5 kW" on line 2`,
+		"when,a\n1,2\n":                                                   "no header",
+		"time,tag,value\n1799280001,PLANT.A,1\n":                          "PLANT.A",
+		"time,a\n1/2/2027 23:59,1\n1/3/2027 00:01,1\n":                    "day or the month",
+		"time,a\n2027-01-06 03:12,1\nyesterday,1\n":                       `line 3: cannot read the time "yesterday"`,
+		"time,a\n46393.13,1\n":                                            "cannot read the time",
+		"time,a\n2027-01-06 03:12,1,5\n":                                  "line 2: the header has 2 columns",
+		"time;a\n2027-01-06 03:12;1.234\n":                                "could mean",
+		"time,a\n2027-01-06 03:12,5 kW\n2027-01-06 03:13,x\n":             `the first is "5 kW" on line 2`,
+		"time,a\n2026-03-29 01:59:59 CET,1\n2026-03-29 03:00:00 NZDT,1\n": "zones CET and NZDT",
 		"time,a\n": "no readings",
 	} {
 		if _, err := ReadExport(strings.NewReader(text), site); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: got %v, want %s", text, err, cause)
 		}
+	}
+}
+
+func TestTimesThatHideReadingsAreNoticed(t *testing.T) {
+	read := func(when func(second int) string) *Export {
+		text := "time,a\n"
+		for second := range 180 {
+			text += fmt.Sprintf("2026-03-29 %s,%d\n", when(second), second)
+		}
+		return testtool.MustGet(ReadExport(strings.NewReader(text), site))
+	}
+	clean := read(func(s int) string { return fmt.Sprintf("01:%02d:%02d", s/60, s%60) })
+	minutes := read(func(s int) string { return fmt.Sprintf("01:%02d", s/60) })
+	summer := read(func(s int) string { return fmt.Sprintf("%s:%02d", []string{"01:58", "01:59", "03:00"}[s/60], s%60) })
+	if clean.Overlaid != 0 || clean.Silence != 0 || summer.Silence != time.Hour+time.Second {
+		t.Errorf("a clean export has %d overlaid and a silence of %v, and summer time one of %v", clean.Overlaid, clean.Silence, summer.Silence)
+	}
+	if gap := usualGap(minutes.readings[0], minutes.Length); minutes.Overlaid != 177 || gap != time.Minute {
+		t.Errorf("with no seconds, %d are overlaid and the gap is %v", minutes.Overlaid, gap)
 	}
 }
 

@@ -28,8 +28,12 @@ type Export struct {
 	Length   time.Duration
 	// Readings counts them all, and Bad those that are not a good number.
 	Readings, Bad int
-	// FirstBad says where the first of those is, and what it holds.
+	// FirstBad says where an early one of those is, and what it holds.
 	FirstBad string
+	// Overlaid counts the readings that another of the same sensor and time, with another value, replaces.
+	Overlaid int
+	// Silence is the longest time with no row, if it is an hour or more and far longer than usual.
+	Silence time.Duration
 	// Strangers is the file's names that the inventory lacks.
 	Strangers []string
 }
@@ -45,7 +49,7 @@ var (
 	notLetters  = regexp.MustCompile(`\(.*\)|[^a-z]`)
 	timeHeading = regexp.MustCompile(`^((date|event|local|utc|sample)?time(stamp)?(utc|local|ms|s)?|date|ts)$`)
 	nameHeading = regexp.MustCompile(`^((tag|sensor|point|item)(name|id|path)?|id|name)$`)
-	// goodQuality has OPC Classic's 192 and OPC UA's 0.
+	// goodQuality has OPC Classic's 192 and OPC UA's 0, which in OPC Classic is bad.
 	goodQuality = regexp.MustCompile(`(?i)^(good.*|ok|valid|192|0)$`)
 	switches    = map[string]float64{"true": 1, "on": 1, "false": 0, "off": 0}
 )
@@ -69,7 +73,7 @@ func layoutOf(line string, separator rune, sensors sensorIndex) (layout, bool) {
 	l, wide := layout{separator: separator, name: -1, value: -1, quality: -1}, false
 	l.headings, _ = l.rows(strings.NewReader(line)).Read() // A title need not be valid CSV.
 	for i, heading := range l.headings {
-		_, isSensor := sensors.find(strings.TrimSpace(heading))
+		_, isSensor := sensors.find(inventory.Tidy(heading))
 		switch plain := notLetters.ReplaceAllString(strings.ToLower(heading), ""); {
 		case isSensor:
 			wide = true
@@ -117,7 +121,14 @@ type exportReader struct {
 	strangers map[string]bool
 	numbers   *inventory.Numbers
 	times     times
+	// classic says that some quality is 192. Those of quality 0 are then bad, which is known only at the end.
+	classic   bool
+	zeros     []place
+	firstZero string
 }
+
+// place is that of a reading in Export.readings.
+type place struct{ sensor, index int32 }
 
 // ReadExport reads CSV that is long, with a row for each reading, or wide, with a column for each sensor.
 func ReadExport(file io.Reader, v *inventory.Inventory) (*Export, error) {
@@ -163,7 +174,7 @@ func (r *exportReader) takeRow(line int, cells []string) error {
 		if column < 0 || column >= len(cells) {
 			return ""
 		}
-		return strings.TrimSpace(cells[column])
+		return inventory.Tidy(cells[column])
 	}
 	var when string
 	for _, column := range r.layout.times {
@@ -187,13 +198,14 @@ func (r *exportReader) takeRow(line int, cells []string) error {
 	for column, heading := range r.headings {
 		// An empty cell is a time at which only other sensors were read.
 		if value := cell(column); value != "" && !slices.Contains(r.layout.times, column) {
-			r.take(line, at, strings.TrimSpace(heading), value, "")
+			r.take(line, at, inventory.Tidy(heading), value, "")
 		}
 	}
 	return nil
 }
 
 func (r *exportReader) take(line, at int, name, cell, quality string) {
+	r.classic = r.classic || quality == "192"
 	sensor, known := r.sensors.find(name)
 	if !known {
 		if !r.strangers[name] {
@@ -211,13 +223,27 @@ func (r *exportReader) take(line, at int, name, cell, quality string) {
 	}
 	if r.Readings++; !good {
 		if r.Bad, value = r.Bad+1, math.NaN(); r.Bad == 1 {
-			r.FirstBad = fmt.Sprintf("%.40q on line %d", strings.TrimSpace(cell+" "+quality), line)
+			r.FirstBad = describe(line, cell, quality)
+		}
+	} else if quality == "0" {
+		if r.zeros = append(r.zeros, place{int32(sensor), int32(len(r.readings[sensor]))}); len(r.zeros) == 1 {
+			r.firstZero = describe(line, cell, quality)
 		}
 	}
 	r.readings[sensor] = append(r.readings[sensor], reading{time.Duration(at), value})
 }
 
+func describe(line int, cell, quality string) string {
+	return fmt.Sprintf("%.40q on line %d", strings.TrimSpace(cell+" "+quality), line)
+}
+
 func (r *exportReader) finish() error {
+	if r.classic {
+		for _, zero := range r.zeros {
+			r.readings[zero.sensor][zero.index].value = math.NaN()
+		}
+		r.Bad, r.FirstBad = r.Bad+len(r.zeros), cmp.Or(r.FirstBad, r.firstZero)
+	}
 	switch {
 	case r.Readings == 0 && len(r.Strangers) == 0:
 		return errors.New("the file has a header and no readings")
@@ -230,14 +256,31 @@ func (r *exportReader) finish() error {
 	if err := cmp.Or(err, r.numbers.Settle()); err != nil {
 		return err
 	}
-	r.Length = slices.Max(offsets)
+	r.Length, r.Silence = slices.Max(offsets), silence(offsets)
 	for _, readings := range r.readings {
 		for i := range readings {
 			readings[i].at = offsets[readings[i].at]
 		}
 		slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
+		for i := 1; i < len(readings); i++ {
+			if readings[i].at == readings[i-1].at && cmp.Compare(readings[i].value, readings[i-1].value) != 0 {
+				r.Overlaid++
+			}
+		}
 	}
 	return nil
+}
+
+// silence finds the hour that times with no zone skip when summer time begins.
+func silence(offsets []time.Duration) time.Duration {
+	sorted, gaps := slices.Compact(slices.Sorted(slices.Values(offsets))), []time.Duration{0}
+	for i := 1; i < len(sorted); i++ {
+		gaps = append(gaps, sorted[i]-sorted[i-1])
+	}
+	if longest := slices.Max(gaps); longest >= time.Hour && longest > 10*median(gaps) {
+		return longest
+	}
+	return 0
 }
 
 // samples holds each reading until the next, as a historian that keeps only changes means it.

@@ -64,9 +64,11 @@ func unixTime(text string) (time.Time, error) {
 func (t *times) offsets() (found []time.Duration, _ error) {
 	furthest := 0
 	for _, read := range timeReaders() {
-		offsets := t.readAll(read)
+		offsets, err := t.readAll(read)
 		switch furthest = max(furthest, len(offsets)); {
 		case len(offsets) < len(t.texts):
+		case err != nil:
+			return nil, err
 		case found != nil && !slices.Equal(found, offsets):
 			return nil, fmt.Errorf("in times such as %.40q, either the day or the month could come first; export them as 2027-01-06 03:12:00", t.texts[0])
 		default:
@@ -80,21 +82,30 @@ func (t *times) offsets() (found []time.Duration, _ error) {
 }
 
 // readAll stops at the first that it cannot read.
-func (t *times) readAll(read timeReader) (offsets []time.Duration) {
+func (t *times) readAll(read timeReader) (offsets []time.Duration, _ error) {
 	var first time.Time
+	var zones []string
+	guessed := false
 	for i, text := range t.texts {
 		at, err := read(text)
 		if err != nil {
-			return offsets
+			return offsets, nil //nolint:nilerr // The offsets tell how far this reader got.
 		}
 		if i == 0 {
 			first = at
 		}
+		if zone, _ := at.Zone(); zone != "" && !slices.Contains(zones, zone) {
+			// Go knows only the names of this machine's zone, and takes any other for UTC.
+			zones, guessed = append(zones[:min(len(zones), 1)], zone), guessed || at.Location() != time.Local && at.Location() != time.UTC
+		}
 		offsets = append(offsets, at.Sub(first))
+	}
+	if guessed && len(zones) > 1 {
+		return offsets, fmt.Errorf("the times are in the zones %s and %s, whose distance this machine does not know; export them in UTC, or with offsets such as +01:00", zones[0], zones[1])
 	}
 	earliest := slices.Min(offsets)
 	for i := range offsets {
 		offsets[i] -= earliest
 	}
-	return offsets
+	return offsets, nil
 }

@@ -82,6 +82,12 @@ func printCaveats(sensors int, export *estimate.Export, r *estimate.Result) {
 	if export.Bad > 0 {
 		fmt.Printf("%d of the %d readings are bad or not numbers, such as %s. That sensor then stands at its limits.\n", export.Bad, export.Readings, export.FirstBad)
 	}
+	if export.Overlaid > 0 {
+		fmt.Printf("%d readings have the same sensor and time as another, and only the last is used. Have the times lost their seconds, or does summer time end?\n", export.Overlaid)
+	}
+	if export.Silence > 0 {
+		fmt.Printf("The export has no row for %v, in which every value is taken to stand still. Is a part missing, or does summer time begin?\n", export.Silence)
+	}
 	if r.Gap >= 2 {
 		fmt.Printf("The export has one reading in about %.0f samples. If values move between them, Bracket and the deadband cost more than this.\n", r.Gap)
 	}
