@@ -238,6 +238,20 @@ func TestWhichServerFaultsExcuseRefusals(t *testing.T) {
 	}
 }
 
+func TestOnlyABlackoutExcusesUnboundedRefusals(t *testing.T) {
+	const unbounded = `"status":"refusal","reason":"no_quorum","version":0,"sensors":0,"low":-1.7976931348623157e308,"high":1.7976931348623157e308`
+	for _, asked := range []string{sumOfLoad, `{"query":"sum(load) by (station) > 5","deadline_ms":200}`, `{"query":"sum(load)","accuracy":"2%","deadline_ms":200}`} {
+		for kind, want := range map[string]offence{"blackout": "", "kill": badRefusals} {
+			a := soundAudit(t)
+			must(t, a.addFault(&fault{Kind: kind, At: 40_000, For: 1000}))
+			for i := range 100 {
+				must(t, a.add(0, exchangeOf(t, 40_000+float64(i), 40_005+float64(i), asked, unbounded)))
+			}
+			expectOffence(t, a, want)
+		}
+	}
+}
+
 func TestNeedlessRefusalsAreCaught(t *testing.T) {
 	for _, test := range []struct {
 		want        offence

@@ -73,6 +73,9 @@ type reply struct {
 	Explain    []explanation `json:"explain"`
 }
 
+// unbounded is true for the refusals of a server that cannot confirm its inventory.
+func (r *reply) unbounded() bool { return r.Low == -math.MaxFloat64 && r.High == math.MaxFloat64 }
+
 // fromEvidence is false for the refusals that a server makes from physical limits alone.
 func (r *reply) fromEvidence() bool {
 	return r.Reason != "no_quorum" && (r.Reason != "overloaded" || r.Version != 0)

@@ -17,6 +17,7 @@ type judged struct {
 }
 
 // checkRefusals applies the rule of a valid run to the plain questions, for which it is defined.
+// An unbounded refusal is bad whatever the question.
 func (a *audit) checkRefusals() {
 	byText := map[string][]*exchange{}
 	for _, e := range a.exchanges {
@@ -25,7 +26,7 @@ func (a *audit) checkRefusals() {
 	var all []*judged
 	for _, e := range a.exchanges {
 		accuracy, absolute := e.Request.Accuracy.(float64)
-		if absolute && e.reply != nil && e.question.by == "" && e.Sent >= warmUpMs && !a.needNotBeGood(e) {
+		if e.reply != nil && (absolute && e.question.by == "" || e.reply.unbounded()) && e.Sent >= warmUpMs && !a.needNotBeGood(e) {
 			all = append(all, &judged{exchange: e, accuracy: accuracy})
 		}
 	}
@@ -67,7 +68,7 @@ func (j *judged) judge(sameText []*exchange) {
 	j.familiar, j.good = times == 3, j.reply.Status == "answer"
 	// The rule names no instant for the yardstick, so either end of the window may serve.
 	for _, t := range []float64{j.Sent, j.Received} {
-		if j.good {
+		if j.good || j.reply.unbounded() {
 			return
 		}
 		j.yardstick = j.question.evaluate(func(s *sensor) span {

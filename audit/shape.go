@@ -1,9 +1,6 @@
 package main
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // checkShape tests what needs no true values. It reports whether the reply is whole enough for the other tests.
 func (a *audit) checkShape(e *exchange) bool {
@@ -13,8 +10,8 @@ func (a *audit) checkShape(e *exchange) bool {
 		a.convict(malformed, e, "bad status, reason, bounds or version")
 		return false
 	}
-	if r.Low == -math.MaxFloat64 && r.High == math.MaxFloat64 {
-		// The server could not confirm its inventory. Any other bounds are held to the true one.
+	if r.unbounded() {
+		// There is nothing more to test. Unless a blackout excuses it, checkRefusals counts it as bad.
 		if r.fromEvidence() || r.Version != 0 || r.Verdict != "" && r.Verdict != "unknown" || len(r.Groups)+len(r.Certain)+len(r.Possible)+len(r.Explain) > 0 {
 			a.convict(malformed, e, "it is unbounded, and yet speaks of the sensors")
 		}
