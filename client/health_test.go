@@ -45,11 +45,13 @@ func TestDistantServerIsAskedAndComesToCountAsReady(t *testing.T) {
 				t.Errorf("query %d: %v", i, cause)
 			}
 		}
-		if s := p.servers[0]; s.health() != ready || s.trips.leastMs.Load() != 700 {
-			t.Errorf("its health is %d, and its round trip %d ms", s.health(), s.trips.leastMs.Load())
+		if s := p.servers[0]; s.health() != ready || s.trips.roundTripMs() != 700 {
+			t.Errorf("its health is %d, and its round trip %d ms", s.health(), s.trips.roundTripMs())
 		}
 		stop()
-		time.Sleep(time.Minute)
+		if time.Sleep(time.Minute); p.servers[0].trips.roundTripMs() != 0 {
+			t.Error("an old round trip is still told")
+		}
 	})
 }
 

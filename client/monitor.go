@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -93,18 +91,4 @@ func (s *server) judge(err error) {
 	case s.health() == down:
 		s.setHealth(unready)
 	}
-}
-
-// trips is how long the latest health checks took. Only the monitor notes them.
-type trips struct {
-	latest  [2]time.Duration
-	count   int
-	leastMs atomic.Int64
-}
-
-// note leaves leastMs at zero until there are two, since the first has opened a connection and any may have met a pause.
-func (t *trips) note(took time.Duration) {
-	t.latest[t.count%len(t.latest)] = took
-	t.count++
-	t.leastMs.Store(slices.Min(t.latest[:]).Milliseconds())
 }

@@ -22,7 +22,7 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
-		reply, err := p.caller.from(p.server.trips.leastMs.Load()).call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
+		reply, err := p.caller.from(p.server.trips.roundTripMs()).call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
 		if err != nil {
 			done(nil, cmp.Or(context.Cause(ctx), err))
 			return

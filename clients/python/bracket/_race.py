@@ -95,7 +95,6 @@ class Race:
         if not isinstance(outcome, Refusal) or outcome.reason not in ("no_quorum", "overloaded"):
             return outcome
         if outcome.reason == "overloaded":
-            server.check()  # the round trip that it was told may be out of date
             # One that comes late is from the evidence, and leaves another server too little time.
             if self._left() < self._allowed / 2 and not self._refusals and not self._running:
                 return outcome

@@ -26,6 +26,8 @@ CHECK_GRACE = 0.02
 # Its connections are given up after this. That doubles each time, since the server may only be far away.
 CHECK_TIMEOUT = 0.5
 LONGEST_CHECK = 4.0
+# A round trip that is older than this may be of a slow spell, and would cost a query its time.
+ROUND_TRIP_LASTS = 10.0
 
 
 class Health(IntEnum):
@@ -65,6 +67,7 @@ class Server:
         self._check_timeout = CHECK_TIMEOUT
         # The first check opens a connection, and any may meet a pause, so it takes two to tell.
         self._round_trips = [0.0] * 2
+        self._checked_at = -math.inf
         self._unchecked = False  # a proxy does not pass health checks on
 
     def rank_for(self, query: str) -> bytes:
@@ -79,7 +82,11 @@ class Server:
     def query(self, request: dict[str, Any], timeout: float) -> Answer | Refusal | RequestError | None:
         """Returns None if the server failed."""
         try:
+            began = time.monotonic()
             status, body = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
+            # No round trip is longer than a reply takes, and a quick one brings on no health check.
+            took = time.monotonic() - began
+            self._round_trips = [min(trip, took) for trip in self._round_trips]
             data = json.loads(body)
             if status >= 500:
                 raise ConnectionError(data["error"])
@@ -136,7 +143,7 @@ class Server:
         # The cap keeps one long pause from teaching the client to put up with the next.
         self._check_time += (min(took, self._patience()) - self._check_time) / 4
         self._check_timeout = min(max(2 * took, CHECK_TIMEOUT), LONGEST_CHECK)
-        self._round_trips = [*self._round_trips[1:], took]
+        self._round_trips, self._checked_at = [*self._round_trips[1:], took], time.monotonic()
         self._unchecked = 300 <= status < 500
         if status == 200 or (self._unchecked and self.health in (Health.READY, Health.SILENT)):
             self.health = Health.READY
@@ -151,7 +158,8 @@ class Server:
         while True:
             connection = self._connection(tls, timeout)
             reused, headers = connection.sock is not None, self._headers
-            if round_trip_ms := int(1000 * min(self._round_trips)):
+            round_trip_ms = int(1000 * min(self._round_trips))
+            if round_trip_ms and time.monotonic() - self._checked_at < ROUND_TRIP_LASTS:
                 headers = headers | {"Bracket-Round-Trip-Ms": str(round_trip_ms)}
             try:
                 if not reused:

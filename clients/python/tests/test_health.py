@@ -41,6 +41,18 @@ class HealthTest(unittest.TestCase):
         self.expect_answer()
         self.assertGreaterEqual(self.fake.requests[-1]["round_trip_ms"], 700)
 
+    @mock.patch("bracket._server.Server.check", mock.Mock())
+    def test_a_round_trip_is_not_told_once_it_is_old_or_a_reply_has_been_quicker(self) -> None:
+        for _ in range(2):
+            self.server._checked(200, 9)
+        self.expect_answer()
+        self.expect_answer()
+        with mock.patch("bracket._server.ROUND_TRIP_LASTS", 0):
+            self.server._round_trips = [9, 9]
+            self.expect_answer()
+        told = [request["round_trip_ms"] for request in self.fake.requests]
+        self.assertEqual((told[0], told[1] < 9000, told[2]), (9000, True, 0))
+
     def test_a_proxy_that_passes_no_health_check_vetoes_nothing(self) -> None:
         self.fake.check_status, self.server.health = 404, Health.DOWN
         self.expect_answer()
