@@ -26,9 +26,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 			alarm(sensor, "changed faster than its max_rate, which is no longer trusted")
 		}
 	}
-	stretch := func(sensor int32, reading float64, sample int64) {
+	stretch := func(sensor int32, from interval.Interval, reading float64, sample int64) {
 		was := s.Sensors[sensor].OutOfRange
-		s.stretch(sensor, reading, sample)
+		s.stretch(sensor, from.Stretch(reading), sample)
 		if is := s.Sensors[sensor].OutOfRange; is && !was {
 			alarm(sensor, fmt.Sprintf("read %v, which is outside its min and max", reading))
 		}
@@ -43,7 +43,7 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		loseRate(index, r.RateBroken)
 		for back := 0; back < len(r.Values) && r.Seq > s.Sensors[index].Seq; back++ {
 			if v := r.Values[len(r.Values)-1-back]; isValue(s.Sensors[index].Limits, v) {
-				stretch(index, v, r.Sample-int64(back))
+				stretch(index, s.declared(index), v, r.Sample-int64(back))
 				break
 			}
 		}
@@ -68,10 +68,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 	for _, health := range f.Health {
 		loseRate(first+int32(health.Sensor), health.RateBroken)
 		current := f.Sampling.Sample(s.SampleGroups[s.Sensors[first+int32(health.Sensor)].SampleGroup].SampleLength)
-		if health.OutOfRange != nil && isValue(s.Sensors[first+int32(health.Sensor)].Limits, *health.OutOfRange) {
-			stretch(first+int32(health.Sensor), *health.OutOfRange, current)
-		} else if health.Lag > 0 && !health.Bad {
-			stretch(first+int32(health.Sensor), math.NaN(), current)
+		// This may be older than a reading that another process gave, so it only widens.
+		if v, limits := health.OutOfRange, s.Sensors[first+int32(health.Sensor)].Limits; v != nil {
+			stretch(first+int32(health.Sensor), limits, *v, current)
 		}
 		if health.Lag > 0 {
 			s.Sensors[first+int32(health.Sensor)].Heard = true
@@ -101,7 +100,11 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 
 // carry takes the promise of a reading in a row, which is evidence of its first sample even without a vouch.
 func (s *Store) carry(index int32, promise wire.Promise) {
-	if sensor := &s.Sensors[index]; sensor.Seq > 0 && sensor.Limits.Contains(promise.Lo) {
+	if sensor := &s.Sensors[index]; sensor.Seq > 0 && s.declared(index).Contains(promise.Lo) {
+		if sensor.OutOfRange {
+			s.stretch(index, s.declared(index), promise.Start)
+			s.summarize(&s.SampleGroups[sensor.SampleGroup])
+		}
 		sensor.Promise, sensor.Heard = promise, true
 		s.record(index, promise.Start, interval.Point(promise.Lo), 2*sensor.Seq)
 	} else {
@@ -110,14 +113,17 @@ func (s *Store) carry(index int32, promise wire.Promise) {
 	s.redraw(index)
 }
 
-// stretch has a sensor stand at its declared limits, stretched to hold its latest reading, from a sample on.
-func (s *Store) stretch(index int32, reading float64, sample int64) {
-	sensor := &s.Sensors[index]
-	if !sensor.OutOfRange && sensor.Limits.Contains(reading) {
-		return
+// declared is a sensor's limits as the inventory has them. It seldom needs the inventory, whose rows are not in the cache.
+func (s *Store) declared(index int32) interval.Interval {
+	if sensor := &s.Sensors[index]; !sensor.OutOfRange {
+		return sensor.Limits
 	}
-	declared := s.Inventory.Sensors[index].Limits
-	if limits := declared.Stretch(reading); limits != sensor.Limits {
+	return s.Inventory.Sensors[index].Limits
+}
+
+// stretch gives a sensor other limits, from a sample on.
+func (s *Store) stretch(index int32, limits interval.Interval, sample int64) {
+	if sensor := &s.Sensors[index]; limits != sensor.Limits {
 		both, sampleGroup := limits.Hull(sensor.Limits), &s.SampleGroups[sensor.SampleGroup]
 		s.setLimits(index, limits)
 		s.forgetSensor(index) // A rate must not carry the old limits on.
@@ -169,10 +175,8 @@ func (sensor *Sensor) learn(arrived clock.Time, health wire.Health) {
 
 func (s *Store) report(index int32, r *wire.Report) {
 	sensor := &s.Sensors[index]
-	declared, bad := sensor.Limits, false
-	if sensor.Heard = true; sensor.OutOfRange {
-		declared = s.Inventory.Sensors[index].Limits
-	}
+	declared, bad := s.declared(index), false
+	sensor.Heard = true
 	for i, v := range r.Values {
 		value, age := interval.Point(v), len(r.Values)-1-i
 		if age > 0 && r.Skipped>>age&1 == 1 {

@@ -8,7 +8,7 @@ import (
 )
 
 // A reading outside a sensor's limits says that those are wrong, so it is kept when all other evidence is lost.
-// Only a later reading ends it, and a bad reading is none.
+// Only a later value ends it or narrows it. A bad reading is none, and nor is a station's word on the sensor's health.
 
 // setLimits must make every change of a sensor's limits.
 func (s *Store) setLimits(index int32, limits interval.Interval) {
@@ -24,15 +24,16 @@ func (s *Store) setLimits(index int32, limits interval.Interval) {
 	}
 }
 
-// Excursions has one for each sensor that is out of range, in no order.
+// Excursions is those of the sensors that are out of range, in no order.
 func (s *Store) Excursions() (all []inventory.Excursion) {
 	for i := range s.outOfRange {
-		all = append(all, s.Inventory.Sensors[i].Excursion(s.Sensors[i].Limits))
+		all = append(all, s.Inventory.Sensors[i].Excursions(s.Sensors[i].Limits)...)
 	}
 	return all
 }
 
-// Recall takes excursions that were known elsewhere or earlier, for the sensors that have given no reading here.
+// Recall takes excursions that were known elsewhere or earlier, unless their sensors are known here to be in range.
+// Nothing says which of two is the later, so both stand.
 func (s *Store) Recall(excursions []inventory.Excursion) {
 	var sampleGroups []int32
 	for _, x := range excursions {
@@ -40,8 +41,8 @@ func (s *Store) Recall(excursions []inventory.Excursion) {
 		if !applies {
 			continue
 		}
-		if sensor := &s.Sensors[index]; !sensor.OutOfRange && (!sensor.Heard || sensor.Bad) {
-			s.setLimits(index, limits)
+		if sensor := &s.Sensors[index]; (sensor.latestSeq == 0 || sensor.Bad || sensor.OutOfRange) && sensor.Limits.Hull(limits) != sensor.Limits {
+			s.setLimits(index, sensor.Limits.Hull(limits))
 			s.forgetSensor(index)
 			sampleGroups = append(sampleGroups, sensor.SampleGroup)
 		}
@@ -51,6 +52,18 @@ func (s *Store) Recall(excursions []inventory.Excursion) {
 		s.summarize(&s.SampleGroups[b])
 		s.changed(s.SampleGroups[b].Station)
 	}
+}
+
+// PerhapsBackInRange returns the sensors that are out of range although their stations find nothing wrong, in order.
+// Those will report nothing unasked.
+func (s *Store) PerhapsBackInRange() (sensors []int32) {
+	for i := range s.outOfRange {
+		if sensor := &s.Sensors[i]; sensor.Heard && !sensor.Bad {
+			sensors = append(sensors, i)
+		}
+	}
+	slices.Sort(sensors)
+	return sensors
 }
 
 // inheritExcursions follows the copying of the unchanged stations. A sensor of any other is out of range if it was,

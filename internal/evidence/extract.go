@@ -131,14 +131,17 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 		from, index := &x.Sensors[i], first+int32(i)
 		sensor := &s.Sensors[index]
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Step, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Step, from.Heard
-		// Without a reading, the other server cannot say that an excursion has ended.
-		if from.OutOfRange || from.Heard && !from.Bad {
-			s.setLimits(index, interval.Interval{Lo: from.Min, Hi: from.Max})
+		// Only with evidence in range can the other server say that an excursion has ended.
+		theirs := interval.Interval{Lo: from.Min, Hi: from.Max}
+		if from.Mark != 0 && !from.Bad && !from.OutOfRange {
+			s.setLimits(index, theirs)
+		} else {
+			s.setLimits(index, theirs.Hull(sensor.Limits))
 		}
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		sensor.timing.lateness = from.Lateness
-		if from.Mark != 0 && sensor.OutOfRange == from.OutOfRange {
+		if from.Mark != 0 && sensor.Limits == theirs {
 			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
 		}
 		s.redraw(index)

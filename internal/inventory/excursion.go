@@ -12,12 +12,14 @@ type Excursion struct {
 	Reading float64 `json:"reading"`
 }
 
-// Excursion returns the one that stretched the sensor's limits to these.
-func (s *Sensor) Excursion(stretched interval.Interval) Excursion {
-	if stretched.Lo < s.Limits.Lo {
-		return Excursion{s.ID, s.Source, stretched.Lo}
+// Excursions returns those that stretched the sensor's limits to these, one for each end.
+func (s *Sensor) Excursions(stretched interval.Interval) (all []Excursion) {
+	for _, end := range [...]float64{stretched.Lo, stretched.Hi} {
+		if !s.Limits.Contains(end) {
+			all = append(all, Excursion{s.ID, s.Source, end})
+		}
 	}
-	return Excursion{s.ID, s.Source, stretched.Hi}
+	return all
 }
 
 // In returns the sensor and its stretched limits. The excursion no longer applies if the sensor is gone,

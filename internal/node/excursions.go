@@ -29,3 +29,12 @@ func (n *Node) excursions() []inventory.Excursion {
 	}
 	return n.store.Excursions()
 }
+
+// checkExcursions asks for the values that would end them. Every server does, since one may know of an excursion that the others saw end.
+func (n *Node) checkExcursions() {
+	if n.Ready(n.now) {
+		for _, sensor := range n.store.PerhapsBackInRange() {
+			n.planner.Renew(n.now, sensor)
+		}
+	}
+}

@@ -85,6 +85,7 @@ func (n *Node) shapePromises() {
 			n.planner.Renew(n.now, sensor)
 		}
 	}
+	n.checkExcursions()
 	n.tendOnDemand()
 	n.watchField()
 }

@@ -36,7 +36,11 @@ func NewStretched(v *inventory.Inventory, excursions []inventory.Excursion) *Str
 	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.sensor, b.sensor) })
 	s := &Stretched{inventory: v}
 	for _, p := range all {
-		s.sensors, s.limits = append(s.sensors, p.sensor), append(s.limits, p.limits)
+		if last := len(s.sensors) - 1; last >= 0 && s.sensors[last] == p.sensor {
+			s.limits[last] = s.limits[last].Hull(p.limits)
+		} else {
+			s.sensors, s.limits = append(s.sensors, p.sensor), append(s.limits, p.limits)
+		}
 	}
 	return s
 }
@@ -44,7 +48,7 @@ func NewStretched(v *inventory.Inventory, excursions []inventory.Excursion) *Str
 // Excursions is what NewStretched was given, as far as it applied.
 func (s *Stretched) Excursions() (all []inventory.Excursion) {
 	for i := 0; s != nil && i < len(s.sensors); i++ {
-		all = append(all, s.inventory.Sensors[s.sensors[i]].Excursion(s.limits[i]))
+		all = append(all, s.inventory.Sensors[s.sensors[i]].Excursions(s.limits[i])...)
 	}
 	return all
 }

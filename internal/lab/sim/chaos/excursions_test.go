@@ -79,3 +79,13 @@ func TestHugeReadingLeavesTheOtherEndOfASumTight(t *testing.T) {
 		t.Errorf("got %+v", reply)
 	}
 }
+
+func TestExcursionThatEndedUnseenIsCheckedUnasked(t *testing.T) {
+	s := newScene(t, meter{id: "hot", station: "s", reads: turns(150, 8, 40)})
+	s.RunUntil(5 * time.Second)
+	s.strike(5, workload.Fault{Kind: KillField})
+	s.RunUntil(16 * time.Second)
+	if reply := s.expectVerdict("max(load) > 1000", api.No); reply.OutOfRange != nil {
+		t.Errorf("got %+v", reply)
+	}
+}
