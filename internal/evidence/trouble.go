@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
 )
 
 // relistAfter is how late a sensor may be counted as unreachable. A recovery counts at once.
@@ -53,7 +54,13 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 	t.Stations[station] = false
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
+		var view View
+		if lost {
+			view = s.View(b, Instant{At: now})
+		}
 		for i := sampleGroup.First; i < sampleGroup.End && (was || lost || sampleGroup.Troubled); i++ {
+			// A long period's sample is still the latest, and its sensor is not overdue however long its station has been silent.
+			lost := lost && (sampleGroup.Kind != wire.Periodic || !view.knows(i))
 			found := SensorTrouble{Unreachable: lost}
 			if sensor := &s.Sensors[i]; s.Lag(i) == Unhealthy {
 				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.OutOfRange}
@@ -63,7 +70,13 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 	}
 }
 
-// Lost reports whether a station has been silent for so long that all its sensors are unreachable.
+// knows reports whether a sensor's interval rests on any evidence.
+func (v *View) knows(sensor int32) bool {
+	_, _, seq := v.At(sensor)
+	return seq != 0
+}
+
+// Lost reports whether a station has been silent for so long that its sensors are unreachable, once their evidence has ended.
 func (s *Store) Lost(now clock.Time, station int32) bool {
 	if state := &s.Stations[station]; state.OnDemand && state.Synced && now.Sub(state.lostSince()) >= Overdue {
 		return true // It may have been asked for a reply only much later.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -78,5 +79,19 @@ func TestUnreachableCountsSensorsThatDoNotBlock(t *testing.T) {
 	s.keepAsking("sum(load)", 4, 10, api.Refusal)
 	if reply := s.ask("count(load > 100)", 0); reply.Status != api.Answer || reply.Unreachable != 1 {
 		t.Errorf("got %+v, want an answer with 1 sensor unreachable", reply)
+	}
+}
+
+func TestSensorIsUnreachableOnlyOnceItStandsAtItsLimits(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "s", reads: steady(40), declare: func(row *inventory.Sensor) { row.Period = 30 * time.Second }})
+	s.ask("sum(load)", 0)
+	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"s"}})
+	s.RunUntil(20 * time.Second)
+	if reply := s.ask("sum(load)", 0); reply.Status != api.Answer || reply.Unreachable != 0 {
+		t.Errorf("within its period, got %+v", reply)
+	}
+	s.RunUntil(36 * time.Second)
+	if reply := s.ask("sum(load)", 0); reply.High != 100 || reply.Unreachable != 1 {
+		t.Errorf("after it, got %+v", reply)
 	}
 }
