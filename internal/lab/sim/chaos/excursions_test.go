@@ -85,7 +85,9 @@ func TestExcursionThatEndedUnseenIsCheckedUnasked(t *testing.T) {
 	s.RunUntil(5 * time.Second)
 	s.strike(5, workload.Fault{Kind: KillField})
 	s.RunUntil(16 * time.Second)
-	if reply := s.expectVerdict("max(load) > 1000", api.No); reply.OutOfRange != nil {
-		t.Errorf("got %+v", reply)
+	for _, server := range s.servers {
+		if known := server.life.node.Stretched().Excursions(); known != nil {
+			t.Errorf("server %d still has %v", server.number, known)
+		}
 	}
 }
