@@ -26,6 +26,14 @@ In replay at a twentieth of full size, five workloads gave the same number of an
 ## Still open: a lone server
 
 A lone server whose every clock has stood still, and which has heard nothing since, is in exactly the state of one that was never paused. So no rule of its
-own can help. It would have to hear a field process echo a message sent after each query. That adds the link's round trip to every reply, so a
-recurring 200 ms question over a 240 ms link, which standing vouches answer today, would always be refused. It also costs an exchange on a billed link
-for each batch of queries. This follows from the rule, and was not built or measured. Two or more servers check each other's clocks.
+own can help. It would have to hear a field process echo a message sent after each query. That adds the link's round trip to every reply, and an
+exchange on a billed link to each batch of queries. The exchange was not built. Its wait was tried in the simulation, by holding a lone server's barriers
+back for one round trip. Of 200 recurring queries of 200 ms about ten healthy stations, so many were refused:
+
+| round trip | today | with the wait |
+| --- | --- | --- |
+| 40 ms | 0 | 0 |
+| 120 ms | 2 | 200 |
+| 240 ms | 37 | 200 |
+
+So it stays a known issue. Two or more servers check each other's clocks.
