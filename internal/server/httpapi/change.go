@@ -31,9 +31,6 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 	if err != nil {
 		return Changed{}, err
 	}
-	if size > 0 {
-		slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", state.Revision)
-	}
 	// With nothing to do, this may be the repeat of a change that is still not on every disk.
 	patience := spreadWait + time.Duration(size>>20)*time.Second/2
 	changed := Changed{InventoryVersion: state.InventoryVersion, Unconfirmed: h.confirm(ctx, state.Revision, patience)}
@@ -96,6 +93,7 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	if after.LastChange != change.ID {
 		return nil, 0, errUnknownOutcome
 	}
+	slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", after.Revision)
 	return after, len(entry), nil
 }
 
