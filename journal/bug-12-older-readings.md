@@ -23,4 +23,8 @@ A reading that was out of range stays known until the new read.
 **Tried on paper.** Reading afresh at every welcome would re-read a whole station for each edit. Having each server note that a station had missed a list fails because servers take a new inventory
 at different points among the frames, and would then disagree about a digest for good.
 
+**What the attempt to break it found.** A station was paused, and an edit's welcome waited in its socket. A standby was given the same incarnation, read 90, and ended.
+The first woke, won the tie by its key half the time, and had never been told that it was displaced. A process that asks for a station now gets a number well above any welcome
+that is on its way to the holder, and a process that has lost the station gets none. `TestNewcomerOutranksAWelcomeThatTheHolderHasYetToRead` shows it.
+
 **Left.** A new copy reads its devices just before its snapshot displaces the old one. If the old one has a read acknowledged in those few milliseconds, answers go back by as much.

@@ -109,7 +109,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		if _, listed := g.store.Find(f.Station); f.Incarnation >= g.generation<<wire.GenerationShift+wire.MaxIncarnations {
 			continue // No server gave it that, and it would shut out every later start of the station.
 		} else if f.Hello || !listed {
-			g.hear(now, hello{station: f.Station, link: l, digest: f.Digest, floor: f.Incarnation, displaced: f.Displaced})
+			g.hear(now, hello{station: f.Station, link: l, digest: f.Digest, floor: f.Incarnation, knocked: f.Hello, displaced: f.Displaced})
 		} else {
 			passed.Frames = append(passed.Frames, *f)
 		}

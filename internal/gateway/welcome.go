@@ -18,6 +18,8 @@ const (
 	contestEvery = time.Minute
 	// A station that owes a reply is asked again after askAgain, even if no question needs it.
 	askAgain = 2 * time.Second
+	// takeoverStep puts a process that asks for a station above the welcomes that may still be on their way to its holder.
+	takeoverStep = 16
 )
 
 // hello is a station's request for an incarnation and its sensors. It is answered after a barrier, so that the
@@ -26,8 +28,9 @@ type hello struct {
 	station       string
 	link          *link
 	digest, floor uint64
-	displaced     bool
-	at            clock.Time
+	// knocked says that the station sent it. Otherwise it is made for the process that has the station, which keeps its samples.
+	knocked, displaced bool
+	at                 clock.Time
 }
 
 func (g *Gateway) hear(now clock.Time, h hello) {
@@ -71,7 +74,13 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 		g.outbox.add(h.link, wire.Order{Station: h.station, Displaced: true})
 		return
 	}
-	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.generation<<wire.GenerationShift) + 1}
+	step := uint64(1)
+	if h.knocked {
+		step = takeoverStep
+	} else if s.Process != nil && s.Process.Key != h.link.process {
+		return // It has lost the station since, and will hear so when it next speaks.
+	}
+	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.generation<<wire.GenerationShift) + step}
 	if h.digest != s.WantedDigest {
 		order.SensorList = g.store.SensorList(station)
 	}
@@ -94,7 +103,7 @@ func (g *Gateway) welcomeChanged(now clock.Time) {
 			l := g.unlisted[name]
 			l.unlisted--
 			delete(g.unlisted, name)
-			g.hear(now, hello{station: name, link: l})
+			g.hear(now, hello{station: name, link: l, knocked: true})
 		}
 	}
 	for _, c := range g.store.Cursors {

@@ -231,3 +231,31 @@ func TestIncarnationsRiseWithGenerationsOfAnySize(t *testing.T) {
 		last = given
 	}
 }
+
+// The holder keeps its samples through a welcome for new sensors, so it must not win against a process that has read since.
+func TestNewcomerOutranksAWelcomeThatTheHolderHasYetToRead(t *testing.T) {
+	r := newRecorder(t)
+	r.say(1, wire.Frame{Station: "a", Incarnation: 1<<wire.GenerationShift + 7, Seq: 1, Snapshot: true})
+	r.arrivedAt(r.self)
+	r.LinkUp(r.now, 2)
+	r.Receive(r.now, r.now, 2, &wire.Up{Generation: 1, Process: key + 1, Move: 1, Echo: r.now, Frames: []wire.Frame{{Station: "a", Hello: true}}})
+	r.Flush(r.now, r.now)
+	given := func(link uint64) (highest uint64) {
+		for _, down := range r.sent[link] {
+			for _, order := range down.Orders {
+				highest = max(highest, order.Incarnation)
+			}
+		}
+		return highest
+	}
+	holder, newcomer := given(1), given(2)
+	if holder == 0 || newcomer <= holder {
+		t.Fatalf("the holder is given %d, and the newcomer %d", holder, newcomer)
+	}
+	r.AskSnapshot(r.now, 0) // This waits for a barrier, and the newcomer takes over meanwhile.
+	r.Receive(r.now, r.now, 2, &wire.Up{Generation: 1, Process: key + 1, Move: 1, Echo: r.now, Frames: []wire.Frame{{Station: "a", Incarnation: newcomer, Seq: 1, Snapshot: true}}})
+	r.arrivedAt(r.self)
+	if r.Flush(r.now, r.now); given(1) >= newcomer {
+		t.Errorf("the last holder is given %d, after the newcomer's %d", given(1), newcomer)
+	}
+}
