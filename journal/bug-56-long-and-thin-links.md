@@ -14,5 +14,5 @@ Smaller parts of evidence were considered, but a station's evidence cannot be di
 **Cost.** Where messages are lost, a copy of the evidence waits longer before each repeat.
 
 **A test that passed by luck.** The new messages moved the simulation's random draws, and `TestOthersDoNotMakeUpForAFaultThatIsStillSpreading` then took 45 probes where it allowed 40.
-The code before broke that limit on 22 of 25 seeds, with up to 94. Naming transfers without a random draw did not restore the old run.
+The code before broke that limit on 22 of 25 seeds, with up to 94. Naming transfers without a random draw did not restore the old run, and the old test still takes 45 on the later planner.
 The test now takes the mean of 16 seeds and allows 66. That mean is 48 to 54, and 86 to 95 without the rule that it guards. Its limit is higher than before, and the planner does not meet the old one.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +33,28 @@ type envelope struct {
 	Call    *httpapi.Call
 	Outcome *httpapi.Outcome
 	Lost    bool
+	// Body is the call's, in pieces. The runtime cannot interrupt a copy, and that of a whole backup could stop a server for seconds.
+	Body [][]byte
+}
+
+const bodyPiece = 256 << 10
+
+func sealed(id uint64, call httpapi.Call) *envelope {
+	body := slices.Collect(slices.Chunk(call.Body, bodyPiece))
+	call.Body = nil
+	return &envelope{ID: id, Call: &call, Body: body}
+}
+
+func (e *envelope) opened() *httpapi.Call {
+	call := *e.Call
+	if len(e.Body) > 1 {
+		call.Body = make([]byte, 0, len(e.Body)*bodyPiece)
+	}
+	for _, piece := range e.Body {
+		call.Body = append(call.Body, piece...)
+		runtime.Gosched()
+	}
+	return &call
 }
 
 // calls carries administration and status requests between servers, on a stream of their own so that
@@ -65,7 +89,7 @@ func (c *calls) call(ctx context.Context, server int, call *httpapi.Call) (*http
 	id, done := rand.Uint64(), make(chan *envelope, 1)
 	c.pending.Store(id, done)
 	defer c.pending.Delete(id)
-	for next := (&envelope{ID: id, Call: call}); ; next = (&envelope{ID: id}) {
+	for next := sealed(id, *call); ; next = (&envelope{ID: id}) {
 		c.send(server, next)
 		select {
 		case e := <-done:
@@ -105,7 +129,7 @@ func (c *calls) start(from int, e *envelope) {
 		c.inHand.Store(e.ID, cancel)
 		go func() {
 			defer cancel()
-			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(ctx, e.Call)})
+			c.send(from, &envelope{ID: e.ID, Outcome: c.perform(ctx, e.opened())})
 			c.inHand.Delete(e.ID)
 			<-c.slots
 		}()

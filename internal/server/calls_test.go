@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
@@ -62,4 +64,13 @@ func TestACallEndsWhenItsCallerGoes(t *testing.T) {
 			t.Errorf("the call gave %v, and %d are still in hand", err, len(ends[1].slots))
 		}
 	})
+}
+
+func TestLongCallArrivesWhole(t *testing.T) {
+	call := httpapi.Call{Name: "n", Body: bytes.Repeat([]byte("0123456"), bodyPiece/3)}
+	var arrived envelope
+	testtool.MustGet(arrived.UnmarshalMsg(testtool.MustGet(sealed(1, call).MarshalMsg(nil))))
+	if got := arrived.opened(); got.Name != call.Name || !bytes.Equal(got.Body, call.Body) {
+		t.Errorf("got %q with %d bytes", got.Name, len(got.Body))
+	}
 }

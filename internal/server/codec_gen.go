@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	if z.Call == nil {
 		o = msgp.AppendNil(o)
@@ -32,6 +32,10 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Body)))
+	for za0001 := range z.Body {
+		o = msgp.AppendBytes(o, z.Body[za0001])
+	}
 	return
 }
 
@@ -43,8 +47,8 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -89,6 +93,24 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Lost")
 		return
 	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Body")
+		return
+	}
+	if cap(z.Body) >= int(zb0002) {
+		z.Body = (z.Body)[:zb0002]
+	} else {
+		z.Body = make([][]byte, zb0002)
+	}
+	for za0001 := range z.Body {
+		z.Body[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Body[za0001])
+		if err != nil {
+			err = msgp.WrapError(err, "Body", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -106,6 +128,9 @@ func (z *envelope) Msgsize() (s int) {
 	} else {
 		s += z.Outcome.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Body {
+		s += msgp.BytesPrefixSize + len(z.Body[za0001])
+	}
 	return
 }

@@ -16,12 +16,15 @@ import (
 
 func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 	h, _ := newHandler(t, nil)
-	for size, tooLarge := range map[int64]bool{6 * maxInventoryBytes: false, registry.MaxBackup + 1: true} {
+	for size, tooLarge := range map[int64]bool{maxInventoryBytes + 1: false, registry.MaxBackup + 1: true} {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPut, "http://localhost/v1/backup", http.NoBody), httptest.NewRecorder()
 		request.ContentLength = size
 		if h.ServeHTTP(response, request); strings.Contains(response.Body.String(), "body_too_large") != tooLarge {
 			t.Errorf("%d bytes got %s", size, response.Body)
 		}
+	}
+	if registry.MaxBackup < 7*maxInventoryBytes {
+		t.Error("the backup of a file within its limit may be too large")
 	}
 	if registry.MaxBackup > min(cluster.MaxProposal, peer.MaxMessage) {
 		t.Error("a backup may not reach the leader, or the log")

@@ -1,10 +1,13 @@
 package registry
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash"
+	"io"
 	"strings"
 
 	"halden.example/bracket/api"
@@ -46,23 +49,61 @@ type Backup struct {
 
 // Backup returns the content of a backup file.
 func (s *State) Backup(clusters []string) ([]byte, error) {
+	const usualNumbers = 64 // bytes in a row
 	var csv strings.Builder
+	csv.Grow(s.Inventory.TextBytes() + usualNumbers*len(s.Inventory.Sensors))
 	err := s.Inventory.Write(&csv)
 	if err != nil {
 		return nil, err
 	}
 	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
-	if b.Checksum, err = b.sum(); err != nil {
+	var size int
+	if b.Checksum, size, err = b.sum(); err != nil {
 		return nil, err
 	}
-	data, err := json.Marshal(b)
-	return append(data, '\n'), err
+	file := bytes.NewBuffer(make([]byte, 0, size+1))
+	err = b.encode(file)
+	return append(file.Bytes(), '\n'), err
 }
 
-func (b Backup) sum() (Hash, error) {
+// sum also returns the length of the encoding.
+func (b Backup) sum() (Hash, int, error) {
 	b.Checksum = Hash{}
-	data, err := json.Marshal(b)
-	return sha256.Sum256(data), err
+	out := &hashing{Hash: sha256.New()}
+	err := b.encode(out)
+	return Hash(out.Sum(nil)), out.size, err
+}
+
+type hashing struct {
+	hash.Hash
+	size int
+}
+
+func (h *hashing) Write(data []byte) (int, error) {
+	h.size += len(data)
+	return h.Hash.Write(data)
+}
+
+// encode writes what json.Marshal gives, a line of the inventory at a time. The runtime cannot interrupt a copy,
+// so one of the whole file could stop the server for long enough to cost it the lead.
+func (b Backup) encode(w io.Writer) error {
+	const end = `"}` // The inventory is the last field.
+	csv := b.Inventory
+	b.Inventory = ""
+	head, err := json.Marshal(b)
+	if err == nil {
+		_, err = w.Write(bytes.TrimSuffix(head, []byte(end)))
+	}
+	for line := range strings.Lines(csv) {
+		if err == nil {
+			quoted, _ := json.Marshal(line) // Every string has an encoding.
+			_, err = w.Write(quoted[1 : len(quoted)-1])
+		}
+	}
+	if err == nil {
+		_, err = io.WriteString(w, end)
+	}
+	return err
 }
 
 // ReadBackup refuses a file that is not whole.
@@ -77,7 +118,7 @@ func ReadBackup(data []byte) (*Backup, error) {
 	case b.Format < 1:
 		return nil, errors.New("this is not a Bracket backup: it has no bracket_backup field")
 	case b.Format > 1 || b.Checksum != Hash{}:
-		if sum, err := b.sum(); err != nil || sum != b.Checksum {
+		if sum, _, err := b.sum(); err != nil || sum != b.Checksum {
 			return nil, errors.New("the backup does not match its checksum, so it has been damaged or edited: use another copy")
 		}
 	}

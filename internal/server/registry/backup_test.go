@@ -44,3 +44,12 @@ func TestRevocationsOnlyGrowAndSurviveASnapshot(t *testing.T) {
 		t.Errorf("the registry told of %q, and the reader of %q", told, read)
 	}
 }
+
+func TestBackupIsEncodedAsEarlierReleasesDid(t *testing.T) {
+	b := Backup{Format: backupFormat, Revoked: []string{"ab"}, Inventory: "id,note\na,\"R&D \"\"<é>\"\"\r\n\u2028\\\"\nb,no end"}
+	var got bytes.Buffer
+	testtool.Must(t, b.encode(&got))
+	if want := testtool.MustGet(json.Marshal(b)); !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("got %s, want %s", &got, want)
+	}
+}
