@@ -14,7 +14,14 @@ import (
 func (s *server) keepRecord(ctx context.Context) {
 	var accounts costs.Accounts
 	tell := peer.Typed(s.mesh, "uses", func(_ int, uses *costs.Uses) { accounts.Hear(*uses) })
-	s.record.Run(ctx, func(records []record.Record) {
+	notice := func(records []record.Record) {
+		if uses := costs.UsesOf(s.engine.Catalog(), records); len(uses) > 0 {
+			for _, server := range s.others() {
+				tell(server, &uses)
+			}
+		}
+	}
+	s.record.Run(ctx, notice, func(records []record.Record) {
 		patience, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		spent, err := inspect(patience, s.engine, func(clock.Time) costs.Spending {
@@ -24,10 +31,6 @@ func (s *server) keepRecord(ctx context.Context) {
 		if err != nil {
 			return // The records matter more than their costs.
 		}
-		if uses := accounts.Charge(spent, records); len(uses) > 0 {
-			for _, server := range s.others() {
-				tell(server, &uses)
-			}
-		}
+		accounts.Charge(spent, records)
 	})
 }

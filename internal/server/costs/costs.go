@@ -8,6 +8,7 @@ package costs
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"halden.example/bracket/internal/query"
@@ -53,7 +54,37 @@ type Accounts struct {
 	rates *rates
 }
 
-// Hear takes what another server's Charge returned.
+// UsesOf is what to tell the others of new records. They must hear it before they divide the cost of that time,
+// or each would take a new question for its own alone, and charge it in full.
+func UsesOf(catalog *query.Catalog, records []record.Record) (uses Uses) {
+	places := map[Key]int{}
+	var questions []*query.Question
+	for i := range records {
+		r := &records[i]
+		if !looked(r) {
+			continue
+		}
+		key := Key{r.Query, r.SkipOutOfService}
+		at, known := places[key]
+		if !known {
+			at, places[key] = len(uses), len(uses)
+			uses, questions = append(uses, Use{Key: key}), append(questions, catalog.Quickly(key.Query, key.SkipOutOfService))
+		}
+		if q := questions[at]; q != nil {
+			uses[at] = uses[at].with(q, r)
+		}
+	}
+	return slices.DeleteFunc(uses, func(u Use) bool { return u.Replies == 0 })
+}
+
+// looked is false of a reply that was refused without a look at the field.
+func looked(r *record.Record) bool { return r.InstantMs != 0 }
+
+func (u Use) with(q *query.Question, r *record.Record) Use {
+	return Use{u.Key, u.Replies + 1, max(u.Tightness, tightness(q, r))}
+}
+
+// Hear takes another server's UsesOf.
 func (a *Accounts) Hear(uses Uses) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -68,8 +99,8 @@ func (a *Accounts) Hear(uses Uses) {
 
 func (k Key) bytes() int { return accountBytes + len(k.Query) }
 
-// Charge takes what was spent since it was last called, sets the records' SharedCost, and returns what to tell the others.
-func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
+// Charge takes what was spent since it was last called, and sets the records' SharedCost.
+func (a *Accounts) Charge(spent Spending, records []record.Record) {
 	a.mu.Lock()
 	heard := a.heard
 	a.heard, a.heardBytes = nil, 0
@@ -86,19 +117,19 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 	charged := make([]*account, len(records))
 	for i := range records {
 		r := &records[i]
-		if r.InstantMs == 0 {
-			continue // It was refused without a look at the field.
+		if !looked(r) {
+			continue
 		}
 		if c := a.account(Key{r.Query, r.SkipOutOfService}, spent.Catalog); c != nil && c.question != nil {
 			if c.latest.Replies == 0 {
 				asked = append(asked, c)
 			}
-			charged[i], c.latest = c, Use{c.Key, c.latest.Replies + 1, max(c.latest.Tightness, tightness(c.question, r))}
+			charged[i], c.latest = c, c.latest.with(c.question, r)
 		}
 	}
 	own := make(Uses, len(asked))
 	for i, c := range asked {
-		own[i], c.own = c.latest, c.own+c.latest.Replies
+		own[i], c.own = Use{c.Key, c.latest.Replies, c.latest.Tightness}, c.own+c.latest.Replies
 	}
 	for _, uses := range append(heard, own) {
 		for _, use := range uses {
@@ -119,7 +150,6 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) Uses {
 	for _, c := range a.byKey {
 		c.question = nil
 	}
-	return own
 }
 
 // account is nil if there is no room. It has no question if the catalog cannot give it at once. The node has looked up all that are asked.

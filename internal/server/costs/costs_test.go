@@ -51,12 +51,14 @@ func TestTheServersChargesAddUp(t *testing.T) {
 	spent := spending()
 	for range 20 {
 		first, second = []record.Record{asked("sum(load)", 1), asked("sum(load)", 1)}, []record.Record{asked("sum(load)", 1), asked("max(heat)", 5)}
-		two.Hear(one.Charge(spent, first))
-		one.Hear(two.Charge(spent, second))
+		two.Hear(UsesOf(spent.Catalog, first))
+		one.Hear(UsesOf(spent.Catalog, second))
+		one.Charge(spent, first)
+		two.Charge(spent, second)
+		const load = (40 + 4.5 + 3) / 3.0
+		wantShares(t, first, load, load)
+		wantShares(t, second, load, 20+1.5)
 	}
-	const load = (40 + 4.5 + 3) / 3.0
-	wantShares(t, first, load, load)
-	wantShares(t, second, load, 20+1.5)
 }
 
 func TestARareQuestionPaysForTheTimeBetweenItsReplies(t *testing.T) {
@@ -84,7 +86,8 @@ func TestEndlessQuestionsTakeBoundedRoomAndCrowdNoneOut(t *testing.T) {
 		for i := range 3000 {
 			records = append(records, asked(fmt.Sprint("sum(wind) >", padding, 3000*block+i), 0))
 		}
-		uses := asker.Charge(spent, records)
+		uses := UsesOf(spent.Catalog, records)
+		asker.Charge(spent, records)
 		wantShares(t, records[:1], 26)
 		hearer.Hear(uses)
 		hearer.Charge(spent, nil)

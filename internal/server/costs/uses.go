@@ -9,7 +9,7 @@ type Key struct {
 	SkipOutOfService bool
 }
 
-// Use is how a question was asked in one block of a server's record.
+// Use is how a question was asked in some of a server's replies.
 type Use struct {
 	Key     Key
 	Replies float64

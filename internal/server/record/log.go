@@ -13,7 +13,8 @@ import (
 
 const (
 	// writeEvery is the most that a crash of the server loses.
-	writeEvery = 2 * time.Second
+	writeEvery  = 2 * time.Second
+	noticeEvery = writeEvery / 20
 	// A segment is small enough to decode at once, as a summary that begins inside one must.
 	mostSegmentBytes = 4 << 20
 	// A block of blockBytes is written early. Gathering and encoding a larger one stalls a server that is flooded.
@@ -90,21 +91,39 @@ func (l *Log) Add(r *Record) {
 // Lost counts the replies that this start of the server could not record.
 func (l *Log) Lost() int64 { return l.lost.Load() }
 
-// Run writes the records now and then, and once more when ctx ends. It lets complete change them first.
-func (l *Log) Run(ctx context.Context, complete func([]Record)) {
+// Run writes the records now and then, and once more when ctx ends. It shows each to notice soon after it is added,
+// and lets complete change them before they are written.
+func (l *Log) Run(ctx context.Context, notice, complete func([]Record)) {
 	for l.maxBytes > 0 {
-		select {
-		case <-ctx.Done():
-		case <-l.full:
-		case <-time.After(writeEvery):
-		}
+		noticed := l.awaitBlock(ctx, notice)
 		last := ctx.Err() != nil
-		if err := l.write(complete); err != nil {
+		if err := l.write(func(records []Record) {
+			notice(records[noticed:])
+			complete(records)
+		}); err != nil {
 			slog.Warn("cannot write the record of replies", "cause", err)
 		}
 		if last {
 			return
 		}
+	}
+}
+
+func (l *Log) awaitBlock(ctx context.Context, notice func([]Record)) (noticed int) {
+	for due := time.After(writeEvery); ; {
+		select {
+		case <-ctx.Done():
+		case <-l.full:
+		case <-due:
+		case <-time.After(noticeEvery):
+			l.adding.Lock()
+			waiting := l.waiting // Add only appends.
+			l.adding.Unlock()
+			notice(waiting[noticed:])
+			noticed = len(waiting)
+			continue
+		}
+		return noticed
 	}
 }
 
