@@ -14,7 +14,7 @@ import (
 type watchCommand struct {
 	questionFlags
 	Every       time.Duration `default:"1s" help:"Time between replies, from 100ms to 60s."`
-	ChangesOnly bool          `help:"Print a reply only if its verdict differs from the last one printed, or its interval reaches outside that one's."`
+	ChangesOnly bool          `help:"Print a reply only if its status, verdict, unit or lists have changed or, except for a decision, its interval reaches outside the last one printed."`
 	cli.ConnectionFlags
 }
 

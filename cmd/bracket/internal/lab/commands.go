@@ -11,6 +11,6 @@ type Commands struct {
 	Hosts    hostsCommand    `cmd:"" help:"Run a workload on many machines, from a list of their roles."`
 	Simulate simulateCommand `cmd:"" help:"Run simulated stations and sensors against real servers."`
 	Generate generateCommand `cmd:"" help:"Write a workload folder."`
-	Replay   replayCommand   `cmd:"" help:"Play a workload against one server in virtual time, and print its field cost."`
+	Replay   replayCommand   `cmd:"" help:"Play a workload against one or more servers in virtual time, and print its field cost."`
 	Witness  witnessCommand  `cmd:"" hidden:"" help:"Note when this machine freezes. 'bench' and 'load' start it."`
 }

@@ -13,7 +13,7 @@ import (
 type upCommand struct {
 	gridFlags
 	systemFlags
-	Record bool `help:"Note every acknowledged report in field-N.record, in the --data folder."`
+	Record bool `help:"Note every acknowledged report in field-1.record, in the --data folder."`
 }
 
 func (c *upCommand) Run(ctx context.Context) error {

@@ -11,5 +11,5 @@ type Commands struct {
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
 	Backup    backupCommand    `cmd:"" help:"Save the inventory, the standing questions and the tokens to a file."`
-	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back the tokens that you name."`
+	Restore   restoreCommand   `cmd:"" help:"Replace the inventory with a backup's, and bring back its standing questions and the tokens that you name."`
 }

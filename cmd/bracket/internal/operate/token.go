@@ -21,7 +21,7 @@ type tokenAddCommand struct {
 	cli.ConnectionFlags
 	Name     string            `arg:"" help:"Who it is for. The record of replies shows this name."`
 	Role     registry.Role     `enum:"reader,operator,admin" default:"reader" help:"reader, operator or admin. An operator may change only labels and marks of service."`
-	Priority registry.Priority `enum:"low,normal,high" default:"normal" help:"low, normal or high. Under overload, low is refused first."`
+	Priority registry.Priority `enum:"low,normal,high" default:"normal" help:"low, normal or high. Under overload, each step doubles the token's share."`
 	Budget   float64           `placeholder:"COST" help:"The field cost per second that its probes may spend. Without it there is no limit."`
 }
 

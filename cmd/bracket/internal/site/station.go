@@ -16,7 +16,7 @@ import (
 
 // deviceFlags is embedded by the commands that read real devices.
 type deviceFlags struct {
-	DeviceDir string        `aliases:"opcua-dir" env:"BRACKET_DEVICE_DIR,BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine keeps its OPC UA certificate and passwords, and what it must remember of devices."`
+	DeviceDir string        `aliases:"opcua-dir" env:"BRACKET_DEVICE_DIR,BRACKET_OPCUA_DIR" type:"path" default:"~/.config/bracket/opcua" help:"Where this machine keeps its OPC UA certificate and passwords, and what it must remember of devices. Also called --opcua-dir."`
 	Wait      time.Duration `default:"5s" help:"The longest that a device may take to reply."`
 }
 
