@@ -121,6 +121,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A plain restore undid confirmed edits](bug-03-restore-undoes-edits.md)
 - [An old export undid an edit that had put things back](bug-04-stamp-after-a-revert.md)
 - [A change with nothing to do was judged on stale state](bug-05-nothing-to-do-on-stale-state.md)
+- [A large state could not be sent to a server, or restored](bug-06-large-state.md)
 - [Bug 7: one old disk founds a second cluster](bug-07-a-second-cluster.md)
 - [Bug 8: histories that had diverged were ordered by number](bug-08-diverged-histories.md)
 - [Bug 9: an emptied, superseded or removed disk served as the cluster](bug-09-emptied-and-superseded-disks.md)
@@ -137,11 +138,15 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Alarms that ended, or began again, with no "no"](bug-20-false-all-clear.md)
 - [Python read a grouped decision as "no", and the example called the wrong feeder safe](bug-21-verdict-by-groups.md)
 - [Bug 22: `version` fell after disks were lost](bug-22-version-falls.md)
+- [A station's clock that stood still briefly gave replies that were true at no instant](bug-23-clocks-that-stand-still.md)
 - [`--changes-only` hid a skipped sensor](bug-24-changes-only-hides-skipped.md)
+- [`estimate` misread ordinary exports](bug-24-estimate-misreads-exports.md)
+- [`refusals` blamed one station for what two had blocked](bug-24-repair-first.md)
 - [A count's list contradicted its bounds](bug-25-list-contradicts-the-count.md)
 - [A revoked server that led the registry was never cut off](bug-26-revoked-leader.md)
 - [A removed server stayed ready, and served revoked tokens](bug-27-removed-server-stays-ready.md)
 - [Bug 28: one query stalled every server](bug-28-stalled-engines.md)
+- [Distinct questions filled every server's memory](bug-29-distinct-questions.md)
 - [A look at the history, or a scrape, took gigabytes](bug-29-history-and-scrape.md)
 - [A row of commas took gigabytes on the leader](bug-29-row-of-commas.md)
 - [Bug 30: running stations were never heard after a restore](bug-30-unheard-after-a-restore.md)
@@ -160,6 +165,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A station kept or retook an RTU that it should have left to the SCADA](bug-39-rtu-kept-from-its-scada.md)
 - [Gaps in credentials](bug-40-gaps-in-credentials.md)
 - [A dead meter was never counted as unreachable](bug-41-silent-sensors-not-counted.md)
+- [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
@@ -175,7 +181,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A new inventory was joined to an earlier instant](bug-54-new-inventory-at-an-old-instant.md)
 - [Commands reported success for what they had not saved](bug-55-success-for-what-was-not-saved.md)
 - [Bug 56: one slow disk kept a sound majority down](bug-56-a-slow-disk-at-a-founding.md)
+- [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
+- [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
+- [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
+- [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
+- [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
+- [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
+- [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

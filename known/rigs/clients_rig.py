@@ -4,12 +4,11 @@ Ports: server n (1 to 3) has HTTP on BASE+n-1, the field on BASE+2+n and its pee
 BASE+10 to BASE+19 are for relays and proxies.
 """
 
+from rig import *
 import contextlib
 import queue
-import ssl
-
 import rig
-from rig import *
+import ssl
 
 sys.path.insert(0, f"{os.getcwd()}/clients/python")
 for name in [name for name in os.environ if name.startswith("BRACKET_")]:
