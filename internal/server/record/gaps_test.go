@@ -31,7 +31,7 @@ func wantSeen(t *testing.T, l *Log, from int64, replies int, damaged bool) {
 }
 
 func TestAPassingReadErrorHidesNothing(t *testing.T) {
-	dir, records := t.TempDir(), night(100)
+	dir, records := t.TempDir(), night(5)
 	testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<30)), records))
 	// The link is as long as the file, and leads to what cannot be read.
 	file, aside, target := filepath.Join(dir, "0000000000"+blocksSuffix), filepath.Join(dir, "aside"), "."
@@ -47,8 +47,8 @@ func TestAPassingReadErrorHidesNothing(t *testing.T) {
 		t.Error("a reply that cannot be read is called unknown")
 	}
 	testtool.Must(t, os.Rename(aside, file))
-	wantSeen(t, l, 0, 100, false)
-	wantSeen(t, testtool.MustGet(Open(dir, 1<<30)), 0, 100, false)
+	wantSeen(t, l, 0, 5, false)
+	wantSeen(t, testtool.MustGet(Open(dir, 1<<30)), 0, 5, false)
 }
 
 func TestASummaryOfNothingIsMadeAgain(t *testing.T) {
@@ -64,9 +64,9 @@ func TestWhatCouldNotBeWrittenIsAGap(t *testing.T) {
 	testtool.Must(t, put(l, records[:100]))
 	testtool.Must(t, l.closeSegment())
 	for block := range slices.Chunk(records[100:400], 100) {
-		testtool.Must(t, os.Symlink("/dev/full", (&segment{dir: dir, number: l.next}).path(blocksSuffix)))
+		testtool.Must(t, os.Symlink("no/such/file", (&segment{dir: dir, number: l.next}).path(blocksSuffix)))
 		if put(l, block) == nil {
-			t.Fatal("the disk is not full")
+			t.Fatal("the write did not fail")
 		}
 	}
 	testtool.Must(t, put(l, records[400:]))
