@@ -23,7 +23,7 @@ others' 150. A station's word that a sensor was healthy ended an excursion, alth
 health took the stretch back to its older reading. All came from guessing which of two claims was later. Now they only ever widen, and only a value
 narrows the limits. A sensor that is stretched although its station finds nothing wrong is probed for one.
 
-**Tests.** `TestOnlyAValueNarrowsAStretch`, `TestExcursionThatEndedUnseenIsCheckedUnasked`, `TestAtLimitsHoldsReadingsOutsideThem`, `TestUnbegunRefusalHoldsAReadingOutsideTheLimits`, the three in
+**Tests.** `TestOnlyAValueNarrowsAStretch`, `TestRememberedExcursionIsCheckedAlthoughNobodyAsks`, `TestAtLimitsHoldsReadingsOutsideThem`, `TestUnbegunRefusalHoldsAReadingOutsideTheLimits`, the three in
 `internal/lab/sim/chaos/excursions_test.go`, and `TestReadingOutsideTheLimitsOutlastsARestartWithNoField`.
 
 **Cost.** Batches and copies between servers have one more field. A server that was away may bring back an excursion that has ended,

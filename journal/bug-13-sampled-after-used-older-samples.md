@@ -10,14 +10,15 @@ A patch that brought in a sensor with a longer period gave its old sample.
 
 **Fix.** The waiter keeps a floor, and works out its wait each time that it is queued. Such queries have lanes of their own, whose rounds
 take evidence from before the floor for none, use no cached tallies, and move their instant past a sample that is too old.
-A live read is dated by the earliest that its value can have been true. A periodic OPC UA sample may be a period older than its period's start.
+A live read is dated by the earliest that its value can have been true. A station tells how early its devices' timestamps put their samples.
 
 **Tests.** `TestSampledAfterLetsNoRateStandInForANewSample`, `TestSampledAfterReadsADeviceWhoseRateWouldDo` and
-`TestSampledAfterWaitsOutTheCacheOfAnOPCUAServer`. The checker now holds `sample_age_ms` and each explanation to `sampled_after`, so every simulation judges it.
+`TestSampledAfterWaitsOutACacheOnlyIfThereIsOne`. The checker now holds `sample_age_ms` and each explanation to `sampled_after`, so every simulation judges it.
 
 **Left.** One of 1,500 new seeds broke the checker's new rule: a field machine had stood still for 3 s, so its clock put an old sample after the floor.
 The value was still that sensor's latest. Waiting a period after every new relation of a station's clock would cure it, but would refuse idle stations.
 The checker now takes a sample's age by its own clock, and the manual says so.
 
-**Cost.** These queries probe more, and wait two periods for a periodic OPC UA sensor even if its server has no cache.
-Sending each sample's age would spare that, at a cost in bytes for every sample.
+**Cost.** These queries probe more. A timing on the field link has one more number. A cache that gives no timestamps cannot be seen.
+
+**A first try** left the link alone, and waited two periods for every periodic OPC UA sensor. That refused fresh values at deadlines that had been answered.

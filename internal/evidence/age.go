@@ -48,9 +48,9 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 	return v.EarliestMeasurement(sensor, sample)
 }
 
-// EarliestMeasurement is when a sample began, less the age that its source allows it.
+// EarliestMeasurement is when a sample began, less the age that its device's values have had.
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	began := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
 	began = v.store.Stations[v.sampleGroup.Station].firstRead(clock.StartOf(sample, v.sampleGroup.SampleLength), began)
-	return began.Add(-v.store.Inventory.Sensors[sensor].SampleMayBeOld())
+	return began.Add(-v.store.Sensors[sensor].timing.lateness.Early)
 }

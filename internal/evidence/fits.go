@@ -43,7 +43,7 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 	}
 	for _, t := range f.Timings {
 		check(t.Sensor, 0)
-		ok = ok && isSpan(t.Late) && isSpan(t.Before) && t.Late <= t.Before && isReading(t.From) && isReading(t.Since)
+		ok = ok && isSpan(t.Late) && isSpan(t.Before) && isSpan(t.Early) && t.Late <= t.Before && isReading(t.From) && isReading(t.Since)
 	}
 	for _, u := range f.Unread {
 		check(u.Sensor, 0)

@@ -300,7 +300,7 @@ func (p *process) tick() {
 		for i, one := range p.sensors[n] {
 			k := now.Sample(period)
 			if p.local {
-				p.Reading(now, n, uint16(i), k, now, p.value(i, k))
+				p.Reading(now, n, uint16(i), k, now, 0, p.value(i, k))
 			}
 			if signal, push := one.Sample(k, p.value(i, k)); push != nil {
 				p.Report(now, n, push)

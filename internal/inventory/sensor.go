@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -38,15 +37,6 @@ type Station struct {
 
 // StreamingCost is the field cost per second of sending every sample.
 func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
-
-// SampleMayBeOld is how long before its period a sample may have been measured, as an OPC UA server answers from its cache.
-// A read on demand allows for that in its own time.
-func (s *Sensor) SampleMayBeOld() time.Duration {
-	if s.Read != OnDemand && source.IsNode(s.Source) {
-		return s.Period
-	}
-	return 0
-}
 
 // Spec returns the part of the sensor that the field needs to know.
 func (s *Sensor) Spec() wire.Spec {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -46,9 +45,18 @@ func TestNewInventoryIsNeverJoinedToAnEarlierInstant(t *testing.T) {
 	check(m.request(request), changedAt)
 }
 
-func TestSampledAfterWaitsOutTheCacheOfAnOPCUAServer(t *testing.T) {
-	v := testtool.MustGet(inventory.Read(strings.NewReader("id,quantity,min,max,period_ms,source\nf,load,0,9,2000,OPC.TCP://plc?node=i=1\n")))
-	if got := testtool.MustGet(query.NewCatalog(v).Resolve("sum(load)", false)).TimeToSample(); got != 4*time.Second {
-		t.Errorf("it waits %v", got)
+func TestRememberedExcursionIsCheckedAlthoughNobodyAsks(t *testing.T) {
+	g := newRig(t, 1)
+	g.mustAnswer(1)
+	g.members.Generation++
+	for server := 1; server <= 3; server++ {
+		g.run(server)
+		g.servers[server-1].Excursions = []inventory.Excursion{{ID: "m00007", Reading: 150}}
+		if g.admit(server, true); g.servers[server-1].Stretched() == nil {
+			t.Fatal("it was not recalled")
+		}
+	}
+	if g.pass(5 * time.Second); g.servers[0].Stretched() != nil {
+		t.Errorf("the sensor reads 40, and the server still has %v", g.servers[0].Stretched().Excursions())
 	}
 }

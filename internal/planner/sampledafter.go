@@ -36,7 +36,11 @@ func (p *Planner) passOldSamples(now clock.Time, r *round, g *group) {
 	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, _ *status) bool {
 		view := &s.view
 		if view.Known && s.now < s.silentAt && s.sampleGroup.Kind != wire.Live && view.EarliestMeasurement(sensor, view.First) < r.floor {
-			if next := r.pastBoundary(view); next.Add(batchTimeOf(s.linkTrip)) < r.replyBy {
+			next := r.pastBoundary(view)
+			if view.EarliestMeasurement(sensor, view.Last) < r.floor {
+				next = clock.NoLater(view.Began, s.sampleGroup.Period) // It may have come from a cache.
+			}
+			if next.Add(batchTimeOf(s.linkTrip)) < r.replyBy {
 				r.nextInstant = max(r.nextInstant, next)
 			}
 		}

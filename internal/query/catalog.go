@@ -147,12 +147,12 @@ func (c *Catalog) selected(text string, pause Pause, find func(*meter) (*selecti
 	return c.cache.add(e)
 }
 
-// TimeToSample is how long it takes until all of the question's sensors can show a new measurement.
+// TimeToSample is how long it takes until all of the question's sensors take a new sample.
 func (q *Question) TimeToSample() (longest time.Duration) {
 	sensors := q.inventory.Sensors
 	for _, set := range q.Sets {
 		for _, sensor := range set.Members {
-			longest = max(longest, sensors[sensor].Period+sensors[sensor].SampleMayBeOld())
+			longest = max(longest, sensors[sensor].Period)
 		}
 	}
 	return longest

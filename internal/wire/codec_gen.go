@@ -128,12 +128,13 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lateness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendDuration(o, z.Late)
 	o = msgp.AppendDuration(o, z.Before)
 	o = msgp.AppendInt64(o, int64(z.From))
 	o = msgp.AppendInt64(o, int64(z.Since))
+	o = msgp.AppendDuration(o, z.Early)
 	return
 }
 
@@ -145,8 +146,8 @@ func (z *Lateness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Late, bts, err = msgp.ReadDurationBytes(bts)
@@ -177,13 +178,18 @@ func (z *Lateness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		z.Since = clock.Time(zb0003)
 	}
+	z.Early, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Early")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lateness) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
 	return
 }
 

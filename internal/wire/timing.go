@@ -19,6 +19,8 @@ type Lateness struct {
 	// Late holds from Since on. Before, which is no less, holds from From until then. Nothing is known of earlier times.
 	Late, Before time.Duration
 	From, Since  clock.Time
+	// Early is the most that a recent sample was measured before its period began, as one from a server's cache may be.
+	Early time.Duration
 }
 
 // Oldest is a time in the period of the oldest sample that may be the latest at t or afterwards. It reports false if nothing says.
@@ -54,7 +56,7 @@ func (c *Codec) timings(some bool, f *Frame) []Timing {
 	next, last := uint16(0), Lateness{}
 	return list(&c.coder, some, f.Timings, func(t *Timing) {
 		if t.Sensor = c.after(t.Sensor, &next); !c.bit(t.Lateness == last) {
-			last = Lateness{c.milliseconds(t.Late), c.milliseconds(t.Before), c.moment(t.From, f.Sampling), c.moment(t.Since, f.Sampling)}
+			last = Lateness{c.milliseconds(t.Late), c.milliseconds(t.Before), c.moment(t.From, f.Sampling), c.moment(t.Since, f.Sampling), c.milliseconds(t.Early)}
 		}
 		t.Lateness = last
 	})

@@ -50,8 +50,8 @@ type readings struct {
 func (m *member) carried() bool { return m.promise.Number == wire.Carried }
 
 // Reading takes a sample of a device that the station reads for nothing. Its signal or report must follow.
-// asked is on the sampling clock.
-func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64, asked clock.Time, value float64) {
+// asked is on the sampling clock, and the value may have been measured up to age before then.
+func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64, asked clock.Time, age time.Duration, value float64) {
 	s, m, sampling := h.member(now, station, sensor)
 	if m == nil {
 		return
@@ -60,6 +60,7 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 		m.unansweredSince = clock.Never
 	}
 	m.timeRead(sample, asked, sampling, !math.IsNaN(value))
+	m.timeMeasurement(clock.StartOf(sample, m.period).Sub(asked)+age, sampling)
 	switch follows := m.run.Live() && sample == m.readThrough+1; {
 	case !m.limits.Contains(value):
 		m.readings = readings{}

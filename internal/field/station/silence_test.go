@@ -30,7 +30,7 @@ func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
 		y.Signal(y.now, 0, sensor, wire.Signal{Sample: k, Promise: firstPromise})
 	}
 	read := func(y *yard, sensor uint16, k int64, value float64) {
-		y.Reading(y.now, 0, sensor, k, y.now, value)
+		y.Reading(y.now, 0, sensor, k, y.now, 0, value)
 		signal(y, sensor, k)
 	}
 	for name, c := range map[string]struct{ well, lost func(*yard, uint16, int64) }{

@@ -60,7 +60,7 @@ func TestMoveBringsASnapshotOnceALostFrameIsOld(t *testing.T) {
 func (y *yard) carry() {
 	y.stations[0].carries = true
 	for sensor := range uint16(2) {
-		y.Reading(y.now, 0, sensor, 1, y.now, 0)
+		y.Reading(y.now, 0, sensor, 1, y.now, 0, 0)
 	}
 	y.order(wire.Order{VouchNow: true})
 	y.pass(time.Millisecond)
@@ -81,7 +81,7 @@ func TestCarriedReadingDoesNotSpeakForASampleThatWasMissed(t *testing.T) {
 	y := newYard()
 	y.carry()
 	y.answerPings(2 * time.Second)
-	y.Reading(y.now, 0, 0, 3, y.now, 0)
+	y.Reading(y.now, 0, 0, 3, y.now, 0, 0)
 	y.order(wire.Order{VouchNow: true})
 	y.pass(60 * time.Millisecond)
 	if f := y.frames()[0]; len(f.Rows) != 1 || f.Rows[0].Sample != 3 {

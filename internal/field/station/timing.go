@@ -35,6 +35,9 @@ type timing struct {
 	// The device had not been asked again before idleUntil. queued says that it has not been yet.
 	idleUntil clock.Time
 	queued    bool
+	// earliest is the most that a sample was early, of those since earliestSince.
+	earliest      time.Duration
+	earliestSince clock.Time
 }
 
 // pastBound is a bound that was needed until a time.
@@ -54,6 +57,20 @@ func (m *member) timeRead(k int64, asked, answered clock.Time, hasValue bool) {
 		m.bound(answered.Sub(clock.StartOf(m.lastRead+1, m.period)), answered)
 	}
 	m.lastRead, m.lastAsked, m.idleUntil, m.queued = k, asked, asked, false
+}
+
+// timeMeasurement takes in how long before its period a sample was measured. The bound rises at once, and falls only
+// once latenessMemory has passed well inside it.
+func (m *member) timeMeasurement(early time.Duration, now clock.Time) {
+	if early = max(0, early); early > m.lateness.Early {
+		m.lateness.Early, m.latenessChanged = m.withRoom(early), true
+	}
+	if m.earliest = max(m.earliest, early); now.Sub(m.earliestSince) > latenessMemory {
+		if enough := m.withRoom(m.earliest); 2*enough < m.lateness.Early {
+			m.lateness.Early, m.latenessChanged = enough, true
+		}
+		m.earliest, m.earliestSince = early, now
+	}
 }
 
 func (m *member) bound(late time.Duration, now clock.Time) {
@@ -80,7 +97,7 @@ func (m *member) boundFrom(now clock.Time, late, before time.Duration) {
 	m.past = slices.DeleteFunc(m.past, func(b pastBound) bool { return b.late <= before || since.Sub(b.until) > latenessMemory })
 	m.past = append(m.past, pastBound{before, since})
 	from := max(m.lateness.From, since.Add(-latenessMemory))
-	m.lateness, m.latenessChanged = wire.Lateness{Late: late, Before: m.past[0].late, From: from, Since: since}, true
+	m.lateness, m.latenessChanged = wire.Lateness{Late: late, Before: m.past[0].late, From: from, Since: since, Early: m.lateness.Early}, true
 }
 
 func (m *member) withRoom(late time.Duration) time.Duration {

@@ -20,14 +20,7 @@ type Source interface {
 	batch() batch
 }
 
-const nodeScheme = "opc.tcp"
-
-// IsNode reports, without parsing it, whether a valid source is a Node.
-func IsNode(text string) bool {
-	return len(text) > len(nodeScheme) && strings.EqualFold(text[:len(nodeScheme)], nodeScheme)
-}
-
-var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, nodeScheme: parseNode, "iec104": parseObject}
+var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parseRegister, "opc.tcp": parseNode, "iec104": parseObject}
 
 // Parse reads a source, such as modbus://meter/holding/100?type=float32. Its errors say what to write instead.
 func Parse(text string) (Source, error) {

@@ -11,6 +11,8 @@ type Read struct {
 	Asked, Taken, Answered time.Duration
 	// Skipped says that the line was still busy with an earlier read. Taken is then when the next was.
 	Skipped bool
+	// Age is how old the device says that its value was.
+	Age time.Duration
 }
 
 // Reads is the reads of a device, by sample. All others take no time.
@@ -51,7 +53,7 @@ func (f *Field) endRead(station int, sensor uint16, k int64) {
 		return
 	}
 	d.taken = k
-	f.bare.Reading(f.now, station, sensor, k, clock.StartOf(k, d.period).Add(d.reads.At(k).Asked), d.valueOf(k))
+	f.bare.Reading(f.now, station, sensor, k, clock.StartOf(k, d.period).Add(d.reads.At(k).Asked), d.reads.At(k).Age, d.valueOf(k))
 	if signal, push := d.sensor.Sample(k, d.valueOf(k)); push != nil {
 		f.meter.report(station, sensor, true)
 		f.bare.Report(f.now, station, push)

@@ -2,11 +2,13 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/sim"
 )
 
 func TestSampledAfterLetsNoRateStandInForANewSample(t *testing.T) {
@@ -56,6 +58,19 @@ func TestRoundThatMovesKeepsItsTightestBounds(t *testing.T) {
 	for s.wait(3); s.Now() < 20*time.Second; s.wait(0.13) {
 		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500, Hurry: true}); reply.High-reply.Low > 10 {
 			t.Errorf("at %v: got [%v, %v]", s.Now(), reply.Low, reply.High)
+		}
+	}
+}
+
+func TestSampledAfterWaitsOutACacheOnlyIfThereIsOne(t *testing.T) {
+	// Sample k reads k, and the query is sent 0.3 s into sample 15.
+	for age, want := range map[time.Duration]float64{time.Millisecond: 16, 900 * time.Millisecond: 17} {
+		m := meter{id: "a", station: "s", reads: func(k int) float64 { return float64(k % 100) }}
+		m.timed = slices.Repeat([]sim.Read{{Taken: 5 * time.Millisecond, Answered: 10 * time.Millisecond, Age: age}}, sceneSeconds)
+		s := newScene(t, m)
+		s.RunUntil(15300 * time.Millisecond)
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), SampledAfter: "now", DeadlineMs: 3000}); reply.Status != api.Answer || reply.Low != want {
+			t.Errorf("with values that are %v old, got %+v", age, reply)
 		}
 	}
 }
