@@ -58,7 +58,7 @@ func (s *Store) Recall(excursions []inventory.Excursion) {
 // Those will report nothing unasked.
 func (s *Store) PerhapsBackInRange() (sensors []int32) {
 	for i := range s.outOfRange {
-		if sensor := &s.Sensors[i]; sensor.Heard && !sensor.Bad {
+		if sensor := &s.Sensors[i]; (sensor.Heard || sensor.Promise.Live()) && !sensor.Bad {
 			sensors = append(sensors, i)
 		}
 	}
