@@ -9,7 +9,9 @@ So distrust made its interval narrower than trust had.
 
 **Fix.** The declared rate always widens a read. Distrust now only shortens how long the read stands.
 
-**Test.** `TestOneFalseReadNeverNarrowsLaterAnswers`.
+The tester of the fixes then found that a read which a heartbeat dates back had lapsed on arrival, so such a sensor was refused for good. It now stands as long after its arrival as any other.
+
+**Tests.** `TestOneFalseReadNeverNarrowsLaterAnswers` and `TestReadThatIsDatedBackStandsAlthoughItsRateIsDistrusted`.
 
 **Cost.** None that is new. The rate is not trusted again after a run of good reads, as the report suggested: a sensor that jumps now
 and then would give wrong answers after each. So such a sensor is read about once a period while it is asked about.

@@ -40,7 +40,9 @@ func (s *Store) recordLive(index int32, r *wire.Report, left clock.Time) {
 // withoutRate is for a sensor whose rate is not trusted. A live one's read then stands for only about a period.
 // It still widens by the declared rate meanwhile, since distrust must never narrow an interval.
 func (sensor *Sensor) withoutRate(steps int64, sampleGroup *SampleGroup) (interval.Interval, uint32) {
-	if sampleGroup.Kind == wire.Live && steps <= int64((sampleGroup.Period+sensor.Lag)/wire.LiveSample) {
+	// One that a heartbeat or a timestamp has dated back would otherwise have lapsed when it came.
+	datedBack := max(0, sensor.LatestSample-sensor.ReadAt-int64(sampleGroup.Period/2/wire.LiveSample))
+	if sampleGroup.Kind == wire.Live && steps-datedBack <= int64((sampleGroup.Period+sensor.Lag)/wire.LiveSample) {
 		return sensor.widenedBy(sensor.declaredStep * float64(steps))
 	}
 	return sensor.Limits, 0

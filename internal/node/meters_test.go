@@ -42,7 +42,9 @@ type meters struct {
 	tickets uint64
 
 	// trip is about how long each request keeps its line busy. offset is added to every value.
-	trip     time.Duration
+	trip time.Duration
+	// age is how far each read is dated back.
+	age      time.Duration
 	offset   float64
 	dead     map[int]bool
 	linkDown bool
@@ -173,7 +175,7 @@ func (m *meters) Command(_ int, c *wire.Command) {
 		if m.busy[meter] = false; m.dead[meter] {
 			return
 		}
-		earliest := asked.Add(-request.Period)
+		earliest := asked.Add(-request.Period - m.age)
 		shown := []clock.Time{earliest, m.now}[m.random.IntN(2)]
 		for _, i := range request.Sensors {
 			report := points[i].Report(uint16(i), earliest.Sample(wire.LiveSample), m.now.Sample(wire.LiveSample)+1, m.value(i, shown))

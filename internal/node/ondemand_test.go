@@ -196,3 +196,25 @@ func TestDeviceIsReadAgainAtOnceIfAnAnswerDependsOnIt(t *testing.T) {
 		t.Errorf("an accuracy within reach was refused %d times", refused)
 	}
 }
+
+func TestSampledAfterWaitsBeforeItRepeatsAReadThatWasDatedBack(t *testing.T) {
+	m := newMeters(t, meterCount, 20*ms)
+	m.age = 700 * ms
+	reply := m.request(api.Request{Query: `avg(level{id="p000"})`, Accuracy: api.Within(5), DeadlineMs: 10000, SampledAfter: "now"})
+	if reply.Status != api.Answer || m.reads > 3 {
+		t.Errorf("%d reads gave %+v", m.reads, reply)
+	}
+}
+
+func TestReadThatIsDatedBackStandsAlthoughItsRateIsDistrusted(t *testing.T) {
+	const point = `avg(level{id="p000"})`
+	m := newMeters(t, meterCount, 20*ms)
+	m.age = 3 * time.Second
+	for _, m.offset = range []float64{0, 30, 0} {
+		m.pass(20 * time.Second)
+		m.ask(point, 0.5, time.Second)
+	}
+	if refused, _ := m.repeat(20, 700*ms, point, 5, time.Second); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}

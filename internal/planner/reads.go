@@ -33,7 +33,7 @@ func (s *setting) readStatus(sensor int32, have interval.Interval) status {
 		return o
 	}
 	fresh := last.SentAt >= s.instant || !s.round.rereads && s.readLately(sensor, have)
-	if last.Sent && !last.InFlight && fresh && !s.belowFloor(sensor) || !s.mayFit(state) {
+	if last.Sent && !last.InFlight && fresh || !s.mayFit(state) {
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}

@@ -34,18 +34,30 @@ func (s *setting) belowFloor(sensor int32) bool {
 // passOldSamples moves a round on if a sample from before its floor may still be current, since no probe helps with that.
 func (p *Planner) passOldSamples(now clock.Time, r *round, g *group) {
 	p.eachUnsettled(now, r, g, func(s *setting, sensor int32, _ interval.Interval, _ *status) bool {
-		view := &s.view
-		if view.Known && s.now < s.silentAt && s.sampleGroup.Kind != wire.Live && view.EarliestMeasurement(sensor, view.First) < r.floor {
-			next := r.pastBoundary(view)
-			if view.EarliestMeasurement(sensor, view.Last) < r.floor {
-				next = clock.NoLater(view.Began, s.sampleGroup.Period) // It may have come from a cache.
-			}
-			if next.Add(batchTimeOf(s.linkTrip)) < r.replyBy {
-				r.nextInstant = max(r.nextInstant, next)
-			}
+		if next := s.pastOldSample(sensor); next.Add(batchTimeOf(s.linkTrip)) < r.replyBy {
+			r.nextInstant = max(r.nextInstant, next)
 		}
 		return true
 	})
+}
+
+// pastOldSample is the round's own instant, unless only a later one can give the sensor a measurement above the floor.
+func (s *setting) pastOldSample(sensor int32) clock.Time {
+	r, view, period := s.round, &s.view, s.sampleGroup.Period
+	switch last := &s.store.Probes[sensor]; {
+	case !view.Known || s.now >= s.silentAt:
+	case s.sampleGroup.Kind == wire.Live:
+		if last.Sent && !last.InFlight && last.SentAt >= s.instant && s.belowFloor(sensor) {
+			// Its read was dated back. Nothing says when the device will show a newer value, so the pauses grow.
+			pause := max(r.floor.Sub(view.MeasuredFrom(sensor)), s.now.Sub(r.floor)-period, period/4)
+			return s.now.Add(max(evidence.Slack, min(pause, r.replyBy.Sub(s.now)/2)))
+		}
+	case view.EarliestMeasurement(sensor, view.Last) < r.floor:
+		return clock.NoLater(view.Began, period) // It may have come from a cache.
+	case view.EarliestMeasurement(sensor, view.First) < r.floor:
+		return r.pastBoundary(view)
+	}
+	return s.instant
 }
 
 // refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
