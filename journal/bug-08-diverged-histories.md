@@ -33,4 +33,7 @@ Before a snapshot of another group replaces a log whose last change it lacks, th
 - The first design kept the ancestry of foundings. It could not say whether a deposed leader's last entries were in the other log, and would have set a log aside after ordinary restarts.
 - "The later founding wins" let a lone old disk, which confirms whatever it is given, stop a running majority. Hence the rule for a lone server.
 
+**What the attempt to break it found.** A history keeps 64 runs, so after more leaders than that the best disk could not show that it had the old disks' last confirmed change, and lost.
+A change that is older than all its runs, by index and by term, is now taken to be in it. `TestConfirmedChangesWinHoweverManyLeadersAgoTheOthersStopped`.
+
 **Left.** Tokens that were revoked under an earlier release have no fingerprint, so those revocations are set aside and not merged.

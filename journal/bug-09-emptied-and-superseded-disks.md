@@ -20,9 +20,12 @@ A lone server whose log was deleted read its first inventory again. A removed se
 
 **Our first fix went too far.** The attempt to break it found two ways in which one disk stopped a sound site for good.
 
-- A backup had been tried out on a spare machine, which was later added with its folder not emptied. Restores and confirmations now carry their time,
-  and a cluster that was running or whole after the restore is not superseded. `TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved`.
+- A backup had been tried out on a spare machine, which was later added with its folder not emptied. Our second fix dated restores and confirmations, and spared a cluster that had been alive since.
+  The next attempt broke that in four ways, with a restart, a dead server and wrong clocks, one of them a wrong answer. So no clock is used now. Only a leader that lists a server stops it for good,
+  and any other stranger only keeps it from founding while it is heard. `TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved`.
 - One machine of a retired cluster booted for 3 s beside a new lone server. Only a leader's call now stops that for good. `TestStrayDiskStopsALoneServerOnlyWhileItIsHeard`.
+
+Lost disks that have founded before they hear a lone server of the new cluster now go on serving, with a conflict shown. They are in the state of a sound site beside such a spare.
 
 **What cannot be mended.** While every better disk is out of reach, a server that lists only itself and has an empty folder is in exactly the state of a first start, which must found a cluster.
 A majority of old disks is likewise in the state that it had on the day of the copy, when it had to serve. No rule can act differently on the same state and the same messages.

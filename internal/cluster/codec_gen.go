@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *history) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
 		// array header, size 3
@@ -25,8 +25,6 @@ func (z *history) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Confirmed.Group)
 	o = msgp.AppendUint64(o, z.Confirmed.Term)
 	o = msgp.AppendUint64(o, z.Confirmed.Index)
-	o = msgp.AppendUint64(o, z.ConfirmedMs)
-	o = msgp.AppendUint64(o, z.RestoredMs)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Supersedes)))
 	for za0002 := range z.Supersedes {
 		o = msgp.AppendString(o, z.Supersedes[za0002])
@@ -47,8 +45,8 @@ func (z *history) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -119,16 +117,6 @@ func (z *history) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Confirmed", "Index")
 		return
 	}
-	z.ConfirmedMs, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ConfirmedMs")
-		return
-	}
-	z.RestoredMs, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RestoredMs")
-		return
-	}
 	var zb0005 uint32
 	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -176,7 +164,7 @@ func (z *history) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *history) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Runs) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Runs) * (18 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Supersedes {
 		s += msgp.StringPrefixSize + len(z.Supersedes[za0002])
 	}

@@ -20,8 +20,8 @@ const (
 	entryLastPart                   // its last piece
 	entryMark                       // nothing for the state machine; its commit is what matters
 	entryRenewal                    // begins a Renewal
-	entryConfirmed                  // a change is on every server's disk
-	entryRestored                   // the time of a restore, and the identities of the clusters that it supersedes
+	entryConfirmed                  // the position of a change that is on every server's disk
+	entryRestored                   // the identities of the clusters that a restore supersedes
 )
 
 func newEntry(kind entryKind, data []byte) *raftpb.Entry {

@@ -18,12 +18,6 @@ const (
 	maxSuperseded = 16
 )
 
-// confirmation is the data of an entryConfirmed.
-type confirmation struct {
-	Change position
-	UnixMs uint64
-}
-
 func (h history) clone() history {
 	h.Runs, h.Supersedes, h.Listed = slices.Clone(h.Runs), slices.Clone(h.Supersedes), slices.Clone(h.Listed)
 	return h
@@ -33,15 +27,13 @@ func (h history) clone() history {
 func (h *history) add(group uint64, entry *raftpb.Entry) {
 	switch kind, data := kindOf(entry), entry.GetData(); kind {
 	case entryConfirmed:
-		var c confirmation
-		if must(binary.Decode(data[1:], binary.BigEndian, &c)); c.Change.Index > h.Confirmed.Index {
-			h.Confirmed = c.Change
+		var confirmed position
+		if must(binary.Decode(data[1:], binary.BigEndian, &confirmed)); confirmed.Index > h.Confirmed.Index {
+			h.Confirmed = confirmed
 		}
-		h.ConfirmedMs = c.UnixMs
 	case entryWhole, entryLastPart, entryMark, entryRestored:
 		if kind == entryRestored {
-			h.RestoredMs = binary.BigEndian.Uint64(data[1:])
-			h.supersede(strings.Fields(string(data[1+8:])))
+			h.supersede(strings.Fields(string(data[1:])))
 		}
 		h.Untried = h.Untried && kind != entryMark && kind != entryRestored
 		if (kind != entryWhole || len(data) > 1) && entry.GetIndex() > h.Since {
@@ -96,10 +88,15 @@ func (h *history) has(change position) bool {
 // lacks is not the opposite of has: of a change from before its runs, a history cannot tell.
 func (h *history) lacks(change position) bool { return change.Index > h.Since && !h.has(change) }
 
+// mayHaveForgotten reports whether a change is old enough to have been in a run that has been dropped.
+func (h *history) mayHaveForgotten(change position) bool {
+	return change.Index <= h.Since && len(h.Runs) > 0 && change.Term <= h.Runs[0].Term
+}
+
 // outranks reports whether a has confirmed changes that b lacks, and not the other way round.
 // It has no cycles, since a's last confirmed change then lies deeper in the tree than b's.
 func (a *summary) outranks(b *summary) bool {
-	return b.History.lacks(a.History.Confirmed) && a.History.has(b.History.Confirmed)
+	return b.History.lacks(a.History.Confirmed) && (a.History.has(b.History.Confirmed) || a.History.mayHaveForgotten(b.History.Confirmed))
 }
 
 // beats falls back on which was founded later, and within one group on Raft's order.

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,7 +23,7 @@ type otherDisks struct {
 	// claimant is the last server with a log that sought or welcomed this one.
 	claimant  int
 	claimedAt clock.Time
-	// Until doubtedUntil this server, which founded alone, hears a disk of a cluster that lists it.
+	// Until doubtedUntil this server neither serves nor founds, since a stranger says that its cluster has been replaced.
 	doubtedUntil clock.Time
 }
 
@@ -50,7 +49,7 @@ func (m *Member) meet(server int, disk *summary, leads bool) bool {
 		m.strangers[server] = m.now
 		delete(m.seekers, server)
 		delete(m.rivals, server)
-		m.heed(disk, leads)
+		m.heed(server, disk, leads)
 		return true
 	}
 	delete(m.strangers, server)
@@ -60,19 +59,19 @@ func (m *Member) meet(server int, disk *summary, leads bool) bool {
 	return false
 }
 
-// heed stops this server if the stranger's cluster has taken the place of its own.
-func (m *Member) heed(stranger *summary, leads bool) {
-	own, restored := m.ownSummary(), stranger.History.RestoredMs
-	// A cluster that has run through the restore, or has had all its disks since, was not lost. Somebody only tried its backup out.
-	alive := own.History.ConfirmedMs > restored || m.hasLeader() && m.seat.generation/generationsPerMs < restored
-	// A server that founded alone did so only because it could not hear the cluster that lists it, unless that has been retired.
-	listed := own.History.Untried && own.isOneOf(stranger)
+// heed stops this server if the stranger's cluster has taken the place of its own. Only a leader that lists it does so for good.
+// Any other stranger may be a spare on which a backup was tried out, or the last machine of a retired cluster, and counts only while it is heard.
+func (m *Member) heed(server int, stranger *summary, leads bool) {
+	own := m.ownSummary()
+	restored, listed := slices.Contains(stranger.History.Supersedes, own.Cluster), slices.Contains(stranger.Servers, m.config.Self)
+	// A server that founded alone did so only because it could not hear the cluster that lists it.
+	premature := own.History.Untried && own.isOneOf(stranger)
 	switch {
 	case stranger.Barred || slices.Contains(own.History.Supersedes, stranger.Cluster):
-	case slices.Contains(stranger.History.Supersedes, own.Cluster) && !alive, listed && leads:
+	case leads && listed && (restored || premature):
 		m.leaveSeat()
 		m.bar(barSuperseded)
-	case listed:
+	case premature, restored && !m.hasLeader() && (listed || m.knownMemberList()[server].Voter != 0):
 		m.doubtedUntil = m.now.Add(diskMemory)
 	}
 }
@@ -84,8 +83,7 @@ func (m *Member) Restored(clusters []string, done func(error)) {
 		return
 	}
 	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return cluster == m.stored.identity() })
-	data := append(binary.BigEndian.AppendUint64(nil, m.unixMs()), strings.Join(others, " ")...)
-	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: data, done: done})
+	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: []byte(strings.Join(others, " ")), done: done})
 }
 
 func (m *Member) bar(why bar) {

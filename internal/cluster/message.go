@@ -54,9 +54,6 @@ type history struct {
 	Since uint64     `json:"since,omitempty"`
 	// Confirmed is the last change that was on every server's disk.
 	Confirmed position `json:"confirmed,omitzero"`
-	// ConfirmedMs and RestoredMs are the Unix times of the latest confirmation and restore.
-	ConfirmedMs uint64 `json:"confirmed_ms,omitempty"`
-	RestoredMs  uint64 `json:"restored_ms,omitempty"`
 	// Supersedes names the clusters whose backups were restored into this one.
 	Supersedes []string `json:"supersedes,omitempty"`
 	// Listed has every server that has belonged, removed ones too.

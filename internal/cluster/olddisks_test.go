@@ -284,36 +284,71 @@ func TestServerThatFoundedAloneStopsWhenItsClusterCalls(t *testing.T) {
 
 func TestDisksFromBeforeARestoreStopServing(t *testing.T) {
 	w := quietWorld(t, 3)
+	w.change(w.leader(), true)
 	lost, identity := copyDisks(w.hosts...), w.leader().member.Status().Cluster
-	forEach(w, func(h *host) { h.kill(); h.disk = NewMemDisk() })
+	forEach(w, func(h *host) { h.kill(); h.disk, h.clockError = NewMemDisk(), -time.Hour })
 	forEach(w, (*host).start)
 	w.settle(time.Second)
 	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restored([]string{identity}, done) }))
 	w.change(w.leader(), true)
+	restored := copyDisks(w.hosts...)
 	putBack(lost, w.hosts[:2]...)
 	forEach(w, (*host).start)
+	w.run(2 * time.Second)
+	if w.until(20*time.Second, func() bool { return w.leader() != nil }) || !w.hosts[0].member.Status().Withdrawn() {
+		w.fail("the lost disks serve beside one of the new cluster")
+	}
+	putBack(restored, w.hosts[1])
+	w.hosts[1].start()
 	w.expectSuperseded(w.hosts[0], identity)
 }
 
+// rehearsedDisk is the last of a spare cluster into which a backup of w was restored.
+func rehearsedDisk(t *testing.T, w *world, servers int) *MemDisk {
+	spare, identity := settledWorld(t, 2, servers), w.leader().member.Status().Cluster
+	check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restored([]string{identity}, done) }))
+	spare.run(100 * ms)
+	return spare.hosts[servers-1].disk.Copy()
+}
+
 func TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		w, spare := quietWorld(t, 3), settledWorld(t, 2, 3)
-		spare.run(time.Second)
-		identity := w.leader().member.Status().Cluster
-		check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restored([]string{identity}, done) }))
-		spare.run(100 * ms)
-		w.run(2 * time.Second)
-		if restarts {
-			w.change(w.leader(), true)
-			forEach(w, (*host).kill)
-		}
-		w.hosts[2].kill()
-		w.hosts[2].disk = spare.hosts[2].disk.Copy()
-		forEach(w, (*host).start)
-		if w.run(8 * time.Second); w.leader() == nil || w.leader().member.Status().Withdrawn() {
-			w.fail("the cluster has stopped")
+	w := quietWorld(t, 3)
+	serves := func(after time.Duration, when string) {
+		t.Helper()
+		if w.run(after); w.leader() == nil || w.hosts[0].member.Status().Withdrawn() || w.hosts[1].member.Status().Withdrawn() {
+			w.fail("the cluster has stopped %s", when)
 		}
 	}
+	spare, disk := w.hosts[2], rehearsedDisk(t, w, 3)
+	spare.kill()
+	w.run(2 * time.Second)
+	spare.disk = disk
+	spare.start()
+	serves(8*time.Second, "beside the spare")
+	forEach(w, (*host).kill)
+	forEach(w, (*host).start)
+	w.run(8 * time.Second) // Nothing now tells the two from disks that were lost.
+	spare.kill()
+	serves(8*time.Second, "for good")
+}
+
+func TestConfirmedChangesWinHoweverManyLeadersAgoTheOthersStopped(t *testing.T) {
+	w := quietWorld(t, 3)
+	id := w.change(w.leader(), true)
+	old := copyDisks(w.hosts...)
+	for range maxRuns + 2 {
+		forEach(w, (*host).kill)
+		forEach(w, (*host).start)
+		w.settle(time.Second)
+		id = w.change(w.leader(), true)
+	}
+	forEach(w, (*host).kill)
+	putBack(old, w.hosts[:2]...)
+	w.hosts[0].start()
+	w.hosts[1].start()
+	w.settle(7 * time.Second)
+	w.hosts[2].start()
+	w.expectEverywhere(id, 3*time.Second)
 }
 
 func TestStrayDiskStopsALoneServerOnlyWhileItIsHeard(t *testing.T) {

@@ -124,7 +124,7 @@ func (m *Member) settleProposals() {
 			continue
 		}
 		// Each disk must also know that the change is confirmed, since any one may be all that is left of it.
-		record := must(binary.Append(nil, binary.BigEndian, confirmation{p.confirms, m.unixMs()}))
+		record := must(binary.Append(nil, binary.BigEndian, p.confirms))
 		l.short = append(l.short, &proposal{kind: entryConfirmed, data: record, everyMember: true, done: p.done})
 	}
 }

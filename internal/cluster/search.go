@@ -45,7 +45,7 @@ type seeker struct {
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }
 
 func (m *Member) free() bool {
-	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() && m.stored.barred == ""
+	return m.now >= m.freeAt && m.founding == nil && !m.hasLeader() && m.stored.barred == "" && m.now >= m.doubtedUntil
 }
 
 func (m *Member) knownMemberList() memberList {
