@@ -140,6 +140,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Bug 22: `version` fell after disks were lost](bug-22-version-falls.md)
 - [A station's clock that stood still briefly gave replies that were true at no instant](bug-23-clocks-that-stand-still.md)
 - [`--changes-only` hid a skipped sensor](bug-24-changes-only-hides-skipped.md)
+- [`costs` charged a new question more than the field had spent](bug-24-costs-overcharge.md)
 - [`estimate` misread ordinary exports](bug-24-estimate-misreads-exports.md)
 - [`refusals` blamed one station for what two had blocked](bug-24-repair-first.md)
 - [A count's list contradicted its bounds](bug-25-list-contradicts-the-count.md)
@@ -175,6 +176,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The station did not log why a sensor was unknown](bug-48-cause-never-logged.md)
 - [Smaller faults of the clients](bug-48-clients.md)
 - [Repeating a change did not always tell whether it was confirmed](bug-48-repeat-to-learn-confirmation.md)
+- [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)

@@ -22,6 +22,9 @@ A station that sends rows lists only its last samples, so after the wait the rou
 
 The last two gained nothing that stood out from the noise, so they were not kept.
 
+On the nine published sites, with all other fixes in too, field cost rose by 13% at the median, and by 0 to 39%.
+The six outside cases at a scale of 0.2 stayed valid and within 0.3% of their cost, since their short deadlines keep stations vouching anyway.
+
 **Tried and failed.** Letting a round wait only one sample for a station that sends rows, as the report suggested. The flood stayed, at 21 times.
 
 **A second cause.** Outside site 308 refused at once, 3 s after its slow sensors had recovered. Their periods were 4 and 5 s, and a delay is learned only from signals.
