@@ -6,16 +6,29 @@ import (
 
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/query"
 )
 
 func TestPeersNotesOfAQuestionTravelAndWaitAsOneAndAreNotResolvedByTheNode(t *testing.T) {
 	const text = "sum(load) by (id)"
 	g := newRig(t, 1)
 	notes := make([]evidence.Asked, perStation)
+	question := testtool.MustGet(query.NewCatalog(g.catalog.Inventory()).Resolve(text, false))
 	for i := range notes {
-		notes[i] = evidence.Asked{Query: text, Set: int32(i), Width: 1, Deadline: time.Second}
+		notes[i] = evidence.Asked{Query: text, Question: question, Set: int32(i), Width: 1, Deadline: time.Second}
 	}
-	if abridge(notes); notes[0].Query != text || notes[1].Query != "" || notes[len(notes)-1].Query != "" {
+	g.servers[1].requests.Asked, notes = notes, nil
+	g.lose = func(_, _ int, m *Message) bool {
+		for _, run := range m.Beat.Runs {
+			for _, entry := range run.Entries {
+				if r := entry.Batch.Requests; r != nil {
+					notes = r.Asked
+				}
+			}
+		}
+		return true
+	}
+	if g.pass(20 * rigTick); len(notes) != perStation || notes[0].Query != text || notes[1].Query != "" || notes[len(notes)-1].Query != "" {
 		t.Fatalf("the notes are %+v", notes)
 	}
 	s := g.servers[0]

@@ -89,9 +89,9 @@ func TestCopyWithTheSameIncarnationIsAskedForASnapshot(t *testing.T) {
 	}
 }
 
-// In this seed a station's clock stands still for 3.4 s, and its last sample then seems to be later than a query's sampled_after.
+// In this seed a station's clock stands still, and its last sample then seems to be later than a query's sampled_after.
 func TestSampleFromBeforeAClockStoodStillKeepsItsAge(t *testing.T) {
-	if _, err := survive(LateReadSeeds+89, nil); err != nil {
+	if _, err := survive(StandstillSeeds+272, nil); err != nil {
 		t.Error(err)
 	}
 }
