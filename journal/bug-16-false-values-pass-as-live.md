@@ -18,7 +18,15 @@ Widening alone was tried for the coarse register. It is true, but refuses every 
 **Tests changed.** The test of old OPC UA values used a stamp an hour ahead for its fresh one; it now has a true stamp, and expects the other to be unknown.
 The driver's on-demand tests declared a rate that did not cover their register's step; the rate is raised and the assertions are as they were.
 
-**Cost.** An on-demand read with a heartbeat is wider, by twice `max_rate` times the time since the beat. A true 0 with a heartbeat takes one more request, and waits while the heartbeat is 0.
+**Cost.** An on-demand read with a heartbeat is wider, by twice `max_rate` times the time since the beat. A true 0 with a heartbeat takes one more request, and waits while the heartbeat is 0, until that has been seen to toggle.
 A controller whose clock is over a second ahead of its OPC UA server's needs it set, or `stamps=changes`.
 
 **Left.** A gateway that serves a dead device's last value with no sign of life cannot be told from a steady one. A periodic sensor with a heartbeat keeps that value for up to `heartbeat_ms`.
+
+**A regression.** The tester of the fixes found a true 0 refused half the time beside a heartbeat that toggles between 0 and 1, and always beside
+one that toggles between 0 and 0xFFFF. Every blank heartbeat was taken for a gateway's filler. Blank values now also count once they have stayed the same
+while the heartbeat went there and back: only one of its two values can be the filler, so the device gave them itself.
+`TestSteadyZeroIsKnownBesideAHeartbeatThatToggles` shows it, and `TestBlankingBesideAHeartbeatThatTogglesMakesNoNewZero` guards the first fix.
+A value that has just become 0 still waits for up to two beats, since until then it looks exactly like a death. If a meter dies at a steady 0, that 0 is its last
+value and stands for up to `heartbeat_ms` like any other, even if the load changed after the last read. Trusting zeros beside 0xFFFF at once was rejected:
+a gateway may fill each type of register differently.

@@ -45,3 +45,23 @@ func (h *heartbeat) observe(value uint16, asked, answered clock.Time, within tim
 	// A first read proves nothing, nor does a change since a read long ago.
 	return askAgain{errFrozen, pauseFor(within), within}
 }
+
+// blankRun is the unbroken series of reads that gave the same blank values, each between two equal reads of the heartbeat.
+type blankRun struct {
+	values       []Reading
+	beat, before uint16
+	// toggles says that the heartbeat's latest change undid the one before. A gateway's filler is only one of its two values,
+	// so the device itself gave these readings beside the other. They are then at worst its last, as any others may be.
+	changed, toggles bool
+}
+
+func (r blankRun) extended(beat uint16, values []Reading) blankRun {
+	same := func(a, b Reading) bool { return math.Float64bits(a.Value) == math.Float64bits(b.Value) }
+	switch {
+	case !slices.EqualFunc(r.values, values, same):
+		return blankRun{values: values, beat: beat}
+	case beat != r.beat:
+		return blankRun{values: values, beat: beat, before: r.beat, changed: true, toggles: r.changed && beat == r.before}
+	}
+	return r
+}

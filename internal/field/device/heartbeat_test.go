@@ -75,3 +75,56 @@ func TestWideningOnDemandCoversARegistersStep(t *testing.T) {
 		expect(t, got[4:], "read it each period")
 	})
 }
+
+func TestSteadyZeroIsKnownBesideAHeartbeatThatToggles(t *testing.T) {
+	for _, high := range []int{1, 0xFFFF} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			start := time.Now()
+			g.serve = func(q query) []byte {
+				return q.give(q.first/99*int(time.Since(start)/(1300*time.Millisecond)%2)*high - q.first)
+			}
+			s := open(t, g.network, withHeartbeat)
+			for ; time.Since(start) < 20*time.Second; time.Sleep(500 * time.Millisecond) {
+				asked := time.Now()
+				if got := s.read(); asked.Sub(start) > 5*time.Second {
+					if expect(t, got, 0.0); time.Since(asked) >= pauseFor(3*time.Second) {
+						t.Fatalf("the read at %v waited for the heartbeat to leave 0", asked.Sub(start))
+					}
+				}
+			}
+		})
+	}
+}
+
+// A load that was ever read as 640 must not become 0, and a true 0 lasts no longer than any other last value.
+func TestBlankingBesideAHeartbeatThatTogglesMakesNoNewZero(t *testing.T) {
+	for _, high := range []int{1, 0xFFFF} {
+		for _, fill := range []int{0, 0xFFFF} {
+			for _, lastLoad := range []int{0, 640} {
+				for dies := 8 * time.Second; dies < 11*time.Second; dies += 250 * time.Millisecond {
+					withGateway(t, func(t *testing.T, g *gateway) {
+						start, served := time.Now(), 0
+						g.serve = func(q query) []byte {
+							switch at := time.Since(start); {
+							case at >= dies:
+								return q.give(q.first/99*fill - q.first)
+							case q.first == 99:
+								return q.give(int(at/(1300*time.Millisecond)%2)*high - q.first)
+							case at > dies-time.Second:
+								served = lastLoad
+							}
+							return q.give(served)
+						}
+						s := open(t, g.network, withHeartbeat)
+						for ; time.Since(start) < 20*time.Second; time.Sleep(500 * time.Millisecond) {
+							r := s.read()[0]
+							if at := time.Since(start); r.Err == nil && (r.Value != float64(served) || at > dies+3*time.Second) {
+								t.Fatalf("at %v, a meter that last gave %d and died at %v gave %+v", at, served, dies, r)
+							}
+						}
+					})
+				}
+			}
+		}
+	}
+}

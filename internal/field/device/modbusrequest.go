@@ -22,6 +22,7 @@ type modbusRequest struct {
 	heartbeat heartbeat
 	// blank says that a reply since the heartbeat's was all zeros or all ones.
 	blank bool
+	run   blankRun
 }
 
 func (m *modbus) prepare(request *source.Request) asker {
@@ -45,6 +46,8 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	if within == 0 {
 		return q.readOrHalve(ctx, q.registers, readings)
 	}
+	run := q.run
+	q.run = blankRun{} // Any read that does not extend it ends it.
 	// The heartbeat goes first, so that the values are no older than what it shows.
 	asked := clock.Now()
 	beat, err := q.readHeartbeat(ctx)
@@ -59,13 +62,17 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	err = q.readOrHalve(ctx, q.registers, values)
 	// A gateway may blank a dead device's registers, and do so between two requests. The heartbeat's fall is then no beat.
 	if q.blank {
-		if err == nil && !isBlank(beat) {
-			beat, err = q.readHeartbeat(ctx)
-		}
 		if err != nil {
 			return err
 		}
-		if isBlank(beat) {
+		after, err := q.readHeartbeat(ctx)
+		if err != nil {
+			return err
+		}
+		if after == beat {
+			q.run = run.extended(beat, values)
+		}
+		if (isBlank(beat) || isBlank(after)) && !q.run.toggles {
 			return askAgain{errBlank, pauseFor(within), within}
 		}
 	}
