@@ -18,3 +18,16 @@ Allowing long rows when every row is as long was rejected: a patch of one row wo
 `TestOptionOfASourceInItsOwnColumnIsRefused` asserted the fault, that such a column is accepted without a source, and now asserts the opposite.
 
 **Cost.** A file whose rows end in a separator that its header lacks is refused. `nsu=` and `ns=` for one node cannot be told apart without the server.
+
+## A shifted row in an export
+
+**Found by** the check of the fixes. A row added to an export without the stamp's cell, but with an unquoted `Mill Road, east` and an empty last label,
+had the header's count of cells. It was stored on feeder "east". A header that ends in a separator had the same gap.
+
+**Fix.** In a row that has a cell which it might have lacked, text followed by a separator and one space is refused, unless the whole row is padded so.
+Exports quote a cell that begins with a space, so none is refused. `TestSplitCellIsRefusedWhereARowMayBeShort` shows it.
+
+**Still open.** Without the space, the row is byte for byte a sound one from a spreadsheet. Refusing short rows would not catch it, since it is not short.
+Only a stamp that is not the last column would, and the released manual promises the last.
+
+**Cost.** One stray space before a cell that follows text is refused in such a row, with its cause.

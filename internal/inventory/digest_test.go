@@ -55,3 +55,18 @@ func TestEveryColumnCountsInTheDigest(t *testing.T) {
 		seen[digest] = true
 	}
 }
+
+// A row may lack the cells of the last columns if they have no heading, so its length does not show a cell too many.
+func TestSplitCellIsRefusedWhereARowMayBeShort(t *testing.T) {
+	for _, last := range []string{stampPrefix + "0123456789abcdef", ""} {
+		header := "id,quantity,min,max,address,feeder,note," + last + "\n"
+		if _, err := Read(strings.NewReader(header + "a,load,0,1,Mill Road, east,17,")); err == nil || !strings.Contains(err.Error(), `line 2: "Mill Road, east" may be one cell`) {
+			t.Errorf("under %q: got %v", last, err)
+		}
+		for _, row := range []string{`a,load,0,1,"Mill Road, east",17,`, `a,load,0,1,"Mill Road, east",17,,`, "a,load,0,1,Quay, 17,", `a,load,0,1,Quay," 17",,`, "a, load, 0, 1, Quay, 17, , ", "a,load, 0, 1,Quay,17 ,,"} {
+			if got := mustRead(t, header+row).Label(0, "feeder"); got != "17" {
+				t.Errorf("%s: feeder %q", row, got)
+			}
+		}
+	}
+}

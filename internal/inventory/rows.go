@@ -33,6 +33,17 @@ func (r rowReader) Read() ([]string, error) {
 	return r.Reader.Read()
 }
 
+// gapBefore counts the bytes that reading dropped between a cell of the latest row and the one before it: two or more
+// for the quotes of the one before, and one for each space after the separator. It is -1 across lines.
+func (r rowReader) gapBefore(cells []string, i int) int {
+	lineBefore, before := r.FieldPos(i - 1)
+	line, start := r.FieldPos(i)
+	if line != lineBefore {
+		return -1
+	}
+	return start - before - len(cells[i-1]) - 1
+}
+
 type rowLimit struct {
 	io.Reader
 	taken int

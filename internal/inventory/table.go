@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -51,7 +52,9 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 		if line += t.line; err != nil {
 			return atLine(line, err)
 		}
+		split := t.checkSplit(rows, cells)
 		blank, err := t.parseRow(line, cells)
+		err = cmp.Or(err, split)
 		if err == nil && !blank {
 			err = take(line, &t.sensor, t.cells)
 		}
@@ -122,6 +125,29 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 		return false, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator, or remove the one too many", len(t.columns), len(cells))
 	}
 	return false, nil
+}
+
+// checkSplit looks for text that was cut at a separator, in a row whose length cannot show it: one with a cell
+// under the stamp or under no heading, which a sound row may lack. The sign is a space in a row that is not padded.
+func (t *table) checkSplit(rows rowReader, cells []string) (err error) {
+	if len(cells) <= t.width() {
+		return nil
+	}
+	padded := true
+	for i := 1; i < t.width(); i++ {
+		if cells[i] == "" {
+			continue
+		}
+		gap, before := rows.gapBefore(cells, i), t.nameOf(i-1)
+		padded = padded && gap != 0
+		if gap == 1 && err == nil && cells[i-1] != "" && (before == "" || before == fieldID || before == fieldStation || before == fieldOutOfService) {
+			err = fmt.Errorf("%.80q may be one cell or two; quote it, or remove the space after the separator", cells[i-1]+string(t.separator)+" "+cells[i])
+		}
+	}
+	if padded {
+		return nil
+	}
+	return err
 }
 
 // nameOf returns the name of a known column, and "" for any other.
