@@ -24,3 +24,17 @@ while a reply was late. It now expects the true value or none, and adds delays o
 
 **Cost.** One more request for each unit at a start, after a fault, and after another process's turn. A unit that ignores the other table is first
 read 5 s later, and is unknown for up to 40 s after a lost reply, where it was 10 s. A master on another machine still cannot be told from the station itself.
+
+## An ignored block starved its meter again
+
+**Found by** the check of the fixes. A meter that is silent about addresses it lacks also ignores the read that gets in step. With one wrong address, its
+healthy register was answered in 0 to 29% of queries.
+
+**Cause.** When the debt lapsed, the ignored block was often asked first and made a new one. Nothing answered, so it never rested, and its longest rest
+was in any case little more than one try costs.
+
+**Fix.** `modbusignored.go` changes only who asks next, and no rule on which replies are trusted. A block that held others up lets them go first.
+If it was ignored between two answers of its unit, and has not answered since the last such time or ever, it rests nine times what it cost.
+`TestIgnoredBlockLeavesItsNeighbourMostOfASerialLine` shows it.
+
+**Cost.** Such a block returns up to 6 minutes after it is mended. Each try still costs the unit up to 8 times `--wait`, since a late reply to it would pass for its neighbour's.

@@ -31,6 +31,7 @@ type modbus struct {
 	// backlog is nil unless the framing is RTU. inherited says that it has yet to learn of another process's use of the line.
 	backlog   *backlog
 	inherited bool
+	ignored   map[uint8]*ignoredReads
 
 	conn net.Conn
 	in   *bufio.Reader
@@ -49,6 +50,7 @@ func newModbus(n *Network, gateway source.Gateway) *modbus {
 	m := &modbus{network: n, gateway: gateway, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
 	if gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
+		m.ignored = map[uint8]*ignoredReads{}
 	}
 	return m
 }
@@ -88,6 +90,9 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 			words, err = m.readOnce(ctx, id, table, span)
 		}
 	}
+	if errors.Is(err, errYields) {
+		return nil, errLate
+	}
 	if _, lost := errors.AsType[broken](err); err == nil || concernsSpan(err) {
 		m.units.answered(u, began)
 		m.blocks[id].answered(b, began)
@@ -101,9 +106,7 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 	conn := m.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if m.backlog != nil {
-		if err := m.getInStep(id, table, span.First); err != nil {
-			return nil, err
-		}
+		return m.readInStep(id, table, span)
 	}
 	return m.exchange(id, table, span, time.Time{})
 }
@@ -177,6 +180,9 @@ func (m *modbus) receive() (frame, error) {
 	reply, err := m.framing.decode(m.in)
 	if err == nil {
 		m.heard, reply.strangers = true, m.backlog != nil && m.backlog.received(reply)
+		if reads := m.ignored[reply.unit]; reads != nil {
+			reads.heard = true
+		}
 	}
 	return reply, err
 }

@@ -12,12 +12,38 @@ import (
 // stepReads bounds getInStep. It may take several, since a reply is put down to any earlier one that was lost.
 const stepReads = 4
 
-var errOutOfStep = errors.New("the unit's reply could be to another request")
+var (
+	errOutOfStep = errors.New("the unit's reply could be to another request")
+	errYields    = errors.New("the unit's other blocks go first")
+)
 
 // otherTable is the table to read in order to get in step for a table.
 var otherTable = map[source.Table]source.Table{
 	source.Coils: source.DiscreteInputs, source.DiscreteInputs: source.Coils,
 	source.HoldingRegisters: source.InputRegisters, source.InputRegisters: source.HoldingRegisters,
+}
+
+func (m *modbus) readInStep(id uint8, table source.Table, span source.Span) ([]uint16, error) {
+	if m.ignored[id] == nil {
+		m.ignored[id] = &ignoredReads{wait: m.network.options.Wait, trusted: map[*part]bool{}}
+	}
+	reads, b := m.ignored[id], m.blocks[id].get(block{table, span})
+	if err := m.getInStep(id, table, span.First); err != nil {
+		reads.outOfStep(b)
+		return nil, err
+	}
+	if reads.yields(b) {
+		return nil, errYields
+	}
+	sentAt := time.Now()
+	words, err := m.exchange(id, table, span, time.Time{})
+	switch {
+	case errors.Is(err, errLate):
+		reads.ignored(b, sentAt)
+	case err == nil, concernsSpan(err):
+		reads.answered(b)
+	}
+	return words, err
 }
 
 // getInStep returns nil once the unit owes no reply that could pass for the next of that table.

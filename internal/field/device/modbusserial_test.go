@@ -165,3 +165,43 @@ func TestCheckAndStationTakeTurnsOnASerialLine(t *testing.T) {
 		both.Wait()
 	})
 }
+
+func TestIgnoredBlockLeavesItsNeighbourMostOfASerialLine(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 10 * time.Second, 30 * time.Second} {
+		for _, addresses := range [][]int{{7, 100}, {100, 7}} {
+			withSerialServer(t, func(t *testing.T, g *gateway) {
+				mendedAt := time.Now().Add(time.Hour)
+				g.serve = func(q query) []byte {
+					if q.pdu[0] != 3 || q.first > 7 && time.Now().Before(mendedAt) {
+						return nil
+					}
+					return q.give(0)
+				}
+				var both sync.WaitGroup
+				for _, address := range addresses {
+					s := g.open(t, fmt.Sprint(address, "?unit=1"))
+					both.Go(func() {
+						var known time.Duration
+						for ; time.Now().Before(mendedAt); time.Sleep(period) {
+							got := s.read()
+							if expectTrueOrUnknown(t, got, float64(address)); got[0].Err == nil {
+								known += period
+							}
+						}
+						if address == 7 && known < 48*time.Minute {
+							t.Errorf("order %v, period %v: the live block was known for %v of an hour", addresses, period, known)
+						}
+						for ; s.read()[0].Err != nil; time.Sleep(period) {
+							if time.Since(mendedAt) > 8*time.Minute {
+								t.Errorf("order %v, period %v: block %d does not return", addresses, period, address)
+								return
+							}
+						}
+					})
+					time.Sleep(time.Millisecond)
+				}
+				both.Wait()
+			})
+		}
+	}
+}
