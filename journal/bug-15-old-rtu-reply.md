@@ -18,3 +18,15 @@ Requests that are in no doubt still carry 0, and so does the one after a numbere
 `TestRTUExchangeByteForByte` now has the number in its bytes.
 
 **Cost.** An RTU that does not give the number back is asked twice on each new connection, and its first value comes a second later.
+
+## An RTU that shares its interrogations
+
+**Found by** the check of the fixes. An RTU that passes on its SCADA's interrogation, and mirrors the number only in confirmations, was refused for part of the time.
+
+**Cause.** A frame that nobody asked for raised the same doubt as a missing reply, which cost a second of silence and a second request.
+
+**Fix.** If that is the only doubt, the station is owed nothing, and a confirmation and a termination that bear its number suffice.
+`TestRTUThatSharesItsInterrogationsIsReadAtOnce` shows it, and `TestOldDataThatAConfirmationOvertakesIsNotTaken` that a new connection is as strict as before.
+
+**Left as it is.** Such an RTU that sends data with the cause "interrogated" less than a second apart is never read. On a new connection those frames
+cannot be told from the ones that it repeats from before an outage, which have the same cause and originator, and which a confirmation may overtake.

@@ -46,7 +46,7 @@ type outstation struct {
 func newOutstation(n *Network, o source.Outstation) *outstation {
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n.options), subjects: newParts[subject](interrogationWaits * n.options.Wait),
-		doubts: rtuDoubts{
+		doubts: rtuDoubts{shared: map[subject]bool{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
 		},

@@ -330,3 +330,40 @@ func TestLimitOnIdlenessIsToldFromAPunctualSCADA(t *testing.T) {
 		})
 	}
 }
+
+func TestRTUThatSharesItsInterrogationsIsReadAtOnce(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		var before, after []*asdu.ASDU
+		g.serve = func(request *asdu.ASDU) (frames []*asdu.ASDU) {
+			own := replyTo(request, request.Originator, float(1, 7))
+			own[1].Originator = 0
+			g.locked(func() { frames = slices.Concat(before, own, after) })
+			return frames
+		}
+		s := g.open(t, Options{}, "/1/1")
+		expect(t, s.read(), 7.0)
+		others := replyTo(asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation}), 0, float(1, 900))
+		g.locked(func() { after = others })
+		expect(t, s.read(), 7.0)
+		for _, first := range [][]*asdu.ASDU{nil, others, others[1:], others[:2]} {
+			time.Sleep(2 * time.Second)
+			g.locked(func() { before = first })
+			began := time.Now()
+			if expect(t, s.read(), 7.0); time.Since(began) > 0 {
+				t.Errorf("after %d frames of another's reply, a read took %v", len(first), time.Since(began))
+			}
+		}
+	})
+}
+
+func TestOldDataThatAConfirmationOvertakesIsNotTaken(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		value := float32(900)
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, value))
+			frames[1].Originator, value = 0, 100
+			return frames
+		}
+		expect(t, g.open(t, Options{}, "/1/1").read(), 100.0)
+	})
+}

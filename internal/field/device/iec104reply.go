@@ -47,7 +47,9 @@ type rtuReply struct {
 	cause asdu.Cause
 
 	confirmed bool
-	data      []*asdu.ASDU
+	// opener is the originator address of the latest confirmation.
+	opener uint8
+	data   []*asdu.ASDU
 	// last is the frame that ended the reply, or nil until one has.
 	last *asdu.ASDU
 }
@@ -64,7 +66,7 @@ func (r *rtuReply) add(a *asdu.ASDU) {
 		r.data, r.last = []*asdu.ASDU{a}, a
 	case byRead: // Some RTUs confirm a read first.
 	case a.Cause == asdu.CauseActivationCon:
-		r.confirmed, r.data, r.last = true, nil, nil
+		r.confirmed, r.data, r.last, r.opener = true, nil, nil, a.Originator
 	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == asdu.CauseActivationTerm:
 		r.confirmed, r.last = false, a
@@ -77,6 +79,11 @@ func (r *rtuReply) add(a *asdu.ASDU) {
 func (r *rtuReply) bears(originators ...uint8) bool {
 	_, found := r.otherOriginator(originators...)
 	return !found
+}
+
+// enclosedBy reports whether an interrogation's confirmation and termination both have that originator address.
+func (r *rtuReply) enclosedBy(originator uint8) bool {
+	return r.last.Cause == asdu.CauseActivationTerm && r.opener == originator && r.last.Originator == originator
 }
 
 func (r *rtuReply) otherOriginator(than ...uint8) (uint8, bool) {

@@ -25,7 +25,9 @@ type rtuDoubts struct {
 	// The values are how long that silence must be. line is for every subject.
 	line      time.Duration
 	bySubject map[subject]time.Duration
-	number    uint8
+	// shared is the subjects of which a frame has come unasked, as when an RTU passes on another master's interrogation.
+	shared map[subject]bool
+	number uint8
 	// own is the originator address that each RTU gives instead of ours, if it is not 0.
 	own map[asdu.CommonAddr]uint8
 	// unnumbered is the RTUs whose last numbered request failed, perhaps for its number.
@@ -38,7 +40,10 @@ func (d *rtuDoubts) raise(s subject, silence time.Duration) {
 
 // begin returns the silence that a request needs, which is zero if it is not in doubt, and its originator address.
 func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
-	if silence = max(d.line, d.bySubject[s]); silence == 0 || d.unnumbered[s.common] {
+	if silence = max(d.line, d.bySubject[s]); d.shared[s] {
+		silence = max(silence, repeatsWithin)
+	}
+	if silence == 0 || d.unnumbered[s.common] {
 		return silence, 0
 	}
 	for d.number++; d.number == 0 || d.number == d.own[s.common]; {
@@ -47,7 +52,10 @@ func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
 	return silence, d.number
 }
 
-func (d *rtuDoubts) end(s subject) { d.line, d.bySubject[s] = 0, 0 }
+// owed reports whether a reply to a request of ours, or of an earlier connection, may still come.
+func (d *rtuDoubts) owed(s subject) bool { return d.line > 0 || d.bySubject[s] > 0 }
+
+func (d *rtuDoubts) end(s subject) { d.line, d.bySubject[s], d.shared[s] = 0, 0, false }
 
 // request returns the data frames of its own reply.
 func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu.ASDU, error) {
@@ -127,6 +135,8 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			timer.Reset(max(silence, within-time.Since(sentAt)))
 		case number != 0 && reply.bears(number), silence == 0 && reply.bears(0, o.doubts.own[s.common]):
 			return true, nil
+		case number != 0 && !o.doubts.owed(s) && reply.enclosedBy(number):
+			return true, nil
 		default:
 			silence = max(silence, repeatsWithin)
 			timer.Reset(silence)
@@ -138,7 +148,7 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 func (o *outstation) skip(a *asdu.ASDU) {
 	s, _ := subjectOf(a)
 	if _, asked := o.doubts.bySubject[s]; asked && isData(a) {
-		o.doubts.raise(s, repeatsWithin)
+		o.doubts.shared[s] = true
 	}
 	if p := o.subjects.byID[s]; p != nil && p.failure != nil {
 		p.repliedLate()
