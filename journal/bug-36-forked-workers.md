@@ -10,3 +10,6 @@ One plain lock would have been simpler, but would queue all threads' reads behin
 A client now has one `Trust`, which outlasts forks, with an absolute path. The Go client's path is made absolute too. Test: `test_a_revoked_server_gets_no_more_tokens`.
 
 **Left.** The gate covers only this package's own use of OpenSSL.
+
+**Not wholly fixed.** A later run of the case had 4 of 10,077 workers hang, each inside `wrap_socket` while holding the interpreter's lock. Our guess, not yet shown, is that a thread of the parent was ending at the fork.
+OpenSSL cleans up after a thread under a lock of its own, outside the gate. Threads that never end would be the next thing to try.

@@ -20,3 +20,5 @@ displaced for ever. Test frames tell the two apart. A short wait for every RTU b
 `bracket check` waits up to `heartbeat_ms` for a heartbeat that stands still.
 
 Fuzzing the frames found that an interrogation's mirror with a data cause was gathered as data. It could only have made a point at address 0 unknown.
+
+**Not wholly fixed.** Later runs of the case of the slow heartbeat failed in some starts and held in others, which points to the phase at which the station starts. It has not been traced.
