@@ -18,7 +18,7 @@ inventory, `Succeed` copied only unchanged stations, a copy left out stations th
 - A bad reading used to end the stretch, and no longer does: a dead meter says nothing about its limits.
 - The refusal of a `sampled_after` that cannot be met now counts the unreachable, and has its lists.
 
-**What the first fix missed.** The tester of the fixes broke it in three ways. A server that had been away kept its own older excursion, 110, in place of the
+**What the first fix missed.** The check of the fixes broke it in three ways. A server that had been away kept its own older excursion, 110, in place of the
 others' 150. A station's word that a sensor was healthy ended an excursion, although a new station says that of a dead meter too. And a displaced copy's
 health took the stretch back to its older reading. All came from guessing which of two claims was later. Now they only ever widen, and only a value
 narrows the limits. A sensor that is stretched although its station finds nothing wrong is probed for one.

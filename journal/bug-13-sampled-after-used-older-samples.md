@@ -22,6 +22,6 @@ The checker now takes a sample's age by its own clock, and the manual says so.
 **Cost.** These queries probe more. A timing on the field link has one more number. A cache that gives no timestamps cannot be seen.
 
 **A regression.** A read on demand that a cache or a heartbeat dated below the floor was repeated at once, up to 26 times, and the query then refused.
-The tester of the fixes found that. The round now moves to a later instant, by growing pauses (`TestSampledAfterWaitsBeforeItRepeatsAReadThatWasDatedBack`).
+The check of the fixes found that. The round now moves to a later instant, by growing pauses (`TestSampledAfterWaitsBeforeItRepeatsAReadThatWasDatedBack`).
 
 **A first try** left the link alone, and waited two periods for every periodic OPC UA sensor. That refused fresh values at deadlines that had been answered.

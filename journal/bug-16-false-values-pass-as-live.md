@@ -23,7 +23,7 @@ A controller whose clock is over a second ahead of its OPC UA server's needs it 
 
 **Left.** A gateway that serves a dead device's last value with no sign of life cannot be told from a steady one. A periodic sensor with a heartbeat keeps that value for up to `heartbeat_ms`.
 
-**A regression.** The tester of the fixes found a true 0 refused half the time beside a heartbeat that toggles between 0 and 1, and always beside
+**A regression.** The check of the fixes found a true 0 refused half the time beside a heartbeat that toggles between 0 and 1, and always beside
 one that toggles between 0 and 0xFFFF. Every blank heartbeat was taken for a gateway's filler. Blank values now also count once they have stayed the same
 while the heartbeat went there and back: only one of its two values can be the filler, so the device gave them itself.
 `TestSteadyZeroIsKnownBesideAHeartbeatThatToggles` shows it, and `TestBlankingBesideAHeartbeatThatTogglesMakesNoNewZero` guards the first fix.

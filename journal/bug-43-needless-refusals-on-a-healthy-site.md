@@ -1,6 +1,6 @@
 # Needless refusals on a healthy site
 
-**Found by** the check of the record of requests, the check of the suspects in the core, and the tester of the core.
+**Found by** the check of the record of requests, the check of the suspects in the core, and the check of the core.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Refusals that were looser than the evidence, or blamed the wrong sensors
 
-**Found by** the check of the connectors, and the tester of the core.
+**Found by** the check of the connectors, and the check of the core.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |

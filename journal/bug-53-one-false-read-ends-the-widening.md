@@ -9,7 +9,7 @@ So distrust made its interval narrower than trust had.
 
 **Fix.** The declared rate always widens a read. Distrust now only shortens how long the read stands.
 
-The tester of the fixes then found that a read which a heartbeat dates back had lapsed on arrival, so such a sensor was refused for good. It now stands as long after its arrival as any other.
+The check of the fixes then found that a read which a heartbeat dates back had lapsed on arrival, so such a sensor was refused for good. It now stands as long after its arrival as any other.
 
 **Tests.** `TestOneFalseReadNeverNarrowsLaterAnswers` and `TestReadThatIsDatedBackStandsAlthoughItsRateIsDistrusted`.
 

@@ -1,6 +1,6 @@
 # Python kept the round trip of a slow spell for good
 
-**Found by** the tester who tried to break the fixes of the clients. After 3 s in which replies took 220 ms, none of 25 queries with a deadline of 300 ms was answered, while a new client's were.
+**Found by** the attempt to break the fixes of the clients. After 3 s in which replies took 220 ms, none of 25 queries with a deadline of 300 ms was answered, while a new client's were.
 
 **Cause.** The fix for late replies behind a proxy told the server the last health checks' time, which the server takes off the deadline. It then refused at once, and only a query that waits brings on a check.
 That had been foreseen for `overloaded`, and a check added there. `too_slow` was missed: a special case where the mechanism was at fault.

@@ -1,6 +1,6 @@
 # Old results of standing questions passed for new ones
 
-**Found by** the testers of the clients and of the operator's tools, after the fixes for false all-clears had landed.
+**Found by** the checks of the clients and of the operator's tools, after the fixes for false all-clears had landed.
 
 **How it showed.** With the load steady at 90, servers went from `holds` back to a "no" from before the rise: when a cut of 2.5 s healed, and when one of five woke from a pause.
 A cut-off server showed its old "no" for 12 s, which ended `BracketQuestionHolds` as soon as the others could not tell. With one link cut, two ready servers each showed a sixth of the questions as unknown.

@@ -1,6 +1,6 @@
 # One slow server made the sound ones refuse
 
-Found by the tester of the core. With one server 240 ms from the other two, a sound server refused 3 to 10 of 96 queries of 200 ms. With that server dead it refused none.
+Found by the check of the core. With one server 240 ms from the other two, a sound server refused 3 to 10 of 96 queries of 200 ms. With that server dead it refused none.
 
 Every frame waits for its gateway's round trip to a majority. The slow server kept its stations, since its beats kept coming and it answered their pings at once.
 
