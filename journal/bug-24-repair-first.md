@@ -10,3 +10,6 @@ Cost: a refusal with over 100 blockers looks at each further station until it fi
 Records from before keep their short lists.
 
 Never counting a full list as "alone" was simpler, but would have lost the advice in its commonest case, one large station that is down.
+
+**A slip in that fix.** A station with no listed sensor came back from the record with `null` for its list. The check of the API against its description met that on two cores.
+`TestStationWithNoListedSensorComesBackWithAnEmptyList` shows it.
