@@ -2,8 +2,9 @@
 //
 // A sensor pushes because its promise is narrow, so its pushes go to the questions over it by how tight each is.
 // A station vouches because it is asked about, so its vouches go to the questions over it by how often each is asked.
-// Every server sees all of that cost, and hears what the others were asked. It charges only its own replies' part,
-// so the servers' records add up. The division is a rule of thumb: shared causes have no exact one.
+// Every server sees all of that cost, and hears what the others were asked. All divide the same stretch of time by the
+// same weights, and each charges only its own replies' part, so their records add up.
+// The division is a rule of thumb: shared causes have no exact one.
 package costs
 
 import (
@@ -43,10 +44,15 @@ type account struct {
 	question *query.Question
 }
 
+type told struct {
+	uses Uses
+	own  bool
+}
+
 // Accounts is one server's. Hear may be called at any time, and Charge by one goroutine.
 type Accounts struct {
 	mu         sync.Mutex
-	heard      []Uses
+	heard      []told
 	heardBytes int
 
 	byKey map[Key]*account
@@ -85,14 +91,16 @@ func (u Use) with(q *query.Question, r *record.Record) Use {
 }
 
 // Hear takes another server's UsesOf.
-func (a *Accounts) Hear(uses Uses) {
+func (a *Accounts) Hear(uses Uses) { a.note(told{uses, false}) }
+
+func (a *Accounts) note(t told) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.heardBytes >= mostBytes {
 		return // Charge has stopped, with the disk.
 	}
-	a.heard = append(a.heard, uses)
-	for _, use := range uses {
+	a.heard = append(a.heard, t)
+	for _, use := range t.uses {
 		a.heardBytes += use.Key.bytes()
 	}
 }
@@ -129,12 +137,15 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) {
 	}
 	own := make(Uses, len(asked))
 	for i, c := range asked {
-		own[i], c.own = Use{c.Key, c.latest.Replies, c.latest.Tightness}, c.own+c.latest.Replies
+		own[i] = Use{c.Key, c.latest.Replies, c.latest.Tightness}
 	}
-	for _, uses := range append(heard, own) {
-		for _, use := range uses {
+	for _, t := range append(heard, told{own, true}) {
+		for _, use := range t.uses {
 			if c := a.account(use.Key, spent.Catalog); c != nil {
 				c.Replies, c.Tightness = c.Replies+use.Replies, max(c.Tightness, use.Tightness)
+				if t.own {
+					c.own += use.Replies
+				}
 			}
 		}
 	}

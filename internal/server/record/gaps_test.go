@@ -17,7 +17,7 @@ func put(l *Log, records []Record) error {
 	for i := range records {
 		l.Add(&records[i])
 	}
-	return l.write(func([]Record) {})
+	return l.write(math.MaxInt, func([]Record) {})
 }
 
 // wantSeen checks a search and a sum of the night from that millisecond on.

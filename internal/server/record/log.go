@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"halden.example/bracket/internal/clock"
 )
 
 const (
-	// writeEvery is the most that a crash of the server loses.
-	writeEvery  = 2 * time.Second
-	noticeEvery = writeEvery / 20
+	// Every server ends a block at each multiple of closeEvery on the wall clock, and writes it once it has had time
+	// to hear from the others. The two together are the most that a crash of the server loses.
+	closeEvery, hearing = 1800 * time.Millisecond, 200 * time.Millisecond
 	// A segment is small enough to decode at once, as a summary that begins inside one must.
 	mostSegmentBytes = 4 << 20
 	// A block of blockBytes is written early. Gathering and encoding a larger one stalls a server that is flooded.
@@ -79,8 +82,7 @@ func (l *Log) Add(r *Record) {
 		l.lost.Add(int64(1 + r.Repeats))
 		return
 	}
-	before := l.waitingBytes
-	if l.waiting, l.waitingBytes = append(l.waiting, *r), before+r.bytes(); before < blockBytes && l.waitingBytes >= blockBytes {
+	if l.waiting, l.waitingBytes = append(l.waiting, *r), l.waitingBytes+r.bytes(); l.waitingBytes >= blockBytes {
 		select {
 		case l.full <- struct{}{}:
 		default:
@@ -91,49 +93,57 @@ func (l *Log) Add(r *Record) {
 // Lost counts the replies that this start of the server could not record.
 func (l *Log) Lost() int64 { return l.lost.Load() }
 
-// Run writes the records now and then, and once more when ctx ends. It shows each to notice soon after it is added,
-// and lets complete change them before they are written.
-func (l *Log) Run(ctx context.Context, notice, complete func([]Record)) {
-	for l.maxBytes > 0 {
-		noticed := l.awaitBlock(ctx, notice)
-		last := ctx.Err() != nil
-		if err := l.write(func(records []Record) {
-			notice(records[noticed:])
-			complete(records)
-		}); err != nil {
-			slog.Warn("cannot write the record of replies", "cause", err)
-		}
-		if last {
-			return
-		}
-	}
+// Accountant sees each record once before it is written.
+type Accountant interface {
+	// Early takes a block that filled before its time.
+	Early(records []Record)
+	// Close takes the rest, at the same moment on every server. What it returns may change them, after the hearing.
+	Close(records []Record) (complete func([]Record))
 }
 
-func (l *Log) awaitBlock(ctx context.Context, notice func([]Record)) (noticed int) {
-	for due := time.After(writeEvery); ; {
+// Run writes the records now and then, and once more when ctx ends.
+func (l *Log) Run(ctx context.Context, accountant Accountant) {
+	for due, last := nextClose(), false; l.maxBytes > 0 && !last; {
+		count, complete := math.MaxInt, accountant.Early
 		select {
 		case <-ctx.Done():
+			last = true
 		case <-l.full:
 		case <-due:
-		case <-time.After(noticeEvery):
 			l.adding.Lock()
 			waiting := l.waiting // Add only appends.
 			l.adding.Unlock()
-			notice(waiting[noticed:])
-			noticed = len(waiting)
-			continue
+			count, complete = len(waiting), accountant.Close(waiting)
+			clock.Sleep(ctx, hearing)
+			due = nextClose()
 		}
-		return noticed
+		if err := l.write(count, complete); err != nil {
+			slog.Warn("cannot write the record of replies", "cause", err)
+		}
 	}
 }
 
-func (l *Log) write(complete func([]Record)) error {
+func nextClose() <-chan time.Time {
+	return time.After(time.Until(time.Now().Truncate(closeEvery).Add(closeEvery)))
+}
+
+// write takes up to count of the waiting records.
+func (l *Log) write(count int, complete func([]Record)) error {
 	l.writing <- struct{}{}
 	defer func() { <-l.writing }()
 	l.adding.Lock()
-	records, missed := l.waiting, l.missed
+	count = min(count, len(l.waiting))
+	records, later, missed := l.waiting[:count], l.waiting[count:], l.missed
 	l.waiting, l.waitingBytes, l.missed = l.spare, 0, noSpan
+	for i := range later {
+		l.waiting, l.waitingBytes = append(l.waiting, later[i]), l.waitingBytes+later[i].bytes()
+	}
+	select {
+	case <-l.full: // The next record says so again, if it is still true.
+	default:
+	}
 	l.adding.Unlock()
+	clear(later)
 	// The next but one can use this block's memory, unless that is left from a flood.
 	defer func() {
 		if l.spare = nil; cap(records) < 4*len(records) {

@@ -46,7 +46,7 @@ func fill(t *testing.T, dir string, maxBytes int64, records []Record) *Log {
 	t.Helper()
 	l := testtool.MustGet(Open(dir, maxBytes))
 	for block := range slices.Chunk(records, 500) {
-		testtool.Must(t, l.write(func([]Record) {}))
+		testtool.Must(t, l.write(math.MaxInt, func([]Record) {}))
 		for i := range block {
 			l.Add(&block[i])
 		}

@@ -1,0 +1,38 @@
+package costs
+
+import (
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/record"
+)
+
+// Accountant is a record.Accountant that sets each reply's SharedCost.
+type Accountant struct {
+	Accounts
+	Catalog func() *query.Catalog
+	// Spent is the cost since it last succeeded.
+	Spent func() (Spending, error)
+	// Tell has the other servers Hear.
+	Tell func(Uses)
+}
+
+// Early leaves these replies' part to the later ones of their questions, since only whole stretches can be divided.
+func (a *Accountant) Early(records []record.Record) { a.note(told{a.tell(records), true}) }
+
+// Close ends a stretch.
+func (a *Accountant) Close(records []record.Record) (complete func([]record.Record)) {
+	uses := a.tell(records)
+	spent, err := a.Spent()
+	if err != nil {
+		a.note(told{uses, true})
+		return func([]record.Record) {} // The records matter more than their costs.
+	}
+	return func(records []record.Record) { a.Charge(spent, records) }
+}
+
+func (a *Accountant) tell(records []record.Record) Uses {
+	uses := UsesOf(a.Catalog(), records)
+	if len(uses) > 0 {
+		a.Tell(uses)
+	}
+	return uses
+}
