@@ -10,7 +10,9 @@ import (
 	"iter"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
@@ -22,6 +24,8 @@ const (
 	// stallTimeout ends a call whose response has stopped partway.
 	stallTimeout = 30 * time.Second
 )
+
+var errUnknownOutcome = errors.New("the outcome is unknown: the change may or may not have been made, so look before trying again")
 
 // Call makes any other request of the HTTP API and returns the body of a successful response.
 // A server's own complaint comes back as an *api.Error. The next server is tried only when that is safe:
@@ -78,7 +82,7 @@ func (c *Client) CallServer(ctx context.Context, index int, method, path string,
 
 // callWhileAlive waits for a response for as long as the server passes health checks, since a change can take minutes.
 // It reads the body for as long as that keeps coming. On a slow link a health check or a ping would queue behind it.
-func (c *Client) callWhileAlive(ctx context.Context, server, method, path string, body []byte) ([]byte, error) {
+func (c *Client) callWhileAlive(ctx context.Context, server, method, path string, body []byte) (_ []byte, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	waiting, responded := context.WithCancel(ctx)
@@ -89,7 +93,14 @@ func (c *Client) callWhileAlive(ctx context.Context, server, method, path string
 			silence.Stop()
 		}
 	}()
-	response, err := c.streams.send(ctx, server+path, method, bytes.NewReader(body))
+	var connected atomic.Bool
+	defer func() {
+		if err != nil && method != http.MethodGet && connected.Load() && !saysOutcome(err) {
+			err = fmt.Errorf("%w; %w", err, errUnknownOutcome)
+		}
+	}()
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	response, err := c.streams.send(traced, server+path, method, bytes.NewReader(body))
 	responded()
 	if err != nil {
 		return nil, err
@@ -184,6 +195,13 @@ func (e *serverError) Error() string { return e.cause.Message }
 func isMistake(err error) bool {
 	_, ok := errors.AsType[*api.Error](err)
 	return ok
+}
+
+// saysOutcome is true of a server's own error, and of a proxy's refusal to pass a request on.
+func saysOutcome(err error) bool {
+	_, own := errors.AsType[*serverError](err)
+	status, foreign := errors.AsType[foreignError](err)
+	return own || isMistake(err) || foreign && status < http.StatusInternalServerError
 }
 
 func hadNoEffect(err error) bool {

@@ -289,7 +289,7 @@ func TestCallNeverRepeatsAChange(t *testing.T) {
 		server.Start()
 		addresses = append(addresses, server.Listener.Addr().String())
 	}
-	if _, err := connect(t, Config{Servers: addresses}).Call(t.Context(), http.MethodPost, "/v1/tokens", nil); err == nil || changes.Load() != 1 {
+	if _, err := connect(t, Config{Servers: addresses}).Call(t.Context(), http.MethodPost, "/v1/tokens", nil); !errors.Is(err, errUnknownOutcome) || changes.Load() != 1 {
 		t.Errorf("got %v after sending it %d times", err, changes.Load())
 	}
 }
