@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,6 +20,7 @@ import (
 	"halden.example/bracket/internal/lab/launch"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
 const tinyScale = 0.01
@@ -130,6 +133,32 @@ func TestKilledUpLeavesNoProcessEvenIfOneIsPaused(t *testing.T) {
 	testtool.Within(t, time.Minute, "a server is paused", paused)
 	testtool.Must(t, up.Process.Kill())
 	testtool.Within(t, time.Minute, "every port is free", func() bool { return testtool.AllFree(port) })
+}
+
+func TestUpServesItsOwnGridOnTheDataOfALargerOne(t *testing.T) {
+	port, data := testtool.Ports(t), t.TempDir()
+	served := func(scale string) int {
+		up, _ := startUp(t, port, "--data", data, "--servers", "1", "--scale", scale)
+		c := testtool.MustGet(client.New(client.Config{Servers: []string{fmt.Sprint("127.0.0.1:", port)}}))
+		defer c.Close()
+		var status httpapi.Status
+		testtool.Must(t, json.Unmarshal(testtool.MustGet(c.Call(t.Context(), http.MethodGet, "/v1/status", nil)), &status))
+		testtool.Must(t, errors.Join(up.Process.Signal(syscall.SIGTERM), up.Wait()))
+		return status.Sensors
+	}
+	if first, second := served("0.03"), served("0.02"); first != 3000 || second != 2000 {
+		t.Errorf("grids of 3,000 and 2,000 sensors were served as %d and %d", first, second)
+	}
+	// This run fails once it has written its file, since its server cannot open the disk.
+	disk := filepath.Join(data, "server-1")
+	testtool.Must(t, errors.Join(os.Rename(disk, disk+".away"), os.WriteFile(disk, nil, 0o600)))
+	if program(t, "up", "--port", fmt.Sprint(port), "--data", data, "--servers", "1", "--scale", "0.01").Run() == nil {
+		t.Fatal("up started with no disk")
+	}
+	testtool.Must(t, errors.Join(os.Remove(disk), os.Rename(disk+".away", disk)))
+	if sensors := served("0.01"); sensors != 1000 {
+		t.Errorf("after a run that failed, a grid of 1,000 sensors was served as %d", sensors)
+	}
 }
 
 func TestUpNamesATakenPort(t *testing.T) {

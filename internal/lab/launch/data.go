@@ -3,6 +3,7 @@ package launch
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,9 +11,13 @@ import (
 	"path/filepath"
 
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/server/httpapi"
 )
 
-// prepareData writes the only file that servers read. It returns the file if an earlier run left a different one.
+// outdatedMarker lasts from before the served file changes until the servers have it, so that a run which stops between is made up for.
+const outdatedMarker = "inventory-outdated"
+
+// prepareData writes the only file that servers read. It returns the file if they may have an earlier run's instead.
 func (s *System) prepareData() (replaced []byte, err error) {
 	if s.config.Data == "" {
 		s.config.Data, err = os.MkdirTemp("", "bracket-")
@@ -25,19 +30,35 @@ func (s *System) prepareData() (replaced []byte, err error) {
 		return nil, err
 	}
 	if old, err := os.ReadFile(s.inventoryPath()); err == nil && !bytes.Equal(old, file.Bytes()) {
+		if err := os.WriteFile(s.path(outdatedMarker), nil, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := os.Stat(s.path(outdatedMarker)); err == nil {
 		replaced = file.Bytes()
 	}
 	return replaced, os.WriteFile(s.inventoryPath(), file.Bytes(), 0o600)
 }
 
-// replaceInventory names the version that it replaces, to say that edits made in an earlier run may be undone.
+// replaceInventory names the version that it replaces and the sensors that it retires, to say that nothing of an earlier run need be kept.
 func (s *System) replaceInventory(ctx context.Context, file []byte) error {
 	status, err := decodeStatus(s.client.Call(ctx, http.MethodGet, "/v1/status", nil))
 	if err != nil {
 		return err
 	}
-	_, err = s.client.Call(ctx, http.MethodPut, fmt.Sprint("/v1/inventory?if_version=", status.InventoryVersion), file)
-	return err
+	path := fmt.Sprint("/v1/inventory?if_version=", status.InventoryVersion)
+	body, err := s.client.Call(ctx, http.MethodPut, path+"&dry_run=true", file)
+	if err != nil {
+		return err
+	}
+	var tried httpapi.Applied
+	if err := json.Unmarshal(body, &tried); err != nil {
+		return err
+	}
+	if _, err := s.client.Call(ctx, http.MethodPut, fmt.Sprint(path, "&retire=", len(tried.Changes.Retired)), file); err != nil {
+		return err
+	}
+	return os.Remove(s.path(outdatedMarker))
 }
 
 func (s *System) inventoryPath() string { return s.path("served-%s", workload.SensorsFile) }
