@@ -93,7 +93,8 @@ func (h *Handler) beat(ctx context.Context, r *http.Request, stream *eventStream
 		if _, err := h.authorize(r, registry.Reader); err != nil {
 			return err
 		}
-		stream.send("heartbeat", []byte("{}"))
+		// Events wait in a paused reader's own socket, and only their time can show that.
+		stream.send("heartbeat", fmt.Appendf(nil, `{"at_ms":%d}`, time.Now().UnixMilli()))
 		if !clock.Sleep(ctx, heartbeatEvery) {
 			return nil
 		}

@@ -1,0 +1,59 @@
+package httpapi
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+// The verdict changes while the reader is paused. Whatever it then reads before the change must show that it is from the pause.
+func TestAPausedReaderOfAWatchCanTellEveryOldEvent(t *testing.T) {
+	for _, changesOnly := range []bool{false, true} {
+		h, engine := newHandler(t, nil)
+		var overloaded atomic.Bool
+		var roundsSince atomic.Int32
+		engine.asked = func(ticket uint64) {
+			reply := &api.Reply{Status: api.Answer, Verdict: api.No, InstantMs: time.Now().UnixMilli()}
+			if overloaded.Load() {
+				reply.Verdict = api.Yes
+				roundsSince.Add(1)
+			}
+			h.Settle(ticket, reply)
+		}
+		conn, began := listen(t, h)(), time.Now().UnixMilli()
+		fmt.Fprintf(conn, "GET /v1/watch?query=sum(load)>3&every_ms=100&deadline_ms=60000&changes_only=%v HTTP/1.1\r\nHost: localhost\r\n\r\n", changesOnly)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		testtool.Must(t, err)
+		time.Sleep(2 * heartbeatEvery)
+		overloaded.Store(true)
+		testtool.Within(t, time.Minute, "the new verdict is sent", func() bool { return roundsSince.Load() > 1 })
+		resumed := time.Now().UnixMilli()
+		var event struct {
+			Verdict   api.Verdict
+			InstantMs int64 `json:"instant_ms"`
+			AtMs      int64 `json:"at_ms"`
+		}
+		for lines := bufio.NewScanner(response.Body); event.Verdict != api.Yes && lines.Scan(); {
+			if data, found := strings.CutPrefix(lines.Text(), "data: "); found {
+				event.InstantMs, event.AtMs = 0, 0
+				testtool.Must(t, json.Unmarshal([]byte(data), &event))
+				if at := cmp.Or(event.InstantMs, event.AtMs); at < began || at > resumed {
+					t.Errorf("%s is not dated from %d to %d", data, began, resumed)
+				}
+			}
+		}
+		if event.Verdict != api.Yes {
+			t.Errorf("with changes_only=%v, the new verdict never came", changesOnly)
+		}
+		_, _ = conn.Close(), response.Body.Close()
+	}
+}
