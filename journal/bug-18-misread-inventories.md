@@ -27,7 +27,14 @@ had the header's count of cells. It was stored on feeder "east". A header that e
 **Fix.** In a row that has a cell which it might have lacked, text followed by a separator and one space is refused, unless the whole row is padded so.
 Exports quote a cell that begins with a space, so none is refused. `TestSplitCellIsRefusedWhereARowMayBeShort` shows it.
 
-**Still open.** Without the space, the row is byte for byte a sound one from a spreadsheet. Refusing short rows would not catch it, since it is not short.
-Only a stamp that is not the last column would, and the released manual promises the last.
+**Cost.** One stray space before a cell that follows text is refused in such a row, with its cause, unless the sensor and all its labels are stored.
 
-**Cost.** One stray space before a cell that follows text is refused in such a row, with its cause.
+**Without the space** the row has the shape of a sound one, so only its content can tell. `split.go` tries each join of two unquoted cells, and refuses the row
+if one puts more labels on values that stored sensors have, or takes text out of a label that holds only numbers. `TestShiftedRowIsToldByTheStoredLabels` shows it.
+A stored row is never refused, since all its labels are known. A sound new row can be, such as the first on feeder `17A` at a new address: `as_is` under the stamp lets it in.
+
+**What cannot be told.** Under `feeder,address,note` and the stamp, `17,Mill Road,east,` is what a spreadsheet saves for the note "east", and what someone types
+for the address "Mill Road,east", no note and no stamp. A reader must refuse both or neither. The same holds on an empty cluster, which has no labels to compare.
+
+**Rejected.** A stamp in the first column would catch every such row, but the released manual promises the last, and scripts take `id` from the first.
+Comparing with the file's own rows would refuse some first files that a spreadsheet has padded, since among thousands of rows a few look shifted by chance.

@@ -16,4 +16,8 @@ Escaping the cell was rejected: it changes what scripts read from an export, and
 
 **Test.** `TestExportReadsBackWhateverIsStored`. `checkRoundTrips`, which the fuzzer uses, now reads the export and the backup, each as the product does.
 
-**Cost.** None. An export by an earlier release has no notes, nor has one whose stamp column was removed; `apply` reads them as typed.
+**Earlier releases' exports** have no notes, and `apply` still tidied them. It now takes a cell that repeats the stored one as it stands, as a patch does.
+On an empty cluster the stamp's digest tells: if reading changed a cell, the file is read again verbatim, and that reading wins if it has the digest.
+`TestExportWithNoNotesReadsBack` shows both. Exports made by df31a54 and bd47c2e, of twelve awkward inventories, read back unchanged or were refused with the cause.
+
+**Cost.** Such an export is read twice. One whose stamp column was removed is read as typed.

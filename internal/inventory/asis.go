@@ -32,15 +32,20 @@ func asIsNote(row []string) (note string) {
 	return asIsMark + note
 }
 
+func (h *header) hasNote(cells []string) bool {
+	if h.stamp < 0 || h.stamp >= len(cells) {
+		return false
+	}
+	words := strings.Fields(cells[h.stamp])
+	return len(words) > 0 && words[0] == asIsMark
+}
+
 // takeAsIs removes a row's note, and returns the columns that it names.
 func (h *header) takeAsIs(cells []string) (columns []int) {
-	if h.stamp < 0 || h.stamp >= len(cells) {
+	if !h.hasNote(cells) {
 		return nil
 	}
 	words := strings.Fields(cells[h.stamp])
-	if len(words) == 0 || words[0] != asIsMark {
-		return nil
-	}
 	cells[h.stamp] = ""
 	for i, cell := range cells[:min(len(cells), len(h.columns))] {
 		if cell != "" && slices.Contains(words[1:], hashOf(cell)) {
@@ -50,25 +55,25 @@ func (h *header) takeAsIs(cells []string) (columns []int) {
 	return columns
 }
 
-// asStored returns the columns of a patch's row that need no note: an id that the inventory has, and in an export
+// asStored returns the columns of a row that need no note: an id that the inventory has, and in an export
 // any other cell that repeats the stored one. Without a stamp, "n/a" may be meant to clear a mark.
 func (t *table) asStored(cells []string) (columns []int) {
-	if t.patched == nil || len(cells) < t.width() {
+	if t.stored == nil || len(cells) < t.width() {
 		return nil
 	}
-	id := slices.IndexFunc(t.columns, func(c heading) bool { return c.field != nil && c.name == fieldID })
-	sensor, found := t.patched.Find(unguard(cells[id]))
+	id := t.idColumn()
+	sensor, found := t.stored.Find(unguard(cells[id]))
 	if !found {
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
 		switch {
 		case i == id:
-		case t.stamp < 0:
+		case t.stamp < 0, i > 0 && isPlain(cells[i]) && c.name != fieldOutOfService: // The latter reads the same either way.
 			continue
-		case c.field != nil && cells[i] != c.field.format(&t.patched.Sensors[sensor]):
+		case c.field != nil && cells[i] != c.field.format(&t.stored.Sensors[sensor]):
 			continue
-		case c.field == nil && unguard(cells[i]) != t.patched.Label(sensor, c.name):
+		case c.field == nil && unguard(cells[i]) != t.stored.Label(sensor, c.name):
 			continue
 		}
 		columns = append(columns, i)

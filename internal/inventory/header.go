@@ -109,6 +109,10 @@ func (h header) has(f *field) bool {
 	return slices.ContainsFunc(h.columns, func(c heading) bool { return c.field == f })
 }
 
+func (h *header) idColumn() int {
+	return slices.IndexFunc(h.columns, func(c heading) bool { return c.field != nil && c.name == fieldID })
+}
+
 // width leaves out trailing columns that have no heading.
 func (h header) width() int {
 	width := len(h.columns)

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -8,7 +10,12 @@ import (
 )
 
 // Read takes CSV as people and spreadsheets save it. An error names its cause and its line.
-func Read(r io.Reader) (*Inventory, error) {
+func Read(r io.Reader) (*Inventory, error) { return read(r, nil) }
+
+// ReadNext is Read for a file that is to replace v, whose cells help to tell what the file means.
+func (v *Inventory) ReadNext(r io.Reader) (*Inventory, error) { return read(r, v) }
+
+func read(r io.Reader, stored *Inventory) (*Inventory, error) {
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
 		return nil, err
@@ -16,8 +23,29 @@ func Read(r io.Reader) (*Inventory, error) {
 	if err := t.check(); err != nil {
 		return nil, atLine(t.line, err)
 	}
-	return build(t, newReview(t.labels()).row)
+	t.stored = stored
+	v, err := build(t, newReview(t.labels()).row)
+	if err != nil || t.stamp < 0 {
+		return v, err
+	}
+	return cmp.Or(t.unedited(), v), nil
 }
+
+// unedited returns the inventory that was exported, if reading has changed it and the stamp's digest proves that. The exports of
+// earlier releases need this, since they have no as_is notes.
+func (t *table) unedited() *Inventory {
+	verbatim := &table{header: t.header, body: bytes.NewReader(t.text), numbers: t.numbers, saved: true}
+	verbatim.columns = slices.Clone(t.columns)
+	if verbatim.keepSavedLabels(); !t.reinterpreted && slices.Equal(t.columns, verbatim.columns) {
+		return nil
+	}
+	if v, err := build(verbatim, noReview); err == nil && v.Digest() == t.exportedFrom.Digest {
+		return v
+	}
+	return nil
+}
+
+func noReview(*builder, *Sensor, []string) error { return nil }
 
 // ReadSaved takes what Write gave, in this release or an earlier one. It was once in force, so it opens unchanged
 // even if a new file like it would be refused.
@@ -28,7 +56,7 @@ func ReadSaved(r io.Reader) (*Inventory, error) {
 	}
 	t.saved = true
 	t.keepSavedLabels()
-	return build(t, func(*builder, *Sensor, []string) error { return nil })
+	return build(t, noReview)
 }
 
 func requiredFields() []*field {

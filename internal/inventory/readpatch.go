@@ -16,7 +16,7 @@ func (v *Inventory) ReadPatch(r io.Reader) (*Patch, *Inventory, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	t.patched = v
+	t.stored = v
 	p, err := v.newPatch(&t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)

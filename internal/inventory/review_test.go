@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -239,5 +240,24 @@ func TestStoredLabelOutlivesANewColumnOfItsName(t *testing.T) {
 			t.Errorf("got\n%s", exported(t, v))
 		}
 		checkRoundTrips(t, v)
+	}
+}
+
+func TestExportWithNoNotesReadsBack(t *testing.T) {
+	notes := regexp.MustCompile(asIsMark + ".*")
+	for _, text := range []string{"n/a", "0", "north\u00a0yard", "pump\u200b"} {
+		s := defaults
+		s.ID, s.Station, s.Quantity, s.OutOfService = text, text, "q", text
+		v := testtool.MustGet(New([]Sensor{s}, map[string][]string{"note": {text}}))
+		var export strings.Builder
+		testtool.Must(t, v.Export(&export, 0))
+		old := notes.ReplaceAllString(export.String(), "")
+		if back := mustRead(t, old); !Diff(v, back).Empty() {
+			t.Errorf("on an empty cluster, the export with %q became\n%s", text, exported(t, back))
+		}
+		edited := testtool.MustGet(v.ReadNext(strings.NewReader(strings.Replace(old, ",1000,", ",2000,", 1))))
+		if s.Period *= 2; edited.Sensors[0] != s || edited.Label(0, "note") != text {
+			t.Errorf("with a new period, the export with %q became\n%s", text, exported(t, edited))
+		}
 	}
 }

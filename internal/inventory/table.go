@@ -14,12 +14,18 @@ import (
 // table turns the rows under one header into sensors and their labels.
 type table struct {
 	header
-	body    io.Reader
+	body io.Reader
+	// text is the whole body, once a scan of a file that is not saved has succeeded.
+	text    []byte
 	numbers numberReader
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
-	// patched is nil unless the file is a patch of it.
-	patched *Inventory
+	// stored is the inventory that the file changes, if that is known.
+	stored *Inventory
+	// reinterpreted says that a cell was read as something other than it holds.
+	reinterpreted bool
+	// numbersOnly has, for some of the stored labels, whether all its values are numbers.
+	numbersOnly map[*Column]bool
 
 	sensor Sensor
 	cells  []string
@@ -28,7 +34,7 @@ type table struct {
 func openTable(r io.Reader, required ...*field) (*table, error) {
 	in := Text(r)
 	h, err := findHeader(in, required)
-	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}}, err
+	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*Column]bool{}}, err
 }
 
 // scan gives each row to take, which must not keep its arguments.
@@ -74,7 +80,7 @@ func (t *table) checkLength() error {
 	for sensors := 0; sensors <= maxSensors; {
 		cells, err := rows.Read()
 		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
-			t.body = io.MultiReader(&counted, t.body) // scan reports the mistake, or an earlier one.
+			t.text, t.body = counted.Bytes(), io.MultiReader(&counted, t.body) // scan reports the mistake, or an earlier one.
 			return nil
 		}
 		if err != nil {
@@ -100,6 +106,7 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 				return false, err
 			}
 			cells[i] = tidyCell(t.nameOf(i), cell)
+			t.reinterpreted = t.reinterpreted || cells[i] != cell
 		}
 	}
 	if isBlank(cells) {
@@ -117,7 +124,7 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 			return false, err
 		}
 		if cell != "" && t.nameOf(i) == fieldOutOfService && typed(i) && meansInService.MatchString(t.sensor.OutOfService) {
-			t.sensor.OutOfService = ""
+			t.sensor.OutOfService, t.reinterpreted = "", true
 		}
 	}
 	// The cell too many may be any of them, and an empty last one hides it.
@@ -125,29 +132,6 @@ func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
 		return false, fmt.Errorf("the header has %d columns but this row has %d; quote a cell that contains the separator, or remove the one too many", len(t.columns), len(cells))
 	}
 	return false, nil
-}
-
-// checkSplit looks for text that was cut at a separator, in a row whose length cannot show it: one with a cell
-// under the stamp or under no heading, which a sound row may lack. The sign is a space in a row that is not padded.
-func (t *table) checkSplit(rows rowReader, cells []string) (err error) {
-	if len(cells) <= t.width() {
-		return nil
-	}
-	padded := true
-	for i := 1; i < t.width(); i++ {
-		if cells[i] == "" {
-			continue
-		}
-		gap, before := rows.gapBefore(cells, i), t.nameOf(i-1)
-		padded = padded && gap != 0
-		if gap == 1 && err == nil && cells[i-1] != "" && (before == "" || before == fieldID || before == fieldStation || before == fieldOutOfService) {
-			err = fmt.Errorf("%.80q may be one cell or two; quote it, or remove the space after the separator", cells[i-1]+string(t.separator)+" "+cells[i])
-		}
-	}
-	if padded {
-		return nil
-	}
-	return err
 }
 
 // nameOf returns the name of a known column, and "" for any other.

@@ -39,7 +39,7 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 }
 
 func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
-	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body), read: inventory.Read}
+	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body), read: h.Registry.State().Inventory.ReadNext}
 	retire, accepted := unconfirmed, r.parameters()
 	accepted["retire"] = &retire
 	if err := accepted.read(call.Parameters); err != nil {

@@ -1,0 +1,120 @@
+package inventory
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A sound row may lack its cell under the stamp or under no heading. So the length of a row that has one cannot show
+// that its text was cut at a separator, and only its content can.
+
+// checkSplit refuses a row that shows signs of such a cut.
+func (t *table) checkSplit(rows rowReader, cells []string) error {
+	if len(cells) <= t.width() || t.saved || t.hasNote(cells) {
+		return nil
+	}
+	if i := t.cutAtSpace(rows, cells); i > 0 && !t.isFamiliar(cells) {
+		return fmt.Errorf("%.80q may be one cell or two; quote it, or remove the space after the separator", cells[i-1]+string(t.separator)+" "+cells[i])
+	}
+	i := t.cutByLabels(rows, cells)
+	if i == 0 {
+		return nil
+	}
+	otherwise := "delete the columns that have no heading"
+	if t.stamp >= 0 {
+		otherwise = "write " + asIsMark + " in the row's " + stampPrefix + " column"
+	}
+	return fmt.Errorf("%.80q may be one cell, since the labels after it look shifted; quote it, or if the row is right, %s", cells[i-1]+string(t.separator)+cells[i], otherwise)
+}
+
+// isFamiliar reports whether the row is a stored sensor's, and has only labels that stored sensors have.
+func (t *table) isFamiliar(cells []string) bool {
+	if t.stored == nil {
+		return false
+	}
+	_, found := t.stored.Find(unguard(Tidy(cells[t.idColumn()])))
+	return found && t.likeness(cells).new == 0
+}
+
+// cutAtSpace returns the first cell that follows text and one space, in a row that is not padded, or 0.
+func (t *table) cutAtSpace(rows rowReader, cells []string) (cut int) {
+	padded := true
+	for i := 1; i < t.width(); i++ {
+		if cells[i] == "" {
+			continue
+		}
+		gap, before := rows.gapBefore(cells, i), t.nameOf(i-1)
+		quoted := rows.gapBefore(cells, i+1) >= 2
+		padded = padded && (gap != 0 || quoted)
+		if gap == 1 && cut == 0 && cells[i-1] != "" && (before == "" || before == fieldID || before == fieldStation || before == fieldOutOfService) {
+			cut = i
+		}
+	}
+	if padded {
+		return 0
+	}
+	return cut
+}
+
+// cutByLabels returns the last cell whose joining to the one before makes the row's labels more like the stored ones, or 0.
+// A row that is stored is never such a one.
+func (t *table) cutByLabels(rows rowReader, cells []string) int {
+	if t.stored == nil {
+		return 0
+	}
+	written := t.likeness(cells)
+	if written.new == 0 {
+		return 0
+	}
+	for i := t.width() - 1; i > 0; i-- {
+		if quoted := rows.gapBefore(cells, i) != 0 || rows.gapBefore(cells, i+1) != 0; quoted || cells[i-1] == "" || cells[i] == "" {
+			continue
+		}
+		joined := t.likeness(slices.Concat(cells[:i-1], []string{cells[i-1] + string(t.separator) + cells[i]}, cells[i+1:]))
+		inLabel := t.nameOf(i-1) == ""
+		if joined.known > written.known && joined.odd == 0 || inLabel && joined.known == written.known && joined.odd < written.odd {
+			return i
+		}
+	}
+	return 0
+}
+
+// likeness counts a row's labels whose value some stored sensor has, its other labels, and its texts where there are only numbers.
+type likeness struct{ known, new, odd int }
+
+func (t *table) likeness(cells []string) (l likeness) {
+	for i, heading := range t.columns[:t.width()] {
+		if f := heading.field; f != nil && f.text == nil && strings.Trim(cells[i], "0123456789.,+-eE ") != "" {
+			l.odd++
+		}
+		if heading.field != nil || cells[i] == "" {
+			continue
+		}
+		c, value := t.stored.Column(heading.name), unguard(Tidy(cells[i]))
+		if c == nil {
+			continue
+		}
+		if _, known := c.Lookup(value); known {
+			l.known++
+		} else if l.new++; !isNumber(value) && t.holdsNumbersOnly(c) {
+			l.odd++
+		}
+	}
+	return l
+}
+
+func (t *table) holdsNumbersOnly(c *Column) bool {
+	only, seen := t.numbersOnly[c]
+	if !seen {
+		only = slices.ContainsFunc(c.values, isNumber) && !slices.ContainsFunc(c.values, func(v string) bool { return v != "" && !isNumber(v) })
+		t.numbersOnly[c] = only
+	}
+	return only
+}
+
+func isNumber(text string) bool {
+	_, err := strconv.ParseFloat(text, 64)
+	return err == nil
+}

@@ -1,0 +1,40 @@
+package inventory
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestShiftedRowIsToldByTheStoredLabels(t *testing.T) {
+	const rows = "a,load,0,100,High Street,17,,\nb,load,0,100,Quay,17,spare,\n"
+	for _, last := range []string{stampPrefix + "0123456789abcdef", ""} {
+		file := "id,quantity,min,max,address,feeder,note," + last + "\n" + rows
+		stored := mustRead(t, file)
+		for row, cut := range map[string]string{
+			"c,load,0,100,Mill Road,east,17,":      "Mill Road,east",
+			"c,load,0,100,Mill Road,east,18,":      "Mill Road,east",
+			"c,load,0,100,Mill Road,east,,":        "Mill Road,east",
+			"c,load,0,100,Mill Road,4,17,":         "Mill Road,4",
+			"c,load,0,2,500,,17,":                  "2,500",
+			`c,load,0,100,"Mill Road,east",17,`:    "",
+			`c,load,0,100,"Mill Road",east,17,`:    "",
+			"c,load,0,100,Mill Road,17,,":          "",
+			"c,load,0,100,Mill Road,18,new meter,": "",
+			"c,load,0,100,Quay,17A,,":              "",
+			"c,load,0,100,,17A,,":                  "",
+		} {
+			_, err := stored.ReadNext(strings.NewReader(file + row))
+			if (err == nil) != (cut == "") || err != nil && !strings.Contains(err.Error(), `line 4: "`+cut+`" may be one cell`) {
+				t.Errorf("%s under %q: got %v", row, last, err)
+			}
+		}
+		for _, spaced := range []string{strings.Replace(file, "a,load", "a, load ", 1), file + `c, load, 0, 100,"Mill Road, east", 17, , `} {
+			if _, err := stored.ReadNext(strings.NewReader(spaced)); err != nil {
+				t.Errorf("stray spaces under %q: got %v", last, err)
+			}
+		}
+		if _, err := stored.ReadNext(strings.NewReader(file + "c,load,0,100,Mill Road,east,17," + asIsMark)); (err == nil) != (last != "") {
+			t.Errorf("a row that is vouched for under %q: got %v", last, err)
+		}
+	}
+}
