@@ -11,5 +11,8 @@ A client now has one `Trust`, which outlasts forks, with an absolute path. The G
 
 **Left.** The gate covers only this package's own use of OpenSSL.
 
-**Not wholly fixed.** A later run of the case had 4 of 10,077 workers hang, each inside `wrap_socket` while holding the interpreter's lock. Our guess, not yet shown, is that a thread of the parent was ending at the fork.
-OpenSSL cleans up after a thread under a lock of its own, outside the gate. Threads that never end would be the next thing to try.
+**A second lock.** With the gate, about one worker in 2,000 to 6,500 still hung in `wrap_socket`. gdb showed it under `ERR_clear_error`, waiting for a write lock on a thread's first use of OpenSSL.
+That is where OpenSSL registers the thread for cleaning up, and the lock's other user is the cleaning itself. It runs after Python has let go of the thread, so neither the gate nor `join` covers it.
+The client started a thread for each request. Its threads now never end and are reused, and one of them also reads `ca.pem`, which the caller's thread used to do.
+A breakpoint on `CRYPTO_THREAD_set_local` showed that the caller's thread then leaves nothing to clean up, even when it closes the connections.
+Test: `test_no_thread_that_has_used_openssl_ends`. Cost: a burst's threads stay, idle.

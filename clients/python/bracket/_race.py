@@ -1,10 +1,10 @@
 """One query's tour of the servers."""
 
 import queue
-import threading
 import time
 from typing import Any
 
+from . import _threads
 from ._server import Health, Server
 from .replies import Answer, Refusal, RequestError
 
@@ -61,7 +61,7 @@ class Race:
         if choices and (not self._refusals or self._left() > self._margin(Health.READY)):
             choice = min(choices, key=lambda server: server.health)
             self._running.add(choice)
-            threading.Thread(target=self._attempt, args=(choice,), daemon=True).start()
+            _threads.start(lambda: self._attempt(choice))
 
     def _left(self) -> float:
         return self._deadline - time.monotonic()

@@ -17,6 +17,7 @@ from enum import IntEnum
 from typing import Any
 from urllib.parse import urlsplit
 
+from . import _threads
 from ._tls import SecureConnection
 from ._trust import Trust
 from .replies import Answer, Refusal, RequestError, parse_reply
@@ -114,7 +115,7 @@ class Server:
     def check(self) -> None:
         """Starts a health check, or notices that the running one is overdue. Never blocks."""
         if not self._checking.locked():
-            threading.Thread(target=self._check_once, daemon=True).start()
+            _threads.start(self._check_once)
         elif time.monotonic() - self._check_began > self._patience():
             self.health = max(self.health, Health.SILENT)
 

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+from . import _threads
 from ._race import Race
 from ._server import Server
 from ._trust import Trust
@@ -43,7 +44,7 @@ class Client:
         if token and not (token.isascii() and token.strip().isprintable()):
             raise ValueError("the token holds a character that no token has")
         addresses = servers.split(",") if isinstance(servers, str) else servers
-        trust = functools.cache(lambda: Trust(ca))
+        trust = functools.cache(lambda: _threads.call(lambda: Trust(ca)))
         self._servers = [Server(address.strip(), token, bool(ca), trust) for address in addresses]
         self._name = name or os.environ.get("BRACKET_CLIENT")
         self._process = os.getpid()

@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from typing import Any
 from unittest import mock
 
 from bracket import Answer, Client
@@ -69,7 +70,7 @@ class HealthTest(unittest.TestCase):
 
     def test_an_interrupted_check_is_not_the_last(self) -> None:
         self.server.health = Health.DOWN
-        with mock.patch("threading.Thread.start", side_effect=KeyboardInterrupt):
+        with mock.patch("bracket._threads.start", side_effect=KeyboardInterrupt):
             self.assertRaises(KeyboardInterrupt, self.server.check)
         self.expect_answer()
 
@@ -98,3 +99,28 @@ class HealthTest(unittest.TestCase):
                     with openssl:
                         os._exit(0 if left.is_set() else 1)
                 self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_no_thread_that_has_used_openssl_ends(self) -> None:
+        site = os.environ["REVOKED_SITE"]
+        secure = Fake(0, f"{site}/stolen/identity.pem")
+        self.addCleanup(secure.kill)
+        secure.delay = 0.03  # brings on health checks
+        users: set[threading.Thread] = set()
+        replies = []
+        enter = type(openssl).__enter__
+
+        def note(gate: Any) -> None:
+            users.add(threading.current_thread())
+            enter(gate)
+
+        def job() -> None:
+            with Client(secure.address, ca=f"{site}/admin/ca.pem") as client:
+                replies.append(client.query("sum(load)", accuracy=0, deadline_ms=10_000))
+
+        with mock.patch.object(type(openssl), "__enter__", note):
+            for _ in range(20):
+                (caller := threading.Thread(target=job)).start()
+                caller.join()
+        self.assertEqual([type(reply) for reply in replies], [Answer] * 20)
+        self.assertEqual({thread.is_alive() for thread in users}, {True})
+        self.assertLess(len(users), 20)
