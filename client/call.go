@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -115,15 +114,6 @@ func (c *Client) callWhileAlive(ctx context.Context, server, method, path string
 type caller struct {
 	transport *http.Transport
 	header    http.Header
-}
-
-// from tells the server how far away the caller is.
-func (c caller) from(roundTripMs int64) caller {
-	if roundTripMs > 0 {
-		c.header = c.header.Clone()
-		c.header.Set(api.RoundTripHeader, strconv.FormatInt(roundTripMs, 10))
-	}
-	return c
 }
 
 func (c caller) call(ctx context.Context, url, method string, body []byte) ([]byte, error) {

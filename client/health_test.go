@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/pem"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -45,14 +46,37 @@ func TestDistantServerIsAskedAndComesToCountAsReady(t *testing.T) {
 				t.Errorf("query %d: %v", i, cause)
 			}
 		}
-		if s := p.servers[0]; s.health() != ready || s.trips.roundTripMs() != 700 {
-			t.Errorf("its health is %d, and its round trip %d ms", s.health(), s.trips.roundTripMs())
+		if s := p.servers[0]; s.health() != ready || s.trips.roundTrip() != 700*time.Millisecond {
+			t.Errorf("its health is %d, and its round trip %v", s.health(), s.trips.roundTrip())
 		}
 		stop()
-		if time.Sleep(time.Minute); p.servers[0].trips.roundTripMs() != 0 {
-			t.Error("an old round trip is still told")
+		time.Sleep(time.Minute)
+		trips := &p.servers[0].trips
+		trips.note(3 * time.Second)
+		trips.note(3 * time.Second)
+		if time.Sleep(time.Minute); trips.roundTrip() != 700*time.Millisecond {
+			t.Errorf("long after a slow spell, %v is told", trips.roundTrip())
 		}
 	})
+}
+
+func TestAFirstQueryTellsWhatItsConnectionTookToOpen(t *testing.T) {
+	told := make(chan string, 1)
+	server := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		told <- r.Header.Get(api.RoundTripHeader)
+		fmt.Fprint(w, answerJSON)
+	}))
+	server.Start()
+	c := connect(t, Config{Servers: []string{server.Listener.Addr().String()}})
+	dial := c.calls.transport.DialContext
+	c.calls.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(100 * time.Millisecond)
+		return dial(ctx, network, address)
+	}
+	c.single.servers[0].carrier.ask(nil, time.Now().Add(time.Minute), func([]byte, error) {})
+	if ms, _ := strconv.Atoi(<-told); ms < 200 {
+		t.Errorf("it told %d ms, where the way there and back and the handshake took 200", ms)
+	}
 }
 
 func TestProxyThatPassesNoHealthCheckVetoesNothing(t *testing.T) {

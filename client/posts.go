@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -22,7 +23,12 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
-		reply, err := p.caller.from(p.server.trips.roundTripMs()).call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
+		handshakes := 1
+		if strings.HasPrefix(p.server.url, "https:") {
+			handshakes++
+		}
+		ctx, caller := p.caller.telling(ctx, p.server.trips.roundTrip(), handshakes)
+		reply, err := caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
 		if err != nil {
 			done(nil, cmp.Or(context.Cause(ctx), err))
 			return

@@ -1,32 +1,58 @@
 package client
 
 import (
-	"sync/atomic"
+	"cmp"
+	"context"
+	"net/http/httptrace"
+	"strconv"
+	"sync"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 )
 
-// A round trip that is older than tripLasts may be of a slow spell, and would cost a query its time.
+// A round trip that is older than tripLasts may be of a slow spell, so the least that was ever seen is told.
 const tripLasts = 10 * time.Second
 
-// trips is how long the latest health checks took. Only the monitor notes them.
+// trips is how long the health checks took.
 type trips struct {
-	last      time.Duration
-	least, at atomic.Int64
+	mu                  sync.Mutex
+	last, recent, least time.Duration
+	at                  clock.Time
 }
 
-// note takes the lesser of two, since the first has opened a connection and any may have met a pause.
+// note takes the lesser of two, since any may have met a pause. The first has opened a connection, which is a round trip too.
 func (t *trips) note(took time.Duration) {
-	t.least.Store(int64(min(t.last, took)))
-	t.at.Store(int64(clock.Now()))
-	t.last = took
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last, t.recent, t.least, t.at = took, min(cmp.Or(t.last, took/2), took), min(cmp.Or(t.least, took), took), clock.Now()
 }
 
-// roundTripMs is zero if it is not known.
-func (t *trips) roundTripMs() int64 {
-	if clock.Now().Sub(clock.Time(t.at.Load())) > tripLasts {
-		return 0
+// roundTrip is zero if it is not known.
+func (t *trips) roundTrip() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if clock.Now().Sub(t.at) > tripLasts {
+		return t.least
 	}
-	return time.Duration(t.least.Load()).Milliseconds()
+	return t.recent
+}
+
+// telling has one request say what its way takes, which a proxy hides: the wait for a connection, and the round trip.
+// If that is not known yet, the connection's handshakes show it.
+func (c caller) telling(ctx context.Context, roundTrip time.Duration, handshakes int) (context.Context, caller) {
+	began, told := time.Now(), []string{"0"}
+	c.header = c.header.Clone()
+	c.header[api.RoundTripHeader] = told
+	var first sync.Once // An earlier try may still be reading the header.
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
+		first.Do(func() {
+			opening := time.Since(began)
+			if !conn.Reused {
+				opening = max(opening, roundTrip) // A tunnel hides its own handshake.
+			}
+			told[0] = strconv.FormatInt((opening + cmp.Or(roundTrip, opening/time.Duration(handshakes))).Milliseconds(), 10)
+		})
+	}}), c
 }

@@ -27,7 +27,7 @@ CHECK_GRACE = 0.02
 # Its connections are given up after this. That doubles each time, since the server may only be far away.
 CHECK_TIMEOUT = 0.5
 LONGEST_CHECK = 4.0
-# A round trip that is older than this may be of a slow spell, and would cost a query its time.
+# A round trip that is older than this may be of a slow spell, so the least that was ever seen is told.
 ROUND_TRIP_LASTS = 10.0
 
 
@@ -66,8 +66,9 @@ class Server:
         self._check_began = math.inf
         self._check_time = 0.0
         self._check_timeout = CHECK_TIMEOUT
-        # The first check opens a connection, and any may meet a pause, so it takes two to tell.
+        # Any check may meet a pause, so it takes two to tell.
         self._round_trips = [0.0] * 2
+        self._least_trip = math.inf
         self._checked_at = -math.inf
         self._unchecked = False  # a proxy does not pass health checks on
 
@@ -88,6 +89,7 @@ class Server:
             # No round trip is longer than a reply takes, and a quick one brings on no health check.
             took = time.monotonic() - began
             self._round_trips = [min(trip, took) for trip in self._round_trips]
+            self._least_trip = min(self._least_trip, took)
             data = json.loads(body)
             if status >= 500:
                 raise ConnectionError(data["error"])
@@ -144,12 +146,22 @@ class Server:
         # The cap keeps one long pause from teaching the client to put up with the next.
         self._check_time += (min(took, self._patience()) - self._check_time) / 4
         self._check_timeout = min(max(2 * took, CHECK_TIMEOUT), LONGEST_CHECK)
-        self._round_trips, self._checked_at = [*self._round_trips[1:], took], time.monotonic()
+        # The first has opened a connection, which is a round trip too.
+        before = took / 2 if self._checked_at == -math.inf else self._round_trips[1]
+        self._round_trips, self._checked_at = [before, took], time.monotonic()
+        self._least_trip = min(self._least_trip, took)
         self._unchecked = 300 <= status < 500
         if status == 200 or (self._unchecked and self.health in (Health.READY, Health.SILENT)):
             self.health = Health.READY
         else:
             self.health = Health.UNREADY
+
+    def _round_trip(self) -> float:
+        """Is zero until a health check has measured it."""
+        if self._checked_at == -math.inf:
+            return 0
+        recent = time.monotonic() - self._checked_at < ROUND_TRIP_LASTS
+        return min(self._round_trips) if recent else self._least_trip
 
     def _fail(self, error: Exception) -> None:
         self.fault, self.health = repr(error), Health.DOWN
@@ -159,14 +171,17 @@ class Server:
         while True:
             connection = self._connection(tls, timeout)
             reused, headers = connection.sock is not None, self._headers
-            round_trip_ms = int(1000 * min(self._round_trips))
-            if round_trip_ms and time.monotonic() - self._checked_at < ROUND_TRIP_LASTS:
-                headers = headers | {"Bracket-Round-Trip-Ms": str(round_trip_ms)}
+            on_the_way = self._round_trip()
             try:
                 if not reused:
+                    began = time.monotonic()
                     connection.connect()
+                    opening = max(time.monotonic() - began, on_the_way)  # a tunnel hides its own handshake
+                    on_the_way = opening + (on_the_way or opening / (2 if tls else 1))
                     if _resend_soon(connection.sock):
                         headers = headers | {"Bracket-Prompt-Acks": "1"}
+                if on_the_way >= 0.001:
+                    headers = headers | {"Bracket-Round-Trip-Ms": str(int(1000 * on_the_way))}
                 connection.request(method, self._prefix + path, body, headers)
                 response = connection.getresponse()
                 result = response.status, response.read()

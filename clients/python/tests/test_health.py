@@ -38,7 +38,7 @@ class HealthTest(unittest.TestCase):
         self.fake.check_delay = 0.7
         self.check_until(lambda: "time" not in self.server.fault or self.server.health == Health.DOWN)
         self.expect_answer()
-        self.check_until(lambda: min(self.server._round_trips) > 0)
+        self.check_until(lambda: min(self.server._round_trips) >= 0.7)
         self.expect_answer()
         self.assertGreaterEqual(self.fake.requests[-1]["round_trip_ms"], 700)
 
@@ -49,10 +49,31 @@ class HealthTest(unittest.TestCase):
         self.expect_answer()
         self.expect_answer()
         with mock.patch("bracket._server.ROUND_TRIP_LASTS", 0):
-            self.server._round_trips = [9, 9]
+            for took in (0.0025, 9, 9):
+                self.server._checked(200, took)
             self.expect_answer()
         told = [request["round_trip_ms"] for request in self.fake.requests]
-        self.assertEqual((told[0], told[1] < 9000, told[2]), (9000, True, 0))
+        self.assertEqual(told[0], 2 * 9000)  # it opened the connection
+        self.assertLess(told[1], 9000)
+        self.assertLessEqual(told[2], 2)
+
+    @mock.patch("bracket._server.Server.check", mock.Mock())
+    def test_a_first_query_and_a_rare_one_tell_their_way_too(self) -> None:
+        connect = http.client.HTTPConnection.connect
+
+        def slowly(connection: http.client.HTTPConnection) -> None:
+            time.sleep(0.1)
+            connect(connection)
+
+        self.fake.delay = 0.1
+        with mock.patch("http.client.HTTPConnection.connect", slowly):
+            self.expect_answer()
+        self.server._checked(200, 0.125)
+        self.expect_answer()
+        with mock.patch("bracket._server.ROUND_TRIP_LASTS", 0):
+            self.expect_answer()
+        told = [request["round_trip_ms"] for request in self.fake.requests]
+        self.assertEqual((told[0] >= 200, told[1], 100 <= told[2] <= 125), (True, 62, True))
 
     def test_a_proxy_that_passes_no_health_check_vetoes_nothing(self) -> None:
         self.fake.check_status, self.server.health = 404, Health.DOWN
