@@ -555,8 +555,8 @@ func (z *snapshotPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Group)
 	// array header, size 3
@@ -573,6 +573,10 @@ func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Servers {
 		o = msgp.AppendInt(o, z.Servers[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0002 := range z.Voters {
+		o = msgp.AppendInt(o, z.Voters[za0002])
+	}
 	o = msgp.AppendBool(o, z.Voter)
 	o = msgp.AppendBool(o, z.Barred)
 	return
@@ -586,8 +590,8 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
@@ -648,6 +652,24 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0004) {
+		z.Voters = (z.Voters)[:zb0004]
+	} else {
+		z.Voters = make([]int, zb0004)
+	}
+	for za0002 := range z.Voters {
+		z.Voters[za0002], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters", za0002)
+			return
+		}
+	}
 	z.Voter, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Voter")
@@ -664,7 +686,7 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *summary) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

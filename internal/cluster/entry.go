@@ -21,7 +21,7 @@ const (
 	entryMark                       // nothing for the state machine; its commit is what matters
 	entryRenewal                    // begins a Renewal
 	entryConfirmed                  // the position of a change that is on every server's disk
-	entryRestored                   // the identities of the clusters that a restore supersedes
+	entryRestored                   // follows the last piece of a restore, with the identities of the clusters that it supersedes
 )
 
 func newEntry(kind entryKind, data []byte) *raftpb.Entry {
@@ -56,7 +56,9 @@ func (a *assembly) add(entry *raftpb.Entry) (pieces [][]byte) {
 	case entryLastPart:
 		pieces = a.pieces
 		pieces, a.pieces = append(pieces, entry.GetData()[1:]), nil
-	case entryOther, entryMark, entryRenewal, entryConfirmed, entryRestored:
+	case entryRestored:
+		pieces, a.pieces = a.pieces, nil
+	case entryOther, entryMark, entryRenewal, entryConfirmed:
 	}
 	return pieces
 }
@@ -88,6 +90,9 @@ func (m *Member) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		s.applied = entry.GetIndex()
 		s.history.add(s.group, entry)
+		if kindOf(entry) == entryMark {
+			s.marked = s.history.last()
+		}
 		s.growth += len(entry.GetData()) + entryOverhead
 		if pieces := s.parts.add(entry); pieces != nil {
 			s.proposed++

@@ -43,7 +43,7 @@ func writeSample(dir string) string {
 const sampleState = "snapshot,whole,two parts"
 
 func TestServerStartsFromStoredLog(t *testing.T) {
-	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "format 2": "testdata/format-2.db", "format 3": "testdata/format-3.db", "this version": writeSample(t.TempDir())} {
+	for name, path := range map[string]string{"format 1": "testdata/format-1.db", "format 2": "testdata/format-2.db", "format 3": "testdata/format-3.db", "format 4": "testdata/format-4.db", "this version": writeSample(t.TempDir())} {
 		s := emptySite(t, 1)
 		check(os.WriteFile(filepath.Join(s.dirs[1], logFileName), must(os.ReadFile(path)), fileMode))
 		// The wall clock alone would put the next generation and epoch above these.
@@ -72,9 +72,9 @@ func TestUnusableDisksAreRefused(t *testing.T) {
 	d := must(openFileDisk(dir, 1, noLog))
 	refused(dir, 1, "another server is using it")
 
-	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":4}`)) }))
+	check(d.db.Update(func(tx *bbolt.Tx) error { return putValue(tx, headerBucket, 0, []byte(`{"format":5}`)) }))
 	check(d.close())
-	refused(dir, 1, "disk format 4")
+	refused(dir, 1, "disk format 5")
 }
 
 // writeLong stores a log of many pages, part of which has been replaced.

@@ -34,8 +34,8 @@ func (h *history) add(group uint64, entry *raftpb.Entry) {
 	case entryWhole, entryLastPart, entryMark, entryRestored:
 		if kind == entryRestored {
 			h.supersede(strings.Fields(string(data[1:])))
+			h.Untried = false
 		}
-		h.Untried = h.Untried && kind != entryMark && kind != entryRestored
 		if (kind != entryWhole || len(data) > 1) && entry.GetIndex() > h.Since {
 			h.note(position{group, entry.GetTerm(), entry.GetIndex()})
 		}
@@ -49,6 +49,7 @@ func (h *history) add(group uint64, entry *raftpb.Entry) {
 
 func (h *history) list(r memberList) {
 	h.Listed = slices.Compact(slices.Sorted(slices.Values(append(h.Listed, r.servers()...))))
+	h.Untried = h.Untried && len(r.voters()) < 2
 }
 
 func (h *history) note(change position) {

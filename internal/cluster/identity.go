@@ -59,6 +59,12 @@ func (m *Member) meet(server int, disk *summary, leads bool) bool {
 	return false
 }
 
+func (m *Member) strangersHeard() []int {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.strangers)), func(server int) bool {
+		return m.now.Sub(m.strangers[server]) > diskMemory
+	})
+}
+
 // heed stops this server if the stranger's cluster has taken the place of its own. Only a leader that lists it does so for good.
 // Any other stranger may be a spare on which a backup was tried out, or the last machine of a retired cluster, and counts only while it is heard.
 func (m *Member) heed(server int, stranger *summary, leads bool) {
@@ -66,24 +72,28 @@ func (m *Member) heed(server int, stranger *summary, leads bool) {
 	restored, listed := slices.Contains(stranger.History.Supersedes, own.Cluster), slices.Contains(stranger.Servers, m.config.Self)
 	// A server that founded alone did so only because it could not hear the cluster that lists it.
 	premature := own.History.Untried && own.isOneOf(stranger)
+	// A group that was founded without that server would not have been, had it heard this in time.
+	unproven := !m.hasLeader() || m.currentMemberList()[server].Vacant
 	switch {
 	case stranger.Barred || slices.Contains(own.History.Supersedes, stranger.Cluster):
 	case leads && listed && (restored || premature):
 		m.leaveSeat()
 		m.bar(barSuperseded)
-	case premature, restored && !m.hasLeader() && (listed || m.knownMemberList()[server].Voter != 0):
+	case premature:
 		m.doubtedUntil = m.now.Add(diskMemory)
+	case restored && unproven && (listed || m.knownMemberList()[server].Voter != 0):
+		m.doubtedUntil = m.now.Add(diskMemory)
+		if m.lead != nil { // Its followers then seek, and hear the stranger too.
+			m.leaveSeat()
+		}
 	}
 }
 
-// Restored records that a backup which names these clusters is being restored. Their servers stop when they hear of it.
-func (m *Member) Restored(clusters []string, done func(error)) {
-	if !m.leading() {
-		m.finish(done, ErrNotLeader)
-		return
-	}
+// Restore is Propose for the change that restores a backup which names these clusters.
+// They are superseded if and only if it is made, and their servers stop when they hear of that.
+func (m *Member) Restore(data []byte, clusters []string, done func(error)) {
 	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return cluster == m.stored.identity() })
-	m.lead.short = append(m.lead.short, &proposal{kind: entryRestored, data: []byte(strings.Join(others, " ")), done: done})
+	m.enqueue(&proposal{kind: entryRestored, data: data, supersedes: strings.Join(others, " "), done: done})
 }
 
 func (m *Member) bar(why bar) {
@@ -112,10 +122,7 @@ func (m *Member) conflict() string {
 		return fmt.Sprintf("server %d has a disk of cluster %s, whose place another has taken, so it serves nothing. "+
 			"Save it with `bracket backup --allow-stale` if it has changes that you want, and start it on an empty --data folder", m.config.Self, m.stored.identity())
 	}
-	strangers := slices.DeleteFunc(slices.Sorted(maps.Keys(m.strangers)), func(server int) bool {
-		return m.now.Sub(m.strangers[server]) > diskMemory
-	})
-	if len(strangers) > 0 {
+	if strangers := m.strangersHeard(); len(strangers) > 0 {
 		return fmt.Sprintf("server %d has a disk of cluster %s, and servers %v have disks of another. No disk is overwritten. "+
 			"Stop the servers of the cluster that is not wanted, and start them on their real --data folders, or on empty ones",
 			m.config.Self, m.stored.identity(), strangers)

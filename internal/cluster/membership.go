@@ -188,10 +188,11 @@ func (m *Member) applyChange(entry *raftpb.Entry) {
 	if r == nil {
 		r = s.memberList
 	}
+	grown := len(r.voters()) > len(s.memberList.voters())
 	m.setMemberList(r.admit(s.memberList, entry.GetIndex()), s.node.ApplyConfChange(change))
 	s.log.changed = entry.GetIndex()
 	if l := m.lead; l != nil {
-		if l.requested != nil { // It is safe once a majority of the new member list has it, which the mark shows.
+		if l.requested != nil || grown { // It is safe once a majority of the new member list has it, which the mark shows.
 			l.short = append(l.short, &proposal{kind: entryMark, done: l.requested})
 			m.Propose(nil, true, func(error) {}) // Nobody waits for it to be confirmed, but the history must say when it is.
 		}

@@ -43,6 +43,7 @@ type summary struct {
 	Log     logStamp
 	History history
 	Servers []int // as the end of the log lists them
+	Voters  []int // those of them that have ever caught up
 	Voter   bool  // the log counts its own server as one
 	Barred  bool
 }
@@ -58,7 +59,7 @@ type history struct {
 	Supersedes []string `json:"supersedes,omitempty"`
 	// Listed has every server that has belonged, removed ones too.
 	Listed []int `json:"listed,omitempty"`
-	// Untried says that one server founded the cluster alone, and that no restore or change of servers has followed.
+	// Untried says that one server founded the cluster alone, and that there has been no restore since, nor has another server joined.
 	Untried bool `json:"untried,omitempty"`
 }
 

@@ -289,7 +289,7 @@ func TestDisksFromBeforeARestoreStopServing(t *testing.T) {
 	forEach(w, func(h *host) { h.kill(); h.disk, h.clockError = NewMemDisk(), -time.Hour })
 	forEach(w, (*host).start)
 	w.settle(time.Second)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restored([]string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{identity}, done) }))
 	w.change(w.leader(), true)
 	restored := copyDisks(w.hosts...)
 	putBack(lost, w.hosts[:2]...)
@@ -306,7 +306,7 @@ func TestDisksFromBeforeARestoreStopServing(t *testing.T) {
 // rehearsedDisk is the last of a spare cluster into which a backup of w was restored.
 func rehearsedDisk(t *testing.T, w *world, servers int) *MemDisk {
 	spare, identity := settledWorld(t, 2, servers), w.leader().member.Status().Cluster
-	check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restored([]string{identity}, done) }))
+	check(spare.call(time.Second, func(done func(error)) { spare.leader().member.Restore(nil, []string{identity}, done) }))
 	spare.run(100 * ms)
 	return spare.hosts[servers-1].disk.Copy()
 }

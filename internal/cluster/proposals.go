@@ -17,6 +17,7 @@ const (
 type proposal struct {
 	kind        entryKind
 	data        []byte // what is still to be put in the log
+	supersedes  string // the data of a restore's last entry
 	everyMember bool
 	done        func(error)
 	index       uint64   // of its last entry, once committed
@@ -35,18 +36,21 @@ type proposals struct {
 // applied here and, with everyMember, is also on the disk of every voting server. Empty data
 // is not applied, and serves to wait for the proposals before it.
 func (m *Member) Propose(data []byte, everyMember bool, done func(error)) {
-	p, l := &proposal{kind: entryWhole, data: data, everyMember: everyMember, done: done}, m.lead
-	switch {
-	case len(data) > MaxProposal:
-		m.finish(done, fmt.Errorf("a change of %d bytes exceeds the limit of %d", len(data), MaxProposal))
+	m.enqueue(&proposal{kind: entryWhole, data: data, everyMember: everyMember, done: done})
+}
+
+func (m *Member) enqueue(p *proposal) {
+	switch l, long := m.lead, len(p.data) > partBytes || p.kind == entryRestored; {
+	case len(p.data) > MaxProposal:
+		m.finish(p.done, fmt.Errorf("a change of %d bytes exceeds the limit of %d", len(p.data), MaxProposal))
 	case !m.leading():
-		m.finish(done, ErrNotLeader)
-	case len(data) <= partBytes && len(l.short)+len(l.logged) < maxShortQueue:
+		m.finish(p.done, ErrNotLeader)
+	case !long && len(l.short)+len(l.logged) < maxShortQueue:
 		l.short = append(l.short, p)
-	case len(data) > partBytes && len(l.long) < maxLongQueue:
+	case long && len(l.long) < maxLongQueue:
 		l.long = append(l.long, p)
 	default:
-		m.finish(done, ErrBusy)
+		m.finish(p.done, ErrBusy)
 	}
 }
 
@@ -68,17 +72,29 @@ func (m *Member) submitProposals() {
 	l.logged, l.short = append(l.logged, l.short...), nil
 	for len(l.long) > 0 && l.parts < partsInFlight {
 		p := l.long[0]
-		if len(p.data) <= partBytes {
-			entries, p.data = append(entries, newEntry(entryLastPart, p.data)), nil
-			l.logged, l.long = append(l.logged, p), l.long[1:]
-			continue
+		entry := p.nextEntry()
+		if entries = append(entries, entry); kindOf(entry) == entryPart {
+			l.parts++
+		} else {
+			l.logged, l.long, p.data = append(l.logged, p), l.long[1:], nil
 		}
-		entries, p.data = append(entries, newEntry(entryPart, p.data[:partBytes])), p.data[partBytes:]
-		l.parts++
 	}
 	if len(entries) > 0 {
 		check(m.seat.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(m.seat.id), Entries: entries}))
 	}
+}
+
+// nextEntry cuts a piece off a long proposal.
+func (p *proposal) nextEntry() *raftpb.Entry {
+	piece := p.data[:min(len(p.data), partBytes)]
+	p.data = p.data[len(piece):]
+	switch {
+	case p.kind == entryRestored && len(piece) == 0:
+		return newEntry(entryRestored, []byte(p.supersedes))
+	case p.kind != entryRestored && len(p.data) == 0:
+		return newEntry(entryLastPart, piece)
+	}
+	return newEntry(entryPart, piece)
 }
 
 // proposalCommitted takes the entries of this leadership's own term, in order.
@@ -119,7 +135,10 @@ func (m *Member) settleProposals() {
 	}
 	for len(l.spreading) > 0 && l.spreading[0].index <= everywhere {
 		p := l.spreading[0]
-		if l.spreading = l.spreading[1:]; p.kind == entryConfirmed {
+		// A lone server that only lists another has done nothing that should count against that one's disk.
+		r := m.seat.memberList
+		onlyListed := p.confirms == m.seat.marked && len(r.voters()) == 1 && len(r) > 1
+		if l.spreading = l.spreading[1:]; p.kind == entryConfirmed || onlyListed {
 			m.finish(p.done, nil)
 			continue
 		}

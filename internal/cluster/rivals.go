@@ -21,7 +21,7 @@ func (m *Member) ownSummary() *summary {
 	if m.summary == nil {
 		r := m.knownMemberList()
 		m.summary = &summary{
-			Cluster: m.stored.identity(), Log: m.stored.stamp(), History: m.stored.history(), Servers: r.servers(),
+			Cluster: m.stored.identity(), Log: m.stored.stamp(), History: m.stored.history(), Servers: r.servers(), Voters: r.voters(),
 			Voter: r[m.config.Self].Voter != 0 && m.stored.barred == "", Barred: m.stored.barred != "",
 		}
 		if m.stored.snapshot != nil {
@@ -87,9 +87,18 @@ func prevails(a, b *summary) bool {
 	return a.beats(b)
 }
 
-// isOneOf reports whether a lists one server alone, and b lists that one among others.
+// isOneOf reports whether one server alone votes in a, and b lists that one among others.
+// Servers that a only lists count for nothing, since it has added them by itself too.
 func (a *summary) isOneOf(b *summary) bool {
-	return len(a.Servers) == 1 && len(b.Servers) > 1 && slices.Contains(b.Servers, a.Servers[0])
+	alike := len(b.Voters) == 1 && len(a.Servers) > 1
+	return len(a.Voters) == 1 && len(b.Servers) > 1 && !alike && slices.Contains(b.Servers, a.Voters[0])
+}
+
+// holdsOutAgainst reports whether a lone leader would cost this disk confirmed changes, while the servers that it lists may yet start without that one.
+func (m *Member) holdsOutAgainst(leader *summary) bool {
+	own := m.ownSummary()
+	hopeful := m.gatheredAt != clock.Never || m.now.Sub(m.leaderAt) < waitForMissing
+	return hopeful && own.Voter && leader.isOneOf(own) && leader.History.lacks(own.History.Confirmed) && prevails(own, leader)
 }
 
 // meetOtherGroup takes a call from the leader of another group, while this server has a leader of its own.

@@ -155,7 +155,9 @@ func (m *Member) onSeek(from int, msg seek) {
 func (m *Member) welcome(server int) {
 	s := m.seat
 	_, listed := s.memberList[server]
-	m.config.Network.Send(server, encode(kindWelcome, &welcome{*m.ownSummary(), s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
+	disk := *m.ownSummary()
+	disk.History.Supersedes = s.history.Supersedes // A leader's word stops disks for good, so it must be committed.
+	m.config.Network.Send(server, encode(kindWelcome, &welcome{disk, s.memberList[m.config.Self].Address, s.group, s.generation, listed}), false)
 }
 
 // callAbsent welcomes servers unasked, since one with an old member list may never have heard of this one.
@@ -166,6 +168,11 @@ func (m *Member) callAbsent() {
 	m.lead.callAt = m.now.Add(seekMemory)
 	for _, server := range m.seat.memberList.servers() {
 		if !m.hears(m.seat.memberList[server]) {
+			m.welcome(server)
+		}
+	}
+	for _, server := range m.strangersHeard() { // One that has a leader of its own does not seek.
+		if _, listed := m.seat.memberList[server]; !listed {
 			m.welcome(server)
 		}
 	}
@@ -191,6 +198,7 @@ func (m *Member) onWelcome(from int, msg welcome) {
 		if !own.Log.empty() && msg.Disk.beats(own) && msg.Disk.History.has(own.History.last()) {
 			m.bar(barRemoved)
 		}
+	case m.holdsOutAgainst(&msg.Disk):
 	case s == nil || s.group != msg.Group && (m.now >= m.freeAt && m.founding == nil || msg.Generation > s.generation):
 		m.takeSeat(msg.Group, msg.Generation)
 	}

@@ -28,6 +28,7 @@ type seat struct {
 	memberList memberList
 	renewal    Renewal
 	history    history
+	marked     position // the last change of servers that it has applied
 	conf       *raftpb.ConfState
 	applied    uint64
 	parts      assembly

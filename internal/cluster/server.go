@@ -209,9 +209,9 @@ func (s *Server) Replay(ctx context.Context, reader LogReader) error {
 // Renew is Member.Renew.
 func (s *Server) Renew(above uint64) { s.calls.Put(func() { s.member.Renew(above) }) }
 
-// Restored is Member.Restored.
-func (s *Server) Restored(ctx context.Context, clusters []string) error {
-	return s.await(ctx, func(done func(error)) { s.member.Restored(clusters, done) })
+// Restore is Member.Restore. If ctx ends first, the change may still be made.
+func (s *Server) Restore(ctx context.Context, data []byte, clusters []string) error {
+	return s.await(ctx, func(done func(error)) { s.member.Restore(data, clusters, done) })
 }
 
 // Propose is Member.Propose. If ctx ends first, the change may still be made.

@@ -16,7 +16,7 @@ const MaxMessage = 1800 << 20
 
 const (
 	magic         = "BRKP"
-	formatVersion = 4
+	formatVersion = 5
 	maxGreeting   = 1 << 10
 )
 

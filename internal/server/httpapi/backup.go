@@ -57,12 +57,12 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		change, err := r.toInventory(state, file, call.Caller)
 		if err != nil {
 			return nil, err
 		}
-		change.Revoked = state.NotYetRevoked(saved.Revoked)
+		change.Restore, change.Revoked = &registry.Restore{Clusters: saved.Clusters}, state.NotYetRevoked(saved.Revoked)
 		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
 			return nil, err
 		}
@@ -74,17 +74,6 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
 		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Inventory), "Add missing tokens and questions anew")
-	}
-	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
-		change, err := plan(state, file)
-		if err != nil || r.DryRun {
-			return change, err
-		}
-		// This goes first, so that confirming the change confirms it too.
-		if err := h.Cluster.Restored(ctx, saved.Clusters); err != nil {
-			return nil, clusterError(err)
-		}
-		return change, nil
 	})
 }
 

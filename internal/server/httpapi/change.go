@@ -78,7 +78,11 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	var failure error
 	go func() {
 		defer ended()
-		failure = h.Cluster.Propose(proposing, entry, false)
+		if change.Restore != nil {
+			failure = h.Cluster.Restore(proposing, entry, change.Restore.Clusters)
+		} else {
+			failure = h.Cluster.Propose(proposing, entry, false)
+		}
 	}()
 	select {
 	case <-proposing.Done():

@@ -51,7 +51,7 @@ type Cluster interface {
 	Status() cluster.Status
 	Propose(ctx context.Context, data []byte, everyMember bool) error
 	Replay(ctx context.Context, reader cluster.LogReader) error
-	Restored(ctx context.Context, clusters []string) error
+	Restore(ctx context.Context, data []byte, clusters []string) error
 	AddServer(ctx context.Context, n int, address string) error
 	RemoveServer(ctx context.Context, n int) error
 }

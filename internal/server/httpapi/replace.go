@@ -78,7 +78,7 @@ func (h *Handler) replaceInventory(ctx context.Context, call *Call, r *replaceme
 			return nil, mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
 		}
 		change, err := plan(state, file)
-		if err != nil || (change.Inventory == nil && change.Edit == nil && !change.SetTokens && change.PutQuestions == nil && len(change.Revoked) == 0) {
+		if err != nil || (change.Inventory == nil && change.Edit == nil && change.Restore == nil) {
 			return nil, err
 		}
 		return change, nil

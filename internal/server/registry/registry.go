@@ -72,7 +72,11 @@ type Change struct {
 	PutQuestions   []api.Standing
 	RemoveQuestion string
 	Removal        *Removal
+	Restore        *Restore
 }
+
+// Restore says that a change comes from a backup, which names these clusters.
+type Restore struct{ Clusters []string }
 
 // Removal says when a server was to leave the cluster, with its record of replies, in Unix milliseconds.
 type Removal struct {
