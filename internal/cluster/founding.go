@@ -111,7 +111,7 @@ func (m *Member) watchGathering() {
 }
 
 func (m *Member) considerFounding() {
-	if !m.free() || m.now < m.seekAt || m.now < clock.Time(m.config.ListenFirst) || m.mayBelongElsewhere() || !m.shouldFound() {
+	if !m.free() || m.now < m.seekAt || m.now < m.listenUntil || m.mayBelongElsewhere() || !m.shouldFound() {
 		return
 	}
 	own, r := m.ownSummary(), m.knownMemberList()

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +21,7 @@ const diskMemory = 3 * seekMemory
 // otherDisks is what a server has heard of other servers' disks.
 type otherDisks struct {
 	strangers map[int]clock.Time // when each was last heard
+	strays    map[int]stray
 	// claimant is the last server with a log that sought or welcomed this one.
 	claimant  int
 	claimedAt clock.Time
@@ -53,10 +55,14 @@ func (m *Member) meet(server int, disk *summary, leads bool) bool {
 		return true
 	}
 	delete(m.strangers, server)
+	m.noteClaim(server, disk)
+	return false
+}
+
+func (m *Member) noteClaim(server int, disk *summary) {
 	if disk.Cluster != "" && !disk.Barred {
 		m.claimant, m.claimedAt = server, m.now
 	}
-	return false
 }
 
 func (m *Member) strangersHeard() []int {
@@ -105,7 +111,7 @@ func (m *Member) bar(why bar) {
 // mayBelongElsewhere keeps an empty server out of a new cluster. It may belong to one that has grown
 // since its list of servers was made, and whose other servers will then call it.
 func (m *Member) mayBelongElsewhere() bool {
-	return m.stored.snapshot == nil && (m.now < clock.Time(m.config.ListenFirst) || m.claimant != 0 && m.now.Sub(m.claimedAt) < diskMemory)
+	return m.stored.snapshot == nil && (m.now < m.listenUntil || m.claimant != 0 && m.now.Sub(m.claimedAt) < diskMemory)
 }
 
 // mayFoundWith takes the identity on a founder's disk.
@@ -131,5 +137,5 @@ func (m *Member) conflict() string {
 		return fmt.Sprintf("server %d is empty, and founds no cluster while server %d has a log. Start the rest of that cluster, "+
 			"or else save it with `bracket backup --allow-stale`, empty every --data folder and restore", m.config.Self, m.claimant)
 	}
-	return m.rivalry()
+	return cmp.Or(m.rivalry(), m.twins())
 }

@@ -16,6 +16,8 @@ const (
 	seekMemory = 300 * time.Millisecond
 	// patience is how long a seat without a leader hopes for one before it would join another group.
 	patience = 2 * ElectionTimeout
+	// longestListen covers a leader's call over the longest link on which a server can serve.
+	longestListen = 3 * time.Second
 )
 
 // search is the state of a server that is looking for a leader.
@@ -33,6 +35,8 @@ type search struct {
 	outranked bool // it has heard of a better log, and has not caught up since
 	// gatheredAt is since when enough servers to found a generation have been without a leader, or Never.
 	gatheredAt clock.Time
+	// listenUntil is when a server that has just started may begin to found.
+	listenUntil clock.Time
 	// failures counts its foundings in a row that have run out of time.
 	failures int
 }
@@ -40,6 +44,13 @@ type search struct {
 type seeker struct {
 	seek
 	heardAt clock.Time
+}
+
+// KeepListening says that a caller is about to be heard. Over a long link, connecting takes more than Config.ListenFirst.
+func (m *Member) KeepListening() {
+	if m.now < m.listenUntil {
+		m.listenUntil = max(m.listenUntil, min(m.now.Add(seekMemory+2*heartbeatInterval), clock.Time(longestListen)))
+	}
 }
 
 func (m *Member) hasLeader() bool { return m.seat != nil && m.seat.leader != raft.None }

@@ -83,15 +83,20 @@ func Open(o Options) (*Server, error) {
 	}
 	s.publish()
 	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
+	s.control.OnStray(func(from int, msg []byte) { s.whileRunning(func() { s.member.ReceiveStray(clock.Now(), from, msg) }) })
 	s.control.OnHangUp(func(from int) { s.calls.Put(func() { s.member.Lost(from) }) })
 	return s, nil
 }
 
 func (s *Server) receive(from int, msg []byte) {
+	s.whileRunning(func() { s.member.Receive(clock.Now(), from, msg) })
+}
+
+func (s *Server) whileRunning(call func()) {
 	select {
 	case <-s.stopped:
 	default:
-		s.calls.Put(func() { s.member.Receive(clock.Now(), from, msg) })
+		s.calls.Put(call)
 	}
 }
 
@@ -123,6 +128,9 @@ func (s *Server) runMember(ctx context.Context) {
 		}
 		for _, call := range s.calls.Take() {
 			call()
+		}
+		if s.options.Mesh.Arriving() {
+			s.member.KeepListening()
 		}
 		now := clock.Now()
 		s.member.Tick(now)

@@ -7,6 +7,7 @@ type addresses struct {
 	all     []string
 	next    int
 	reached string
+	learnt  bool // from the server itself
 }
 
 // SetAddresses says where a server may be, likeliest first. Given none, it keeps those that it has.
@@ -14,13 +15,31 @@ func (m *Mesh) SetAddresses(server int, all ...string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	a := m.addresses[server]
-	if len(all) == 0 || a != nil && slices.Equal(a.all, all) {
+	if len(all) == 0 || a != nil && !a.learnt && slices.Equal(a.all, all) {
 		return
 	}
 	m.addresses[server] = &addresses{all: slices.Clone(all)}
 	if a != nil && slices.Contains(all, a.reached) {
 		m.addresses[server].reached = a.reached
 	}
+}
+
+// learnAddress takes a caller's word for where it is, if nobody else has said.
+func (m *Mesh) learnAddress(server int, address string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if a := m.addresses[server]; address != "" && (a == nil || a.learnt && a.all[0] != address) {
+		m.addresses[server] = &addresses{all: []string{address}, learnt: true}
+	}
+}
+
+func (m *Mesh) allAddresses(server int) []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if a := m.addresses[server]; a != nil {
+		return a.all
+	}
+	return nil
 }
 
 // Reached returns the address at which a server last answered, or "".

@@ -7,13 +7,15 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z greeting) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt(o, z.From)
 	o = msgp.AppendInt(o, z.To)
 	o = msgp.AppendString(o, z.Stream)
+	o = msgp.AppendUint64(o, z.Process)
+	o = msgp.AppendString(o, z.Address)
 	return
 }
 
@@ -25,8 +27,8 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadIntBytes(bts)
@@ -44,12 +46,22 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stream")
 		return
 	}
+	z.Process, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Process")
+		return
+	}
+	z.Address, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z greeting) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.Stream)
+func (z *greeting) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.StringPrefixSize + len(z.Stream) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Address)
 	return
 }

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// dialPatience is shorter than the second that the kernel waits to repeat a lost SYN.
-	dialPatience = 500 * time.Millisecond
+	// dialPatience is shorter than the second that the kernel waits to repeat a lost SYN, and under half of the time that a starting server listens.
+	dialPatience = 400 * time.Millisecond
 	// longestTrip is the round trip beyond which a link counts as cut.
 	longestTrip = 3 * time.Second
 )

@@ -22,12 +22,16 @@ const (
 
 // greeting opens a connection, after the magic and the version. The listener answers with one
 // frame: empty to accept, or else its reason for refusing. That answer is the same in every version.
+// Having accepted, it sends its own Process, in 8 bytes.
 type greeting struct {
 	From, To int
-	Stream   string
+	Stream   string // empty if the caller only asks who is there
+	Process  uint64 // drawn at each start
+	Address  string // the caller's own, as it has it
 }
 
-func writeGreeting(w *bufio.Writer, g greeting) error {
+func writeGreeting(conn io.Writer, g greeting) error {
+	w := bufio.NewWriter(conn)
 	body, err := g.MarshalMsg(nil)
 	if err != nil {
 		return err

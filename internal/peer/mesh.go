@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -36,13 +37,16 @@ type Config struct {
 type Mesh struct {
 	config   Config
 	listener net.Listener
+	process  uint64
 	isolated atomic.Bool
+	arriving atomic.Int32
 	ctx      context.Context // ends with Close, and closes every connection
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
 	mu        sync.Mutex
 	addresses map[int]*addresses
+	contacts  map[int]*contact
 	streams   map[string]*Stream
 }
 
@@ -59,8 +63,8 @@ func Listen(c Config) (*Mesh, error) {
 	}
 	c.Log = cmp.Or(c.Log, slog.Default())
 	m := &Mesh{
-		config: c, listener: listener, ctx: ctx, cancel: cancel,
-		addresses: map[int]*addresses{}, streams: map[string]*Stream{},
+		config: c, listener: listener, process: rand.Uint64() | 1, ctx: ctx, cancel: cancel,
+		addresses: map[int]*addresses{}, contacts: map[int]*contact{}, streams: map[string]*Stream{},
 	}
 	for server, address := range c.Peers {
 		m.SetAddresses(server, address)

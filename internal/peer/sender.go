@@ -3,6 +3,8 @@ package peer
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -73,20 +75,22 @@ func (s *sender) converse(msg []byte) error {
 	defer hangUp()
 	d := s.connect()
 	conn, err := d.conn, d.err
-	w := bufio.NewWriterSize(conn, bufferBytes)
+	var process uint64
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		err = s.greet(conn, w)
+		process, err = mesh.greet(conn, s.to, s.stream.name)
 	}
 	mesh.tried(s.to, d.address, err == nil)
 	if err != nil {
 		return err
 	}
+	defer s.connected(process, hangUp)()
 	mesh.watch(ctx, conn)
 	mesh.start(func() { // The peer says nothing more, so a read returns only when it has gone.
 		_, _ = conn.Read(make([]byte, 1))
 		hangUp()
 	})
+	w := bufio.NewWriterSize(conn, bufferBytes)
 	for more := true; more; msg, more = s.next(ctx) {
 		err := writeFrame(w, msg)
 		if err == nil && len(s.queue) == 0 {
@@ -99,17 +103,19 @@ func (s *sender) converse(msg []byte) error {
 	return nil
 }
 
-func (s *sender) greet(conn net.Conn, w *bufio.Writer) error {
+// greet returns the process that has accepted.
+func (m *Mesh) greet(conn net.Conn, to int, stream string) (process uint64, err error) {
 	_ = conn.SetDeadline(time.Now().Add(greetingTimeout))
-	if err := writeGreeting(w, greeting{From: s.stream.mesh.config.Self, To: s.to, Stream: s.stream.name}); err != nil {
-		return err
+	if err := writeGreeting(conn, greeting{m.config.Self, to, stream, m.process, m.config.Peers[m.config.Self]}); err != nil {
+		return 0, err
 	}
 	refusal, err := readFrame(conn, maxGreeting)
 	if err != nil {
-		return fmt.Errorf("no answer to the greeting: %w", err)
+		return 0, fmt.Errorf("no answer to the greeting: %w", err)
 	}
 	if len(refusal) > 0 {
-		return fmt.Errorf("refused: %s", refusal)
+		return 0, fmt.Errorf("refused: %s", refusal)
 	}
-	return conn.SetDeadline(time.Time{})
+	err = binary.Read(conn, binary.BigEndian, &process)
+	return process, errors.Join(err, conn.SetDeadline(time.Time{}))
 }
