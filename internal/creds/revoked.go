@@ -47,6 +47,9 @@ func (i *Identity) Revoke(fingerprints []string) {
 	i.current.Store(&f)
 }
 
+// Revokes reports whether this party knows the credential with that fingerprint to be revoked.
+func (i *Identity) Revokes(fingerprint string) bool { return i.current.Load().revoked[fingerprint] }
+
 // Revocations returns the fingerprints of all that this party knows to be revoked.
 func (i *Identity) Revocations() []string { return slices.Sorted(maps.Keys(i.current.Load().revoked)) }
 

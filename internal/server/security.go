@@ -24,6 +24,7 @@ type security struct {
 	watchPeer          func(context.Context, *tls.Conn)
 	field              *fieldlink.Guard
 	isSiteAdmin        func(secret string) bool
+	isRevoked          func(fingerprint string) bool
 	identity           *creds.Identity
 }
 
@@ -51,6 +52,7 @@ func secure(ctx context.Context, c *Config) (security, error) {
 		watchPeer:   identity.CloseWhenRevoked,
 		field:       &fieldlink.Guard{TLS: identity.Listening(creds.Stations), Rights: rightsUnder(identity)},
 		isSiteAdmin: identity.IsAdminToken,
+		isRevoked:   identity.Revokes,
 		identity:    identity,
 	}, nil
 }

@@ -163,7 +163,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	calls := newCalls(ctx)
 	web := httpapi.Config{
 		Self: c.ID, Policy: c.Policy, Engine: e, Cluster: s.cluster, Registry: s.registry, Record: s.record, Standing: s.standing,
-		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, ExpectInventory: c.Inventory != "",
+		Resolver: e.resolver, CallPeer: calls.call, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}

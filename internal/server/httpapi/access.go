@@ -39,6 +39,9 @@ func (h *Handler) authenticate(r *http.Request) (*registry.Token, error) {
 		return nil, fail(http.StatusUnauthorized, "unauthorized", `this server needs the header "Authorization: Bearer TOKEN"`)
 	}
 	if who, ok := h.Registry.State().Authenticate(secret); ok {
+		if h.IsRevoked != nil && h.IsRevoked(who.Fingerprint()) {
+			return nil, errBadToken
+		}
 		if h.withdrawn() {
 			return nil, errWithdrawn // It would never hear that the token was revoked.
 		}

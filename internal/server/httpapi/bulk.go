@@ -26,14 +26,25 @@ const (
 // of their own, so neither can use up the other's, and a flood leaves room for a scrape.
 func (h *Handler) bulky(memory int, serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
-		caller := share.Caller{Owner: who.Name, Rank: who.Priority.Rank(), Name: r.Pattern}
-		holding := share.Work{Caller: caller, Cost: pieceCost, Kind: share.LongReply, Memory: memory}
-		if !h.awaitRoom(r.Context(), &holding) {
-			return unavailable("this server has too many such requests in hand for this caller")
+		release, err := h.holdRoom(r, who, memory)
+		if err != nil {
+			return err
 		}
-		defer h.bulk.Release(&holding)
-		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), handler: h, caller: caller}, r, who)
+		defer release()
+		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), handler: h, caller: bulkCaller(r, who)}, r, who)
 	}
+}
+
+func bulkCaller(r *http.Request, who *registry.Token) share.Caller {
+	return share.Caller{Owner: who.Name, Rank: who.Priority.Rank(), Name: r.Pattern}
+}
+
+func (h *Handler) holdRoom(r *http.Request, who *registry.Token, memory int) (release func(), err error) {
+	holding := share.Work{Caller: bulkCaller(r, who), Cost: pieceCost, Kind: share.LongReply, Memory: memory}
+	if !h.awaitRoom(r.Context(), &holding) {
+		return nil, unavailable("this server has too many such requests in hand for this caller")
+	}
+	return func() { h.bulk.Release(&holding) }, nil
 }
 
 func (h *Handler) awaitRoom(ctx context.Context, work *share.Work) bool {

@@ -2,14 +2,19 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/share"
 )
 
 // troubledCluster is three servers. trouble may hold up or fail each proposal before it is applied.
@@ -156,4 +161,49 @@ func TestClusterThatAwaitsItsRestoreBlamesNoCaller(t *testing.T) {
 	if status := exchange(t, h, "GET /v1/status", "", nil, "Authorization", "Bearer in-the-backup"); status != http.StatusServiceUnavailable {
 		t.Errorf("a token got %d", status)
 	}
+}
+
+func TestDryRunsTakeTurns(t *testing.T) {
+	var running, most atomic.Int64
+	inTrouble(t, func(context.Context, []byte, bool) error {
+		most.Store(max(most.Load(), running.Add(1)))
+		time.Sleep(time.Second)
+		running.Add(-1)
+		return nil
+	}, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		var calls sync.WaitGroup
+		for range 8 {
+			calls.Go(func() {
+				call := &Call{Operation: "PATCH /v1/inventory", Parameters: "dry_run=true", Body: []byte("id,feeder\na,1\n")}
+				if outcome := h.Perform(t.Context(), call); outcome.Status != http.StatusOK {
+					t.Errorf("got %s", outcome.Body)
+				}
+			})
+		}
+		if calls.Wait(); most.Load() != 1 {
+			t.Errorf("%d ran at once", most.Load())
+		}
+	})
+}
+
+func TestFewLargeFilesAreInHandAtOnce(t *testing.T) {
+	inTrouble(t, nil, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		h.bulk = share.NewLimiter(1, 1<<16)
+		var requests sync.WaitGroup
+		var refused atomic.Int64
+		for range 40 {
+			body, sender := io.Pipe()
+			time.AfterFunc(2*roomWait, func() { sender.CloseWithError(io.ErrUnexpectedEOF) })
+			requests.Go(func() {
+				w := httptest.NewRecorder()
+				if h.ServeHTTP(w, httptest.NewRequest(http.MethodPatch, "http://localhost/v1/inventory", body)); w.Code == http.StatusServiceUnavailable {
+					refused.Add(1)
+				}
+			})
+		}
+		if requests.Wait(); refused.Load() < 32 || refused.Load() > 38 {
+			t.Errorf("%d of 40 were turned away", refused.Load())
+		}
+		time.Sleep(2 * roomWait)
+	})
 }

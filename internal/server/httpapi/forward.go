@@ -57,12 +57,22 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 		if h.Engine.Leader() != h.Self {
 			return nil, errNoLeader
 		}
+		if h.Cluster.Status().Withdrawn() {
+			return nil, errWithdrawn
+		}
 		if call.revokedIn(h.Registry.State()) {
 			return nil, errBadToken
 		}
 		return perform(ctx, call)
 	}
 	h.route(pattern, role, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+		if bodyLimit > maxBodyBytes && (r.ContentLength < 0 || r.ContentLength > maxBodyBytes) {
+			release, err := h.holdRoom(r, who, vast)
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		body, err := readBody(w, r, bodyLimit)
 		if err != nil {
 			return err

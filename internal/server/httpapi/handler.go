@@ -71,6 +71,8 @@ type Config struct {
 	// IsSiteAdmin knows the token that came with the site's credentials.
 	// If it is nil, the server is on loopback and asks for no token.
 	IsSiteAdmin func(secret string) bool
+	// IsRevoked, if set, knows the revocations that other servers have told of, which the registry here may lack.
+	IsRevoked func(fingerprint string) bool
 	// ExpectInventory keeps the server unready until the cluster has its first inventory.
 	ExpectInventory bool
 	Sandbox         *Sandbox
@@ -94,6 +96,8 @@ type Handler struct {
 
 	// changing is held from reading the registry until the change made from it is applied.
 	changing chan struct{}
+	// trying is held during a dry run, which makes a whole inventory.
+	trying chan struct{}
 	// replacing is held while a whole inventory is on its way in. A first one holds seeding instead, so that a starting
 	// server's --inventory turns no operator away, and the leader does not read every server's copy at once.
 	replacing, seeding sync.Mutex
@@ -104,7 +108,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, bulk: share.ForThisMachine(), holds: share.ForThisMachine(), planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, bulk: share.ForThisMachine(), holds: share.ForThisMachine(), planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1), trying: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*activeQuery{}
 	h.ids.origin = randomOrigin(c.Self)
 

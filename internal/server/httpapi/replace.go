@@ -94,6 +94,12 @@ func (h *Handler) changeInventory(ctx context.Context, call *Call, r *replacemen
 		return plan(state)
 	}
 	if r.DryRun {
+		select {
+		case h.trying <- struct{}{}:
+			defer func() { <-h.trying }()
+		case <-ctx.Done():
+			return nil, unavailable("other dry runs took too long")
+		}
 		var state *registry.State
 		if state, err = h.latestState(ctx); err != nil {
 			return nil, err

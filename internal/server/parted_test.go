@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net"
+	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/httpapi"
+)
+
+// relay returns an address that leads to another, until ctx ends.
+func relay(ctx context.Context, to string) string {
+	listener := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0"))
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	carry := func(from, to net.Conn) {
+		context.AfterFunc(ctx, func() { _ = from.Close() })
+		_, _ = io.Copy(to, from)
+		_ = to.Close()
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := net.Dial("tcp", to); err == nil {
+				go carry(in, out)
+				go carry(out, in)
+			} else {
+				_ = in.Close()
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestServerPartedFromTheLeaderRefusesARevokedToken(t *testing.T) {
+	t.Parallel()
+	s, cuts := newSite(t, 3, true), map[[2]int]func(){}
+	s.stopAll()
+	for n, c := range s.configs {
+		c.Peers = maps.Clone(c.Peers)
+		for other, address := range c.Peers {
+			if other != n {
+				ctx, cut := context.WithCancel(t.Context())
+				c.Peers[other], cuts[[2]int{n, other}] = relay(ctx, address), cut
+			}
+		}
+		s.configs[n] = c
+	}
+	s.startAndAwait(1, 2, 3)
+	var issued httpapi.IssuedToken
+	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
+	contractor, leader := s.connect(issued.Secret), s.status(1).Leader
+	parted := leader%3 + 1
+	testtool.Eventually(t, "the token works", func() bool { return s.callServer(contractor, parted, "GET /v1/catalog", "", nil) == nil })
+	cuts[[2]int{leader, parted}]()
+	cuts[[2]int{parted, leader}]()
+	s.do(parted%3+1, "DELETE /v1/tokens/contractor", "", nil)
+	testtool.Eventually(t, "the token is refused", func() bool {
+		return codeOf(s.callServer(contractor, parted, "GET /v1/catalog", "", nil)) == "unauthorized"
+	})
+}
