@@ -30,5 +30,12 @@ The history now remembers which servers have ever belonged.
 and shut the real majority out. Shared revocations are no longer recorded as confirmed, and a lone server no longer shuts out servers that list it.
 `TestLoneOldDiskDoesNotShutOutAMajorityThatStartsLater` and `TestSharedRevocationsAreNotRecordedAsConfirmed` show the two.
 
-**Left.** A server that has reached the old machine keeps that connection, and stays unready until the old machine is switched off. It answers nothing wrong.
-A machine that was moved by copying its disk, during a blackout, is told from the old one only after its next restart.
+**`member add` on a lone old disk** let it win, as the last attempt to break this found: [10, 10] for 30, with the real server 2 taken over and 3 shut out.
+Listing a server made the disk no longer lone, and was a confirmed change of its own. A server is now lone until another has a vote, and its listing of one is recorded as confirmed only when that one joins.
+If it has other changes too, a server whose confirmed changes it lacks holds out for 5 s, and for as long as its own majority has gathered. After that it joins and keeps its log aside, as the later founding wins.
+The tests are in lone_test.go.
+
+**The listening was too short on long links.** With TLS and a round trip of 290 ms, an emptied server founded alone beside its running cluster in one start of five. A leader's first message takes 3.5 round trips.
+A longer wait would slow every restart, so it is extended only while a connection has been accepted and has brought no message, up to 3 s. `TestStartingServerListensOnWhileACallerIsArriving`.
+
+**Left.** A machine that was moved by copying its disk, during a blackout, is told from the old one only after its next restart.

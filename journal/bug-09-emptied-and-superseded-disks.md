@@ -25,7 +25,15 @@ A lone server whose log was deleted read its first inventory again. A removed se
   and any other stranger only keeps it from founding while it is heard. `TestRehearsedRestoreDoesNotStopTheClusterThatWasSaved`.
 - One machine of a retired cluster booted for 3 s beside a new lone server. Only a leader's call now stops that for good. `TestStrayDiskStopsALoneServerOnlyWhileItIsHeard`.
 
-Lost disks that have founded before they hear a lone server of the new cluster now go on serving, with a conflict shown. They are in the state of a sound site beside such a spare.
+**Lost disks that had founded first** then went on serving beside one server of the restored cluster, so the outcome hung on who booted first. The group does know that it was founded without that server,
+and now stops while it hears it, as it would have before founding. A leader also calls the strangers that it hears, since a restored lone server never seeks.
+The cost is that a sound site which came back from a blackout without server 3 stops while a spare with that number, and a rehearsed restore, is switched on.
+If the group has had a server in that place, it is exactly a sound site into which such a spare was put, and goes on with a conflict shown. The two `TestLostDisksThatFoundedFirst` tests show the rest.
+
+**A restore that failed still superseded.** The record went into the log before the restore, and a leader spoke of it before it was committed. It is now the restore's last entry, so both are made or neither,
+and only a committed one is told. That made the log format 4. `TestRestoreSupersedesOnlyIfItIsMade` and `TestRestoreThatIsNotCommittedStopsNoDiskForGood`.
+
+`member add` on an emptied lone server no longer spares it, unless the other has joined. `TestServerThatFoundedAloneStopsThoughItHasListedAnother`.
 
 **What cannot be mended.** While every better disk is out of reach, a server that lists only itself and has an empty folder is in exactly the state of a first start, which must found a cluster.
 A majority of old disks is likewise in the state that it had on the day of the copy, when it had to serve. No rule can act differently on the same state and the same messages.

@@ -1,0 +1,19 @@
+# Two processes with one number
+
+**Found by** the check of upkeep, as a replaced machine that boots again, and by our own list of leads.
+
+**How it showed.** After `member replace` with the old machine left on, the new one was never ready. A second process with a server's `--id` went unreported, and a return from a blackout beside it took 6.5 s in place of 1.5.
+We saw no wrong answer: a seat belongs to one process.
+
+**Cause.** Servers knew each other only by number. They kept sending to whichever address had answered, took messages from both processes as one's, and each process's connections closed the other's.
+
+**Fix.** A greeting names the process. A server talks to one for each number, and when another calls, it looks again for the likeliest address that answers.
+Of the other it heeds only a leader's call, which may say where that server now is, and word of a better disk. It reports one that stays for 5 s.
+
+**Tests.** `TestSecondProcessWithOneNumberIsAStray`, `TestServerTurnsFromAReplacedMachineToTheNewOne` and `TestSecondProcessWithOneNumberIsReportedAndHoldsUpNoFounding`.
+
+**Cost.** The peer format is 5.
+
+**Dropped.** Refusing the second process at the greeting was simpler. But a server with an old log that has reached the old machine learns the new address only from the new one, if that leads.
+
+**Left.** Two servers whose `--peers` lead to different copies of one disk both report it, but cannot agree on which is meant.
