@@ -187,12 +187,15 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Bug 56: one slow disk kept a sound majority down](bug-56-a-slow-disk-at-a-founding.md)
 - [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
+- [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
+- [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
+- [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
