@@ -11,4 +11,11 @@ A change gives up after 10 s, and names the cause.
 
 **Test.** `TestFullDiskHoldsUpChangesUntilItHasRoom`, in place of one that expected the exit.
 
-**Left.** A server still does not start on a full disk, since it could promise nothing.
+**A server did not start on a full disk.** Every start rewrites the log, and a founding needs its promise, snapshot and first entry on a majority of disks. None of those is a change, and the design already bears a disk that is put back.
+So a full disk acknowledges them unwritten for as long as it lacks no change. The promise alone must last, or a wrong clock could order two generations the wrong way round. It goes into a file's name.
+A reserve of space that is given up when needed was dropped: whatever filled the disk would take that too. `TestServersStartOnFullDisks` and `TestChaosWithFullDisks` show the fix.
+
+**With only the followers' disks full**, a change waited 120 s and named no disk, and `status` showed such a server as up. The attempt to break the first fix found both. Only a server itself knew of its fault, and it now tells the others.
+`TestChangeEndsSoonAndNamesTheFollowersWhoseDisksAreFull`.
+
+**Left.** A server that lacks a change cannot store it, so it is not ready until it has room. Nor does one start on a file system that is read-only.

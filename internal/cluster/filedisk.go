@@ -16,7 +16,6 @@ import (
 	"github.com/gofrs/flock"
 	"go.etcd.io/bbolt"
 
-	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/durable"
 	"halden.example/bracket/internal/mailbox"
 )
@@ -63,7 +62,11 @@ func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
 		err = d.keepCorrupt(err)
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = d.replaceFile()
+		d.stored.promised = max(d.stored.promised, d.promisedByName())
+		if err = d.replaceFile(); d.stored.snapshot != nil && isFull(err) {
+			d.noteFault(err)
+			err = nil
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", d.path, errors.Join(err, d.close()))
@@ -120,7 +123,7 @@ func (d *fileDisk) Durable() uint64 { return d.durable.Load() }
 func (d *fileDisk) Write(w Write) {
 	if w.snapshot != nil {
 		for _, replaced := range d.queue.Take() {
-			w.promised, w.keepOld = max(w.promised, replaced.promises()), w.keepOld || replaced.keepOld
+			w.absorb(replaced.Write)
 		}
 	}
 	d.written++
@@ -128,35 +131,50 @@ func (d *fileDisk) Write(w Write) {
 }
 
 // run stores writes until ctx ends. It calls synced after each batch.
-// A disk that fails is tried until it works, and so looks like one that hangs.
+// A disk that fails is tried until it works, and so looks like one that hangs, unless it can do without the writes.
 func (d *fileDisk) run(ctx context.Context, synced func()) {
+	var writes []Write
+	var last uint64
+	var tryAt time.Time
 	for {
+		var again <-chan time.Time
+		if d.fault.Load() != nil {
+			again = time.After(time.Until(tryAt))
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.queue.Ready():
+		case <-again:
 		}
-		var writes []Write
-		var last uint64
 		for _, queued := range d.queue.Take() {
-			writes, last = append(writes, queued.Write), queued.number
-		}
-		if len(writes) == 0 {
-			continue
-		}
-		for err := d.store(writes); err != nil; err = d.store(writes) {
-			if d.fault.Swap(&err) == nil {
-				d.log.Error("the log cannot be written, so this server stores no change until it can", "file", d.path, "cause", err)
+			if last = queued.number; queued.snapshot != nil {
+				queued.absorb(writes...)
+				writes = nil
 			}
-			if !clock.Sleep(ctx, writeAgain) {
-				return
+			writes = append(writes, queued.Write)
+		}
+		if fault := d.fault.Load(); fault == nil && len(writes) > 0 || fault != nil && !time.Now().Before(tryAt) {
+			err := d.store(writes)
+			if d.noteFault(err); err == nil {
+				writes = nil
+			} else {
+				tryAt = time.Now().Add(writeAgain)
 			}
 		}
-		if d.fault.Swap(nil) != nil {
-			d.log.Info("the log can be written again", "file", d.path)
+		if last > d.Durable() && (writes == nil || d.doWithout(writes)) {
+			d.durable.Store(last)
+			synced()
 		}
-		d.durable.Store(last)
-		synced()
+	}
+}
+
+// noteFault takes the result of writing the log.
+func (d *fileDisk) noteFault(err error) {
+	if err == nil && d.fault.Swap(nil) != nil {
+		d.log.Info("the log can be written again", "file", d.path)
+	} else if err != nil && d.fault.Swap(&err) == nil {
+		d.log.Error("the log cannot be written, so this server stores no change until it can", "file", d.path, "cause", err)
 	}
 }
 

@@ -146,16 +146,12 @@ func stateOf(log Stored) string {
 }
 
 func TestFullDiskHoldsUpChangesUntilItHasRoom(t *testing.T) {
-	var old syscall.Rlimit
-	check(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &old))
-	makeRoom := func() { check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old)) }
-	defer makeRoom()
 	s := emptySite(t, 1)
 	s.start(1)
 	p := s.settle()
 	s.store([]byte("before"))
 
-	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: old.Max}))
+	makeRoom := fillDisks(t)
 	long, result := bytes.Repeat([]byte("long"), 1<<19), make(chan error, 1)
 	go func() { result <- p.Propose(t.Context(), long, false) }()
 	s.await("the fault to show", func() bool { return strings.Contains(p.Status().DiskFault, syscall.EFBIG.Error()) })

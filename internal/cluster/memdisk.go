@@ -1,11 +1,15 @@
 package cluster
 
+import "slices"
+
 // MemDisk is a Disk for simulations, whose owner decides when writes become durable.
 type MemDisk struct {
-	stored   Stored
-	unsynced []Write
-	durable  uint64
-	kept     []Stored // logs that were copied aside
+	stored    Stored
+	unsynced  []Write
+	durable   uint64
+	kept      []Stored // logs that were copied aside
+	full      bool
+	unwritten []Write // acknowledged while it was full
 }
 
 // NewMemDisk returns an empty disk.
@@ -29,18 +33,24 @@ func (d *MemDisk) Dirty() bool { return len(d.unsynced) > 0 }
 
 // Sync makes every write so far durable.
 func (d *MemDisk) Sync() {
-	for _, w := range d.unsynced {
+	writes := slices.Concat(d.unwritten, d.unsynced)
+	if d.full {
+		if promised, can := d.stored.canDoWithout(writes); can {
+			d.stored.promised, d.durable, d.unsynced, d.unwritten = promised, d.durable+uint64(len(d.unsynced)), nil, writes
+		}
+		return
+	}
+	d.durable, d.unsynced, d.unwritten = d.durable+uint64(len(d.unsynced)), nil, nil
+	for _, w := range writes {
 		if w.keepOld {
 			d.kept = append(d.kept, d.stored.clone())
 		}
 		d.stored.apply(w)
-		d.durable++
 	}
-	d.unsynced = nil
 }
 
 // Crash loses the writes that are not yet durable.
-func (d *MemDisk) Crash() { d.unsynced = nil }
+func (d *MemDisk) Crash() { d.unsynced, d.unwritten = nil, nil }
 
 // Copy returns a disk with what is durable now.
 func (d *MemDisk) Copy() *MemDisk { return &MemDisk{stored: d.stored.clone()} }

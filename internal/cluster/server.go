@@ -44,6 +44,7 @@ type Server struct {
 	member        *Member
 	disk          *fileDisk
 	control, bulk *peer.Stream
+	faults        diskFaults
 
 	calls    *mailbox.Box[func()] // for the member's goroutine
 	jobs     *mailbox.Box[func()] // for the state machine's
@@ -81,6 +82,7 @@ func Open(o Options) (*Server, error) {
 	if o.Preview != nil {
 		replay(s.member.stored, o.Preview)
 	}
+	s.faults.open(o.Mesh)
 	s.publish()
 	s.control, s.bulk = o.Mesh.Stream("raft", s.receive), o.Mesh.Stream("raft-log", s.receive)
 	s.control.OnStray(func(from int, msg []byte) { s.whileRunning(func() { s.member.ReceiveStray(clock.Now(), from, msg) }) })
@@ -175,6 +177,7 @@ func (s *Server) publish() {
 			member.Address = cmp.Or(s.options.Mesh.Reached(member.Server), member.Address)
 		}
 	}
+	s.faults.exchange(&status)
 	old := s.status.Swap(&status)
 	if old != nil && (old.Phase != status.Phase || old.Leader != status.Leader) {
 		s.options.Log.Info("cluster", "phase", status.Phase, "leader", status.Leader, "epoch", status.Epoch, "cluster", status.Cluster, "generation", status.Generation)

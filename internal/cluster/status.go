@@ -32,6 +32,19 @@ func (s Status) Withdrawn() bool {
 	return s.Phase == "removed" || s.Phase == "superseded" || s.Phase == "outranked"
 }
 
+// Unwritable reports whether this server's disk has failed, or so many that the servers in reach have no majority of working ones.
+func (s Status) Unwritable() bool {
+	voters, working, failed := 0, 0, false
+	for _, m := range s.Members {
+		if failed = failed || m.DiskFault != ""; m.Voter {
+			if voters++; m.Reachable && m.DiskFault == "" {
+				working++
+			}
+		}
+	}
+	return s.DiskFault != "" || failed && !isMajority(working, voters)
+}
+
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.
 type MemberStatus struct {
 	Server    int    `json:"server"`
@@ -39,6 +52,8 @@ type MemberStatus struct {
 	Voter     bool   `json:"voter"`
 	Reachable bool   `json:"reachable"`
 	Lag       uint64 `json:"lag"` // committed entries that are not known to be on its disk
+	// DiskFault, unless empty, is why its log cannot be written.
+	DiskFault string `json:"-"`
 }
 
 // Ready reports whether this server has caught up, holds its vote and knows the leader.

@@ -50,6 +50,28 @@ func (w *Write) promises() uint64 {
 	return max(w.promised, w.snapshot.Generation)
 }
 
+// absorb keeps what must outlast the writes that w's snapshot replaces.
+func (w *Write) absorb(replaced ...Write) {
+	for _, earlier := range replaced {
+		w.promised, w.keepOld = max(w.promised, earlier.promises()), w.keepOld || earlier.keepOld
+	}
+}
+
+// canDoWithout reports whether the writes only seat servers and leaders. A disk that loses them is like one that was put back
+// to a time since which nothing has changed, so they may be acknowledged unwritten, as long as their promise is kept.
+func (s *Stored) canDoWithout(writes []Write) (promised uint64, can bool) {
+	after := s.clone()
+	for _, w := range writes {
+		proposed := func(entry *raftpb.Entry) bool { return kindOf(entry) != entryOther && kindOf(entry) != entryRenewal }
+		if s.snapshot == nil || w.keepOld || slices.ContainsFunc(w.entries, proposed) {
+			return 0, false
+		}
+		after.apply(w)
+	}
+	held, next := s.history(), after.history()
+	return after.promised, held.last() == next.last() && held.Confirmed == next.Confirmed && s.barred == after.barred
+}
+
 func (s *Stored) apply(w Write) {
 	s.promised = max(s.promised, w.promises())
 	if w.snapshot != nil {

@@ -91,7 +91,7 @@ interface Status {
   inventory_version: number;
   sensors: number;
   out_of_service: number;
-  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number }[];
+  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string }[];
   field?: Field;
 }
 

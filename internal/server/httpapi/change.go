@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -44,9 +46,9 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The others can commit without this server's disk, but theirs have often filled up with it.
+	// The others could commit without this server's disk, but theirs have often filled up with it.
 	giveUp := time.Now().Add(majorityWait)
-	ctx = while(ctx, func() bool { return time.Now().Before(giveUp) || h.Cluster.Status().DiskFault == "" })
+	ctx = while(ctx, func() bool { return time.Now().Before(giveUp) || !h.Cluster.Status().Unwritable() })
 	select {
 	case h.changing <- struct{}{}:
 	case <-ctx.Done():
@@ -88,7 +90,7 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	case <-proposing.Done():
 	case <-ctx.Done():
 		release = func() { context.AfterFunc(proposing, func() { <-h.changing }) }
-		return nil, 0, errUnknownOutcome
+		return nil, 0, fail(http.StatusGatewayTimeout, "unknown_outcome", "%v%s", errUnknownOutcome, h.diskFaults())
 	}
 	if failure != nil {
 		return nil, 0, clusterError(failure)
@@ -115,11 +117,17 @@ func (h *Handler) latestState(ctx context.Context) (*registry.State, error) {
 	}
 }
 
-func (h *Handler) heldUp(why string) error {
-	if fault := h.Cluster.Status().DiskFault; fault != "" {
-		why += "; the leader's log cannot be written: " + fault
+func (h *Handler) heldUp(why string) error { return unavailable(why + h.diskFaults()) }
+
+// diskFaults continues a message.
+func (h *Handler) diskFaults() string {
+	var text strings.Builder
+	for _, m := range h.Cluster.Status().Members {
+		if m.DiskFault != "" {
+			fmt.Fprintf(&text, "; the log of server %d cannot be written: %s", m.Server, m.DiskFault)
+		}
 	}
-	return unavailable(why)
+	return text.String()
 }
 
 // currentState is this server's copy of the registry. With allow_stale it is given even when it may be behind,

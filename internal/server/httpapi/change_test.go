@@ -207,3 +207,27 @@ func TestFewLargeFilesAreInHandAtOnce(t *testing.T) {
 		time.Sleep(2 * roomWait)
 	})
 }
+
+type fullFollowers struct{ Cluster }
+
+func (fullFollowers) Status() cluster.Status {
+	full := cluster.MemberStatus{Server: 2, Voter: true, Reachable: true, DiskFault: "no space"}
+	return cluster.Status{Members: []cluster.MemberStatus{{Server: 1, Voter: true, Reachable: true}, full, {Server: 3, Voter: true}}}
+}
+
+func TestChangeEndsSoonAndNamesTheFollowersWhoseDisksAreFull(t *testing.T) {
+	inTrouble(t, func(_ context.Context, data []byte, _ bool) error {
+		time.Sleep(time.Duration(min(len(data), 1)) * time.Hour)
+		return nil
+	}, func(t *testing.T, h *Handler, _ *stuckEngine) {
+		h.Cluster = fullFollowers{h.Cluster}
+		began := time.Now()
+		if outcome := h.Perform(t.Context(), takingOut()); !strings.Contains(string(outcome.Body), "server 2 cannot be written: no space") || time.Since(began) > 2*majorityWait {
+			t.Errorf("got %s after %v", outcome.Body, time.Since(began))
+		}
+		if got := h.ownStatus(1).Servers[1].DiskFault; got != "no space" {
+			t.Errorf("the status shows %q", got)
+		}
+		time.Sleep(time.Hour)
+	})
+}

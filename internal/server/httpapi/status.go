@@ -44,6 +44,8 @@ type Member struct {
 	Lag uint64 `json:"lag"`
 	// Stations is how many talk through this server.
 	Stations int `json:"stations"`
+	// DiskFault is why its log cannot be written.
+	DiskFault string `json:"disk_fault,omitempty"`
 }
 
 // Field is all stations and sensors, as any server that is ready sees them. Its totals start again when that server does.
@@ -117,7 +119,7 @@ func (h *Handler) ownStatus(leader int) *Status {
 		} else if !m.Voter {
 			role = "learner"
 		}
-		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, 0})
+		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, 0, m.DiskFault})
 	}
 	return status
 }

@@ -37,6 +37,11 @@ func printStatus(s *httpapi.Status) {
 	if s.Conflict != "" {
 		fmt.Printf("DISKS IN CONFLICT: %s.\n", s.Conflict)
 	}
+	for _, m := range s.Servers {
+		if m.DiskFault != "" {
+			fmt.Printf("Server %d CANNOT WRITE its log, and stores no change: %s.\n", m.Server, m.DiskFault)
+		}
+	}
 	if s.Field == nil || !s.Ready && s.Leader == 0 {
 		fmt.Printf("Server %d is NOT READY (%s). It refuses queries until it has caught up with a majority.\n", s.Server, s.Phase)
 		cli.PrintTable("SERVER\tADDRESS", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any { return []any{m.Server, m.Address} }))
@@ -54,7 +59,9 @@ func printStatus(s *httpapi.Status) {
 	}
 	cli.PrintTable("SERVER\tADDRESS\tROLE\tLAG\tSTATIONS\tSTATE", cli.RowsOf(s.Servers, len(s.Servers), func(m httpapi.Member) []any {
 		state := "UNREACHABLE"
-		if m.Reachable {
+		if m.DiskFault != "" {
+			state = "CANNOT WRITE"
+		} else if m.Reachable {
 			state = "up"
 		}
 		return []any{m.Server, m.Address, m.Role, m.Lag, m.Stations, state}

@@ -20,11 +20,11 @@ export function showCluster(status) {
   showCost(status);
   showStations(status?.field);
   showTable("#servers table", ["Server", "Peer address", "Role", "State", "Entries behind"], status?.servers ?? [],
-    ({ server, address, role, reachable, lag }) => [
+    ({ server, address, role, reachable, lag, disk_fault }) => [
       server === status?.server ? `${server} (this page)` : `${server}`, address, role,
-      reachable ? "up" : "✕ unreachable", reachable ? number(lag) : "–",
+      disk_fault ? "✕ cannot write" : reachable ? "up" : "✕ unreachable", reachable ? number(lag) : "–",
     ],
-    ({ reachable }) => !reachable);
+    ({ reachable, disk_fault }) => !reachable || Boolean(disk_fault));
 }
 
 /** @param {Status | undefined} status */

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// fillDisks lets this process write no file past 1 MiB.
+func fillDisks(t *testing.T) (makeRoom func()) {
+	var old syscall.Rlimit
+	check(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &old))
+	check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 20, Max: old.Max}))
+	makeRoom = func() { check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &old)) }
+	t.Cleanup(makeRoom)
+	return makeRoom
+}
+
+func TestServersStartOnFullDisks(t *testing.T) {
+	s := threeServers(t)
+	before := bytes.Repeat([]byte("long"), 1<<19)
+	check(s.settle().Propose(t.Context(), before, true))
+	restart := func() *process {
+		for server := range s.dirs {
+			s.processes[server].stop()
+		}
+		for server := range s.dirs {
+			s.start(server)
+		}
+		return s.settle()
+	}
+	makeRoom := fillDisks(t)
+	leader := restart()
+	s.expectEverywhere(before)
+	s.await("every fault to be known", func() bool {
+		return !slices.ContainsFunc(leader.Status().Members, func(m MemberStatus) bool { return m.DiskFault == "" })
+	})
+	if kept, generation := leader.disk.promisedByName(), leader.Status().Generation; kept != generation {
+		t.Errorf("generation %d runs, and the disk has promised %d", generation, kept)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 300*ms)
+	defer cancel()
+	if leader.Propose(ctx, []byte("lost"), false) == nil {
+		t.Error("a change is committed on no disk")
+	}
+	restart()
+	makeRoom()
+	s.store([]byte("after"))
+	restart()
+	s.expectEverywhere(append(before, "after"...))
+}
+
+// TestChaosWithFullDisks is TestChaos, with disks that fill up and get room again.
+func TestChaosWithFullDisks(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runFullDisks(t, seed)
+		})
+	}
+}
+
+func runFullDisks(t *testing.T, seed uint64) {
+	w := newWorld(t, seed, []int{3, 1, 3, 5, 2}[seed%5])
+	w.settle(time.Second)
+	c := &chaos{world: w, backups: map[int]*MemDisk{}}
+	for range 20 {
+		// Only a disk that has every change can do without its writes, so there must be times with none.
+		w.quiet = w.random.IntN(4) > 0
+		w.run(w.upTo(time.Second))
+		forEach(w, func(h *host) { h.disk.full = w.random.IntN(2) == 0 })
+		if w.random.IntN(3) == 0 {
+			forEach(w, c.restart)
+		}
+		c.injectFault()
+		w.run(c.outage())
+	}
+	w.quiet = false
+	forEach(w, func(h *host) { h.disk.full = false })
+	w.run(12 * time.Second)
+	c.heal()
+}
