@@ -4,13 +4,9 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
-	"fmt"
 	"maps"
 	"math/big"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // A fingerprint names a revoked credential: a certificate's serial number, or an administrator's token's hash.
@@ -52,47 +48,3 @@ func (i *Identity) Revokes(fingerprint string) bool { return i.current.Load().re
 
 // Revocations returns the fingerprints of all that this party knows to be revoked.
 func (i *Identity) Revocations() []string { return slices.Sorted(maps.Keys(i.current.Load().revoked)) }
-
-// tokenHashes is the file admin-token.sha256: a line with the token's hash, empty if there is none,
-// and then a line for each earlier token. Without those, an older file would look like a newer one.
-type tokenHashes struct {
-	current string
-	revoked []string
-}
-
-const revokedPrefix = "revoked "
-
-func readTokenHashes(dir string) (hashes tokenHashes, err error) {
-	path := filepath.Join(dir, tokenHashFile)
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return hashes, err
-	}
-	if len(text) == 0 { // With no token there is still an empty line.
-		return hashes, fmt.Errorf("%s is damaged: it is empty", path)
-	}
-	for line := range strings.Lines(string(text)) {
-		hash, revoked := strings.CutPrefix(strings.TrimSpace(line), revokedPrefix)
-		switch sum, err := hex.DecodeString(hash); {
-		case hash == "":
-		case err != nil || len(sum) != sha256.Size:
-			return tokenHashes{}, fmt.Errorf("%s is damaged: %.80q is not a token's hash", path, hash)
-		case revoked:
-			hashes.revoked = append(hashes.revoked, hash)
-		default:
-			hashes.current = hash
-		}
-	}
-	return hashes, nil
-}
-
-// replacedBy returns the file's next content.
-func (t tokenHashes) replacedBy(hash string) []byte {
-	text := []byte(hash + "\n")
-	for _, earlier := range slices.Concat(t.revoked, []string{t.current}) {
-		if earlier != "" {
-			text = fmt.Appendln(text, revokedPrefix+earlier)
-		}
-	}
-	return text
-}

@@ -163,16 +163,15 @@ func (s *Site) Reissue(p Party) error {
 }
 
 func (s *Site) reissue(p Party) error {
-	old, err := s.certificateOf(p.Name)
-	if err != nil {
+	if _, err := s.certificateOf(p.Name); err != nil {
 		return err
 	}
 	identity, err := s.identityFor(p)
 	if err != nil {
 		return err
 	}
-	// The folder has the only record of the old serial number, so it is overwritten last.
-	if err := s.revoke(old); err != nil {
+	// The folder may have the only record of the old serial number, so it is overwritten last.
+	if err := s.revoke(p.Name); err != nil {
 		return err
 	}
 	return s.writeFolder(p, identity)
@@ -187,26 +186,16 @@ func (s *Site) Revoke(name string) error {
 			}
 			return durable.Remove(filepath.Join(s.Folder(name), TokenFile))
 		}
-		old, err := s.certificateOf(name)
-		if err != nil {
+		if err := s.revoke(name); err != nil {
 			return err
 		}
-		if err := s.revoke(old); err != nil {
-			return err
+		for _, path := range s.certificateFiles(name) {
+			if err := durable.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
 		}
-		return durable.Remove(filepath.Join(s.Folder(name), identityFile))
+		return nil
 	})
-}
-
-var errNoParty = errors.New("has no server or field process")
-
-// certificateOf takes a name as a shell completes it, but no path that leads elsewhere.
-func (s *Site) certificateOf(name string) (*x509.Certificate, error) {
-	c, err := readCertificate(filepath.Join(s.Folder(name), identityFile))
-	if !folderName.MatchString(filepath.Clean(name)) || errors.Is(err, os.ErrNotExist) || err == nil && c.IsCA {
-		return nil, fmt.Errorf("%s %w named %q", s.dir, errNoParty, name)
-	}
-	return c, err
 }
 
 func (s *Site) identityFor(p Party) ([]byte, error) {
@@ -236,7 +225,10 @@ func (s *Site) writeFolder(p Party, identity []byte) error {
 			return err
 		}
 	}
-	return errors.Join(s.writeAuthority(p.Name), WriteFile(dir, identityFile, identity))
+	if err := errors.Join(s.writeAuthority(p.Name), WriteFile(dir, identityFile, identity)); err != nil {
+		return err
+	}
+	return s.record(p.Name)
 }
 
 // sign returns an identity file with a new key. A site's first certificate signs itself.
@@ -252,12 +244,20 @@ func (s *Site) sign(template *x509.Certificate) ([]byte, error) {
 	return identity, err
 }
 
-func (s *Site) revoke(c *x509.Certificate) error {
+func (s *Site) revoke(name string) error {
+	certificates, err := s.certificatesOf(name)
+	if err != nil {
+		return err
+	}
 	list, err := readRevoked(s.Folder(authorityFolder), s.authority.Leaf)
 	if err != nil {
 		return err
 	}
-	return s.publishRevoked(append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: c.SerialNumber, RevocationTime: time.Now()}))
+	entries := list.RevokedCertificateEntries
+	for _, c := range certificates {
+		entries = append(entries, x509.RevocationListEntry{SerialNumber: c.SerialNumber, RevocationTime: time.Now()})
+	}
+	return s.publishRevoked(entries)
 }
 
 func (s *Site) publishRevoked(entries []x509.RevocationListEntry) error {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -72,4 +74,51 @@ func TestOnlyAPartyCanBeRevoked(t *testing.T) {
 		wantError(t, site.Revoke(name), "no server or field process")
 	}
 	testtool.Must(t, testtool.MustGet(OpenSite(site.dir)).Revoke("north/"))
+}
+
+func TestPartyWhoseFolderWasMovedAwayCanBeRevoked(t *testing.T) {
+	for _, end := range []func(*Site, string) error{(*Site).Revoke, (*Site).Replace} {
+		site, moved := newSite(t), filepath.Join(t.TempDir(), "north")
+		testtool.Must(t, os.Rename(site.Folder("north"), moved))
+		wantError(t, site.Issue(Party{Name: "north", Stations: []string{"s"}}), "already has")
+		testtool.Must(t, end(site, "north"))
+		if !testtool.MustGet(folder{}.reread(site.Folder("server-1"))).revoked.hold(testtool.MustGet(readIdentity(moved)).Leaf) {
+			t.Error("the key that was moved is not revoked")
+		}
+	}
+}
+
+func TestRevokingAnOlderCopyOfAFolderEndsTheLatestKeyToo(t *testing.T) {
+	site := newSite(t)
+	older := testtool.MustGet(os.ReadFile(filepath.Join(site.Folder("north"), identityFile)))
+	testtool.Must(t, site.Replace("north"))
+	latest := testtool.MustGet(readIdentity(site.Folder("north"))).Leaf
+	testtool.Must(t, WriteFile(site.Folder("north"), identityFile, older))
+	testtool.Must(t, site.Revoke("north"))
+	if !testtool.MustGet(folder{}.reread(site.Folder("server-1"))).revoked.hold(latest) {
+		t.Error("the latest key is not revoked")
+	}
+	testtool.Must(t, site.Issue(Party{Name: "north", Stations: []string{"s"}}))
+}
+
+func TestTokenFileIsOneHashToAReaderThatTrimsIt(t *testing.T) {
+	site, path := newSite(t), func(s *Site) string { return filepath.Join(s.Folder("server-1"), tokenHashFile) }
+	named := TokenFingerprint("revoked by an earlier release")
+	testtool.Must(t, WriteFile(site.Folder(authorityFolder), tokenHashFile, []byte("\n"+revokedPrefix+named+"\n")))
+	want := []string{named}
+	for range 3 {
+		testtool.Must(t, site.Replace(AdminFolder))
+		want = append(want, TokenFingerprint(strings.TrimSpace(string(testtool.MustGet(os.ReadFile(filepath.Join(site.Folder(AdminFolder), TokenFile)))))))
+	}
+	text := string(testtool.MustGet(os.ReadFile(path(site))))
+	if strings.TrimSpace(text) != want[3] {
+		t.Errorf("the file is %q", text)
+	}
+	for saved, sound := range map[string]bool{text: true, strings.ReplaceAll(text, "\n", "\r\n"): true, strings.ReplaceAll(text, "\t", "    "): false} {
+		testtool.Must(t, os.WriteFile(path(site), []byte(saved), 0o600))
+		hashes, err := readTokenHashes(site.Folder("server-1"))
+		if (err == nil) != sound || sound && (hashes.current != want[3] || !slices.Equal(hashes.revoked, want[:3])) {
+			t.Errorf("got %+v and %v", hashes, err)
+		}
+	}
 }

@@ -101,3 +101,26 @@ func TestDeletedLogDoesNotBringBackTheFirstInventory(t *testing.T) {
 		t.Errorf("it has %d of 4 sensors", status.Sensors)
 	}
 }
+
+func TestLostDiskThatTurnsUpEndsARevivedToken(t *testing.T) {
+	t.Parallel()
+	s, backup := newSite(t, 3, true), ""
+	var issued httpapi.IssuedToken
+	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
+	s.do(1, "GET /v1/backup", "", &backup)
+	s.do(1, "DELETE /v1/tokens/contractor", "", nil)
+	s.stopAll()
+	turnUp := s.copyDisk(3)
+	for _, c := range s.configs {
+		testtool.Must(t, os.RemoveAll(c.Data))
+	}
+	s.startAndAwait(1, 2, 3)
+	s.do(1, "PUT /v1/backup?trust_tokens=*", backup, nil)
+	s.stops[3]()
+	turnUp()
+	s.start(3)
+	testtool.Eventually(t, "the token is gone", func() bool {
+		var list httpapi.TokenList
+		return s.callServer(s.admin, 1, "GET /v1/tokens", "", &list) == nil && len(list.Tokens) == 0
+	})
+}
