@@ -36,4 +36,8 @@ Before a snapshot of another group replaces a log whose last change it lacks, th
 **What the attempt to break it found.** A history keeps 64 runs, so after more leaders than that the best disk could not show that it had the old disks' last confirmed change, and lost.
 A change that is older than all its runs, by index and by term, is now taken to be in it. `TestConfirmedChangesWinHoweverManyLeadersAgoTheOthersStopped`.
 
+**A false conflict at the upgrade**, found by the first attempt too. A server that had missed a founding under the last release set its log aside, since logs of that release name no changes.
+Such a log's content is now compared with the cluster's, once the server has caught up, and it is deleted if nothing is missing. Where a question or token may either have been added since or removed there, it is still reported.
+`TestLogWithNoHistoryIsKeptAsideOnlyIfSomethingIsMissing` and `TestStateCoversOnlyWhatItIsKnownToHave`.
+
 **Left.** Tokens that were revoked under an earlier release have no fingerprint, so those revocations are set aside and not merged.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -35,6 +36,7 @@ func (s *Server) watchDiverged(ctx context.Context) {
 	salvaged := map[string]bool{}
 	for {
 		names := must(fs.Glob(os.DirFS(s.options.Dir), divergedPattern))
+		names = slices.DeleteFunc(names, func(name string) bool { return !salvaged[name] && s.needless(filepath.Join(s.options.Dir, name)) })
 		for _, name := range names {
 			if !salvaged[name] {
 				salvaged[name] = s.salvage(filepath.Join(s.options.Dir, name))
@@ -47,7 +49,20 @@ func (s *Server) watchDiverged(ctx context.Context) {
 	}
 }
 
-// salvage reports false if it is worth trying again: the file is in use until it has been replaced.
+// needless deletes a log that was set aside only because it has no history to go by, if its content shows that nothing is missing.
+// It also reports true while that cannot be told yet: the file is in use until it has been replaced.
+func (s *Server) needless(path string) bool {
+	log, err := readLogFile(path, s.options.Self)
+	if err != nil || s.options.Covers == nil {
+		return errors.Is(err, errInUse)
+	}
+	if h := log.history(); h.last().Term != 0 {
+		return false
+	}
+	return !s.Ready() || s.options.Covers(func(reader LogReader) { replay(log, reader) }) && durable.Remove(path) == nil
+}
+
+// salvage reports false if it is worth trying again.
 func (s *Server) salvage(path string) bool {
 	log, err := readLogFile(path, s.options.Self)
 	if err == nil && s.options.Salvage != nil {

@@ -229,3 +229,21 @@ func TestHungDiskKeepsOnlyTheWritesSinceTheLastSnapshot(t *testing.T) {
 		t.Errorf("%d writes are durable, and the disk holds %+v", d.Durable(), stored)
 	}
 }
+
+func TestLogWithNoHistoryIsKeptAsideOnlyIfSomethingIsMissing(t *testing.T) {
+	for _, c := range []struct {
+		file            string
+		covered, isKept bool
+	}{{"format-2.db", true, false}, {"format-2.db", false, true}, {"format-3.db", true, true}} {
+		s := &Server{options: Options{Self: 1, Covers: func(func(LogReader)) bool { return c.covered }}}
+		path := filepath.Join(t.TempDir(), "diverged-1.db")
+		check(os.WriteFile(path, must(os.ReadFile(filepath.Join("testdata", c.file))), fileMode))
+		s.status.Store(&Status{})
+		s.needless(path) // It must not judge by a state that has not caught up.
+		s.status.Store(&Status{Ready: true})
+		needless := s.needless(path)
+		if _, err := os.Stat(path); needless == c.isKept || (err == nil) != c.isKept {
+			t.Errorf("%+v: needless is %v, and the file gives %v", c, needless, err)
+		}
+	}
+}

@@ -35,7 +35,9 @@ type Options struct {
 	Preview LogReader
 	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes.
 	Salvage func(path string, replay func(LogReader)) error
-	Log     *slog.Logger
+	// Covers, if set, reports whether State has all that is in such a log. It is asked of one from before logs had histories, which is then deleted.
+	Covers func(replay func(LogReader)) bool
+	Log    *slog.Logger
 }
 
 // Server runs a Member on a real disk and network. Its methods are safe for concurrent use.

@@ -19,7 +19,7 @@ func (g security) salvage(path string, replay func(cluster.LogReader)) error {
 	if _, err := os.Stat(backupPath); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	state, err := registry.Read(func(scratch *registry.Registry) error { replay(scratch); return nil })
+	state, err := stateOf(replay)
 	if err != nil {
 		return err
 	}
@@ -29,4 +29,13 @@ func (g security) salvage(path string, replay func(cluster.LogReader)) error {
 	}
 	slog.Error("this server had changes that the cluster may lack", "log", path, "backup", backupPath)
 	return durable.WriteFile(backupPath, backup)
+}
+
+func (s *server) covers(replay func(cluster.LogReader)) bool {
+	state, err := stateOf(replay)
+	return err == nil && s.registry.State().Covers(state)
+}
+
+func stateOf(replay func(cluster.LogReader)) (*registry.State, error) {
+	return registry.Read(func(scratch *registry.Registry) error { replay(scratch); return nil })
 }

@@ -150,7 +150,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.hub, s.peers = fieldlink.NewHub(e, guards.field), newPeers(s.mesh, e)
 	s.cluster, err = cluster.Open(cluster.Options{
 		Self: c.ID, Servers: c.Peers, Dir: c.raftDir(), Mesh: s.mesh, Events: e, State: s.registry,
-		Preview: registry.RevocationReader(guards.revoke), Salvage: guards.salvage,
+		Preview: registry.RevocationReader(guards.revoke), Salvage: guards.salvage, Covers: s.covers,
 	})
 	if err != nil {
 		return err

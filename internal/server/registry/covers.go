@@ -1,0 +1,21 @@
+package registry
+
+import (
+	"reflect"
+	"slices"
+)
+
+// Covers reports whether s is known to have every change that led to another state. It is false where that cannot be told.
+func (s *State) Covers(earlier *State) bool {
+	if s.Revision == earlier.Revision && s.LastChange == earlier.LastChange {
+		return true
+	}
+	digest := earlier.Inventory.Digest()
+	hadInventory := s.InventoryVersion == earlier.InventoryVersion && s.Inventory.Digest() == digest ||
+		slices.ContainsFunc(s.History, func(e Edit) bool { return e.Version == earlier.InventoryVersion+1 && e.Before == digest })
+	lostToken := slices.ContainsFunc(earlier.Tokens, func(t Token) bool { return !s.Holds(t.Hash) && !s.RevokesToken(t) })
+	// A token or a question that only s has may have been added since, or may be one that the other had removed.
+	revivedToken := !earlier.NoneRevoked && slices.ContainsFunc(s.Tokens, func(t Token) bool { return !earlier.Holds(t.Hash) })
+	sameQuestions := len(s.Questions)+len(earlier.Questions) == 0 || reflect.DeepEqual(s.Questions, earlier.Questions)
+	return hadInventory && !lostToken && !revivedToken && sameQuestions && len(s.NotYetRevoked(earlier.Revoked)) == 0
+}
