@@ -146,6 +146,9 @@ func stateOf(log Stored) string {
 }
 
 func TestFullDiskHoldsUpChangesUntilItHasRoom(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
 	s := emptySite(t, 1)
 	s.start(1)
 	p := s.settle()

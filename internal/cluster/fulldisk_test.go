@@ -4,11 +4,27 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 )
+
+// ranApart runs the test in a process of its own, and reports false in that one. A limit on files would break this one's log of the tests.
+func ranApart(t *testing.T) bool {
+	const apart = "BRACKET_TEST_APART"
+	if os.Getenv(apart) != "" {
+		return false
+	}
+	child := exec.CommandContext(t.Context(), must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), apart+"=1")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+	return true
+}
 
 // fillDisks lets this process write no file past 1 MiB.
 func fillDisks(t *testing.T) (makeRoom func()) {
@@ -21,6 +37,9 @@ func fillDisks(t *testing.T) (makeRoom func()) {
 }
 
 func TestServersStartOnFullDisks(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
 	s := threeServers(t)
 	before := bytes.Repeat([]byte("long"), 1<<19)
 	check(s.settle().Propose(t.Context(), before, true))
