@@ -161,6 +161,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One token's downloads made everyone's queries late](bug-37-downloads-outside-the-shares.md)
 - [Idle connections kept field processes out](bug-37-idle-field-connections.md)
 - [One caller's many connections made others late](bug-37-many-connections.md)
+- [One party's connections closed everyone else's](bug-37-connections-closed-for-a-flood.md)
 - [Healthy devices went unread](bug-38-healthy-devices-unread.md)
 - [On a slow line each new probe put off the last](bug-38-probe-put-off.md)
 - [A station kept or retook an RTU that it should have left to the SCADA](bug-39-rtu-kept-from-its-scada.md)

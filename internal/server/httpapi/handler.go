@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/console"
@@ -161,8 +162,12 @@ func New(c Config) *Handler {
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	connectionOf(r).took(r)
+	c := connectionOf(r)
+	c.took(r)
 	h.mux.ServeHTTP(w, r)
+	if r.ProtoMajor == 1 {
+		c.neededUntil.Store(int64(clock.Now())) // Its one query has ended, whatever its deadline.
+	}
 }
 
 // Drain makes the server unready and sends its watchers elsewhere. Queries are still answered.
@@ -185,7 +190,7 @@ func (h *Handler) route(pattern string, role registry.Role, serve endpoint) {
 	h.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		h.active.Add(1)
 		defer h.active.Add(-1)
-		who, err := h.authorize(r, role)
+		who, err := h.letIn(w, r, role)
 		if err == nil {
 			err = serve(w, r, who)
 		}

@@ -56,7 +56,7 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 {
 		w.Header().Set("Connection", "close")
 	}
-	if _, err := h.authorize(r, registry.Reader); err != nil {
+	if _, err := h.letIn(w, r, registry.Reader); err != nil {
 		writeError(w, err)
 		return
 	}
