@@ -38,3 +38,11 @@ If it was ignored between two answers of its unit, and has not answered since th
 `TestIgnoredBlockLeavesItsNeighbourMostOfASerialLine` shows it.
 
 **Cost.** Such a block returns up to 6 minutes after it is mended. Each try still costs the unit up to 8 times `--wait`, since a late reply to it would pass for its neighbour's.
+
+## A second master cannot be told
+
+The station sends "unit 1, holding 0, one register", and next receives "unit 1, holding, 400" with a sound checksum. In one history that is its reply, and register 0 holds 400.
+In the other, a master elsewhere asked for register 100 just before, the serial server passed that reply to every connection, and the station's own was lost to a collision.
+A reply names no address, and a serial server need not pass one master's requests to another, so the bytes and their times are the same. Whatever answers the first
+is wrong in the second, and that holds for any number of repeats. A reply that nobody asked for does show a stranger, and has the station get in step again,
+but it cannot vouch for the replies before it. `known/second-master.case` shows it.

@@ -30,3 +30,10 @@ Requests that are in no doubt still carry 0, and so does the one after a numbere
 
 **Left as it is.** Such an RTU that sends data with the cause "interrogated" less than a second apart is never read. On a new connection those frames
 cannot be told from the ones that it repeats from before an outage, which have the same cause and originator, and which a confirmation may overtake.
+
+## A late reply with no number cannot be told
+
+The station asks at 0, 6 and 12 s, and replies with originator 0 come at 7 and 13 s. In one history the first request was lost, and the RTU takes a second.
+In the other it takes 7 s, and the reply at 13 s holds the value of 6 s. The bytes and their times are the same until 19 s, and a longer silence only moves
+the pair to a longer delay. Time tags do not help, since interrogated values have none and an RTU's clock is often unset. So some bound on delay must be trusted, and `--wait` is that bound.
+`known/rtu-numbers-no-reply.case` shows it.

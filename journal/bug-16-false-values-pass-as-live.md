@@ -30,3 +30,9 @@ while the heartbeat went there and back: only one of its two values can be the f
 A value that has just become 0 still waits for up to two beats, since until then it looks exactly like a death. If a meter dies at a steady 0, that 0 is its last
 value and stands for up to `heartbeat_ms` like any other, even if the load changed after the last read. Trusting zeros beside 0xFFFF at once was rejected:
 a gateway may fill each type of register differently.
+
+## No sign of life cannot be told
+
+In one history a meter is alive and its load stays at 400. In the other it has died, the load is 100, and the gateway serves 400 from its memory. Each request gets the same
+bytes after the same time. Calling a value unknown once it has stood still would refuse every switch and every idle feeder. An OPC UA server with `stamps=changes`
+has the same pair. `known/gateway-with-no-sign-of-life.case` shows it.

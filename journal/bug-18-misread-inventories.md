@@ -17,7 +17,7 @@ Allowing long rows when every row is as long was rejected: a patch of one row wo
 **Tests.** `TestRowThatWouldBeMisreadIsRefused`, `TestFirstSourceMustHoldTheStoredScale` and `TestSourceIsReadByOneRow`.
 `TestOptionOfASourceInItsOwnColumnIsRefused` asserted the fault, that such a column is accepted without a source, and now asserts the opposite.
 
-**Cost.** A file whose rows end in a separator that its header lacks is refused. `nsu=` and `ns=` for one node cannot be told apart without the server.
+**Cost.** A file whose rows end in a separator that its header lacks is refused.
 
 ## A shifted row in an export
 
@@ -38,3 +38,17 @@ for the address "Mill Road,east", no note and no stamp. A reader must refuse bot
 
 **Rejected.** A stamp in the first column would catch every such row, but the released manual promises the last, and scripts take `id` from the first.
 Comparing with the file's own rows would refuse some first files that a spreadsheet has padded, since among thousands of rows a few look shifted by chance.
+
+## One point under two names
+
+**Found by** the check of the fixes. A node that was listed by `ns=` and by `nsu=` counted twice: 160 for 80. So did a register under a host's name and its address.
+
+**Cause.** Only the inventory looked for a source that is used twice, and it knows neither the namespaces nor what a name resolves to.
+
+**Fix.** `twins.go` notes where each value came from: the peer's IP address and port, and for OPC UA the server's and the namespace's URI.
+Sensors that meet there under different spellings are unknown, and the log and `bracket check` name the other one. The inventory now also sees through
+a port with leading zeros, a closing dot and the forms of an IPv6 address. `TestOneOriginUnderTwoNamesIsUnknown` and `TestSourceIsReadByOneRow` show it.
+
+**Cost.** A map lookup for each register or node read.
+
+**Left.** A device with two IP addresses, or one that answers to any unit number, looks on the wire like two devices with equal values.

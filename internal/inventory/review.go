@@ -21,35 +21,8 @@ type review struct {
 
 // origin includes the station, since the networks of two stations may use the same addresses.
 type origin struct {
-	station, device, node string
-	table                 source.Table
-	unit, register, bit   int
-}
-
-func (o origin) String() string {
-	if o.node != "" {
-		return fmt.Sprintf("node %s at %s", o.node, o.device)
-	}
-	if o.table == 0 {
-		return fmt.Sprintf("object %d/%d at %s", o.unit, o.register, o.device)
-	}
-	return fmt.Sprintf("register %d of unit %d at %s", o.register, o.unit, o.device)
-}
-
-func originsOf(station string, parsed source.Source) (origins []origin) {
-	switch p := parsed.(type) {
-	case source.Register:
-		at := origin{station: station, device: p.Gateway.Address, unit: int(p.Unit), table: p.Table, bit: p.Bit}
-		for at.register = p.First; at.register < p.Own().End; at.register++ {
-			origins = append(origins, at)
-		}
-	case source.Object:
-		origins = []origin{{station: station, device: p.Outstation.Address, unit: p.Common, register: p.Address, bit: p.Bit}}
-	case source.Node:
-		server, node := p.Plainly()
-		origins = []origin{{station: station, device: server, node: node}}
-	}
-	return origins
+	station string
+	source.Origin
 }
 
 func newReview(labels []heading) *review {
@@ -119,11 +92,11 @@ func (r *review) source(s *Sensor) error {
 	if err := s.checkStep(parsed); err != nil {
 		return err
 	}
-	for _, at := range originsOf(s.Station, parsed) {
-		if other, taken := r.readBy[at]; taken && other != s.ID {
+	for _, at := range source.Origins(parsed) {
+		if other, taken := r.readBy[origin{s.Station, at}]; taken && other != s.ID {
 			return fmt.Errorf("%v is read by sensor %q too; check the address and the type", at, other)
 		}
-		r.readBy[at] = s.ID
+		r.readBy[origin{s.Station, at}] = s.ID
 	}
 	return nil
 }
@@ -134,8 +107,8 @@ func (r *review) keep(s *Sensor) {
 		return
 	}
 	if parsed, err := source.Parse(s.Source); err == nil {
-		for _, at := range originsOf(s.Station, parsed) {
-			r.readBy[at] = s.ID
+		for _, at := range source.Origins(parsed) {
+			r.readBy[origin{s.Station, at}] = s.ID
 		}
 	}
 }

@@ -104,6 +104,9 @@ func TestSourceIsReadByOneRow(t *testing.T) {
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://Meter:502/holding/0x64?unit=1&type=int32&scale=2"), "line 3: register 100 of unit 1 at meter:502 is read by sensor \"a\" too")
 	checkRefused(t, fmt.Sprintf(form, meter, "mill", "modbus://meter/holding/101?type=int16"), "register 101")
 	checkRefused(t, fmt.Sprintf(form, "iec104://rtu/1/7", "mill", "iec104://RTU:2404/1/7?ask=read"), "object 1/7")
+	for a, b := range map[string]string{"rtu": "rtu.:02404", "[fd00::1]": "[FD00:0::01]", "10.0.0.1": "[::ffff:10.0.0.1]"} {
+		checkRefused(t, fmt.Sprintf(form, "iec104://"+a+"/1/7", "mill", "iec104://"+b+"/1/7"), "object 1/7")
+	}
 	checkRefused(t, fmt.Sprintf(form, node, "mill", node+"&scale=2"), "line 3: node i=7")
 	for _, same := range []string{"opc.tcp://plc/?node=i=7", "opc.tcp://PLC:4840?node=i=007", "opc.tcp://plc?node=ns=00;i=7"} {
 		checkRefused(t, fmt.Sprintf(form, node, "mill", same), "line 3: node i=7")

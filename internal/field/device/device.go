@@ -49,6 +49,8 @@ type Reading struct {
 	Err error
 	// step is the least by which a whole number's value can change. It is 0 for a float.
 	step float64
+	// node is what an OPC UA server took the source for.
+	node string
 }
 
 func unknown(cause error) Reading { return Reading{Value: math.NaN(), Err: cause} }
@@ -121,6 +123,9 @@ type Network struct {
 	dialer  dialer
 
 	requests, bytes atomic.Int64
+	// peers has the IP address and port that each plain HOST:PORT last led to.
+	peers sync.Map
+	twins twins
 
 	mu    sync.Mutex
 	lines map[source.Line]*line
@@ -130,7 +135,10 @@ type Network struct {
 func NewNetwork(o Options) *Network {
 	o.Wait = cmp.Or(o.Wait, DefaultWait)
 	// Keep-alives would be billed on a cellular link, and the next read finds a dead connection anyway.
-	return &Network{options: o, dialer: &net.Dialer{KeepAlive: -1}, lines: map[source.Line]*line{}}
+	return &Network{
+		options: o, dialer: &net.Dialer{KeepAlive: -1}, lines: map[source.Line]*line{},
+		twins: twins{byOrigin: map[source.Origin][]*claim{}},
+	}
 }
 
 // Reader makes one request. It is safe for concurrent use.
@@ -139,6 +147,8 @@ type Reader struct {
 	network *Network
 	line    *line
 	ask     asker
+	claims  []claim
+	closed  atomic.Bool
 
 	// begun counts the times that the request got its turn on the line.
 	begun    atomic.Uint64
@@ -161,7 +171,7 @@ func (n *Network) Open(request source.Request) *Reader {
 	}
 	r.line = n.lines[request.Line]
 	r.line.readers++
-	r.ask = r.line.protocol.prepare(&r.request)
+	r.ask, r.claims = r.line.protocol.prepare(&r.request), claimsOf(&r.request)
 	return r
 }
 
@@ -188,6 +198,8 @@ func (r *Reader) Close() {
 	if r.line == nil {
 		return
 	}
+	r.closed.Store(true)
+	r.dropClaims()
 	r.network.mu.Lock()
 	r.line.readers--
 	unused := r.line.readers == 0
@@ -197,6 +209,13 @@ func (r *Reader) Close() {
 	r.network.mu.Unlock()
 	if unused {
 		r.line.close()
+	}
+}
+
+// dropClaims does so once the Reader is closed, which may be during a read. A visitor keeps them for its other lines.
+func (r *Reader) dropClaims() {
+	if r.closed.Load() && !r.network.options.Visitor {
+		r.network.twins.forget(r.claims)
 	}
 }
 
@@ -221,6 +240,8 @@ func (r *Reader) Read(ctx context.Context) Reply {
 		var err error
 		r.last, err = r.line.exchange(&r.request, r.ask)
 		r.line.turn.give()
+		r.network.twins.judge(r.claims, r.network.peerOf(r.claims[0].written[0].Device), r.last.Readings)
+		r.dropClaims()
 		again, ok := errors.AsType[askAgain](err)
 		if !ok || attempt >= maxAttempts && time.Since(start) >= again.atLeast || !clock.Sleep(ctx, again.after) {
 			return r.last

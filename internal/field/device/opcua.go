@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -120,6 +121,16 @@ func (s *opcuaServer) resolve(text string) (*ua.NodeID, error) {
 		}
 	}
 	return ua.NewNodeIDFromExpandedNodeID(node), nil
+}
+
+// nameOf is the same for a resolved node however it was written. Namespace 1 tells apart the servers behind one port.
+func (s *opcuaServer) nameOf(node *ua.NodeID) string {
+	name, index := node.String(), int(node.Namespace())
+	if index == 0 {
+		return name
+	}
+	_, name, _ = strings.Cut(name, ";")
+	return s.uris[1] + " " + s.uris[index] + " " + name
 }
 
 // readSome reads as many of the first nodes as the server gives at once.

@@ -139,11 +139,14 @@ func (q *opcuaRequest) readNodes(ctx context.Context, points []int, readings []R
 			return err
 		}
 		for _, data := range response.Results {
+			node := ids[0]
 			if ids = ids[1:]; len(ids) == 0 {
 				uris, _ = valueOf(data).([]string)
 				break
 			}
-			got[asked[0]], asked = q.readingOf(asked[0], data, clock), asked[1:]
+			r := q.readingOf(asked[0], data, clock)
+			r.node = q.nameOf(node)
+			got[asked[0]], asked = r, asked[1:]
 		}
 	}
 	if !slices.Equal(uris, q.uris) {

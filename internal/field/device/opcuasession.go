@@ -51,7 +51,7 @@ func (s *opcuaSession) openChannel(ctx context.Context, address string, config *
 	if err != nil {
 		return err
 	}
-	conn, err := s.network.dialer.DialContext(ctx, "tcp", u.Host)
+	conn, err := s.network.dial(ctx, u.Host)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -13,8 +14,23 @@ func (n *Network) Traffic() wire.Traffic {
 	return wire.Traffic{Requests: uint64(n.requests.Load()), Bytes: uint64(n.bytes.Load())}
 }
 
-func (n *Network) dialCounted(ctx context.Context, address string) (net.Conn, error) {
+func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.dialer.DialContext(ctx, "tcp", address)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		n.peers.Store(source.PlainAddress(address), tcp.RemoteAddr().String())
+	}
+	return conn, err
+}
+
+func (n *Network) peerOf(plainAddress string) string {
+	if peer, ok := n.peers.Load(plainAddress); ok {
+		return peer.(string)
+	}
+	return plainAddress
+}
+
+func (n *Network) dialCounted(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

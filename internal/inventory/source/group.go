@@ -29,6 +29,7 @@ type Request struct {
 	Kind   wire.Kind
 	// Sensors[i] is the index, among the specs given to Group, of the sensor that Sources[i] reads.
 	Sensors  []int
+	IDs      []string
 	Sources  []Source
 	MaxRates []float64
 	// Err says why a sensor cannot be read at all. Its request has no Line and no Sources.
@@ -66,7 +67,7 @@ func Group(specs []wire.Spec) []Request {
 			r := Request{Line: k.line, Period: k.period, Kind: k.kind}
 			for _, p := range points {
 				r.Sensors, r.Sources = append(r.Sensors, p.sensor), append(r.Sources, p.source)
-				r.MaxRates = append(r.MaxRates, specs[p.sensor].MaxRate)
+				r.IDs, r.MaxRates = append(r.IDs, specs[p.sensor].ID), append(r.MaxRates, specs[p.sensor].MaxRate)
 			}
 			requests = append(requests, r)
 		}

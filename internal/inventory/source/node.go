@@ -32,10 +32,7 @@ type Node struct {
 
 func (n Node) batch() batch { return batch{line: n.Endpoint} }
 
-// Plainly spells the server's URL and the node's id in one way, for comparing. Requests use them as they were written.
-func (n Node) Plainly() (server, id string) {
-	host, path, _ := strings.Cut(strings.TrimPrefix(n.Endpoint.URL, "opc.tcp://"), "/")
-	server = strings.TrimRight("opc.tcp://"+strings.ToLower(host)+"/"+path, "/")
+func (n Node) plainID() string {
 	parts := nodeID.FindStringSubmatch(n.ID)
 	namespace, name := parts[1], parts[2]
 	if number, ok := strings.CutPrefix(namespace, "ns="); ok {
@@ -47,7 +44,7 @@ func (n Node) Plainly() (server, id string) {
 	case 'g':
 		name = strings.ToLower(name)
 	}
-	return server, namespace + name
+	return namespace + name
 }
 
 var (
