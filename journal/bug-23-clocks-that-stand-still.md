@@ -23,17 +23,29 @@ sketches proved more than its list did, so a reply with a list or an explanation
 The doubt about a clock is now the last frame's delay, and not the best frame's, so a link with uneven delay has a few more instants near a boundary.
 In replay at a twentieth of full size, five workloads gave the same number of answers within 1, and `tail` gave 0.3% fewer. All stayed valid.
 
-## Still open: a lone server
+## A lone server
 
-A lone server whose every clock has stood still, and which has heard nothing since, is in exactly the state of one that was never paused. So no rule of its
-own can help. It would have to hear a field process echo a message sent after each query. That adds the link's round trip to every reply, and an
-exchange on a billed link to each batch of queries. The exchange was not built. Its wait was tried in the simulation, by holding a lone server's barriers
-back for one round trip. Of 200 recurring queries of 200 ms about ten healthy stations, so many were refused:
+A lone server whose every clock has stood still, and which has heard nothing since, is in exactly the state of one that was never paused. So it must hear
+a field process echo a message that left after the query came. A first model held each barrier back for that round trip, refused all 200 queries of 200 ms
+on a 120 ms link, and was given up. Its mistake was to begin the round only afterwards. The check is needed before the *reply*, so it can run beside the round.
+A sensor that is owed an answer is at least as far away as the quickest link, so that one is asked.
 
-| round trip | today | with the wait |
-| --- | --- | --- |
-| 40 ms | 0 | 0 |
-| 120 ms | 2 | 200 |
-| 240 ms | 37 | 200 |
+Every message from a process now carries its clock. A reading that contradicts the earlier ones is a loss of time, as between servers. What it has gained on
+their upper bound is allowed for as a loss too short to show. If no process answers for 0.4 s, all relations to stations' clocks are dropped.
+After any loss of a second they are dropped too: widening them sent probes for samples far ahead, and the replies were never followed by a frame that could narrow them.
 
-So it stays a known issue. Two or more servers check each other's clocks.
+Refusals of 200 recurring queries of 200 ms, about ten stations, in the simulation. Answers are owed up to a round trip of 120 ms.
+
+| round trip | before | after | after, with up to 15 ms more each way |
+| --- | --- | --- | --- |
+| 2 to 100 ms | 0 | 0 | 0 |
+| 120 ms | 0 | 0 | 1 |
+| 160 ms | 0 | 8 to 22 | 161 to 173 |
+| 240 ms | 10 to 12 | 200 | 200 |
+
+With a deadline of 500 ms none was refused. Each query, or each 10 ms of queries, costs one more exchange: these 200 cost 490 to 660 in place of 270 to 430.
+The link is version 8. A lone server that hears no process no longer widens by `max_rate`, but goes to the limits at once.
+
+`TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without the fix, and so did 40 of the 100 seeds of `TestPromisesHoldWhileALoneServersClockStandsStill`.
+
+What no rule can find is a stop of the witness together with the server, as when the quickest process runs on the same paused machine.

@@ -42,6 +42,12 @@ func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest 
 	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
 }
 
+// AnyLoss stands for a loss of time that nothing bounds.
+const AnyLoss = 1000 * time.Hour
+
+// After a longLoss the stations' clocks count as unknown, so that each is asked for a frame, and for no sample that is far ahead.
+const longLoss = time.Second
+
 // ClockLost allows for this server's clock having stood still for up to d. New round trips narrow the doubt again.
 func (s *Store) ClockLost(d time.Duration) {
 	s.ClockLosses++
@@ -51,8 +57,12 @@ func (s *Store) ClockLost(d time.Duration) {
 		}
 	}
 	for i := range s.Stations {
-		s.Stations[i].sampling.Widen(d)
-		s.Stations[i].earlier.Widen(d)
+		if c := &s.Stations[i].stationClock; d < longLoss {
+			c.sampling.Widen(d)
+			c.earlier.Widen(d)
+		} else {
+			*c = stationClock{jumpedAt: -clock.Never}
+		}
 		s.upset(int32(i))
 	}
 }

@@ -20,6 +20,8 @@ type Outputs interface {
 	Confirm()
 	// FieldAhead says that a field process has seen this generation, which the cluster, confirmed since, knows nothing of.
 	FieldAhead(generation uint64)
+	// LostTime says that this server's clock has stood still, for at most so long.
+	LostTime(most time.Duration)
 	Alarm(name, text string)
 }
 
@@ -59,6 +61,7 @@ type Gateway struct {
 	untold []*link
 	tellAt clock.Time
 	crowd  crowd
+	time   timekeepers
 }
 
 // New returns a gateway that turns the field away. It adds what other servers should know of its orders to requests.
@@ -74,6 +77,7 @@ func New(self int, requests *evidence.Requests, out Outputs) *Gateway {
 func (g *Gateway) Use(now clock.Time, generation uint64, store *evidence.Store, policy demand.Policy, from []int32) {
 	if generation != g.generation {
 		g.generation, g.accepting, g.serving, g.arrivals, g.hellos = generation, false, false, nil, nil
+		g.time = timekeepers{}
 	}
 	g.policy = policy
 	if store == g.store {
@@ -119,6 +123,7 @@ func (g *Gateway) Flush(now, confirmed clock.Time) {
 	if now >= g.cleanups && g.accepting {
 		g.cleanups = now.Add(cleanupEvery)
 		g.mendStations(now)
+		g.forgetKeepers(now)
 	}
 	g.sendOrders(now)
 }

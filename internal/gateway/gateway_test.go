@@ -28,6 +28,7 @@ func newRecorder(t *testing.T) *recorder {
 }
 
 func (r *recorder) ToField(link uint64, d *wire.Down) { r.sent[link] = append(r.sent[link], d) }
+func (*recorder) LostTime(time.Duration)              {}
 func (r *recorder) FieldAhead(generation uint64)      { r.ahead = append(r.ahead, generation) }
 func (*recorder) Confirm()                            {}
 func (*recorder) Alarm(_, _ string)                   {}

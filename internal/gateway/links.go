@@ -99,6 +99,10 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 		g.out.Confirm()
 	}
 	timely := up.Held >= 0 && up.Held < longestHold && arrived.Add(-longestHold) < up.Echo && up.Echo <= arrived
+	if timely {
+		g.compareClocks(now, arrived, up)
+	}
+
 	if up.Generation != g.generation || up.Move == 0 || !g.accepting || !timely {
 		return
 	}

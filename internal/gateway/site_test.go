@@ -215,6 +215,7 @@ func afterLength(message []byte) []byte {
 }
 
 func (*server) Confirm()               {}
+func (*server) LostTime(time.Duration) {}
 func (*server) FieldAhead(uint64)      {}
 func (s *server) Alarm(_, text string) { s.site.alarms = append(s.site.alarms, text) }
 

@@ -124,7 +124,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
-	n.gateway = gateway.New(config.Self, &n.requests, outputs{n})
+	n.gateway = gateway.New(config.Self, &n.requests, gatewayOutputs{outputs{n}})
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
@@ -166,6 +166,7 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
+	n.gateway.SetAlone(n.replica.Alone())
 	n.planner.Use(n.now, n.Grid.Catalog, store)
 }
 
@@ -193,6 +194,7 @@ func (n *Node) LinkDown(_ clock.Time, link uint64) { n.gateway.LinkDown(link) }
 
 // FromField takes a field process's message. Time that it has spent in a queue since it arrived adds no doubt about clocks.
 func (n *Node) FromField(now, arrived clock.Time, link uint64, up *wire.Up) {
+	n.now = now
 	n.gateway.Receive(now, arrived, link, up)
 }
 
@@ -250,6 +252,9 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.watchPeers()
 	var confirmed evidence.Instant
 	confirmed.At, confirmed.Hidden = r.Confirmed()
+	n.gateway.SetAlone(r.Alone())
+	n.gateway.CheckClock(now, n.planner.WantedCheck())
+	n.planner.SetClockChecked(n.gateway.ClockChecked())
 	n.copy(confirmed.At)
 	instant, touchedAt := confirmed, n.touchedAt
 	if n.awaitsField() {

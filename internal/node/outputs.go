@@ -47,8 +47,13 @@ func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f 
 
 func (n outputs) LostTime(most time.Duration) {
 	n.store.ClockLost(most)
-	if most == replica.AnyLoss {
-		return // No peer is left that could tell.
+	if most == evidence.AnyLoss {
+		return // Nobody is left that could tell.
 	}
 	n.Out.Alarm("", "this server's clock stood still for up to "+most.String())
 }
+
+// gatewayOutputs passes on what the field has shown of this server's clock as if a peer had.
+type gatewayOutputs struct{ outputs }
+
+func (n gatewayOutputs) LostTime(most time.Duration) { n.replica.LoseTime(n.now, most) }

@@ -10,7 +10,7 @@ import (
 func (p *Planner) leaveFallbacks(now clock.Time, r *round, changed bool) {
 	replier := replier{Planner: p, now: now, round: r}
 	for _, w := range r.waiters {
-		if w.outdated = w.outdated || changed; !w.outdated || now < w.nextFallback {
+		if w.outdated = w.outdated || changed; !w.outdated || now < w.nextFallback || r.unchecked {
 			continue
 		}
 		w.outdated, w.nextFallback = false, now.Add(w.replyBy.Sub(now)/2)
@@ -34,6 +34,10 @@ func (p *replier) asItStands(w *waiter) *api.Reply {
 }
 
 func (p *Planner) refuseOverdue(now clock.Time, r *round) {
+	if r.unchecked {
+		p.refuseUnchecked(now, r)
+		return
+	}
 	replier := replier{Planner: p, now: now, round: r}
 	r.dropWaiters(func(w *waiter) {
 		if now >= w.replyBy {

@@ -62,6 +62,9 @@ type Planner struct {
 	store *evidence.Store
 	// confirmed is the latest instant that a round may take.
 	confirmed evidence.Instant
+	// checked is the latest check of this server's clock that was not part of a barrier.
+	checked     evidence.Instant
+	wantedCheck clock.Time
 	// inTouch says that a majority of the servers has answered lately.
 	inTouch bool
 	// Since steadySince there has been a store to read, and the clock has not stood still. clockLosses is that store's.
@@ -109,7 +112,8 @@ func New(config Config, catalog *query.Catalog) *Planner {
 		config.Stretched = func() *query.Stretched { return nil }
 	}
 	return &Planner{
-		Config: config, catalog: catalog, findingLeft: findingTime, confirmed: evidence.Instant{At: -clock.Never}, cleanups: -clock.Never, inventorySince: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
+		Config: config, catalog: catalog, findingLeft: findingTime, confirmed: evidence.Instant{At: -clock.Never}, checked: evidence.Instant{At: clock.Never},
+		cleanups: -clock.Never, inventorySince: -clock.Never, ahead: aheadPass{resumeAt: -clock.Never},
 		lanes: map[laneKey]*lane{}, layouts: map[string]*layout{}, accounts: map[string]*account{}, shares: shares{used: map[caller]*share{}},
 		recurringBy: map[recurringKey]*recurring{},
 	}

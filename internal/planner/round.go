@@ -33,6 +33,9 @@ type round struct {
 	floor clock.Time
 	// inventoryUntil is when its inventory was replaced, or Never.
 	inventoryUntil clock.Time
+	// While it is unchecked, this server's clock may have stood still before checkFrom.
+	unchecked bool
+	checkFrom clock.Time
 	// clockLosses is the store's when the round began.
 	clockLosses int
 	groups      []group
@@ -59,6 +62,7 @@ type round struct {
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	instant := p.instantFor(waiters)
 	r := &round{lane: l, instant: instant, nextInstant: instant.At, inventoryUntil: clock.Never, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
+	p.awaitCheck(r)
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}
@@ -112,7 +116,7 @@ func (p *Planner) instantFor(waiters []*waiter) evidence.Instant {
 			at = max(at, oldest)
 		}
 	}
-	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.confirmed.Hidden}
+	return evidence.Instant{At: min(at, p.confirmed.At), Hidden: p.likelyHidden()}
 }
 
 // look takes in what has arrived for a round, and acts on it.
@@ -130,10 +134,11 @@ func (p *Planner) look(now clock.Time, r *round) {
 		p.settle(now, r, true) // No more evidence will come, and the caller should hear from another server.
 		return
 	}
-	if r.moving() && r.nextInstant <= p.confirmed.At {
+	checked := p.takeCheck(now, r)
+	if r.moving() && r.nextInstant <= p.confirmed.At && !r.unchecked {
 		p.keepTightest(now, r)
 	}
-	changed, reread := r.moving() && p.move(now, r), now >= r.nextReread
+	changed, reread := r.moving() && p.move(now, r) || checked, now >= r.nextReread
 	if reread {
 		r.nextReread = now.Add(rereadEvery)
 	}
@@ -144,7 +149,9 @@ func (p *Planner) look(now clock.Time, r *round) {
 		}
 		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
 	}
-	p.advance(now, r, changed)
+	if p.advance(now, r, changed); checked && len(r.waiters) > 0 {
+		p.wantedCheck = now // It may yet move past a boundary, when there is no longer time for a check.
+	}
 }
 
 // advance replies to the waiters whose outcome is known, and probes for the rest.
@@ -158,7 +165,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	for i := 0; changed && len(r.waiters) > 0 && !r.moving() && i < len(r.groups); i++ {
 		p.tighten(now, r, &r.groups[i])
 	}
-	if len(r.waiters) > 0 && !r.moving() && !r.waiting(now) {
+	if len(r.waiters) > 0 && !r.moving() && !r.unchecked && !r.waiting(now) {
 		// Other rounds may have sent probes, and sensors that this one gave up on may be back.
 		// A waiter that has just been met may not be once all is read again for its explanation, and must not be refused for that.
 		if p.readChanged(now, r) || slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.met(r) }) {
@@ -221,6 +228,10 @@ func (r *round) lastMoment() time.Duration { return min(r.lane.deadline/20, 4*ev
 
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
 func (p *Planner) settle(now clock.Time, r *round, final bool) {
+	if r.unchecked {
+		p.refuseUnchecked(now, r)
+		return
+	}
 	replier := replier{Planner: p, now: now, round: r}
 	r.dropWaiters(func(w *waiter) {
 		if over := final || w.overdrawn || now >= w.replyBy; over || w.met(r) {

@@ -94,7 +94,7 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
-		if now >= r.nextLook {
+		if now >= r.nextLook || p.checkHasCome(r) {
 			tasks = append(tasks, task{round: r, turn: slack(now, r.nextLook, r.replyBy) + workWeight*r.took})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 )
 
 // maxBarriers bounds those that wait while there is no majority. A later one serves for all before it.
@@ -49,7 +50,7 @@ func (r *Replica) openBarrier(now clock.Time) bool {
 	if !wanted && !r.requested {
 		return false
 	}
-	b := &barrier{at: now, lists: r.lists, hidden: AnyLoss}
+	b := &barrier{at: now, lists: r.lists, hidden: evidence.AnyLoss}
 	if r.live {
 		b.answers = append(b.answers, &Beat{From: r.self, Positions: r.positions(), Wanted: r.wanted})
 	}
@@ -97,8 +98,8 @@ func (r *Replica) passBarriers() {
 			return
 		}
 		r.confirmed, r.hidden = b.at, b.hidden
-		if r.hidden == AnyLoss {
-			r.hidden = 0 // A lone server has no witness.
+		if r.hidden == evidence.AnyLoss {
+			r.hidden = 0 // A lone server's witnesses are in the field.
 		}
 		if r.settling == nil && len(b.lists) > 1 {
 			r.settling = b
@@ -114,7 +115,7 @@ func (r *Replica) passes(b *barrier) bool {
 	if b.target(lists, wantedIn) > r.using || r.using > r.agreed(r.lists, r.wanted, wantedIn) && r.live {
 		return false
 	}
-	if alone := len(b.answers) == 1 && b.answers[0].From == r.self; b.hidden == AnyLoss && !alone {
+	if alone := len(b.answers) == 1 && b.answers[0].From == r.self; b.hidden == evidence.AnyLoss && !alone {
 		return false
 	}
 	for _, answer := range b.answers {

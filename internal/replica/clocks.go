@@ -11,9 +11,6 @@ import (
 // A suspended machine's clock stands still, and its server would then take an old sample for the current one. Only its peers
 // can tell it so, and only those whose clocks it had related to its own before the loss.
 
-// AnyLoss stands for a loss of time that nothing bounds.
-const AnyLoss = 1000 * time.Hour
-
 // witnessWait is longer than any round trip between servers that answer each other.
 const witnessWait = time.Second
 
@@ -28,7 +25,7 @@ type clocks struct {
 // A clock can stand still but never leaps, so the one that has fallen behind is at fault.
 func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden time.Duration) {
 	if b.Echo < r.trustedFrom {
-		return AnyLoss // The round trip spans the loss.
+		return evidence.AnyLoss // The round trip spans the loss.
 	}
 	if !p.clock.Known() {
 		p.trustedFrom, p.witness, r.related = now, !r.related, true
@@ -40,11 +37,11 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	if p.allowedTwice = 0; gained < 0 {
 		p.trustedFrom = now
 	} else if gained > 0 {
-		r.loseTime(now, most)
+		r.LoseTime(now, most)
 		p.allowedTwice = most
 	}
 	if !p.witness {
-		return AnyLoss
+		return evidence.AnyLoss
 	}
 	for _, other := range r.peers {
 		other.witness = other.witness || other.clock.Known() && other.trustedFrom <= b.Echo
@@ -52,7 +49,8 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	return max(0, most)
 }
 
-func (r *Replica) loseTime(now clock.Time, most time.Duration) {
+// LoseTime allows for this server's clock having stood still, for at most so long.
+func (r *Replica) LoseTime(now clock.Time, most time.Duration) {
 	r.trustedFrom = now
 	for _, p := range r.peers {
 		p.clock.Widen(most)
@@ -65,7 +63,7 @@ func (r *Replica) replaceWitnesses(now clock.Time) {
 	if !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.witness && p.clock.Known() && now.Sub(p.trustedFrom) > witnessWait }) {
 		return
 	}
-	r.loseTime(now, AnyLoss)
+	r.LoseTime(now, evidence.AnyLoss)
 	for _, p := range r.peers {
 		p.clock, p.witness = clock.Relation{}, false
 	}

@@ -120,6 +120,9 @@ func (r *Replica) Removed() bool {
 // Servers is the newest list.
 func (r *Replica) Servers() []int { return r.lists[len(r.lists)-1].Servers }
 
+// Alone reports whether this server passes barriers by itself, so that they say nothing of its clock.
+func (r *Replica) Alone() bool { return r.majority(true, func(*peer) bool { return false }) }
+
 // byMajority returns the highest number that a majority of every list has reached.
 func byMajority(lists []List, of func(server int) uint64) uint64 {
 	least := uint64(math.MaxUint64)

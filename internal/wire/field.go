@@ -34,8 +34,10 @@ type Up struct {
 	// Ping asks for a Down at once.
 	Ping bool
 	// Echo is the last Down.Sent heard on this link, and Held how long ago that was.
-	Echo   clock.Time
-	Held   time.Duration
+	Echo clock.Time
+	Held time.Duration
+	// Clock is the process's own, by which a lone server finds out that its clock has stood still.
+	Clock  clock.Time
 	Frames []Frame
 	// Devices is zero unless it is news.
 	Devices Traffic
@@ -50,13 +52,15 @@ type Traffic struct {
 	Bytes uint64
 }
 
-// Down is one message from a server to a field process. One without orders greets a link or answers a ping.
+// Down is one message from a server to a field process. One without orders greets a link, answers a ping or asks the time.
 type Down struct {
 	// Generation rises when the servers have lost their evidence. Each station then sends a snapshot.
 	Generation uint64
 	Server     int
 	// Serving says that the link may be used, and Call that it should be, because the one in use has failed.
 	Serving, Call bool
+	// AskClock asks for an Up at once, and comes alone. It shows nothing of whether the process is heard.
+	AskClock bool
 	// Distant says that the server is slow to reach a majority, so that any other is a better choice.
 	Distant bool
 	// Stations, in the answer to a ping, is how many the servers hear through this process. With orders, zero says nothing.

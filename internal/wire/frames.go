@@ -6,7 +6,7 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// frames takes about when they left, in ticks of the server's clock.
+// frames takes about when they left, in ticks of the process's clock.
 func (c *Codec) frames(frames []Frame, left int64) []Frame {
 	first := true
 	return list(&c.coder, true, frames, func(f *Frame) {

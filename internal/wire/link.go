@@ -12,6 +12,9 @@ import (
 // Tick is the unit in which clocks' readings cross a link. They are rounded down.
 const Tick = 100 * time.Microsecond
 
+// AsSent is a clock's reading as the other end of a link gets it.
+func AsSent(t clock.Time) clock.Time { return clock.Time(ticks(t)) * clock.Time(Tick) }
+
 // maxNumbered bounds the stations that a link remembers. Any more are spelled out each time.
 const maxNumbered = 1 << 16
 
@@ -22,8 +25,9 @@ type Codec struct {
 	// up and down are the last message, of which only the fields that seldom change are kept.
 	up   Up
 	down Down
-	// clock is the server's clock in the last message, and skew what its stations' clocks have gained on that together, in ticks.
-	clock, skew int64
+	// In ticks, clock is the server's clock in the last message, and ahead how far the process's was ahead of that.
+	// skew is what its stations' clocks have gained on the process's together.
+	clock, ahead, skew int64
 
 	stations []*stationState
 	byName   map[string]int
@@ -49,7 +53,7 @@ type stationState struct {
 	incarnation uint64
 	// seq is the last frame, or the last that was acknowledged.
 	seq uint64
-	// ahead is how far its sampling clock was ahead of the server's and the skew, in ticks.
+	// ahead is how far its sampling clock was ahead of the process's and the skew, in ticks.
 	ahead int64
 	// grid divides every time that was vouched for.
 	grid     uint64
@@ -129,15 +133,16 @@ func (c *Codec) codeUp(up Up) Up {
 	up.Generation, up.Process, up.Move = last.Generation, last.Process, last.Move
 	held := int64(c.uint(uint64(ticks(up.Held))))
 	up.Held = time.Duration(held) * Tick
-	up.Frames = c.frames(up.Frames, c.clock+held)
+	left := c.clock + held + c.delta(ticks(up.Clock)-c.clock-held, &c.ahead)
+	up.Clock, up.Frames = clock.Time(left)*clock.Time(Tick), c.frames(up.Frames, left)
 	return up
 }
 
 func (c *Codec) codeDown(down Down) Down {
 	last := &c.down
-	unusual := down.Call || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
+	unusual := down.Call || down.AskClock || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
-		c.flags(&down.Serving, &down.Call, &down.Distant)
+		c.flags(&down.Serving, &down.AskClock, &down.Call, &down.Distant)
 		last.Distant = down.Distant
 		last.Generation, last.Server, last.Serving = c.uint(down.Generation), int(c.uint(uint64(down.Server))), down.Serving
 		last.Gap = time.Duration(c.uint(uint64(ticks(down.Gap)))) * Tick

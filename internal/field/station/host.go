@@ -130,6 +130,9 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 	if down == nil {
 		h.forget(link)
 		return
+	} else if down.AskClock {
+		h.tellTheTime(now, link, down)
+		return
 	}
 	h.hear(now, link, down)
 	for i := 0; i < len(down.Orders) && down.Generation == h.generation; i++ {

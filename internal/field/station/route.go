@@ -160,17 +160,30 @@ func (h *Host) move(now clock.Time, index int) {
 	h.moved(now, afresh)
 }
 
-// send sends frames, or a ping if there are none.
-func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
-	l := &h.links[index]
-	up := &wire.Up{Generation: h.generation, Process: h.key, Ping: frames == nil, Frames: frames}
+// message begins one for a link.
+func (h *Host) message(now clock.Time, index int) *wire.Up {
+	l, up := &h.links[index], &wire.Up{Generation: h.generation, Process: h.key, Clock: now}
 	if l.last.Server != 0 {
 		up.Echo, up.Held = l.last.Sent, now.Sub(l.heardAt)
 	}
 	if index == h.inUse && l.last.Server != 0 {
 		up.Move, up.Devices = h.moves, h.trafficNews(now)
 	}
-	if up.Ping {
+	return up
+}
+
+// tellTheTime answers a lone server that is checking its clock.
+func (h *Host) tellTheTime(now clock.Time, index int, ask *wire.Down) {
+	if l := &h.links[index]; l.last.Server != 0 {
+		l.last.Sent, l.heardAt = ask.Sent, now
+		h.Uplink.Send(index, h.message(now, index))
+	}
+}
+
+// send sends frames, or a ping if there are none.
+func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
+	l, up := &h.links[index], h.message(now, index)
+	if up.Ping, up.Frames = frames == nil, frames; up.Ping {
 		l.pingedAt = min(l.pingedAt, now)
 	} else {
 		h.waits.begin(now)

@@ -135,13 +135,13 @@ func (m *meter) up(link int, up *wire.Up) {
 	}
 }
 
-// down is like up. The reply to a ping is part of that exchange.
+// down is like up. The reply to a ping is part of that exchange, and a request for the time is paid for by its answer.
 func (m *meter) down(link int, down *wire.Down) {
 	l := m.link(link)
 	if !m.unsized {
 		m.encoded = l.Down.AppendDown(m.encoded[:0], down)
 	}
-	if m.totals.Bytes += uint64(len(m.encoded)); len(down.Orders) > 0 {
+	if m.totals.Bytes += uint64(len(m.encoded)); len(down.Orders) > 0 || down.AskClock {
 		return
 	}
 	if l.pinged > 0 {

@@ -77,6 +77,15 @@ func sceneOf(t *testing.T, mostProcesses int, meters ...meter) scene {
 }
 
 func seededScene(t *testing.T, seed uint64, mostProcesses int, meters ...meter) scene {
+	return sceneWith(t, seed, 3, mostProcesses, meters)
+}
+
+// loneScene has one server.
+func loneScene(t *testing.T, mostProcesses int, meters ...meter) scene {
+	return sceneWith(t, *firstSeed, 1, mostProcesses, meters)
+}
+
+func sceneWith(t *testing.T, seed uint64, servers, mostProcesses int, meters []meter) scene {
 	var sensors []inventory.Sensor
 	for _, m := range meters {
 		sensors = append(sensors, inventory.Sensor{
@@ -92,7 +101,7 @@ func seededScene(t *testing.T, seed uint64, mostProcesses int, meters ...meter) 
 		t.Fatal(err)
 	}
 	site := Site{
-		Trace: sceneTrace(t), Seed: seed, Servers: 3, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
+		Trace: sceneTrace(t), Seed: seed, Servers: servers, Drifting: true, Policy: demand.Names()[0], Inventory: v, Processes: min(mostProcesses, len(v.Stations)),
 		Readings: make([]workload.Series, len(meters)), Truth: make([]workload.Series, len(meters)), Reads: make([]sim.Reads, len(meters)),
 	}
 	for _, m := range meters {

@@ -27,6 +27,8 @@ const (
 	LateReadSeeds = 3_000_000_000
 	// From StandstillSeeds on, a field machine's clock also stands still many times, mostly for too short a time to show.
 	StandstillSeeds = 4_000_000_000
+	// From LoneSeeds on, there is one server, and it is that one's clock which stands still.
+	LoneSeeds = 5_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
@@ -43,12 +45,15 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if seed >= LateReadSeeds {
 		d.readLate(&site, healed)
 	}
+	if seed >= LoneSeeds {
+		site.Servers, site.Spares = 1, 0
+	}
 	site.Seed, site.Seams, site.Trace = seed, seams, trace
 	w := NewWorld(site)
 	w.Weather = d.weather()
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {
-		if seed >= StandstillSeeds && f.Kind == Suspend {
+		if seed >= StandstillSeeds && f.Kind == Suspend || seed >= LoneSeeds && f.Kind == SuspendField {
 			continue // Only one machine's clock loses time.
 		}
 		if w.Inject(f); f.Kind == SuspendField {
@@ -57,8 +62,12 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	}
 	if seed >= StandstillSeeds {
 		for _, f := range d.standstills(&site, healed) {
+			if seed >= LoneSeeds {
+				f.Kind, f.Server, f.For = Suspend, 1, min(healed-f.At, oneOf(d, f.For, f.For, 16*f.For))
+			} else {
+				exam, end = exam+f.For, end+f.For
+			}
 			w.Inject(f)
-			exam, end = exam+f.For, end+f.For
 		}
 	}
 	if seed%3 == 0 {

@@ -48,6 +48,10 @@ func TestPromisesHoldWhileFieldClocksStandStill(t *testing.T) {
 	runTrials(t, StandstillSeeds+*firstSeed, *seeds/3)
 }
 
+func TestPromisesHoldWhileALoneServersClockStandsStill(t *testing.T) {
+	runTrials(t, LoneSeeds+*firstSeed, *seeds/3)
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

@@ -1,0 +1,61 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
+)
+
+// The checks at the end of the scene find an old sample.
+func TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne(t *testing.T) {
+	for _, loss := range []float64{0.03, 0.09, 0.7, 8} {
+		for _, fieldIsHeard := range []bool{true, false} {
+			s := loneScene(t, 2, meter{id: "a", station: "s", reads: counting}, meter{id: "b", station: "t", reads: counting})
+			s.Weather.Reach = 20 * time.Millisecond
+			request := api.Request{Query: "sum(load)", Accuracy: api.Within(0)}
+			s.RunUntil(14500*time.Millisecond - time.Duration(loss*float64(time.Second)))
+			s.request(request)
+			s.RunUntil(15010*time.Millisecond - time.Duration(loss*float64(time.Second)))
+			s.strike(loss, workload.Fault{Kind: Suspend, Server: 1})
+			if !fieldIsHeard {
+				s.sever([]route{{-1, 1}, {-2, 1}})
+			}
+			s.wait(loss)
+			if reply := s.request(request); (reply.Status == api.Answer) != fieldIsHeard {
+				t.Errorf("after a loss of %g s, with the field heard (%v), got %+v", loss, fieldIsHeard, reply)
+			}
+		}
+	}
+}
+
+// A round trip of 120 ms is the longest at which an answer within 200 ms is owed, to 99% of queries.
+func TestLoneServerChecksItsClockInTimeOverSlowLinks(t *testing.T) {
+	for _, trip := range []time.Duration{40 * time.Millisecond, 120 * time.Millisecond} {
+		s := loneScene(t, 10, loneMeters(10, time.Second, twenty)...)
+		s.Weather.Reach = trip / 2
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(60), DeadlineMs: 200}
+		s.askThroughout(10, request)
+		if refused := s.askThroughout(26, request); refused > 2 {
+			t.Errorf("%d of 200 were refused over a round trip of %v", refused, trip)
+		}
+	}
+}
+
+func TestLoneServerAnswersWhicheverOtherProcessesAreCutOff(t *testing.T) {
+	for heard := range 8 {
+		meters := loneMeters(8, time.Second, twenty)
+		s := loneScene(t, len(meters), meters...)
+		request := api.Request{Query: `sum(load{station="` + meters[heard].station + `"})`, Accuracy: api.Within(10), DeadlineMs: 200}
+		s.askThroughout(5, request)
+		for i, p := range s.processes {
+			if i != heard {
+				s.sever([]route{{p.machine.number, 1}})
+			}
+		}
+		if refused := s.askThroughout(8, request); refused > 0 {
+			t.Errorf("%d were refused with only process %d left", refused, heard)
+		}
+	}
+}

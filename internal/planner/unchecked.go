@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+)
+
+// A lone server's barrier does not check its clock. The field does that while the round is at work,
+// and until then no reply may rest on the evidence.
+
+// SetClockChecked says by when any loss of time has been allowed for. Until it is called, barriers see to that.
+func (p *Planner) SetClockChecked(checked evidence.Instant) { p.checked = checked }
+
+// WantedCheck is the time that a check must reach for the queries in hand.
+func (p *Planner) WantedCheck() clock.Time {
+	if p.pending == 0 {
+		return -clock.Never
+	}
+	return p.wantedCheck
+}
+
+// likelyHidden is what a round allows for before its check, so that it seldom has to read everything again.
+func (p *Planner) likelyHidden() time.Duration {
+	if p.checked.At == clock.Never {
+		return p.confirmed.Hidden
+	}
+	return min(2*p.checked.Hidden+time.Millisecond, evidence.Slack)
+}
+
+// awaitCheck follows each choice of an instant.
+func (p *Planner) awaitCheck(r *round) {
+	r.checkFrom, r.unchecked = r.instant.At, p.checked.At != clock.Never
+	for _, w := range r.waiters {
+		r.checkFrom = max(r.checkFrom, w.arrived)
+	}
+	p.wantedCheck = max(p.wantedCheck, r.checkFrom)
+}
+
+func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.At >= r.checkFrom }
+
+// takeCheck reports whether a round's check has just come.
+func (p *Planner) takeCheck(now clock.Time, r *round) bool {
+	if !p.checkHasCome(r) {
+		return false
+	}
+	if r.unchecked = false; p.checked.Hidden > r.instant.Hidden {
+		r.instant.Hidden = p.checked.Hidden
+		for i := range r.groups {
+			r.groups[i].planned = 0
+			p.readAll(now, r, &r.groups[i])
+		}
+	}
+	return true
+}
+
+// refuseUnchecked gives the limits to the waiters that are out of time.
+func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
+	r.dropWaiters(func(w *waiter) {
+		if now >= w.replyBy && now < w.replyBy.Add(w.Overtime) {
+			p.fallBack(w, w.question.AtLimits(api.TooSlow, p.Stretched()), now)
+			w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, now
+		} else if now >= w.replyBy {
+			p.refuseUnsampled(now, w)
+		}
+	})
+}
