@@ -46,3 +46,21 @@ In the other, a master elsewhere asked for register 100 just before, the serial 
 A reply names no address, and a serial server need not pass one master's requests to another, so the bytes and their times are the same. Whatever answers the first
 is wrong in the second, and that holds for any number of repeats. A reply that nobody asked for does show a stranger, and has the station get in step again,
 but it cannot vouch for the replies before it. `known/second-master.case` shows it.
+
+## Several replies owed to an earlier process
+
+**Found by** reading the fix, as a lead. Three checks that were killed while a meter was slow, and then a station's start, gave 400 for 20.
+
+**Cause.** A new process took each unit to owe one reply. With three owed, the second passed for that of the read that gets in step, and the third for a value.
+No fixed allowance is enough, and no reply shows how many follow.
+
+**Fix.** The holder of the line's lock writes its backlog beside the lock before each request and after each reply (`modbusowed.go`), and the next holder goes on from it.
+`TestRestartWithSeveralRepliesOutstandingCrossesNone` tries every order of up to five.
+
+The lock was named by the address as written, so a host's name and its IP address made two masters of one machine. It is now named by what the address
+resolves to, which `TestTwoNamesOfASerialServerTakeTurns` shows.
+
+**Cost.** Two small writes a request, which are not synced, and a lookup of the name for each connection. A unit that ignores the other table is unknown
+for up to 8 times `--wait` after a restart that cut a read short, as after any lost reply.
+
+**Rejected.** Waiting `--wait` after each change of holder would cost 5 s at every turn of a check.

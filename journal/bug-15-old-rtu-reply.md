@@ -28,8 +28,10 @@ Requests that are in no doubt still carry 0, and so does the one after a numbere
 **Fix.** If that is the only doubt, the station is owed nothing, and a confirmation and a termination that bear its number suffice.
 `TestRTUThatSharesItsInterrogationsIsReadAtOnce` shows it, and `TestOldDataThatAConfirmationOvertakesIsNotTaken` that a new connection is as strict as before.
 
-**Left as it is.** Such an RTU that sends data with the cause "interrogated" less than a second apart is never read. On a new connection those frames
-cannot be told from the ones that it repeats from before an outage, which have the same cause and originator, and which a confirmation may overtake.
+**Cyclic data.** Such an RTU that sent data with the cause "interrogated" less than a second apart was never silent, and so never read. A termination
+follows its own data, so once a reply with data has ended under the station's number, all that was owed has come. Frames after that no longer restart the wait.
+That reply is still discarded, since old data may lie inside it. `TestRTUWithCyclicInterrogationDataIsRead` shows it.
+An RTU that gives the number back nowhere must still fall silent: its cyclic frames are byte for byte the slow rest of an old reply.
 
 ## A late reply with no number cannot be told
 
@@ -37,3 +39,14 @@ The station asks at 0, 6 and 12 s, and replies with originator 0 come at 7 and 1
 In the other it takes 7 s, and the reply at 13 s holds the value of 6 s. The bytes and their times are the same until 19 s, and a longer silence only moves
 the pair to a longer delay. Time tags do not help, since interrogated values have none and an RTU's clock is often unset. So some bound on delay must be trusted, and `--wait` is that bound.
 `known/rtu-numbers-no-reply.case` shows it.
+
+## An RTU that numbers its replies was one behind
+
+**Found by** the control of the case above. With every reply 7 s late, a value of 8 s was given at 15 s as one second old, although the RTU gave the numbers back.
+
+**Cause.** After a numbered request fails, the next has no number, in case that was the trouble. Silence then ended the doubt, and that request's late reply passed for the next one's.
+
+**Fix.** Once a number has come back in data, however late, each request in doubt has one, and silence ends no doubt. That lasts for three replies without
+a number, so an RTU that is replaced by another kind is read again. `TestRTUThatNumbersItsRepliesIsNeverOneBehind` and `TestRTUThatStopsNumberingItsRepliesIsReadAgain` show it.
+
+**Cost.** Such a replacement loses up to two samples.

@@ -21,4 +21,16 @@ displaced for ever. Test frames tell the two apart. A short wait for every RTU b
 
 Fuzzing the frames found that an interrogation's mirror with a data cause was gathered as data. It could only have made a point at address 0 unknown.
 
+## A suspended check kept the line
+
+**Found by** reading the fix. A check that was stopped with Ctrl-Z during its turn kept the lock, and the station read nothing on that line until it went on.
+
+**Fix.** The lock is a lease (`lease.go`). Its holder touches the file twice a second, and a station deletes one that has stood still for 2 s.
+A process sees that it still holds the lease before each serial request, after recording that request as owed, and again before it believes a reply.
+`TestSuspendedCheckLosesItsTurn` and `TestProcessThatLostItsTurnAsksAgain` show it.
+
+**Rejected.** Catching SIGTSTP would miss SIGSTOP and a frozen container.
+
+**Cost.** The station still loses 2 s. A check of an earlier release touches nothing, so one of its turns that takes longer is cut short.
+
 **Not wholly fixed.** Later runs of the case of the slow heartbeat failed in some starts and held in others, which points to the phase at which the station starts. It has not been traced.

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -115,6 +116,12 @@ func allUnknown(request *source.Request, cause error) []Reading {
 
 type dialer interface {
 	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+type netDialer struct {
+	*net.Dialer
+	*net.Resolver
 }
 
 // Network is the devices of one process. Its stations share it, because they may share a gateway.
@@ -136,7 +143,7 @@ func NewNetwork(o Options) *Network {
 	o.Wait = cmp.Or(o.Wait, DefaultWait)
 	// Keep-alives would be billed on a cellular link, and the next read finds a dead connection anyway.
 	return &Network{
-		options: o, dialer: &net.Dialer{KeepAlive: -1}, lines: map[source.Line]*line{},
+		options: o, dialer: netDialer{&net.Dialer{KeepAlive: -1}, net.DefaultResolver}, lines: map[source.Line]*line{},
 		twins: twins{byOrigin: map[source.Origin][]*claim{}},
 	}
 }
@@ -180,13 +187,14 @@ func (n *Network) newLine(to source.Line) *line {
 	var lock *lineLock
 	switch to := to.(type) {
 	case source.Gateway:
-		if p = newModbus(n, to); to.RTU {
-			lock = newLineLock(n.options, to.Address)
+		if to.RTU {
+			lock = newLineLock(n, to.Address)
 		}
+		p = newModbus(n, to, lock)
 	case source.Endpoint:
 		p = newOPCUA(n, to)
 	case source.Outstation:
-		p, lock = newOutstation(n, to), newLineLock(n.options, to.Address)
+		p, lock = newOutstation(n, to), newLineLock(n, to.Address)
 	default:
 		panic("a line of no known protocol")
 	}

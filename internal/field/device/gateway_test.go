@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 // gateway plays the habits of real Modbus gateways, on a fake clock. It serves one request at a time, and like
 // the worst of them, gives each reply to whichever connection is the newest.
 type gateway struct {
+	oneHost
 	network *Network
 	rtu     bool
 	// toAll gives each reply to every connection instead.
@@ -31,6 +33,13 @@ type gateway struct {
 	// unsent stands for the socket buffer of each of conns.
 	unsent  []chan []byte
 	queries []query
+}
+
+// oneHost gives every name one address.
+type oneHost struct{}
+
+func (oneHost) LookupNetIP(context.Context, string, string) ([]netip.Addr, error) {
+	return []netip.Addr{netip.IPv6Loopback()}, nil
 }
 
 type query struct {

@@ -49,6 +49,7 @@ func newOutstation(n *Network, o source.Outstation) *outstation {
 		doubts: rtuDoubts{shared: map[subject]bool{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
+			awaited: map[uint8]asdu.CommonAddr{}, trusted: map[asdu.CommonAddr]int{},
 		},
 	}
 }

@@ -187,7 +187,7 @@ func TestIdleRTULinkCarriesNothing(t *testing.T) {
 	n := s.readers[0].network
 	// STARTDT and its confirmation, the read, its reply, and the acknowledgement.
 	testtool.Eventually(t, "the read is counted", func() bool { return n.Traffic().Bytes == 6+6+15+20+6 })
-	if n.dialer.(*net.Dialer).KeepAlive >= 0 || rtuParams(DefaultWait, s.readers[0].line.protocol.(*outstation).guard.testAfter()).T3 != 0 {
+	if n.dialer.(netDialer).KeepAlive >= 0 || rtuParams(DefaultWait, s.readers[0].line.protocol.(*outstation).guard.testAfter()).T3 != 0 {
 		t.Error("keep-alives or test frames are on")
 	}
 }

@@ -15,12 +15,14 @@ import (
 	"github.com/otfabric/go-iec104/asdu"
 	"github.com/otfabric/go-iec104/server"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/lab/testtool"
 )
 
 // rtuGateway plays the habits of RTUs and their gateways, on a fake clock. It serves one request at a time,
 // and gives each reply to whichever connection is the newest.
 type rtuGateway struct {
+	oneHost
 	dir      string
 	accepted chan net.Conn
 	closed   chan struct{}
@@ -30,8 +32,9 @@ type rtuGateway struct {
 	// serve may sleep.
 	serve func(request *asdu.ASDU) []*asdu.ASDU
 	// admit may close a connection, or wrap it.
-	admit func(net.Conn) net.Conn
-	conns []net.Conn
+	admit  func(net.Conn) net.Conn
+	conns  []net.Conn
+	newest *server.Session
 }
 
 const rtuAddress = "rtu:2404"
@@ -42,9 +45,8 @@ func withRTUGateway(t *testing.T, test func(*testing.T, *rtuGateway)) {
 		g.close = sync.OnceFunc(func() { close(g.closed) })
 		g.serve = func(request *asdu.ASDU) []*asdu.ASDU { return replyTo(request, request.Originator, float(1, 7)) }
 		requests := make(chan *asdu.ASDU, 1000)
-		var newest *server.Session
 		outstation := testtool.MustGet(server.New(server.HandlerFunc(func(s *server.Session, request *asdu.ASDU) {
-			g.locked(func() { newest = s })
+			g.locked(func() { g.newest = s })
 			requests <- request
 		}), server.WithParams(apci.Params{W: 1})))
 		go func() { _ = outstation.Serve(g) }()
@@ -52,16 +54,20 @@ func withRTUGateway(t *testing.T, test func(*testing.T, *rtuGateway)) {
 			for request := range requests {
 				var serve func(*asdu.ASDU) []*asdu.ASDU
 				g.locked(func() { serve = g.serve })
-				for _, a := range serve(request) {
-					var s *server.Session
-					g.locked(func() { s = newest })
-					_ = s.Send(t.Context(), a)
-				}
+				g.send(t, serve(request)...)
 			}
 		}()
 		t.Cleanup(func() { _ = outstation.Close(); close(requests); time.Sleep(time.Hour) })
 		test(t, g)
 	})
+}
+
+func (g *rtuGateway) send(t *testing.T, frames ...*asdu.ASDU) {
+	for _, a := range frames {
+		var s *server.Session
+		g.locked(func() { s = g.newest })
+		_ = s.Send(t.Context(), a)
+	}
 }
 
 func (g *rtuGateway) locked(f func()) {
@@ -365,5 +371,66 @@ func TestOldDataThatAConfirmationOvertakesIsNotTaken(t *testing.T) {
 			return frames
 		}
 		expect(t, g.open(t, Options{}, "/1/1").read(), 100.0)
+	})
+}
+
+func TestRTUThatNumbersItsRepliesIsNeverOneBehind(t *testing.T) {
+	for _, ask := range []string{"read", "interrogation"} {
+		for _, late := range []time.Duration{7 * time.Second, 12 * time.Second, 17 * time.Second, 32 * time.Second} {
+			withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+				start := time.Now()
+				g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+					frames := replyTo(request, request.Originator, float(1, float32(time.Since(start).Milliseconds())))
+					if time.Since(start) > 3*time.Minute {
+						return frames
+					}
+					time.AfterFunc(late, func() { g.send(t, frames...) })
+					return nil
+				}
+				s := g.open(t, Options{}, "/1/1?ask="+ask).numberFrom(10)
+				for ; time.Since(start) < 5*time.Minute; time.Sleep(time.Second) {
+					reply := s.readers[0].Read(t.Context())
+					asked := time.Since(start) - reply.Answered.Sub(reply.Asked)
+					if r := reply.Readings[0]; r.Err == nil && r.Value < float64(asked.Milliseconds()) || r.Err != nil && asked > 4*time.Minute {
+						t.Fatalf("%s, %v late: a read at %v gave %v ms, %v", ask, late, asked, r.Value, r.Err)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestRTUThatStopsNumberingItsRepliesIsReadAgain(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		s := g.open(t, Options{}, "/1/1")
+		expect(t, s.read(), 7.0)
+		time.Sleep(2 * idleLimit)
+		g.locked(func() { g.serve = func(request *asdu.ASDU) []*asdu.ASDU { return replyTo(request, 0, float(1, 8)) } })
+		s.read()
+		s.read()
+		expect(t, s.read(), 8.0)
+	})
+}
+
+func TestRTUWithCyclicInterrogationDataIsRead(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		value, cycling := float32(900), sync.Once{}
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, value))
+			frames[1].Originator, value = 0, 100
+			cycling.Do(func() {
+				go func() {
+					for clock.Sleep(t.Context(), 700*time.Millisecond) {
+						g.send(t, asdu.New(asdu.CauseInterrogatedStation, 1, float(1, 100)))
+					}
+				}()
+			})
+			return frames
+		}
+		s := g.open(t, Options{}, "/1/1")
+		for range 10 {
+			expect(t, s.read(), 100.0)
+			time.Sleep(2 * time.Second)
+		}
 	})
 }

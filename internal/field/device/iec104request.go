@@ -32,6 +32,20 @@ type rtuDoubts struct {
 	own map[asdu.CommonAddr]uint8
 	// unnumbered is the RTUs whose last numbered request failed, perhaps for its number.
 	unnumbered map[asdu.CommonAddr]bool
+	// awaited has the numbers that have yet to come back in data. Once one has, its RTU's silence ends no doubt,
+	// and trusted counts the replies without a number that it takes to change that.
+	awaited map[uint8]asdu.CommonAddr
+	trusted map[asdu.CommonAddr]int
+}
+
+// trustedFor allows for the late replies to requests that had no number, and for an RTU that is replaced.
+const trustedFor = 3
+
+func (d *rtuDoubts) note(a *asdu.ASDU) {
+	if common, ours := d.awaited[a.Originator]; ours && common == a.CommonAddr && isData(a) {
+		delete(d.awaited, a.Originator)
+		d.trusted[common] = trustedFor
+	}
 }
 
 func (d *rtuDoubts) raise(s subject, silence time.Duration) {
@@ -43,12 +57,13 @@ func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
 	if silence = max(d.line, d.bySubject[s]); d.shared[s] {
 		silence = max(silence, repeatsWithin)
 	}
-	if silence == 0 || d.unnumbered[s.common] {
+	if silence == 0 || d.unnumbered[s.common] && d.trusted[s.common] == 0 {
 		return silence, 0
 	}
 	for d.number++; d.number == 0 || d.number == d.own[s.common]; {
 		d.number++
 	}
+	d.awaited[d.number] = s.common
 	return silence, d.number
 }
 
@@ -85,6 +100,10 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	case refused:
 		// A refusal can overtake old data, so it ends no doubt.
 		return nil, &iec104.NegativeError{ASDU: reply.last}
+	case !sure && o.doubts.trusted[common] > 0:
+		o.doubts.trusted[common]--
+		o.doubts.raise(s, max(silence, repeatsWithin))
+		return nil, errMayBeOld
 	}
 	o.doubts.end(s)
 	if !sure {
@@ -128,7 +147,12 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 				o.skip(a)
 				continue
 			}
-			reply.add(a)
+			o.doubts.note(a)
+			last := reply.last
+			// The RTU has ended our own reply, so all that it owed has come. What follows is cyclic, and may never pause.
+			if reply.add(a); last != nil && last == reply.last && number != 0 && reply.enclosedBy(number) && len(reply.data) > 0 {
+				continue
+			}
 		}
 		switch {
 		case reply.last == nil:
@@ -146,6 +170,7 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 
 // skip drops a frame that no open request asked for. More of its reply may follow.
 func (o *outstation) skip(a *asdu.ASDU) {
+	o.doubts.note(a)
 	s, _ := subjectOf(a)
 	if _, asked := o.doubts.bySubject[s]; asked && isData(a) {
 		o.doubts.shared[s] = true

@@ -113,6 +113,9 @@ func (l *line) exchange(request *source.Request, ask asker) (Reply, error) {
 		reply.Readings = allUnknown(request, errUnread)
 		err = l.attempt(ask, &reply)
 	}
+	if l.lock.lost() {
+		reply.Readings, err = allUnknown(request, errUnread), askAgain{error: errLineInUse}
+	}
 	if request.Kind == wire.Live {
 		coverSteps(request, reply.Readings)
 	}
@@ -142,6 +145,9 @@ func (l *line) attempt(ask asker, reply *Reply) (err error) {
 			l.hangUp()
 		}
 	}()
+	if l.lock.lost() {
+		return errLineInUse
+	}
 	if err := l.connect(); err != nil {
 		return err
 	}
@@ -157,6 +163,9 @@ func (l *line) connect() error {
 	defer cancel()
 	l.dialErr = l.protocol.connect(ctx)
 	l.connected, l.dialedAt = l.dialErr == nil, time.Now()
+	if l.lock != nil {
+		l.lock.placed = false
+	}
 	return l.dialErr
 }
 

@@ -1,26 +1,24 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"time"
-
-	"github.com/gofrs/flock"
 
 	"halden.example/bracket/internal/durable"
 )
 
-const (
-	lockPoll = 10 * time.Millisecond
-	// visitorMark begins the name of a process that has Options.Visitor.
-	visitorMark = "visitor-"
-)
+// visitorMark begins the name of a process that has Options.Visitor.
+const visitorMark = "visitor-"
 
 var errLineInUse = errors.New("another process on this machine, such as bracket check, is using its line")
 
@@ -32,25 +30,44 @@ type sharedProtocol interface {
 }
 
 // lineLock has the processes that share a device folder take turns on a line, one request at a time.
+// So do the lines of one process that reach one device by different names.
 type lineLock struct {
+	network *Network
+	address string
 	// A process holds queue while it waits for held, so that a busy holder cannot take two turns in a row.
 	// The file of held names its last holder.
-	queue, held *flock.Flock
+	queue, held lease
 	name        string
 	used        bool
+	// placed says that the files are named by what the address has resolved to since the last connection was made.
+	placed bool
 }
 
 // newLineLock returns nil if there is no device folder.
-func newLineLock(o Options, address string) *lineLock {
-	if o.Dir == "" {
+func newLineLock(n *Network, address string) *lineLock {
+	if n.options.Dir == "" {
 		return nil
 	}
-	path := filepath.Join(o.Dir, "lines", url.QueryEscape(address))
-	l := &lineLock{queue: flock.New(path + ".queue"), held: flock.New(path), name: rand.Text()}
-	if o.Visitor {
+	l := &lineLock{network: n, address: address, name: rand.Text()}
+	if n.options.Visitor {
 		l.name = visitorMark + l.name
 	}
 	return l
+}
+
+func (l *lineLock) place(ctx context.Context) error {
+	host, port, _ := net.SplitHostPort(l.address)
+	ips, err := l.network.dialer.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return err
+	}
+	for i, ip := range ips {
+		ips[i] = ip.Unmap()
+	}
+	address := net.JoinHostPort(slices.MinFunc(ips, netip.Addr.Compare).String(), strings.TrimLeft(port, "0"))
+	path := filepath.Join(l.network.options.Dir, "lines", url.QueryEscape(address))
+	l.queue, l.held = newLease(path+".queue"), newLease(path)
+	return nil
 }
 
 // take returns the name of another process that has held the lock since this one did, or "".
@@ -60,12 +77,12 @@ func (l *lineLock) take(ctx context.Context) (other string, err error) {
 			return "", err
 		}
 	}
-	for _, lock := range []*flock.Flock{l.queue, l.held} {
-		if _, err = lock.TryLockContext(ctx, lockPoll); err != nil {
-			break
-		}
+	// A visitor can wait, and a station of an earlier release would not notice its loss.
+	evict := !l.network.options.Visitor
+	if err = l.queue.take(ctx, evict); err == nil {
+		err = l.held.take(ctx, evict)
+		l.queue.give()
 	}
-	err = errors.Join(err, l.queue.Unlock())
 	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return "", errLineInUse
 	}
@@ -77,11 +94,15 @@ func (l *lineLock) take(ctx context.Context) (other string, err error) {
 		return "", err
 	}
 	if l.used {
-		other = string(last)
+		// The file is new after an eviction.
+		other = cmp.Or(string(last), visitorMark)
 	}
 	l.used = true
 	return other, os.WriteFile(l.held.Path(), []byte(l.name), 0o600)
 }
+
+// lost reports whether another process has taken the line in the middle of this one's turn.
+func (l *lineLock) lost() bool { return l != nil && l.held.Flock != nil && l.held.lost() }
 
 // share takes the line's lock, if it has one, and returns what gives it back.
 func (l *line) share() (release func(), err error) {
@@ -90,11 +111,16 @@ func (l *line) share() (release func(), err error) {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, 3*l.connectWithin)
 	defer cancel()
+	if !l.connected || !l.lock.placed {
+		if err := l.lock.place(ctx); err != nil && !l.connected {
+			return func() {}, err
+		}
+		l.lock.placed = true
+	}
 	other, err := l.lock.take(ctx)
-	release = func() { _ = l.lock.held.Unlock() }
 	switch {
 	case errors.Is(err, errLineInUse):
-		return release, err
+		return l.lock.held.give, err
 	case err != nil && !l.lockFailed:
 		slog.Warn("a check and a station cannot take turns on this line, so run only one of them, or mend --device-dir", "cause", err)
 	}
@@ -103,5 +129,5 @@ func (l *line) share() (release func(), err error) {
 	if other != "" && l.protocol.(sharedProtocol).follow(visit) {
 		l.hangUp()
 	}
-	return release, nil
+	return l.lock.held.give, nil
 }

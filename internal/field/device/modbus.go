@@ -32,13 +32,16 @@ type modbus struct {
 	backlog   *backlog
 	inherited bool
 	ignored   map[uint8]*ignoredReads
+	// lock is the line's, or nil.
+	lock         *lineLock
+	recordFailed bool
 
 	conn net.Conn
 	in   *bufio.Reader
 	// sent and heard say whether this connection has carried a request, and a reply.
 	sent, heard bool
 	// answeredAt is when this connection was made, or last gave the reply that was waited for.
-	answeredAt time.Time
+	answeredAt, connectedAt time.Time
 }
 
 type block struct {
@@ -46,8 +49,8 @@ type block struct {
 	span  source.Span
 }
 
-func newModbus(n *Network, gateway source.Gateway) *modbus {
-	m := &modbus{network: n, gateway: gateway, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
+func newModbus(n *Network, gateway source.Gateway, lock *lineLock) *modbus {
+	m := &modbus{network: n, gateway: gateway, lock: lock, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
 	if gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
 		m.ignored = map[uint8]*ignoredReads{}
@@ -63,7 +66,8 @@ func (m *modbus) connect(ctx context.Context) (err error) {
 	if m.backlog != nil {
 		// Otherwise the kernel would go on trying to deliver a closed connection's requests.
 		m.conn.(countedConn).abortOnClose()
-		m.backlog.pathWasClear(time.Now())
+		m.connectedAt = time.Now()
+		m.backlog.pathWasClear(m.connectedAt)
 	}
 	return nil
 }
@@ -145,6 +149,10 @@ func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
 	}
 	if m.backlog != nil {
 		m.backlog.sent(request)
+		if err := m.record(); err != nil {
+			return frame{}, err
+		}
+		defer func() { _ = m.record() }() // The line sees for itself whether its turn was lost.
 	}
 	if _, err := m.conn.Write(m.framing.encode(&request)); err != nil {
 		return frame{}, err

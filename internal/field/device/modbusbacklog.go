@@ -30,7 +30,7 @@ type debt struct {
 
 func (d debt) strangers() bool { return d.request.pdu == nil }
 
-// suspectAll is for a line that another process, or an earlier run of this one, may just have used.
+// suspectAll allows for a process that left no record of what it is owed.
 func (b *backlog) suspectAll() {
 	b.strangersUntil, b.inherited = time.Now().Add(b.wait), map[uint8]bool{}
 }

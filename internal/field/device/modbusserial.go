@@ -54,7 +54,7 @@ func (m *modbus) getInStep(id uint8, table source.Table, address int) error {
 	}
 	if m.inherited {
 		m.inherited = false
-		m.backlog.suspectAll()
+		m.inherit()
 	}
 	var err error
 	for reads := 0; ; reads++ {
