@@ -49,3 +49,10 @@ The link is version 8. A lone server that hears no process no longer widens by `
 `TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without the fix, and so did 40 of the 100 seeds of `TestPromisesHoldWhileALoneServersClockStandsStill`.
 
 What no rule can find is a stop of the witness together with the server, as when the quickest process runs on the same paused machine.
+
+## `sampled_after` as a field machine wakes
+
+The checker excused every sample that had lasted longer than its period. Without the excuse the random seeds still passed, but a directed scene did not:
+the servers had restarted while the field machine was suspended. They then had no bound on its clock from before the stop, and dated the sample in hand as if
+the clock had run. A sample that began before a server's first frame from its station is now of unknown age to that server.
+`TestSampledAfterTakesNoSampleFromBeforeAFieldMachineStoodStill` shows it, and the excuse is gone from the checker.

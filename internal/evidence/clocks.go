@@ -17,6 +17,8 @@ type stationClock struct {
 	// sampling joins all round trips since jumpedAt. It replaced earlier if one contradicted that. last is the latest alone.
 	sampling, earlier, last clock.Relation
 	jumpedAt                clock.Time
+	// first is the reading in the first of all. The clock may have stood still for any time before it.
+	first clock.Time
 	// ceilings is the upper bounds that later frames have lowered, highest and oldest first.
 	ceilings [3]ceiling
 }
@@ -52,6 +54,9 @@ func (c *stationClock) bounds(at clock.Time) (earliest, latest clock.Time) {
 
 // firstRead is the earliest that the clock gave a reading, which was at ran unless it has stood still since.
 func (c *stationClock) firstRead(reading, ran clock.Time) clock.Time {
+	if reading <= c.first {
+		return -clock.Never
+	}
 	first := ran
 	if then, _ := c.earlier.Ours(reading); ran < c.jumpedAt && c.earlier.Known() {
 		first = min(first, then)
@@ -95,6 +100,9 @@ func (s *Store) observe(now clock.Time, station int32, left Moment, sampling clo
 	gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling)
 	if gained != 0 || !before.Known() {
 		state.earlier = before
+	}
+	if !before.Known() {
+		state.first = sampling
 	}
 	state.last = clock.Relation{}
 	state.last.Observe(left.Earliest, left.Latest, sampling)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/lab/workload"
 )
 
 // hearing judges the trials that can share one sweep.
@@ -149,13 +148,6 @@ func (h hearing) try(in *instantSearch, now time.Duration) bool {
 	return reached == holdsAll
 }
 
-// isOlder reports whether the sample that is current now was taken before a time, as far as its own clock can show.
-// One that lasted longer than its period was on a machine that stood still, and does not know its age.
-func isOlder(truth *workload.Series, period, now, than time.Duration) bool {
-	k := truth.SampleAt(now, period)
-	return max(truth.TakenAt(k, period), truth.TakenAt(k+1, period)-period-clockDrift(period)) < than
-}
-
 func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection) {
 	test := in.question.test
 	for i, t := range h.tracks {
@@ -177,7 +169,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 			return nothingHolds, objection{e.Sensor, at(now)}
 		}
 		// What it says of this sensor must also be true of a sample that was taken after the query was sent.
-		older := in.Request.SampledAfter == "now" && isOlder(truth, spec.Period, now, in.Sent-h.ClockError)
+		older := in.Request.SampledAfter == "now" && truth.TakenAt(truth.SampleAt(now, spec.Period), spec.Period) < in.Sent-h.ClockError
 		if older && (e.Low > spec.Limits.Lo || e.High < spec.Limits.Hi) {
 			return nothingHolds, objection{e.Sensor + ", which had taken no new sample,", at(now)}
 		}

@@ -55,3 +55,21 @@ func TestStationThatStoodStillBrieflyIsNotJoinedToOthersAtAnotherInstant(t *test
 var exactSum = api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 1000}
 
 func wobbling(sample int) float64 { return float64(sample * 7 % 97) }
+
+// The checks at the end of the scene find a sample from before the query.
+func TestSampledAfterTakesNoSampleFromBeforeAFieldMachineStoodStill(t *testing.T) {
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 5000, SampledAfter: "now", Explain: true}
+	for _, forgets := range []bool{false, true} {
+		for _, stop := range []float64{0.3, 2, 6} {
+			s := newScene(t, meter{id: "a", station: "s", reads: counting})
+			s.keepAsking("sum(load)", 0, 4, api.Answer)
+			s.RunUntil(5100 * time.Millisecond)
+			if s.strike(stop, workload.Fault{Kind: SuspendField}); forgets {
+				s.strike(0.1, workload.Fault{Kind: workload.Blackout})
+			}
+			if s.askThroughout(stop, request); s.askThroughout(1, request) > 0 {
+				t.Errorf("after a stop of %g s, it is still refused", stop)
+			}
+		}
+	}
+}
