@@ -27,4 +27,6 @@ at different points among the frames, and would then disagree about a digest for
 The first woke, won the tie by its key half the time, and had never been told that it was displaced. A process that asks for a station now gets a number well above any welcome
 that is on its way to the holder, and a process that has lost the station gets none. `TestNewcomerOutranksAWelcomeThatTheHolderHasYetToRead` shows it.
 
-**Left.** A new copy reads its devices just before its snapshot displaces the old one. If the old one has a read acknowledged in those few milliseconds, answers go back by as much.
+**The last window.** A new copy read its devices just before its snapshot displaced the old one, so a later read of the old one could still be acknowledged.
+A station of real devices that starts, or reads afresh, now leaves them alone until its first order, which shows that its snapshot has been applied.
+Its first samples come one round trip later. `TestNewStationReadsItsDevicesOnlyOnceItHasDisplacedAnyRival` shows it.

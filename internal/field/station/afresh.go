@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -23,7 +24,10 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 	doubted := s.displaced
 	if list := o.SensorList; list != nil {
 		doubted = doubted || len(s.members) > 0 && list.Roster > s.roster+1
-		h.Driver.Enrol(index, list.Sensors, s.enrol(list, sampling, true))
+		kept := s.enrol(list, sampling, true)
+		if s.idle = s.idle || !s.welcomed && s.readsDevices(); !s.idle {
+			h.Driver.Enrol(index, list.Sensors, kept)
+		}
 	}
 	if doubted {
 		h.readAfresh(index, sampling)
@@ -32,7 +36,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 }
 
 // readAfresh is for a station whose sensors another process may have spoken for. Each process takes its own samples of
-// real devices, and nothing orders those of two, so it may offer only what it reads from now on.
+// real devices, and nothing orders those of two, so it may offer only what it reads once it has the station.
 // A sensor that takes its own samples has the same for every process.
 func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s := &h.stations[index]
@@ -40,10 +44,25 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 		return
 	}
 	old := s.members
-	h.Driver.Enrol(index, s.sensorList, s.enrol(&wire.SensorList{Digest: s.digest, Roster: s.roster, Sensors: s.sensorList}, sampling, false))
+	s.enrol(&wire.SensorList{Digest: s.digest, Roster: s.roster, Sensors: s.sensorList}, sampling, false)
+	h.Driver.Enrol(index, nil, nil)
+	s.idle = true
 	for i := range old {
+		s.members[i].unansweredSince = old[i].unansweredSince
 		if old[i].outOfRange != nil { // The limits stay in doubt until a reading is inside them.
 			s.members[i].bad, s.members[i].outOfRange = true, old[i].outOfRange
 		}
+	}
+}
+
+func (s *station) readsDevices() bool {
+	return slices.ContainsFunc(s.sensorList, func(spec wire.Spec) bool { return spec.Source != "" })
+}
+
+// beginReading is for a station that has had an order. So its snapshot has been applied, and no rival's frame will be.
+func (h *Host) beginReading(index int) {
+	if s := &h.stations[index]; s.idle && s.welcomed {
+		s.idle = false
+		h.Driver.Enrol(index, s.sensorList, slices.Repeat([]int{-1}, len(s.sensorList)))
 	}
 }

@@ -45,7 +45,10 @@ func TestRealSensorsAreReadAfreshWhenAnotherProcessMayHaveSpokenForThem(t *testi
 		y.pass(gatherFor + time.Millisecond)
 		frames := y.frames()
 		snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]
-		if driver.any != c.afresh || (len(snapshot.Promises) == 0) != c.afresh {
+		if driver.any {
+			t.Errorf("%s: it read its devices while a rival could still be heard", name)
+		}
+		if y.Receive(y.now, y.inUse, &wire.Down{Generation: y.generation, Server: y.inUse + 1, Serving: true, Orders: []wire.Order{{Station: "s", Ack: snapshot.Seq}}}); driver.any != c.afresh || (len(snapshot.Promises) == 0) != c.afresh {
 			t.Errorf("%s: read afresh is %v, and the snapshot is %+v", name, driver.any, snapshot)
 		}
 	}
@@ -66,5 +69,34 @@ func TestUnlistedStationAsksAgainAboveItsLastIncarnation(t *testing.T) {
 		if frames := y.frames(); len(frames) == 0 || !frames[0].Hello || frames[0].Incarnation != firstIncarnation {
 			t.Errorf("after %+v it sent %+v", orders, frames)
 		}
+	}
+}
+
+func TestNewStationReadsItsDevicesOnlyOnceItHasDisplacedAnyRival(t *testing.T) {
+	y := newYard()
+	driver := &rereads{yard: y}
+	y.Driver = driver
+	y.Restart(y.now, 0)
+	y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "a", Period: time.Second, Source: "modbus://a"}}}})
+	if y.pass(time.Millisecond); driver.any {
+		t.Error("it read before its snapshot was applied")
+	}
+	if y.order(wire.Order{Ack: y.stations[0].sent}); !driver.any {
+		t.Error("it never read")
+	}
+}
+
+func TestDeadDeviceStaysSilentWhenTheServersHaveForgottenAll(t *testing.T) {
+	y := newYard()
+	y.stations[0].local = true
+	y.Unanswered(y.now, 0, 1, 1)
+	y.now, y.sent = y.now.Add(9*time.Second), nil
+	newer := status(0)
+	newer.Generation++
+	y.Receive(y.now, 0, newer)
+	y.pass(gatherFor + time.Millisecond)
+	frames := y.frames()
+	if snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]; snapshot.Health[1].SilentFor < 9*time.Second {
+		t.Errorf("the snapshot has %+v", snapshot.Health)
 	}
 }

@@ -168,6 +168,9 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 		if s.local && h.waits.patience() > slowLink {
 			s.carry(true)
 		}
+		if !o.Resync && !o.Resend {
+			h.beginReading(index)
+		}
 		h.noteTurns(index, sampling)
 		s.obey(o, sampling, func(c *wire.Command) { h.Driver.Command(index, c) })
 	}

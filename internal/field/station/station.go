@@ -26,6 +26,8 @@ type station struct {
 	incarnation uint64
 	// A station that is not welcomed sends only hellos.
 	welcomed, displaced bool
+	// idle says that the driver has none of its sensors, since a rival's later read could still be applied.
+	idle bool
 	// spent says that a sensor has run out of report numbers. They begin again with the next incarnation.
 	spent          bool
 	digest, roster uint64
@@ -116,7 +118,7 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 	s.standingOrder(o, sampling)
 	for i := range o.Commands {
 		c := o.Commands[i]
-		if int(c.Sensor) >= len(s.members) {
+		if int(c.Sensor) >= len(s.members) || s.idle {
 			continue
 		}
 		m := &s.members[c.Sensor]
