@@ -9,3 +9,22 @@ And a station told of silence only in a frame that it sent for another reason.
 A read with no reply now leaves the sensor overdue from when it was first due. A station looks for overdue sensors every 2 s or so, and speaks when one
 has been so for 4.5 s, so that servers know by the time that it is unreachable. `TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked` shows both.
 It costs one frame for each fault, and one for each recovery.
+
+## Three things restarted the count
+
+The second check of the record found the first, and new seeds of the simulation the last.
+
+- **A station's restart.** Its snapshot said that nothing was silent, since it had only just begun to listen. Servers now keep a sensor's silence until
+  a station has heard that sensor, and ask the new start twice a second until it has said either. `TestSilenceOutlastsARestartOfTheStationUntilTheSensorIsHeard`.
+- **A restart of all servers.** The station then reads afresh, and forgot with its samples since when a device had given no reply. `TestDeadDeviceStaysSilentWhenTheServersHaveForgottenAll`.
+- **A copy between servers.** It left out when the station last spoke. The new server counted its on-demand sensors later than the others did, and went on widening
+  them by their rates after they should have stood at their limits. `TestCopyOfASilentStationDoesNotRestartItsSilence`.
+
+## What cannot be told
+
+When all servers restart and a station is not heard, nothing is left that knows for how long it has been away. It is overdue from their start.
+
+A *simulated* station can be cut off or down while the rest of its process goes on. If nobody asks about it, that looks exactly like health, for any time:
+23 s was seen. It is overdue from the first request that it leaves unanswered. A real station has no link but its process's, whose pings show a loss.
+A heartbeat from each idle station would cost a third of streaming on `lone`. Dating the silence from its last frame would call a healthy, idle station
+unreachable whenever its first reply is late, which was bug 43.

@@ -72,12 +72,15 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		if v, limits := health.OutOfRange, s.Sensors[first+int32(health.Sensor)].Limits; v != nil {
 			stretch(first+int32(health.Sensor), limits, *v, current)
 		}
+		toldSilent := health.SilentFor > 0
 		if health.Lag > 0 {
 			s.Sensors[first+int32(health.Sensor)].Heard = true
 		} else {
-			// A station that has just started would never correct a lag that its last start reported.
+			// A station that has just started would never correct a lag that its last start reported. Nor has it ended a silence.
 			health.Lag = s.Inventory.Sensors[first+int32(health.Sensor)].Latency / 2
+			health.SilentFor = max(health.SilentFor, arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince))
 		}
+		s.Sensors[first+int32(health.Sensor)].silenceInherited = !toldSilent && health.SilentFor > 0
 		if arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince) >= Overdue {
 			s.changed(station)
 		}

@@ -17,8 +17,8 @@ type Extract struct {
 	Name                     string
 	Incarnation, Seq, Digest uint64
 	Process                  ProcessExtract
-	// OwedFor is zero unless the station owes a reply.
-	OwedFor time.Duration
+	// OwedFor is zero unless the station owes a reply. QuietFor is the time since its last frame.
+	OwedFor, QuietFor time.Duration
 
 	// Sensors is empty unless the store had the evidence of all frames that it had seen.
 	Sensors []SensorExtract
@@ -72,7 +72,7 @@ func (s *Store) Export(at clock.Time, c *Cursor) Extract {
 
 func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 	own := &s.Inventory.Stations[station]
-	x.Vouched, x.Sensors = s.Stations[station].Vouched, x.Sensors[:0]
+	x.Vouched, x.QuietFor, x.Sensors = s.Stations[station].Vouched, max(0, at.Sub(s.Stations[station].SpokeAt)), x.Sensors[:0]
 	x.Earliest, x.Latest, x.Timed = s.SamplingClock(station, Instant{At: at})
 	for i := own.First; i < own.End; i++ {
 		sensor := &s.Sensors[i]
@@ -123,7 +123,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 // restore is for a station that stands at its limits.
 func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
-	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest
+	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed && at.Earliest >= at.TrustedFrom {
 		s.observe(now, station, Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, -clock.Never}, x.Earliest)
 	}

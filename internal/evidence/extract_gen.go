@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Seq)
@@ -22,6 +22,7 @@ func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.OwedFor)
+	o = msgp.AppendDuration(o, z.QuietFor)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sensors)))
 	for za0001 := range z.Sensors {
 		o, err = z.Sensors[za0001].MarshalMsg(o)
@@ -45,8 +46,8 @@ func (z *Extract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 11 {
-		err = msgp.ArrayError{Wanted: 11, Got: zb0001}
+	if zb0001 != 12 {
+		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
 		return
 	}
 	z.Name, bts, err = msgp.ReadStringBytes(bts)
@@ -77,6 +78,11 @@ func (z *Extract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.OwedFor, bts, err = msgp.ReadDurationBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "OwedFor")
+		return
+	}
+	z.QuietFor, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "QuietFor")
 		return
 	}
 	var zb0002 uint32
@@ -135,7 +141,7 @@ func (z *Extract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Extract) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Process.Msgsize() + msgp.DurationSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Process.Msgsize() + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Sensors {
 		s += z.Sensors[za0001].Msgsize()
 	}

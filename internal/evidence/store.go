@@ -89,6 +89,8 @@ type state struct {
 	Lag time.Duration
 	// SilentSince is clock.Never unless the station has reported the sensor silent.
 	SilentSince clock.Time
+	// silenceInherited says that it was an earlier start of the station that did.
+	silenceInherited bool
 	// Heard says that the sensor has taken a sample, and so would have reported one outside its limits.
 	Heard bool
 	// offered is the number of the offer.

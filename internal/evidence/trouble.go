@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -83,4 +84,15 @@ func (s *Store) Lost(now clock.Time, station int32) bool {
 	}
 	at, since := s.SilentAt(station)
 	return now >= at && now.Sub(since) >= Overdue
+}
+
+// InheritsSilence reports whether some sensor counts as silent only on the word of an earlier start of its station.
+func (s *Store) InheritsSilence(station int32) bool {
+	state := &s.Stations[station]
+	for _, b := range s.SampleGroups[state.FirstSampleGroup:state.EndSampleGroup] {
+		if b.Troubled && slices.ContainsFunc(s.Sensors[b.First:b.End], func(sensor Sensor) bool { return sensor.silenceInherited }) {
+			return true
+		}
+	}
+	return false
 }

@@ -41,3 +41,20 @@ func TestEarlierSamplesStayStretchedWhenASensorIsBackWithinItsLimits(t *testing.
 	b.expect(unrated, midway(10), 60, 60)
 	b.expect(unrated, midway(11), 0, 100)
 }
+
+func TestSilenceOutlastsARestartOfTheStationUntilTheSensorIsHeard(t *testing.T) {
+	b := newBench(t)
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: Overdue}}})
+	b.hear(11, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}, {Sensor: unrated}}})
+	if sensors := b.Trouble(midway(11)).Sensors; !sensors[rated].Unreachable || sensors[unrated].Unreachable || !b.InheritsSilence(0) {
+		t.Errorf("after the restart: %+v", sensors)
+	}
+	b.hear(12, wire.Frame{Health: []wire.Health{{Sensor: rated, SilentFor: time.Second}}})
+	if !b.Trouble(midway(12)).Sensors[rated].Unreachable || b.InheritsSilence(0) {
+		t.Error("the new start's shorter silence replaced the longer")
+	}
+	b.hear(13, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond}}})
+	if b.Trouble(midway(13)).Sensors[rated].Unreachable {
+		t.Error("it is still listed once it is back")
+	}
+}

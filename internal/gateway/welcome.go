@@ -129,6 +129,8 @@ func (g *Gateway) mendStations(now clock.Time) {
 		case !s.Synced:
 			g.requests.Snapshots = append(g.requests.Snapshots, i)
 			g.AskSnapshot(now, i)
+		case g.Holds(i) && g.store.InheritsSilence(i):
+			g.orderFor(i).VouchNow = true // The station knows nothing of that, and so would not tell of a recovery unasked.
 		case asking && s.OwedSince != clock.Never && now.Sub(s.AskedAt) >= askAgain && g.Holds(i):
 			g.orderFor(i).VouchNow = true
 		}

@@ -195,7 +195,7 @@ func (m *member) recovered(sampling clock.Time) bool {
 // health returns the sensor's health, and whether it differs enough from what the server was last told.
 func (m *member) health(index int, sampling clock.Time, always bool) (wire.Health, bool) {
 	silentFor := m.silentFor(sampling)
-	moved := (m.lag - m.toldLag).Abs() > m.toldLag/4+lagFloor
+	moved := (m.lag-m.toldLag).Abs() > m.toldLag/4+lagFloor || m.toldLag == 0 && m.lag > 0
 	if !always && !moved && m.toldSilent == (silentFor > 0) {
 		return wire.Health{}, false
 	}

@@ -100,6 +100,13 @@ func TestSampleFromBeforeAClockStoodStillKeepsItsAge(t *testing.T) {
 	}
 }
 
+// In this seed a server copies the evidence of a station with on-demand sensors that has been down for 5 s.
+func TestCopyOfASilentStationDoesNotRestartItsSilence(t *testing.T) {
+	if _, err := survive(OnDemandSeeds+500160, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second strings.Builder
