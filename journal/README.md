@@ -197,6 +197,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
+- [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

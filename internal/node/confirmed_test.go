@@ -88,3 +88,20 @@ func TestFieldLeavesAServerThatLacksTheInventory(t *testing.T) {
 		t.Errorf("server %d cannot tell the station of new sensors, and the stations are at %v", gateway, at)
 	}
 }
+
+// Server 1 hears nothing of 3, and so does not wait for it. Then 3 stops hearing 2, just as that builds the inventory.
+func TestNoServerConfirmsAnInventoryThatAnotherHasLeft(t *testing.T) {
+	g := newRig(t, 1)
+	g.lose = func(from, to int, _ *Message) bool { return from+to == 4 }
+	g.pass(time.Second)
+	g.lose = func(from, to int, _ *Message) bool { return from+to == 4 || to == 3 }
+	g.buildSecond(1, 2)
+	for range time.Second / rigTick {
+		if g.pass(rigTick); g.servers[1].Grid.Version == 2 && g.servers[2].ConfirmsInventory(g.now) {
+			t.Fatalf("at %v server 3 confirms the old inventory", g.now)
+		}
+	}
+	if g.servers[0].Grid.Version != 2 {
+		t.Error("the majority has not moved on")
+	}
+}

@@ -11,11 +11,16 @@ import (
 // That server then answers nothing until it has.
 const buildPatience = 5 * time.Second
 
+// followPatience is how long it waits once a peer wants it, which may not hear that server. By then the server has been told of it,
+// or has stopped taking its own for the newest.
+const followPatience = 400 * time.Millisecond
+
 // inventories is versions of the inventory. One is used only once a majority wants it, and a barrier waits for it as for a
 // position. So no server answers from an older inventory than another has.
 type inventories struct {
 	built, wanted, using uint64
-	builtAt              clock.Time
+	// followAt is when to want a version that a peer does, although another has not built it.
+	builtAt, followAt clock.Time
 }
 
 func wantedIn(b *Beat) uint64 { return b.Wanted }
@@ -41,6 +46,11 @@ func (r *Replica) HasNewestInventory(now clock.Time) bool {
 	return r.Live() && r.InTouch(now, 2*SuspectAfter) && max(r.built, r.wanted) <= r.using && !slices.ContainsFunc(r.peers, ahead)
 }
 
+// awaitsBuild reports whether some server that is running has yet to build a version.
+func (r *Replica) awaitsBuild(now clock.Time, version uint64) bool {
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.Built < version })
+}
+
 func (r *Replica) agreeOnInventory(now clock.Time) {
 	wanted := r.wanted
 	for _, p := range r.peers {
@@ -48,13 +58,17 @@ func (r *Replica) agreeOnInventory(now clock.Time) {
 			wanted = max(wanted, p.latest.Wanted)
 		}
 	}
+	if wanted == r.wanted {
+		r.followAt = clock.Never
+	} else if r.followAt = min(r.followAt, now.Add(followPatience)); now < r.followAt && r.awaitsBuild(now, wanted) {
+		return
+	}
 	if r.built > wanted {
-		building := func(p *peer) bool { return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.Built < r.built }
-		if !slices.ContainsFunc(r.peers, building) || now.Sub(r.builtAt) > buildPatience {
+		if !r.awaitsBuild(now, r.built) || now.Sub(r.builtAt) > buildPatience {
 			wanted = max(wanted, min(r.built, r.agreed(r.lists, r.built, func(b *Beat) uint64 { return b.Built })))
 		}
 	}
 	if wanted > r.wanted {
-		r.wanted, r.news = wanted, r.news+1
+		r.wanted, r.followAt, r.news = wanted, clock.Never, r.news+1
 	}
 }

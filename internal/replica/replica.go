@@ -67,7 +67,7 @@ func New(m Members, inventory uint64, out Outputs) *Replica {
 		clocks:      clocks{trustedFrom: -clock.Never},
 		members:     members{lists: []List{m.Founders}},
 		barriers:    barriers{confirmed: -clock.Never},
-		inventories: inventories{built: inventory, wanted: inventory, using: inventory},
+		inventories: inventories{built: inventory, wanted: inventory, using: inventory, followAt: clock.Never},
 	}
 	r.Configure(m)
 	return r
