@@ -173,6 +173,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
+- [An edit of one sensor refused queries about the rest of its station](bug-45-an-edit-refuses-its-neighbours.md)
 - [Refusals that were looser than the evidence, or blamed the wrong sensors](bug-46-loose-refusals.md)
 - [The console showed old things as current, cut lists silently, and named the wrong cause](bug-47-console.md)
 - [The station did not log why a sensor was unknown](bug-48-cause-never-logged.md)

@@ -123,6 +123,7 @@ func (s *Store) Import(now clock.Time, at Moment, x *Extract, to Listener) {
 // restore is for a station that stands at its limits.
 func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+	state.beforeEdit = nil
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed && at.Earliest >= at.TrustedFrom {
 		s.observe(now, station, Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest, -clock.Never}, x.Earliest)

@@ -164,6 +164,8 @@ type Station struct {
 	*Cursor
 	Link
 	stationClock
+	// beforeEdit is nil unless the station has yet to send a snapshot of its new sensors.
+	beforeEdit *beforeEdit
 	// WantedDigest is that of its sensors in the inventory.
 	WantedDigest uint64
 	// Cheapest is the lowest cost of any of its sensors, and so the least that a vouch costs.

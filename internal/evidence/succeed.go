@@ -38,10 +38,14 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 }
 
 func (s *Store) inheritStation(now clock.Time, last *Store, old *Station, sampleGroups []int32) {
-	if old.station < 0 || old.Digest != s.Stations[old.station].WantedDigest {
+	if old.station < 0 {
 		return
 	}
 	state := &s.Stations[old.station]
+	if old.Digest != state.WantedDigest {
+		s.setAside(last, old)
+		return
+	}
 	state.Synced, state.Link, state.Vouched = true, old.Link, old.Vouched
 	state.stationClock = old.stationClock
 	for b := range state.EndSampleGroup - state.FirstSampleGroup {

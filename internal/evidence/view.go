@@ -63,6 +63,7 @@ func (s *Store) ClockLost(d time.Duration) {
 		} else {
 			*c = stationClock{jumpedAt: -clock.Never}
 		}
+		s.Stations[i].beforeEdit = nil
 		s.upset(int32(i))
 	}
 }

@@ -91,7 +91,7 @@ var bugs = []bug{
 	},
 	{
 		"a new inventory keeps the evidence of sensors that it has changed",
-		[]edit{{"evidence/succeed.go", " || old.Digest != s.Stations[old.station].WantedDigest", ""}},
+		[]edit{{"evidence/succeed.go", "old.Digest != state.WantedDigest", "false"}},
 		test("evidence", "TestNewInventoryKeepsEvidenceUnlessTheStationsSensorsHaveChanged"),
 	},
 	{

@@ -1,0 +1,43 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+)
+
+// A new sample just then may still be refused, since its probe must wait for the station's snapshot.
+func TestEditOfOneSensorRefusesNothingAboutItsNeighbour(t *testing.T) {
+	for name, reads := range map[string]func(int) float64{"steady": steady(10), "moving": wobbling} {
+		s := newScene(t, meter{id: "a", station: "s", reads: reads}, meter{id: "b", station: "s", reads: steady(20), declare: func(row *inventory.Sensor) { row.Quantity = "level" }})
+		s.Weather.Reach = 20 * time.Millisecond
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(1), DeadlineMs: 150}
+		s.askThroughout(5, request)
+		var tickets []uint64
+		for second := range 16 {
+			s.RunUntil(time.Duration(8+second)*time.Second + 200*time.Millisecond)
+			for i := range 71 {
+				if tickets = append(tickets, s.Send(1+i%s.Servers, request)); i == 40 {
+					s.edit(func(row *inventory.Sensor) {
+						if row.ID == "b" {
+							row.Limits.Hi++
+						}
+					})
+				}
+				s.wait(0.006)
+			}
+		}
+		s.wait(1)
+		var refused []time.Duration
+		for _, ticket := range tickets {
+			if r := s.Record(ticket); r.Reply.Status != api.Answer {
+				refused = append(refused, r.Sent)
+			}
+		}
+		if len(refused) > 0 {
+			t.Errorf("%s: %d were refused, at %v", name, len(refused), refused)
+		}
+	}
+}
