@@ -257,6 +257,21 @@ func TestBadAndOutOfRangeReadings(t *testing.T) {
 	}
 }
 
+// c reads 400 from second 10, and badly from second 20. It is cut off from second 22.
+func TestStretchMustOutlastBadReadings(t *testing.T) {
+	named := func(r *Record) { r.Reply.OutOfRange = []string{"c"} }
+	for _, sentMs := range []int{20100, 30100} {
+		for high, dropped := range map[float64]int{161: 1, 461: 0} {
+			run := smallRun(t, asked(sentMs, "sum(load)", 5, 61, high, refused(api.Unreachable), named))
+			run.Truth[2].Values = slices.Concat(slices.Repeat([]float64{30}, 10), slices.Repeat([]float64{400}, 10), []float64{math.NaN()})
+			run.Faults = []workload.Fault{{At: 22 * time.Second, For: time.Minute, Kind: workload.Cut, Sensors: []string{"c"}}}
+			if result := Judge(run); result.Dropped != dropped || result.Broken() != dropped {
+				t.Errorf("up to %g at %d ms:\n%s", high, sentMs, result)
+			}
+		}
+	}
+}
+
 func TestOptionsOfAQueryAreJudged(t *testing.T) {
 	aged := func(ageMs int64) func(*Record) {
 		return func(r *Record) { r.Request.SampledAfter, r.Reply.SampleAgeMs = "now", ageMs }

@@ -57,6 +57,8 @@ func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 			if next.most = spells[last].most; !spells[last].outside {
 				spells[last].until = next.until
 				continue
+			} else if j.wasTold(int32(sensor), spells[last].period) {
+				next.least = spells[last].least
 			}
 		}
 		if last < 0 || spells[last].until != next.from || spells[last].outside != next.outside || (spells[last].most.low < limits.low) != (next.most.low < limits.low) {
@@ -67,6 +69,18 @@ func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 		s.until, s.least, s.most = next.until, s.least.either(next.least), s.most.hull(next.most)
 	}
 	return spells
+}
+
+// wasTold reports whether a spell ended with time enough, and no fault in the way, for the servers to know of it.
+func (j *judge) wasTold(sensor int32, spell period) bool {
+	end := j.faults.widened(spell.until-j.Inventory.Sensors[sensor].Latency-recovery, spell.until)
+	return spell.from <= end.from && !j.faults.excuses(end.from, end.until) && !j.struck(sensor, end)
+}
+
+func (j *judge) struck(sensor int32, during period) bool {
+	return slices.ContainsFunc(j.faults.field, func(f fieldFault) bool {
+		return f.struck[sensor] && (period{f.from, f.until + j.Inventory.Sensors[sensor].Period}).touches(during)
+	})
 }
 
 // holdUnread gives an on-demand sensor's bad samples the last good value, since nobody need have read them.
@@ -108,15 +122,14 @@ func (h hearing) knownSpoiled(in *instantSearch, t *track) (known []bound) {
 	for _, place := range t.spoiled {
 		sensor := t.sensors[place]
 		lately := h.faults.widened(in.Sent-h.Inventory.Sensors[sensor].Latency-recovery, in.Received)
-		struck := func(f fieldFault) bool {
-			return f.struck[sensor] && (period{f.from, f.until + h.Inventory.Sensors[sensor].Period}).touches(lately)
-		}
 		for _, s := range h.spells[sensor] {
 			told := lately
 			if !s.outside && !math.IsInf(h.Inventory.Sensors[sensor].MaxRate, 1) {
 				told.from -= rateTrusted // A sensor that holds no promise tells nobody, and its rate stands in meanwhile.
 			}
-			if s.covers(told) && h.Inventory.Sensors[sensor].Read != inventory.OnDemand && !slices.ContainsFunc(h.faults.field, struck) {
+			// A stretch that the servers have heard of stands throughout the bad readings that follow, whatever is cut.
+			stands := !s.outside && s.least != t.limits[place] && s.covers(h.faults.widened(in.Sent, in.Received))
+			if h.Inventory.Sensors[sensor].Read != inventory.OnDemand && (stands || s.covers(told) && !h.struck(sensor, lately)) {
 				known = append(known, bound{place, s.least})
 			}
 		}
