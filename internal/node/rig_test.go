@@ -26,7 +26,7 @@ const (
 
 // rig is three nodes and one field process, with the registry played by the test. A message takes one tick.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	now     clock.Time
 	catalog *query.Catalog
 	members Members
@@ -38,6 +38,9 @@ type rig struct {
 	// delay, unless it is nil, gives the time that such a message takes beyond its tick.
 	delay     func(from, to int, m *Message) time.Duration
 	snapshots int
+	// tapUp and tapDown, unless they are nil, see the field's messages.
+	tapUp   func(*wire.Up)
+	tapDown func(*wire.Down)
 }
 
 type rigServer struct {
@@ -49,7 +52,7 @@ type rigServer struct {
 	reportedLost []string
 }
 
-func newRig(t *testing.T, stations int) *rig {
+func newRig(t testing.TB, stations int) *rig {
 	var csv strings.Builder
 	csv.WriteString("id,station,quantity,min,max,period_ms,latency_ms\n")
 	for i := range stations * perStation {
@@ -146,6 +149,9 @@ func (g *rig) later(server int, do func(*rigServer)) {
 func (g *rig) Redial(int) {}
 
 func (g *rig) Send(link int, up *wire.Up) {
+	if g.tapUp != nil {
+		g.tapUp(up)
+	}
 	for i := range up.Frames {
 		if up.Frames[i].Snapshot {
 			g.snapshots++
@@ -173,6 +179,9 @@ func (s *rigServer) ToPeer(server int, m *Message) {
 }
 
 func (s *rigServer) ToField(_ uint64, d *wire.Down) {
+	if s.tapDown != nil {
+		s.tapDown(d)
+	}
 	s.later(s.Self, func(*rigServer) { s.field.Receive(s.rig.now, s.Self-1, d) })
 }
 
