@@ -181,6 +181,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Repeating a change did not always tell whether it was confirmed](bug-48-repeat-to-learn-confirmation.md)
 - [`up` served an earlier run's larger grid](bug-48-up-on-a-smaller-grid.md)
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
+- [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)

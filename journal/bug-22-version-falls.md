@@ -17,3 +17,6 @@ A field process's false claim now multiplies the epoch's lead over the founding,
 **Tried on paper.** Keeping the seconds in the low bits leaves 20 bits for the epoch, too few for a clock. Adding them to the epoch lets a server whose clock is ahead raise `version` above the next generation's.
 
 **Left.** With the disks lost, the clocks behind, and a restarted field process heard first, nothing can tell.
+
+That cannot be mended. The servers are then in exactly the state of a first start: empty disks, a clock that they cannot check, and a field that knows of no
+earlier generation. A process that does know may be cut off for any time, and to wait for every station would let one dead station stop a new cluster for good.

@@ -86,10 +86,12 @@ func (m *member) choosePromise(carries bool) {
 }
 
 // putInRow reports whether a row can say all that a report does, and if so sees to it that one will.
-// A row reaches only one sample back. On a slow link a question about an older one is over by now.
+// A row reaches only one sample back from when it leaves, and it may wait for its vouch. On a slow link
+// a question about an older one is over by now.
 func (s *station) putInRow(m *member, r *wire.Report, slow bool) bool {
 	news := m.bad || m.outOfRange != nil || m.rateBroken != r.RateBroken
-	if !s.carries || !m.run.Live() || news || !r.Pushed && m.probedFrom < r.Sample-1 && !slow {
+	tooOld := m.probedFrom < r.Sample-1 || s.patience > m.period
+	if !s.carries || !m.run.Live() || news || !r.Pushed && tooOld && !slow {
 		return false
 	}
 	if m.seq == 0 {

@@ -119,9 +119,9 @@ func TestASeedAlwaysGivesTheSameRun(t *testing.T) {
 }
 
 // In the first seed a second copy starts after periods with no read. In the second a sensor returns from a long silence.
-// In the third a row answers a probe for a sample that had been vouched for.
+// In the third a row answers a probe for a sample that had been vouched for. In the fourth one would wait for several samples.
 func TestLateReadSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{LateReadSeeds + 1100, LateReadSeeds + 1267, LateReadSeeds + 2010} {
+	for _, seed := range []uint64{LateReadSeeds + 1100, LateReadSeeds + 1267, LateReadSeeds + 2010, LateReadSeeds + 20947} {
 		if _, err := survive(seed, nil); err != nil {
 			t.Error(err)
 		}
