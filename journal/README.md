@@ -158,18 +158,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A server's trouble was called the caller's mistake](bug-35-trouble-called-a-mistake.md)
 - [A forked Python worker could hang, or send its token to a revoked server](bug-36-forked-workers.md)
 - [Extremes and counts escaped a token's budget](bug-37-budget-escaped-by-extremes.md)
+- [One party's connections closed everyone else's](bug-37-connections-closed-for-a-flood.md)
 - [One token's downloads made everyone's queries late](bug-37-downloads-outside-the-shares.md)
 - [Idle connections kept field processes out](bug-37-idle-field-connections.md)
 - [One caller's many connections made others late](bug-37-many-connections.md)
-- [One party's connections closed everyone else's](bug-37-connections-closed-for-a-flood.md)
 - [Healthy devices went unread](bug-38-healthy-devices-unread.md)
 - [On a slow line each new probe put off the last](bug-38-probe-put-off.md)
 - [A station kept or retook an RTU that it should have left to the SCADA](bug-39-rtu-kept-from-its-scada.md)
 - [Gaps in credentials](bug-40-gaps-in-credentials.md)
 - [A dead meter was never counted as unreachable](bug-41-silent-sensors-not-counted.md)
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
-- [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
+- [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
@@ -190,12 +190,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Bug 56: one slow disk kept a sound majority down](bug-56-a-slow-disk-at-a-founding.md)
 - [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
+- [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
+- [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)

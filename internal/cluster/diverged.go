@@ -66,7 +66,7 @@ func (s *Server) needless(path string) bool {
 func (s *Server) salvage(path string) bool {
 	log, err := readLogFile(path, s.options.Self)
 	if err == nil && s.options.Salvage != nil {
-		err = s.options.Salvage(path, func(reader LogReader) { replay(log, reader) })
+		err = s.options.Salvage(path, append(log.history().Supersedes, log.identity()), func(reader LogReader) { replay(log, reader) })
 	}
 	if err != nil {
 		s.options.Log.Warn("a log that was set aside cannot be salvaged yet", "file", path, "cause", err)

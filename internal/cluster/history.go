@@ -71,6 +71,16 @@ func (h *history) supersede(clusters []string) {
 	h.Supersedes = h.Supersedes[max(0, len(h.Supersedes)-maxSuperseded):]
 }
 
+// Unnamed stands for the cluster that wrote a backup before backups had names in them.
+const Unnamed = "unnamed"
+
+// isNamed reports whether a backup or a history that has these names may speak of this disk's cluster.
+// One that may be Unnamed is older than its history, and has not itself taken the place of such a cluster.
+func (a *summary) isNamed(names ...string) bool {
+	return slices.Contains(names, a.Cluster) ||
+		slices.Contains(names, Unnamed) && a.History.Since > 0 && !slices.Contains(a.History.Supersedes, Unnamed)
+}
+
 // last is zero if there has been no change.
 func (h *history) last() position {
 	if len(h.Runs) == 0 {

@@ -75,13 +75,13 @@ func (m *Member) strangersHeard() []int {
 // Any other stranger may be a spare on which a backup was tried out, or the last machine of a retired cluster, and counts only while it is heard.
 func (m *Member) heed(server int, stranger *summary, leads bool) {
 	own := m.ownSummary()
-	restored, listed := slices.Contains(stranger.History.Supersedes, own.Cluster), slices.Contains(stranger.Servers, m.config.Self)
+	restored, listed := own.isNamed(stranger.History.Supersedes...), slices.Contains(stranger.Servers, m.config.Self)
 	// A server that founded alone did so only because it could not hear the cluster that lists it.
 	premature := own.History.Untried && own.isOneOf(stranger)
 	// A group that was founded without that server would not have been, had it heard this in time.
 	unproven := !m.hasLeader() || m.currentMemberList()[server].Vacant
 	switch {
-	case stranger.Barred || slices.Contains(own.History.Supersedes, stranger.Cluster):
+	case stranger.Barred || stranger.isNamed(own.History.Supersedes...):
 	case leads && listed && (restored || premature):
 		m.leaveSeat()
 		m.bar(barSuperseded)
@@ -98,7 +98,7 @@ func (m *Member) heed(server int, stranger *summary, leads bool) {
 // Restore is Propose for the change that restores a backup which names these clusters.
 // They are superseded if and only if it is made, and their servers stop when they hear of that.
 func (m *Member) Restore(data []byte, clusters []string, done func(error)) {
-	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return cluster == m.stored.identity() })
+	others := slices.DeleteFunc(slices.Clone(clusters), func(cluster string) bool { return m.ownSummary().isNamed(cluster) })
 	m.enqueue(&proposal{kind: entryRestored, data: data, supersedes: strings.Join(others, " "), done: done})
 }
 

@@ -285,11 +285,27 @@ func TestServerThatFoundedAloneStopsWhenItsClusterCalls(t *testing.T) {
 func TestDisksFromBeforeARestoreStopServing(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.change(w.leader(), true)
+	expectLostDisksToStop(w, w.leader().member.Status().Cluster)
+}
+
+func TestUpgradedDisksStopAfterARestoreOfAnEarlierReleasesBackup(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.change(w.leader(), true)
+	forEach(w, func(h *host) { h.kill(); h.disk.Crash(); upgradeFormat2(&h.disk.stored) })
+	forEach(w, (*host).start)
+	w.settle(5 * time.Second)
+	// Its own old backup must not make it look like the cluster that took its place.
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{Unnamed}, done) }))
+	w.change(w.leader(), true)
+	expectLostDisksToStop(w, Unnamed)
+}
+
+func expectLostDisksToStop(w *world, nameInBackup string) {
 	lost, identity := copyDisks(w.hosts...), w.leader().member.Status().Cluster
 	forEach(w, func(h *host) { h.kill(); h.disk, h.clockError = NewMemDisk(), -time.Hour })
 	forEach(w, (*host).start)
 	w.settle(time.Second)
-	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{identity}, done) }))
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Restore(nil, []string{nameInBackup}, done) }))
 	w.change(w.leader(), true)
 	restored := copyDisks(w.hosts...)
 	putBack(lost, w.hosts[:2]...)

@@ -33,8 +33,8 @@ type Options struct {
 	State   StateMachine // called on one other goroutine, and may be slow
 	// Preview, if set, is given the disk's log before any peer is heard. That may be old, or end in entries that are not committed.
 	Preview LogReader
-	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes.
-	Salvage func(path string, replay func(LogReader)) error
+	// Salvage, if set, is given each log that has been set aside because the cluster lacks some of its changes, and the names for a backup of it.
+	Salvage func(path string, clusters []string, replay func(LogReader)) error
 	// Covers, if set, reports whether State has all that is in such a log. It is asked of one from before logs had histories, which is then deleted.
 	Covers func(replay func(LogReader)) bool
 	Log    *slog.Logger

@@ -9,6 +9,7 @@ import (
 
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/httpapi"
+	"halden.example/bracket/internal/server/registry"
 )
 
 // copyDisk returns a function that puts the stopped server's disk back to what it is now.
@@ -56,7 +57,10 @@ func TestLateDiskKeepsItsChangesAsideAndItsRevocationsInForce(t *testing.T) {
 	testtool.Eventually(t, "the log is reported", func() bool { return strings.Contains(s.status(1).Conflict, "diverged-") })
 	backups := testtool.MustGet(filepath.Glob(filepath.Join(s.configs[1].Data, "raft", "diverged-*.json")))
 	if len(backups) != 1 || !strings.Contains(string(testtool.MustGet(os.ReadFile(backups[0]))), "only-here") {
-		t.Errorf("the backups are %q", backups)
+		t.Fatalf("the backups are %q", backups)
+	}
+	if saved := testtool.MustGet(registry.ReadBackup(testtool.MustGet(os.ReadFile(backups[0])))); len(saved.Clusters) != 1 {
+		t.Errorf("the backup names the clusters %q, so a restore would not stop their disks", saved.Clusters)
 	}
 }
 

@@ -172,6 +172,24 @@ func TestOldExportUndoesNoEditThatPutThingsBack(t *testing.T) {
 	}
 }
 
+func TestOlderBackupDoesNotUndoARestore(t *testing.T) {
+	lost := newSite(t, 1, false)
+	var older, latest string
+	lost.do(1, "PATCH /v1/inventory", "id,max\na,20\nb,20\n", nil)
+	lost.do(1, "GET /v1/backup", "", &older)
+	lost.do(1, "PATCH /v1/inventory", "id,max\na,10\n", nil)
+	lost.do(1, "GET /v1/backup", "", &latest)
+
+	s := newSite(t, 1, false)
+	s.do(1, "PUT /v1/backup", latest, nil)
+	restored := s.export()
+	if err := s.callServer(s.admin, 1, "PUT /v1/backup", older, nil); codeOf(err) != "conflict" || s.export() != restored {
+		t.Errorf("got %v, and\n%s", err, s.export())
+	}
+	s.do(1, "PUT /v1/backup", latest, nil)
+	operator{s, s.admin}.applies(withMax(restored, "c", 20))
+}
+
 func TestRestoreUndoesNoEditUnasked(t *testing.T) {
 	s := newSite(t, 1, false)
 	var backup string

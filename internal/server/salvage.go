@@ -13,7 +13,7 @@ import (
 )
 
 // salvage takes a log that was set aside. Its revocations join the cluster's, and the rest is written beside it as a backup.
-func (g security) salvage(path string, replay func(cluster.LogReader)) error {
+func (g security) salvage(path string, clusters []string, replay func(cluster.LogReader)) error {
 	replay(registry.RevocationReader(g.revoke))
 	backupPath := strings.TrimSuffix(path, ".db") + ".json"
 	if _, err := os.Stat(backupPath); !errors.Is(err, fs.ErrNotExist) {
@@ -23,7 +23,7 @@ func (g security) salvage(path string, replay func(cluster.LogReader)) error {
 	if err != nil {
 		return err
 	}
-	backup, err := state.Backup(nil)
+	backup, err := state.Backup(clusters)
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,8 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		}
 		if r.Changes.Empty() {
 			change.Edit = nil
+		} else if !slices.Contains(saved.Clusters, h.Cluster.Status().Cluster) {
+			change.Edit = state.NewForeignRestore(call.Caller, r.Changes.Cells())
 		}
 		if err := r.restoreTokens(state, saved.Tokens, wanted, change); err != nil {
 			return nil, err

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -121,6 +122,9 @@ func ReadBackup(data []byte) (*Backup, error) {
 		if sum, _, err := b.sum(); err != nil || sum != b.Checksum {
 			return nil, errors.New("the backup does not match its checksum, so it has been damaged or edited: use another copy")
 		}
+	}
+	if b.Format < 3 {
+		b.Clusters = []string{cluster.Unnamed}
 	}
 	return &b, CheckTokens(b.Tokens)
 }

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -27,6 +28,8 @@ type Edit struct {
 	// Cells is what it changed, unless that was too much to list. It then counts as Everything.
 	Cells      []inventory.Edit
 	Everything bool
+	// Foreign says that it restored another cluster's backup, and so brought in edits that are not listed.
+	Foreign bool
 }
 
 // History is the edits since the first inventory, oldest first and with no gap. It is immutable.
@@ -42,6 +45,13 @@ func (s *State) NewEdit(by string, cells []inventory.Edit) *Edit {
 		return &Edit{By: by, Before: s.Inventory.Digest(), Everything: true}
 	}
 	return &Edit{By: by, Before: s.Inventory.Digest(), Cells: cells}
+}
+
+// NewForeignRestore is NewEdit for another cluster's backup, which counts even as the first inventory.
+func (s *State) NewForeignRestore(by string, cells []inventory.Edit) *Edit {
+	edit := cmp.Or(s.NewEdit(by, cells), &Edit{By: by, Before: s.Inventory.Digest()})
+	edit.Foreign = true
+	return edit
 }
 
 func countNames(cells []inventory.Edit) int {
@@ -123,8 +133,13 @@ func (s *State) sinceExport(from inventory.Stamp, cluster string) (History, erro
 	return h[first:], nil
 }
 
-// AllEdits is the history, after one edit that stands for any that were made before it was kept.
+// AllEdits is the history, after one edit that stands for any that were made before it was kept, or in another cluster.
 func (s *State) AllEdits() History {
+	for i, edit := range slices.Backward(s.History) {
+		if edit.Foreign {
+			return append(History{{Version: edit.Version, By: "others", Everything: true}}, s.History[i:]...)
+		}
+	}
 	unrecorded := s.InventoryVersion
 	if len(s.History) > 0 {
 		unrecorded = s.History[0].Version
