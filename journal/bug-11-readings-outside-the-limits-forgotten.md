@@ -23,6 +23,9 @@ others' 150. A station's word that a sensor was healthy ended an excursion, alth
 health took the stretch back to its older reading. All came from guessing which of two claims was later. Now they only ever widen, and only a value
 narrows the limits. A sensor that is stretched although its station finds nothing wrong is probed for one.
 
+The check of the core then found the same mistake in the station. It forgot an excursion at the next bad reading, so one that fell in an outage of its
+link was never told. It too now keeps it until a value, which `TestStationKeepsAnUnsentExcursionThroughBadReadings` shows.
+
 **Tests.** `TestOnlyAValueNarrowsAStretch`, `TestRememberedExcursionIsCheckedAlthoughNobodyAsks`, `TestAtLimitsHoldsReadingsOutsideThem`, `TestUnbegunRefusalHoldsAReadingOutsideTheLimits`, the three in
 `internal/lab/sim/chaos/excursions_test.go`, and `TestReadingOutsideTheLimitsOutlastsARestartWithNoField`.
 

@@ -153,7 +153,7 @@ type Health struct {
 	SilentFor  time.Duration
 	Bad        bool
 	RateBroken bool
-	// OutOfRange is the last reading that was reported, if that is outside the limits.
+	// OutOfRange is the last value that was reported, if that is outside the limits. A bad reading is no value.
 	OutOfRange *float64
 }
 

@@ -136,10 +136,14 @@ func (m *member) report(r *wire.Report, sampling clock.Time) {
 		m.follow(m.newest)
 	}
 	r.Promise, m.promiseChanged = m.promise, false
-	reading := r.Values[len(r.Values)-1]
-	m.bad, m.rateBroken, m.outOfRange = !m.limits.Contains(reading), r.RateBroken, nil
-	if m.limits.Stretch(reading) != m.limits {
-		m.outOfRange = new(reading)
+	m.bad, m.rateBroken = !m.limits.Contains(r.Values[len(r.Values)-1]), r.RateBroken
+	// Only a value ends an excursion, since the servers may have yet to hear of it.
+	for _, v := range r.Values {
+		if m.limits.Contains(v) {
+			m.outOfRange = nil
+		} else if m.limits.Stretch(v) != m.limits {
+			m.outOfRange = new(v)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -90,4 +91,20 @@ func TestExcursionThatEndedUnseenIsCheckedUnasked(t *testing.T) {
 			t.Errorf("server %d still has %v", server.number, known)
 		}
 	}
+}
+
+func TestStationKeepsAnUnsentExcursionThroughBadReadings(t *testing.T) {
+	hot := func(second int) float64 {
+		if second >= 9 {
+			return math.NaN()
+		}
+		return turns(50, 6, 150)(second)
+	}
+	s := newScene(t, meter{id: "hot", station: "s", reads: hot}, meter{id: "other", station: "s", reads: steady(30)})
+	s.keepAsking("sum(load)", 4, 4, api.Answer)
+	mend := s.sever([]route{{-1, 1}, {-1, 2}, {-1, 3}})
+	s.RunUntil(14 * time.Second)
+	mend()
+	s.RunUntil(18 * time.Second)
+	s.expectHotOnEveryServer()
 }
