@@ -48,6 +48,9 @@ The link is version 8. A lone server that hears no process no longer widens by `
 
 `TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without the fix, and so did 40 of the 100 seeds of `TestPromisesHoldWhileALoneServersClockStandsStill`.
 
+The attempt to break it found two needless refusals, both beside a second, distant process. A link that had been held up seemed slow for ten seconds more, and
+a request to the distant process held back those to the near one. `TestLoneServerReturnsToAQuickLinkThatWasHeldUp` and `TestFarProcessDoesNotHoldUpALoneServersCheck` show them.
+
 What no rule can find is a stop of the witness together with the server, as when the quickest process runs on the same paused machine.
 
 ## `sampled_after` as a field machine wakes

@@ -78,10 +78,14 @@ func (p *Process) expect(from clock.Time) {
 	p.AnswerDue = min(p.AnswerDue, from.Add(2*p.RoundTrip+Slack))
 }
 
-// learnTrip rises slowly and falls at once: one slow trip may be a stray, but a quick one proves that the link can be quick.
+// UsualTrip rises slowly and falls at once: one slow trip may be a stray, but a quick one proves that the link can be quick.
+func UsualTrip(usual, trip time.Duration) time.Duration {
+	usual = min(usual, 4*trip+Slack)
+	return usual + (min(trip, 2*usual+Slack)-usual)/4
+}
+
 func (p *Process) learnTrip(trip time.Duration) {
-	usual := min(p.RoundTrip-p.Gap, 4*trip+Slack)
-	p.RoundTrip = p.Gap + usual + (min(trip, 2*usual+Slack)-usual)/4
+	p.RoundTrip = p.Gap + UsualTrip(p.RoundTrip-p.Gap, trip)
 }
 
 func (p *Process) setGap(gap time.Duration) { p.RoundTrip, p.Gap = p.RoundTrip-p.Gap+gap, gap }

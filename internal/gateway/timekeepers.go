@@ -101,7 +101,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 		t.lostAt = now
 		g.out.LostTime(most)
 	}
-	k.heardAt, k.trip = arrived, k.trip+(trip-k.trip)/4
+	k.heardAt, k.trip = arrived, evidence.UsualTrip(k.trip, trip)
 	if k.since > t.covered {
 		return
 	}
@@ -143,8 +143,6 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 		case k.since > t.covered || g.byProcess[k.process] == nil || now.Sub(k.lateAt()) > giveUpAfter+k.trip:
 		case now >= k.lateAt():
 			late = append(late, k)
-		case k.owedSince != clock.Never && (k.askedAt >= wanted || now.Sub(k.askedAt) < k.trip/asksInFlight):
-			return true
 		default:
 			punctual = append(punctual, k)
 		}
@@ -154,6 +152,9 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 		chosen = slices.DeleteFunc(slices.Clone(late), func(k *keeper) bool { return now.Sub(k.askedAt) < k.trip+evidence.Slack })
 	}
 	slices.SortStableFunc(chosen, func(a, b *keeper) int { return cmp.Compare(a.trip, b.trip) })
+	if len(punctual) > 0 && chosen[0].owedSince != clock.Never && (chosen[0].askedAt >= wanted || now.Sub(chosen[0].askedAt) < chosen[0].trip/asksInFlight) {
+		return true
+	}
 	if t.asked == 0 || len(chosen) > 0 && chosen[0].owedSince == clock.Never && len(late) >= t.asked {
 		t.asked = max(1, 2*t.asked)
 	}

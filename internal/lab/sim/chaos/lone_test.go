@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/wire"
 )
 
 // The checks at the end of the scene find an old sample.
@@ -57,5 +58,47 @@ func TestLoneServerAnswersWhicheverOtherProcessesAreCutOff(t *testing.T) {
 		if refused := s.askThroughout(8, request); refused > 0 {
 			t.Errorf("%d were refused with only process %d left", refused, heard)
 		}
+	}
+}
+
+// nearAndFar has a lone server ask about the first of two processes. Messages from each are held back as the test says.
+func nearAndFar(t *testing.T, near func(scene) time.Duration, far time.Duration) (scene, api.Request) {
+	s := loneScene(t, 2, meter{id: "a", station: "a", reads: steady(20)}, meter{id: "b", station: "b", reads: steady(20)})
+	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+		if up.Process == s.processes[0].key {
+			return near(s)
+		}
+		return far
+	}
+	s.wait(20)
+	return s, api.Request{Query: `sum(load{station="a"})`, Accuracy: api.Within(10), DeadlineMs: 200}
+}
+
+func TestLoneServerReturnsToAQuickLinkThatWasHeldUp(t *testing.T) {
+	const from, until = 25 * time.Second, 29 * time.Second
+	s, request := nearAndFar(t, func(s scene) time.Duration {
+		if from < s.Now() && s.Now() < until {
+			return until - s.Now()
+		}
+		return 0
+	}, 200*time.Millisecond)
+	s.askThroughout(5, request)
+	for s.RunUntil(until + 3*time.Second); s.Now() < 40*time.Second; s.wait(1) {
+		if reply := s.request(request); reply.Status != api.Answer {
+			t.Fatalf("at %v: %+v", s.Now(), reply)
+		}
+	}
+}
+
+func TestFarProcessDoesNotHoldUpALoneServersCheck(t *testing.T) {
+	s, request := nearAndFar(t, func(s scene) time.Duration {
+		if s.chance(0.1) {
+			return 40 * time.Millisecond
+		}
+		return 0
+	}, 2500*time.Millisecond)
+	s.askThroughout(5, request)
+	if refused := s.askThroughout(26, request); refused > 2 {
+		t.Errorf("%d of 200 were refused", refused)
 	}
 }
