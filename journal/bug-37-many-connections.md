@@ -4,15 +4,21 @@
 
 **Cause.** Each connection has a goroutine, and a refusal costs about as much as an answer. With thousands runnable, everything waits behind them, and each refused connection asks again at once.
 
-**Partly fixed.** While goroutines wait 5 ms for a core, each refusal is charged to its caller, and once a credit of some thousands is spent the connection is left unread for that caller's debt, up to 2 s.
-The refusal itself is sent first. Test: `TestConnectionsOfAFloodAreHeldBackOnlyWhileCoresAreShort`.
+**First try.** While goroutines waited 5 ms for a core, a refused connection was left unread for its caller's debt, up to 2 s. That guessed at costs, and the flood came back whenever the lag had fallen.
+Charges of 150 µs, 500 µs and 2 ms did about equally well. A fixed bound on a token's queries in hand was rejected: 400 scripts with long deadlines rightly have thousands.
 
-| 6,000 connections offering 40,000 a second, for 8 s | bystander: asked, late, refused | the flood's answers a second |
-| --- | --- | --- |
-| before | 21, 18, 20 | 1,900 |
-| after, two runs | 51, 3, 7 and 45, 3, 5 | 9,400 and 9,600 |
+**Fix.** A turnstile takes its place. Each name may begin 16 POSTs for each core in a round, and each token twice that. A round ends when a goroutine that has slept 1 ms gets a core, so it is short while cores are free.
+The flood then queues in its own line, and not in Go's queue, which everyone shares. In the plain order of arrival nearly all of the flood was then refused, so a request that has waited for a third of its time or so gives way to newer ones, for up to 2 s.
 
-The machine was shared with other work. A bystander still suffers until the credit is spent, and again each time that the lag has fallen and the holds have ended.
+| two cores, TLS, 10 s | bystander before: asked, late, refused | after | flood's answers and late replies a second, before | after |
+| --- | --- | --- | --- | --- |
+| 6,000 connections offering 12,000 a second | 512, 7, 16 | 615, 0, 1 | 11,900 and 0 | 11,900 and 13 |
+| 15,000 | 340, 17, 54 | 550, 0, 3 | 14,300 and 310 | 11,100 and 1,050 |
+| 25,000 | 163, 67, 89 | 539, 1, 21 | 10,900 and 3,260 | 9,500 and 2,020 |
+| 8,000 to 9,000 offering 80,000 | 142, 64, 66 | 560, 4, 4 | 7,600 and 6,160 | 7,500 and 3,210 |
 
-**Tried.** A charge of 150 µs for each refusal changed little, and 2 ms did no better than 500 µs. A fixed bound on a token's queries in hand was rejected: 400 scripts with long deadlines rightly have thousands.
-Without the credit, an ordinary burst would make the next query on a held connection late, where it would have been refused on time.
+**Tests.** `TestAFloodMakesOnlyItsOwnExcessWait`, `TestConnectionsOfAFloodAreHeldBackOnlyWhileCoresAreShort`.
+
+**Cost.** A flood that is just at the server's limit gets a fifth fewer answers.
+
+**Left.** A bystander can be late in a flood's first half second, while every connection is read once. The flood's own excess is late, since it cannot even be refused at that rate.

@@ -82,15 +82,16 @@ type Config struct {
 // Handler serves the whole interface.
 type Handler struct {
 	Config
-	mux                  *http.ServeMux
-	metrics              *metrics
-	limiter, bulk, holds *share.Limiter
-	planned              *selections
-	lag                  lag
-	connections          *connections
-	unsettled            unsettled
-	ids                  replyIDs
-	operations           map[string]operation
+	mux           *http.ServeMux
+	metrics       *metrics
+	limiter, bulk *share.Limiter
+	turnstile     *share.Turnstile
+	planned       *selections
+	lag           lag
+	connections   *connections
+	unsettled     unsettled
+	ids           replyIDs
+	operations    map[string]operation
 
 	draining atomic.Bool
 	active   atomic.Int64
@@ -109,7 +110,7 @@ type Handler struct {
 
 // New returns a handler.
 func New(c Config) *Handler {
-	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, bulk: share.ForThisMachine(), holds: share.ForThisMachine(), planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1), trying: make(chan struct{}, 1)}
+	h := &Handler{Config: c, mux: http.NewServeMux(), limiter: c.Resolver.Limiter, bulk: share.ForThisMachine(), turnstile: share.TurnstileForThisMachine(), planned: newSelections(), connections: newConnections(), operations: map[string]operation{}, changing: make(chan struct{}, 1), trying: make(chan struct{}, 1)}
 	h.metrics, h.unsettled.byTicket = newMetrics(h), map[uint64]*activeQuery{}
 	h.ids.origin = randomOrigin(c.Self)
 

@@ -110,34 +110,38 @@ func TestQueriesThatTheEngineHasNoTimeForGetLaterOnesShedOnArrival(t *testing.T)
 
 func TestConnectionsOfAFloodAreHeldBackOnlyWhileCoresAreShort(t *testing.T) {
 	const shed = `{"query":"sum(load)","accuracy":1,"deadline_ms":200,"spent_ms":200,"client":%q}`
-	for _, lag := range []time.Duration{0, 4 * starvedAt} {
+	for _, short := range []bool{false, true} {
 		h, _ := newHandler(t, nil)
-		h.holds = share.NewLimiter(0.1, 1)
-		h.lag.sampling.Store(true)
-		h.lag.mean.Store(int64(lag))
 		inVirtualTime(t, func(t *testing.T) {
-			post := func(client string) time.Duration {
-				began, w := time.Now(), patientRecorder{httptest.NewRecorder()}
+			core := make(chan struct{})
+			if !short {
+				close(core)
+			}
+			h.turnstile = share.NewTurnstile(32, func() { <-core })
+			post := func(client string) {
+				w := patientRecorder{httptest.NewRecorder()}
 				h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/query", bytes.NewReader(fmt.Appendf(nil, shed, client))))
-				if w.Code != http.StatusOK || time.Since(began) > 0 && !w.Flushed {
-					t.Errorf("the refusal itself was held back, or is %s", w.Body)
+				if w.Code != http.StatusOK {
+					t.Errorf("the refusal is %s", w.Body)
 				}
-				return time.Since(began)
 			}
 			var flood sync.WaitGroup
-			var held atomic.Int64
+			var served atomic.Int64
 			for range 1000 {
 				flood.Go(func() {
-					if post("") > 0 {
-						held.Add(1)
-					}
+					post("")
+					served.Add(1)
 				})
 			}
 			synctest.Wait()
-			other := post("desk")
-			if flood.Wait(); other > 0 || lag == 0 && held.Load() > 0 || lag > 0 && (held.Load() < 500 || held.Load() > 700) {
-				t.Errorf("with a lag of %v, %d were held, and another caller for %v", lag, held.Load(), other)
+			post("desk") // The bubble would deadlock if this waited for a round.
+			if got := served.Load(); short && got != 32 || !short && got != 1000 {
+				t.Errorf("with cores short %v, %d of the flood were served before another caller", short, got)
 			}
+			if short {
+				close(core)
+			}
+			flood.Wait()
 		})
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/timetable"
 )
 
 func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
@@ -23,11 +25,9 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 	if q.request, err = decodeRequest(body); err != nil {
 		return err
 	}
-	if err := h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) }); err != nil {
-		return err
-	}
-	h.holdBack(w, r, q)
-	return nil
+	// A POST costs nearly as much to refuse as to answer, so shedding alone cannot keep a flood from making others late.
+	h.turnstile.Pass(share.Caller{Owner: who.Name, Name: q.request.Client}, q.sent.Add(timetable.ToResolve(&q.request)/2))
+	return h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 }
 
 // ask waits, and passes the reply's JSON to deliver before the deadline.

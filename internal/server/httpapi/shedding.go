@@ -3,42 +3,14 @@ package httpapi
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/record"
-	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/tagged"
 )
-
-const (
-	// A server whose goroutines wait for starvedAt is short of cores. Each refusal then costs its connection holdCost, for up to longestHold.
-	starvedAt, holdCost, longestHold = 5 * time.Millisecond, 500 * time.Microsecond, 2 * time.Second
-	// holdCredit lets a burst of some thousands pass, since a query that follows on a held connection is late.
-	holdCredit = 2 * time.Second
-)
-
-// holdBack leaves a connection unread after a refusal, for longer the more of them its caller is being sent. A POST costs nearly
-// as much to refuse as to answer, so thousands of connections that ask again at once would leave no time for anyone else.
-func (h *Handler) holdBack(w http.ResponseWriter, r *http.Request, q *activeQuery) {
-	if r.ProtoMajor != 1 || q.reply.Version != 0 || q.reply.Reason != api.Overloaded || h.lag.estimate() < starvedAt {
-		return
-	}
-	caller := q.work.Caller
-	if caller.Name == q.conn.name {
-		caller.Name = "" // Its number of connections must not buy it more turns.
-	}
-	wait, admitted := h.holds.Admit(clock.Now(), &share.Work{Caller: caller, Cost: holdCost}, holdCredit+longestHold)
-	if wait -= holdCredit; !admitted {
-		wait = longestHold
-	}
-	if wait > 0 && http.NewResponseController(w).Flush() == nil {
-		clock.Sleep(r.Context(), wait)
-	}
-}
 
 // refusalCacheBytes bounds what one stream keeps.
 const refusalCacheBytes = 1 << 20

@@ -1,0 +1,75 @@
+package share
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// Rounds of 5 ms pass 2,000 a second of one name's, and 4,000 of an owner's. 2,000 connections ask without a pause.
+func TestAFloodMakesOnlyItsOwnExcessWait(t *testing.T) {
+	const round, patience, length = 5 * time.Millisecond, 100 * time.Millisecond, 10 * time.Second
+	for name, c := range map[string]struct {
+		flooder func(int) Caller
+		other   Caller
+	}{
+		"another name":                         {func(int) Caller { return Caller{Owner: "scripts"} }, Caller{Owner: "scripts", Name: "trip"}},
+		"another token, beside invented names": {func(i int) Caller { return Caller{Owner: "scripts", Name: fmt.Sprint(i)} }, Caller{Owner: "desk"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
+			wait := func(c Caller) time.Duration {
+				asked := time.Now()
+				turnstile.Pass(c, clock.Now().Add(patience))
+				return time.Since(asked)
+			}
+			var flood sync.WaitGroup
+			var mu sync.Mutex
+			var passed, soon int
+			var longest time.Duration
+			for i := range 2000 {
+				flood.Go(func() {
+					for time.Since(began) < length {
+						waited := wait(c.flooder(i))
+						mu.Lock()
+						if passed, longest = passed+1, max(longest, waited); waited <= patience+round {
+							soon++
+						}
+						mu.Unlock()
+					}
+				})
+			}
+			for time.Since(began) < length {
+				time.Sleep(7 * time.Millisecond)
+				if waited := wait(c.other); waited > round {
+					t.Errorf("%s waited for %v", name, waited)
+				}
+			}
+			flood.Wait()
+			if passed > 45_000 || soon < passed/2 || longest > longestAside+2*time.Second {
+				t.Errorf("%s: %d of the flood passed, %d of them soon, and one after %v", name, passed, soon, longest)
+			}
+			if time.Sleep(3 * round); len(turnstile.lines) > 0 {
+				t.Errorf("%s: %d lines are left", name, len(turnstile.lines))
+			}
+		})
+	}
+}
+
+func TestACallerThatAsksOneAtATimeNeverWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turnstile := NewTurnstile(32, func() { time.Sleep(5 * time.Millisecond) })
+		for i := range 1000 {
+			asked := time.Now()
+			if turnstile.Pass(Caller{Owner: "desk"}, clock.Now()); time.Since(asked) > 0 {
+				t.Fatalf("request %d waited", i)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+	})
+}
