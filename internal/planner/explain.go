@@ -26,6 +26,11 @@ func (p *replier) explain() []api.Explanation {
 			var o status
 			if r.lane.term(sensor, have).Width() > 0 {
 				o = s.status(sensor, have, basis)
+			} else if have.Width() >= row.Limits.Width() {
+				// Its limits settle its part of a count, so it cannot be too slow. It may still be broken.
+				if o = s.status(sensor, have, basis); o.why == api.WhyTooSlow {
+					o = status{}
+				}
 			}
 			// Nothing is wrong with a sensor that has told both of the samples that may be current.
 			exact := have.Width() == 0 || o.prospect == spent && s.view.First != s.view.Last

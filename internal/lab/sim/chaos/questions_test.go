@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -118,6 +119,24 @@ func TestSensorOutOfServiceCountsAtItsLimitsUnlessItIsSkipped(t *testing.T) {
 	reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1), SkipOutOfService: true})
 	if reply.Status != api.Answer || reply.Sensors != 1 || !slices.Equal(reply.Skipped, []string{"out"}) {
 		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestExplanationNamesBrokenSensorsThatACountDoesNotNeed(t *testing.T) {
+	s := newScene(t, meter{id: "sound", station: "east", reads: steady(40)}, meter{id: "out", station: "east", reads: steady(5), outOfService: "repair"},
+		meter{id: "bad", station: "east", reads: steady(math.NaN())}, meter{id: "dead", station: "west", reads: steady(50)})
+	s.wait(0.3)
+	s.keepAsking("sum(load)", 1, 2, api.Refusal)
+	s.strike(100, workload.Fault{Kind: workload.Cut, Stations: []string{"west"}})
+	s.keepAsking("sum(load)", 1, 10, api.Refusal)
+	reply := s.request(api.Request{Query: "count(load > 500)", Accuracy: api.Within(0), Explain: true})
+	whys := map[string]api.Why{}
+	for _, x := range reply.Explain {
+		whys[x.Sensor] = x.Why
+	}
+	if reply.Status != api.Answer || whys["out"] != api.WhyOutOfService || whys["bad"] != api.WhyBadReading || whys["dead"] != api.WhySilent ||
+		whys["sound"] != api.WhyTightEnough && whys["sound"] != api.WhyExact {
+		t.Errorf("the %s explains %v", reply.Status, whys)
 	}
 }
 
