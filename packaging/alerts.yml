@@ -88,15 +88,20 @@ groups:
           and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", ".*_(.*)")
           or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_ready"}
           unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", ".*_(.*)"))
-      # Only a "no", or removing the question, ends this alert. Losing its sensors or every server must not look like an all-clear.
-      - alert: BracketQuestionHolds
+      # ALERTS would forget in an outage of Prometheus itself. It is read only for alerts that older rules raised.
+      - record: bracket:question:held_before
+        expr: >-
+          max by (question, group) (last_over_time(bracket:question:held[1d]) or on (question, group) ALERTS{alertname="BracketQuestionHolds"}) == 1
+      # Only a "no", or removing the question, ends this, with one 0. Losing its sensors or every server must not look like an all-clear.
+      - record: bracket:question:held
         expr: >-
           max by (question, group) (bracket:question:max{gauge="holds"}) == 1
-          or (max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          unless on (question, group) bracket:question:max{gauge="yes"} == 0)
+          or (bracket:question:held_before unless on (question, group) bracket:question:max{gauge="yes"} == 0)
           and on (question) bracket:question:max
-          or max by (question, group) (ALERTS{alertname="BracketQuestionHolds"})
-          unless on () bracket:question:max{gauge="ready"} == 1
+          or bracket:question:held_before unless on () bracket:question:max{gauge="ready"} == 1
+          or bracket:question:held_before * 0
+      - alert: BracketQuestionHolds
+        expr: bracket:question:held == 1
         labels: {severity: critical}
         annotations:
           summary: "The decision {{ $labels.question }} {{ $labels.group }} holds. `bracket question list` shows its interval."

@@ -48,3 +48,18 @@ tests:
           - exp_labels: {severity: warning, question: over, group: "17"}
             exp_annotations: {summary: "Bracket cannot tell over 17. `bracket history --question over` says why."}
       - {eval_time: 120s, alertname: BracketQuestionHolds, exp_alerts: []}
+  - name: Prometheus was away while the meter was dead, and later the feeder says no and is lost again
+    interval: 10m
+    input_series:
+      - {series: 'bracket:question:held{question="over", group="17"}', values: 1}
+      - {series: 'bracket_ready{instance="one"}', values: 1x4}
+      - {series: 'bracket_question_answered{instance="one", question="over", group="17"}', values: 0 0 1 0 0}
+      - {series: 'bracket_question_yes{instance="one", question="over", group="17"}', values: NaN NaN 0 NaN NaN}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: over, group: "17"}
+            exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
+      - {eval_time: 21m, alertname: BracketQuestionHolds, exp_alerts: []}
+      - {eval_time: 31m, alertname: BracketQuestionHolds, exp_alerts: []}
