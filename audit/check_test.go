@@ -13,12 +13,14 @@ import (
 
 // The sum of load is 30 until 1,100 ms, then 40 until 1,600 ms, then 35.
 const (
-	testSensors = `id,station,quantity,unit,min,max,period_ms,max_rate,latency_ms
-a,one,load,kW,0,100,1000,,10
-b,two,load,kW,0,100,1000,5,10
-c,two,flow,l,0,100,1000,,10
+	testSensors = `id,station,quantity,unit,min,max,period_ms,max_rate,latency_ms,out_of_service
+a,one,load,kW,0,100,1000,,10,
+b,two,load,kW,0,100,1000,5,10,
+c,two,flow,l,0,100,1000,,10,
+d,two,heat,kW,0,100,1000,,10,
+e,two,heat,kW,0,100,1000,,10,broken
 `
-	testValues = "a,100,10,20\nb,600,20,15\nc,600,NaN\n"
+	testValues = "a,100,10,20\nb,600,20,15\nc,600,NaN\nd,0,7\ne,0,9\n"
 
 	sumOfLoad = `{"query":"sum(load)","accuracy":5,"deadline_ms":2000}`
 	explained = `{"query":"sum(load)","accuracy":5,"deadline_ms":200,"explain":true}`
@@ -115,6 +117,10 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"one side of a range", wrong, 3000, 3010, `{"query":"count(load < 16 or >= 20)","accuracy":0,"deadline_ms":200}`, `"low":2,"high":2`, "2", "1", ""},
 		{"a group of the wrong labels", dropped, 3000, 3010, `{"query":"sum(load) by (station, id)","accuracy":5,"deadline_ms":200}`,
 			strings.NewReplacer(`"one"`, `"one,a"`, `"two"`, `"two,b"`, `"low":20,"high":20}]`, `"low":15,"high":15}]`).Replace(groups), ",b", "", ""},
+		{"a sample from before sampled_after", wrong, 3000, 3200, `{"query":"sum(load)","accuracy":5,"deadline_ms":200,"sampled_after":"now"}`,
+			`"status":"refusal","reason":"too_slow","low":20,"high":120`, "120", "119", ""},
+		{"a sensor out of service that is believed", wrong, 3000, 3010, `{"query":"sum(heat)","accuracy":100,"deadline_ms":200}`, `"low":7,"high":107`, "107", "16", ""},
+		{"a sensor out of service that is not skipped", dropped, 3000, 3010, `{"query":"sum(heat)","accuracy":1,"deadline_ms":200,"skip_out_of_service":true}`, `"low":7,"high":7,"sensors":1`, ":1", ":2", ""},
 		{"a falling version", backwards, 3000, 3010, sumOfLoad, `"low":34,"high":36,"version":5`, "5", "4", ""},
 		{"a sensor too few", dropped, 3000, 3010, sumOfLoad, `"low":34,"high":36,"sensors":2`, ":2", ":1", ""},
 		{"an unreachable sensor held narrow", dropped, 12000, 12010, sumOfLoad, refusal + `"low":20,"high":120`, "120", "100", cutB},

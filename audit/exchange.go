@@ -16,6 +16,9 @@ type request struct {
 	DeadlineMs int64  `json:"deadline_ms"`
 	Explain    bool   `json:"explain,omitempty"`
 	List       bool   `json:"list,omitempty"`
+
+	SkipOutOfService bool   `json:"skip_out_of_service,omitempty"`
+	SampledAfter     string `json:"sampled_after,omitempty"`
 }
 
 // allowedWidth is the widest that an answer v may be.
@@ -108,7 +111,7 @@ func (a *audit) add(sender int, e *exchange) (err error) {
 	if e.Request == nil {
 		return errors.New("a line has no request")
 	}
-	if e.question, err = a.grid.parse(e.Request.Query); err != nil {
+	if e.question, err = a.grid.parse(e.Request.Query, e.Request.SkipOutOfService); err != nil {
 		return err
 	}
 	e.sender, a.exchanges = sender, append(a.exchanges, e)

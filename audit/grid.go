@@ -28,6 +28,7 @@ type sensor struct {
 	limits        span
 	rate, latency float64
 	onDemand      bool
+	outOfService  bool
 	period, phase int64
 	values        []float64
 	faults        []*fault
@@ -38,7 +39,7 @@ func (s *sensor) sampleAt(t int64) int64 { return max(0, (t-s.phase)/s.period) }
 
 func (s *sensor) takenAt(sample int64) int64 { return s.phase + sample*s.period }
 
-// truth is what a reply must allow for at t: the sample, or the physical limits if the sample is bad.
+// truth is what a reply must allow for at t: the sample, or the physical limits if that is bad or not to be used.
 func (s *sensor) truth(t int64) span {
 	k := min(s.sampleAt(t), int64(len(s.values)-1))
 	// Nobody need have read an on-demand sensor's bad sample. Its last good one will do, or the limit that it has passed.
@@ -49,7 +50,7 @@ func (s *sensor) truth(t int64) span {
 	if s.onDemand {
 		v = min(max(v, s.limits.low), s.limits.high)
 	}
-	if v >= s.limits.low && v <= s.limits.high {
+	if v >= s.limits.low && v <= s.limits.high && !s.outOfService {
 		return span{v, v}
 	}
 	return s.limits
@@ -86,11 +87,12 @@ func readSensors(r io.Reader) (*grid, error) {
 		}
 		s := &sensor{
 			id: cells["id"], station: cells["station"], cells: cells,
-			limits:   span{numberOr(cells["min"], math.NaN()), numberOr(cells["max"], math.NaN())},
-			rate:     numberOr(cells["max_rate"], math.Inf(1)),
-			onDemand: cells["read"] == "on_demand",
-			latency:  numberOr(cells["latency_ms"], 50),
-			period:   int64(numberOr(cells["period_ms"], 1000)),
+			limits:       span{numberOr(cells["min"], math.NaN()), numberOr(cells["max"], math.NaN())},
+			rate:         numberOr(cells["max_rate"], math.Inf(1)),
+			onDemand:     cells["read"] == "on_demand",
+			outOfService: cells["out_of_service"] != "",
+			latency:      numberOr(cells["latency_ms"], 50),
+			period:       int64(numberOr(cells["period_ms"], 1000)),
 		}
 		if !(s.limits.low <= s.limits.high) || s.period <= 0 {
 			return nil, fmt.Errorf("sensor %q has bad limits or a bad period", s.id)

@@ -54,8 +54,9 @@ type question struct {
 }
 
 // parse understands the forms that workloads use.
-func (g *grid) parse(text string) (*question, error) {
-	if q := g.questions[text]; q != nil {
+func (g *grid) parse(text string, skipOutOfService bool) (*question, error) {
+	name := fmt.Sprint(text, skipOutOfService)
+	if q := g.questions[name]; q != nil {
 		return q, nil
 	}
 	m := queryPattern.FindStringSubmatch(text)
@@ -63,6 +64,9 @@ func (g *grid) parse(text string) (*question, error) {
 		return nil, fmt.Errorf("cannot read the query %s", text)
 	}
 	q := &question{key: m[1], by: m[2], decision: comparison{m[3], numberOr(m[4], math.NaN())}, weights: map[*sensor]float64{}}
+	if skipOutOfService {
+		q.key += " in service"
+	}
 	operands := 0
 	for rest := m[1]; rest != ""; operands++ {
 		o := operandPattern.FindStringSubmatch(rest)
@@ -74,7 +78,7 @@ func (g *grid) parse(text string) (*question, error) {
 		}
 		rest = rest[len(o[0]):]
 	}
-	q.members = filter(q.members, func(s *sensor) bool { return q.weights[s] != 0 })
+	q.members = filter(q.members, func(s *sensor) bool { return q.weights[s] != 0 && (!skipOutOfService || !s.outOfService) })
 	if operands == 1 && strings.HasPrefix(text, q.aggregate) {
 		q.weights = nil
 	}
@@ -91,7 +95,7 @@ func (g *grid) parse(text string) (*question, error) {
 			q.groups[value].members = append(q.groups[value].members, s)
 		}
 	}
-	g.questions[text] = q
+	g.questions[name] = q
 	return q, nil
 }
 

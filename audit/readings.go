@@ -32,7 +32,7 @@ func (a *audit) checkOutOfRange(replies []*exchange) {
 	const mostNamed = 100
 	ever := map[*sensor]bool{}
 	for _, s := range a.grid.sensors {
-		ever[s] = s.faults == nil && !s.onDemand && slices.ContainsFunc(s.values, func(v float64) bool { return v < s.limits.low || v > s.limits.high })
+		ever[s] = s.faults == nil && !s.onDemand && !s.outOfService && slices.ContainsFunc(s.values, func(v float64) bool { return v < s.limits.low || v > s.limits.high })
 	}
 	suspects := map[*question][]*sensor{}
 	for _, e := range replies {

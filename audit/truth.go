@@ -184,6 +184,23 @@ func (a *audit) testSensors(w *window) {
 	if w.Request.List && w.reply.fromEvidence() && w.question.groups == nil {
 		a.testLists(w)
 	}
+	if w.Request.SampledAfter == "now" && w.question.groups == nil && w.reply.Sensors <= smallSet {
+		a.testNewSamples(w)
+	}
+}
+
+// testNewSamples stands a sensor at its limits until it has taken a sample since the query was sent.
+func (a *audit) testNewSamples(w *window) {
+	newOnly := func(t int64) span {
+		return w.question.evaluate(func(s *sensor) span {
+			if !s.onDemand && s.takenAt(s.sampleAt(t)) < w.from {
+				return s.limits
+			}
+			return s.truth(t).either(s.truth(t - w.skew))
+		})
+	}
+	tolerance := w.question.tolerance()
+	w.keep(func(i int) bool { return w.reply.span().covers(newOnly(w.from+int64(i)), tolerance) }, func() string { return "sampled_after" })
 }
 
 func (a *audit) testLists(w *window) {

@@ -182,6 +182,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [`up` served an earlier run's larger grid](bug-48-up-on-a-smaller-grid.md)
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
+- [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)
@@ -205,3 +206,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
+- [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
+- [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,6 +89,36 @@ func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 	} {
 		if fields[name] == nil {
 			t.Errorf("the report lacks %s", name)
+		}
+	}
+}
+
+func TestRealProcessesKeepMarksOfServiceAndSampledAfter(t *testing.T) {
+	t.Parallel()
+	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: tinyScale, QPS: 50, Duration: 10 * time.Second}))
+	for i := 0; i < len(w.Inventory.Sensors); i += 37 {
+		w.Inventory = testtool.MustGet(w.Inventory.WithOutOfService(w.Inventory.Sensors[i].ID, "repair"))
+	}
+	queries := testtool.MustGet(w.Queries())
+	for i := range queries {
+		if queries[i].SkipOutOfService = i%2 == 0; i%3 == 0 {
+			queries[i].SampledAfter, queries[i].DeadlineMs = "now", 2500
+		}
+	}
+	w.Queries = func() ([]workload.Query, error) { return queries, nil }
+	w.Faults = func() ([]workload.Fault, error) {
+		return []workload.Fault{{Kind: workload.Kill, At: 5 * time.Second, For: time.Second, Server: 1}}, nil
+	}
+	dir, data := t.TempDir(), t.TempDir()
+	testtool.Must(t, w.Write(dir))
+	report, _ := reported(t, "bench", "--workload", dir, "--port", fmt.Sprint(testtool.Ports(t)), "--data", data, "--save", data+"/replies.gz")
+	requireTruth(t, report)
+	requireAudited(t, dir, data, report.Queries)
+	recording := testtool.MustGet(gzip.NewReader(bytes.NewReader(testtool.MustGet(os.ReadFile(data + "/replies.gz")))))
+	lines := testtool.MustGet(io.ReadAll(recording))
+	for _, tried := range []string{`"sampled_after":"now".*"status":"answer"`, `"skipped":\[`, `"reason":"unreachable"`} {
+		if !regexp.MustCompile(tried).Match(lines) {
+			t.Errorf("no reply has %s", tried)
 		}
 	}
 }
