@@ -11,7 +11,12 @@
 
 Smaller parts of evidence were considered, but a station's evidence cannot be divided.
 
-**Cost.** Where messages are lost, a copy of the evidence waits longer before each repeat.
+**Over 2 Mbit/s that all connections share**, the attempt to break this saw a server of 10,000 sensors not ready after 45 s. We saw 31 s, and no end at 1 Mbit/s.
+Counting each stream's bytes showed 2 MB of evidence sent as 7: the doubling wait still had each part sent four times. No wait suits every link, so the doubling is gone.
+A repeated request now gets only a note, which travels behind the part. If the note arrives alone, the part was lost and is asked for anew.
+The rejoin takes 12 s at 2 Mbit/s and 25 s at 1. At 0.5 the server could not serve before its restart either. `TestPartIsSentAgainOnlyIfItWasLost`.
+
+**Cost.** A part that is lost takes one more round trip.
 
 **A test that passed by luck.** The new messages moved the simulation's random draws, and `TestOthersDoNotMakeUpForAFaultThatIsStillSpreading` then took 45 probes where it allowed 40.
 The code before broke that limit on 22 of 25 seeds, with up to 94. Naming transfers without a random draw did not restore the old run, and the old test still takes 45 on the later planner.

@@ -127,13 +127,14 @@ func (z *Copy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CopyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.Asker)
 	o = msgp.AppendUint64(o, z.Attempt)
 	o = msgp.AppendInt(o, z.From)
+	o = msgp.AppendInt(o, z.Losses)
 	return
 }
 
@@ -145,8 +146,8 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
@@ -174,21 +175,26 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
+	z.Losses, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Losses")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CopyRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Beat == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -216,6 +222,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Answered == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Answered.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Answered")
+			return
+		}
+	}
 	return
 }
 
@@ -227,8 +242,8 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	if msgp.IsNil(bts) {
@@ -279,6 +294,22 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Answered = nil
+	} else {
+		if z.Answered == nil {
+			z.Answered = new(CopyRequest)
+		}
+		bts, err = z.Answered.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answered")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -300,6 +331,11 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Copy.Msgsize()
+	}
+	if z.Answered == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Answered.Msgsize()
 	}
 	return
 }

@@ -11,9 +11,8 @@ import (
 const (
 	// copySensors bounds one part of a copy, so that neither server's other work waits for long.
 	copySensors = 4096
-	// askCopyAgain is how long a part may take at first.
-	askCopyAgain    = 200 * time.Millisecond
-	longestCopyWait = 30 * time.Second
+	// askCopyAgain is how often a request is repeated until its part arrives.
+	askCopyAgain = 200 * time.Millisecond
 )
 
 // copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
@@ -21,9 +20,9 @@ const (
 type copying struct {
 	asked   CopyRequest
 	askedAt clock.Time
-	// patience doubles with each repeat, since on a thin link the answers to repeats hold up the next part.
-	patience time.Duration
-	wanted   []wantedCopy
+	wanted  []wantedCopy
+	// answered has each server's last request. A thin link cannot afford a part that is sent again while it is on its way.
+	answered map[int]CopyRequest
 }
 
 type wantedCopy struct {
@@ -34,6 +33,10 @@ type wantedCopy struct {
 
 // takeCopyRequest waits for a barrier. That brings in all that the asker has skipped, and tests the clock that the copy's times rest on.
 func (n *Node) takeCopyRequest(from int, r *CopyRequest) {
+	if n.answered[from] == *r {
+		n.Out.ToPeer(from, &Message{Answered: r})
+		return
+	}
 	// A repeat keeps its place, since repeats may come faster than a barrier passes.
 	if !slices.ContainsFunc(n.wanted, func(w wantedCopy) bool { return w.server == from && w.CopyRequest == *r }) {
 		n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
@@ -55,12 +58,9 @@ func (n *Node) copy(confirmed clock.Time) {
 	}
 	if attempt != n.asked.Attempt {
 		n.asked = CopyRequest{Generation: r.Generation(), Start: r.Latest(source).Start, Asker: r.Self().Start, Attempt: attempt}
-		n.askedAt, n.patience = -clock.Never, askCopyAgain
+		n.askedAt = -clock.Never
 	}
-	if n.askedAt.Add(n.patience) <= n.now {
-		if n.askedAt != -clock.Never {
-			n.patience = min(2*n.patience, longestCopyWait)
-		}
+	if n.askedAt.Add(askCopyAgain) <= n.now {
 		n.askedAt = n.now
 		n.Out.ToPeer(source, &Message{CopyRequest: new(n.asked)})
 	}
@@ -76,20 +76,29 @@ func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
 	if c.Last = next >= len(n.store.Cursors); c.Last {
 		c.Excursions = n.Stretched().Excursions()
 	}
+	if n.answered == nil {
+		n.answered = map[int]CopyRequest{}
+	}
+	n.answered[w.server] = w.CopyRequest
 	n.Out.ToPeer(w.server, &Message{Copy: c})
+}
+
+func (n *Node) takeAnswered(r *CopyRequest) {
+	if *r == n.asked {
+		n.asked.Losses, n.askedAt = n.asked.Losses+1, -clock.Never
+	}
 }
 
 func (n *Node) takeCopy(from int, c *Copy) {
 	source, attempt := n.replica.Source()
 	at, ok := n.replica.Localize(n.now, from, c.At)
-	if from != source || c.Request != n.asked || attempt != n.asked.Attempt || !ok {
+	request := c.Request
+	request.Losses = n.asked.Losses // One that was taken for lost is as good.
+	if from != source || request != n.asked || attempt != n.asked.Attempt || !ok {
 		return
 	}
 	for i := range c.Stations {
 		n.store.Import(n.now, at, &c.Stations[i], outputs{n})
-	}
-	if n.askedAt.Add(n.patience/8) > n.now { // It was a loss, and not the link, that took the time.
-		n.patience = max(n.patience/2, askCopyAgain)
 	}
 	if n.asked.From, n.askedAt = n.asked.From+len(c.Stations), -clock.Never; c.Last {
 		n.store.Recall(c.Excursions)

@@ -33,11 +33,33 @@ func TestServerRejoinsOverAThinLink(t *testing.T) {
 			if m.Copy != nil {
 				freeAt = max(freeAt, g.now).Add(eachTakes)
 			}
-			if to != 3 || m.Copy == nil && !beatsWait {
+			if to != 3 || !m.OfCopy() && !beatsWait {
 				return 0
 			}
 			return max(0, freeAt.Sub(g.now))
 		}
 		g.mustRejoin(3, 12*parts*eachTakes)
+	}
+}
+
+func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
+	const parts, eachTakes = 4, 3 * time.Second
+	for lost := range 3 {
+		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		var freeAt clock.Time
+		g.delay = func(_, _ int, m *Message) time.Duration {
+			if m.Copy != nil {
+				if sent++; sent <= lost {
+					return time.Hour
+				}
+				freeAt = max(freeAt, g.now).Add(eachTakes)
+			} else if !m.OfCopy() {
+				return 0
+			}
+			return max(0, freeAt.Sub(g.now))
+		}
+		if g.mustRejoin(3, (parts+1)*eachTakes); sent != parts+lost {
+			t.Errorf("with %d lost, %d parts were sent for %d", lost, sent, parts)
+		}
 	}
 }

@@ -14,7 +14,12 @@ type Message struct {
 	Beat        *replica.Beat
 	CopyRequest *CopyRequest
 	Copy        *Copy
+	// Answered is a request that was repeated. It travels behind its Copy, so if it arrives alone, that was lost.
+	Answered *CopyRequest
 }
+
+// OfCopy reports whether the message belongs on the connection for copies, which keeps their order.
+func (m *Message) OfCopy() bool { return m.Copy != nil || m.Answered != nil }
 
 // CopyRequest asks one start of a server for its evidence, from one of its stations on.
 type CopyRequest struct {
@@ -22,6 +27,8 @@ type CopyRequest struct {
 	// Asker and Attempt come back with the copy.
 	Asker, Attempt uint64
 	From           int
+	// Losses counts the answers that are known to have been lost. A request that is only repeated is not answered twice.
+	Losses int
 }
 
 // Copy is the evidence of some stations, as of a moment on the sender's clock.

@@ -208,6 +208,8 @@ func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 		n.takeCopyRequest(from, m.CopyRequest)
 	case m.Copy != nil:
 		n.takeCopy(from, m.Copy)
+	case m.Answered != nil:
+		n.takeAnswered(m.Answered)
 	}
 }
 

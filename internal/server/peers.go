@@ -57,7 +57,7 @@ func (p *peers) run(ctx context.Context) {
 			return
 		case out := <-p.queue:
 			stream := p.stream
-			if out.message.Copy != nil {
+			if out.message.OfCopy() {
 				stream = p.copies
 			}
 			stream.Send(out.server, encoder.encode(out.message))
