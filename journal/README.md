@@ -196,6 +196,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
+- [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)

@@ -176,7 +176,7 @@ func readLogFile(path string, server int) (s Stored, err error) {
 
 func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
 	s.promised, s.barred = header.Promised, header.Barred
-	encoded := make([]byte, 0, header.SnapshotBytes)
+	encoded := make([]byte, 0, min(int64(header.SnapshotBytes), tx.Size()))
 	err = eachValue(tx, snapshotBucket, func(piece []byte) error {
 		if encoded = append(encoded, piece...); len(encoded) > header.SnapshotBytes {
 			return errors.New("its snapshot is too long")
@@ -213,6 +213,9 @@ func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
 	}
 	if err == nil && header.Format < 3 {
 		upgradeFormat2(&s)
+	}
+	if err == nil {
+		s.history() // It panics on an entry that makes no sense, and here that counts as damage.
 	}
 	return s, err
 }

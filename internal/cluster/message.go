@@ -3,6 +3,8 @@ package cluster
 import (
 	"github.com/tinylib/msgp/msgp"
 	"google.golang.org/protobuf/proto"
+
+	"halden.example/bracket/internal/peer"
 )
 
 //go:generate go tool msgp -file message.go -o codec_gen.go -io=false -tests=false -unexported
@@ -120,7 +122,7 @@ func handle[T any, P interface {
 	msgp.Unmarshaler
 }](from int, body []byte, handler func(int, T)) {
 	var msg T
-	if _, err := P(&msg).UnmarshalMsg(body); err == nil {
+	if _, err := peer.Decode(body, P(&msg)); err == nil {
 		handler(from, msg)
 	}
 }

@@ -13,13 +13,15 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// A snapshot travels in parts, of which a few are on their way at once, so neither its size nor the link's speed has a limit.
+// A snapshot travels in parts, of which a few are on their way at once, so the link's speed has no limit.
 // A stall may mean a loss or only a slow link. The leader then sends an empty part, which arrives after all that has not been lost,
 // and goes on from where the receipt for that one says.
 
 const (
 	askAfterStall    = time.Second
 	abandonAfterAsks = 30
+	// maxSnapshot is far above any state that the limits on changes allow.
+	maxSnapshot = 4 * MaxProposal
 )
 
 // transfer is a snapshot on its way to one follower.
@@ -85,7 +87,7 @@ func (m *Member) onReceipt(_ int, msg receipt) {
 		return
 	}
 	f := m.lead.followers[msg.Seat]
-	if f == nil || f.transfer == nil || f.transfer.id != msg.Transfer {
+	if f == nil || f.transfer == nil || f.transfer.id != msg.Transfer || msg.Bytes < 0 {
 		return
 	}
 	switch t := f.transfer; {
@@ -106,7 +108,7 @@ func (m *Member) onReceipt(_ int, msg receipt) {
 
 func (m *Member) onPart(from int, part snapshotPart) {
 	s := m.seat
-	if s == nil || part.Seat != s.id {
+	if s == nil || part.Seat != s.id || part.Size < 0 || part.Size > maxSnapshot {
 		return
 	}
 	a := &s.arriving

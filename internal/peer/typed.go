@@ -14,7 +14,7 @@ type Message[T any] interface {
 func Typed[T any, M Message[T]](m *Mesh, name string, receive func(from int, message *T)) (send func(to int, message *T)) {
 	stream := m.Stream(name, func(from int, data []byte) {
 		message := new(T)
-		if _, err := M(message).UnmarshalMsg(data); err != nil {
+		if _, err := Decode(data, M(message)); err != nil {
 			m.config.Log.Warn("dropped a malformed message", "stream", name, "server", from, "cause", err)
 			return
 		}
@@ -28,4 +28,12 @@ func Typed[T any, M Message[T]](m *Mesh, name string, receive func(from int, mes
 		}
 		stream.Send(to, data)
 	}
+}
+
+// Decode reads one value, and returns the rest. Generated decoders allocate for whatever length a list claims, so it first sees that the value is whole.
+func Decode(data []byte, into msgp.Unmarshaler) (rest []byte, err error) {
+	if _, err := msgp.Skip(data); err != nil {
+		return nil, err
+	}
+	return into.UnmarshalMsg(data)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/replica"
 )
 
@@ -34,13 +35,13 @@ func (e *messageEncoder) encode(m *node.Message) []byte {
 
 func decodeMessage(data []byte) (*node.Message, error) {
 	m := new(node.Message)
-	data, err := m.UnmarshalMsg(data)
+	data, err := peer.Decode(data, m)
 	for err == nil && len(data) > 0 {
 		if m.Beat == nil {
 			return nil, errors.New("only a beat has runs")
 		}
 		m.Beat.Runs = append(m.Beat.Runs, replica.Run{})
-		data, err = m.Beat.Runs[len(m.Beat.Runs)-1].UnmarshalMsg(data)
+		data, err = peer.Decode(data, &m.Beat.Runs[len(m.Beat.Runs)-1])
 	}
 	return m, err
 }
