@@ -21,7 +21,7 @@ const diskMemory = 3 * seekMemory
 // otherDisks is what a server has heard of other servers' disks.
 type otherDisks struct {
 	strangers map[int]clock.Time // when each was last heard
-	strays    map[int]stray
+	strays    map[int]*stray
 	// claimant is the last server with a log that sought or welcomed this one.
 	claimant  int
 	claimedAt clock.Time

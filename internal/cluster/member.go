@@ -65,7 +65,7 @@ func NewMember(now clock.Time, c Config) (*Member, error) {
 	c.CompactBytes = cmp.Or(c.CompactBytes, 8<<20)
 	m := &Member{config: c, random: rand.New(rand.NewPCG(c.Seed, uint64(c.Self))), caller: now, stored: c.Disk.Load()}
 	m.seekers, m.met, m.strangers, m.rivals = map[int]seeker{}, map[int]string{}, map[int]clock.Time{}, map[int]rival{}
-	m.strays, m.gatheredAt, m.listenUntil = map[int]stray{}, clock.Never, clock.Time(c.ListenFirst)
+	m.strays, m.gatheredAt, m.listenUntil = map[int]*stray{}, clock.Never, clock.Time(c.ListenFirst)
 	m.background = func(job, then func()) {
 		job()
 		m.later(then)

@@ -100,7 +100,7 @@ func (m *Member) request(done func(error), early func() bool, plan func(memberLi
 
 func (m *Member) changeMemberList() {
 	s, l := m.seat, m.lead
-	if l.changing || !s.unsettled() && len(l.applicants)+len(l.requests) == 0 || m.transferring() {
+	if l.changing || !s.unsettled() && len(l.applicants)+len(l.requests) == 0 && !m.anySoundCopy() || m.transferring() {
 		return
 	}
 	if s.joint() {
@@ -142,6 +142,8 @@ func (m *Member) seatLearner() bool {
 		case p.Learner != 0 && progress[p.Learner].Match >= s.log.changed:
 			steps = append(removals(p.Voter), changeOf(raftpb.ConfChangeAddNode, p.Learner))
 			p.Voter, p.Learner, p.Holds = p.Learner, 0, s.log.changed
+		case m.hasSoundCopy(server) && progress[p.Voter].Match >= s.log.changed:
+			p.Holds = max(p.Holds, s.log.changed)
 		case m.outlivesLearner(p):
 			steps, p.Learner = removals(p.Learner), 0
 		default:

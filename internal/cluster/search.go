@@ -100,6 +100,9 @@ func (m *Member) addresses() map[int][]string {
 func (m *Member) runSearch() {
 	if m.hasLeader() {
 		m.freeAt, m.gatheredAt, m.failures = m.now.Add(patience), clock.Never, 0
+		for _, s := range m.strays {
+			s.leads = false
+		}
 		return
 	}
 	maps.DeleteFunc(m.seekers, func(_ int, s seeker) bool { return m.now.Sub(s.heardAt) > seekMemory })
@@ -147,7 +150,9 @@ func (m *Member) onSeek(from int, msg seek) {
 		}
 		return
 	}
-	m.seekers[from] = seeker{msg, m.now}
+	if !m.leadsElsewhere(from) { // Otherwise neither finds the other there for a founding.
+		m.seekers[from] = seeker{msg, m.now}
+	}
 	m.hearRival(from, &msg.Disk, false)
 	s := m.seat
 	switch {

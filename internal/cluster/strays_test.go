@@ -10,16 +10,10 @@ func TestSecondProcessWithOneNumberIsReportedAndHoldsUpNoFounding(t *testing.T) 
 	w := quietWorld(t, 3)
 	id := w.change(w.leader(), true)
 	twin := encode(kindSeek, &seek{Free: true, Disk: summary{Voter: true, Servers: []int{1, 2, 3}}})
-	var again func()
-	again = func() {
-		for _, h := range []*host{w.hosts[0], w.hosts[2]} {
-			h.do(func() { h.member.ReceiveStray(w.now, 2, twin) })
-		}
-		w.after(5*ms, again)
-	}
 	forEach(w, (*host).kill)
 	forEach(w, (*host).start)
-	again()
+	w.keepSending(w.hosts[0], 2, twin)
+	w.keepSending(w.hosts[2], 2, twin)
 	w.expectEverywhere(id, time.Second)
 	if conflict := w.hosts[0].member.Status().Conflict; conflict != "" {
 		w.fail("what may be a restart is reported: %s", conflict)
@@ -40,5 +34,47 @@ func TestStartingServerListensOnWhileACallerIsArriving(t *testing.T) {
 	})
 	if took < longestListen {
 		w.fail("it founded after %v", took)
+	}
+}
+
+// keepSending has a server hear a second process until stop is called.
+func (w *world) keepSending(to *host, from int, msg []byte) (stop func()) {
+	stopped := false
+	var again func()
+	again = func() {
+		if !stopped {
+			to.do(func() { to.member.ReceiveStray(w.now, from, msg) })
+			w.after(heartbeatInterval, again)
+		}
+	}
+	again()
+	return func() { stopped = true }
+}
+
+// The world has one process for each number, so the side that talks to the original is stopped, and stands for one that is out of reach.
+func TestCopyOfARunningServersDiskMakesNoSecondMajority(t *testing.T) {
+	for _, originalLeads := range []bool{false, true} {
+		w := quietWorld(t, 3)
+		w.run(time.Second)
+		leader, original := w.leader(), w.follower()
+		third, clone := w.hosts[original.server%3], copyDisks(w.hosts...)
+		var stop func()
+		if m := leader.member; originalLeads {
+			stop = w.keepSending(third, leader.server, encode(kindWelcome, &welcome{*m.ownSummary(), "", m.seat.group, m.seat.generation, true}))
+			leader, original = original, leader
+		} else {
+			stop = w.keepSending(leader, original.server, encode(kindSeek, &seek{Disk: *original.member.ownSummary()}))
+			w.run(2 * time.Second)
+		}
+		leader.kill()
+		putBack(clone, original)
+		original.start()
+		w.run(3 * time.Second)
+		stop()
+		if w.until(20*time.Second, func() bool { return w.leader() != nil }) {
+			w.fail("with the original leading %v, the copy made a majority", originalLeads)
+		}
+		leader.start()
+		w.settle(7 * time.Second)
 	}
 }
