@@ -36,3 +36,16 @@ a gateway may fill each type of register differently.
 In one history a meter is alive and its load stays at 400. In the other it has died, the load is 100, and the gateway serves 400 from its memory. Each request gets the same
 bytes after the same time. Calling a value unknown once it has stood still would refuse every switch and every idle feeder. An OPC UA server with `stamps=changes`
 has the same pair. `known/gateway-with-no-sign-of-life.case` shows it.
+
+## A blip passed for a beat, and coils for live
+
+**Found by** a later check of the connectors. A stopped controller's heartbeat stood at 7. Its gateway gave zeros for 1.5 s and then 7 again, and 500 was answered for 100.
+A gateway that gives all ones had an open breaker answered as closed.
+
+**Cause.** The 0 was refused as filler, but had already been counted as a change. And a coil of all ones is the word 1, where 0xFFFF was looked for.
+
+**Fix.** A blank heartbeat counts as a change only if values that are not blank were read between two such reads of it, or once it is known to toggle.
+Bits are blank when all are equal. `TestBlipOfAGatewayIsNoBeat` and `TestBitsOfAllOnesMayBeFiller` show it.
+
+**Cost.** One more request when a heartbeat has just turned blank, and in each read of bits that are all 1. A heartbeat that is itself a bit is always blank,
+so blank values beside it wait for up to two beats after each change.

@@ -33,4 +33,14 @@ A process sees that it still holds the lease before each serial request, after r
 
 **Cost.** The station still loses 2 s. A check of an earlier release touches nothing, so one of its turns that takes longer is cut short.
 
-**Not wholly fixed.** Later runs of the case of the slow heartbeat failed in some starts and held in others, which points to the phase at which the station starts. It has not been traced.
+## A slow heartbeat made samples late
+
+**How it showed.** Beside a 10 s heartbeat, a meter with a period of 20 s was unreachable for part of each period, but only after some starts.
+
+**Cause.** A change since the last period proves no recent beat, so each read waited for the next one. Periods count from the station's start, so that wait was the same in
+every period of a run, and anything from 0 to 10 s. Above 5 s the sample was overdue. The case assumed that periods count from the machine's boot, which hid this.
+
+**Fix.** `Reader.Prepare` reads ahead, one `heartbeat_ms` before the period and then at half the time that is left, until a recent enough beat is proven.
+`TestSampleDoesNotWaitForASlowHeartbeat` tries ten phases, with counters and toggles.
+
+**Cost.** A few reads that give no sample, where the period and `heartbeat_ms` both exceed 3 s. They replace up to 13 reads of the heartbeat during the wait.

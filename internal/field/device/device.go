@@ -50,6 +50,8 @@ type Reading struct {
 	Err error
 	// step is the least by which a whole number's value can change. It is 0 for a float.
 	step float64
+	// beatAfter is a time after which its heartbeat has changed.
+	beatAfter clock.Time
 	// node is what an OPC UA server took the source for.
 	node string
 }
@@ -230,7 +232,9 @@ func (r *Reader) dropClaims() {
 // Read returns a reply that was asked for after the call began. Calls that wait together share one request, so however
 // many there are, a Reader has one place in its line's queue. ctx ends only the waiting for a turn: once a request
 // has left, the line is busy until the device replies or Options.Wait has passed.
-func (r *Reader) Read(ctx context.Context) Reply {
+func (r *Reader) Read(ctx context.Context) Reply { return r.read(ctx, true) }
+
+func (r *Reader) read(ctx context.Context, isSample bool) Reply {
 	if r.line == nil {
 		return r.unasked(r.request.Err)
 	}
@@ -244,7 +248,9 @@ func (r *Reader) Read(ctx context.Context) Reply {
 	}
 	for attempt, start := 1, time.Now(); r.line.turn.take(ctx); attempt++ {
 		r.begun.Add(1)
-		r.lastTurn.Store(int64(clock.Now()))
+		if isSample {
+			r.lastTurn.Store(int64(clock.Now()))
+		}
 		var err error
 		r.last, err = r.line.exchange(&r.request, r.ask)
 		r.line.turn.give()

@@ -1,12 +1,14 @@
 package device
 
 import (
+	"context"
 	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
 )
 
 var (
@@ -19,8 +21,8 @@ func pauseFor(within time.Duration) time.Duration {
 	return min(within/4, max(750*time.Millisecond, within/13))
 }
 
-func isBlank(words ...uint16) bool {
-	return slices.Max(words) == 0 || slices.Min(words) == math.MaxUint16
+func isBlank(table source.Table, words ...uint16) bool {
+	return slices.Max(words) == 0 || slices.Min(words) == math.MaxUint16 || table.HoldsBits() && slices.Min(words) == 1
 }
 
 // heartbeat judges whether a register has changed lately. Some gateways go on serving the last values of a dead device.
@@ -33,17 +35,50 @@ type heartbeat struct {
 	read, changed bool
 }
 
-// observe returns nil if the register is proven to have changed within that long before the reply.
-func (h *heartbeat) observe(value uint16, asked, answered clock.Time, within time.Duration) error {
+func (h *heartbeat) observe(value uint16, asked clock.Time) {
 	if h.read && value != h.value {
 		h.changed, h.changedAfter = true, h.asked
 	}
 	h.read, h.value, h.asked = true, value, asked
+}
+
+// check returns nil if the register is proven to have changed within that long before the reply.
+func (h *heartbeat) check(answered clock.Time, within time.Duration) error {
 	if h.changed && answered.Sub(h.changedAfter) <= within {
 		return nil
 	}
 	// A first read proves nothing, nor does a change since a read long ago.
 	return askAgain{errFrozen, pauseFor(within), within}
+}
+
+// longestWaitForBeat leaves a sample on time, which it is for 5 s.
+const longestWaitForBeat = 3 * time.Second
+
+// Prepare sleeps until the next read is due, and reports whether ctx is still alive. Meanwhile it reads ahead if that read
+// would otherwise have to wait long for a beat. A read one beat earlier proves that a counter has moved, and halving
+// the time that is left catches the last change of one that toggles.
+func (r *Reader) Prepare(ctx context.Context, last Reply, due clock.Time) bool {
+	var within time.Duration
+	if r.line != nil {
+		if register, ok := r.request.Sources[0].(source.Register); ok {
+			within = register.Heartbeat.Within
+		}
+	}
+	if min(within, r.request.Period) > longestWaitForBeat {
+		ahead, cancel := context.WithTimeout(ctx, due.Sub(clock.Now()))
+		defer cancel()
+		since := due.Add(pauseFor(within)/2 - within)
+		unproven := func(r Reading) bool { return r.Err == nil && r.beatAfter < since }
+		for slices.ContainsFunc(last.Readings, unproven) && due.Sub(clock.Now()) > longestWaitForBeat/2 {
+			pause := since.Sub(clock.Now())
+			if pause <= 0 {
+				pause = due.Sub(clock.Now()) / 2
+			}
+			clock.Sleep(ahead, pause)
+			last = r.read(ahead, false)
+		}
+	}
+	return clock.Sleep(ctx, due.Sub(clock.Now()))
 }
 
 // blankRun is the unbroken series of reads that gave the same blank values, each between two equal reads of the heartbeat.

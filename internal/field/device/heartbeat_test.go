@@ -1,9 +1,11 @@
 package device
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -124,6 +126,86 @@ func TestBlankingBesideAHeartbeatThatTogglesMakesNoNewZero(t *testing.T) {
 						}
 					})
 				}
+			}
+		}
+	}
+}
+
+func TestBlipOfAGatewayIsNoBeat(t *testing.T) {
+	// The shortest blips end between a read of the heartbeat and that of the value.
+	for _, blankReplies := range []int{1, 2, 3, 4, 9} {
+		for _, value := range []int{500, 0} {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				blanks := 0
+				g.serve = func(q query) []byte {
+					if blanks--; blanks >= 0 {
+						return q.give(-q.first)
+					}
+					return q.give(map[int]int{0: value, 99: 7 - 99}[q.first])
+				}
+				s := open(t, g.network, withHeartbeat)
+				expect(t, s.read(), "heartbeat")
+				blanks = blankReplies
+				for range 3 {
+					expect(t, s.read(), "heartbeat")
+				}
+			})
+		}
+	}
+}
+
+func TestBitsOfAllOnesMayBeFiller(t *testing.T) {
+	for _, beat := range []string{"holding/99", "coil/99"} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			start, closed, dead := time.Now(), byte(1), false
+			g.serve = func(q query) []byte {
+				beats := int(time.Since(start).Seconds())
+				switch {
+				case dead && q.pdu[0] == 3:
+					return q.give(0xFFFF - q.first)
+				case dead:
+					return []byte{1, 1, 1}
+				case q.pdu[0] == 3:
+					return q.give(beats)
+				case q.first == 99:
+					return []byte{1, 1, byte(beats % 2)}
+				}
+				return []byte{1, 1, closed}
+			}
+			s := open(t, g.network, "modbus://gateway/coil/0?heartbeat="+beat)
+			for _, closed = range []byte{1, 1, 1, 0, 0, 0} {
+				expect(t, s.read(), float64(closed))
+				time.Sleep(time.Second)
+			}
+			dead = true
+			expect(t, s.read(), "all ones")
+		})
+	}
+}
+
+func TestSampleDoesNotWaitForASlowHeartbeat(t *testing.T) {
+	for _, period := range []time.Duration{8 * time.Second, 12 * time.Second, 20 * time.Second, time.Minute} {
+		for phase := range 10 {
+			for _, c := range []struct{ cycle, withinMs int }{{1000, 11000}, {2, 11000}, {2, 21000}} {
+				withGateway(t, func(t *testing.T, g *gateway) {
+					start := time.Now()
+					g.serve = func(q query) []byte {
+						time.Sleep(20 * time.Millisecond)
+						beats := (int(time.Since(start).Seconds()) + phase) / 10
+						return q.give(map[int]int{0: 400, 99: beats%c.cycle - 99}[q.first])
+					}
+					r := openLike(t, g.network, wire.Spec{Period: period}, fmt.Sprint(withHeartbeat, "&heartbeat_ms=", c.withinMs)).readers[0]
+					reply, due := r.Read(t.Context()), clock.Now().Add(period)
+					for range 6 {
+						r.Prepare(t.Context(), reply, due)
+						turn := r.LastTurn()
+						reply = r.Read(t.Context())
+						if expect(t, reply.Readings, 400.0); reply.Answered.Sub(due) > longestWaitForBeat || turn > due.Add(longestWaitForBeat-period) {
+							t.Fatalf("period %v, phase %d, %+v: a sample is %v late, and the turn before it %v early", period, phase, c, reply.Answered.Sub(due), due.Sub(turn))
+						}
+						due = due.Add(period)
+					}
+				})
 			}
 		}
 	}

@@ -17,9 +17,10 @@ type modbusRequest struct {
 	registers []source.Register
 	onDemand  bool
 	// refusals has the spans that are asked for in halves, and failing those that cannot be halved.
-	refusals  map[source.Span]refusal
-	failing   map[source.Span]bool
-	heartbeat heartbeat
+	refusals map[source.Span]refusal
+	failing  map[source.Span]bool
+	// seen has every read of the heartbeat, and sure leaves out those that may be a gateway's filler.
+	seen, sure heartbeat
 	// blank says that a reply since the heartbeat's was all zeros or all ones.
 	blank bool
 	run   blankRun
@@ -54,32 +55,46 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	if err != nil {
 		return err
 	}
-	if err := q.heartbeat.observe(beat, asked, clock.Now(), within); err != nil {
-		return err
+	answered, table := clock.Now(), q.registers[0].Heartbeat.Table
+	blankBeat := isBlank(table, beat)
+	if q.seen.observe(beat, asked); !blankBeat {
+		q.sure.observe(beat, asked)
+		if err := q.seen.check(answered, within); err != nil {
+			return err
+		}
 	}
 	values := slices.Clone(readings)
 	q.blank = false
-	err = q.readOrHalve(ctx, q.registers, values)
-	// A gateway may blank a dead device's registers, and do so between two requests. The heartbeat's fall is then no beat.
-	if q.blank {
-		if err != nil {
+	if err = q.readOrHalve(ctx, q.registers, values); err != nil && (q.blank || blankBeat) {
+		return err
+	}
+	// A gateway may blank a dead device's registers, and begin or end that between two requests.
+	after := beat
+	if q.blank || blankBeat && (beat != q.sure.value || !q.sure.read) {
+		if after, err = q.readHeartbeat(ctx); err != nil {
 			return err
-		}
-		after, err := q.readHeartbeat(ctx)
-		if err != nil {
-			return err
-		}
-		if after == beat {
-			q.run = run.extended(beat, values)
-		}
-		if (isBlank(beat) || isBlank(after)) && !q.run.toggles {
-			return askAgain{errBlank, pauseFor(within), within}
 		}
 	}
+	if q.blank && after == beat {
+		q.run = run.extended(beat, values)
+	}
+	if blankBeat && after == beat && (!q.blank || q.run.toggles) {
+		q.sure.observe(beat, asked)
+	}
+	proof := &q.sure
+	if q.run.toggles {
+		proof = &q.seen
+	} else if q.blank && (blankBeat || isBlank(table, after)) {
+		return askAgain{errBlank, pauseFor(within), within}
+	}
+	if err := proof.check(answered, within); err != nil {
+		return err
+	}
 	for i, r := range values {
-		if readings[i] = r; q.onDemand {
-			readings[i].Age = asked.Sub(q.heartbeat.changedAfter)
+		if r.beatAfter = proof.changedAfter; q.onDemand {
+			r.Age = asked.Sub(proof.changedAfter)
 		}
+		readings[i] = r
 	}
 	return err
 }
@@ -108,7 +123,7 @@ func (q *modbusRequest) readOrHalve(ctx context.Context, registers []source.Regi
 				readings[i] = reading(r.Decode(span.First, words))
 				readings[i].step = r.Step(span.First, words)
 			}
-			if q.blank = q.blank || isBlank(words...); q.failing[span] {
+			if q.blank = q.blank || isBlank(registers[0].Table, words...); q.failing[span] {
 				// What was refused along with it has probably passed too.
 				clear(q.failing)
 				clear(q.refusals)

@@ -57,7 +57,7 @@ func (p *poller) run(samples chan<- sample) {
 		case <-ctx.Done():
 			return
 		}
-		if !clock.Sleep(ctx, clock.StartOf(reply.Answered.Sample(p.period)+1, p.period).Sub(clock.Now())) {
+		if !p.reader.Prepare(ctx, reply, clock.StartOf(reply.Answered.Sample(p.period)+1, p.period)) {
 			return
 		}
 	}
