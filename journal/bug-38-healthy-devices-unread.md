@@ -44,3 +44,21 @@ every period of a run, and anything from 0 to 10 s. Above 5 s the sample was ove
 `TestSampleDoesNotWaitForASlowHeartbeat` tries ten phases, with counters and toggles.
 
 **Cost.** A few reads that give no sample, where the period and `heartbeat_ms` both exceed 3 s. They replace up to 13 reads of the heartbeat during the wait.
+
+## A dead controller still took its neighbours with it
+
+**Found by** a later check of the connectors. The healthy nodes were answered in 0% of queries in each of these.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| asyncua faults a whole read for one node's BadNoCommunication | Only two kinds of failure were halved | Any refusal is, if the session still gives the list of namespaces |
+| The server waits, and then gives an old value as good | Only a bad status set a node apart | Any unknown node of a slow read is set apart |
+| 20 of 40 nodes hold a read for over `--wait` | Halving made 39 timeouts in a row, the dead half first | Halves beside healthy nodes go first and then the largest, a half waits four times what the whole took, and after three timeouts in a row halves rest too |
+
+They are now answered in 100%, 89% and 88%. `TestOPCUANodesThatSpoilAReadAreReadApart` has all three.
+
+**Cost.** One more read after a refusal. Healthy nodes that lie among many dead ones are found later, since the search rests.
+
+**Open.** A repaired node waits for each dead one's turn. A try costs the line `--wait` and a new session, so trying 20 once a minute would take all of it.
+A second session for the suspects, or several reads at once, would do it. Both were rejected: small controllers have few sessions, and a server that serves one
+read at a time would be held up all the same.

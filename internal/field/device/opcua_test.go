@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -125,6 +126,41 @@ func TestOPCUANodesThatSpoilAReadAreReadApart(t *testing.T) {
 			expect(t, s.read(), 7.0, "EncodingLimits", 7.0, 7.0, 7.0, 7.0, 7.0, 7.0)
 		}
 	})
+	t.Run("one that faults the read", func(t *testing.T) {
+		server.Do("spoil n1 faulty")
+		s := openPatient(t, sources...)
+		for range 2 {
+			expect(t, s.read(), 7.0, "NoCommunication", 7.0, 7.0, 7.0, 7.0, 7.0, 7.0)
+		}
+	})
+	t.Run("one that comes late with an old value", func(t *testing.T) {
+		server.Do("set stale Double 7.0 0 3600")
+		server.Do("spoil stale slow")
+		s := openPatient(t, sources[0], "opc.tcp://"+server.Address+"?security=none&node=ns=2;s=stale")
+		testtool.Within(t, 3*time.Minute, "it rests", func() bool {
+			expect(t, s.read(), 7.0, "older than its period")
+			return s.readers[0].line.protocol.(*opcuaServer).rests()
+		})
+	})
+	t.Run("many that hold the read up", func(t *testing.T) {
+		server.Do("spoil dead silent")
+		all := slices.Repeat(sources, 12)
+		for i := 24; i < 72; i++ {
+			all[i] = fmt.Sprint(strings.Replace(sources[0], "s=n0", "s=dead", 1), i)
+		}
+		s := openHasty(t, all...)
+		server := s.readers[0].line.protocol.(*opcuaServer)
+		// Going through all of the dead would take 48 reads.
+		for reads := 0; ; reads++ {
+			got := s.read()
+			if server.rests() && !slices.ContainsFunc(slices.Concat(got[:24], got[72:]), func(r Reading) bool { return r.Err != nil }) {
+				break
+			}
+			if server.endRests(); reads == 30 {
+				t.Fatal("the others are not read while they rest")
+			}
+		}
+	})
 	t.Run("one that holds the read up", func(t *testing.T) {
 		server.Do("spoil n1 silent")
 		s := openHasty(t, sources...)
@@ -135,6 +171,10 @@ func TestOPCUANodesThatSpoilAReadAreReadApart(t *testing.T) {
 		s.readers[0].line.protocol.(*opcuaServer).endRests()
 		testtool.Within(t, 3*time.Minute, "it is read again", func() bool { return s.read()[1].Err == nil })
 	})
+}
+
+func (s *opcuaServer) rests() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.requests.byID)), func(p *part) bool { return p.resting() != nil })
 }
 
 func (s *opcuaServer) endRests() {

@@ -23,12 +23,18 @@ type opcuaRequest struct {
 	together []int
 	suspects []suspects
 	rest     part
+	// took is how long the latest read that was not held up took. misses counts the timeouts since a suspect was last cleared.
+	took   time.Duration
+	misses int
 }
+
+// freeMisses is enough to find one node that holds up a read. More in a row show a dead controller with many.
+const freeMisses = 3
 
 type suspects struct {
 	points []int
 	cause  error
-	// untried is for the halves of a read that failed. They may be healthy, and wait for no rest.
+	// untried is for the halves of a read that failed. They may be healthy, and wait for no rest until too many have timed out.
 	untried bool
 }
 
@@ -45,15 +51,20 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 	var err error
 	if points := q.together; len(points) > 0 {
 		q.together = nil
-		heldUp, err = q.try(ctx, points, readings)
+		slices.Sort(points)
+		heldUp, err = q.try(ctx, suspects{points: points}, readings)
 	}
 	for tried := map[int]bool{}; err == nil && !heldUp && len(q.suspects) > 0; {
+		q.sortSuspects()
 		next := q.suspects[0]
-		if !next.untried && (tried[next.points[0]] || q.rest.resting() != nil) {
+		if !next.untried && tried[next.points[0]] || (!next.untried || q.misses > freeMisses) && q.rest.resting() != nil {
 			break
 		}
 		q.suspects, tried[next.points[0]] = q.suspects[1:], true
-		heldUp, err = q.try(ctx, next.points, readings)
+		known := len(q.together)
+		if heldUp, err = q.try(ctx, next, readings); len(q.together) > known {
+			q.misses = 0
+		}
 	}
 	if err != nil {
 		return err
@@ -66,50 +77,101 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 		}
 	}
 	if len(q.suspects) == 0 {
-		q.rest = part{}
+		q.rest, q.misses = part{}, 0
 		delete(q.requests.byID, q)
 	}
 	return nil
 }
 
+// sortSuspects puts first the untried that are likeliest to hold healthy nodes: those beside healthy ones, since a controller's
+// nodes tend to be listed together, and then the largest. The others keep their turns.
+func (q *opcuaRequest) sortSuspects() {
+	promise := func(s suspects) int {
+		switch {
+		case !s.untried:
+			return 0
+		case slices.Contains(q.together, slices.Min(s.points)-1), slices.Contains(q.together, slices.Max(s.points)+1):
+			return len(q.nodes) + len(s.points)
+		}
+		return len(s.points)
+	}
+	slices.SortStableFunc(q.suspects, func(a, b suspects) int { return promise(b) - promise(a) })
+}
+
 // try reads some nodes, and puts each back, among the suspects or not.
-func (q *opcuaRequest) try(ctx context.Context, points []int, readings []Reading) (heldUp bool, err error) {
-	began := time.Now()
-	err = q.readNodes(ctx, points, readings)
+func (q *opcuaRequest) try(ctx context.Context, group suspects, readings []Reading) (heldUp bool, err error) {
+	began, points := time.Now(), group.points
+	if err = q.readWithin(ctx, group, readings); err == nil {
+		return q.sortOut(points, readings, began), nil
+	}
 	late := errors.Is(err, errLate)
-	var apart suspects
+	spoilt := !late && q.isSpoilt(ctx, err)
 	switch half := len(points) / 2; {
-	case err == nil:
-		heldUp = time.Since(began)-2*q.quickest > min(q.period, leastWait)/2
-		for _, point := range points {
-			if cause := readings[point].Err; heldUp && errors.Is(cause, errQuality) {
-				apart = suspects{points: append(apart.points, point), cause: cause}
-			} else {
-				q.together = append(q.together, point)
-			}
-		}
-		if heldUp = apart.points != nil; !heldUp {
-			q.requests.answered(new(part), began)
-		}
-	case !late && !isUndecodable(err):
+	case !late && !spoilt:
 		q.together = append(q.together, points...)
 	case half > 0:
 		q.suspects = slices.Insert(q.suspects, 0, suspects{slices.Clone(points[:half]), err, true}, suspects{points[half:], err, true})
 	default:
-		apart = suspects{points: points, cause: err}
+		q.suspects = append(q.suspects, suspects{points: points, cause: err})
 	}
-	if apart.points != nil {
-		q.suspects = append(q.suspects, apart)
-		q.requests.byID[q] = &q.rest
-		q.requests.failed(&q.rest, apart.cause, began)
+	if late {
+		q.misses++
+	}
+	if (late || spoilt) && len(points) == 1 || late && q.misses > freeMisses {
+		q.fail(err, began)
 	}
 	switch {
-	case err == nil, isUndecodable(err):
-		return heldUp, nil
+	case spoilt:
+		return false, nil
 	case errors.Is(err, errMayBeOld):
 		return false, err
 	}
 	return false, broken{err}
+}
+
+// readWithin gives a half little longer than the whole used to take. Only a single node's failure needs the full wait as proof.
+func (q *opcuaRequest) readWithin(ctx context.Context, group suspects, readings []Reading) error {
+	if group.untried && len(group.points) > 1 && q.took > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(leastWait, 4*q.took))
+		defer cancel()
+	}
+	return q.readNodes(ctx, group.points, readings)
+}
+
+// sortOut sets apart the nodes that gave no value in a slow read, and reports whether there were any.
+func (q *opcuaRequest) sortOut(points []int, readings []Reading, began time.Time) (heldUp bool) {
+	slow := time.Since(began)-2*q.quickest > min(q.period, leastWait)/2
+	var apart suspects
+	for _, point := range points {
+		if cause := readings[point].Err; slow && cause != nil {
+			apart = suspects{points: append(apart.points, point), cause: cause}
+		} else {
+			q.together = append(q.together, point)
+		}
+	}
+	if apart.points != nil {
+		q.suspects = append(q.suspects, apart)
+		q.fail(apart.cause, began)
+		return true
+	}
+	q.requests.answered(new(part), began)
+	q.took = time.Since(began)
+	return false
+}
+
+func (q *opcuaRequest) fail(cause error, began time.Time) {
+	q.requests.byID[q] = &q.rest
+	q.requests.failed(&q.rest, cause, began)
+}
+
+// isSpoilt reports whether a read was refused for one of its nodes. It was if the session still gives the server's own.
+func (q *opcuaRequest) isSpoilt(ctx context.Context, err error) bool {
+	if _, refused := errors.AsType[ua.StatusCode](err); !refused || isUndecodable(err) {
+		return refused
+	}
+	_, err = q.read(ctx, []*ua.NodeID{namespaceArray})
+	return err == nil
 }
 
 // isUndecodable is also what gopcua makes of some values that it cannot read.

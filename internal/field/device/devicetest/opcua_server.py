@@ -7,7 +7,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
     rename-namespace URI
     max-nodes COUNT published|hidden
     refuse-every-other-read
-    spoil NAME undecodable|silent
+    spoil PREFIX undecodable|faulty|silent|slow
     undated-replies
     send-chain
     sessions
@@ -50,7 +50,7 @@ class Session(InternalSession):
     max_nodes = 1000
     refusing = False
     reads = 0
-    spoilt = ("", "")
+    spoilt = ("none", "")
 
     async def create_session(self, *args: Any, **kwargs: Any) -> Any:
         Session.created += 1
@@ -67,11 +67,13 @@ class Session(InternalSession):
             raise ServiceError(ua.StatusCodes.BadResourceUnavailable)
         if len(params.NodesToRead) > Session.max_nodes:
             raise ServiceError(ua.StatusCodes.BadTooManyOperations)
-        name, how = Session.spoilt
-        if any(node.NodeId.Identifier == name for node in params.NodesToRead):
-            if how == "silent":
-                await asyncio.sleep(60)
-            raise ServiceError(ua.StatusCodes.BadEncodingLimitsExceeded)
+        prefix, how = Session.spoilt
+        if any(str(n.NodeId.Identifier).startswith(prefix) for n in params.NodesToRead):
+            await asyncio.sleep({"silent": 60, "slow": 2}.get(how, 0))
+            if how == "faulty":
+                raise ServiceError(ua.StatusCodes.BadNoCommunication)
+            if how != "slow":
+                raise ServiceError(ua.StatusCodes.BadEncodingLimitsExceeded)
         return await super().read(params)
 
 
