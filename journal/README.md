@@ -183,6 +183,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
 - [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
+- [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -38,8 +39,24 @@ func float(address asdu.IOA, value float32) asdu.MeasuredFloat {
 	return asdu.MeasuredFloat{IOA: address, Value: value}
 }
 
+type pointsFunc func(testing.TB, ...asdu.InformationObject) server.HandlerFunc
+
+// eachPoints runs a test on both kinds of RTU. One that numbers no data is asked again on a new connection.
+func eachPoints(t *testing.T, test func(t *testing.T, points pointsFunc, repeats int)) {
+	for repeats, points := range []pointsFunc{devicetest.NumberedPoints, devicetest.Points} {
+		t.Run([]string{"numbered", "unnumbered"}[repeats], func(t *testing.T) {
+			t.Parallel()
+			test(t, points, repeats)
+		})
+	}
+}
+
 func TestRTUTypesAndQualities(t *testing.T) {
 	t.Parallel()
+	eachPoints(t, testRTUTypesAndQualities)
+}
+
+func testRTUTypesAndQualities(t *testing.T, points pointsFunc, repeats int) {
 	longAgo := asdu.At(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC))
 	cases := []struct {
 		object  asdu.InformationObject
@@ -71,7 +88,7 @@ func TestRTUTypesAndQualities(t *testing.T) {
 	for _, c := range cases {
 		objects = append(objects, c.object)
 	}
-	rtu := devicetest.StartRTU(t, devicetest.Points(t, objects...))
+	rtu := devicetest.StartRTU(t, points(t, objects...))
 	for ask, requests := range map[string]int{"ask=interrogation": 1, "group=3": 1, "ask=read": len(cases)} {
 		var sources []string
 		var want []any
@@ -80,8 +97,8 @@ func TestRTUTypesAndQualities(t *testing.T) {
 		}
 		s := openRTU(t, rtu.Address, patience, sources...)
 		expect(t, s.read(), want...)
-		if got := s.readers[0].network.Traffic(); got.Requests != uint64(requests) || got.Bytes < uint64(16*len(cases)) {
-			t.Errorf("%s took %+v, want %d requests", ask, got, requests)
+		if got := s.readers[0].network.Traffic(); got.Requests != uint64(requests+repeats) || got.Bytes < uint64(16*len(cases)) {
+			t.Errorf("%s took %+v, want %d requests", ask, got, requests+repeats)
 		}
 	}
 	expect(t, openRTU(t, rtu.Address, patience, "/1/99", "/1/99?ask=read", "/2/1", "/1/1").read(), "left it out", "unknown", "unknown", 95.1)
@@ -92,9 +109,9 @@ func TestRTUExchangeByteForByte(t *testing.T) {
 	t.Parallel()
 	listener := testtool.MustGet(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	s, readings := openRTU(t, listener.Addr().String(), patience, "/513/66051", "/513/66052"), make(chan []Reading, 1)
+	s, readings := openRTU(t, listener.Addr().String(), patience, "/513/66051", "/513/66052"), make(chan []Reading, 2)
 	s.readers[0].line.protocol.(*outstation).doubts.number = 0x2a
-	go func() { readings <- s.read() }()
+	go func() { readings <- s.read(); readings <- s.read() }()
 	conn := testtool.MustGet(listener.Accept())
 	defer conn.Close()
 	bytesOf := func(text string) []byte { return testtool.MustGet(hex.DecodeString(strings.ReplaceAll(text, " ", ""))) }
@@ -103,14 +120,29 @@ func TestRTUExchangeByteForByte(t *testing.T) {
 		// The interrogation and its confirmation, two floats in sequence of which the second is invalid, and the termination.
 		{"680e 00000000 6401062b 0102 000000 14", "680e 00000200 6401072b 0102 000000 14" +
 			"6817 02000200 0d82142b 0102 030201 3333be42 00 0000803f 80" + "680e 04000200 64010a2b 0102 000000 14"},
+		// A request that is in no doubt has no number.
+		{"680e 02000600 64010600 0102 000000 14", "680e 06000400 64010700 0102 000000 14" +
+			"6817 08000400 0d821400 0102 030201 3333be42 00 0000803f 80" + "680e 0a000400 64010a00 0102 000000 14"},
 	} {
-		got := make([]byte, len(bytesOf(step[0])))
-		if _, err := io.ReadFull(conn, got); err != nil || !slices.Equal(got, bytesOf(step[0])) {
+		got, err := nextFrameButAcknowledgements(conn)
+		if err != nil || !slices.Equal(got, bytesOf(step[0])) {
 			t.Fatalf("the station sent %x, %v; want %s", got, err, step[0])
 		}
 		testtool.MustGet(conn.Write(bytesOf(step[1])))
 	}
 	expect(t, <-readings, 95.1, "quality")
+	expect(t, <-readings, 95.1, "quality")
+}
+
+func nextFrameButAcknowledgements(conn net.Conn) ([]byte, error) {
+	for {
+		frame := make([]byte, 6)
+		if _, err := io.ReadFull(conn, frame); err != nil || frame[2] != 1 {
+			rest := make([]byte, max(0, int(frame[1])-4))
+			_, restErr := io.ReadFull(conn, rest)
+			return slices.Concat(frame, rest), cmp.Or(err, restErr)
+		}
+	}
 }
 
 // Events are older than a reply that overtook them, are lost when their queue overflows, and come again after a reconnect.
@@ -140,56 +172,64 @@ func TestRTUEventsAreNeverValues(t *testing.T) {
 
 func TestRTULateReplyDoesNotServeTheNextRead(t *testing.T) {
 	t.Parallel()
-	var value atomic.Int32
-	rtu := devicetest.StartRTU(t, func(s *server.Session, request *asdu.ASDU) {
-		devicetest.Points(t, float(1, float32(value.Load())))(s, request)
+	eachPoints(t, func(t *testing.T, points pointsFunc, _ int) {
+		var value atomic.Int32
+		rtu := devicetest.StartRTU(t, func(s *server.Session, request *asdu.ASDU) {
+			points(t, float(1, float32(value.Load())))(s, request)
+		})
+		for _, ask := range []string{"read", "interrogation"} {
+			link := newSlowLink(t, rtu.Address)
+			testLateReply(t, link, openRTU(t, link.address, time.Second, "/1/1?ask="+ask), func(v int) { value.Store(int32(v)) })
+		}
 	})
-	for _, ask := range []string{"read", "interrogation"} {
-		link := newSlowLink(t, rtu.Address)
-		testLateReply(t, link, openRTU(t, link.address, time.Second, "/1/1?ask="+ask), func(v int) { value.Store(int32(v)) })
-	}
 }
 
 func TestRTUFrameThatCannotBeDecodedLeavesItsPointUnknown(t *testing.T) {
 	t.Parallel()
-	var damaged atomic.Bool
-	rtu := devicetest.StartRTU(t, devicetest.Points(t, float(1, 7), asdu.MeasuredScaled{IOA: 2, Value: 8}))
-	link := newSlowLink(t, rtu.Address)
-	link.alter.Store(new(func(replies []byte) {
-		for ; len(replies) > 7; replies = replies[min(2+int(replies[1]), len(replies)):] {
-			if damaged.Load() && asdu.TypeID(replies[6]) == asdu.M_ME_NC_1 {
-				replies[7] = 9 // It claims nine objects, and holds one.
+	eachPoints(t, func(t *testing.T, points pointsFunc, _ int) {
+		var damaged atomic.Bool
+		rtu := devicetest.StartRTU(t, points(t, float(1, 7), asdu.MeasuredScaled{IOA: 2, Value: 8}))
+		link := newSlowLink(t, rtu.Address)
+		link.alter.Store(new(func(replies []byte) {
+			for ; len(replies) > 7; replies = replies[min(2+int(replies[1]), len(replies)):] {
+				if damaged.Load() && asdu.TypeID(replies[6]) == asdu.M_ME_NC_1 {
+					replies[7] = 9 // It claims nine objects, and holds one.
+				}
 			}
-		}
-	}))
-	s := openRTU(t, link.address, patience, "/1/1", "/1/2")
-	expect(t, s.read(), 7.0, 8.0)
-	damaged.Store(true)
-	expect(t, s.read(), "left it out", 8.0)
+		}))
+		s := openRTU(t, link.address, patience, "/1/1", "/1/2")
+		expect(t, s.read(), 7.0, 8.0)
+		damaged.Store(true)
+		expect(t, s.read(), "left it out", 8.0)
+	})
 }
 
 func TestRTUWithASmallWindowDoesNotStall(t *testing.T) {
 	t.Parallel()
-	var objects []asdu.InformationObject
-	for i := range asdu.IOA(200) {
-		objects = append(objects, float(i+1, 7))
-	}
-	// Each stall would last half the wait, and an interrogation has time for six.
-	rtu := devicetest.StartRTU(t, devicetest.Points(t, objects...), server.WithParams(apci.Params{K: 4, W: 1}))
-	expect(t, openRTU(t, rtu.Address, patience, "/1/200").read(), 7.0)
+	eachPoints(t, func(t *testing.T, points pointsFunc, _ int) {
+		var objects []asdu.InformationObject
+		for i := range asdu.IOA(200) {
+			objects = append(objects, float(i+1, 7))
+		}
+		// Each stall would last half the wait, and an interrogation has time for six.
+		rtu := devicetest.StartRTU(t, points(t, objects...), server.WithParams(apci.Params{K: 4, W: 1}))
+		expect(t, openRTU(t, rtu.Address, patience, "/1/200").read(), 7.0)
+	})
 }
 
 func TestIdleRTULinkCarriesNothing(t *testing.T) {
 	t.Parallel()
-	rtu := devicetest.StartRTU(t, devicetest.Points(t, float(1, 7)))
-	s := openRTU(t, rtu.Address, patience, "/1/1?ask=read")
-	expect(t, s.read(), 7.0)
-	n := s.readers[0].network
-	// STARTDT and its confirmation, the read, its reply, and the acknowledgement.
-	testtool.Eventually(t, "the read is counted", func() bool { return n.Traffic().Bytes == 6+6+15+20+6 })
-	if n.dialer.(netDialer).KeepAlive >= 0 || rtuParams(DefaultWait, s.readers[0].line.protocol.(*outstation).guard.testAfter()).T3 != 0 {
-		t.Error("keep-alives or test frames are on")
-	}
+	eachPoints(t, func(t *testing.T, points pointsFunc, repeats int) {
+		rtu := devicetest.StartRTU(t, points(t, float(1, 7)))
+		s := openRTU(t, rtu.Address, patience, "/1/1?ask=read")
+		expect(t, s.read(), 7.0)
+		n := s.readers[0].network
+		// STARTDT and its confirmation, the read, its reply, and the acknowledgement.
+		testtool.Eventually(t, "the read is counted", func() bool { return n.Traffic().Bytes == uint64(6+6+(1+repeats)*(15+20+6)) })
+		if n.dialer.(netDialer).KeepAlive >= 0 || rtuParams(DefaultWait, s.readers[0].line.protocol.(*outstation).guard.testAfter()).T3 != 0 {
+			t.Error("keep-alives or test frames are on")
+		}
+	})
 }
 
 func TestStationLeavesAnRTUToItsSCADAUntilAFirstConnectionIsChosen(t *testing.T) {

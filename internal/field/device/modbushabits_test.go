@@ -33,6 +33,20 @@ func TestTransactionNumbersDoNotRepeat(t *testing.T) {
 }
 
 func TestLateRTUReplyIsNotTakenForAnotherRegister(t *testing.T) {
+	// The first reply on a new line is late. Values come as soon as it has, and not before.
+	withSerialServer(t, func(t *testing.T, g *gateway) {
+		delay, start := 7*time.Second, time.Now()
+		g.serve = func(q query) []byte { time.Sleep(delay); delay = 30 * time.Millisecond; return q.give(0) }
+		s := g.open(t, "20?unit=1", "400?unit=1")
+		if expect(t, s.read(), 20.0, 400.0); time.Since(start) < 7*time.Second || time.Since(start) > 8*time.Second {
+			t.Errorf("the first values took %v", time.Since(start))
+		}
+		// The same for the reply to a read itself.
+		delay = 7 * time.Second
+		expect(t, s.read(), "no reply", 400.0)
+		expect(t, g.open(t, "400?unit=1").read(), 400.0)
+		expect(t, s.read(), 20.0, 400.0)
+	})
 	for _, late := range []time.Duration{7 * time.Second, 12 * time.Second, 17 * time.Second} {
 		withGateway(t, func(t *testing.T, g *gateway) {
 			g.rtu = true
@@ -41,11 +55,17 @@ func TestLateRTUReplyIsNotTakenForAnotherRegister(t *testing.T) {
 			delay := late
 			g.serve = func(q query) []byte { time.Sleep(delay); delay = 30 * time.Millisecond; return q.give(0) }
 			expect(t, s.readers[0].Read(t.Context()).Readings, "no reply")
-			for range 5 {
-				expectTrueOrUnknown(t, s.readers[1].Read(t.Context()).Readings, 400)
-				expectTrueOrUnknown(t, s.read(), 20, 400)
+			for due := time.Now().Add(late - DefaultWait); time.Now().Before(due); {
+				if got := s.readers[1].Read(t.Context()).Readings; time.Now().Before(due) {
+					expect(t, got, "no reply")
+				} else {
+					expect(t, got, 400.0)
+				}
 			}
-			expect(t, s.read(), 20.0, 400.0)
+			for range 5 {
+				expect(t, s.readers[1].Read(t.Context()).Readings, 400.0)
+				expect(t, s.read(), 20.0, 400.0)
+			}
 		})
 	}
 }

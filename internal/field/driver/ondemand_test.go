@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
+	"github.com/otfabric/go-iec104/server"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device/devicetest"
@@ -27,10 +28,16 @@ var twoPoints = map[string]func(*testing.T) (string, []string){
 		at := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node=ns=2;s="
 		return server.Address, []string{at + "a", at + "b"}
 	},
-	"IEC 104": func(t *testing.T) (string, []string) {
-		rtu := devicetest.StartRTU(t, devicetest.Points(t, asdu.MeasuredFloat{IOA: 1, Value: 10}, asdu.MeasuredFloat{IOA: 2, Value: 11}))
-		return rtu.Address, []string{"iec104://" + rtu.Address + "/1/1", "iec104://" + rtu.Address + "/1/2"}
-	},
+	"IEC 104":              func(t *testing.T) (string, []string) { return twoObjects(t, devicetest.Points) },
+	"IEC 104 with numbers": func(t *testing.T) (string, []string) { return twoObjects(t, devicetest.NumberedPoints) },
+}
+
+// requestsToConnect are an OPC UA server's two properties, and the first request to an RTU that numbers no data.
+var requestsToConnect = map[string]uint64{"OPC UA": 2, "IEC 104": 1}
+
+func twoObjects(t *testing.T, points func(testing.TB, ...asdu.InformationObject) server.HandlerFunc) (string, []string) {
+	rtu := devicetest.StartRTU(t, points(t, asdu.MeasuredFloat{IOA: 1, Value: 10}, asdu.MeasuredFloat{IOA: 2, Value: 11}))
+	return rtu.Address, []string{"iec104://" + rtu.Address + "/1/1", "iec104://" + rtu.Address + "/1/2"}
 }
 
 // enrolOnDemand gives a rate that covers a register's step in a period.
@@ -53,11 +60,13 @@ func TestOnDemandDeviceIsAskedOnlyWhenProbedAndGivesAllItsPoints(t *testing.T) {
 			if traffic := l.devices.Traffic(); traffic != (wire.Traffic{}) {
 				t.Errorf("nobody asked, but the device saw %+v", traffic)
 			}
-			// Connecting may take requests of its own.
-			l.order(wire.Order{Commands: []wire.Command{{Probe: true}}})
+			l.order(wire.Order{Commands: []wire.Command{{Probe: true}, {Probe: true}}})
 			l.await(1, 11, nil)
 			time.Sleep(period)
 			before, connected := clock.Now(), l.devices.Traffic().Requests
+			if connected != requestsToConnect[name]+1 {
+				t.Errorf("the first two probes made %d requests", connected)
+			}
 			probe := wire.Command{Probe: true, Through: before.Sample(wire.LiveSample)}
 			l.order(wire.Order{Commands: []wire.Command{probe, probe}})
 			r := l.await(1, 11, nil)

@@ -29,14 +29,25 @@ func StartRTU(tb testing.TB, handler server.HandlerFunc, options ...server.Optio
 	return &RTU{outstation, listener.Addr().String()}
 }
 
-func reply(request *asdu.ASDU, cause asdu.Cause, object asdu.InformationObject) *asdu.ASDU {
-	a := asdu.New(cause, 1, object)
-	a.Originator = request.Originator
-	return a
+// Points answers reads and interrogations with those objects, each in its own frame. Any other command fails the test.
+// As with lib60870, only a confirmation has the request's originator address, and data has 0.
+func Points(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc {
+	return points(tb, false, objects)
 }
 
-// Points answers reads and interrogations with those objects, each in its own frame. Any other command fails the test.
-func Points(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc {
+// NumberedPoints is Points with the request's originator address in every frame.
+func NumberedPoints(tb testing.TB, objects ...asdu.InformationObject) server.HandlerFunc {
+	return points(tb, true, objects)
+}
+
+func points(tb testing.TB, numbered bool, objects []asdu.InformationObject) server.HandlerFunc {
+	reply := func(request *asdu.ASDU, cause asdu.Cause, object asdu.InformationObject) *asdu.ASDU {
+		a := asdu.New(cause, 1, object)
+		if numbered {
+			a.Originator = request.Originator
+		}
+		return a
+	}
 	return func(s *server.Session, request *asdu.ASDU) {
 		switch command := request.First().(type) {
 		case asdu.Interrogation:
