@@ -18,4 +18,8 @@ A reserve of space that is given up when needed was dropped: whatever filled the
 **With only the followers' disks full**, a change waited 120 s and named no disk, and `status` showed such a server as up. The attempt to break the first fix found both. Only a server itself knew of its fault, and it now tells the others.
 `TestChangeEndsSoonAndNamesTheFollowersWhoseDisksAreFull`.
 
+**The attempt to break that** found two holes. A rejoin raises the index that a sound disk must have reached, so a disk that had rejoined unwritten no longer counted in a founding, even with room. The file's name now keeps that index too.
+And the empty entry that goes before every dry run and change counted as a change, so it held up all rejoins behind it. It now passes, and a change is refused before it enters a log that cannot commit it.
+`TestDiskThatRejoinedWhileFullStillCountsInAFounding` and `TestWaitingForNothingHoldsUpNoRejoinOnFullDisks`. The chaos test had missed both, since it gives every disk room and starts every server before it judges.
+
 **Left.** A server that lacks a change cannot store it, so it is not ready until it has room. Nor does one start on a file system that is read-only.

@@ -9,6 +9,9 @@
 **Fix.** Twice a second each server sends the others a digest of the revocations that it holds, and gets the list from any whose own differs. Tokens are checked against those too.
 It does not wait to notice the cut, since after a one-way cut it never would.
 
-**Test.** `TestServerPartedFromTheLeaderRefusesARevokedToken`.
+**Our first fix went too far**, as the attempt to break it found: a token that was revoked on a rehearsal's spare was revoked at the real site once that spare was listed.
+A token's revocation is now taken only from the same cluster, or one whose place this has taken. A certificate's is taken from any.
+
+**Tests.** `TestServerPartedFromTheLeaderRefusesARevokedToken` and `TestTokenRevokedInARehearsalStaysGoodAtTheSite`.
 
 **Left.** A server that hears no other cannot know. It answers no query, and `token revoke` names it and exits with 3.

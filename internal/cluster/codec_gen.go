@@ -555,8 +555,8 @@ func (z *snapshotPart) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Group)
 	// array header, size 3
@@ -579,6 +579,7 @@ func (z *summary) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Voter)
 	o = msgp.AppendBool(o, z.Barred)
+	o = msgp.AppendUint64(o, z.Reached)
 	return
 }
 
@@ -590,8 +591,8 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Cluster, bts, err = msgp.ReadStringBytes(bts)
@@ -680,13 +681,18 @@ func (z *summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Barred")
 		return
 	}
+	z.Reached, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *summary) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.History.Msgsize() + msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -62,7 +62,7 @@ func openFileDisk(dir string, server int, log *slog.Logger) (*fileDisk, error) {
 		err = d.keepCorrupt(err)
 	}
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		d.stored.promised = max(d.stored.promised, d.promisedByName())
+		d.stored.take(d.namedNote())
 		if err = d.replaceFile(); d.stored.snapshot != nil && isFull(err) {
 			d.noteFault(err)
 			err = nil
@@ -228,7 +228,10 @@ func (d *fileDisk) replaceFile() error {
 		return errors.Join(err, db.Close(), os.Remove(next))
 	}
 	err, d.db = d.closeFile(), db
-	return errors.Join(err, durable.SyncName(d.path))
+	if err := errors.Join(err, durable.SyncName(d.path)); err != nil {
+		return err
+	}
+	return d.dropNotes()
 }
 
 func (d *fileDisk) close() error { return errors.Join(d.closeFile(), d.lock.Close()) }

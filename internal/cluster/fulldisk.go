@@ -6,15 +6,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 
 	"halden.example/bracket/internal/durable"
 )
 
-// promisePrefix begins the name of an empty file, which goes on with a generation. A full disk still takes a name.
-const promisePrefix = "promised-"
+// A note is kept in the name of an empty file, since a full disk still takes that.
+const (
+	notePrefix = "promised-"
+	noteName   = notePrefix + "%d-%d"
+)
 
 func isFull(err error) bool {
 	// bbolt gives some causes only as text.
@@ -26,37 +28,46 @@ func isFull(err error) bool {
 	return false
 }
 
-// promisedByName returns zero if no promise has had to be kept that way.
-func (d *fileDisk) promisedByName() (generation uint64) {
-	for _, name := range must(fs.Glob(os.DirFS(filepath.Dir(d.path)), promisePrefix+"*")) {
-		named, _ := strconv.ParseUint(strings.TrimPrefix(name, promisePrefix), 10, 64)
-		generation = max(generation, named)
+func (d *fileDisk) notePaths() (paths []string) {
+	dir := filepath.Dir(d.path)
+	for _, name := range must(fs.Glob(os.DirFS(dir), notePrefix+"*")) {
+		paths = append(paths, filepath.Join(dir, name))
 	}
-	return generation
+	return paths
+}
+
+// namedNote is zero if the log has all that the disk must remember.
+func (d *fileDisk) namedNote() note {
+	var all Stored
+	for _, path := range d.notePaths() {
+		var n note
+		_, _ = fmt.Sscanf(filepath.Base(path), noteName, &n.promised, &n.reached)
+		all.take(n)
+	}
+	return note{all.promised, all.reached}
 }
 
 // doWithout reports whether writes that the log has no room for may be acknowledged all the same.
 func (d *fileDisk) doWithout(writes []Write) bool {
-	promised, can := d.stored.canDoWithout(writes)
+	n, can := d.stored.canDoWithout(writes)
 	if !can || !isFull(*d.fault.Load()) {
 		return false
 	}
-	if promised > d.stored.promised {
-		if d.promiseByName(promised) != nil {
-			return false
-		}
-		d.stored.promised = promised
+	d.stored.take(n)
+	path := filepath.Join(filepath.Dir(d.path), fmt.Sprintf(noteName, d.stored.promised, d.stored.reached))
+	var err error
+	if earlier := d.notePaths(); len(earlier) > 0 {
+		err = os.Rename(earlier[0], path)
+	} else {
+		err = os.WriteFile(path, nil, fileMode)
 	}
-	return true
+	return errors.Join(err, durable.SyncName(path)) == nil
 }
 
-func (d *fileDisk) promiseByName(generation uint64) error {
-	nameOf := func(generation uint64) string {
-		return filepath.Join(filepath.Dir(d.path), fmt.Sprint(promisePrefix, generation))
+// dropNotes follows a write of the whole log, which has what they said.
+func (d *fileDisk) dropNotes() (err error) {
+	for _, path := range d.notePaths() {
+		err = errors.Join(err, durable.Remove(path))
 	}
-	err := os.Rename(nameOf(d.promisedByName()), nameOf(generation))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = os.WriteFile(nameOf(generation), nil, fileMode)
-	}
-	return errors.Join(err, durable.SyncName(d.path))
+	return err
 }

@@ -58,8 +58,8 @@ func TestServersStartOnFullDisks(t *testing.T) {
 	s.await("every fault to be known", func() bool {
 		return !slices.ContainsFunc(leader.Status().Members, func(m MemberStatus) bool { return m.DiskFault == "" })
 	})
-	if kept, generation := leader.disk.promisedByName(), leader.Status().Generation; kept != generation {
-		t.Errorf("generation %d runs, and the disk has promised %d", generation, kept)
+	if kept, generation := leader.disk.namedNote(), leader.Status().Generation; kept.promised != generation || kept.reached == 0 {
+		t.Errorf("generation %d runs, and the disk has noted %+v", generation, kept)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 300*ms)
 	defer cancel()
@@ -102,4 +102,31 @@ func runFullDisks(t *testing.T, seed uint64) {
 	forEach(w, func(h *host) { h.disk.full = false })
 	w.run(12 * time.Second)
 	c.heal()
+}
+
+func TestDiskThatRejoinedWhileFullStillCountsInAFounding(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.change(w.leader(), true)
+	full := w.follower()
+	full.kill()
+	full.disk.full = true
+	full.start()
+	w.settle(2 * time.Second)
+	w.run(100 * ms)
+	w.hosts[full.server%3].kill()
+	full.kill()
+	full.disk.full = false
+	full.start()
+	w.settle(8 * time.Second)
+}
+
+func TestWaitingForNothingHoldsUpNoRejoinOnFullDisks(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.change(w.leader(), true)
+	forEach(w, func(h *host) { h.disk.full = true })
+	check(w.call(time.Second, func(done func(error)) { w.leader().member.Propose(nil, true, done) }))
+	restarted := w.follower()
+	restarted.kill()
+	restarted.start()
+	w.settle(2 * time.Second)
 }

@@ -42,6 +42,7 @@ type fileHeader struct {
 	Promised      uint64 `json:"promised"`
 	SnapshotBytes int    `json:"snapshot_bytes"`
 	Barred        bar    `json:"barred,omitempty"`
+	Reached       uint64 `json:"reached,omitempty"`
 	// Entries is their fingerprint. A damaged page can hide some, or lead to ones that were since replaced.
 	Entries uint32 `json:"entries"`
 	// Commit is bbolt's number for the transaction that wrote this. A damaged page can lead to an earlier header too.
@@ -92,7 +93,7 @@ func eachValue(tx *bbolt.Tx, bucket []byte, visit func(value []byte) error) erro
 }
 
 func putHeader(tx *bbolt.Tx, server int, s *Stored) error {
-	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Barred: s.barred, Entries: fingerprint(s.entries), Commit: tx.ID()}
+	header := fileHeader{Format: diskFormat, Server: server, Promised: s.promised, Barred: s.barred, Reached: s.reached, Entries: fingerprint(s.entries), Commit: tx.ID()}
 	if s.snapshot != nil {
 		header.SnapshotBytes = len(s.snapshot.encoded)
 	}
@@ -175,7 +176,7 @@ func readLogFile(path string, server int) (s Stored, err error) {
 }
 
 func readLog(tx *bbolt.Tx, header fileHeader) (s Stored, err error) {
-	s.promised, s.barred = header.Promised, header.Barred
+	s.promised, s.barred, s.reached = header.Promised, header.Barred, header.Reached
 	encoded := make([]byte, 0, min(int64(header.SnapshotBytes), tx.Size()))
 	err = eachValue(tx, snapshotBucket, func(piece []byte) error {
 		if encoded = append(encoded, piece...); len(encoded) > header.SnapshotBytes {

@@ -54,7 +54,7 @@ func (r memberList) with(server int, p place) memberList {
 
 // sound reports whether a server's disk can be the one with which it last voted.
 func (r memberList) sound(server int, disk *summary) bool {
-	return !disk.Log.empty() && !disk.Barred && disk.Log.Index >= r[server].Holds
+	return !disk.Log.empty() && !disk.Barred && max(disk.Log.Index, disk.Reached) >= r[server].Holds
 }
 
 // decodeChange reads a configuration entry. Its member list is nil if it only ends a joint configuration.

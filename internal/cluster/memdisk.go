@@ -35,8 +35,9 @@ func (d *MemDisk) Dirty() bool { return len(d.unsynced) > 0 }
 func (d *MemDisk) Sync() {
 	writes := slices.Concat(d.unwritten, d.unsynced)
 	if d.full {
-		if promised, can := d.stored.canDoWithout(writes); can {
-			d.stored.promised, d.durable, d.unsynced, d.unwritten = promised, d.durable+uint64(len(d.unsynced)), nil, writes
+		if n, can := d.stored.canDoWithout(writes); can {
+			d.stored.take(n)
+			d.durable, d.unsynced, d.unwritten = d.durable+uint64(len(d.unsynced)), nil, writes
 		}
 		return
 	}

@@ -48,6 +48,7 @@ type summary struct {
 	Voters  []int // those of them that have ever caught up
 	Voter   bool  // the log counts its own server as one
 	Barred  bool
+	Reached uint64 // an index past the end of Log, if it has done without some entries
 }
 
 // history is what a log has been through. The methods are in history.go.

@@ -22,7 +22,7 @@ func (m *Member) ownSummary() *summary {
 		r := m.knownMemberList()
 		m.summary = &summary{
 			Cluster: m.stored.identity(), Log: m.stored.stamp(), History: m.stored.history(), Servers: r.servers(), Voters: r.voters(),
-			Voter: r[m.config.Self].Voter != 0 && m.stored.barred == "", Barred: m.stored.barred != "",
+			Voter: r[m.config.Self].Voter != 0 && m.stored.barred == "", Barred: m.stored.barred != "", Reached: m.stored.reached,
 		}
 		if m.stored.snapshot != nil {
 			m.summary.Group = m.stored.snapshot.Group

@@ -32,7 +32,7 @@ func (s Status) Withdrawn() bool {
 	return s.Phase == "removed" || s.Phase == "superseded" || s.Phase == "outranked"
 }
 
-// Unwritable reports whether this server's disk has failed, or so many that the servers in reach have no majority of working ones.
+// Unwritable reports whether so many disks have failed that the servers in reach have no majority of working ones.
 func (s Status) Unwritable() bool {
 	voters, working, failed := 0, 0, false
 	for _, m := range s.Members {
@@ -42,7 +42,7 @@ func (s Status) Unwritable() bool {
 			}
 		}
 	}
-	return s.DiskFault != "" || failed && !isMajority(working, voters)
+	return failed && !isMajority(working, voters)
 }
 
 // MemberStatus describes one server. Only the leader knows Reachable and Lag.

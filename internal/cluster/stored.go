@@ -23,6 +23,8 @@ type Stored struct {
 	snapshot *snapshot // nil on an empty disk
 	entries  []*raftpb.Entry
 	barred   bar
+	// reached is how far it has acknowledged entries that it could do without, when it had no room.
+	reached uint64
 }
 
 // bar is why a log may not found a generation or count towards one. It lasts until a snapshot replaces the log.
@@ -58,24 +60,35 @@ func (w *Write) absorb(replaced ...Write) {
 }
 
 // canDoWithout reports whether the writes only seat servers and leaders. A disk that loses them is like one that was put back
-// to a time since which nothing has changed, so they may be acknowledged unwritten, as long as their promise is kept.
-func (s *Stored) canDoWithout(writes []Write) (promised uint64, can bool) {
+// to a time since which nothing has changed, so they may be acknowledged unwritten, as long as it keeps a note of them.
+func (s *Stored) canDoWithout(writes []Write) (_ note, can bool) {
 	after := s.clone()
 	for _, w := range writes {
-		proposed := func(entry *raftpb.Entry) bool { return kindOf(entry) != entryOther && kindOf(entry) != entryRenewal }
-		if s.snapshot == nil || w.keepOld || slices.ContainsFunc(w.entries, proposed) {
-			return 0, false
+		if s.snapshot == nil || w.keepOld || slices.ContainsFunc(w.entries, isOfChange) {
+			return note{}, false
 		}
 		after.apply(w)
 	}
 	held, next := s.history(), after.history()
-	return after.promised, held.last() == next.last() && held.Confirmed == next.Confirmed && s.barred == after.barred
+	return note{after.promised, after.stamp().Index}, held.last() == next.last() && held.Confirmed == next.Confirmed && s.barred == after.barred
+}
+
+// note is what a disk must remember of the writes that it does without.
+type note struct{ promised, reached uint64 }
+
+func (s *Stored) take(n note) {
+	s.promised, s.reached = max(s.promised, n.promised), max(s.reached, n.reached)
+}
+
+func isOfChange(entry *raftpb.Entry) bool {
+	kind := kindOf(entry)
+	return kind != entryOther && kind != entryRenewal && kind != entryConfirmed && (kind != entryWhole || len(entry.GetData()) > 1)
 }
 
 func (s *Stored) apply(w Write) {
 	s.promised = max(s.promised, w.promises())
 	if w.snapshot != nil {
-		s.snapshot, s.entries, s.barred = w.snapshot, nil, ""
+		s.snapshot, s.entries, s.barred, s.reached = w.snapshot, nil, "", 0
 	}
 	s.barred = cmp.Or(w.barred, s.barred)
 	if len(w.entries) > 0 {
@@ -89,7 +102,7 @@ func (s *Stored) apply(w Write) {
 
 // clone returns a copy that can be written to separately.
 func (s *Stored) clone() Stored {
-	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries), barred: s.barred}
+	return Stored{promised: s.promised, snapshot: s.snapshot, entries: slices.Clip(s.entries), barred: s.barred, reached: s.reached}
 }
 
 func (a logStamp) empty() bool { return a == logStamp{} }

@@ -20,6 +20,9 @@ func TokenFingerprint(token string) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// IsOfToken tells a token's fingerprint from a certificate's, which is shorter.
+func IsOfToken(fingerprint string) bool { return len(fingerprint) == 2*sha256.Size }
+
 // revocations is a set of fingerprints. It is never changed in place.
 type revocations map[string]bool
 

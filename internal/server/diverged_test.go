@@ -128,3 +128,36 @@ func TestLostDiskThatTurnsUpEndsARevivedToken(t *testing.T) {
 		return s.callServer(s.admin, 1, "GET /v1/tokens", "", &list) == nil && len(list.Tokens) == 0
 	})
 }
+
+func TestTokenRevokedInARehearsalStaysGoodAtTheSite(t *testing.T) {
+	t.Parallel()
+	s, backup := newSite(t, 3, true), ""
+	s.do(1, "POST /v1/tokens", `{"name":"shedding"}`, nil)
+	s.do(1, "GET /v1/backup", "", &backup)
+	s.stopAll()
+	first, second := s.copyDisk(1), s.copyDisk(2)
+	own := s.copyDisk(3)
+	for _, c := range s.configs {
+		testtool.Must(t, os.RemoveAll(c.Data))
+	}
+	s.startAndAwait(1, 2, 3)
+	s.do(1, "PUT /v1/backup?trust_tokens=*", backup, nil)
+	s.do(1, "DELETE /v1/tokens/shedding", "", nil)
+	s.stopAll()
+	rehearsed := s.copyDisk(3)
+	first()
+	second()
+	own()
+	s.startAndAwait(1, 2, 3)
+	s.stops[3]()
+	rehearsed()
+	s.start(3)
+	testtool.Eventually(t, "the spare is heard", func() bool { return s.status(1).Conflict != "" })
+	time.Sleep(4 * tellRevocationsEvery)
+	s.stops[3]()
+	var list httpapi.TokenList
+	testtool.Eventually(t, "the tokens are listed", func() bool { return s.callServer(s.admin, 1, "GET /v1/tokens", "", &list) == nil })
+	if len(list.Tokens) != 1 {
+		t.Errorf("the site has %v", list.Tokens)
+	}
+}

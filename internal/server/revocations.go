@@ -1,50 +1,66 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/creds"
 )
 
 const tellRevocationsEvery = 500 * time.Millisecond
 
 // tellRevocations passes them from server to server, until ctx ends. The replicated log cannot carry one of its own leader.
+// Each message is the identity of the sender's cluster, a colon, and words.
 func (s *server) tellRevocations(ctx context.Context, g security) {
 	if g.identity == nil {
 		return
 	}
-	stream := s.mesh.Stream("revocations", func(_ int, msg []byte) { g.revoke(strings.Fields(string(msg))) })
+	message := func(words ...string) []byte {
+		return []byte(s.cluster.Status().Cluster + ":" + strings.Join(words, " "))
+	}
+	stream := s.mesh.Stream("revocations", func(_ int, msg []byte) {
+		sender, words, _ := strings.Cut(string(msg), ":")
+		g.revoke(binding(s.cluster.Status(), sender, strings.Fields(words)))
+	})
 	// A server that is parted from the leader gets nothing from the log, and may not know that. So each shows what it holds.
-	held := s.mesh.Stream("revocations-held", func(from int, digest []byte) {
-		if all := listOf(g.identity.Revocations()); len(all) > 0 && !bytes.Equal(digest, digestOf(all)) {
-			stream.Send(from, all)
+	held := s.mesh.Stream("revocations-held", func(from int, msg []byte) {
+		sender, digest, _ := strings.Cut(string(msg), ":")
+		if all := g.identity.Revocations(); sender == s.cluster.Status().Cluster && len(all) > 0 && digest != digestOf(all) {
+			stream.Send(from, message(all...))
 		}
 	})
 	for clock.Sleep(ctx, tellRevocationsEvery) {
 		status, fingerprints := s.cluster.Status(), g.identity.Revocations()
-		digest := digestOf(listOf(fingerprints))
+		digest := message(digestOf(fingerprints))
 		if status.Ready { // Its leader is not revoked, and sends the others what is in the log.
 			fingerprints = s.registry.State().NotYetRevoked(fingerprints)
 		}
-		msg := listOf(fingerprints)
 		for _, member := range status.Members {
 			if member.Server == status.Self {
 				continue
 			}
-			if held.Send(member.Server, digest); len(msg) > 0 {
-				stream.Send(member.Server, msg)
+			if held.Send(member.Server, digest); len(fingerprints) > 0 {
+				stream.Send(member.Server, message(fingerprints...))
 			}
 		}
 	}
 }
 
-func listOf(fingerprints []string) []byte { return []byte(strings.Join(fingerprints, " ")) }
+// binding leaves out the tokens that another cluster has revoked, unless this one has taken its place. It may be a rehearsal.
+// A server with an empty disk has only what its credentials say.
+func binding(own cluster.Status, sender string, fingerprints []string) []string {
+	if sender == "" || sender == own.Cluster || slices.Contains(own.Supersedes, sender) {
+		return fingerprints
+	}
+	return slices.DeleteFunc(fingerprints, creds.IsOfToken)
+}
 
-func digestOf(list []byte) []byte {
-	sum := sha256.Sum256(list)
-	return sum[:]
+func digestOf(fingerprints []string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(fingerprints, " "))))
 }

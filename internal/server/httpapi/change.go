@@ -48,7 +48,10 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	defer cancel()
 	// The others could commit without this server's disk, but theirs have often filled up with it.
 	giveUp := time.Now().Add(majorityWait)
-	ctx = while(ctx, func() bool { return time.Now().Before(giveUp) || !h.Cluster.Status().Unwritable() })
+	ctx = while(ctx, func() bool {
+		status := h.Cluster.Status()
+		return time.Now().Before(giveUp) || status.DiskFault == "" && !status.Unwritable()
+	})
 	select {
 	case h.changing <- struct{}{}:
 	case <-ctx.Done():
@@ -74,6 +77,9 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	}
 	if ctx.Err() != nil {
 		return nil, 0, unavailable("the change took too long to prepare, so it was not made")
+	}
+	if err := h.checkWritable(); err != nil {
+		return nil, 0, err
 	}
 	// The next change must wait for this one even if its caller goes, or it would be judged without it.
 	proposing, ended := context.WithCancel(context.WithoutCancel(ctx))
@@ -115,6 +121,14 @@ func (h *Handler) latestState(ctx context.Context) (*registry.State, error) {
 	default:
 		return nil, errNoLeader
 	}
+}
+
+// checkWritable keeps a change out of a log that cannot commit it. It would hold up every rejoin behind it.
+func (h *Handler) checkWritable() error {
+	if h.Cluster.Status().Unwritable() {
+		return h.heldUp("no majority of the servers can store a change, so nothing was changed")
+	}
+	return nil
 }
 
 func (h *Handler) heldUp(why string) error { return unavailable(why + h.diskFaults()) }

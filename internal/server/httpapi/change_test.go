@@ -225,6 +225,9 @@ func TestChangeEndsSoonAndNamesTheFollowersWhoseDisksAreFull(t *testing.T) {
 		if outcome := h.Perform(t.Context(), takingOut()); !strings.Contains(string(outcome.Body), "server 2 cannot be written: no space") || time.Since(began) > 2*majorityWait {
 			t.Errorf("got %s after %v", outcome.Body, time.Since(began))
 		}
+		if outcome := h.Perform(t.Context(), takingOut()); outcome.Status != http.StatusServiceUnavailable || time.Since(began) > 0 {
+			t.Errorf("a change was proposed to disks that are known to be full: %s", outcome.Body)
+		}
 		if got := h.ownStatus(1).Servers[1].DiskFault; got != "no space" {
 			t.Errorf("the status shows %q", got)
 		}

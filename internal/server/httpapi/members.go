@@ -65,6 +65,9 @@ func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n in
 	if err != nil {
 		return nil, err
 	}
+	if err := h.checkWritable(); err != nil {
+		return nil, err
+	}
 	if err = change(n); err != nil && !errors.Is(err, cluster.ErrNotListed) {
 		return nil, clusterError(err)
 	}
