@@ -33,7 +33,8 @@ If the group has had a server in that place, it is exactly a sound site into whi
 **A restore that failed still superseded.** The record went into the log before the restore, and a leader spoke of it before it was committed. It is now the restore's last entry, so both are made or neither,
 and only a committed one is told. That made the log format 4. `TestRestoreSupersedesOnlyIfItIsMade` and `TestRestoreThatIsNotCommittedStopsNoDiskForGood`.
 
-`member add` on an emptied lone server no longer spares it, unless the other has joined. `TestServerThatFoundedAloneStopsThoughItHasListedAnother`.
+`member add` on an emptied lone server no longer spares it, unless the other has joined. It then stops only while it hears the cluster. At first it stopped for good,
+and the attempt to break that barred a real site by growing it onto machines that still had the disks of a test. `TestServerThatFoundedAloneStopsThoughItHasListedAnother`.
 
 **What cannot be mended.** While every better disk is out of reach, a server that lists only itself and has an empty folder is in exactly the state of a first start, which must found a cluster.
 A majority of old disks is likewise in the state that it had on the day of the copy, when it had to serve. No rule can act differently on the same state and the same messages.

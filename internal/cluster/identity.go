@@ -82,7 +82,8 @@ func (m *Member) heed(server int, stranger *summary, leads bool) {
 	unproven := !m.hasLeader() || m.currentMemberList()[server].Vacant
 	switch {
 	case stranger.Barred || stranger.isNamed(own.History.Supersedes...):
-	case leads && listed && (restored || premature):
+	// One that has been told of other servers may be a real site, which is growing onto machines that were not emptied.
+	case leads && listed && (restored || premature && len(own.History.Listed) == 1):
 		m.leaveSeat()
 		m.bar(barSuperseded)
 	case premature:

@@ -65,5 +65,13 @@ func TestServerThatFoundedAloneStopsThoughItHasListedAnother(t *testing.T) {
 	w.settle(time.Second)
 	w.add(first, 2)
 	forEach(w, (*host).start)
-	w.expectSuperseded(first, first.member.Status().Cluster)
+	if w.run(time.Second); w.until(20*time.Second, func() bool { return !first.member.Status().Withdrawn() }) || w.hosts[1].following == 0 {
+		w.fail("it serves beside the cluster that lists it")
+	}
+	// They may have been machines with the disks of a test.
+	w.hosts[2].kill()
+	w.hosts[1].kill()
+	w.hosts[1].disk = NewMemDisk()
+	w.hosts[1].start()
+	w.expect("service again", 3*time.Second, func() bool { return w.hosts[1].following == 1 && !first.member.Status().Withdrawn() })
 }

@@ -1,13 +1,18 @@
 package peer
 
-import "slices"
+import (
+	"errors"
+	"slices"
+	"time"
+)
 
 // addresses are where one server may be. They are dialled in turn, and one that answers is kept to.
 type addresses struct {
-	all     []string
-	next    int
-	reached string
-	learnt  bool // from the server itself
+	all       []string
+	next      int
+	reached   string
+	reachedAt time.Time
+	learnt    bool // from the server itself
 }
 
 // SetAddresses says where a server may be, likeliest first. Given none, it keeps those that it has.
@@ -61,7 +66,7 @@ func (m *Mesh) nextAddress(server int) string {
 	return ""
 }
 
-func (m *Mesh) tried(server int, address string, answered bool) {
+func (m *Mesh) tried(server int, address string, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	a := m.addresses[server]
@@ -69,8 +74,10 @@ func (m *Mesh) tried(server int, address string, answered bool) {
 		return
 	}
 	switch i := slices.Index(a.all, address); {
-	case i >= 0 && answered:
-		a.next, a.reached = i, address
+	case i >= 0 && err == nil:
+		a.next, a.reached, a.reachedAt = i, address, time.Now()
+	case errors.Is(err, errNoAnswerYet) && address == a.reached && time.Since(a.reachedAt) < 2*longestTrip:
+		// It is only far away, and a replaced machine that is nearer must not win.
 	case i == a.next: // Several streams may fail on one address, and must pass over only that one.
 		a.next = (i + 1) % len(a.all)
 	}

@@ -86,7 +86,7 @@ func (m *Mesh) lookFor(server int, c *contact) {
 func (m *Mesh) firstToAnswer(server int) (process uint64) {
 	for _, address := range m.allAddresses(server) {
 		if process, err := m.whoAnswers(server, address); err == nil {
-			m.tried(server, address, true)
+			m.tried(server, address, nil)
 			return process
 		}
 	}

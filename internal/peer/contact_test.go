@@ -67,3 +67,15 @@ func TestCallerIsArrivingUntilItIsHeardOrGone(t *testing.T) {
 	reach(a, b, patient)
 	await(t, "nobody to be arriving", func() bool { return !b.Arriving() })
 }
+
+func TestAddressThatHasJustAnsweredIsNotGivenUpForBeingSlow(t *testing.T) {
+	a, _ := pair(t)
+	a.SetAddresses(2, "far", "near")
+	a.tried(2, "far", nil)
+	if a.tried(2, "far", errNoAnswerYet); a.nextAddress(2) != "far" {
+		t.Error("it is given up")
+	}
+	if a.tried(2, "far", net.ErrClosed); a.nextAddress(2) != "near" {
+		t.Error("it is kept after it has failed")
+	}
+}

@@ -18,6 +18,8 @@ const (
 	longestTrip = 3 * time.Second
 )
 
+var errNoAnswerYet = errors.New("no answer")
+
 type dialed struct {
 	address string
 	conn    net.Conn
@@ -45,7 +47,7 @@ func (s *sender) connect() dialed {
 	case d := <-s.dialed:
 		return d
 	case <-time.After(dialPatience):
-		return dialed{address: address, err: fmt.Errorf("no answer from %s in %v", address, dialPatience)}
+		return dialed{address: address, err: fmt.Errorf("%w from %s in %v", errNoAnswerYet, address, dialPatience)}
 	case <-mesh.ctx.Done():
 		return dialed{err: mesh.ctx.Err()}
 	}

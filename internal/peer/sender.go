@@ -80,7 +80,7 @@ func (s *sender) converse(msg []byte) error {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		process, err = mesh.greet(conn, s.to, s.stream.name)
 	}
-	mesh.tried(s.to, d.address, err == nil)
+	mesh.tried(s.to, d.address, err)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package registry
 import (
 	"reflect"
 	"slices"
+
+	"halden.example/bracket/api"
 )
 
 // Covers reports whether s is known to have every change that led to another state. It is false where that cannot be told.
@@ -16,6 +18,10 @@ func (s *State) Covers(earlier *State) bool {
 	lostToken := slices.ContainsFunc(earlier.Tokens, func(t Token) bool { return !s.Holds(t.Hash) && !s.RevokesToken(t) })
 	// A token or a question that only s has may have been added since, or may be one that the other had removed.
 	revivedToken := !earlier.NoneRevoked && slices.ContainsFunc(s.Tokens, func(t Token) bool { return !earlier.Holds(t.Hash) })
-	sameQuestions := len(s.Questions)+len(earlier.Questions) == 0 || reflect.DeepEqual(s.Questions, earlier.Questions)
-	return hadInventory && !lostToken && !revivedToken && sameQuestions && len(s.NotYetRevoked(earlier.Revoked)) == 0
+	onlyAdded := earlier.Revision == earlier.InventoryVersion+uint64(len(earlier.Tokens)+len(earlier.Questions))
+	revivedQuestion := !onlyAdded && len(s.Questions) > len(earlier.Questions)
+	lostQuestion := slices.ContainsFunc(earlier.Questions, func(q api.Standing) bool {
+		return !slices.ContainsFunc(s.Questions, func(kept api.Standing) bool { return reflect.DeepEqual(kept, q) })
+	})
+	return hadInventory && !lostToken && !revivedToken && !lostQuestion && !revivedQuestion && len(s.NotYetRevoked(earlier.Revoked)) == 0
 }

@@ -38,7 +38,7 @@ func TestStateCoversOnlyWhatItIsKnownToHave(t *testing.T) {
 		later, earlier string
 		want           bool
 	}{
-		{"", "", true}, {"tdq", "tdq", true}, {"mnt", "", true}, {"mn", "m", true}, {"qtrm", "qt", true},
+		{"", "", true}, {"tdq", "tdq", true}, {"mnt", "", true}, {"mn", "m", true}, {"qtrm", "qt", true}, {"tq", "t", true},
 		{"", "m", false}, {"nm", "m", false}, {"m", "t", false}, {"tm", "td", false}, {"m", "tr", false}, {"m", "q", false}, {"qm", "qu", false},
 	} {
 		if got := stateAfter(c.later).Covers(stateAfter(c.earlier)); got != c.want {
