@@ -30,6 +30,18 @@ link was never told. It too now keeps it until a value, which `TestStationKeepsA
 `internal/lab/sim/chaos/excursions_test.go`, and `TestReadingOutsideTheLimitsOutlastsARestartWithNoField`.
 
 **Cost.** Batches and copies between servers have one more field. A server that was away may bring back an excursion that has ended,
-which only widens, until the sensor is next heard. A reading is lost if every server dies within about 20 ms of it and its station stays out of reach.
+which only widens, until the sensor is next heard.
+
+**What is left, and why.** A reading is lost if no server has stored it when the last one dies, and its station then stays away or restarts.
+Storing takes 20 ms, or up to a second just after a slow write, and never happens on a full disk. The restarted servers are then in exactly the state of servers
+that never heard the meter, whose limits an answer may rest on. So only what happens before the crash could help:
+
+- *Not acknowledging until it is stored* changes no reply. The station keeps the reading, and tells it in every snapshot, whether or not it was acknowledged.
+  Acknowledgements are cumulative, so a full disk would also stop all else that the station has to say.
+- *Not replying until it is stored* makes every answer about the sensor wait for a disk, which a full or hung one would do for ever. With a time limit it
+  only narrows the window.
+- *Distrusting all limits after a crash* would leave no unreachable sensor at its limits, which promise 5 demands.
+
+Nor can any server know of a reading before its report arrives. For that moment, a reply that rests on the limits misses it, as 94 did in one check of a record.
 
 **Not taken.** Keeping the list in the catalog would have spared the argument, but the simulation's servers share one catalog.
