@@ -44,6 +44,7 @@ Refusals of 200 recurring queries of 200 ms, about ten stations, in the simulati
 | 240 ms | 10 to 12 | 200 | 200 |
 
 With a deadline of 500 ms none was refused. Each query, or each 10 ms of queries, costs one more exchange: these 200 cost 490 to 660 in place of 270 to 430.
+In replay at a twentieth of full size that adds 98 a second, and the six cases and two sites stayed valid. `tail` gave 0.3% fewer answers.
 The link is version 8. A lone server that hears no process no longer widens by `max_rate`, but goes to the limits at once.
 
 `TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without the fix, and so did 40 of the 100 seeds of `TestPromisesHoldWhileALoneServersClockStandsStill`.

@@ -15,4 +15,7 @@
 The processes do reach their spares, but that can take 1.2 s of the 1.5. Only then does the round find that the samples near a boundary leave it too wide,
 in one seed by 3 in 600, and it moves its instant with less than a round trip left.
 
+**Not reproduced.** One check of a record from real stations had flagged one `explain` row, of 76.695 to 77.404 for 76.679, and kept nothing else of it.
+Two more runs on Modbus, IEC 104 and OPC UA mocks, with jitter, edits, pauses and restarts, found no false row among 34,550.
+
 **The link's decoder** had a fuzz test of its own. `FuzzFieldLink` also gives what it accepts to three servers and a field process.
