@@ -52,6 +52,10 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		} else {
 			s.report(index, r)
 		}
+		if sensor := &s.Sensors[index]; sensor.silenceInherited && !sensor.Bad {
+			sensor.SilentSince, sensor.silenceInherited, healthChanged = clock.Never, false, true
+			s.changed(station)
+		}
 		s.redraw(index)
 		healthChanged = healthChanged || s.Sensors[index].Bad != wasBad || wasOutOfRange
 	}
@@ -78,7 +82,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 		} else {
 			// A station that has just started would never correct a lag that its last start reported. Nor has it ended a silence.
 			health.Lag = s.Inventory.Sensors[first+int32(health.Sensor)].Latency / 2
-			health.SilentFor = max(health.SilentFor, arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince))
+			if f.Snapshot || toldSilent {
+				health.SilentFor = max(health.SilentFor, arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince))
+			}
 		}
 		s.Sensors[first+int32(health.Sensor)].silenceInherited = !toldSilent && health.SilentFor > 0
 		if arrived.Sub(s.Sensors[first+int32(health.Sensor)].SilentSince) >= Overdue {

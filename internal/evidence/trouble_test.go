@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -56,5 +57,18 @@ func TestSilenceOutlastsARestartOfTheStationUntilTheSensorIsHeard(t *testing.T) 
 	b.hear(13, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond}}})
 	if b.Trouble(midway(13)).Sensors[rated].Unreachable {
 		t.Error("it is still listed once it is back")
+	}
+}
+
+// A sensor with a long period gives its new station no signal for as long.
+func TestReplyToAProbeEndsAnInheritedSilence(t *testing.T) {
+	b := newBench(t)
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: Overdue}}})
+	b.hear(11, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}}})
+	for seq, reading := range []float64{math.NaN(), 50} {
+		b.hear(12, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: uint32(seq + 1), Sample: 12, Values: []float64{reading}}}})
+		if b.Trouble(midway(12)).Sensors[rated].Unreachable != math.IsNaN(reading) {
+			t.Errorf("after %v: %+v", reading, b.Trouble(midway(12)).Sensors)
+		}
 	}
 }
