@@ -51,6 +51,11 @@ The link is version 8. A lone server that hears no process no longer widens by `
 
 The attempt to break it found two needless refusals, both beside a second, distant process. A link that had been held up seemed slow for ten seconds more, and
 a request to the distant process held back those to the near one. `TestLoneServerReturnsToAQuickLinkThatWasHeldUp` and `TestFarProcessDoesNotHoldUpALoneServersCheck` show them.
+It also found that the first query after the only process had restarted took three round trips, since it was that query which dropped the old relations, and the new ones with them.
+They are now dropped when the newcomer is first heard: `TestLoneServersFirstQueryAfterItsProcessReturnsTakesOneRoundTrip`.
+
+**The price that cannot be avoided.** A lone server that hears no process is in the state of the one in the first case, just woken and with its link held.
+So it cannot widen by `max_rate` either, since it does not know how much time has passed.
 
 What no rule can find is a stop of the witness together with the server, as when the quickest process runs on the same paused machine.
 

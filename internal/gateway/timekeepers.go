@@ -78,7 +78,10 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 	}
 	earliest, k := clock.After(up.Echo, up.Held).Add(-wire.Tick), t.byKey[up.Process]
 	trip := max(0, arrived.Sub(earliest))
-	if k == nil {
+	if k == nil && !t.unrelated && !slices.ContainsFunc(t.keepers, func(k *keeper) bool { return g.canTell(k) && now.Sub(k.heardAt) < wire.IdlePing+time.Second }) {
+		g.assumeTheWorst(now) // That costs nothing before the newcomer's snapshots, and a round trip at the next query.
+		return
+	} else if k == nil {
 		k = &keeper{process: up.Process, since: arrived, heardAt: arrived, trip: trip, owedSince: clock.Never}
 		t.byKey[up.Process], t.keepers = k, append(t.keepers, k)
 	}
@@ -125,13 +128,22 @@ func (g *Gateway) CheckClock(now, wanted clock.Time) {
 	// A request that leaves too soon for the latest query waits for the next tick, but only once.
 	early := wire.AsSent(now) < wanted && !t.waited
 	if t.waited = early; !early && !t.unrelated && now.Sub(t.askedAt) >= leastAskGap && !g.askTheTime(now, wanted) {
-		clear(t.byKey)
-		t.keepers, t.unrelated, t.lostAt, t.asked = nil, true, now, 0
-		g.out.LostTime(evidence.AnyLoss)
+		g.assumeTheWorst(now)
 	}
 	if t.unrelated {
 		t.checked = evidence.Instant{At: now}
 	}
+}
+
+func (g *Gateway) assumeTheWorst(now clock.Time) {
+	t := &g.time
+	clear(t.byKey)
+	t.keepers, t.unrelated, t.lostAt, t.asked = nil, true, now, 0
+	g.out.LostTime(evidence.AnyLoss)
+}
+
+func (g *Gateway) canTell(k *keeper) bool {
+	return k.since <= g.time.covered && g.byProcess[k.process] != nil
 }
 
 // askTheTime reports whether any keeper may yet answer. Each time that those asked are late, it asks twice as many others.
@@ -140,7 +152,7 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 	var punctual, late []*keeper
 	for _, k := range t.keepers {
 		switch {
-		case k.since > t.covered || g.byProcess[k.process] == nil || now.Sub(k.lateAt()) > giveUpAfter+k.trip:
+		case !g.canTell(k) || now.Sub(k.lateAt()) > giveUpAfter+k.trip:
 		case now >= k.lateAt():
 			late = append(late, k)
 		default:
@@ -168,10 +180,10 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 	return len(punctual)+len(late) > 0
 }
 
-// forgetKeepers drops the processes that have been silent for so long that their stations are lost.
+// forgetKeepers drops the processes that are silent and have no station.
 func (g *Gateway) forgetKeepers(now clock.Time) {
 	g.time.keepers = slices.DeleteFunc(g.time.keepers, func(k *keeper) bool {
-		gone := now.Sub(k.heardAt) > evidence.Overdue
+		gone := now.Sub(k.heardAt) > evidence.Overdue && g.store.StationsOf(k.process) == 0
 		if gone {
 			delete(g.time.byKey, k.process)
 		}

@@ -102,3 +102,20 @@ func TestFarProcessDoesNotHoldUpALoneServersCheck(t *testing.T) {
 		t.Errorf("%d of 200 were refused", refused)
 	}
 }
+
+func TestLoneServersFirstQueryAfterItsProcessReturnsTakesOneRoundTrip(t *testing.T) {
+	for name, strike := range map[string]func(scene){
+		"restarted": func(s scene) { s.strike(5, workload.Fault{Kind: KillField}) },
+		"cut off":   func(s scene) { s.after(6*time.Second, s.sever([]route{{-1, 1}, {1, -1}})) },
+	} {
+		s := loneScene(t, 1, meter{id: "a", station: "s", reads: counting})
+		s.Weather.Reach = 150 * time.Millisecond
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500}
+		s.askThroughout(5, request)
+		strike(s)
+		s.RunUntil(20400 * time.Millisecond)
+		if reply := s.request(request); reply.Status != api.Answer {
+			t.Errorf("%s: %+v", name, reply)
+		}
+	}
+}
