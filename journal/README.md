@@ -170,6 +170,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
+- [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)

@@ -8,8 +8,13 @@ import (
 	"halden.example/bracket/internal/clock"
 )
 
-// longestAside is how long a request that has waited too long gives way to those that can still be of use.
-const longestAside = 2 * time.Second
+const (
+	// longestAside is how long a request that has waited too long gives way to those that can still be of use.
+	longestAside = 2 * time.Second
+	// A round that lasts longer than usualRound passes more, in proportion, up to longestRound. Otherwise a
+	// server that is kept from its cores by something else would hold up callers who are no burden.
+	usualRound, longestRound = 8 * time.Millisecond, 128 * time.Millisecond
+)
 
 // Turnstile keeps a flood of requests out of Go's own queue for the cores, where everyone would wait behind it.
 // In each round it lets only a few of each caller's pass. A round ends when the goroutine that ends it gets a core,
@@ -22,6 +27,9 @@ type Turnstile struct {
 	lines  map[lineKey]*line
 	passed int
 	ending bool
+	// This round began then, and the one before lasted that long.
+	began  clock.Time
+	lasted time.Duration
 }
 
 type lineKey struct {
@@ -39,6 +47,8 @@ type waiter struct {
 	// until is when it is set aside, and after that when it goes first.
 	until clock.Time
 }
+
+func (l *line) queued() bool { return len(l.waiting)+len(l.aside) > 0 }
 
 // next needs somebody to be waiting. In the plain order of arrival, all of a flood would be late, and not only its excess.
 func (l *line) next(now clock.Time) chan struct{} {
@@ -65,7 +75,7 @@ func TurnstileForThisMachine() *Turnstile {
 // NewTurnstile lets each name pass that often in a round, and its owner twice as often.
 // awaitRound returns when the work of those that have passed has had its turn.
 func NewTurnstile(each int, awaitRound func()) *Turnstile {
-	return &Turnstile{each: each, awaitRound: awaitRound, lines: map[lineKey]*line{}}
+	return &Turnstile{each: each, awaitRound: awaitRound, lines: map[lineKey]*line{}, began: clock.Now()}
 }
 
 // Pass waits only if the caller has had its part of this round. After until, it gives way to the caller's newer requests.
@@ -74,11 +84,12 @@ func (t *Turnstile) Pass(c Caller, until clock.Time) {
 	t.pass(lineKey{Caller{Owner: c.Owner}, true}, until)
 }
 
-func (t *Turnstile) most(key lineKey) int {
+func (t *Turnstile) most(key lineKey, now clock.Time) int {
+	most := t.each * int(min(max(now.Sub(t.began), t.lasted, usualRound), longestRound)/usualRound)
 	if key.wholeOwner {
-		return 2 * t.each
+		return 2 * most
 	}
-	return t.each
+	return most
 }
 
 func (t *Turnstile) pass(key lineKey, until clock.Time) {
@@ -93,7 +104,7 @@ func (t *Turnstile) pass(key lineKey, until clock.Time) {
 		t.ending = true
 		go t.endRounds()
 	}
-	if l.passed < t.most(key) {
+	if !l.queued() && l.passed < t.most(key, clock.Now()) {
 		l.passed++
 		t.mu.Unlock()
 		return
@@ -111,7 +122,7 @@ func (t *Turnstile) endRounds() {
 		t.mu.Lock()
 		now := clock.Now()
 		for key, l := range t.lines {
-			for l.passed = 0; l.passed < t.most(key) && len(l.waiting)+len(l.aside) > 0; l.passed++ {
+			for l.passed = 0; l.passed < t.most(key, now) && l.queued(); l.passed++ {
 				close(l.next(now))
 			}
 			if l.passed == 0 {
@@ -119,7 +130,7 @@ func (t *Turnstile) endRounds() {
 			}
 		}
 		more = len(t.lines) > 0
-		t.passed, t.ending = 0, more
+		t.passed, t.ending, t.began, t.lasted = 0, more, now, now.Sub(t.began)
 		t.mu.Unlock()
 	}
 }

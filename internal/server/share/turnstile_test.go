@@ -73,3 +73,25 @@ func TestACallerThatAsksOneAtATimeNeverWaits(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// Every 100 ms the server gets a core, and finds 100 requests. Its rounds of 32 would pass a third of them.
+func TestSlowRoundsDoNotHoldALightCallerUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 100 * time.Millisecond
+		turnstile := NewTurnstile(32, func() { time.Sleep(stall) })
+		var callers sync.WaitGroup
+		for range 50 {
+			time.Sleep(stall + time.Millisecond)
+			for range 100 {
+				callers.Go(func() {
+					asked := time.Now()
+					if turnstile.Pass(Caller{Owner: "scripts"}, clock.Never); time.Since(asked) > stall {
+						t.Errorf("a request waited for %v", time.Since(asked))
+					}
+				})
+			}
+		}
+		callers.Wait()
+		time.Sleep(time.Second)
+	})
+}
