@@ -54,6 +54,11 @@ a request to the distant process held back those to the near one. `TestLoneServe
 It also found that the first query after the only process had restarted took three round trips, since it was that query which dropped the old relations, and the new ones with them.
 They are now dropped when the newcomer is first heard: `TestLoneServersFirstQueryAfterItsProcessReturnsTakesOneRoundTrip`.
 
+Its worst find needed no fault. After one answer only the latest request counted as owed, so the answers to those between were dropped, and a busy server
+on a slow link refused up to 69% of owed queries. The table above had too few queries to have three requests in flight. `TestBusyLoneServerTakesOneRoundTripForEachQuery` shows it.
+With 80 queries a second about one station, what is left is near its boundaries: 1.1% at 120 ms of 200, 1.3% at 320 of 500, 4.6% at 340 of 500 and 1.7% at 700 of 1,000.
+Three servers refused none at 340 of 500. A round that moves its instant needs another check, which explains about a third of them.
+
 **The price that cannot be avoided.** A lone server that hears no process is in the state of the one in the first case, just woken and with its link held.
 So it cannot widen by `max_rate` either, since it does not know how much time has passed.
 

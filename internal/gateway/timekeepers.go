@@ -45,11 +45,20 @@ type keeper struct {
 	clock          clock.Relation
 	since, heardAt clock.Time
 	trip           time.Duration
-	// owedSince is Never unless it has yet to answer the request that left at askedAt.
-	owedSince, askedAt clock.Time
+	// owed is when each request left that it has yet to answer, oldest first.
+	owed []clock.Time
 }
 
-func (k *keeper) lateAt() clock.Time { return k.owedSince.Add(k.trip*5/4 + leastAskGap) }
+// lateBy is negative unless a request has gone unanswered for longer than it should take.
+func (k *keeper) lateBy(now clock.Time) time.Duration {
+	if len(k.owed) == 0 {
+		return -1
+	}
+	return now.Sub(k.owed[0]) - k.trip*5/4 - leastAskGap
+}
+
+// askedSince reports whether it owes the answer to a request that left then or later.
+func (k *keeper) askedSince(t clock.Time) bool { return len(k.owed) > 0 && k.owed[len(k.owed)-1] >= t }
 
 // SetAlone says whether the cluster has no other server.
 func (g *Gateway) SetAlone(alone bool) {
@@ -82,7 +91,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 		g.assumeTheWorst(now) // That costs nothing before the newcomer's snapshots, and a round trip at the next query.
 		return
 	} else if k == nil {
-		k = &keeper{process: up.Process, since: arrived, heardAt: arrived, trip: trip, owedSince: clock.Never}
+		k = &keeper{process: up.Process, since: arrived, heardAt: arrived, trip: trip}
 		t.byKey[up.Process], t.keepers = k, append(t.keepers, k)
 	}
 	if t.unrelated {
@@ -97,7 +106,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 	if gained, most := k.clock.Observe(earliest, arrived, up.Clock); gained > 0 {
 		hidden = 0
 		for _, other := range t.keepers {
-			if other.owedSince = clock.Never; other != k {
+			if other.owed = nil; other != k {
 				other.clock.Widen(most)
 			}
 		}
@@ -108,15 +117,13 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 	if k.since > t.covered {
 		return
 	}
-	if t.covered = max(t.covered, up.Echo); up.Echo < k.owedSince {
+	if t.covered = max(t.covered, up.Echo); len(k.owed) == 0 || up.Echo < k.owed[0] {
 		return
 	}
 	if t.asked = 0; up.Echo > t.checked.At {
 		t.checked = evidence.Instant{At: up.Echo, Hidden: max(0, hidden)}
 	}
-	if k.owedSince = k.askedAt; up.Echo >= k.askedAt {
-		k.owedSince = clock.Never
-	}
+	k.owed = slices.DeleteFunc(k.owed, func(left clock.Time) bool { return left <= up.Echo })
 }
 
 // CheckClock sees to it that ClockChecked will reach a time. If no process can tell, it assumes the worst.
@@ -152,8 +159,8 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 	var punctual, late []*keeper
 	for _, k := range t.keepers {
 		switch {
-		case !g.canTell(k) || now.Sub(k.lateAt()) > giveUpAfter+k.trip:
-		case now >= k.lateAt():
+		case !g.canTell(k) || k.lateBy(now) > giveUpAfter+k.trip:
+		case k.lateBy(now) >= 0:
 			late = append(late, k)
 		default:
 			punctual = append(punctual, k)
@@ -161,21 +168,20 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 	}
 	chosen := punctual
 	if len(punctual) == 0 {
-		chosen = slices.DeleteFunc(slices.Clone(late), func(k *keeper) bool { return now.Sub(k.askedAt) < k.trip+evidence.Slack })
+		chosen = slices.DeleteFunc(slices.Clone(late), func(k *keeper) bool { return k.askedSince(now.Add(-k.trip - evidence.Slack)) })
 	}
 	slices.SortStableFunc(chosen, func(a, b *keeper) int { return cmp.Compare(a.trip, b.trip) })
-	if len(punctual) > 0 && chosen[0].owedSince != clock.Never && (chosen[0].askedAt >= wanted || now.Sub(chosen[0].askedAt) < chosen[0].trip/asksInFlight) {
+	if len(punctual) > 0 && chosen[0].askedSince(min(wanted, now.Add(-chosen[0].trip/asksInFlight))) {
 		return true
 	}
-	if t.asked == 0 || len(chosen) > 0 && chosen[0].owedSince == clock.Never && len(late) >= t.asked {
+	if t.asked == 0 || len(chosen) > 0 && len(chosen[0].owed) == 0 && len(late) >= t.asked {
 		t.asked = max(1, 2*t.asked)
 	}
 	for _, k := range chosen[:min(len(chosen), t.asked)] {
 		ask := g.status(now)
 		ask.AskClock = true
 		g.send(now, g.byProcess[k.process], ask)
-		t.askedAt, k.askedAt = now, wire.AsSent(now)
-		k.owedSince = min(k.owedSince, k.askedAt)
+		t.askedAt, k.owed = now, append(k.owed, wire.AsSent(now))
 	}
 	return len(punctual)+len(late) > 0
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,24 @@ func TestLoneServersFirstQueryAfterItsProcessReturnsTakesOneRoundTrip(t *testing
 		s.RunUntil(20400 * time.Millisecond)
 		if reply := s.request(request); reply.Status != api.Answer {
 			t.Errorf("%s: %+v", name, reply)
+		}
+	}
+}
+
+func TestBusyLoneServerTakesOneRoundTripForEachQuery(t *testing.T) {
+	for trip, deadlineMs := range map[time.Duration]int{110 * time.Millisecond: 200, 300 * time.Millisecond: 500} {
+		s := loneScene(t, 1, meter{id: "a", station: "s", reads: steady(20)})
+		s.Weather.Reach = trip / 2
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(10), DeadlineMs: deadlineMs}
+		s.askThroughout(10, request)
+		var tickets []uint64
+		for range 1000 {
+			tickets = append(tickets, s.Send(1, request))
+			s.wait(0.012)
+		}
+		s.wait(1)
+		if refused := slices.DeleteFunc(tickets, func(ticket uint64) bool { return s.Record(ticket).Reply.Status == api.Answer }); len(refused) > 10 {
+			t.Errorf("%d of 1,000 were refused over a round trip of %v", len(refused), trip)
 		}
 	}
 }
