@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -56,6 +57,28 @@ func TestDistantServerIsAskedAndComesToCountAsReady(t *testing.T) {
 		trips.note(3 * time.Second)
 		if time.Sleep(time.Minute); trips.roundTrip() != 700*time.Millisecond {
 			t.Errorf("long after a slow spell, %v is told", trips.roundTrip())
+		}
+	})
+}
+
+// openingCarrier is 40 ms away, and has to open a connection with TLS for each check.
+type openingCarrier struct{ farCarrier }
+
+func (openingCarrier) check(ctx context.Context) error {
+	time.Sleep(80 * time.Millisecond)
+	httptrace.ContextClientTrace(ctx).GotConn(httptrace.GotConnInfo{})
+	time.Sleep(40 * time.Millisecond)
+	return nil
+}
+
+func TestHandshakesAreNotTakenForTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newPool([]string{"https://a"}, func(*server) carrier { return openingCarrier{} }).servers[0]
+		for range 3 {
+			if s.check(t.Context()); s.trips.roundTrip() != 40*time.Millisecond {
+				t.Errorf("the round trip is %v", s.trips.roundTrip())
+			}
+			time.Sleep(time.Minute)
 		}
 	})
 }

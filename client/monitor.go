@@ -49,6 +49,7 @@ func (s *server) check(ctx context.Context) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	start, patience, timeout := time.Now(), checkGrace+3*s.checkTime, max(s.timeout, checkTimeout)
+	ctx, roundTrip := timing(ctx, s.handshakes())
 	result := make(chan error, 1)
 	go func() { result <- s.carrier.check(ctx) }()
 	for silence := time.Duration(0); ; {
@@ -70,7 +71,7 @@ func (s *server) check(ctx context.Context) {
 				// The cap keeps one long pause from teaching the client to put up with the next.
 				s.checkTime += (min(took, patience) - s.checkTime) / 4
 				s.timeout = min(2*took, longestCheck)
-				s.trips.note(took)
+				s.trips.note(roundTrip())
 			}
 			return
 		}

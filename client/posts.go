@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -23,11 +22,7 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
-		handshakes := 1
-		if strings.HasPrefix(p.server.url, "https:") {
-			handshakes++
-		}
-		ctx, caller := p.caller.telling(ctx, p.server.trips.roundTrip(), handshakes)
+		ctx, caller := p.caller.telling(ctx, p.server.trips.roundTrip(), p.server.handshakes())
 		reply, err := caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
 		if err != nil {
 			done(nil, cmp.Or(context.Cause(ctx), err))

@@ -5,7 +5,9 @@ import (
 	"context"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/api"
@@ -22,11 +24,36 @@ type trips struct {
 	at                  clock.Time
 }
 
-// note takes the lesser of two, since any may have met a pause. The first has opened a connection, which is a round trip too.
+// note takes the lesser of two, since any may have met a pause.
 func (t *trips) note(took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last, t.recent, t.least, t.at = took, min(cmp.Or(t.last, took/2), took), min(cmp.Or(t.least, took), took), clock.Now()
+	t.last, t.recent, t.least, t.at = took, min(cmp.Or(t.last, took), took), min(cmp.Or(t.least, took), took), clock.Now()
+}
+
+// timing returns the context for a health check, and what gives its round trip once it is back. That leaves out any handshakes.
+func timing(ctx context.Context, handshakes int) (_ context.Context, roundTrip func() time.Duration) {
+	var waited atomic.Int64
+	var opened atomic.Bool
+	began := time.Now()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
+		waited.Store(int64(time.Since(began)))
+		opened.Store(!conn.Reused)
+	}})
+	return ctx, func() time.Duration {
+		if opened.Load() {
+			return time.Since(began) / time.Duration(1+handshakes)
+		}
+		return time.Since(began) - time.Duration(waited.Load())
+	}
+}
+
+// handshakes is the round trips that it takes to open a connection.
+func (s *server) handshakes() int {
+	if strings.HasPrefix(s.url, "https:") {
+		return 2
+	}
+	return 1
 }
 
 // roundTrip is zero if it is not known.

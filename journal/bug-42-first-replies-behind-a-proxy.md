@@ -6,7 +6,7 @@ So did every one of `bracket query`, and of a script that asks less often than e
 **Cause.** The round trip was told only after two health checks, and for 10 s. The time to open a connection was never told, though the proxy hides that too.
 
 **Fix.** A request now tells its wait for a connection as well, and where no check has been made, takes the round trip from the handshakes.
-Half of the first check stands in for a second one. After 10 s the least figure ever seen is told, which a slow spell cannot have raised.
+The first check counts alone until there is a second. After 10 s the least figure ever seen is told, which a slow spell cannot have raised.
 
 | 60 ms from nginx, with TLS and 500 ms | before | after |
 | --- | --- | --- |
@@ -15,6 +15,10 @@ Half of the first check stands in for a second one. After 10 s the least figure 
 | lost of three runs of `bracket query` | 3 | 0 |
 
 **Tests.** `TestAFirstQueryTellsWhatItsConnectionTookToOpen`, `test_a_first_query_and_a_rare_one_tell_their_way_too`.
+
+**A regression.** The attempt to break this found that a script 40 ms away, which asked less often than its connections were kept, had every query of 200 ms shed.
+Each of its health checks opened a connection, and those three round trips were taken for one, and then told twice. We had allowed for that only in a first check, and only without TLS.
+Now any check that opens a connection is divided by its round trips. Tests: `TestHandshakesAreNotTakenForTheRoundTrip`, `test_a_check_that_opens_a_connection_does_not_count_its_handshakes`.
 
 **Cost.** A query that opens a connection to a near proxy of a distant server has one round trip less than it could.
 

@@ -66,7 +66,7 @@ class Server:
         self._check_began = math.inf
         self._check_time = 0.0
         self._check_timeout = CHECK_TIMEOUT
-        # Any check may meet a pause, so it takes two to tell.
+        # Any check may meet a pause, so the lesser of two counts.
         self._round_trips = [0.0] * 2
         self._least_trip = math.inf
         self._checked_at = -math.inf
@@ -85,7 +85,7 @@ class Server:
         """Returns None if the server failed."""
         try:
             began = time.monotonic()
-            status, body = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
+            status, body, _ = self._exchange("POST", "/v1/query", json.dumps(request).encode(), timeout)
             # No round trip is longer than a reply takes, and a quick one brings on no health check.
             took = time.monotonic() - began
             self._round_trips = [min(trip, took) for trip in self._round_trips]
@@ -131,8 +131,9 @@ class Server:
             return
         self._check_began = began = time.monotonic()
         try:
-            status, _ = self._exchange("GET", "/readyz", None, self._check_timeout + 2 * self._patience())
-            self._checked(status, time.monotonic() - began)
+            timeout = self._check_timeout + 2 * self._patience()
+            status, _, trip = self._exchange("GET", "/readyz", None, timeout)
+            self._checked(status, time.monotonic() - began, trip)
         except TimeoutError:
             self._check_timeout = min(2 * self._check_timeout, LONGEST_CHECK)
             self.fault, self.health = "no reply to a health check", Health.SILENT
@@ -142,14 +143,13 @@ class Server:
             self._check_began = math.inf
             checking.release()
 
-    def _checked(self, status: int, took: float) -> None:
+    def _checked(self, status: int, took: float, trip: float) -> None:
         # The cap keeps one long pause from teaching the client to put up with the next.
         self._check_time += (min(took, self._patience()) - self._check_time) / 4
         self._check_timeout = min(max(2 * took, CHECK_TIMEOUT), LONGEST_CHECK)
-        # The first has opened a connection, which is a round trip too.
-        before = took / 2 if self._checked_at == -math.inf else self._round_trips[1]
-        self._round_trips, self._checked_at = [before, took], time.monotonic()
-        self._least_trip = min(self._least_trip, took)
+        before = trip if self._checked_at == -math.inf else self._round_trips[1]
+        self._round_trips, self._checked_at = [before, trip], time.monotonic()
+        self._least_trip = min(self._least_trip, trip)
         self._unchecked = 300 <= status < 500
         if status == 200 or (self._unchecked and self.health in (Health.READY, Health.SILENT)):
             self.health = Health.READY
@@ -166,18 +166,21 @@ class Server:
     def _fail(self, error: Exception) -> None:
         self.fault, self.health = repr(error), Health.DOWN
 
-    def _exchange(self, method: str, path: str, body: bytes | None, timeout: float) -> tuple[int, bytes]:
+    def _exchange(
+        self, method: str, path: str, body: bytes | None, timeout: float
+    ) -> tuple[int, bytes, float]:
+        """Also returns the time for each of the round trips that it took."""
         tls = self._trust.context() if self._trust else None
+        handshakes = 2 if tls else 1
         while True:
             connection = self._connection(tls, timeout)
             reused, headers = connection.sock is not None, self._headers
-            on_the_way = self._round_trip()
+            on_the_way, began = self._round_trip(), time.monotonic()
             try:
                 if not reused:
-                    began = time.monotonic()
                     connection.connect()
                     opening = max(time.monotonic() - began, on_the_way)  # a tunnel hides its own handshake
-                    on_the_way = opening + (on_the_way or opening / (2 if tls else 1))
+                    on_the_way = opening + (on_the_way or opening / handshakes)
                     if _resend_soon(connection.sock):
                         headers = headers | {"Bracket-Prompt-Acks": "1"}
                 if on_the_way >= 0.001:
@@ -193,7 +196,7 @@ class Server:
                     continue  # the server closed it while it was idle
                 raise
             self._idle.append((connection, tls))
-            return result
+            return *result, (time.monotonic() - began) / (1 if reused else 1 + handshakes)
 
     def _connection(self, tls: ssl.SSLContext | None, timeout: float) -> http.client.HTTPConnection:
         try:

@@ -45,12 +45,12 @@ class HealthTest(unittest.TestCase):
     @mock.patch("bracket._server.Server.check", mock.Mock())
     def test_a_round_trip_is_not_told_once_it_is_old_or_a_reply_has_been_quicker(self) -> None:
         for _ in range(2):
-            self.server._checked(200, 9)
+            self.server._checked(200, 9, 9)
         self.expect_answer()
         self.expect_answer()
         with mock.patch("bracket._server.ROUND_TRIP_LASTS", 0):
             for took in (0.0025, 9, 9):
-                self.server._checked(200, took)
+                self.server._checked(200, took, took)
             self.expect_answer()
         told = [request["round_trip_ms"] for request in self.fake.requests]
         self.assertEqual(told[0], 2 * 9000)  # it opened the connection
@@ -68,12 +68,24 @@ class HealthTest(unittest.TestCase):
         self.fake.delay = 0.1
         with mock.patch("http.client.HTTPConnection.connect", slowly):
             self.expect_answer()
-        self.server._checked(200, 0.125)
+        self.server._checked(200, 0.125, 0.125)
         self.expect_answer()
         with mock.patch("bracket._server.ROUND_TRIP_LASTS", 0):
             self.expect_answer()
         told = [request["round_trip_ms"] for request in self.fake.requests]
-        self.assertEqual((told[0] >= 200, told[1], 100 <= told[2] <= 125), (True, 62, True))
+        self.assertEqual((told[0] >= 200, told[1], 100 <= told[2] <= 125), (True, 125, True))
+
+    def test_a_check_that_opens_a_connection_does_not_count_its_handshakes(self) -> None:
+        site = os.environ["REVOKED_SITE"]
+        secure = Fake(0, f"{site}/stolen/identity.pem")
+        self.addCleanup(secure.kill)
+        server = Client(secure.address, ca=f"{site}/admin/ca.pem")._servers[0]
+        secure.check_delay, server._check_timeout = 0.03, 60
+        for _ in range(2):
+            began = time.monotonic()
+            server._check_once()
+            self.assertTrue(0.01 <= server._round_trips[1] <= (time.monotonic() - began) / 3)
+            server.close()
 
     def test_a_proxy_that_passes_no_health_check_vetoes_nothing(self) -> None:
         self.fake.check_status, self.server.health = 404, Health.DOWN
