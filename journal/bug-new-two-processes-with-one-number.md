@@ -11,7 +11,8 @@ With a cloned disk, and one server's `--peers` leading to the clone, that server
 Of the other it heeds only a leader's call, which may say where that server now is, and word of a better disk. It reports one that stays for 5 s.
 
 That alone did not stop the second group. A leader that hears a copy now moves that server's `holds` past it, so it counts as empty in a founding.
-If the original leads, it hears no copy, but the misled server hears it, and then founds nothing with the copy until it has had a leader.
+If the original leads, it hears no copy, but the misled server hears it, and then founds nothing with the copy until it has had a leader, or hears that the original has none.
+We first left that last part out, and the attempt to break this kept a site of two down by moving its leader. `TestMovedLeaderThatHasLostItsLeadHoldsUpNoFounding`.
 
 **Tests.** `TestSecondProcessWithOneNumberIsAStray`, `TestCopyOfARunningServersDiskMakesNoSecondMajority`, `TestServerTurnsFromAReplacedMachineToTheNewOne` and `TestSecondProcessWithOneNumberIsReportedAndHoldsUpNoFounding`.
 

@@ -13,7 +13,7 @@ import (
 type stray struct {
 	since, heardAt clock.Time // with no long gap between
 	disk           summary
-	leads          bool // it has been heard to, since this server last had a leader
+	leads          bool // as it last said, unless this server has had a leader since
 }
 
 // lasts tells it from the last words of a process that has restarted.
@@ -64,7 +64,7 @@ func (m *Member) anySoundCopy() bool {
 }
 
 func (m *Member) onStraySeek(from int, msg seek) {
-	m.strays[from].disk = msg.Disk
+	m.strays[from].disk, m.strays[from].leads = msg.Disk, false
 	if m.foreign(msg.Disk.Cluster) {
 		m.heed(from, &msg.Disk, false)
 	} else if m.noteClaim(from, &msg.Disk); msg.Disk.Voter && msg.Disk.outranks(m.ownSummary()) {

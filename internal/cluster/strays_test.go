@@ -78,3 +78,19 @@ func TestCopyOfARunningServersDiskMakesNoSecondMajority(t *testing.T) {
 		w.settle(7 * time.Second)
 	}
 }
+
+func TestMovedLeaderThatHasLostItsLeadHoldsUpNoFounding(t *testing.T) {
+	w := quietWorld(t, 2)
+	moved, other := w.leader(), w.follower()
+	old := moved.member
+	stop := w.keepSending(other, moved.server, encode(kindWelcome, &welcome{*old.ownSummary(), "", old.seat.group, old.seat.generation, true}))
+	moved.kill()
+	moved.disk = NewMemDisk()
+	moved.start()
+	w.run(2 * ElectionTimeout)
+	stop()
+	stop = w.keepSending(other, moved.server, encode(kindSeek, &seek{Disk: *old.ownSummary()}))
+	w.run(5 * time.Second)
+	stop()
+	w.settle(5 * time.Second)
+}
