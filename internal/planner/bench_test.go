@@ -76,6 +76,8 @@ type bench struct {
 	// The stations vouch unasked for each sample whose number is a multiple of stride.
 	stride int64
 	cutOff bool
+	// deaf stations do not hear a request for a vouch.
+	deaf bool
 
 	replies, fallbacks []*api.Reply
 	// These are what the planner has asked of the field since the last query.
@@ -208,8 +210,9 @@ func (b *bench) obey(requests *evidence.Requests) {
 		}
 	}
 	for _, v := range requests.Vouches {
-		b.asked++
-		b.after(doubt, func() { b.vouch(v.SampleGroup) })
+		if b.asked++; !b.deaf {
+			b.after(doubt, func() { b.vouch(v.SampleGroup) })
+		}
 	}
 	b.needs, b.noted = append(b.needs, requests.Needs...), append(b.noted, requests.Asked...)
 }

@@ -15,6 +15,8 @@ const (
 	latePrice = 30
 	// tripSpread is the standard deviation of the logarithm of a round trip.
 	tripSpread = 0.2
+	// A probe is risky unless riskyTrip times its round trip is left. A plan allows for lateShare of those being late.
+	riskyTrip, lateShare = 1.7, 0.25
 	// scoutShare of the time left may go on finding out how few probes a min needs.
 	scoutShare = 0.33
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
@@ -66,8 +68,22 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 	p.candidates = appendBest(p.candidates, p.reads.usable(p.store, now, r, g, need-gain), left, need)
 	if chosen.probes = p.candidates; target > 0 && !chosen.partial {
 		chosen.probes, _ = cover.Cheapest(p.candidates, need)
+		if spare := p.mayBeLate(chosen.probes, left); spare > 0 {
+			chosen.probes, _ = cover.Cheapest(p.candidates, need+min(target, spare))
+		}
 	}
 	return chosen
+}
+
+// mayBeLate is the gain that a plan should be able to do without: that of its largest risky probe, or a share of them all.
+func (p *Planner) mayBeLate(probes []cover.Candidate, left time.Duration) float64 {
+	largest, total := 0.0, 0.0
+	for _, c := range probes {
+		if trip := p.roundTrip(c.Sensor); trip <= left && scaled(trip, riskyTrip) > left && p.store.Layout.RequestOf(c.Sensor) == nil {
+			largest, total = max(largest, c.Gain), total+c.Gain
+		}
+	}
+	return max(largest, lateShare*total)
 }
 
 // lateFactor makes a probe dearer by the chance that its round trip, taken to be log-normal, does not fit the time left.
@@ -85,8 +101,8 @@ func (p *Planner) chooseLowest(now clock.Time, r *round, g *group, target float6
 	if g.onDemand || g.total.blocked.Width() <= target {
 		ceiling = min(ceiling, g.total.blocked.Hi)
 	}
-	if r.instant.At > now {
-		scouting = 0 // Reading ahead has only one batch.
+	if r.instant.At > now || r.hurried() {
+		scouting = 0 // Reading ahead has only one batch, and so has a query that will not wait.
 	}
 	offer := func(sensor int32, term interval.Interval, cost float64, trip time.Duration) {
 		c := cover.Contender{

@@ -19,11 +19,6 @@ type group struct {
 	partLists
 	// rested joins the loose and the idle parts, and total all.
 	rested, total tally
-	// slowWidth is that of the members in slowOf.
-	slowOf    *slowMembers
-	slowWidth float64
-	// yetToFail is as it was last worked out, for a plan.
-	yetToFail float64
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
 	// retalliedFor is the instant for which tryAgain last tallied it.
@@ -136,9 +131,6 @@ func (p *Planner) sum(now clock.Time, r *round, g *group) {
 	a.add(&g.total, &g.rested)
 	for i := range g.open {
 		a.add(&g.total, &g.open[i].tally)
-	}
-	if g.total.blockers > g.total.spent && !a.extreme {
-		g.total.atWorst += p.slowWidth(now, r.lane, g) + r.lane.latelyLost(r, g) + g.yetToFail
 	}
 	g.decimals = nil
 	if proven := g.proven(a); slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.needsDecimals(proven, g) }) {

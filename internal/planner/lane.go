@@ -32,6 +32,8 @@ type lane struct {
 	floored, detailed bool
 	// deadline is the longest that the lane's queries have had.
 	deadline, openingTime time.Duration
+	// slowest is the longest round trip that the inventory gives for a member.
+	slowest time.Duration
 	// layouts is nil until the first round.
 	layouts       []*layout
 	parts         int
@@ -39,8 +41,6 @@ type lane struct {
 	// heard says that all its sensors have been heard from, or given up.
 	heard  bool
 	survey survey
-	// lost is by group, and nil until a round has had blockers.
-	lost []lostWidth
 
 	// queued says that the lane is in the planner's list of those with waiters.
 	queued          bool
@@ -111,6 +111,7 @@ func (p *Planner) open(now clock.Time, l *lane) {
 	if l.layouts == nil {
 		for _, set := range l.question.Sets {
 			layout := p.layoutOf(set)
+			l.slowest = max(l.slowest, layout.slowest)
 			l.layouts, l.parts, l.streamingCost = append(l.layouts, layout), l.parts+len(layout.parts), l.streamingCost+layout.streamingCost
 		}
 	}
@@ -173,7 +174,6 @@ func (p *Planner) forgetIdle(now clock.Time) {
 	maps.DeleteFunc(p.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
 	maps.DeleteFunc(p.layouts, func(_ string, l *layout) bool {
 		maps.DeleteFunc(l.memories, func(_ string, m *memory) bool { return now.Sub(m.used) > memoryLife })
-		maps.DeleteFunc(l.slow, func(_ time.Duration, s *slowMembers) bool { return now >= s.until })
 		return now.Sub(l.used) > idleLife
 	})
 	p.forgetRecurring(func(h *recurring) bool { return now.Sub(h.last) > longestGap })

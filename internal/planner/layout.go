@@ -16,14 +16,12 @@ type layout struct {
 	members []int32
 	parts   []part
 	// slowest is the longest round trip that the inventory gives for a member.
-	slowest, longestPeriod time.Duration
-	streamingCost          float64
-	used                   clock.Time
+	slowest       time.Duration
+	streamingCost float64
+	used          clock.Time
 	// periodic and onDemand say that some member is.
 	periodic, onDemand bool
 	memories           map[string]*memory
-	// slow is by deadline, and nil until a round has had blockers.
-	slow map[time.Duration]*slowMembers
 }
 
 // part is members[first:end].
@@ -65,7 +63,6 @@ func (p *Planner) layOut(members []int32) *layout {
 	for i := range l.parts {
 		sampleGroup := &p.store.SampleGroups[l.parts[i].sampleGroup]
 		l.parts[i].station, l.parts[i].period = sampleGroup.Station, sampleGroup.Period
-		l.longestPeriod = max(l.longestPeriod, sampleGroup.Period)
 		l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
 	}
 	for len(p.indexes) < len(l.parts) {

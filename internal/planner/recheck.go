@@ -15,6 +15,8 @@ const (
 	recheckEvery = time.Minute
 	// A lane looks for sensors to recheck once in surveyEvery, or in heldSurveyEvery while its queries wait for them.
 	surveyEvery, heldSurveyEvery = time.Second, 10 * time.Millisecond
+	// Where signals are over rareSignals apart, a changed delay is for long known from just one.
+	rareSignals = 2 * time.Second
 )
 
 // survey is a lane's last look at its on-demand sensors.

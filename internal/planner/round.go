@@ -16,7 +16,8 @@ const (
 	// Looks that can wait take, all together, one part in lookShare of the time.
 	lookShare = 5
 	// Over seconds, a sensor that its rate had settled can come undone, as later evidence replaces what that rested on.
-	rereadEvery = time.Second
+	// The first look at those leaves time to probe while the evidence about the instant is still kept.
+	firstReread, rereadEvery = evidence.Memory / 2, time.Second
 	// Most vouches come within oldestInstant, and a quick sensor's push does not reach back much further.
 	oldestInstant = 200 * time.Millisecond
 	// A new round spends at most one part in clearShare of its time on getting clear of a boundary.
@@ -69,7 +70,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r.lastReplyBy = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.replyBy, b.replyBy) }).replyBy
 	r.resent = slices.ContainsFunc(waiters, func(w *waiter) bool { return w.Request.SpentMs > 0 })
 	r.floor = slices.MaxFunc(waiters, func(a, b *waiter) int { return cmp.Compare(a.floor, b.floor) }).floor
-	r.nextReread = instant.At.Add(longestWait)
+	r.nextReread = instant.At.Add(firstReread)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
 		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedFor: clock.Never}

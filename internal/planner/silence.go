@@ -14,6 +14,11 @@ import (
 // A sensor that has come back must be used within 3 s.
 const recoveryTime = 3*time.Second - 4*evidence.Slack
 
+// longestPromptTrip is the published rule for whether a round trip fits a deadline.
+func longestPromptTrip(deadline time.Duration) time.Duration {
+	return (deadline - 50*time.Millisecond) * 4 / 5
+}
+
 // restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
 // A later instant is worth taking only while there is time to gather the rest again.
 func (s *setting) restarted() status {
@@ -56,7 +61,7 @@ func (s *setting) silentStation() status {
 
 // missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
 func (s *setting) missedSignal(since clock.Time) status {
-	return s.silent(since, min(s.deadline, scaled(longestPromptTrip(s.deadline)/2, signalTail)+2*evidence.Slack))
+	return s.silent(since, min(s.deadline, wire.SignalDue(longestPromptTrip(s.deadline)/2)+evidence.Slack))
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than patience,

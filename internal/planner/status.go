@@ -20,6 +20,8 @@ const (
 	probing
 	// reading sensors are being probed too, but will keep some width.
 	reading
+	// delayed sensors are planned around, but waited for like those whose evidence is on its way.
+	delayed
 	// doubtful sensors may still be heard from. They are planned around, but waited for before refusing.
 	doubtful
 	hopeless
@@ -30,8 +32,6 @@ const (
 const (
 	// A round trip is taken to fall between these multiples of its typical time.
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
-	// signalTail is the multiple of its typical lag after which a signal is overdue.
-	signalTail = 2.2
 	// Among manyParts some slow sensor is always missing, so none is waited for.
 	manyParts = 256
 )
@@ -54,7 +54,7 @@ func blocked(p prospect, why api.Why) status {
 	return status{prospect: p, why: why, silentSince: clock.Never, changes: clock.Never}
 }
 
-func (o *status) blocks() bool { return o.prospect >= doubtful }
+func (o *status) blocks() bool { return o.prospect >= delayed }
 
 func (o *status) unreachable(now clock.Time) bool {
 	return o.blocks() && (o.why == api.WhyOutOfService || now.Sub(o.silentSince) >= evidence.Overdue)

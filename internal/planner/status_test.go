@@ -20,7 +20,7 @@ func TestInstantMovesOffABoundary(t *testing.T) {
 
 func TestRoundOnABoundaryMovesBeforeItProbes(t *testing.T) {
 	// The hull of two readings would fit the accuracy, but only if the other sensor were probed too.
-	b := newBench(t, within(5).jumps(2, 58), within(2))
+	b := newBench(t, within(2.5).jumps(2, 58), within(2))
 	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer)
 }
 
@@ -52,12 +52,12 @@ func TestSilentSensorIsTooSlowUntilItCountsAsUnreachable(t *testing.T) {
 	}
 }
 
-func TestOthersDoNotMakeUpWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
+func TestOthersMakeUpEvenWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	// The slowed sensor has been heard, but its limits and the silent one's together exceed the accuracy.
 	slowed := within(1)
 	slowed.actual = 550 * ms
 	b := newBench(t, within(1).cut(2), within(10), slowed)
-	b.expect(3600*ms, request("sum(load)", 110, 500), api.Refusal)
+	b.expect(3600*ms, request("sum(load)", 110, 500), api.Answer, 1)
 }
 
 func TestOthersInACountMakeUpEvenWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
@@ -187,18 +187,6 @@ func TestPlanTooLongForTheDeadlineIsNotSentOverAndOver(t *testing.T) {
 	b.send(2005*ms, request("sum(load)", 0, 200))
 	if b.await(); len(b.probed) > 3*meters {
 		t.Errorf("it sent %d probes", len(b.probed))
-	}
-}
-
-func TestDelayThatIsKnownFromOneSignalMustBeFarTooLongToCountAsSlow(t *testing.T) {
-	b := newBench(t, within(1))
-	isSlow := func(period, measured time.Duration) bool {
-		b.store.Sensors[0].Lag = measured / 2
-		s := setting{store: b.store, sampleGroup: &evidence.SampleGroup{Period: period}, deadline: 2 * time.Second}
-		return s.isSlow(0)
-	}
-	if often, rare, far := isSlow(time.Second, 2100*ms), isSlow(10*time.Second, 2100*ms), isSlow(10*time.Second, 2800*ms); !often || rare || !far {
-		t.Errorf("slow: %v with many signals, %v with one, and %v with one that is far too late", often, rare, far)
 	}
 }
 

@@ -18,10 +18,6 @@ type tally struct {
 	blocked, awaited interval.Interval
 	// expected is what will be known of all that do not block, without more probes.
 	expected interval.Interval
-	// atWorst is the width that the blockers of a count or a sum may have in later rounds, leaving out the slow members.
-	atWorst float64
-	// lost is the share of that which is unreachable.
-	lost float64
 	// straddled joins those of them that are spent.
 	straddled interval.Interval
 	// sampledAt is when the oldest sample behind it was taken, or Never.
@@ -40,8 +36,6 @@ func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
 	t.sampledAt = min(t.sampledAt, u.sampledAt)
-	t.atWorst += u.atWorst
-	t.lost += u.lost
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
@@ -142,12 +136,6 @@ func (p *Planner) tallyPart(now clock.Time, r *round, g *group, index int32, out
 				if out.include(a, now, sensor, term, &o) {
 					out.heldUp |= unread & -unread
 				}
-				if o.blocks() && o.prospect != spent && !a.extreme {
-					width := s.atWorst(a, sensor, term, &o)
-					if out.atWorst += width; o.why == api.WhySilent && o.unreachable(now) {
-						out.lost += width
-					}
-				}
 				continue
 			}
 			out.changes = min(out.changes, s.silentAt)
@@ -170,6 +158,8 @@ func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term int
 		t.blocked = a.join(t.blocked, term)
 		t.blockers++
 		switch o.prospect {
+		case delayed:
+			t.coming++
 		case doubtful:
 			t.doubtful++
 		case spent:

@@ -45,14 +45,8 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	return max(0, g.total.room(a, allowed+rounding)-2*rounding)
 }
 
-// smallFavour is the share of an accuracy that the other sensors always make up for blockers.
-const smallFavour = 0.15
-
 // room is how much of the allowed width is left for the sensors that do not block.
-//
-// They make up for the blockers if that gives an answer however little the blockers tell. They do not if
-// it works only at this instant, because a slow sensor happened to be heard: that can cost a probe of
-// nearly all of them in every sample. Without an answer, they must still be tight for the refusal.
+// They make up for the blockers whenever that may give an answer. Without one, they must still be tight for the refusal.
 func (t *tally) room(a arithmetic, allowed float64) float64 {
 	if a.extreme {
 		// A sensor that may be within the accuracy of the lowest blocker could yet give an answer.
@@ -61,9 +55,7 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 		}
 		return allowed
 	}
-	taken := max(0, t.blocked.Width()-t.straddled.Width())
-	// In a count, one probe makes up for one blocker.
-	if taken <= allowed && (t.atWorst <= allowed || taken <= smallFavour*allowed || a.question.Aggregate == query.Count) {
+	if taken := max(0, t.blocked.Width()-t.straddled.Width()); taken <= allowed {
 		return allowed - taken
 	}
 	return allowed

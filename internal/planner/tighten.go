@@ -6,7 +6,6 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cover"
 	"halden.example/bracket/internal/evidence"
-	"halden.example/bracket/internal/query"
 )
 
 const (
@@ -43,7 +42,7 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 	}
 }
 
-// planProbes sends a group's next probes, unless it needs none or they can be put off.
+// planProbes sends a group's next probes, unless it needs none.
 func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	batches := max(1, min(int(r.replyBy.Sub(now)/batchTimeOf(g.slowest))-1, maxBatches-g.plans))
 	if _, target := r.aim(g, batches); g.total.expected.Width() <= target || g.total.expected.Width()-target == g.planned {
@@ -52,19 +51,11 @@ func (p *Planner) planProbes(now clock.Time, r *round, g *group) (sent bool) {
 	p.readLoose(now, r, g) // Even in this step, another round may have sent probes.
 	// A plan is followed by another at once if its own probes leave the group short, as one that is late does.
 	for g.planned = 0; !p.mustMove(now, r, g) && now >= g.holdUntil; {
-		if g.total.atWorst > 0 && r.lane.question.Aggregate != query.Count {
-			g.yetToFail = p.yetToFail(now, r, g)
-			p.sum(now, r, g)
-		}
 		payer, target := r.aim(g, batches)
 		if payer == nil || g.total.expected.Width() <= target {
 			break
 		}
 		chosen := p.choose(now, r, g, target)
-		if until := p.putOffUntil(r, g, chosen.probes); now < until {
-			g.holdUntil = until
-			break
-		}
 		if !p.spend(payer, p.costOf(chosen.probes)) {
 			payer.overdrawn, r.replyBy = true, now
 			continue

@@ -3,9 +3,11 @@ package planner
 import (
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
 )
 
 // Scripts ask a second server with what is left of a deadline, while the first is still at work. If stations hurried
@@ -13,33 +15,76 @@ import (
 const leastVouchDeadline = 200 * time.Millisecond
 
 func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
-	o := status{prospect: vouching, expect: have}
-	if promise := state.Expected(); s.view.Known {
-		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
-			o.expect = expect
-		}
-	}
-	heardBy := max(s.view.Began, s.resumed).Add(max(scaled(state.Lag, signalTail)+evidence.Slack, s.deadline/3))
-	if s.mayFit(state) {
-		heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
-	}
-	if !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.sampleGroup.Period) {
+	o := status{prospect: vouching}
+	switch {
+	case !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.sampleGroup.Period):
 		due, coming := s.vouchDue()
 		if o.askVouch, o.changes = !coming, due; !coming {
 			o.changes = s.now.Add(evidence.Slack)
 		}
-	} else if s.sampleGroup.Timed() {
+		if doubtAt := s.doubtedAt(state); s.now >= doubtAt {
+			return status{prospect: delayed, why: api.WhySilent, silentSince: s.view.Began, changes: o.changes, askVouch: o.askVouch}
+		} else if doubtAt < o.changes {
+			o.changes = doubtAt
+		}
+	case s.sampleGroup.Timed():
 		o.askVouch, o.changes = s.askAgain(state)
-	} else if o.changes = heardBy; s.now >= heardBy {
+	default:
 		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
-		return s.askedAfter(heardBy, s.missedSignal(s.view.Began.Add(state.Lag)))
+		heardBy, lastCall := max(s.view.Began, s.resumed).Add(wire.SignalDue(state.Lag)), s.replyBy.Add(-2*s.round.lastMoment())
+		if s.mayFit(state) {
+			heardBy = min(heardBy, lastCall)
+		}
+		if o.changes = heardBy; s.now >= heardBy {
+			if o = s.missedSignal(s.view.Began.Add(state.Lag)); s.now >= lastCall {
+				return s.askedAfter(max(heardBy, lastCall), o)
+			}
+			o.changes = min(o.changes, lastCall)
+			return s.askedAfter(heardBy, o)
+		}
 	}
 	if 2*state.Lag > s.deadline {
 		askVouch := o.askVouch
 		o = s.slow(s.view.Began.Add(state.Lag/2), o.changes)
 		o.askVouch = askVouch
+		return o
+	}
+	o.expect = have
+	if promise, until := state.Expected(), s.countedOnUntil(state); s.now < until {
+		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
+			o.expect = expect
+		}
+		o.changes = min(o.changes, until)
 	}
 	return o
+}
+
+// countedOnUntil is how long a plan may count on a promise that has yet to be vouched for.
+// One that does not push may have lapsed, so it counts only while a probe could still follow that news.
+func (s *setting) countedOnUntil(state *evidence.Sensor) clock.Time {
+	switch {
+	case !s.view.Known:
+		return -clock.Never
+	case s.view.Last <= state.Expected().PushUntil || !s.mayFit(state):
+		return clock.Never
+	default:
+		return s.replyBy.Add(-batchTimeOf(s.roundTrip(state)) - evidence.Slack)
+	}
+}
+
+// doubtedAt is when to plan around a sensor whose station has yet to vouch, since others could not be probed once it is known to be lost.
+// That is when the signal before this one is overdue, or else the vouch is and time is getting short.
+func (s *setting) doubtedAt(state *evidence.Sensor) clock.Time {
+	if !s.view.Known || s.sampleGroup.Timed() {
+		return clock.Never
+	}
+	period, from := s.sampleGroup.Period, max(s.view.Began, s.resumed)
+	vouchDue := max(from, s.station.AskedAt).Add(wire.SignalDue(s.sampleGroup.SlowestLag) + s.linkTrip + evidence.Slack)
+	at := max(vouchDue, s.replyBy.Add(-batchTimeOf(s.round.lane.slowest)*3/2))
+	if before := s.view.Last - 1; state.LatestSample < before && s.station.Vouched >= clock.StartOf(before, period) {
+		at = min(at, from.Add(wire.SignalDue(state.Lag)+s.linkTrip-period))
+	}
+	return at
 }
 
 // askAgain is for a device that the last vouch left out. Its turn on the line may come at any time, and the next vouch

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 
 	"halden.example/bracket/api"
@@ -39,16 +40,28 @@ func TestProbeThatNothingCouldMakeUpForIsNotPutOff(t *testing.T) {
 func TestProbesAreNotPutOffOnceNothingIsOnItsWay(t *testing.T) {
 	b, r := newBench(t, within(5).away(100*ms)), request("sum(load)", 1, 10_000)
 	b.expect(1600*ms, r, api.Answer, 0)
-	if took := b.expect(2020*ms, r, api.Answer, 0); took > longestWait+200*ms {
+	if took := b.expect(2020*ms, r, api.Answer, 0); took > 200*ms {
 		t.Errorf("it took %v", took)
 	}
 }
 
-func TestSumWaitsForAPushOnItsWayUnlessItIsHurried(t *testing.T) {
-	for hurry, probed := range map[bool][]int32{false: nil, true: {1}} {
-		b, r := newBench(t, within(5).away(100*ms).jumps(2, 70).costing(2), within(5)), request("sum(load)", 11, 1000)
+func TestSumDoesNotPutOffItsProbesForAPushThatMayCome(t *testing.T) {
+	b := newBench(t, within(5).away(100*ms).jumps(2, 70).costing(2), within(5))
+	b.send(2020*ms, request("sum(load)", 11, 1000))
+	if b.step(); !slices.Equal(b.probed, []int32{1}) {
+		t.Errorf("at once it probed %v", b.probed)
+	}
+}
+
+func TestMinSendsScoutsFirstUnlessItIsHurried(t *testing.T) {
+	for hurry, atOnce := range map[bool]int{false: 1, true: 2} {
+		likely, unlikely := meter{value: 41, lo: 40, hi: 60}, meter{value: 59, lo: 45, hi: 60}
+		b, r := newBench(t, likely, unlikely), request("min(load)", 1, 1000)
 		r.Hurry = hurry
-		b.expect(2020*ms, r, api.Answer, probed...)
+		b.send(1600*ms, r)
+		if b.step(); len(b.probed) != atOnce {
+			t.Errorf("with hurry %t, at once it probed %v", hurry, b.probed)
+		}
 	}
 }
 

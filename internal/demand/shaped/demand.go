@@ -101,10 +101,7 @@ func (d *demand) leastRate() float64 { return leastRate / max(1, d.period.Second
 
 // hurries reports whether the deadline leaves a sensor no time to lapse and be probed.
 func (d *demand) hurries(state *evidence.Sensor) bool {
-	// A question may spend half of a long deadline waiting for pushes that are on their way.
-	left := max(d.deadline/2, min(d.deadline, time.Second))
-	// A declared rate keeps a lapsed sensor's interval narrow, and a count has slack for a few of those.
-	return lapseLags*state.Lag > left && (d.kind != query.Count || math.IsInf(state.Step, 1))
+	return lapseLags*state.Lag > max(d.deadline/2, min(d.deadline, time.Second))
 }
 
 // blocks reports whether no promise of the sensor would count. The planner takes its share out of the widths that it asks for.

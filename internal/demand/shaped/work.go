@@ -15,6 +15,8 @@ const (
 	remembered = time.Minute
 	// A demand that is at least likely to go on gives its members a lease, of up to maxLease.
 	likely, maxLease = 0.3, 10 * time.Minute
+	// The rule for a valid run looks back familiarFor, to tell whether a question recurs.
+	familiarFor = 30 * time.Second
 	// Unless its price or its rate has moved by rebookRatio, a demand is charged once in chargeEvery of its gaps.
 	chargeEvery, rebookRatio = 16, 1.5
 	// While passes are behind, a demand is taken to have ended once its odds are under dropOdds.
@@ -215,7 +217,7 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	s := &p.pass
 	// Demand is expected to last about as long again as it already has.
 	wanted := now.Add(min(s.last.Sub(s.since), maxLease))
-	hurried := now.Add(time.Duration((chargeEvery + 2) * s.gap * float64(time.Second)))
+	hurried := now.Add(max(time.Duration((chargeEvery+2)*s.gap*float64(time.Second)), familiarFor))
 	var column []claimants
 	if s.kind != query.Sum {
 		column = p.claims.of(s.kind, len(p.accounts))
@@ -225,10 +227,13 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 		a.asked += s.hazard - s.charged
 		period := p.store.SampleGroups[state.SampleGroup].Period
 		s.period = min(s.period, period)
+		// A question that has come again is soon owed an answer, however rare it is.
+		if recurs := s.episodes > 1 && s.expected > 0; (recurs || s.expected*s.gap > likely) && s.hurries(state) {
+			a.hurriedUntil = max(a.hurriedUntil, hurried)
+			a.regrow = a.regrow || recurs && a.unfit(now, state)
+		}
 		if s.expected*s.gap > likely {
-			if a.wantedUntil = max(a.wantedUntil, wanted); s.hurries(state) {
-				a.hurriedUntil = max(a.hurriedUntil, hurried)
-			}
+			a.wantedUntil = max(a.wantedUntil, wanted)
 			a.regrow = a.regrow || a.unfit(now, state) && s.expected > regrowRate && period <= grownUp/fewSamples
 		}
 		switch s.kind {

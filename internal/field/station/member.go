@@ -40,6 +40,8 @@ type member struct {
 	newest wire.Signal
 	// late is set while the sensor is not worth holding a vouch back for.
 	late bool
+	// behind says that the last vouch went without it.
+	behind bool
 
 	seq            uint32
 	offer          wire.Promise

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -13,7 +14,7 @@ const waveGrowth = 2.5
 // vouching decides when a station vouches. All its times are on the sampling clock.
 //
 // A beat is a sample boundary that the server wants vouched for. Its vouch leaves as soon as every punctual
-// sensor has been heard, or when patience runs out. Sensors left behind get a follow-up.
+// sensor has been heard or is overdue, or when patience runs out. Sensors left behind get a follow-up.
 type vouching struct {
 	every, patience time.Duration
 	until           clock.Time
@@ -71,8 +72,9 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 		}
 	}
 	if s.waiting {
-		limit := s.beat.Add(s.patience)
-		return sampling >= limit || s.punctualHeard(), limit
+		// A server that asks may be after a sensor that the last vouch left behind, and cannot wait for this beat's.
+		limit := s.waitUntil()
+		return sampling >= limit || s.punctualHeard() || s.asked && slices.ContainsFunc(s.members, member.caughtUp), limit
 	}
 	// A sensor that was given up on has no follow-up to wait for, so it gets one with the news of its return.
 	if sampling >= s.speakBy || s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
@@ -80,6 +82,23 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 	}
 	return false, min(s.nextWave, s.nextBeat())
 }
+
+// waitUntil is when all the punctual signals that are missing are overdue. Servers must hear of that while they can still probe others.
+func (s *station) waitUntil() clock.Time {
+	wait := time.Duration(0)
+	for i := range s.members {
+		if m := &s.members[i]; m.promise.Live() && m.missing(s.beat) && !m.late {
+			if m.signals == 0 || m.reads > 0 {
+				return s.beat.Add(s.patience) // Its lag is unknown, or leaves out the wait for its line.
+			}
+			wait = max(wait, wire.SignalDue(m.lag))
+		}
+	}
+	return s.beat.Add(min(wait, s.patience))
+}
+
+// caughtUp reports whether a sensor that the last vouch left behind has been heard since.
+func (m member) caughtUp() bool { return m.behind && m.promise.Live() && m.told < m.through }
 
 // followUp owes a vouch for a promise that began before the beat, but was reported only after the beat's vouch.
 func (s *station) followUp(m *member, sampling clock.Time) {
@@ -113,7 +132,7 @@ func (s *station) vouch(sampling clock.Time) *wire.Vouch {
 			continue
 		}
 		missing := m.missing(s.beat)
-		if first {
+		if m.behind = missing; first {
 			m.late = missing && (m.lag > s.patience/2 || m.lateness.Late > s.patience || m.heard < s.beat.Sample(m.period)-1)
 		}
 		if missing {

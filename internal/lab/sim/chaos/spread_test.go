@@ -7,18 +7,22 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 )
 
-// cutOneInFive has 400 meters that sample in turn, and cuts 80 of them from 20 s to 30 s. A quarter of those would fit the accuracy.
-// It returns the most probes that one query took between two times.
-func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (mostProbed int) {
-	s := seededScene(t, seed, 4, loneMeters(400, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
-	cut := workload.Fault{Kind: workload.Cut, At: 20 * time.Second, For: 10 * time.Second}
-	for i := 0; i < 400; i += 5 {
-		cut.Sensors = append(cut.Sensors, fmt.Sprint("m", i))
+// cutMeters has 400 meters that sample in turn, and cuts the first of them at 20 s: 19 for good, which just fit the accuracy,
+// and some more until 30 s. Every query between two times must be answered, with at most one probe of each meter.
+func cutMeters(t *testing.T, more int, from, until time.Duration) {
+	const meters = 400
+	s := sceneOf(t, 4, loneMeters(meters, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
+	for i := range 19 + more {
+		cut := workload.Fault{Kind: workload.Cut, Sensors: []string{fmt.Sprint("m", i)}, At: 19900 * time.Millisecond, For: time.Minute}
+		if i >= 19 {
+			cut.For = 10 * time.Second
+		}
+		s.Inject(cut)
 	}
-	s.Inject(cut)
 	request := api.Request{Query: "sum(load)", Accuracy: api.Within(2000), DeadlineMs: 500}
 	var asked []uint64
 	for ; s.Now() < until; s.wait(0.05) {
@@ -28,25 +32,30 @@ func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (mostPro
 	}
 	s.wait(1)
 	for _, number := range asked {
-		mostProbed = max(mostProbed, s.Record(number).Reply.Probed)
-	}
-	return mostProbed
-}
-
-// One run says little: its dearest query takes from 40 to 95 probes, and from 50 to 130 if the fault's spread is not foreseen.
-func TestOthersDoNotMakeUpForAFaultThatIsStillSpreading(t *testing.T) {
-	const runs = 16
-	probed := 0
-	for run := range uint64(runs) {
-		probed += cutOneInFive(t, *firstSeed+run, 19*time.Second, 22*time.Second)
-	}
-	if t.Logf("the dearest query took %d probes on average", probed/runs); probed > 66*runs {
-		t.Fail()
+		if r := s.Record(number); r.Reply.Status != api.Answer || r.Reply.Probed > meters {
+			t.Errorf("at %v: %s [%g, %g] after %d probes", r.Sent, r.Reply.Status, r.Reply.Low, r.Reply.High, r.Reply.Probed)
+		}
 	}
 }
 
-func TestOthersDoNotMakeUpForTheLastSensorsToReturn(t *testing.T) {
-	if probed := cutOneInFive(t, *firstSeed, 29*time.Second, 32*time.Second); probed > 40 {
-		t.Errorf("one query took %d probes", probed)
+func TestOthersMakeUpForAFaultThatMayStillBeSpreading(t *testing.T) {
+	cutMeters(t, 0, 19*time.Second, 22*time.Second)
+}
+
+func TestOthersMakeUpAsSoonAsEnoughSensorsHaveReturned(t *testing.T) {
+	cutMeters(t, 20, 30500*time.Millisecond, 33*time.Second)
+}
+
+// Meter a is cut off, and the other takes a third of the deadline to probe.
+func TestMissingSignalIsNoticedWhileAnotherMeterCanStillBeProbed(t *testing.T) {
+	wave := func(second int) float64 { return 50 + 5*math.Sin(float64(second)/9) }
+	far := func(row *inventory.Sensor) { row.Latency = 250 * time.Millisecond }
+	s := newScene(t, meter{id: "a", station: "s", reads: steady(50)}, meter{id: "b", station: "t", reads: wave, declare: far})
+	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"a"}, At: 19500 * time.Millisecond, For: time.Minute})
+	for at := 3010 * time.Millisecond; at < 22*time.Second; at += time.Second {
+		s.RunUntil(at)
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(100.01), DeadlineMs: 800}); reply.Status != api.Answer {
+			t.Errorf("at %v: got [%g, %g]", s.Now(), reply.Low, reply.High)
+		}
 	}
 }

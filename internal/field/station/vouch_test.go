@@ -1,0 +1,52 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// patientYard vouches each second, with a patience of 700 ms. It has learnt that its sensors' signals take that long.
+func patientYard(lags ...time.Duration) *yard {
+	y := newYard()
+	for sensor, lag := range lags {
+		y.stations[0].members[sensor].noteLag(lag)
+	}
+	y.patientOrder(wire.Order{})
+	return y
+}
+
+func (y *yard) patientOrder(o wire.Order) {
+	o.Station, o.Patience, o.VouchEvery, o.VouchFor = "s", 700*time.Millisecond, time.Second, time.Minute
+	down := status(y.inUse)
+	down.Orders = []wire.Order{o}
+	y.Receive(y.now, y.inUse, down)
+}
+
+func (y *yard) signalAt(at time.Duration, sensor uint16, sample int64) {
+	y.answerPings(clock.Time(at).Sub(y.now))
+	y.Signal(y.now, 0, sensor, wire.Signal{Sample: sample, Promise: firstPromise})
+}
+
+func TestVouchDoesNotWaitOutItsPatienceForAQuickSensor(t *testing.T) {
+	y := patientYard(10*time.Millisecond, 10*time.Millisecond)
+	y.signalAt(1010*time.Millisecond, 0, 1)
+	y.pass(50 * time.Millisecond)
+	if sent := y.frames(); len(sent) != 1 || len(sent[0].Vouch.Behind) != 1 {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
+func TestServerThatAsksHearsOfALateSignalWhileTheNextBeatIsAwaited(t *testing.T) {
+	y := patientYard(300*time.Millisecond, 300*time.Millisecond)
+	y.signalAt(1300*time.Millisecond, 0, 1)
+	y.signalAt(2050*time.Millisecond, 1, 1)
+	y.frames()
+	y.patientOrder(wire.Order{VouchNow: true})
+	y.pass(time.Millisecond)
+	if sent := y.frames(); len(sent) != 1 || sent[0].Vouch.Behind[1].Through != 1 {
+		t.Errorf("it sent %+v", sent)
+	}
+}

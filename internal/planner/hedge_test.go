@@ -1,0 +1,37 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"halden.example/bracket/api"
+)
+
+func TestPlanOfRiskyProbesCanDoWithoutOne(t *testing.T) {
+	b := newBench(t, slices.Repeat([]meter{within(5).away(600 * ms)}, 4)...)
+	b.meters[3].actual = 900 * ms // Its station has yet to tell.
+	b.send(1600*ms, request("sum(load)", 31, 800))
+	if reply := b.await(); reply.Status != api.Answer || len(b.probed) != 2 || !slices.Contains(b.probed, 3) {
+		t.Errorf("got %+v after probes of %v", reply, b.probed)
+	}
+}
+
+func TestPromiseThatMayLapseIsProbedWhileThereIsTime(t *testing.T) {
+	for deadlineMs, probed := range map[int][]int32{900: {0}, 3000: nil} {
+		b := newBench(t, within(1).away(600*ms))
+		b.store.Sensors[0].Promise.PushUntil = 1
+		b.expect(2020*ms, request("sum(load)", 5, deadlineMs), api.Answer, probed...)
+	}
+}
+
+func TestOthersMakeUpForAStationWhoseVouchIsOverdue(t *testing.T) {
+	b := newBench(t, within(1), within(10).away(60*ms))
+	b.meters[0].actual = 5000 * ms // No vouch comes, and it is not missed before its patience is over.
+	b.deaf = true
+	b.expect(2005*ms, request("sum(load)", 110, 220), api.Answer, 1)
+}
+
+func TestOthersMakeUpAtOnceForASensorThatMissedTheSignalBefore(t *testing.T) {
+	b := newBench(t, within(1).away(600*ms).cut(2), within(10).away(600*ms))
+	b.expect(3010*ms, request("sum(load)", 110, 800), api.Answer, 1)
+}
