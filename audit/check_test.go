@@ -125,8 +125,8 @@ func TestDoctoredRepliesAreCaught(t *testing.T) {
 		{"a sensor too few", dropped, 3000, 3010, sumOfLoad, `"low":34,"high":36,"sensors":2`, ":2", ":1", ""},
 		{"an unreachable sensor held narrow", dropped, 12000, 12010, sumOfLoad, refusal + `"low":20,"high":120`, "120", "100", cutB},
 		{"a silent sensor not widened", dropped, 3700, 3710, sumOfLoad, refusal + `"low":25,"high":45`, "45", "44", cutB},
-		{"no explanation, though there was time", malformed, 3000, 3010, explained, `"status":"refusal","reason":"overloaded","low":20,"high":40`, "overloaded", "too_slow", ""},
-		{"false bounds for want of time", wrong, 3000, 3010, explained, `"status":"refusal","reason":"overloaded","low":20,"high":40`, "40", "34", ""},
+		{"no explanation for want of time", malformed, 3000, 3010, explained, `"status":"refusal","reason":"overloaded","low":20,"high":40,` + explains, "," + explains, "", ""},
+		{"false bounds for want of time", wrong, 3000, 3010, explained, `"status":"refusal","reason":"overloaded","low":20,"high":40,` + explains, `"high":40`, `"high":34`, ""},
 		{"a null bound", malformed, 3000, 3010, sumOfLoad, `"low":34,"high":36`, "34", "null", ""},
 		{"a refusal without a reason", malformed, 3000, 3010, sumOfLoad, `"low":34,"high":36,"status":"answer"`, "answer", "refusal", ""},
 	} {

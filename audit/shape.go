@@ -64,8 +64,7 @@ func (a *audit) checkResult(e *exchange, r *result) {
 func (a *audit) checkExplanation(e *exchange) bool {
 	r := e.reply
 	if len(r.Explain) == 0 {
-		// A server that ran out of time refuses with its bounds alone.
-		if e.Request.Explain && r.fromEvidence() && r.Reason != "overloaded" {
+		if e.Request.Explain && r.fromEvidence() {
 			a.convict(malformed, e, "the explanation is missing")
 		}
 		return true

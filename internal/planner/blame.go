@@ -20,11 +20,20 @@ func (p *replier) blockers(groups []api.Group) *api.Reply {
 			continue
 		}
 		g := &r.groups[i]
-		p.blameGroup(g)
-		if g.total.unreachable > 0 && len(p.blame.Blockers) > 0 {
+		named := len(p.blame.Blockers)
+		if p.blameParts(g, appendParts(p.visited[:0], g, heldUp)); len(p.blame.Blockers) == named && named < api.MaxBlockers {
+			// Nothing held it up, but time ran out before the rest were probed.
+			p.blameParts(g, unsettledParts(p.visited[:0], g))
+			continue
+		}
+		if g.total.unreachable > 0 {
 			p.blame.Reason = api.Unreachable
 		}
-		if n := len(g.members) - int(g.total.blockers+g.total.awaitedSensors); n > 0 && !a.question.Grouped {
+		left := int(g.total.blockers + g.total.awaitedSensors)
+		if len(p.blame.Blockers) < api.MaxBlockers && a.extreme {
+			left = len(p.blame.Blockers) // The others cannot hold the extreme, and so change nothing by being counted in.
+		}
+		if n := len(g.members) - left; n > 0 && !a.question.Grouped {
 			bounds := a.result(g.total.proven, g.total.magnitude, n)
 			p.blame.Reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
 		}
@@ -32,21 +41,19 @@ func (p *replier) blockers(groups []api.Group) *api.Reply {
 	return p.blame
 }
 
-// blameGroup goes on when the list of sensors is full, with the first blocker of each further station.
-// Otherwise one large station would seem to block alone.
-func (p *replier) blameGroup(g *group) {
+// blameParts names the given members, as far as they matter. What is still on its way at the deadline has blocked too.
+// When the list of sensors is full it goes on with the first of each further station. Otherwise one large station would seem to block alone.
+func (p *replier) blameParts(g *group, parts []partMembers) {
 	a, blame := p.round.lane.arithmetic, p.blame
 	hasRoom := func() bool { return len(blame.Blockers) < api.MaxBlockers }
 	visit := func(s *setting, sensor int32, term interval.Interval, o *status) bool {
-		// What is still on its way at the deadline has blocked too.
-		if (o.blocks() || a.expected(sensor, term, o) != term) && (!a.extreme || term.Lo < g.total.proven.Hi) {
+		if !a.extreme || term.Lo < g.total.proven.Hi {
 			p.blameSensor(s, sensor, o)
 			return hasRoom()
 		}
 		return true
 	}
-	parts, listed := appendParts(p.visited[:0], g, heldUp), int32(-1)
-	for i := 0; i < len(parts) && len(blame.BlockedStations) < api.MaxBlockers; i++ {
+	for i, listed := 0, int32(-1); i < len(parts) && len(blame.BlockedStations) < api.MaxBlockers; i++ {
 		station := g.parts[parts[i].part].station
 		if !hasRoom() && (station == listed || p.placeOf(p.store.Inventory.Stations[station].Name) >= 0) {
 			listed = station

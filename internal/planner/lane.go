@@ -86,8 +86,7 @@ func (p *Planner) screen(now clock.Time, l *lane, touchedAt clock.Time) (first *
 		case unconfirmed && (touchedAt == -clock.Never || expired && touchedAt < w.arrived.Add(w.Left/3)):
 			p.send(w, w.question.AtLimits(api.NoQuorum, p.Stretched()), clock.Never)
 		case expired && w.rounds > 0:
-			w.done = true // It has lost its round. The server's own timer replies with its fallback, which is better than the limits.
-			p.pending--
+			p.leaveToFallback(w) // It has lost its round, and that is better than the limits.
 		case !unconfirmed && w.notBefore >= w.replyBy:
 			p.refuseUnsampled(now, w)
 		case expired && !unconfirmed && w.notBefore > w.arrived:

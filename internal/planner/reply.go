@@ -49,22 +49,23 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 		}
 		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
 	}
-	p.finish(reply)
+	p.finish(w, reply)
+	return reply
+}
+
+// finish adds what every reply from the evidence has.
+func (p *replier) finish(w *waiter, reply *api.Reply) {
+	if witness := p.round.witness; witness != nil {
+		witness.Replied(reply)
+	}
+	trouble := p.troubled()
+	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
 	if w.Request.Explain {
 		reply.Explain = p.explain()
 	}
 	if w.Request.List {
 		reply.Certain, reply.Possible = p.list()
 	}
-	return reply
-}
-
-func (p *replier) finish(reply *api.Reply) {
-	if witness := p.round.witness; witness != nil {
-		witness.Replied(reply)
-	}
-	trouble := p.troubled()
-	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
 }
 
 func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {

@@ -160,8 +160,22 @@ func TestReplyWithoutALastLookIsNoAnswerThatLacksItsList(t *testing.T) {
 	b.step()
 	round := b.rounds[0]
 	round.waiters[0].Request.Accuracy = api.Within(1) // It is now met, as by a read that followed its last look.
-	if b.refuseOverdue(round.replyBy, round); b.replies[0].Status != api.Refusal {
-		t.Errorf("got %+v", b.replies[0])
+	if b.refuseOverdue(round.replyBy, round); len(b.replies) > 0 || b.Pending() > 0 || b.fallbacks[0].Status != api.Refusal || len(b.fallbacks[0].Possible) != 1 {
+		t.Errorf("got %d replies, and the fallback %+v", len(b.replies), b.fallbacks[0])
+	}
+}
+
+func TestFallbackHasAnExplanationAndListsThatAddUp(t *testing.T) {
+	b, r := newBench(t, within(5).away(300*ms), within(5).away(700*ms), within(1).around(70)), request("count(load > 49)", 0, 1000)
+	r.Explain, r.List = true, true
+	b.send(2500*ms, r)
+	if b.await(); len(b.fallbacks) < 2 {
+		t.Fatalf("there were %d fallbacks", len(b.fallbacks))
+	}
+	for _, f := range b.fallbacks {
+		if len(f.Explain) != 3 || float64(len(f.Certain)) != f.Low || float64(len(f.Certain)+len(f.Possible)) != f.High {
+			t.Errorf("got %+v", f)
+		}
 	}
 }
 

@@ -29,11 +29,14 @@ type partMembers struct {
 
 // eachUnsettled visits the sensors whose terms are not exact.
 func (p *Planner) eachUnsettled(now clock.Time, r *round, g *group, visit visitor) {
-	parts := p.visited[:0]
+	p.visitParts(now, r, g, unsettledParts(p.visited[:0], g), visit)
+}
+
+func unsettledParts(parts []partMembers, g *group) []partMembers {
 	for i := range g.idle {
 		parts = append(parts, partMembers{g.idle[i].part, g.idle[i].unsettled})
 	}
-	p.visitParts(now, r, g, appendParts(parts, g, func(t *partTally) memberMask { return t.unsettled }), visit)
+	return appendParts(parts, g, func(t *partTally) memberMask { return t.unsettled })
 }
 
 // eachHeldUp visits those that blocked, or were awaited, when they were last read.

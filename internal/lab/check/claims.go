@@ -33,7 +33,10 @@ func (h hearing) admit(t *trial) *instantSearch {
 	if flaw := in.listFlaw(); flaw != "" {
 		h.offences.add(t, wrong, "%s", flaw)
 	}
-	// A server without a quorum, or without the time, has nothing to explain.
+	if flaw := in.blameFlaw(); flaw != "" {
+		h.offences.add(t, wrong, "%s", flaw)
+	}
+	// A refusal that rests on no evidence has nothing to explain.
 	if t.Request.Explain && (len(r.Explain) > 0 || r.Status == api.Answer) {
 		if in.explained = h.explained(r); in.explained == nil {
 			h.offences.add(t, dropped, "its %d explanations are not of the %d sensors that match", len(r.Explain), h.sensors())
@@ -60,6 +63,14 @@ func (in *instantSearch) flaw(claim *api.Group) string {
 		return fmt.Sprintf("is answered with width %.17g", s.width())
 	case decision.operator != "" && (claim.Verdict == api.Unknown || string(claim.Verdict) != decision.verdict(s.low, s.high)):
 		return fmt.Sprintf("is answered with the verdict %q, which %v does not prove", claim.Verdict, s)
+	}
+	return ""
+}
+
+// blameFlaw says how a refusal's blockers and its reachable sensors fail to make up the whole, if they do.
+func (in *instantSearch) blameFlaw() string {
+	if r := in.Reply; r.Reachable != nil && len(r.Blockers) < api.MaxBlockers && r.Reachable.Sensors+len(r.Blockers) != r.Sensors {
+		return fmt.Sprintf("of its %d sensors, %d are reachable and %d block", r.Sensors, r.Reachable.Sensors, len(r.Blockers))
 	}
 	return ""
 }

@@ -1,0 +1,34 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+func TestSilentSensorThatCannotHoldTheMinCountsAsReachable(t *testing.T) {
+	farAbove := within(1).around(90).cut(2)
+	farAbove.rate = 1
+	b := newBench(t, within(1).cut(2), within(1), farAbove)
+	b.expect(3600*ms, request("min(load)", 5, 200), api.Refusal)
+	if reply := b.replies[0]; !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable.Sensors != 2 {
+		t.Errorf("%v block, and %+v are reachable", reply.Blockers, reply.Reachable)
+	}
+}
+
+func TestRefusalWithNoTimeToProbeNamesTheSensorsThatAreLoose(t *testing.T) {
+	b := newBench(t, within(5), within(0))
+	b.Ask(b.now, 0, Ask{Request: request("sum(load)", 1, 200), Left: ms / 2, Waited: 10 * ms}, clock.Never)
+	b.open(b.now.Add(ms), b.confirm())
+	if reply := b.replies[0]; reply.Reason != api.TooSlow || !slices.Equal(reply.Blockers, []string{"m000"}) || reply.Reachable != nil {
+		t.Errorf("got %+v", reply)
+	}
+}
+
+// confirm lets a barrier pass, and returns the lane that waits for it.
+func (b *bench) confirm() *lane {
+	b.confirmed.At, b.inTouch = b.now, true
+	return b.queued[0]
+}
