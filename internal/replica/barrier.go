@@ -97,7 +97,10 @@ func (r *Replica) passBarriers() {
 		if !r.live && !r.finishJoining() {
 			return
 		}
-		r.confirmed, r.hidden = b.at, b.hidden
+		// A server may join with an inventory that the others have yet to take on, but must not answer from it.
+		if r.using <= r.Agreed() {
+			r.confirmed, r.hidden = b.at, b.hidden
+		}
 		if r.hidden == evidence.AnyLoss {
 			r.hidden = 0 // A lone server's witnesses are in the field.
 		}

@@ -197,6 +197,20 @@ func TestInventoryWaitsForASlowServerButNotForEver(t *testing.T) {
 	}
 }
 
+func TestServerThatJoinsWithANewerInventoryConfirmsNothingUntilItIsAgreed(t *testing.T) {
+	g := newRig(t, three...)
+	g.start(3)
+	s := g.servers[3]
+	s.built, s.wanted, s.using = 1, 1, 1
+	g.pass(followPatience / 2)
+	if confirmed, _ := s.Confirmed(); !s.Live() || s.Agreed() != 0 || confirmed >= 0 {
+		t.Errorf("live: %t, with version %d agreed and %v confirmed", s.Live(), s.Agreed(), confirmed)
+	}
+	if !g.confirms(3, 2*followPatience) {
+		t.Error("it confirms nothing once the others have followed")
+	}
+}
+
 // Server 1 hears that 2 holds its batch. Then 2 restarts, and joins by way of three servers that lack it. One of those gets it later.
 func TestPositionIsNotCountedWithOneThatARestartHasLost(t *testing.T) {
 	g := newRig(t, five...)
