@@ -51,3 +51,11 @@ func TestMinSeeksAReadingNearABlockersLimit(t *testing.T) {
 	b := newBench(t, within(1).cut(2), meter{value: 0.9, lo: 0.8, hi: 1.5})
 	b.expect(3600*ms, request("min(load)", 1, 200), api.Answer, 1)
 }
+
+func TestBandBelowTheLastDigitOfASumKeepsNoExactSumFromBeingAnswered(t *testing.T) {
+	b := newBench(t, append(slices.Repeat([]meter{within(0).around(100)}, 11), meter{hi: 1e-15})...)
+	b.send(1600*ms, request("sum(load)", 0, 200))
+	if reply := b.await(); reply.Status != api.Answer || reply.Low != 1100 {
+		t.Errorf("got %+v", reply)
+	}
+}

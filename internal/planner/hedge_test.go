@@ -35,3 +35,20 @@ func TestOthersMakeUpAtOnceForASensorThatMissedTheSignalBefore(t *testing.T) {
 	b := newBench(t, within(1).away(600*ms).cut(2), within(10).away(600*ms))
 	b.expect(3010*ms, request("sum(load)", 110, 800), api.Answer, 1)
 }
+
+func TestOthersLeaveRoomForTheBandOfASensorThatMayYetBeHeard(t *testing.T) {
+	b := newBench(t, within(2), within(2).away(400*ms))
+	b.meters[0].actual = 1000 * ms // Its station has yet to tell.
+	b.runUntil(2030 * ms)
+	b.vouch(0)
+	b.expect(2060*ms, request("sum(load)", 5, 700), api.Answer, 1)
+}
+
+func TestStationIsAskedAgainBeforeALateSignalIsGivenUp(t *testing.T) {
+	b := newBench(t, within(1))
+	b.meters[0].actual = 1200 * ms // Its station has yet to tell.
+	b.vouchEvery(7)
+	b.runUntil(2050 * ms)
+	b.vouch(0)
+	b.expect(2400*ms, request("sum(load)", 5, 1500), api.Answer)
+}

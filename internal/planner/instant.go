@@ -67,10 +67,19 @@ func (p *Planner) passSpent(now clock.Time, r *round, g *group) {
 		if view := s.view.Of(sensor); o.prospect == spent && s.instant < s.station.JumpedAt() {
 			r.nextInstant = max(r.nextInstant, s.station.JumpedAt())
 		} else if o.prospect == spent && view.First != view.Last && s.settlesInTime(&view) {
-			r.nextInstant = max(r.nextInstant, r.pastBoundary(&view))
+			r.nextInstant = max(r.nextInstant, s.nextClear(sensor, &view))
 		}
 		return true
 	})
+}
+
+// nextClear is past a sensor's boundary, or else now if a frame has ended the doubt about its clock since the instant.
+func (s *setting) nextClear(sensor int32, view *evidence.View) clock.Time {
+	next := s.round.pastBoundary(view)
+	if present := s.store.View(s.store.Sensors[sensor].SampleGroup, evidence.Instant{At: s.now, Hidden: s.round.instant.Hidden}); present.First == present.Last && s.now > s.instant {
+		return min(next, s.now)
+	}
+	return next
 }
 
 // settlesInTime reports whether a round can wait for a late read to have replaced the sample before it.

@@ -61,7 +61,11 @@ func (s *setting) silentStation() status {
 
 // missedSignal is for a sensor whose signal is overdue. That goes only one way, so it shows sooner that the sensor is not prompt.
 func (s *setting) missedSignal(since clock.Time) status {
-	return s.silent(since, min(s.deadline, wire.SignalDue(longestPromptTrip(s.deadline)/2)+evidence.Slack))
+	return s.silent(since, s.signalPatience())
+}
+
+func (s *setting) signalPatience() time.Duration {
+	return min(s.deadline, wire.SignalDue(longestPromptTrip(s.deadline)/2)+evidence.Slack, evidence.Overdue)
 }
 
 // silent is for a sensor that should have been heard from. Once it is later than patience,

@@ -39,7 +39,7 @@ const (
 // status is what to expect of one sensor in one round.
 type status struct {
 	prospect prospect
-	// expect is the interval that is on its way if the prospect is vouching. If it is reading, only its width is known.
+	// expect is the interval that is on its way if the prospect is vouching, or may be if the sensor blocks. If it is reading, only its width is known.
 	expect interval.Interval
 	// why explains a sensor that blocks, and silentSince says for how long if it is silent.
 	why         api.Why
@@ -149,14 +149,14 @@ func (s *setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 	case basis == evidence.Missing && s.instant < s.station.JumpedAt():
 		return s.restarted()
 	case basis == evidence.Read:
-		return blocked(spent, api.WhyTooSlow)
+		return s.toldAll()
 	}
 	promised := basis == evidence.Missing && state.Promise.Live() && s.view.Last >= state.Promise.Start &&
 		(s.view.Last > state.LatestSample || state.Latest == state.Limits)
 	if last.Covers(&s.view, s.instant) && !last.Skips(&s.view) && !s.overtakes(state, last) {
 		// A device that was waiting for its turn gave the sample before.
 		if !last.InFlight && last.From <= s.view.First && (!s.sampleGroup.Timed() || last.Through >= s.view.Last) {
-			return blocked(spent, api.WhyTooSlow)
+			return s.toldAll()
 		}
 		sentAt := last.LeftAt(&s.view, s.instant)
 		if retry := s.probeDue(state, sentAt).Add(probeBackoff); last.InFlight && s.now < retry {
@@ -173,6 +173,15 @@ func (s *setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		return blocked(hopeless, api.WhyTooSlow)
 	}
 	return status{prospect: idle, changes: s.silentAt}
+}
+
+// toldAll is for a sensor that no probe can tighten. If doubt about its station's clock reaches past the deadline, a frame is asked for to end that.
+func (s *setting) toldAll() status {
+	owes := s.station.OwedSince != clock.Never
+	if s.view.First == s.view.Last || s.view.Began <= s.replyBy || !owes && s.station.AskedAt >= s.instant {
+		return blocked(spent, api.WhyTooSlow)
+	}
+	return status{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: s.now.Add(evidence.Slack), askVouch: !owes}
 }
 
 // overtakes reports whether a probe is still waiting for its turn in another round's large plan, and would be too late for this one.

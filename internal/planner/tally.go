@@ -18,6 +18,8 @@ type tally struct {
 	blocked, awaited interval.Interval
 	// expected is what will be known of all that do not block, without more probes.
 	expected interval.Interval
+	// hoped is how much narrower the blockers will be if those that may yet be heard are.
+	hoped float64
 	// straddled joins those of them that are spent.
 	straddled interval.Interval
 	// sampledAt is when the oldest sample behind it was taken, or Never.
@@ -36,6 +38,7 @@ func (a arithmetic) add(t, u *tally) {
 	t.proven, t.expected, t.blocked = a.join(t.proven, u.proven), a.join(t.expected, u.expected), a.join(t.blocked, u.blocked)
 	t.magnitude += u.magnitude
 	t.sampledAt = min(t.sampledAt, u.sampledAt)
+	t.hoped += u.hoped
 	t.coming += u.coming
 	t.doubtful += u.doubtful
 	t.unsolicited += u.unsolicited
@@ -165,6 +168,9 @@ func (t *partTally) include(a arithmetic, now clock.Time, sensor int32, term int
 		case spent:
 			t.straddled, t.spent = a.join(t.straddled, term), t.spent+1
 		default:
+		}
+		if o.prospect <= doubtful {
+			t.hoped += term.Width() - a.term(sensor, o.expect).Width()
 		}
 		if o.unreachable(now) {
 			t.unreachable++

@@ -55,8 +55,12 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 		}
 		return allowed
 	}
-	if taken := max(0, t.blocked.Width()-t.straddled.Width()); taken <= allowed {
-		return allowed - taken
+	taken := t.blocked.Width() - t.straddled.Width()
+	if taken > allowed {
+		taken -= t.hoped // Those that are heard after all bring their bands, when it may be too late to make room.
+	}
+	if taken <= allowed {
+		return allowed - max(0, taken)
 	}
 	return allowed
 }

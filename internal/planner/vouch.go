@@ -15,6 +15,19 @@ import (
 const leastVouchDeadline = 200 * time.Millisecond
 
 func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
+	o := s.vouchProspect(state)
+	o.expect = have
+	if promise, until := state.Expected(), s.countedOnUntil(state); s.now < until {
+		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
+			o.expect = expect
+		}
+		o.changes = min(o.changes, until)
+	}
+	return o
+}
+
+// vouchProspect is whether the vouch for a sensor can be expected in time.
+func (s *setting) vouchProspect(state *evidence.Sensor) status {
 	o := status{prospect: vouching}
 	switch {
 	case !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.sampleGroup.Period):
@@ -31,12 +44,15 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		o.askVouch, o.changes = s.askAgain(state)
 	default:
 		// The station has vouched for the others. Its follow-up for this one may be waiting for a slower one still.
-		heardBy, lastCall := max(s.view.Began, s.resumed).Add(wire.SignalDue(state.Lag)), s.replyBy.Add(-2*s.round.lastMoment())
+		// So the station is asked when the signal is overdue, and once more before the sensor is given up.
+		since := s.view.Began.Add(state.Lag)
+		heardBy := max(s.view.Began, s.resumed).Add(wire.SignalDue(state.Lag))
+		lastCall := min(s.replyBy.Add(-2*s.round.lastMoment()), since.Add(s.signalPatience()))
 		if s.mayFit(state) {
-			heardBy = min(heardBy, lastCall)
+			heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
 		}
 		if o.changes = heardBy; s.now >= heardBy {
-			if o = s.missedSignal(s.view.Began.Add(state.Lag)); s.now >= lastCall {
+			if o = s.missedSignal(since); s.now >= lastCall {
 				return s.askedAfter(max(heardBy, lastCall), o)
 			}
 			o.changes = min(o.changes, lastCall)
@@ -47,14 +63,6 @@ func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) 
 		askVouch := o.askVouch
 		o = s.slow(s.view.Began.Add(state.Lag/2), o.changes)
 		o.askVouch = askVouch
-		return o
-	}
-	o.expect = have
-	if promise, until := state.Expected(), s.countedOnUntil(state); s.now < until {
-		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
-			o.expect = expect
-		}
-		o.changes = min(o.changes, until)
 	}
 	return o
 }

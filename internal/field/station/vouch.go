@@ -125,7 +125,7 @@ func (m *member) missing(beat clock.Time) bool { return clock.StartOf(m.through+
 func (s *station) vouch(sampling clock.Time) *wire.Vouch {
 	first := s.waiting
 	vouch := wire.Vouch{Through: s.beat}
-	worthwhile, awaited := false, false
+	worthwhile, awaited, firstWave := false, false, s.patience
 	for i := range s.members {
 		m := &s.members[i]
 		if !m.promise.Live() {
@@ -137,13 +137,15 @@ func (s *station) vouch(sampling clock.Time) *wire.Vouch {
 		}
 		if missing {
 			vouch.Behind = append(vouch.Behind, wire.Behind{Sensor: uint16(i), Through: m.through})
-			awaited = awaited || !m.toldSilent
+			if awaited = awaited || !m.toldSilent; !m.toldSilent && !m.late {
+				firstWave = 0 // The link may have slowed, and patience has not been used up.
+			}
 		}
 		worthwhile = worthwhile || m.told < min(m.through, s.beat.Sample(m.period)) && (first || !missing)
 	}
 	s.waiting, s.nextWave = false, clock.Never
 	if awaited {
-		s.nextWave = s.beat.Add(time.Duration(waveGrowth * float64(max(sampling.Sub(s.beat), s.patience, lagFloor))))
+		s.nextWave = s.beat.Add(time.Duration(waveGrowth * float64(max(sampling.Sub(s.beat), firstWave, lagFloor))))
 	}
 	// The server must also learn who is behind, or it would take the whole station for silent.
 	if !worthwhile && (!first || vouch.Behind == nil) {

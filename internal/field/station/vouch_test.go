@@ -25,15 +25,26 @@ func (y *yard) patientOrder(o wire.Order) {
 	y.Receive(y.now, y.inUse, down)
 }
 
-func (y *yard) signalAt(at time.Duration, sensor uint16, sample int64) {
+// signalAt has a signal of sample 1 arrive.
+func (y *yard) signalAt(at time.Duration, sensor uint16) {
 	y.answerPings(clock.Time(at).Sub(y.now))
-	y.Signal(y.now, 0, sensor, wire.Signal{Sample: sample, Promise: firstPromise})
+	y.Signal(y.now, 0, sensor, wire.Signal{Sample: 1, Promise: firstPromise})
 }
 
 func TestVouchDoesNotWaitOutItsPatienceForAQuickSensor(t *testing.T) {
 	y := patientYard(10*time.Millisecond, 10*time.Millisecond)
-	y.signalAt(1010*time.Millisecond, 0, 1)
+	y.signalAt(1010*time.Millisecond, 0)
 	y.pass(50 * time.Millisecond)
+	if sent := y.frames(); len(sent) != 1 || len(sent[0].Vouch.Behind) != 1 {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
+func TestSensorsThatHaveSlowedAreFollowedUpAlthoughOneIsStillMissing(t *testing.T) {
+	y := patientYard(10*time.Millisecond, 10*time.Millisecond)
+	y.signalAt(1200*time.Millisecond, 0)
+	y.frames()
+	y.pass(100 * time.Millisecond)
 	if sent := y.frames(); len(sent) != 1 || len(sent[0].Vouch.Behind) != 1 {
 		t.Errorf("it sent %+v", sent)
 	}
@@ -41,8 +52,8 @@ func TestVouchDoesNotWaitOutItsPatienceForAQuickSensor(t *testing.T) {
 
 func TestServerThatAsksHearsOfALateSignalWhileTheNextBeatIsAwaited(t *testing.T) {
 	y := patientYard(300*time.Millisecond, 300*time.Millisecond)
-	y.signalAt(1300*time.Millisecond, 0, 1)
-	y.signalAt(2050*time.Millisecond, 1, 1)
+	y.signalAt(1300*time.Millisecond, 0)
+	y.signalAt(2050*time.Millisecond, 1)
 	y.frames()
 	y.patientOrder(wire.Order{VouchNow: true})
 	y.pass(time.Millisecond)

@@ -22,7 +22,7 @@ func inTurn(servers []int, kinds ...workload.Kind) (faults []workload.Fault) {
 	return faults
 }
 
-func TestLossOfAMinorityCausesAlmostNoRefusalsAndARestartNone(t *testing.T) {
+func TestLossOfAMinorityOrARestartCausesNoRefusals(t *testing.T) {
 	losses := []workload.Kind{workload.Kill, workload.Pause, workload.Isolate, workload.Wipe, workload.Rewind}
 	changes := inTurn([]int{1}, workload.Drain, workload.Drain, workload.Drain, chaos.Reload, chaos.Reload)
 	changes[1].Server, changes[2].Server = 2, 3
@@ -43,12 +43,7 @@ func TestLossOfAMinorityCausesAlmostNoRefusalsAndARestartNone(t *testing.T) {
 				t.Error(struck.Verdict)
 			}
 			for i, f := range struck.ServerFaults {
-				// A query that was on the lost server starts again on another, and now and then has no time left for a probe.
-				allowed := 1
-				if f.Kind == workload.Drain || f.Kind == chaos.Reload {
-					allowed = 0
-				}
-				if without := spared.ServerFaults[i].Refusals; total(f.Refusals) > total(without)+allowed {
+				if without := spared.ServerFaults[i].Refusals; total(f.Refusals) > total(without) {
 					t.Errorf("%s at %v: the refusals are %v, and without it %v", f.Kind, f.At, f.Refusals, without)
 				}
 			}
