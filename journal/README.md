@@ -168,9 +168,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Gaps in credentials](bug-40-gaps-in-credentials.md)
 - [A dead meter was never counted as unreachable](bug-41-silent-sensors-not-counted.md)
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
+- [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
-- [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
@@ -182,9 +182,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Repeating a change did not always tell whether it was confirmed](bug-48-repeat-to-learn-confirmation.md)
 - [`up` served an earlier run's larger grid](bug-48-up-on-a-smaller-grid.md)
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
-- [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
-- [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
+- [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
+- [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)
@@ -202,12 +202,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
+- [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
+- [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
+- [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
-- [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
-- [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)

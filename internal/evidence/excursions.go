@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"maps"
 	"slices"
 
 	"halden.example/bracket/internal/interval"
@@ -24,8 +25,9 @@ func (s *Store) setLimits(index int32, limits interval.Interval) {
 	}
 }
 
-// Excursions is those of the sensors that are out of range, in no order.
-func (s *Store) Excursions() (all []inventory.Excursion) {
+// Excursions is those of the sensors that are out of range, in no order. With no sensors yet, it is all that were recalled.
+func (s *Store) Excursions() []inventory.Excursion {
+	all := slices.Collect(maps.Keys(s.awaitingInventory))
 	for i := range s.outOfRange {
 		all = append(all, s.Inventory.Sensors[i].Excursions(s.Sensors[i].Limits)...)
 	}
@@ -35,6 +37,10 @@ func (s *Store) Excursions() (all []inventory.Excursion) {
 // Recall takes excursions that were known elsewhere or earlier, unless their sensors are known here to be in range.
 // Nothing says which of two is the later, so both stand.
 func (s *Store) Recall(excursions []inventory.Excursion) {
+	if len(s.Sensors) == 0 {
+		s.keepForAnInventory(excursions)
+		return
+	}
 	var sampleGroups []int32
 	for _, x := range excursions {
 		index, limits, applies := x.In(s.Inventory)
@@ -51,6 +57,16 @@ func (s *Store) Recall(excursions []inventory.Excursion) {
 	for _, b := range slices.Compact(sampleGroups) {
 		s.summarize(&s.SampleGroups[b])
 		s.changed(s.SampleGroups[b].Station)
+	}
+}
+
+// keepForAnInventory is for a cluster that has lost its logs, and will be restored.
+func (s *Store) keepForAnInventory(excursions []inventory.Excursion) {
+	if s.awaitingInventory == nil {
+		s.awaitingInventory = map[inventory.Excursion]bool{}
+	}
+	for _, x := range excursions {
+		s.awaitingInventory[x] = true
 	}
 }
 

@@ -49,6 +49,8 @@ type Store struct {
 	// Stretchings counts the changes to limits, and outOfRange has the sensors whose limits are stretched.
 	Stretchings uint64
 	outOfRange  map[int32]bool
+	// awaitingInventory is the excursions that a store with no sensors was given.
+	awaitingInventory map[inventory.Excursion]bool
 	// ClockLosses counts the times that this server's clock has stood still. No instant may be used across one.
 	ClockLosses          int
 	trouble              Trouble

@@ -155,7 +155,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	store.Open(now)
 	store.Recall(n.excursions())
 	n.use(store, n.newPolicy(store), nil)
-	if excursions := n.Stretched().Excursions(); m.Founder && excursions != nil {
+	if excursions := store.Excursions(); m.Founder && len(excursions) > 0 {
 		n.append(&evidence.Batch{Excursions: excursions}) // Another founder may have been away when they were read.
 	}
 }

@@ -50,6 +50,8 @@ type engine struct {
 	confirmed atomic.Pointer[node.Grid]
 	// stretched is the node's, as of the latest tick.
 	stretched atomic.Pointer[query.Stretched]
+	// recalled says that it has taken those of the disk into account.
+	recalled atomic.Bool
 	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.
 	askWait, tickedAt atomic.Int64
 }

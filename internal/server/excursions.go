@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -28,17 +29,19 @@ const (
 
 func (c *Config) excursionsFile() string { return filepath.Join(c.Data, "out-of-range.json") }
 
-// loadExcursions starts without them if the file is damaged. The other servers have them too.
-func loadExcursions(path string) (excursions []inventory.Excursion) {
+// loadExcursions starts without them only if the file is damaged, since a read that failed may succeed at the next start.
+func loadExcursions(path string) (excursions []inventory.Excursion, err error) {
 	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &excursions)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot read which sensors were out of range: %w. If that lasts, delete the file", err)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("cannot read which sensors were out of range", "file", path, "cause", err)
-		return nil
+	if err := json.Unmarshal(content, &excursions); err != nil {
+		slog.Warn("the list of sensors that were out of range is damaged", "file", path, "cause", err)
+		return nil, nil
 	}
-	return excursions
+	return excursions, nil
 }
 
 // keepExcursions saves the engine's whenever they differ from those in the file, and once more at the end.
@@ -47,8 +50,8 @@ func (e *engine) keepExcursions(ctx context.Context, path string, saved []invent
 	var inStep, failing, started bool
 	for rest, running := excursionsEvery, true; running; {
 		running = clock.Sleep(ctx, rest)
-		// Until it has caught up, the engine may not have taken those of the file.
-		started, rest = started || e.caughtUp.Load(), excursionsEvery
+		// Until it has caught up with an inventory, the engine may not have taken those of the file.
+		started, rest = started || e.recalled.Load(), excursionsEvery
 		latest := e.stretched.Load()
 		if !started || inStep && latest == seen {
 			continue

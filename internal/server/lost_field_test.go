@@ -1,6 +1,8 @@
 package server
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -69,5 +71,35 @@ func TestReadingOutsideTheLimitsOutlastsARestartWithNoField(t *testing.T) {
 	testtool.Eventually(t, "the reading is known again", holds)
 	s.startField()
 	config := s.configs[0]
-	testtool.Eventually(t, "a reading in range ends it", func() bool { return loadExcursions(config.excursionsFile()) == nil })
+	testtool.Eventually(t, "a reading in range ends it", func() bool { return testtool.MustGet(loadExcursions(config.excursionsFile())) == nil })
+}
+
+func TestReadingOutsideTheLimitsOutlastsTheLossOfEveryLog(t *testing.T) {
+	t.Parallel()
+	s, backup := newSite(t, 3, false), ""
+	stop, keeper := s.startFieldWith(150), s.configs[2]
+	testtool.Eventually(t, "the reading is stored", func() bool { return testtool.MustGet(loadExcursions(keeper.excursionsFile())) != nil })
+	s.do(1, "GET /v1/backup", "", &backup)
+	stop()
+	s.stopAll()
+	for n, c := range s.configs {
+		testtool.Must(t, os.RemoveAll(filepath.Join(c.Data, "raft")))
+		if n != keeper.ID {
+			testtool.Must(t, os.RemoveAll(c.excursionsFile()))
+		}
+		s.start(n)
+	}
+	testtool.Eventually(t, "the backup is restored", func() bool { return s.callServer(s.admin, 1, "PUT /v1/backup", backup, nil) == nil })
+	for n := range s.configs {
+		s.awaitReady(n)
+		testtool.Eventually(t, "the reading is known again", func() bool {
+			return len(s.ask(n, api.Request{Query: "count(load > 120)", Accuracy: api.Within(0), DeadlineMs: 300}).OutOfRange) == 1
+		})
+	}
+}
+
+func TestServerDoesNotStartWithoutReadingsThatItCannotRead(t *testing.T) {
+	if _, err := loadExcursions(t.TempDir()); err == nil {
+		t.Error("a failed read passed for an empty file")
+	}
 }

@@ -142,7 +142,9 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	s.registry.OnRevoked(guards.revoke)
 	e.built = node.Prepare(query.NewCatalog(s.registry.State().Inventory), 0, nil)
 	e.grid.Store(e.built)
-	s.excursions = loadExcursions(c.excursionsFile())
+	if s.excursions, err = loadExcursions(c.excursionsFile()); err != nil {
+		return err
+	}
 	config := node.Config{Self: c.ID, Policy: c.Policy, Grid: e.built, Excursions: s.excursions, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
 	if e.node, err = node.New(clock.Now(), config); err != nil {
 		return err

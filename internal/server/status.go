@@ -25,6 +25,7 @@ func (e *engine) publish(now clock.Time) {
 	e.stretched.Store(e.node.Stretched())
 	e.ready.Store(e.node.Answering(now))
 	e.caughtUp.Store(e.node.Ready(now))
+	e.recalled.Store(e.caughtUp.Load() && e.node.Grid.Version > 0)
 	e.removed.Store(e.node.Removed())
 	if e.node.ConfirmsInventory(now) {
 		e.confirmed.Store(e.node.Grid)

@@ -49,9 +49,6 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s.idle = true
 	for i := range old {
 		s.members[i].unansweredSince = old[i].unansweredSince
-		if old[i].outOfRange != nil { // The limits stay in doubt until a reading is inside them.
-			s.members[i].bad, s.members[i].outOfRange = true, old[i].outOfRange
-		}
 	}
 }
 

@@ -100,3 +100,23 @@ func TestDeadDeviceStaysSilentWhenTheServersHaveForgottenAll(t *testing.T) {
 		t.Errorf("the snapshot has %+v", snapshot.Health)
 	}
 }
+
+func TestExcursionOutlastsAnInventoryThatLacksItsStation(t *testing.T) {
+	for source, kept := range map[string]bool{"": true, "another": false} {
+		y := newYard()
+		y.stations[0].local = true
+		y.Report(y.now, 0, &wire.Report{Seq: 2, Values: []float64{150}})
+		y.order(wire.Order{Unlisted: true})
+		y.order(wire.Order{Unlisted: true})
+		y.pass(gatherFor + time.Millisecond)
+		y.sent, y.sentOn = nil, nil
+		listed := &wire.SensorList{Digest: 2, Sensors: []wire.Spec{{ID: "a", Source: source, Max: 100, Period: time.Second}}}
+		y.order(wire.Order{Incarnation: firstIncarnation + 1, SensorList: listed})
+		y.pass(gatherFor + time.Millisecond)
+		frames := y.frames()
+		snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]
+		if told := snapshot.Health[0].OutOfRange; (told != nil && *told == 150) != kept {
+			t.Errorf("with the source %q, the snapshot is %+v", source, snapshot)
+		}
+	}
+}

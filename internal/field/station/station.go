@@ -33,6 +33,8 @@ type station struct {
 	digest, roster uint64
 	sensorList     []wire.Spec
 	members        []member
+	// excursions is those of the last list that had sensors, as it ended.
+	excursions map[point]float64
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
@@ -63,6 +65,7 @@ func newStation(name string) station {
 
 // enrol replaces the sensor list, and returns for each sensor its old index, or -1 if it starts afresh.
 func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep bool) (kept []int) {
+	s.noteExcursions()
 	old := make(map[wire.Spec]int, len(s.sensorList))
 	for i, spec := range s.sensorList {
 		old[spec] = i
@@ -75,6 +78,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep b
 			members[i] = s.members[was]
 		} else {
 			members[i], was = newMember(spec, sampling), -1
+			s.recallExcursion(&members[i], spec)
 		}
 		kept = append(kept, was)
 		if spec.Kind == wire.Periodic && !slices.Contains(s.periods, spec.Period) {
