@@ -59,6 +59,8 @@ on a slow link refused up to 69% of owed queries. The table above had too few qu
 With 80 queries a second about one station, what is left is near its boundaries: 1.1% at 120 ms of 200, 1.3% at 320 of 500, 4.6% at 340 of 500 and 1.7% at 700 of 1,000.
 Three servers refused none at 340 of 500. A round that moves its instant needs another check, which explains about a third of them.
 
+A long query was also given up as its link returned, with over a second left: `TestLongQueryIsAnsweredOnceALoneServersLinkReturns`.
+
 **The price that cannot be avoided.** A lone server that hears no process is in the state of the one in the first case, just woken and with its link held.
 So it cannot widen by `max_rate` either, since it does not know how much time has passed.
 

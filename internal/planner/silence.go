@@ -22,7 +22,7 @@ func longestPromptTrip(deadline time.Duration) time.Duration {
 // restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
 // A later instant is worth taking only while there is time to gather the rest again.
 func (s *setting) restarted() status {
-	if s.replyBy.Sub(s.station.JumpedAt()) > s.deadline/2 {
+	if s.replyBy.Sub(s.station.JumpedAt()) > min(s.deadline/2, time.Second) {
 		return blocked(spent, api.WhyTooSlow)
 	}
 	o := blocked(hopeless, api.WhySilent)
