@@ -50,3 +50,14 @@ the pair to a longer delay. Time tags do not help, since interrogated values hav
 a number, so an RTU that is replaced by another kind is read again. `TestRTUThatNumbersItsRepliesIsNeverOneBehind` and `TestRTUThatStopsNumberingItsRepliesIsReadAgain` show it.
 
 **Cost.** Such a replacement loses up to two samples.
+
+## Another master's older data
+
+**Found by** the check of these fixes. A gateway confirms at once, delivers 1.5 s later, and passes its SCADA's interrogation to every connection. [248.3, 254.2] was answered for 262.
+
+**Cause.** Only unasked data raised a doubt, and not an unasked confirmation. The SCADA's data and termination then followed the station's confirmation, and passed for its reply.
+
+**Fix.** An unasked confirmation raises the doubt, and interrogations that are open are counted. A termination that may be another's discards the data so far, and the station waits
+up to `--wait` for its own. With no number to go by, it then asks again. `TestDataOfAnotherMastersEarlierInterrogationIsNotTaken` shows it for each habit with the number.
+
+**Cost.** An RTU that numbers nothing is asked twice when interrogations overlap. One that numbers its confirmation but not its termination waits `--wait`, and not a second, when in doubt.

@@ -49,3 +49,6 @@ Bits are blank when all are equal. `TestBlipOfAGatewayIsNoBeat` and `TestBitsOfA
 
 **Cost.** One more request when a heartbeat has just turned blank, and in each read of bits that are all 1. A heartbeat that is itself a bit is always blank,
 so blank values beside it wait for up to two beats after each change.
+
+**A regression.** The check of this fix found a closed breaker often unknown on a slow line, beside a coil that toggles. A beat between the two reads of the heartbeat ended the run of
+steady values, which then had to be proven again. Such a read now keeps the run if its values are the same. `TestSteadyCoilIsKnownBesideAToggleOnASlowLine` shows it.

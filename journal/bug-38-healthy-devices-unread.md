@@ -62,3 +62,12 @@ They are now answered in 100%, 89% and 88%. `TestOPCUANodesThatSpoilAReadAreRead
 **Open.** A repaired node waits for each dead one's turn. A try costs the line `--wait` and a new session, so trying 20 once a minute would take all of it.
 A second session for the suspects, or several reads at once, would do it. Both were rejected: small controllers have few sessions, and a server that serves one
 read at a time would be held up all the same.
+
+## Two regressions of these fixes
+
+**Found by** the check of the fixes.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| 200 nodes that fault their reads kept the server's other requests off the line for 30 s | Halving went down to every node in one turn | A turn ends after eight failed tries, and refusals earn rests as timeouts do | `TestOPCUANodesThatSpoilAReadAreReadApart` |
+| On a full disk, a station reconnected to its RTU at every request | It could not write its name in the lock's file, and took the empty file for an eviction | An empty file means that only after a write that succeeded | `TestLockThatCouldNotBeSignedShowsNoVisitor` |

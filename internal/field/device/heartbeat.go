@@ -90,10 +90,13 @@ type blankRun struct {
 	changed, toggles bool
 }
 
+func (r blankRun) holds(values []Reading) bool {
+	return slices.EqualFunc(r.values, values, func(a, b Reading) bool { return math.Float64bits(a.Value) == math.Float64bits(b.Value) })
+}
+
 func (r blankRun) extended(beat uint16, values []Reading) blankRun {
-	same := func(a, b Reading) bool { return math.Float64bits(a.Value) == math.Float64bits(b.Value) }
 	switch {
-	case !slices.EqualFunc(r.values, values, same):
+	case !r.holds(values):
 		return blankRun{values: values, beat: beat}
 	case beat != r.beat:
 		return blankRun{values: values, beat: beat, before: r.beat, changed: true, toggles: r.changed && beat == r.before}

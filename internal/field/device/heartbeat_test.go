@@ -210,3 +210,25 @@ func TestSampleDoesNotWaitForASlowHeartbeat(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadyCoilIsKnownBesideAToggleOnASlowLine(t *testing.T) {
+	for _, period := range []time.Duration{time.Second, 5 * time.Second} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			start := time.Now()
+			g.serve = func(q query) []byte {
+				time.Sleep(200 * time.Millisecond)
+				if q.first == 99 {
+					return []byte{1, 1, byte(time.Since(start) / (1300 * time.Millisecond) % 2)}
+				}
+				return []byte{1, 1, 1}
+			}
+			s := open(t, g.network, "modbus://gateway/coil/0?heartbeat=coil/99")
+			for i := range 100 {
+				if got := s.read(); i > 5 {
+					expect(t, got, 1.0)
+				}
+				time.Sleep(period - time.Since(start)%period)
+			}
+		})
+	}
+}

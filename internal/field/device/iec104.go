@@ -46,7 +46,8 @@ type outstation struct {
 func newOutstation(n *Network, o source.Outstation) *outstation {
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n.options), subjects: newParts[subject](interrogationWaits * n.options.Wait),
-		doubts: rtuDoubts{shared: map[subject]bool{},
+		doubts: rtuDoubts{
+			shared: map[subject]bool{}, open: map[subject]int{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
 			awaited: map[uint8]asdu.CommonAddr{}, trusted: map[asdu.CommonAddr]int{},
@@ -109,6 +110,7 @@ func (o *outstation) connect(ctx context.Context) error {
 		return err
 	}
 	o.client, o.frames, o.open, o.answeredAt, o.doubts.line = c, frames, open, time.Now(), repeatsWithin
+	clear(o.doubts.open)
 	go o.guard.watchApproval(open, func() { _ = c.Close() })
 	return nil
 }

@@ -434,3 +434,36 @@ func TestRTUWithCyclicInterrogationDataIsRead(t *testing.T) {
 		}
 	})
 }
+
+// The gateway confirms at once, and delivers in order 1.5 s later. Each value is the time at which it was taken.
+func TestDataOfAnotherMastersEarlierInterrogationIsNotTaken(t *testing.T) {
+	for _, numbered := range []int{0, 1, 2} { // in no frame, in all but data, in all
+		for _, scada := range []uint8{0, 7} {
+			withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+				start := time.Now()
+				interrogate := func(request *asdu.ASDU) []*asdu.ASDU {
+					frames := replyTo(request, request.Originator*uint8(min(numbered, 1)), float(1, float32(time.Since(start).Milliseconds())))
+					frames[1].Originator *= uint8(numbered / 2)
+					time.AfterFunc(1500*time.Millisecond, func() { g.send(t, frames[1:]...) })
+					return frames[:1]
+				}
+				g.serve = interrogate
+				s := g.open(t, Options{}, "/1/1").numberFrom(10)
+				s.read()
+				for _, ahead := range []int{1200, 0, 300, 0, 1400} {
+					if time.Sleep(2 * time.Second); ahead > 0 {
+						others := asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation})
+						others.Originator = scada
+						g.send(t, interrogate(others)...)
+						time.Sleep(time.Duration(ahead) * time.Millisecond)
+					}
+					reply := s.readers[0].Read(t.Context())
+					asked := time.Since(start) - reply.Answered.Sub(reply.Asked)
+					if r := reply.Readings[0]; r.Err != nil || r.Value < float64(asked.Milliseconds()) {
+						t.Errorf("kind %d beside %d: a read at %v gave %v ms, %v", numbered, scada, asked, r.Value, r.Err)
+					}
+				}
+			})
+		}
+	}
+}

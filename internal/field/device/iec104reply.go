@@ -47,6 +47,10 @@ type rtuReply struct {
 	cause asdu.Cause
 
 	confirmed bool
+	// open counts the interrogations that are confirmed and not ended, other masters' included. overlaps says that
+	// one has ended while another was open, and pending that the latest end was such a one.
+	open              int
+	overlaps, pending bool
 	// opener is the originator address of the latest confirmation.
 	opener uint8
 	data   []*asdu.ASDU
@@ -61,17 +65,31 @@ func isRefusal(a *asdu.ASDU) bool {
 func (r *rtuReply) add(a *asdu.ASDU) {
 	switch byRead := r.request.Type == asdu.C_RD_NA_1; {
 	case isRefusal(a):
-		r.confirmed, r.data, r.last = false, nil, a
+		r.confirmed, r.data, r.last, r.pending = false, nil, a, false
 	case byRead && isData(a):
 		r.data, r.last = []*asdu.ASDU{a}, a
 	case byRead: // Some RTUs confirm a read first.
 	case a.Cause == asdu.CauseActivationCon:
-		r.confirmed, r.data, r.last, r.opener = true, nil, nil, a.Originator
-	case !r.confirmed: // It is the rest of an earlier reply.
+		r.confirmed, r.data, r.last, r.opener, r.pending = true, nil, nil, a.Originator, false
+		r.open++
 	case a.Cause == asdu.CauseActivationTerm:
-		r.confirmed, r.last = false, a
+		r.terminate(a)
+	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == r.cause && isData(a):
 		r.data = append(r.data, a)
+	}
+}
+
+// terminate goes on gathering after the end of another's interrogation, whose data a gateway may give after our confirmation.
+func (r *rtuReply) terminate(a *asdu.ASDU) {
+	if r.open = max(0, r.open-1); !r.confirmed {
+		return
+	}
+	number := r.request.Originator
+	ours, awaitsOurs := number != 0 && a.Originator == number, number != 0 && r.opener == number
+	r.last, r.pending = a, !ours && (r.open > 0 || awaitsOurs)
+	if r.confirmed = r.pending; r.pending {
+		r.data, r.overlaps = nil, true
 	}
 }
 

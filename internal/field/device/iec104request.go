@@ -27,6 +27,8 @@ type rtuDoubts struct {
 	bySubject map[subject]time.Duration
 	// shared is the subjects of which a frame has come unasked, as when an RTU passes on another master's interrogation.
 	shared map[subject]bool
+	// open counts the interrogations that were confirmed unasked, and have not ended.
+	open   map[subject]int
 	number uint8
 	// own is the originator address that each RTU gives instead of ours, if it is not 0.
 	own map[asdu.CommonAddr]uint8
@@ -88,7 +90,8 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	}
 	s := subjectFor(object)
 	silence, number := o.doubts.begin(s)
-	reply.request.Originator = number
+	reply.request.Originator, reply.open = number, o.doubts.open[s]
+	delete(o.doubts.open, s)
 	o.network.requests.Add(1)
 	sure, err := o.await(ctx, reply, silence, within)
 	refused := err == nil && isRefusal(reply.last)
@@ -157,7 +160,9 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 		switch {
 		case reply.last == nil:
 			timer.Reset(max(silence, within-time.Since(sentAt)))
-		case number != 0 && reply.bears(number), silence == 0 && reply.bears(0, o.doubts.own[s.common]):
+		case reply.pending:
+			timer.Reset(o.network.options.Wait)
+		case number != 0 && reply.bears(number), silence == 0 && !reply.overlaps && reply.bears(0, o.doubts.own[s.common]):
 			return true, nil
 		case number != 0 && !o.doubts.owed(s) && reply.enclosedBy(number):
 			return true, nil
@@ -172,8 +177,15 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 func (o *outstation) skip(a *asdu.ASDU) {
 	o.doubts.note(a)
 	s, _ := subjectOf(a)
-	if _, asked := o.doubts.bySubject[s]; asked && isData(a) {
+	switch _, asked := o.doubts.bySubject[s]; {
+	case !asked, isRefusal(a):
+	case isData(a):
 		o.doubts.shared[s] = true
+	case a.Type == asdu.C_IC_NA_1 && a.Cause == asdu.CauseActivationCon:
+		o.doubts.shared[s] = true
+		o.doubts.open[s]++
+	case a.Cause == asdu.CauseActivationTerm:
+		o.doubts.open[s] = max(0, o.doubts.open[s]-1)
 	}
 	if p := o.subjects.byID[s]; p != nil && p.failure != nil {
 		p.repliedLate()

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -39,6 +38,8 @@ type lineLock struct {
 	queue, held lease
 	name        string
 	used        bool
+	// signed says that the name was written, which a full disk prevents.
+	signed bool
 	// placed says that the files are named by what the address has resolved to since the last connection was made.
 	placed bool
 }
@@ -94,11 +95,14 @@ func (l *lineLock) take(ctx context.Context) (other string, err error) {
 		return "", err
 	}
 	if l.used {
-		// The file is new after an eviction.
-		other = cmp.Or(string(last), visitorMark)
+		other = string(last)
 	}
-	l.used = true
-	return other, os.WriteFile(l.held.Path(), []byte(l.name), 0o600)
+	if other == "" && l.signed { // The file is new after an eviction.
+		other = visitorMark
+	}
+	err = os.WriteFile(l.held.Path(), []byte(l.name), 0o600)
+	l.used, l.signed = true, err == nil
+	return other, err
 }
 
 // lost reports whether another process has taken the line in the middle of this one's turn.

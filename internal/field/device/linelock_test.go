@@ -94,3 +94,19 @@ func TestProcessThatLostItsTurnAsksAgain(t *testing.T) {
 		expect(t, s.read(), 20.0)
 	})
 }
+
+func TestLockThatCouldNotBeSignedShowsNoVisitor(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		s := g.open(t, Options{}, "/1/1")
+		for range 3 {
+			expect(t, s.read(), 7.0)
+			// This is what a full disk leaves.
+			lock := s.readers[0].line.lock
+			lock.signed = false
+			testtool.Must(t, os.Truncate(lock.held.Path(), 0))
+		}
+		if g.dials() != 1 {
+			t.Errorf("%d connections", g.dials())
+		}
+	})
+}

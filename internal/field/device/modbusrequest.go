@@ -77,6 +77,8 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	}
 	if q.blank && after == beat {
 		q.run = run.extended(beat, values)
+	} else if q.blank && run.holds(values) { // A beat in the middle of a read proves nothing, and undoes nothing.
+		q.run = run
 	}
 	if blankBeat && after == beat && (!q.blank || q.run.toggles) {
 		q.sure.observe(beat, asked)

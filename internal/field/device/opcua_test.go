@@ -133,6 +133,14 @@ func TestOPCUANodesThatSpoilAReadAreReadApart(t *testing.T) {
 			expect(t, s.read(), 7.0, "NoCommunication", 7.0, 7.0, 7.0, 7.0, 7.0, 7.0)
 		}
 	})
+	t.Run("many that fault the read", func(t *testing.T) {
+		server.Do("spoil n1 faulty")
+		s := openPatient(t, slices.Repeat(sources[1:2], 100)...)
+		// A failed try is two reads and one of the namespaces, and a session begins with two.
+		if s.read(); s.readers[0].network.Traffic().Requests > 2+3*(1+8) {
+			t.Errorf("one turn on the line took %+v", s.readers[0].network.Traffic())
+		}
+	})
 	t.Run("one that comes late with an old value", func(t *testing.T) {
 		server.Do("set stale Double 7.0 0 3600")
 		server.Do("spoil stale slow")

@@ -23,7 +23,7 @@ type opcuaRequest struct {
 	together []int
 	suspects []suspects
 	rest     part
-	// took is how long the latest read that was not held up took. misses counts the timeouts since a suspect was last cleared.
+	// took is how long the latest read that was not held up took. misses counts the failures since a suspect was last cleared.
 	took   time.Duration
 	misses int
 }
@@ -31,10 +31,13 @@ type opcuaRequest struct {
 // freeMisses is enough to find one node that holds up a read. More in a row show a dead controller with many.
 const freeMisses = 3
 
+// triesPerTurn is enough to find one node among a request's. After that the line's other requests go first.
+const triesPerTurn = 8
+
 type suspects struct {
 	points []int
 	cause  error
-	// untried is for the halves of a read that failed. They may be healthy, and wait for no rest until too many have timed out.
+	// untried is for the halves of a read that failed. They may be healthy, and wait for no rest until too many have failed.
 	untried bool
 }
 
@@ -54,7 +57,7 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 		slices.Sort(points)
 		heldUp, err = q.try(ctx, suspects{points: points}, readings)
 	}
-	for tried := map[int]bool{}; err == nil && !heldUp && len(q.suspects) > 0; {
+	for tried, failed := map[int]bool{}, 0; err == nil && !heldUp && len(q.suspects) > 0 && failed < triesPerTurn; {
 		q.sortSuspects()
 		next := q.suspects[0]
 		if !next.untried && tried[next.points[0]] || (!next.untried || q.misses > freeMisses) && q.rest.resting() != nil {
@@ -64,6 +67,8 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 		known := len(q.together)
 		if heldUp, err = q.try(ctx, next, readings); len(q.together) > known {
 			q.misses = 0
+		} else {
+			failed++
 		}
 	}
 	if err != nil {
@@ -114,11 +119,10 @@ func (q *opcuaRequest) try(ctx context.Context, group suspects, readings []Readi
 	default:
 		q.suspects = append(q.suspects, suspects{points: points, cause: err})
 	}
-	if late {
-		q.misses++
-	}
-	if (late || spoilt) && len(points) == 1 || late && q.misses > freeMisses {
-		q.fail(err, began)
+	if late || spoilt {
+		if q.misses++; len(points) == 1 || q.misses > freeMisses {
+			q.fail(err, began)
+		}
 	}
 	switch {
 	case spoilt:
