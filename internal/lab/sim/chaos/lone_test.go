@@ -140,11 +140,14 @@ func TestBusyLoneServerTakesOneRoundTripForEachQuery(t *testing.T) {
 }
 
 func TestLongQueryIsAnsweredOnceALoneServersLinkReturns(t *testing.T) {
-	s := loneScene(t, 1, meter{id: "a", station: "s", reads: counting})
-	s.keepAsking("sum(load)", 0, 4, api.Answer)
-	s.RunUntil(6400 * time.Millisecond)
-	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return max(0, 8200*time.Millisecond-s.Now()) }
-	if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 3000}); reply.Status != api.Answer {
-		t.Errorf("at %v: %+v", s.Now(), reply)
+	for from := 6 * time.Second; from < 7*time.Second; from += 100 * time.Millisecond {
+		s := loneScene(t, 1, meter{id: "a", station: "s", reads: counting})
+		s.Weather.Reach = 25 * time.Millisecond
+		s.askThroughout(2, exactSum)
+		s.RunUntil(from)
+		s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return max(0, from+1700*time.Millisecond-s.Now()) }
+		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 3000}); reply.Status != api.Answer {
+			t.Errorf("sent at %v: %+v", from, reply)
+		}
 	}
 }
