@@ -16,8 +16,10 @@ const (
 	streamed, gathered, vast = 1 << 8, 1 << 10, 1 << 13
 	// roomWait is how long a request waits for its caller's others to end.
 	roomWait = 5 * time.Second
-	// Each bulkPiece, or part of one, is charged pieceCost. That is a few times what it takes to make, which leaves the cores to queries.
-	bulkPiece, pieceCost = 32 << 10, 2 * time.Millisecond
+	// Each bulkPiece, or part of one, is charged makingFactor times what it took to make, which leaves the cores to queries.
+	// That is at least pieceCost. It is at most dearestPiece, since the making may have waited for another server.
+	bulkPiece, makingFactor = 32 << 10, 4
+	pieceCost, dearestPiece = 2 * time.Millisecond, 40 * time.Millisecond
 	// While queries wait for a core, a piece is charged that wait too, up to mostLagCost.
 	mostLagCost = 4 * pieceCost
 )
@@ -31,7 +33,7 @@ func (h *Handler) bulky(memory int, serve endpoint) endpoint {
 			return err
 		}
 		defer release()
-		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), handler: h, caller: bulkCaller(r, who)}, r, who)
+		return serve(&pacedWriter{ResponseWriter: w, ctx: r.Context(), handler: h, caller: bulkCaller(r, who), wrote: clock.Now()}, r, who)
 	}
 }
 
@@ -66,15 +68,20 @@ type pacedWriter struct {
 	handler *Handler
 	caller  share.Caller
 	unpaid  int
+	// making is the time between writes that is not yet paid for. It grows when cores are short, whatever the cause.
+	making time.Duration
+	wrote  clock.Time
 }
 
 func (w *pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *pacedWriter) Write(data []byte) (written int, err error) {
+	w.making += clock.Now().Sub(w.wrote)
+	defer func() { w.wrote = clock.Now() }()
 	for piece := range slices.Chunk(data, bulkPiece) {
 		if w.unpaid >= bulkPiece {
-			w.unpaid -= bulkPiece
-			cost := pieceCost + min(w.handler.lag.estimate(), mostLagCost)
+			cost := min(max(makingFactor*w.making, pieceCost), dearestPiece) + min(w.handler.lag.estimate(), mostLagCost)
+			w.unpaid, w.making = w.unpaid-bulkPiece, 0
 			wait, _ := w.handler.bulk.Admit(clock.Now(), &share.Work{Caller: w.caller, Cost: cost, Kind: share.LongReply}, idleTimeout)
 			if !clock.Sleep(w.ctx, wait) {
 				return written, w.ctx.Err()

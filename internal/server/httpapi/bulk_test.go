@@ -17,6 +17,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
 )
 
@@ -54,6 +55,26 @@ func TestOneTokensDownloadsArePacedAndHoldNoOtherUp(t *testing.T) {
 		downloads.Wait()
 		if all := time.Since(began); all < time.Duration(bytes.Load()/bulkPiece)*pieceCost || other > all/5 {
 			t.Errorf("%d bytes took %v, and another token's download %v", bytes.Load(), all, other)
+		}
+	})
+}
+
+func TestAResponseThatIsSlowToMakeLeavesMostOfACore(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	h.bulk = share.NewLimiter(1.2, 1<<16)
+	inVirtualTime(t, func(t *testing.T) {
+		const pieces, each = 200, 5 * ms
+		serve := h.bulky(streamed, func(w http.ResponseWriter, _ *http.Request, _ *registry.Token) error {
+			for range pieces {
+				time.Sleep(each)
+				testtool.MustGet(w.Write(make([]byte, bulkPiece)))
+			}
+			return nil
+		})
+		began := time.Now()
+		testtool.Must(t, serve(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil), local))
+		if took := time.Since(began); took < 4*pieces*each {
+			t.Errorf("%v of work was done in %v", pieces*each, took)
 		}
 	})
 }
