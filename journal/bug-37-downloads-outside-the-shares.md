@@ -14,7 +14,7 @@ A piece costs more while queries wait for a core. Each request also holds memory
 **Wrong turns.** A fixed charge of three times the work still left one query in ten spoiled, hence the charge for lag. Requests for the catalog, the case's control, did harm too, so short reads are charged as well.
 The queries' own limiter was not used, since a flood of queries would then have shut out the scrape that shows it.
 
-**On crowded cores** the case still failed, and the product was at fault. With two busy loops on its two cores, a bystander had nothing late without the downloads, and 9 to 40 of about 250 late with them, by up to 1.3 s.
+**On crowded cores** the case still failed, and the product was at fault. With two busy loops on its two cores, a bystander had nothing late without the downloads, and 9 to 40 of 200 to 330 late with them, by up to 1.3 s.
 The fixed charge for a piece was no longer a few times its making, but about the same, so each server spent a third of a core or more on downloads whatever else was short.
 A piece is now charged four times the time that it took to make, from 2 to 40 ms. The bystander then had 0 of 376 and 3 of 308 late. Test: `TestAResponseThatIsSlowToMakeLeavesMostOfACore`.
 Cost: a lone export of 48,000 sensors on two cores takes 0.3 to 0.5 s, where it took 0.22.
