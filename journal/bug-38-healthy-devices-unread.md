@@ -63,7 +63,7 @@ They are now answered in 100%, 89% and 88%. `TestOPCUANodesThatSpoilAReadAreRead
 A second session for the suspects, or several reads at once, would do it. Both were rejected: small controllers have few sessions, and a server that serves one
 read at a time would be held up all the same.
 
-## Two regressions of these fixes
+## Regressions of these fixes
 
 **Found by** the check of the fixes.
 
@@ -71,3 +71,5 @@ read at a time would be held up all the same.
 | --- | --- | --- | --- |
 | 200 nodes that fault their reads kept the server's other requests off the line for 30 s | Halving went down to every node in one turn | A turn ends after eight failed tries, and refusals earn rests as timeouts do | `TestOPCUANodesThatSpoilAReadAreReadApart` |
 | On a full disk, a station reconnected to its RTU at every request | It could not write its name in the lock's file, and took the empty file for an eviction | An empty file means that only after a write that succeeded | `TestLockThatCouldNotBeSignedShowsNoVisitor` |
+| A server that stalled once and was then slower lost a request's nodes for minutes | Halves got a short wait, by a time from before the stall | The short wait applies only beside nodes that have just answered | `TestOPCUAServerThatIsSlowerAfterAStallIsRead` |
+| On a slow server, passing stale values made all nodes miss samples | Each was set apart, and cost a read of its own | A node is set apart after three replies in a row with no value | `TestOPCUAPassingFaultOnASlowServerSetsNoNodeApart` |

@@ -277,3 +277,24 @@ func TestOPCUAAgeIsJudgedOnTheServersOwnClock(t *testing.T) {
 		t.Errorf("a value stamped 300 ms before its reply has the age %v", got[0].Age)
 	}
 }
+
+func TestOPCUAPassingFaultOnASlowServerSetsNoNodeApart(t *testing.T) {
+	q := &opcuaRequest{opcuaServer: newOPCUA(NewNetwork(Options{}), source.Endpoint{}), period: time.Second, unknownFor: make([]int, 1)}
+	for i, cause := range []error{ErrStale, nil, errQuality, ErrStale, nil, ErrStale, ErrStale, ErrStale} {
+		if apart := q.sortOut([]int{0}, []Reading{{Err: cause}}, time.Now().Add(-time.Second)); apart != (i == 7) {
+			t.Errorf("after reply %d, apart is %v", i, apart)
+		}
+	}
+}
+
+func TestOPCUAServerThatIsSlowerAfterAStallIsRead(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	server.Do("set n Double 7.0 0")
+	node := "opc.tcp://" + server.Address + "?security=none&stamps=changes&node=ns=2;s=n"
+	s := openPatient(t, node, node, node, node)
+	expect(t, s.read(), 7.0, 7.0, 7.0, 7.0)
+	// One failure leaves halves to try, and no healthy node to measure them by.
+	server.Do("spoil n undecodable-then-slow")
+	expect(t, s.read(), 7.0, 7.0, 7.0, 7.0)
+}

@@ -19,6 +19,9 @@ type opcuaRequest struct {
 	// ahead has the latest stamp of each node that lay in the future.
 	ahead map[int]time.Time
 
+	// unknownFor counts, for each node, the replies in a row that gave it no value.
+	unknownFor []int
+
 	// together and the suspects hold each index of nodes once.
 	together []int
 	suspects []suspects
@@ -30,6 +33,9 @@ type opcuaRequest struct {
 
 // freeMisses is enough to find one node that holds up a read. More in a row show a dead controller with many.
 const freeMisses = 3
+
+// lasting tells a dead controller's node from a passing fault on a server that is slow anyway.
+const lasting = 3
 
 // triesPerTurn is enough to find one node among a request's. After that the line's other requests go first.
 const triesPerTurn = 8
@@ -43,6 +49,7 @@ type suspects struct {
 
 func (s *opcuaServer) prepare(request *source.Request) asker {
 	q := &opcuaRequest{opcuaServer: s, nodes: sourcesOf[source.Node](request), period: request.Period, ahead: map[int]time.Time{}}
+	q.unknownFor = make([]int, len(q.nodes))
 	for point := range q.nodes {
 		q.together = append(q.together, point)
 	}
@@ -133,9 +140,9 @@ func (q *opcuaRequest) try(ctx context.Context, group suspects, readings []Readi
 	return false, broken{err}
 }
 
-// readWithin gives a half little longer than the whole used to take. Only a single node's failure needs the full wait as proof.
+// readWithin gives a half little longer than the healthy nodes have just taken. A single node's failure needs the full wait as proof.
 func (q *opcuaRequest) readWithin(ctx context.Context, group suspects, readings []Reading) error {
-	if group.untried && len(group.points) > 1 && q.took > 0 {
+	if group.untried && len(group.points) > 1 && len(q.together) > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, max(leastWait, 4*q.took))
 		defer cancel()
@@ -143,12 +150,16 @@ func (q *opcuaRequest) readWithin(ctx context.Context, group suspects, readings 
 	return q.readNodes(ctx, group.points, readings)
 }
 
-// sortOut sets apart the nodes that gave no value in a slow read, and reports whether there were any.
+// sortOut sets apart the nodes of a slow read that keep giving no value, and reports whether there were any.
 func (q *opcuaRequest) sortOut(points []int, readings []Reading, began time.Time) (heldUp bool) {
 	slow := time.Since(began)-2*q.quickest > min(q.period, leastWait)/2
 	var apart suspects
 	for _, point := range points {
-		if cause := readings[point].Err; slow && cause != nil {
+		cause := readings[point].Err
+		if q.unknownFor[point]++; cause == nil {
+			q.unknownFor[point] = 0
+		}
+		if slow && q.unknownFor[point] >= lasting {
 			apart = suspects{points: append(apart.points, point), cause: cause}
 		} else {
 			q.together = append(q.together, point)

@@ -7,7 +7,7 @@ It prints its address and its certificate's SHA-256, then takes one order a line
     rename-namespace URI
     max-nodes COUNT published|hidden
     refuse-every-other-read
-    spoil PREFIX undecodable|faulty|silent|slow
+    spoil PREFIX undecodable|faulty|silent|slow|undecodable-then-slow
     undated-replies
     send-chain
     sessions
@@ -70,6 +70,7 @@ class Session(InternalSession):
         prefix, how = Session.spoilt
         if any(str(n.NodeId.Identifier).startswith(prefix) for n in params.NodesToRead):
             await asyncio.sleep({"silent": 60, "slow": 2}.get(how, 0))
+            Session.spoilt = (prefix, how.removeprefix("undecodable-then-"))
             if how == "faulty":
                 raise ServiceError(ua.StatusCodes.BadNoCommunication)
             if how != "slow":
