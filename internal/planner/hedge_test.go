@@ -33,7 +33,7 @@ func TestOthersMakeUpForAStationWhoseVouchIsOverdue(t *testing.T) {
 
 func TestOthersMakeUpAtOnceForASensorThatMissedTheSignalBefore(t *testing.T) {
 	b := newBench(t, within(1).away(600*ms).cut(2), within(10).away(600*ms))
-	b.expect(3010*ms, request("sum(load)", 110, 800), api.Answer, 1)
+	b.expect(3010*ms, request("sum(load)", 110, 700), api.Answer, 1)
 }
 
 func TestOthersLeaveRoomForTheBandOfASensorThatMayYetBeHeard(t *testing.T) {

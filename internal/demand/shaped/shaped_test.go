@@ -116,6 +116,18 @@ func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 	}
 }
 
+func TestSlowSensorPushesForARareCountDespiteItsRate(t *testing.T) {
+	s, all := newSite(t, 2), set(0, 2)
+	s.store.Sensors[0].Lag, s.store.Sensors[0].Step = 250*time.Millisecond, 1
+	for range 3 {
+		s.pass(9, func() {})
+		s.pass(1, func() { s.Asked(s.now, count, all, 1, 800*time.Millisecond) })
+	}
+	if slow, quick := s.Terms(s.now, 0, false), s.Terms(s.now, 1, false); slow.PushFor != slowLease || quick.PushFor != 0 {
+		t.Errorf("the slow one pushes for %d samples, and the quick one for %d", slow.PushFor, quick.PushFor)
+	}
+}
+
 func TestLapsedSensorIsRenewedIfItIsTooDearForAPlan(t *testing.T) {
 	s, all := newSite(t, 500), set(0, 500)
 	s.store.Sensors[7].Cost = 15

@@ -205,7 +205,8 @@ func (p *Policy) endStage(now clock.Time) {
 func (p *Policy) startCharging(now clock.Time, changed bool) {
 	s := &p.pass
 	moved := float64(max(s.hazard, s.charged)) > rebookRatio*float64(min(s.hazard, s.charged))
-	if s.charging = true; changed || moved || s.hazard > 0 && now.Sub(s.chargedAt).Seconds() > chargeEvery*s.gap {
+	cameAgain := s.episodes == 2 && s.chargedAt < s.began // Its slow members must now push.
+	if s.charging = true; changed || moved || cameAgain || s.hazard > 0 && now.Sub(s.chargedAt).Seconds() > chargeEvery*s.gap {
 		s.chargedAt, s.price.charged = now, s.price.worth
 	} else {
 		s.next, s.hazard = len(s.members), s.charged

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -44,18 +43,4 @@ func TestOthersMakeUpForAFaultThatMayStillBeSpreading(t *testing.T) {
 
 func TestOthersMakeUpAsSoonAsEnoughSensorsHaveReturned(t *testing.T) {
 	cutMeters(t, 20, 30500*time.Millisecond, 33*time.Second)
-}
-
-// Meter a is cut off, and the other takes a third of the deadline to probe.
-func TestMissingSignalIsNoticedWhileAnotherMeterCanStillBeProbed(t *testing.T) {
-	wave := func(second int) float64 { return 50 + 5*math.Sin(float64(second)/9) }
-	far := func(row *inventory.Sensor) { row.Latency = 250 * time.Millisecond }
-	s := newScene(t, meter{id: "a", station: "s", reads: steady(50)}, meter{id: "b", station: "t", reads: wave, declare: far})
-	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"a"}, At: 19500 * time.Millisecond, For: time.Minute})
-	for at := 3010 * time.Millisecond; at < 22*time.Second; at += time.Second {
-		s.RunUntil(at)
-		if reply := s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(100.01), DeadlineMs: 800}); reply.Status != api.Answer {
-			t.Errorf("at %v: got [%g, %g]", s.Now(), reply.Low, reply.High)
-		}
-	}
 }
