@@ -43,7 +43,7 @@ Three changes outdated many entries, which are marked:
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
-- [Probing no more than is owed](probing-no-more-than-is-owed.md)
+- [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).
 - [Pricing promises](pricing-promises.md)
 - [Shaping promises](shaping-promises.md). Replaced: **policy**.
 - [Where the cost goes](where-the-cost-goes.md). Replaced: **policy**.
@@ -175,6 +175,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
 - [An edit of one sensor refused queries about the rest of its station](bug-45-an-edit-refuses-its-neighbours.md)
+- [The loss of a server was allowed to refuse a query](bug-45-refusals-at-a-servers-loss.md)
 - [Refusals that were looser than the evidence, or blamed the wrong sensors](bug-46-loose-refusals.md)
 - [The console showed old things as current, cut lists silently, and named the wrong cause](bug-47-console.md)
 - [The station did not log why a sensor was unknown](bug-48-cause-never-logged.md)
@@ -185,6 +186,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
 - [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
+- [Tests of the planner had been loosened, or held on one seed](bug-50-looser-tests-of-the-planner.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)
@@ -198,6 +200,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
+- [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)

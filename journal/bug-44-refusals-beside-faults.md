@@ -31,4 +31,43 @@ The six outside cases at a scale of 0.2 stayed valid and within 0.3% of their co
 A blocker with rare signals that is far slower than declared is now probed once a second, and waited for as long as its declared delay, as an on-demand sensor already was.
 That cost nothing that showed, and left 41 bad refusals and 2 runs not valid. `TestSlowedSensorWithRareSignalsIsTriedInCaseItHasRecovered` shows it.
 
-**Still open.** Site 319 is refused by a little in the first 2 s of a cut, and site 531 beside stations whose round trip is over half the deadline. Neither has been traced.
+## Tracing the rest
+
+A throwaway build printed, for each bad refusal, its round's tallies over time and the state of each sensor in its way. We tuned on outside sites 600 to 700, at a scale of 0.1.
+
+| cause | seen in | fix | test |
+| --- | --- | --- | --- |
+| The planner guessed that no answer was owed: beside a slow sensor, or while a fault spread or cleared. It then made no room for the blockers. | 9301 | The guess is removed. Others make up for blockers whenever that can give an answer. | `TestOthersMakeUpForAFaultThatMayStillBeSpreading`, `TestOthersMakeUpAsSoonAsEnoughSensorsHaveReturned` |
+| A sum put its probes off for up to 2.5 s, for pushes that might come. | 9113 | Removed. `hurry` now forbids the one wait that is left, a min's scouts. | `TestSumDoesNotPutOffItsProbesForAPushThatMayCome`, `TestMinSendsScoutsFirstUnlessItIsHurried` |
+| A station waited three quarters of the deadline for a signal that takes 4 ms. The server learnt of the cut when no probe could follow. | 319, 606, 621 | It waits only until the signal is overdue, and follows up sooner. | `TestVouchDoesNotWaitOutItsPatienceForAQuickSensor`, `TestSensorsThatHaveSlowedAreFollowedUpAlthoughOneIsStillMissing` |
+| A round counted on a station that was down, or on a sensor that had missed its last signal. | 602, 621 | Both are planned around while a probe still fits, and still waited for. | `TestOthersMakeUpForAStationWhoseVouchIsOverdue`, `TestOthersMakeUpAtOnceForASensorThatMissedTheSignalBefore` |
+| A late signal reached the station in time, but that was waiting for its next beat. The server asked only once. | 531, 666 | A station that is asked tells of it at once. The server asks again before it gives up. | `TestServerThatAsksHearsOfALateSignalWhileTheNextBeatIsAwaited`, `TestStationIsAskedAgainBeforeALateSignalIsGivenUp` |
+| The others filled the accuracy while some sensors were overdue. Those came after all, with their bands. | 666 | Room is left for them. | `TestOthersLeaveRoomForTheBandOfASensorThatMayYetBeHeard` |
+| A promise that does not push lapsed, and the probe that followed was too late. | 601, 603 | It is counted on only while a probe could follow. Slow sensors push for any question that has come again, counts included. | `TestPromiseThatMayLapseIsProbedWhileThereIsTime`, `TestSlowSensorPushesForARareCountDespiteItsRate` |
+| A plan just reached the accuracy with probes of which one in ten is late. | 601, 606, 638 | It has a spare. | `TestPlanOfRiskyProbesCanDoWithoutOne` |
+
+With probes sent sooner, a lone server whose clock had lost time waited for a boundary 0.7 s away, where one frame would have ended its doubt. The round now asks for that frame.
+`TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without it.
+
+RESULTS
+
+**Tried and failed.**
+
+- Probing everything while any blocker might yet be heard: 37% more field cost on twelve sites, and 16 bad refusals for 17.
+- Leaving twice the room for blockers that had only just fallen silent: 30% more on ten sites, and 13 for 8.
+- Telling of a missing signal early, alone. On a link that had slowed, the follow-up then came later than the first vouch used to.
+
+## What is left
+
+**Where the rule asks what no server can know.** On site 677, sensors were cut at 102.872 s. `sum(solar{feeder="6"})` was asked at 103.185 s, within 200 in 500 ms.
+Their station's sample began at 103.061 s, and signals there take about 150 ms, so none was overdue before about 103.4 s. Until then the run looked the same as one with no cut,
+in which the bands came to 111 and no probe was needed. With the cut sensors at their limits, the others had to be nearly exact, and a probe of those takes 300 ms.
+The rule calls them prompt, since one round trip fits the deadline. But finding the cut and then probing takes more than one and a half.
+Only a server that read every such sensor exactly at every sample, cut or no cut, could be sure of this answer. That is streaming.
+
+**Where a probe is just late.** A round trip of 600 ms is prompt for 800 ms, and one in ten takes longer than the server can wait. Where one sensor is needed above all,
+as in a min or after its promise has lapsed, no spare helps. Two such refusals fail a class of under 200 queries, as on site 2030.
+Sending each such probe twice would cure most of them. That was not built, since a station takes a repeat within 400 ms for a duplicate.
+
+**A query that is sent just before a cut ends** is still refused at once. No answer is owed within 3 s of a cut, and waiting would hold every refusal until its deadline.
+On-demand sensors on slow lines were not measured again. The band of 1e-15 that was never probed no longer causes a refusal, which `TestBandBelowTheLastDigitOfASumKeepsNoExactSumFromBeingAnswered` now pins.
