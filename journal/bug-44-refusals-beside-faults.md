@@ -49,8 +49,6 @@ A throwaway build printed, for each bad refusal, its round's tallies over time a
 With probes sent sooner, a lone server whose clock had lost time waited for a boundary 0.7 s away, where one frame would have ended its doubt. The round now asks for that frame.
 `TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without it.
 
-RESULTS
-
 **Tried and failed.**
 
 - Probing everything while any blocker might yet be heard: 37% more field cost on twelve sites, and 16 bad refusals for 17.
