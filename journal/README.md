@@ -198,6 +198,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
+- [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
+- [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)

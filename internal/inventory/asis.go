@@ -40,6 +40,11 @@ func (h *header) hasNote(cells []string) bool {
 	return len(words) > 0 && words[0] == asIsMark
 }
 
+// isVouchedFor tells a note that somebody wrote, which is or ends in a bare mark, from one that the export made.
+func (h *header) isVouchedFor(cells []string) bool {
+	return h.hasNote(cells) && strings.HasSuffix(strings.TrimSpace(cells[h.stamp]), asIsMark)
+}
+
 // takeAsIs removes a row's note, and returns the columns that it names.
 func (h *header) takeAsIs(cells []string) (columns []int) {
 	if !h.hasNote(cells) {
@@ -58,12 +63,12 @@ func (h *header) takeAsIs(cells []string) (columns []int) {
 // asStored returns the columns of a row that need no note: an id that the inventory has, and in an export
 // any other cell that repeats the stored one. Without a stamp, "n/a" may be meant to clear a mark.
 func (t *table) asStored(cells []string) (columns []int) {
-	if t.stored == nil || len(cells) < t.width() {
+	if len(cells) < t.width() {
 		return nil
 	}
 	id := t.idColumn()
-	sensor, found := t.stored.Find(unguard(cells[id]))
-	if !found {
+	sensor := t.storedSensor(unguard(cells[id]))
+	if sensor < 0 {
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
@@ -71,12 +76,28 @@ func (t *table) asStored(cells []string) (columns []int) {
 		case i == id:
 		case t.stamp < 0, i > 0 && isPlain(cells[i]) && c.name != fieldOutOfService: // The latter reads the same either way.
 			continue
-		case c.field != nil && cells[i] != c.field.format(&t.stored.Sensors[sensor]):
-			continue
-		case c.field == nil && unguard(cells[i]) != t.stored.Label(sensor, c.name):
+		case !t.repeats(sensor, c, cells[i]):
 			continue
 		}
 		columns = append(columns, i)
 	}
 	return columns
+}
+
+// storedSensor returns the index of the stored sensor with this id, or -1.
+func (t *table) storedSensor(id string) int32 {
+	if t.stored != nil {
+		if sensor, found := t.stored.Find(id); found {
+			return sensor
+		}
+	}
+	return -1
+}
+
+// repeats reports whether a cell is what the stored sensor has in that column.
+func (t *table) repeats(sensor int32, c heading, cell string) bool {
+	if c.field != nil {
+		return cell == c.field.format(&t.stored.Sensors[sensor])
+	}
+	return unguard(cell) == t.stored.Label(sensor, c.name)
 }

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"math"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -110,10 +109,16 @@ func (f *field) format(s *Sensor) string {
 	switch {
 	case f.text != nil:
 		return guard(*f.text(s))
-	case f.duration != nil:
-		return strconv.FormatFloat(milliseconds(*f.duration(s)), 'f', -1, 64)
-	case math.IsInf(*f.number(s), 1):
+	case math.IsInf(f.value(s), 1):
 		return ""
 	}
-	return strconv.FormatFloat(*f.number(s), 'f', -1, 64)
+	return formatNumber(f.value(s))
+}
+
+// value is the number in the cell of a field that is not text.
+func (f *field) value(s *Sensor) float64 {
+	if f.duration != nil {
+		return milliseconds(*f.duration(s))
+	}
+	return *f.number(s)
 }

@@ -11,6 +11,7 @@ import (
 // Whatever cells are stored, an unedited export changes nothing or is refused, with its notes or without.
 func FuzzExportReadsBack(f *testing.F) {
 	f.Add("pump\u00a01", "n/a", "Mill Road,east", "17")
+	f.Add("0\u00a00", "false", "'true", "Mar-1")
 	f.Add("#1", "'007", "a, b\n, c", "=1")
 	notes := regexp.MustCompile(`(?m),` + asIsMark + `( [0-9a-f]{8})+$`)
 	f.Fuzz(func(t *testing.T, id, reason, address, feeder string) {

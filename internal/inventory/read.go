@@ -28,15 +28,21 @@ func read(r io.Reader, stored *Inventory) (*Inventory, error) {
 	if err != nil || t.stamp < 0 {
 		return v, err
 	}
-	return cmp.Or(t.unedited(), v), nil
+	if t.unguarded && v.Digest() == t.exportedFrom.Digest {
+		return v, nil
+	}
+	return cmp.Or(t.unedited(false), t.unedited(true), v), nil
 }
 
 // unedited returns the inventory that was exported, if reading has changed it and the stamp's digest proves that. The exports of
-// earlier releases need this, since they have no as_is notes.
-func (t *table) unedited() *Inventory {
-	verbatim := &table{header: t.header, body: bytes.NewReader(t.text), numbers: t.numbers, saved: true}
+// earlier releases need this, since they have no as_is notes, and guard no words.
+func (t *table) unedited(wordsGuarded bool) *Inventory {
+	if wordsGuarded && !t.unguarded {
+		return nil
+	}
+	verbatim := &table{header: t.header, body: bytes.NewReader(t.text), numbers: t.numbers, saved: true, unguarded: wordsGuarded}
 	verbatim.columns = slices.Clone(t.columns)
-	if verbatim.keepSavedLabels(); !t.reinterpreted && slices.Equal(t.columns, verbatim.columns) {
+	if verbatim.keepSavedLabels(); !t.reinterpreted && wordsGuarded == t.unguarded && slices.Equal(t.columns, verbatim.columns) {
 		return nil
 	}
 	if v, err := build(verbatim, noReview); err == nil && v.Digest() == t.exportedFrom.Digest {

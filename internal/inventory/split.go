@@ -31,12 +31,10 @@ func (t *table) checkSplit(rows rowReader, cells []string) error {
 
 // isFamiliar reports whether the row is a stored sensor's, and has only labels that stored sensors have.
 func (t *table) isFamiliar(cells []string) bool {
-	if t.stored == nil {
-		return false
-	}
-	_, found := t.stored.Find(unguard(Tidy(cells[t.idColumn()])))
-	return found && t.likeness(cells).new == 0
+	return t.storedSensor(textOf(cells[t.idColumn()])) >= 0 && t.likeness(cells).new == 0
 }
+
+func textOf(cell string) string { return unguard(Tidy(unguardWord(cell))) }
 
 // cutAtSpace returns the first cell that follows text and one space, in a row that is not padded, or 0.
 func (t *table) cutAtSpace(rows rowReader, cells []string) (cut int) {
@@ -75,24 +73,53 @@ func (t *table) cutByLabels(rows rowReader, cells []string) int {
 		joined := t.likeness(slices.Concat(cells[:i-1], []string{cells[i-1] + string(t.separator) + cells[i]}, cells[i+1:]))
 		inLabel := t.nameOf(i-1) == ""
 		if joined.known > written.known && joined.odd == 0 || inLabel && joined.known == written.known && joined.odd < written.odd {
+			if t.inPlaceFrom(cells, i) {
+				return 0
+			}
 			return i
 		}
 	}
 	return 0
 }
 
-// likeness counts a row's labels whose value some stored sensor has, its other labels, and its texts where there are only numbers.
+// inPlaceFrom reports whether two numbers side by side, the second in this column or a later one, are both what stored
+// sensors have there. A cut up to this column would have moved them.
+func (t *table) inPlaceFrom(cells []string, column int) bool {
+	inPlace := func(i int) bool {
+		f := t.columns[i].field
+		if f == nil || f.text != nil || cells[i] == "" {
+			return false
+		}
+		if t.storedCells[f] == nil {
+			t.storedCells[f] = map[string]bool{}
+			for j := range t.stored.Sensors {
+				t.storedCells[f][f.format(&t.stored.Sensors[j])] = true
+			}
+		}
+		v, err := strconv.ParseFloat(Tidy(cells[i]), 64)
+		return err == nil && t.storedCells[f][formatNumber(v)]
+	}
+	for i := column; i < t.width(); i++ {
+		if inPlace(i-1) && inPlace(i) {
+			return true
+		}
+	}
+	return false
+}
+
+// likeness counts a row's labels whose value some stored sensor has, its other labels,
+// and its odd cells: texts where there are only numbers, and required ones that are empty.
 type likeness struct{ known, new, odd int }
 
 func (t *table) likeness(cells []string) (l likeness) {
 	for i, heading := range t.columns[:t.width()] {
-		if f := heading.field; f != nil && f.text == nil && strings.Trim(cells[i], "0123456789.,+-eE ") != "" {
+		if f := heading.field; f != nil && (f.required && cells[i] == "" || f.text == nil && strings.Trim(cells[i], "0123456789.,+-eE ") != "") {
 			l.odd++
 		}
 		if heading.field != nil || cells[i] == "" {
 			continue
 		}
-		c, value := t.stored.Column(heading.name), unguard(Tidy(cells[i]))
+		c, value := t.stored.Column(heading.name), textOf(cells[i])
 		if c == nil {
 			continue
 		}

@@ -38,3 +38,18 @@ func TestShiftedRowIsToldByTheStoredLabels(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersInTheirPlacesShowThatARowIsNotShifted(t *testing.T) {
+	stored := mustRead(t, "id,quantity,unit,min,max,from_bus,to_bus\nl1,load,kW,0,100,A,B\nl2,load,kW,0,100,B,C\n")
+	for row, sound := range map[string]bool{
+		"l3,default,load,kW,0,100,1000,,1,50,,,,N,A,": true,
+		"l3,default,load,kW,0,250,1000,,1,50,,,,N,A,": true,
+		"l3,default,load,kW,0,100,,,,,,,,N,A,":        true,
+		"l3,default,load,kW,0,2,500,,,,,,,,A,":        false,
+		"l3,default,load,kW,0,100,1000,,1,5,,,,,A,":   false,
+	} {
+		if _, err := stored.ReadNext(strings.NewReader(stamped(t, stored) + row)); (err == nil) != sound || !sound && !strings.Contains(err.Error(), "look shifted") {
+			t.Errorf("%s: got %v", row, err)
+		}
+	}
+}

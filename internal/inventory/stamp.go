@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -39,3 +40,9 @@ func stampIn(heading string) (Stamp, bool) {
 
 // ExportedFrom is the stamp that Export left in the file that v was read from.
 func (v *Inventory) ExportedFrom() Stamp { return v.exportedFrom }
+
+// IsExport reports whether a file that starts so has a stamp.
+func IsExport(start []byte) bool {
+	t, err := openTable(bytes.NewReader(start), fieldNamed(fieldID))
+	return err == nil && t.stamp >= 0
+}

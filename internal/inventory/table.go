@@ -24,8 +24,12 @@ type table struct {
 	stored *Inventory
 	// reinterpreted says that a cell was read as something other than it holds.
 	reinterpreted bool
+	// unguarded says that a word lost its apostrophe. In a saved table, it says that words are to.
+	unguarded bool
 	// numbersOnly has, for some of the stored labels, whether all its values are numbers.
 	numbersOnly map[*Column]bool
+	// storedCells has, for some of the fields, each cell that a stored sensor has there.
+	storedCells map[*field]map[string]bool
 
 	sensor Sensor
 	cells  []string
@@ -34,7 +38,7 @@ type table struct {
 func openTable(r io.Reader, required ...*field) (*table, error) {
 	in := Text(r)
 	h, err := findHeader(in, required)
-	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*Column]bool{}}, err
+	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*Column]bool{}, storedCells: map[*field]map[string]bool{}}, err
 }
 
 // scan gives each row to take, which must not keep its arguments.
@@ -58,9 +62,12 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 		if line += t.line; err != nil {
 			return atLine(line, err)
 		}
-		split := t.checkSplit(rows, cells)
+		split, vouched := t.checkSplit(rows, cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
+		if err == nil && !blank && !vouched {
+			err = t.checkPoints()
+		}
 		if err == nil && !blank {
 			err = take(line, &t.sensor, t.cells)
 		}
@@ -98,6 +105,7 @@ func isBlank(cells []string) bool {
 }
 
 func (t *table) parseRow(line int, cells []string) (blank bool, err error) {
+	t.unguardWords(cells)
 	asIs := append(t.takeAsIs(cells), t.asStored(cells)...)
 	typed := func(column int) bool { return !t.saved && !slices.Contains(asIs, column) }
 	for i, cell := range cells {

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Write gives CSV that ReadSaved gives back whole, and whose text a spreadsheet shows as text.
+// Write gives CSV that ReadSaved gives back whole, and in which a spreadsheet runs no formula.
 func (v *Inventory) Write(w io.Writer) error { return v.write(w) }
 
 // Export is Write for a copy that may be edited and come back through Read: it also says which inventory it was made from.
@@ -37,7 +37,9 @@ func (v *Inventory) write(w io.Writer, stamp ...string) error {
 			row = append(row, guard(c.Of(int32(i))))
 		}
 		if len(stamp) > 0 {
-			row = append(row, asIsNote(row))
+			note := asIsNote(row)
+			guardWords(row)
+			row = append(row, note)
 		}
 		if err := out.Write(row); err != nil {
 			return err

@@ -22,15 +22,16 @@ const (
 	maxInventoryBytes = 200 << 20
 )
 
+// bodyPatience is 10 s, and 1 s more for each MiB that a body may have.
+func bodyPatience(limit int64) time.Duration { return time.Duration(10+limit>>20) * time.Second }
+
 func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, error) {
 	tooLarge := func() error { return mistake("body_too_large", "the request body is larger than %d bytes", limit) }
 	if r.ContentLength > limit {
 		return nil, tooLarge()
 	}
-	// A body gets 10 s, and 1 s more for each MiB that it may have.
-	patience := time.Duration(10+limit>>20) * time.Second
 	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(patience)) // It fails only on a closed connection.
+	_ = control.SetReadDeadline(time.Now().Add(bodyPatience(limit))) // It fails only on a closed connection.
 	var body []byte
 	var err error
 	if r.ContentLength > maxBodyBytes { // Growing a buffer to this size takes copies that the runtime cannot interrupt.

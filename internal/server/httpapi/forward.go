@@ -73,7 +73,11 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 			}
 			defer release()
 		}
-		body, err := readBody(w, r, bodyLimit)
+		limit := bodyLimit
+		if limit == maxInventoryBytes {
+			limit = inventoryLimit(w, r)
+		}
+		body, err := readBody(w, r, limit)
 		if err != nil {
 			return err
 		}

@@ -46,6 +46,11 @@ func (h *Handler) applyInventory(ctx context.Context, call *Call) (any, error) {
 		return nil, err
 	}
 	return h.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
+		if len(call.Body) > maxInventoryBytes {
+			if err := state.CheckGrowth(file); err != nil {
+				return nil, mistake("bad_inventory", "%v", err)
+			}
+		}
 		change, err := r.toInventory(state, file.WithMarksOf(state.Inventory), call.Caller)
 		if err != nil || change.Edit == nil {
 			return change, err

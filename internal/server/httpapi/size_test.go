@@ -31,6 +31,33 @@ func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 	}
 }
 
+func TestExportMayBeLargerThanOtherInventoryFiles(t *testing.T) {
+	h, _ := newHandler(t, nil)
+	var export strings.Builder
+	testtool.Must(t, h.Registry.State().Inventory.Export(&export, 0))
+	for _, method := range []string{http.MethodPut, http.MethodPatch} {
+		for _, c := range []struct {
+			start string
+			size  int64
+			want  string
+		}{
+			{export.String(), -1, `"sensors"`},
+			{export.String(), maxInventoryBytes + 1, "bad_body"}, // It is read, and ends early.
+			{export.String(), maxExportBytes + 1, "body_too_large"},
+			{"id,quantity,min,max\n", maxInventoryBytes + 1, "body_too_large"},
+		} {
+			request, response := httptest.NewRequestWithContext(t.Context(), method, "http://localhost/v1/inventory", strings.NewReader(c.start)), patientRecorder{httptest.NewRecorder()}
+			request.ContentLength = c.size
+			if h.ServeHTTP(response, request); !strings.Contains(response.Body.String(), c.want) {
+				t.Errorf("%s of %d bytes got %s, want %s", method, c.size, response.Body, c.want)
+			}
+		}
+	}
+	if maxExportBytes < 5*registry.MaxText+200*1_000_000 {
+		t.Error("an export may be too large to apply")
+	}
+}
+
 func TestPatchCannotGrowTheInventoryPastItsLimit(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	const labels, cell = 60, 1000

@@ -98,11 +98,27 @@ async function reasonsOutOfService() {
   return new Map(sensors.filter((row) => row[reason]).map((row) => [unguard(row[id]), unguard(row[reason])]));
 }
 
+// As in internal/inventory/words.go.
+const truthWords = "true|false|wahr|falsch|vrai|faux|verdadero|falso|waar|onwaar";
+const dateWords =
+  "jan|feb|mar|apr|may|jun|jul|aug|sep|sept|oct|nov|dec|january|february|march|april|june|july|august|september|october|november|december|" +
+  "monday|tuesday|wednesday|thursday|friday|saturday|sunday|" +
+  "mär|mrz|mai|okt|dez|januar|februar|märz|juni|juli|oktober|dezember|" +
+  "janv|févr|mars|avr|juin|juil|août|déc|janvier|février|avril|juillet|septembre|octobre|novembre|décembre|" +
+  "ene|abr|ago|dic|enero|febrero|marzo|abril|mayo|junio|julio|agosto|septiembre|octubre|noviembre|diciembre|" +
+  "mrt|mei|januari|februari|maart|augustus";
+const valuePart = String.raw`(?:[\p{Nd}\p{Sc}\s.,:/()%+−-]|${dateWords})*`;
+const guardedWord = new RegExp(
+  String.raw`^'+(?!\d+$)(?:${truthWords}|${valuePart}\p{Nd}(?:t\d\d:[\d:.,+-]+z?| ?[ap]m| [ap]|${valuePart}))$`,
+  "iu",
+);
+
 /**
  * An export puts an apostrophe before text that a spreadsheet would take for a formula, a number or a date.
  * @param {string} cell
  */
 function unguard(cell) {
+  if (guardedWord.test(cell)) return cell.slice(1);
   return /^'+([=+\-@]|(0\d+|\d{12,}|\d+[.,\-+/:%eE ][\d.,\-+/:%eE ]*)$)/.test(cell) ? cell.slice(1) : cell;
 }
 

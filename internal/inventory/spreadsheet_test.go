@@ -1,0 +1,95 @@
+package inventory
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+const threeDecimals = "id,quantity,unit,min,max,period_ms,max_rate,cost,latency_ms\nbus,voltage,kV,-9.875,1234.567,100.125,0.125,1.125,2.125\n"
+
+func TestExportHasNoNumberThatLooksLikeThousands(t *testing.T) {
+	v := mustRead(t, threeDecimals+"b,voltage,kV,1e-300,1.5,,,,\n")
+	if got := stamped(t, v); !strings.Contains(got, ",-9.8750,1234.5670,100.1250,0.1250,1.1250,2.1250,") || !strings.Contains(got, ",1e-300,1.5,") {
+		t.Errorf("got %s", got)
+	}
+	checkRoundTrips(t, v)
+}
+
+func TestNumberThatLostItsPointIsRefused(t *testing.T) {
+	v := testtool.MustGet(mustRead(t, threeDecimals).WithOutOfService("bus", "n/a")) // The export's own note vouches for nothing.
+	export := stamped(t, v)
+	check := func(file string, refused bool) {
+		t.Helper()
+		_, whole := v.ReadNext(strings.NewReader(file))
+		_, _, patch := v.ReadPatch(strings.NewReader(file))
+		for _, err := range []error{whole, patch} {
+			if (err != nil) != refused || refused && !strings.Contains(err.Error(), "without its decimal point") {
+				t.Errorf("got %v for %s", err, file)
+			}
+		}
+	}
+	for _, number := range regexp.MustCompile(`\d+\.\d+`).FindAllString(export, -1) {
+		digits := strings.Replace(number, ".", "", 1)
+		for _, saved := range []string{digits, strings.TrimSuffix(digits, "0")} {
+			file := strings.Replace(export, number+",", saved+",", 1)
+			check(file, true)
+			check(regexp.MustCompile(asIsMark+".*").ReplaceAllString(file, asIsMark), false)
+		}
+	}
+	check(strings.Replace(export, "kV,-9.8750,1234.5670", "V,-9875,1234567", 1), false)
+	check(strings.Replace(export, "1234.5670", "1235", 1), false)
+}
+
+func withText(text string) *Inventory {
+	s := defaults
+	s.ID, s.Station, s.Quantity, s.Unit, s.OutOfService = text, text, text, text, text
+	return testtool.MustGet(New([]Sensor{s}, map[string][]string{"note": {text}}))
+}
+
+func TestExportGuardsWordsThatSpreadsheetsRewrite(t *testing.T) {
+	for guarded, texts := range map[int]string{
+		6: "true|False|wahr|'true|.5|,5|(5)|$5|5\u00a0€|−5|５|Mar-1|SEP2|1 Jan|1. Mai|März 2024|5 AM|5:00pm|5 A|Monday, January 1, 2024|2024-01-05T10:00:00Z",
+		0: "yes|17|17A|t1|pm10|March|market-1|f17-41|truer|%|10 kV",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			v := withText(text)
+			export := stamped(t, v)
+			if strings.Count(export, guardMark+text) != guarded {
+				t.Errorf("%q was exported as %s", text, export)
+			}
+			checkRoundTrips(t, v)
+			if _, next, err := v.ReadPatch(strings.NewReader(export)); err != nil || next.Digest() != v.Digest() {
+				t.Errorf("%q does not come back as a patch: %v", text, err)
+			}
+		}
+	}
+}
+
+func TestStoredApostropheOutlivesTheGuardOfWords(t *testing.T) {
+	v := withText("'true")
+	const head, row = "id,station,quantity,unit,min,max,out_of_service,note", "\n'true,'true,'true,'true,0,0,'true,'true"
+	oldExport := head + "," + Stamp{Digest: v.Digest()}.heading() + row + ","
+	for form, back := range map[string]*Inventory{
+		"backup":                     testtool.MustGet(ReadSaved(strings.NewReader(head + row))),
+		"export on an empty cluster": mustRead(t, oldExport),
+		"file":                       testtool.MustGet(v.ReadNext(strings.NewReader(head + row))),
+	} {
+		if back.Digest() != v.Digest() {
+			t.Errorf("an earlier release's %s became\n%s", form, exported(t, back))
+		}
+	}
+}
+
+func TestConsoleKnowsTheGuardedWords(t *testing.T) {
+	script := regexp.MustCompile(`" \+\s+"`).ReplaceAllString(string(testtool.MustGet(os.ReadFile("../server/console/static/repairs.js"))), "")
+	pattern := strings.NewReplacer(valuePart, "${valuePart}", truthWords, "${truthWords}").Replace(strings.TrimPrefix(valuePattern, "^"))
+	for _, want := range []string{truthWords, dateWords, strings.Replace(valuePart, dateWords, "${dateWords}", 1), pattern} {
+		if !strings.Contains(script, want) {
+			t.Errorf("repairs.js lacks %s", want)
+		}
+	}
+}
