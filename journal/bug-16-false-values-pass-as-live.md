@@ -52,3 +52,4 @@ so blank values beside it wait for up to two beats after each change.
 
 **A regression.** The check of this fix found a closed breaker often unknown on a slow line, beside a coil that toggles. A beat between the two reads of the heartbeat ended the run of
 steady values, which then had to be proven again. Such a read now keeps the run if its values are the same. `TestSteadyCoilIsKnownBesideAToggleOnASlowLine` shows it.
+So does waiting for a slow beat that is not yet overdue, which `TestSteadyZeroStaysKnownWhileASlowToggleIsAwaited` shows.

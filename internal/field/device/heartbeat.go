@@ -31,13 +31,18 @@ type heartbeat struct {
 	// asked is when the latest read left, by the clock that also counts a suspension.
 	asked clock.Time
 	// changedAfter leans early: it is when the last read of the value before left.
-	changedAfter  clock.Time
+	changedAfter clock.Time
+	// stillSince is when the first read of this value left.
+	stillSince    clock.Time
 	read, changed bool
 }
 
 func (h *heartbeat) observe(value uint16, asked clock.Time) {
 	if h.read && value != h.value {
 		h.changed, h.changedAfter = true, h.asked
+	}
+	if !h.read || value != h.value {
+		h.stillSince = asked
 	}
 	h.read, h.value, h.asked = true, value, asked
 }

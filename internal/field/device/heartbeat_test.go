@@ -232,3 +232,24 @@ func TestSteadyCoilIsKnownBesideAToggleOnASlowLine(t *testing.T) {
 		})
 	}
 }
+
+func TestSteadyZeroStaysKnownWhileASlowToggleIsAwaited(t *testing.T) {
+	for phase := range 7 {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			const period = 10 * time.Second
+			start := time.Now()
+			g.serve = func(q query) []byte {
+				time.Sleep(10 * time.Millisecond)
+				return q.give(map[int]int{99: (int(time.Since(start).Seconds())+phase)/7%2 - 99}[q.first])
+			}
+			r := openLike(t, g.network, wire.Spec{Period: period}, withHeartbeat+"&heartbeat_ms=8000").readers[0]
+			reply, due := r.Read(t.Context()), clock.Now().Add(period)
+			for i := range 20 {
+				r.Prepare(t.Context(), reply, due)
+				if reply, due = r.Read(t.Context()), due.Add(period); i > 2 {
+					expect(t, reply.Readings, 0.0)
+				}
+			}
+		})
+	}
+}

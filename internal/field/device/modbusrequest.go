@@ -60,6 +60,9 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	if q.seen.observe(beat, asked); !blankBeat {
 		q.sure.observe(beat, asked)
 		if err := q.seen.check(answered, within); err != nil {
+			if asked.Sub(q.seen.stillSince) <= within { // The next beat is not yet overdue.
+				q.run = run
+			}
 			return err
 		}
 	}
