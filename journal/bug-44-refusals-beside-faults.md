@@ -49,6 +49,18 @@ A throwaway build printed, for each bad refusal, its round's tallies over time a
 With probes sent sooner, a lone server whose clock had lost time waited for a boundary 0.7 s away, where one frame would have ended its doubt. The round now asks for that frame.
 `TestLoneServerWhoseClockLostTimeTakesNoOldSampleForTheCurrentOne` fails without it.
 
+| sites with faults, replayed once each | bad refusals | not valid |
+| --- | --- | --- |
+| 60 before these fixes, 12 of them generated and 5 known to be hard | 54 | 5 |
+| 2001 to 2060, which were not tuned on | 18 | 1 |
+| the same after one more line, for slow sensors of rare questions | 17 | 0 |
+
+That line came from a failing test, not from these sites, so the last two rows differ by chance. Expect about one site in sixty to fail.
+Sites 319, 531, 308, 9301 and 9113 now have no bad refusal, and the six outside cases are valid at a scale of 0.2.
+
+**Cost.** On 20 of the sites with faults, field cost rose by 25% and bytes by 23%, as geometric means. On the nine published sites, which have no faults,
+field cost rose by 1 to 11% and bytes by 4 to 24%, with the day's other fixes in too.
+
 **Tried and failed.**
 
 - Probing everything while any blocker might yet be heard: 37% more field cost on twelve sites, and 16 bad refusals for 17.
