@@ -11,9 +11,9 @@ A cluster that had been started with `--inventory` knew only of the cells that t
 ## Fix
 
 The restore of another cluster's backup is recorded, even as the first inventory, and a later restore takes it to stand for any cell.
-A restore that changes nothing is still no edit, since operators repeat it to learn whether it is confirmed.
+One that changed no row was at first left out. The attempt to break the fix then started the servers with an up-to-date `--inventory`, and the older backup passed again.
 
 The first attempt made it count against every file. A plain list of sensors that only added two was then refused after a recovery, which the last release allows.
 Such a file is its author's next draft, as it is in any cluster that has no record of others' edits.
 
-`TestOlderBackupDoesNotUndoARestore` shows it.
+`TestOlderBackupDoesNotUndoARestore` and `TestRestoreThatChangesNoRowStillStandsForItsEdits` show it.

@@ -13,6 +13,7 @@ Of the other it heeds only a leader's call, which may say where that server now 
 That alone did not stop the second group. A leader that hears a copy now moves that server's `holds` past it, so it counts as empty in a founding.
 If the original leads, it hears no copy, but the misled server hears it, and then founds nothing with the copy until it has had a leader, or hears that the original has none.
 We first left that last part out, and the attempt to break this kept a site of two down by moving its leader. `TestMovedLeaderThatHasLostItsLeadHoldsUpNoFounding`.
+The next attempt stopped the original's only follower, after which the copy founded without a change that was in force. So an original that has such changes is not forgotten. `TestCopyFoundsNothingOnceTheOriginalHasChangesOfItsOwn`.
 
 **Tests.** `TestSecondProcessWithOneNumberIsAStray`, `TestCopyOfARunningServersDiskMakesNoSecondMajority`, `TestServerTurnsFromAReplacedMachineToTheNewOne` and `TestSecondProcessWithOneNumberIsReportedAndHoldsUpNoFounding`.
 

@@ -13,7 +13,7 @@ import (
 type stray struct {
 	since, heardAt clock.Time // with no long gap between
 	disk           summary
-	leads          bool // as it last said, unless this server has had a leader since
+	leads          bool // or led, and has changes that this server lacks. It is forgotten once this server has a leader.
 }
 
 // lasts tells it from the last words of a process that has restarted.
@@ -64,7 +64,8 @@ func (m *Member) anySoundCopy() bool {
 }
 
 func (m *Member) onStraySeek(from int, msg seek) {
-	m.strays[from].disk, m.strays[from].leads = msg.Disk, false
+	s := m.strays[from]
+	s.disk, s.leads = msg.Disk, s.leads && !m.ownSummary().History.has(msg.Disk.History.last())
 	if m.foreign(msg.Disk.Cluster) {
 		m.heed(from, &msg.Disk, false)
 	} else if m.noteClaim(from, &msg.Disk); msg.Disk.Voter && msg.Disk.outranks(m.ownSummary()) {

@@ -94,3 +94,25 @@ func TestMovedLeaderThatHasLostItsLeadHoldsUpNoFounding(t *testing.T) {
 	stop()
 	w.settle(5 * time.Second)
 }
+
+func TestCopyFoundsNothingOnceTheOriginalHasChangesOfItsOwn(t *testing.T) {
+	w := quietWorld(t, 3)
+	w.run(time.Second)
+	original, misled, clone := w.leader(), w.follower(), copyDisks(w.hosts...)
+	w.change(original, false)
+	m := original.member
+	disk := *m.ownSummary()
+	disk.History.Confirmed = position{}
+	leading := encode(kindWelcome, &welcome{disk, "", m.seat.group, m.seat.generation, true})
+	forEach(w, (*host).kill)
+	putBack(clone, original, misled)
+	original.start()
+	misled.start()
+	stop := w.keepSending(misled, original.server, leading)
+	w.run(3 * time.Second)
+	stop()
+	w.keepSending(misled, original.server, encode(kindSeek, &seek{Disk: disk}))
+	if w.until(20*time.Second, func() bool { return w.leader() != nil }) {
+		w.fail("the copy made a majority once the original had lost its lead")
+	}
+}

@@ -190,6 +190,23 @@ func TestOlderBackupDoesNotUndoARestore(t *testing.T) {
 	operator{s, s.admin}.applies(withMax(restored, "c", 20))
 }
 
+func TestRestoreThatChangesNoRowStillStandsForItsEdits(t *testing.T) {
+	lost := newSite(t, 1, false)
+	var older, latest string
+	lost.do(1, "PATCH /v1/inventory", "id,max\na,20\n", nil)
+	lost.do(1, "GET /v1/backup", "", &older)
+	lost.do(1, "PATCH /v1/inventory", "id,max\na,10\n", nil)
+	lost.do(1, "GET /v1/backup", "", &latest)
+
+	s := newSite(t, 1, false)
+	before := s.export()
+	s.do(1, "PUT /v1/backup", latest, nil)
+	if err := s.callServer(s.admin, 1, "PUT /v1/backup", older, nil); codeOf(err) != "conflict" {
+		t.Errorf("got %v, and\n%s", err, s.export())
+	}
+	operator{s, s.admin}.applies(withMax(before, "c", 20))
+}
+
 func TestRestoreUndoesNoEditUnasked(t *testing.T) {
 	s := newSite(t, 1, false)
 	var backup string

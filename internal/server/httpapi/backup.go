@@ -66,10 +66,10 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 		if err := r.restoreQuestions(state, saved.Questions, change); err != nil {
 			return nil, err
 		}
-		if r.Changes.Empty() {
-			change.Edit = nil
-		} else if !slices.Contains(saved.Clusters, h.Cluster.Status().Cluster) {
+		if !slices.Contains(saved.Clusters, h.Cluster.Status().Cluster) {
 			change.Edit = state.NewForeignRestore(call.Caller, r.Changes.Cells())
+		} else if r.Changes.Empty() {
+			change.Edit = nil
 		}
 		if err := r.restoreTokens(state, saved.Tokens, wanted, change); err != nil {
 			return nil, err
