@@ -52,7 +52,7 @@ With probes sent sooner, a lone server whose clock had lost time waited for a bo
 | sites with faults, replayed once each | bad refusals | not valid |
 | --- | --- | --- |
 | 60 before these fixes, 12 of them generated and 5 known to be hard | 54 | 5 |
-| 2001 to 2060, which were not tuned on | 18 | 1 |
+| 2001 to 2060, which were not tuned on | 17 | 1 |
 | the same after one more line, for slow sensors of rare questions | 17 | 0 |
 
 That line came from a failing test, not from these sites, so the last two rows differ by chance. Expect about one site in sixty to fail.
