@@ -3,8 +3,10 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestPlanOfRiskyProbesCanDoWithoutOne(t *testing.T) {
@@ -51,4 +53,17 @@ func TestStationIsAskedAgainBeforeALateSignalIsGivenUp(t *testing.T) {
 	b.runUntil(2050 * ms)
 	b.vouch(0)
 	b.expect(2400*ms, request("sum(load)", 5, 1500), api.Answer)
+}
+
+func TestSensorThatNobodyHasAskedAboutIsNotSilentHoweverOldItsSample(t *testing.T) {
+	rare := within(1).away(100 * ms)
+	rare.period, rare.rate = 10*time.Second, 0.1
+	b := newBench(t, rare)
+	b.vouchEvery(100)
+	b.runUntil(16900 * ms)
+	b.hear(0, wire.Frame{})
+	b.send(17*time.Second, api.Request{Query: "sum(load)", Accuracy: api.Within(200), DeadlineMs: 200, Explain: true})
+	if reply := b.await(); reply.Unreachable != 0 || reply.Explain[0].Why == api.WhySilent {
+		t.Errorf("got %+v", reply)
+	}
 }

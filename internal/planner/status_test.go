@@ -34,6 +34,25 @@ func TestOthersMakeUpForASilentSensorWhichIsNotProbed(t *testing.T) {
 	b.expect(3600*ms, request("sum(load)", 110, 200), api.Answer, 1)
 }
 
+func TestOthersMakeUpWhereOnlyThatRaisesAPercentageEnough(t *testing.T) {
+	for _, c := range []struct {
+		query      string
+		percent    float64
+		deadlineMs int
+		want       api.Status
+	}{
+		{"sum(load)", 57, 200, api.Answer}, {"sum(load)", 57, 2000, api.Answer}, {"avg(load)", 57, 2000, api.Answer},
+		{"max(load)", 11.5, 2000, api.Answer}, {"sum(load)", 50, 2000, api.Refusal},
+	} {
+		b, r := newBench(t, within(1).cut(2), meter{value: 90, lo: 82, hi: 90.1}, meter{value: 90, lo: 82, hi: 90.1}), request(c.query, c.percent, c.deadlineMs)
+		r.Accuracy.Percent = true
+		b.send(7600*ms, r)
+		if reply := b.await(); reply.Status != c.want || c.want == api.Refusal && len(b.probed) > 0 {
+			t.Errorf("%+v: got %s [%g, %g] after probes of %v", c, reply.Status, reply.Low, reply.High, b.probed)
+		}
+	}
+}
+
 func TestRefusalTightensTheOthersOnlyToTheAccuracy(t *testing.T) {
 	b := newBench(t, within(1).cut(2), within(10), within(2))
 	b.expect(3600*ms, request("sum(load)", 10, 200), api.Refusal, 1)

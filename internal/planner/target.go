@@ -41,8 +41,29 @@ func (w *waiter) target(a arithmetic, g *group, batches int) float64 {
 	} else if a.question.Aggregate != query.Count {
 		rounding = 4 * max(0, expected.Width()*a.scale(g)-joined.Width())
 	}
+	if w.growsToFit(a, g, allowed+rounding) && (batches == 1 || t.expected.Width() <= allowed) {
+		return 0
+	}
 	// Blockers that take up exactly the accuracy leave room for an answer, from exact readings of the rest.
 	return max(0, g.total.room(a, allowed+rounding)-2*rounding)
+}
+
+// growsToFit reports whether a percentage is too small for the blockers, but may not be once the rest are exact.
+func (w *waiter) growsToFit(a arithmetic, g *group, allowed float64) bool {
+	t := &g.total
+	if !w.Request.Accuracy.Percent || t.blockers == t.spent {
+		return false
+	}
+	taken := t.blocked.Width() - t.straddled.Width()
+	if a.extreme {
+		taken = t.expected.Lo - t.blocked.Lo
+	}
+	return taken > allowed && (w.meets(g.resultAt(a, t.expected.Lo)) || w.meets(g.resultAt(a, t.expected.Hi)))
+}
+
+// resultAt is the group's interval if the sensors that do not block come to exactly v.
+func (g *group) resultAt(a arithmetic, v float64) interval.Interval {
+	return a.result(a.join(interval.Point(v), g.total.blocked), g.total.magnitude, len(g.members))
 }
 
 // room is how much of the allowed width is left for the sensors that do not block.
@@ -67,9 +88,7 @@ func (t *tally) room(a arithmetic, allowed float64) float64 {
 
 func (w *waiter) decisionTarget(a arithmetic, g *group, expected interval.Interval, batches int) float64 {
 	t, d := &g.total, w.question.Decision
-	undecidedAt := func(v float64) bool {
-		return d.Decide(a.result(a.join(interval.Point(v), t.blocked), t.magnitude, len(g.members))) == api.Unknown
-	}
+	undecidedAt := func(v float64) bool { return d.Decide(g.resultAt(a, v)) == api.Unknown }
 	switch {
 	case t.blockers > t.spent && undecidedAt(t.expected.Lo) && undecidedAt(t.expected.Hi):
 		return math.Inf(1) // whatever the others read, the blockers keep it open

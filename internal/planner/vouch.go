@@ -33,12 +33,11 @@ func (s *setting) vouchProspect(state *evidence.Sensor) status {
 	case !s.view.Known || s.station.Vouched < clock.StartOf(s.view.Last, s.sampleGroup.Period):
 		due, coming := s.vouchDue()
 		if o.askVouch, o.changes = !coming, due; !coming {
-			o.changes = s.now.Add(evidence.Slack)
-		}
-		if doubtAt := s.doubtedAt(state); s.now >= doubtAt {
-			return status{prospect: delayed, why: api.WhySilent, silentSince: s.view.Began, changes: o.changes, askVouch: o.askVouch}
-		} else if doubtAt < o.changes {
-			o.changes = doubtAt
+			o.changes = s.now.Add(evidence.Slack) // One that has yet to be asked for cannot be late.
+		} else if doubtAt := s.doubtedAt(state); s.now >= doubtAt {
+			return status{prospect: delayed, why: api.WhySilent, silentSince: clock.Never, changes: due}
+		} else {
+			o.changes = min(due, doubtAt)
 		}
 	case s.sampleGroup.Timed():
 		o.askVouch, o.changes = s.askAgain(state)
