@@ -12,3 +12,4 @@ Keeping the readings in the node was the first plan. A server that alone has the
 In the store they are kept whichever comes first.
 
 The third was first taken for the station that forgot a reading at the next bad one. Its case still failed once that was mended.
+The attempt to break these fixes found two places that they had missed: a station whose sensors are all on demand, and the copy for a server that joins before the restore. The same tests now cover both.

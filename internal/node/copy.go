@@ -74,7 +74,7 @@ func (n *Node) sendCopy(at clock.Time, w *wantedCopy) {
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
 	}
 	if c.Last = next >= len(n.store.Cursors); c.Last {
-		c.Excursions = n.Stretched().Excursions()
+		c.Excursions = n.store.Excursions()
 	}
 	if n.answered == nil {
 		n.answered = map[int]CopyRequest{}

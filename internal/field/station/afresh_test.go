@@ -102,9 +102,9 @@ func TestDeadDeviceStaysSilentWhenTheServersHaveForgottenAll(t *testing.T) {
 }
 
 func TestExcursionOutlastsAnInventoryThatLacksItsStation(t *testing.T) {
-	for source, kept := range map[string]bool{"": true, "another": false} {
+	for source, kept := range map[string]bool{"meter": true, "another": false} {
 		y := newYard()
-		y.stations[0].local = true
+		y.stations[0].sensorList[0].Source = "meter"
 		y.Report(y.now, 0, &wire.Report{Seq: 2, Values: []float64{150}})
 		y.order(wire.Order{Unlisted: true})
 		y.order(wire.Order{Unlisted: true})

@@ -8,7 +8,7 @@ type point struct{ id, source string }
 // noteExcursions keeps those of real sensors while no inventory lists the station, as after the loss of every disk.
 // Their readers start afresh, and a device that has failed since would never tell of them again.
 func (s *station) noteExcursions() {
-	if !s.local || len(s.members) == 0 {
+	if len(s.members) == 0 || !s.local && !s.readsDevices() {
 		return
 	}
 	s.excursions = map[point]float64{}
