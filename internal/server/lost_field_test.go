@@ -3,6 +3,7 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,14 +90,15 @@ func TestReadingOutsideTheLimitsOutlastsTheLossOfEveryLog(t *testing.T) {
 		}
 		s.start(n)
 	}
-	caughtUp := func() bool { return s.callServer(s.admin, 3, "GET /v1/tokens", "", nil) == nil }
-	s.awaitAlive(3)
-	testtool.Eventually(t, "the cluster is founded", caughtUp)
-	time.Sleep(time.Second) // The founders tell each other what they know.
+	awaitSeat := func() {
+		s.awaitAlive(3)
+		testtool.Eventually(t, "it has a seat", func() bool { return slices.Contains([]string{"leader", "follower"}, s.status(3).Phase) })
+		time.Sleep(time.Second) // The servers tell each other what they know.
+	}
+	awaitSeat()
 	s.stops[3]()
 	s.start(3) // It now has only a copy to learn from.
-	testtool.Eventually(t, "the server has rejoined", caughtUp)
-	time.Sleep(time.Second)
+	awaitSeat()
 	testtool.Eventually(t, "the backup is restored", func() bool { return s.callServer(s.admin, 1, "PUT /v1/backup", backup, nil) == nil })
 	for n := range s.configs {
 		s.awaitReady(n)

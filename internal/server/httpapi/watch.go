@@ -93,8 +93,7 @@ func (h *Handler) beat(ctx context.Context, r *http.Request, stream *eventStream
 		if _, err := h.authorize(r, registry.Reader); err != nil {
 			return err
 		}
-		// Events wait in a paused reader's own socket, and only their time can show that.
-		stream.send("heartbeat", fmt.Appendf(nil, `{"at_ms":%d}`, time.Now().UnixMilli()))
+		stream.send("heartbeat", []byte("{}"))
 		if !clock.Sleep(ctx, heartbeatEvery) {
 			return nil
 		}
@@ -112,7 +111,8 @@ func (s *eventStream) send(event string, data []byte) {
 	defer s.mutex.Unlock()
 	control := http.NewResponseController(s.w)
 	_ = control.SetWriteDeadline(time.Now().Add(stuckReaderTimeout)) // Flush reports a closed connection.
-	fmt.Fprintf(s.w, "event: %s\ndata: %s\n\n", event, data)
+	// Events wait in a paused reader's own socket, and only their time can show that.
+	fmt.Fprintf(s.w, "event: %s\ndata: %s\nid: %d\n\n", event, data, time.Now().UnixMilli())
 	if err := control.Flush(); err != nil {
 		s.end(err)
 	}

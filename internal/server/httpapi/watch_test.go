@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,17 +37,18 @@ func TestAPausedReaderOfAWatchCanTellEveryOldEvent(t *testing.T) {
 		overloaded.Store(true)
 		testtool.Within(t, time.Minute, "the new verdict is sent", func() bool { return roundsSince.Load() > 1 })
 		resumed := time.Now().UnixMilli()
-		var event struct {
-			Verdict   api.Verdict
-			InstantMs int64 `json:"instant_ms"`
-			AtMs      int64 `json:"at_ms"`
-		}
+		var event struct{ Verdict api.Verdict }
 		for lines := bufio.NewScanner(response.Body); event.Verdict != api.Yes && lines.Scan(); {
 			if data, found := strings.CutPrefix(lines.Text(), "data: "); found {
-				event.InstantMs, event.AtMs = 0, 0
+				event.Verdict = ""
 				testtool.Must(t, json.Unmarshal([]byte(data), &event))
-				if at := cmp.Or(event.InstantMs, event.AtMs); at < began || at > resumed {
-					t.Errorf("%s is not dated from %d to %d", data, began, resumed)
+				if event.Verdict == "" && data != "{}" {
+					t.Errorf("%s could pass for a reply", data)
+				}
+				lines.Scan()
+				at, _ := strconv.ParseInt(strings.TrimPrefix(lines.Text(), "id: "), 10, 64)
+				if event.Verdict != api.Yes && (at < began || at > resumed) {
+					t.Errorf("%s, %s is not dated from %d to %d", data, lines.Text(), began, resumed)
 				}
 			}
 		}
