@@ -184,9 +184,9 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [`up` served an earlier run's larger grid](bug-48-up-on-a-smaller-grid.md)
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
+- [Tests of the planner had been loosened, or held on one seed](bug-50-looser-tests-of-the-planner.md)
 - [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
-- [Tests of the planner had been loosened, or held on one seed](bug-50-looser-tests-of-the-planner.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
 - [A passing read error set a sound log aside](bug-52-read-error-empties-the-log.md)
 - [One false read made an on-demand sensor wrong for good](bug-53-one-false-read-ends-the-widening.md)
@@ -198,17 +198,16 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
-- [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
-- [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
+- [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
-- [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
+- [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
@@ -216,6 +215,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
+- [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

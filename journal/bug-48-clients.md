@@ -10,7 +10,7 @@
 | A change that ended in "no reply to a health check", `EOF` or a proxy's 504 read as a failure. | Only a server's own 504 said that it might have been made. | Any error after the connection was made says that the outcome is unknown, unless it is a response that says otherwise. | `TestOnlyAChangeThatMayHaveArrivedHasAnUnknownOutcome`, `TestCallNeverRepeatsAChange` |
 | A paused reader of `GET /v1/watch` with `changes_only` could not tell old heartbeats, which say "no change", from new ones. | They had no time. | Every event has its time as its `id`. We first put it in the heartbeat's data, and a reader that takes any data but `{}` for a reply broke. | `TestAPausedReaderOfAWatchCanTellEveryOldEvent` |
 
-**A case replaced.** `paused-watch-reader` asked that the first event read after a pause of 15 s be new. That event was sent half a second into the pause, when no server could know of one, and lies in the reader's own socket.
+**A case that no server could pass.** It stays among the known issues. `paused-watch-reader` asked that the first event read after a pause of 15 s be new. That event was sent half a second into the pause, when no server could know of one, and lies in the reader's own socket.
 We tried whether a reset takes it back: Linux still hands it over. Only a server that never sent a second event could pass.
 The last test above asks what can be had: every old event shows its age, and the new verdict follows. The client libraries ask for each round, and `TestWatcherIsNeverHandedAnOldReply` holds them to the case's own demand.
 
