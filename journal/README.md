@@ -196,6 +196,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
+- [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)

@@ -11,6 +11,8 @@ import (
 	"halden.example/bracket/internal/server/registry"
 )
 
+const restoreRoute = "PUT /v1/backup"
+
 func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
 	state, err := h.currentState(r)
 	if err != nil {

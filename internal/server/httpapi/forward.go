@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +67,11 @@ func (h *Handler) routeToLeader(pattern string, role registry.Role, bodyLimit in
 		return perform(ctx, call)
 	}
 	h.route(pattern, role, func(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
+		if !slices.Contains(changesWithParameters, pattern) {
+			if err := (parameters{}).read(r.URL.RawQuery); err != nil {
+				return err
+			}
+		}
 		if bodyLimit > maxBodyBytes && (r.ContentLength < 0 || r.ContentLength > maxBodyBytes) {
 			release, err := h.holdRoom(r, who, vast)
 			if err != nil {

@@ -139,8 +139,8 @@ func New(c Config) *Handler {
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
 
 	h.routeToLeader(applyInventoryRoute, registry.Admin, maxInventoryBytes, h.applyInventory)
-	h.routeToLeader("PATCH /v1/inventory", registry.Operator, maxInventoryBytes, h.patchInventory)
-	h.routeToLeader("PUT /v1/backup", registry.Admin, registry.MaxBackup, h.restore)
+	h.routeToLeader(patchInventoryRoute, registry.Operator, maxInventoryBytes, h.patchInventory)
+	h.routeToLeader(restoreRoute, registry.Admin, registry.MaxBackup, h.restore)
 	h.routeToLeader("PUT /v1/out-of-service/{name}", registry.Operator, maxBodyBytes, h.takeOut)
 	h.routeToLeader("DELETE /v1/out-of-service/{name}", registry.Operator, 0, h.putBack)
 	h.routeToLeader("PUT /v1/questions/{name}", registry.Admin, maxBodyBytes, h.putQuestion)

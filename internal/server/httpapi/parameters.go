@@ -13,6 +13,9 @@ import (
 // parameters maps the name of each URL parameter to where its value goes.
 type parameters map[string]any
 
+// changesWithParameters read their own. Every other change refuses all, so that none is made in spite of a dry_run.
+var changesWithParameters = []string{applyInventoryRoute, patchInventoryRoute, restoreRoute}
+
 // read refuses names that it does not know: a misspelled dry_run must not apply an inventory.
 func (p parameters) read(rawQuery string) error {
 	values, err := url.ParseQuery(rawQuery)
@@ -21,6 +24,9 @@ func (p parameters) read(rawQuery string) error {
 	}
 	for name, texts := range values {
 		target, known := p[name]
+		if len(p) == 0 {
+			return mistake("unknown_parameter", "unknown parameter %.60q; this request takes none", name)
+		}
 		if !known {
 			return mistake("unknown_parameter", "unknown parameter %.60q; this path takes %q", name, slices.Sorted(maps.Keys(p)))
 		}

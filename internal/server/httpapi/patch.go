@@ -11,6 +11,8 @@ import (
 	"halden.example/bracket/internal/server/registry"
 )
 
+const patchInventoryRoute = "PATCH /v1/inventory"
+
 // patchInventory reads the patch against the latest inventory, so patches that are sent together all take effect.
 func (h *Handler) patchInventory(ctx context.Context, call *Call) (any, error) {
 	r := replacement{ifVersion: anyVersion}
