@@ -55,6 +55,8 @@ type waiter struct {
 	nextFallback clock.Time
 
 	earlier earlier
+	// withheld, unless it is nil, says for each group whether it must have no verdict.
+	withheld []bool
 
 	probed          int
 	cost            float64
@@ -95,8 +97,10 @@ func (w *waiter) bounds(a arithmetic, g *group) (interval.Interval, bool) {
 		// The decimals were read later, when the doubt about the instant may have grown.
 		proven = proven.Meet(g.decimals.Result(w.question.Aggregate, w.question.Decision))
 	}
-	return proven, w.meets(proven)
+	return proven, w.meets(proven) && !w.withholds(g)
 }
+
+func (w *waiter) withholds(g *group) bool { return w.withheld != nil && w.withheld[g.index] }
 
 func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
 	return w.question.NeedsDecimals(proven, g.total.magnitude, len(g.members), w.Request.Accuracy) || w.question.Swamped(g.index, g.total.magnitude, len(g.members))

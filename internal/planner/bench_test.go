@@ -35,6 +35,8 @@ type meter struct {
 	trip, actual time.Duration
 	// From the second cutAt on, if that is not zero, nothing is heard of it.
 	cutAt int64
+	// absent says that its station has never connected.
+	absent bool
 	// rate is its max_rate, if that is not zero.
 	rate float64
 	// period is 1 s unless it is given. A meter with another must neither jump nor be cut.
@@ -135,6 +137,9 @@ func (b *bench) vouchEvery(stride int64) {
 }
 
 func (b *bench) hear(i int32, f wire.Frame) {
+	if b.meters[i].absent {
+		return
+	}
 	b.meters[i].frames++
 	station := &b.store.Stations[i]
 	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = station.Name, 1, b.meters[i].frames, station.WantedDigest, b.now.Add(-doubt/2)

@@ -32,3 +32,13 @@ func (b *bench) confirm() *lane {
 	b.confirmed.At, b.inTouch = b.now, true
 	return b.queued[0]
 }
+
+func TestStationThatHasYetToConnectCostsOnlyItsOwnGroupItsVerdict(t *testing.T) {
+	b := newBench(t, within(1), meter{absent: true})
+	b.send(1600*ms, api.Request{Query: "sum(load) by (station) > 120", DeadlineMs: 500})
+	reply := b.await()
+	if healthy, absent := reply.Groups[0], reply.Groups[1]; healthy.Verdict != api.No || healthy.High > 51.1 ||
+		absent.Verdict != api.Unknown || reply.Status != api.Refusal || !slices.Equal(reply.Blockers, []string{"m001"}) {
+		t.Errorf("got %+v", reply)
+	}
+}

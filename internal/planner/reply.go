@@ -84,7 +84,7 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	for i := range p.round.groups {
 		g := &p.round.groups[i]
 		bounds, met := w.bounds(p.round.lane.arithmetic, g)
-		if over && !met {
+		if over && !met && !w.withholds(g) {
 			bounds = q.Trim(bounds, w.Request.Accuracy)
 			met = w.meets(bounds)
 		}
@@ -96,7 +96,9 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 		if !met {
 			reply.Status, result.Status = api.Refusal, api.Refusal
 		}
-		if q.Decision != nil {
+		if w.withholds(g) {
+			result.Verdict = api.Unknown
+		} else if q.Decision != nil {
 			result.Verdict = q.Decision.Decide(bounds)
 		}
 		if q.Grouped {
