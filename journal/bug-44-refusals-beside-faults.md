@@ -54,8 +54,9 @@ With probes sent sooner, a lone server whose clock had lost time waited for a bo
 | 60 before these fixes, 12 of them generated and 5 known to be hard | 54 | 5 |
 | 2001 to 2060, which were not tuned on | 17 | 1 |
 | the same after one more line, for slow sensors of rare questions | 17 | 0 |
+| the same after [unasked sensors were no longer doubted](bug-new-healthy-sensors-called-silent.md) | 15 | 1 |
 
-That line came from a failing test, not from these sites, so the last two rows differ by chance. Expect about one site in sixty to fail.
+Neither change came from these sites, and the three runs differ mostly by chance: site 2030 failed in the first, and 2043, which was not traced, in the last. Expect about one site in sixty to fail.
 Sites 319, 531, 308, 9301 and 9113 now have no bad refusal, and the six outside cases are valid at a scale of 0.2.
 
 **Cost.** On 20 of the sites with faults, field cost rose by 25% and bytes by 23%, as geometric means. On the nine published sites, which have no faults,
