@@ -203,7 +203,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
-- [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
