@@ -127,3 +127,12 @@ func TestAnEmptyRecordDoesNotClaimThePast(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForTheFirstReplyIsNoGap(t *testing.T) {
+	l := testtool.MustGet(Open(t.TempDir(), 1<<20))
+	l.openedMs = midnight - 60_000
+	testtool.Must(t, put(l, night(10)))
+	if _, coverage := l.Since(t.Context(), 0); coverage.KeptFromMs != l.openedMs {
+		t.Errorf("opened at %d, but got %+v", l.openedMs, coverage)
+	}
+}
