@@ -218,6 +218,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
+- [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

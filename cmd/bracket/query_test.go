@@ -27,6 +27,11 @@ func TestQueryAndWatch(t *testing.T) {
 		{"query sum(voltage) --accuracy 0 --deadline 20ms --sampled-after now", 3, "REFUSED"},
 		{"query sum(nothing) --accuracy 1", 1, "nothing"},
 		{"query sum(load) --accuracy wide", 2, "accuracy must be"},
+		{"query sum(load) --accuracy 1 --deadline 5ms", 2, "--deadline must be from 20ms to 60s"},
+		{"watch sum(load) --accuracy 1 --deadline 61s", 2, "--deadline must be"},
+		{"watch sum(load) --accuracy 1 --every 50ms", 2, "--every must be from 100ms to 60s"},
+		{"question add q sum(load)>1 --every 61s", 2, "--every must be"},
+		{"question add q sum(load)>1 --deadline 5ms", 2, "--deadline must be"},
 		{"watch sum(nothing) --accuracy 1", 1, "nothing"},
 	} {
 		command := bracket(strings.Fields(test.args)...)

@@ -87,7 +87,11 @@ func (f *field) parse(s *Sensor, cell string, numbers *numberReader) error {
 		return nil
 	}
 	if math.Abs(v) > milliseconds(maxDuration) { // the conversion below could overflow
-		return checkRange(f.name, v, 0, milliseconds(maxDuration))
+		var least time.Duration
+		if f.name == fieldPeriod {
+			least = minPeriod
+		}
+		return checkRange(f.name, v, milliseconds(least), milliseconds(maxDuration))
 	}
 	*f.duration(s) = time.Duration(math.Round(v * float64(time.Millisecond)))
 	return nil

@@ -153,6 +153,7 @@ func TestRefusalsNameCauseAndLine(t *testing.T) {
 		{edit("12500", "1e300"), "line 3: max is 1e+300; it must be from"},
 		{edit("0.125", "-1"), "line 2: max_rate is -1"},
 		{edit("1000", "49"), "line 2: period_ms is 49; it must be from 50 to 3600000"},
+		{edit("1000", "3600001"), "line 2: period_ms is 3600001; it must be from 50 to 3600000"},
 		{edit("1000", "1e30"), "line 2: period_ms is 1e+30"},
 		{edit("1.5", "0.5"), "line 4: cost is 0.5"},
 		{edit("7.5", "-1"), "line 3: latency_ms is -1"},

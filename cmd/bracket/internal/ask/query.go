@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,21 @@ type questionFlags struct {
 	SkipOutOfService bool          `help:"Leave out sensors that are out of service."`
 	Client           string        `env:"BRACKET_CLIENT" placeholder:"NAME" help:"Who is asking. The names under one token share its time fairly."`
 	JSON             bool          `name:"json" help:"Print replies as JSON."`
+}
+
+func (f *questionFlags) Validate() error {
+	return checkTime("--deadline", f.Deadline, api.MinDeadlineMs, api.MaxDeadlineMs)
+}
+
+func (f *questionFlags) validateRepeated(every time.Duration) error {
+	return cmp.Or(f.Validate(), checkTime("--every", every, api.MinEveryMs, api.MaxEveryMs))
+}
+
+func checkTime(flag string, d time.Duration, leastMs, mostMs int64) error {
+	if ms := d.Milliseconds(); ms < leastMs || ms > mostMs {
+		return fmt.Errorf("%s must be from %dms to %ds, not %v", flag, leastMs, mostMs/1000, d)
+	}
+	return nil
 }
 
 func (f *questionFlags) request() api.Request {

@@ -15,7 +15,7 @@ import (
 )
 
 var refusalMeanings = map[api.Reason]string{
-	api.Unreachable: "some sensors are long silent, read badly or are out of service",
+	api.Unreachable: "some sensors are long silent, read badly or outside their limits, or are out of service",
 	api.TooSlow:     "some sensors did not reply within the deadline",
 	api.NoQuorum:    "the server cannot reach a majority of the cluster, or has not caught up",
 	api.Overloaded:  "the servers, or this token's budget, have no room",

@@ -31,6 +31,8 @@ type questionAddCommand struct {
 	cli.ConnectionFlags
 }
 
+func (c *questionAddCommand) Validate() error { return c.validateRepeated(c.Every) }
+
 func (c *questionAddCommand) Run(ctx context.Context) error {
 	wanted := api.Standing{Request: c.request(), EveryMs: int(c.Every.Milliseconds()), ForMs: int(c.For.Milliseconds())}
 	var changed httpapi.Changed

@@ -18,6 +18,8 @@ type watchCommand struct {
 	cli.ConnectionFlags
 }
 
+func (w *watchCommand) Validate() error { return w.validateRepeated(w.Every) }
+
 func (w *watchCommand) Run(ctx context.Context) error {
 	cluster, err := w.Connect()
 	if err != nil {

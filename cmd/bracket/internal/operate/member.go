@@ -11,7 +11,7 @@ import (
 
 type memberCommand struct {
 	Add    memberAddCommand    `cmd:"" aliases:"replace" help:"Add a server, or give a known one a new address. It votes once it has caught up."`
-	Remove memberRemoveCommand `cmd:"" help:"Take a server out of the cluster for good."`
+	Remove memberRemoveCommand `cmd:"" help:"Take a server out of the cluster."`
 }
 
 type memberAddCommand struct {

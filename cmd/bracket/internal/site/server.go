@@ -11,7 +11,7 @@ type serverCommand struct {
 	ID          int            `default:"1" help:"This server's number in --peers."`
 	HTTP        string         `name:"http" default:"127.0.0.1:7400" help:"Where to listen for clients."`
 	Field       string         `default:"127.0.0.1:7420" help:"Where to listen for field processes."`
-	Peers       map[int]string `default:"1=127.0.0.1:7440" mapsep:"," placeholder:"N=HOST:PORT,..." help:"Where the servers reach each other, this one included. The default is a cluster of one."`
+	Peers       map[int]string `default:"1=127.0.0.1:7440" mapsep:"," placeholder:"N=HOST:PORT,..." help:"Where the servers reach each other, this one included. The default is a cluster of one, at 127.0.0.1:7440."`
 	PeerListen  string         `placeholder:"HOST:PORT" help:"Where to listen for other servers, if not at this server's address in --peers."`
 	Data        string         `required:"" placeholder:"DIR" help:"This server's own folder. It is made if need be."`
 	Inventory   string         `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
