@@ -94,6 +94,7 @@ Three changes outdated many entries, which are marked:
 
 ## Checking and measuring
 
+- [What the mending cost](what-the-mending-cost.md)
 - [Checking the release without an answering leader](checking-the-leaderless-release.md)
 - [The release, side by side with the last](the-release-side-by-side.md)
 - [Savings on unseen sites](savings-on-unseen-sites.md)
@@ -195,6 +196,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Bug 56: one slow disk kept a sound majority down](bug-56-a-slow-disk-at-a-founding.md)
 - [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
+- [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
@@ -203,12 +205,14 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
-- [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
+- [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
+- [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
+- [Found by the last checks, and still open](bug-new-open-after-the-last-checks.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
@@ -218,7 +222,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
-- [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -252,4 +253,48 @@ func TestSteadyZeroStaysKnownWhileASlowToggleIsAwaited(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestZerosOfLongAgoDoNotVouchForFiller(t *testing.T) {
+	for pause := 20 * time.Second; pause < 22*time.Second; pause += 250 * time.Millisecond {
+		for stop := 6 * time.Second; stop < 8*time.Second; stop += 500 * time.Millisecond {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				start, load, repliesLeft := time.Now(), 0, math.MaxInt
+				g.serve = func(q query) []byte {
+					if repliesLeft--; repliesLeft < 0 {
+						return q.give(-q.first)
+					}
+					return q.give(map[int]int{0: load, 99: int(time.Since(start).Seconds())%2 - 99}[q.first])
+				}
+				s := openLike(t, g.network, wire.Spec{Period: 200 * time.Millisecond, Kind: wire.Live, MaxRate: 10}, withHeartbeat)
+				for ; time.Since(start) < stop; time.Sleep(250 * time.Millisecond) {
+					s.read()
+				}
+				time.Sleep(pause)
+				load, repliesLeft = 100, 1
+				if r := s.read()[0]; r.Err == nil {
+					t.Fatalf("a meter that died at 100, %v after its last read, gave %+v", pause, r)
+				}
+			})
+		}
+	}
+}
+
+func TestFillerAndCacheInTurnAreNoBeatOfACounter(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		const dies = 5 * time.Second
+		start := time.Now()
+		g.serve = func(q query) []byte {
+			if at := time.Since(start); q.first == 99 && (at < dies || at/time.Second%2 == 0) {
+				return q.give(1 + int(min(at, dies).Seconds()) - q.first)
+			}
+			return q.give(-q.first)
+		}
+		s := open(t, g.network, withHeartbeat)
+		for ; time.Since(start) < 30*time.Second; time.Sleep(500 * time.Millisecond) {
+			if r, at := s.read()[0], time.Since(start); at < dies && r.Err != nil || at > 2*dies && r.Err == nil {
+				t.Fatalf("at %v, a meter that died at %v gave %+v", at, dies, r)
+			}
+		}
+	})
 }

@@ -467,3 +467,28 @@ func TestDataOfAnotherMastersEarlierInterrogationIsNotTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestInterrogationThatBeginsDuringOursIsRememberedForTheNext(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		start := time.Now()
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, float32(time.Since(start).Milliseconds())))
+			time.AfterFunc(1500*time.Millisecond, func() { g.send(t, frames[1:]...) })
+			return frames[:1]
+		}
+		scada := func() {
+			g.send(t, g.serve(asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation}))...)
+		}
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		s.read()
+		scada()
+		time.Sleep(2 * time.Second)
+		time.AfterFunc(time.Second, scada)
+		s.readers[0].Read(t.Context())
+		reply := s.readers[0].Read(t.Context())
+		asked := time.Since(start) - reply.Answered.Sub(reply.Asked)
+		if r := reply.Readings[0]; r.Err != nil || r.Value < float64(asked.Milliseconds()) {
+			t.Errorf("a read at %v gave %v ms, %v", asked, r.Value, r.Err)
+		}
+	})
+}

@@ -113,6 +113,8 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 		o.doubts.own[common], _ = reply.otherOriginator(0, number)
 		return nil, errMayBeOld
 	}
+	// Another master's interrogation may have begun during ours, and its data is still to come.
+	o.doubts.open[s], o.doubts.shared[s] = reply.open, reply.open > 0
 	return reply.data, nil
 }
 

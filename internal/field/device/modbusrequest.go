@@ -24,6 +24,9 @@ type modbusRequest struct {
 	// blank says that a reply since the heartbeat's was all zeros or all ones.
 	blank bool
 	run   blankRun
+	// counts says that the heartbeat has had two values that are no filler, of which lastBeat is the later. So it does not toggle through one that is.
+	counts   bool
+	lastBeat uint16
 }
 
 func (m *modbus) prepare(request *source.Request) asker {
@@ -56,11 +59,12 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 		return err
 	}
 	answered, table := clock.Now(), q.registers[0].Heartbeat.Table
-	blankBeat := isBlank(table, beat)
+	blankBeat, unwatched := isBlank(table, beat), asked.Sub(q.seen.asked)
 	if q.seen.observe(beat, asked); !blankBeat {
 		q.sure.observe(beat, asked)
+		q.counts, q.lastBeat = q.counts || q.lastBeat != 0 && beat != q.lastBeat, beat
 		if err := q.seen.check(answered, within); err != nil {
-			if asked.Sub(q.seen.stillSince) <= within { // The next beat is not yet overdue.
+			if max(unwatched, asked.Sub(q.seen.stillSince)) <= within { // The run is recent, and the next beat not yet overdue.
 				q.run = run
 			}
 			return err
@@ -83,11 +87,12 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	} else if q.blank && run.holds(values) { // A beat in the middle of a read proves nothing, and undoes nothing.
 		q.run = run
 	}
-	if blankBeat && after == beat && (!q.blank || q.run.toggles) {
+	toggles := q.run.toggles && !q.counts
+	if blankBeat && after == beat && (!q.blank || toggles) {
 		q.sure.observe(beat, asked)
 	}
 	proof := &q.sure
-	if q.run.toggles {
+	if toggles {
 		proof = &q.seen
 	} else if q.blank && (blankBeat || isBlank(table, after)) {
 		return askAgain{errBlank, pauseFor(within), within}

@@ -1,0 +1,19 @@
+# What the mending cost
+
+`bracket bench` on bd47c2e and on bc44144, alternately, three runs each. The outside cases ran at full size, side by side, each on 8 cores of a machine that ran nothing else.
+All 24 runs, the calm site's included, were valid, with no wrong or late reply. Cells are the range of the three.
+
+| case | figure | bd47c2e | bc44144 |
+| --- | --- | --- | --- |
+| `day` | field cost a second | 7,080 to 7,102 | 7,555 to 7,583 |
+| | kB a second | 82 to 83 | 91 |
+| | share answered | 99.59 to 99.90% | 99.71 to 99.86% |
+| | p99 | 119 to 121 ms | 109 to 110 ms |
+| `failover` | field cost a second | 7,945 to 8,137 | 9,096 to 9,275 |
+| | longest run of refusals at the blackout | 4.9 to 5.2 s | 6.3 to 6.5 s |
+| `tail` | field cost a second | 10,241 to 10,348 | 17,813 to 18,039 |
+| | kB a second | 119 to 120 | 191 to 193 |
+| | bad refusals | 11 to 14 | 0 to 3 |
+
+Most of the rise on `tail` came with [making up for faulty sensors](bug-44-refusals-beside-faults.md): before that change it cost 10,373.
+In an earlier set of three on 11 cores, bd47c2e was not valid on `tail` twice, once for a late reply and once for a class at 98.3%.
