@@ -28,4 +28,4 @@ With TLS and 200 ms, the three round trips of a new connection leave no time at 
 **A case replaced.** `late-behind-a-proxy` also asked that a plain caller who tells nothing be on time. The server gets the same bytes at the same times as from a caller beside the proxy.
 For that one it must wait for a sensor whose round trip fits the deadline with 50 ms to spare, so no product can serve both. The case keeps the plain caller who gives `spent_ms`, and now allows the client no lost reply, where it allowed one.
 
-The case has its plain caller back. Without it, it held on a quiet machine and failed on a busy one, and no longer showed what is still open.
+The case has its plain caller back, and is marked as showing its bug only now and then. Both forms failed earlier on a busy machine, and held three times on a quiet one after the planner's last fixes. We have not traced why. A server still cannot see a hidden round trip.
