@@ -199,6 +199,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
+- [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)

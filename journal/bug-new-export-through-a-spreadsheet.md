@@ -28,7 +28,16 @@ so backups keep it. In other files the apostrophe stays if the stored cell has i
 
 **Cost.** Programs meet the apostrophe on more cells. An edited export with such a cell is read twice.
 
-**Left.** Months of other languages, such as `gen` and `set`, begin too many ids. Gnumeric drops the apostrophe of `'t Zand`, but doubling it would change what old exports mean.
+**Left.** Months of other languages, such as `gen` and `set`, begin too many ids to guard. Telling the rewrite afterwards was tried with LibreOffice in eight languages:
+`gen-1` came back as `01/01/2001`, `maj-4` as `5/4/27` and `sann` as `TRUE`. Each is also what someone would type to edit that cell, and a changed id has no stored row to compare with.
+
+## `'t Zand` became `t Zand`
+
+**Cause.** Gnumeric takes the first apostrophe of any cell for its own mark. Doubling it in exports would change what old exports mean.
+
+**Fix.** A stamped row is refused if its id or other text is the stored one without its first apostrophe (`apostrophe.go`). `TestTextThatLostItsApostropheIsRefused` shows it.
+
+**Cost.** That edit needs `as_is`.
 
 ## An export was too large to apply
 

@@ -82,29 +82,51 @@ func (t *table) cutByLabels(rows rowReader, cells []string) int {
 	return 0
 }
 
-// inPlaceFrom reports whether two numbers side by side, the second in this column or a later one, are both what stored
-// sensors have there. A cut up to this column would have moved them.
+// numberPair is what one sensor has in a column and the one before it.
+type numberPair struct {
+	quantity      string
+	first, second float64
+}
+
+// inPlaceFrom reports whether two numbers side by side, the second in this column or a later one, are what one stored
+// sensor of the row's quantity has there. A cut up to this column would have moved them.
 func (t *table) inPlaceFrom(cells []string, column int) bool {
-	inPlace := func(i int) bool {
-		f := t.columns[i].field
-		if f == nil || f.text != nil || cells[i] == "" {
-			return false
+	quantity := t.quantityOf(cells)
+	for i := column; i < t.width(); i++ {
+		f, g := t.columns[i-1].field, t.columns[i].field
+		if f == nil || g == nil || f.text != nil || g.text != nil {
+			continue
 		}
-		if t.storedCells[f] == nil {
-			t.storedCells[f] = map[string]bool{}
+		first, err1 := strconv.ParseFloat(Tidy(cells[i-1]), 64)
+		second, err2 := strconv.ParseFloat(Tidy(cells[i]), 64)
+		if err1 != nil || err2 != nil {
+			continue
+		}
+		if t.storedPairs[i] == nil {
+			t.storedPairs[i] = map[numberPair]bool{}
 			for j := range t.stored.Sensors {
-				t.storedCells[f][f.format(&t.stored.Sensors[j])] = true
+				s := &t.stored.Sensors[j]
+				t.storedPairs[i][numberPair{s.Quantity, f.value(s), g.value(s)}] = true
 			}
 		}
-		v, err := strconv.ParseFloat(Tidy(cells[i]), 64)
-		return err == nil && t.storedCells[f][formatNumber(v)]
-	}
-	for i := column; i < t.width(); i++ {
-		if inPlace(i-1) && inPlace(i) {
+		if t.storedPairs[i][numberPair{quantity, first, second}] {
 			return true
 		}
 	}
 	return false
+}
+
+// quantityOf falls back on the stored sensor, since a patch may lack the column.
+func (t *table) quantityOf(cells []string) string {
+	for i := range t.width() {
+		if t.nameOf(i) == fieldQuantity {
+			return textOf(cells[i])
+		}
+	}
+	if sensor := t.storedSensor(textOf(cells[t.idColumn()])); sensor >= 0 {
+		return t.stored.Sensors[sensor].Quantity
+	}
+	return ""
 }
 
 // likeness counts a row's labels whose value some stored sensor has, its other labels,

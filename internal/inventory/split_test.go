@@ -39,6 +39,17 @@ func TestShiftedRowIsToldByTheStoredLabels(t *testing.T) {
 	}
 }
 
+func TestNumbersOfOtherSensorsDoNotVouchForACutOne(t *testing.T) {
+	const header = "id,quantity,min,max,period_ms,feeder,note\na,load,0,900,,17,spare\n"
+	for _, others := range []string{"b,closed,0,1,500,17,\n", "b,load,0,1,,17,\nc,load,0,900,500,17,\n"} {
+		stored := mustRead(t, header+others)
+		_, err := stored.ReadNext(strings.NewReader(stamped(t, stored) + "new,,load,,0,1,500,,,,,,,,17,"))
+		if err == nil || !strings.Contains(err.Error(), `"1,500" may be one cell`) {
+			t.Errorf("beside %q: got %v", others, err)
+		}
+	}
+}
+
 func TestNumbersInTheirPlacesShowThatARowIsNotShifted(t *testing.T) {
 	stored := mustRead(t, "id,quantity,unit,min,max,from_bus,to_bus\nl1,load,kW,0,100,A,B\nl2,load,kW,0,100,B,C\n")
 	for row, sound := range map[string]bool{

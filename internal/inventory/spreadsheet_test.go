@@ -44,6 +44,23 @@ func TestNumberThatLostItsPointIsRefused(t *testing.T) {
 	check(strings.Replace(export, "1234.5670", "1235", 1), false)
 }
 
+func TestTextThatLostItsApostropheIsRefused(t *testing.T) {
+	v := mustRead(t, "id,station,quantity,min,max,place,code\n's-Heer,'t Veld,load,0,100,'t Zand,''007\n008,009,load,0,100,true,010\n")
+	export := stamped(t, v)
+	for cell, refused := range map[string]bool{"'s-Heer": true, "'t Veld": true, "'t Zand": true, "''007": true, "'008": false, "'009": false, "'true": false, "'010": false} {
+		file := strings.Replace(export, cell, cell[1:], 1)
+		if file == export {
+			t.Fatalf("%s is not in %s", cell, export)
+		}
+		if _, err := v.ReadNext(strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "without its apostrophe") {
+			t.Errorf("%s: got %v", cell, err)
+		}
+		if _, err := v.ReadNext(strings.NewReader(strings.ReplaceAll(file, ",\n", ","+asIsMark+"\n"))); err != nil {
+			t.Errorf("%s, vouched for: got %v", cell, err)
+		}
+	}
+}
+
 func withText(text string) *Inventory {
 	s := defaults
 	s.ID, s.Station, s.Quantity, s.Unit, s.OutOfService = text, text, text, text, text

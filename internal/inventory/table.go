@@ -28,8 +28,8 @@ type table struct {
 	unguarded bool
 	// numbersOnly has, for some of the stored labels, whether all its values are numbers.
 	numbersOnly map[*Column]bool
-	// storedCells has, for some of the fields, each cell that a stored sensor has there.
-	storedCells map[*field]map[string]bool
+	// storedPairs has, for some of the columns, the pairs of numbers that stored sensors have there.
+	storedPairs map[int]map[numberPair]bool
 
 	sensor Sensor
 	cells  []string
@@ -38,7 +38,7 @@ type table struct {
 func openTable(r io.Reader, required ...*field) (*table, error) {
 	in := Text(r)
 	h, err := findHeader(in, required)
-	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*Column]bool{}, storedCells: map[*field]map[string]bool{}}, err
+	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*Column]bool{}, storedPairs: map[int]map[numberPair]bool{}}, err
 }
 
 // scan gives each row to take, which must not keep its arguments.
@@ -62,11 +62,11 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 		if line += t.line; err != nil {
 			return atLine(line, err)
 		}
-		split, vouched := t.checkSplit(rows, cells), t.isVouchedFor(cells)
+		split, apostrophe, vouched := t.checkSplit(rows, cells), t.checkApostrophes(cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
 		if err == nil && !blank && !vouched {
-			err = t.checkPoints()
+			err = cmp.Or(apostrophe, t.checkPoints())
 		}
 		if err == nil && !blank {
 			err = take(line, &t.sensor, t.cells)
