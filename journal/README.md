@@ -112,6 +112,7 @@ Three changes outdated many entries, which are marked:
 - [A million sensors](a-million-sensors.md). Replaced: **leader**.
 - [The first whole version](first-whole-version.md). Replaced: **leader**, **link**, **policy**.
 - [Past runs, with one answering leader](past-runs.md). Replaced: **leader**, **link**, **policy**.
+- [Figures from before the mending](figures-before-the-mending.md)
 
 ## Bugs
 

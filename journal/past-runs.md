@@ -2,7 +2,7 @@
 
 These were the manual's figures until every server began to answer. They describe a design that has gone: one leader that held all
 the evidence, the MessagePack field link and the earlier policy. "The present code" below is `499371a` or `febeb30`, shortly before the fifth release.
-[The manual](../docs/performance.md) has today's figures.
+[Those of bd47c2e](figures-before-the-mending.md) came next, and [the manual](../docs/performance.md) has today's.
 
 The README of that time also gave these limits. Losing the leader refused queries for up to 0.4 s on one machine, 0.7 s across machines, 1.1 s with
 1,000,000 sensors, and 0.8 to 2 s with thousands of field processes. With that many processes, the first large questions after a start were refused for 4 to 6 s.
