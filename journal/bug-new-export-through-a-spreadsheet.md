@@ -35,9 +35,11 @@ so backups keep it. In other files the apostrophe stays if the stored cell has i
 
 **Cause.** Gnumeric takes the first apostrophe of any cell for its own mark. Doubling it in exports would change what old exports mean.
 
-**Fix.** A stamped row is refused if its id or other text is the stored one without its first apostrophe (`apostrophe.go`). `TestTextThatLostItsApostropheIsRefused` shows it.
+**Fix.** A stamped row is refused if its id or other text is the stored one without its first apostrophe (`rewritten.go`). `TestTextThatLostItsApostropheIsRefused` shows it.
+Trying other saved forms of an export then showed a like fault: a data frame writes the feeder `17` as `17.0`, which relabelled every sensor.
+`TestWholeNumberThatGainedAPointIsRefusedInText` shows that it is refused too.
 
-**Cost.** That edit needs `as_is`.
+**Cost.** Those edits need `as_is`.
 
 ## An export was too large to apply
 

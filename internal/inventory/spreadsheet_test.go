@@ -61,6 +61,17 @@ func TestTextThatLostItsApostropheIsRefused(t *testing.T) {
 	}
 }
 
+func TestWholeNumberThatGainedAPointIsRefusedInText(t *testing.T) {
+	v := mustRead(t, "id,station,quantity,min,max,feeder\n41,9,load,0,100,17\n")
+	export := stamped(t, v)
+	for cell, refused := range map[string]bool{"\n41": true, ",9": true, ",17": true, ",100": false} {
+		file := strings.Replace(export, cell+",", cell+".0,", 1)
+		if _, err := v.ReadNext(strings.NewReader(file)); file == export || (err != nil) != refused || refused && !strings.Contains(err.Error(), "with .0 added") {
+			t.Errorf("%s: got %v", cell, err)
+		}
+	}
+}
+
 func withText(text string) *Inventory {
 	s := defaults
 	s.ID, s.Station, s.Quantity, s.Unit, s.OutOfService = text, text, text, text, text

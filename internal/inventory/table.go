@@ -62,11 +62,11 @@ func (t *table) scan(take func(line int, s *Sensor, labels []string) error) erro
 		if line += t.line; err != nil {
 			return atLine(line, err)
 		}
-		split, apostrophe, vouched := t.checkSplit(rows, cells), t.checkApostrophes(cells), t.isVouchedFor(cells)
+		split, rewritten, vouched := t.checkSplit(rows, cells), t.checkRewrites(cells), t.isVouchedFor(cells)
 		blank, err := t.parseRow(line, cells)
 		err = cmp.Or(err, split)
 		if err == nil && !blank && !vouched {
-			err = cmp.Or(apostrophe, t.checkPoints())
+			err = cmp.Or(rewritten, t.checkPoints())
 		}
 		if err == nil && !blank {
 			err = take(line, &t.sensor, t.cells)
