@@ -209,6 +209,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
+- [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)

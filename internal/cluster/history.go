@@ -75,11 +75,12 @@ func (h *history) supersede(clusters []string) {
 const Unnamed = "unnamed"
 
 // isNamed reports whether a backup or a history that has these names may speak of this disk's cluster.
-// One that may be Unnamed is older than its history, and has not itself taken the place of such a cluster.
 func (a *summary) isNamed(names ...string) bool {
-	return slices.Contains(names, a.Cluster) ||
-		slices.Contains(names, Unnamed) && a.History.Since > 0 && !slices.Contains(a.History.Supersedes, Unnamed)
+	return slices.Contains(names, a.Cluster) || slices.Contains(names, Unnamed) && a.History.mayBeUnnamed()
 }
+
+// mayBeUnnamed holds for a cluster that is older than its history, and has not itself taken the place of such a cluster.
+func (h *history) mayBeUnnamed() bool { return h.Since > 0 && !slices.Contains(h.Supersedes, Unnamed) }
 
 // last is zero if there has been no change.
 func (h *history) last() position {

@@ -21,6 +21,8 @@ type Status struct {
 	Cluster string `json:"cluster"`
 	// Supersedes names the clusters whose backups were restored into this one.
 	Supersedes []string `json:"-"`
+	// MayBeUnnamed says that a backup which names no cluster may be this one's.
+	MayBeUnnamed bool `json:"-"`
 	// Conflict, unless empty, tells an operator of disks that only they can choose between.
 	Conflict string `json:"-"`
 	// DiskFault, unless empty, is why this server's log cannot be written.
@@ -63,11 +65,13 @@ func (m *Member) Ready() bool { return m.announced != 0 }
 func (m *Member) Status() Status {
 	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase()}
 	status.Cluster, status.Conflict = m.stored.identity(), m.conflict()
+	var h *history
 	if s := m.seat; s != nil && s.applied > 0 {
-		status.Supersedes = slices.Clone(s.history.Supersedes)
+		h = &s.history
 	} else {
-		status.Supersedes = m.ownSummary().History.Supersedes
+		h = &m.ownSummary().History
 	}
+	status.Supersedes, status.MayBeUnnamed = slices.Clone(h.Supersedes), h.mayBeUnnamed()
 	if s := m.seat; s != nil {
 		status.Epoch, status.Generation, status.Applied = s.term, s.generation, s.applied
 		status.Commit = s.node.BasicStatus().GetCommit()

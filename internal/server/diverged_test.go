@@ -113,6 +113,11 @@ func TestLostDiskThatTurnsUpEndsARevivedToken(t *testing.T) {
 	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
 	s.do(1, "GET /v1/backup", "", &backup)
 	s.do(1, "DELETE /v1/tokens/contractor", "", nil)
+	s.expectLostDiskToEndTheTokensOf(backup)
+}
+
+func (s *site) expectLostDiskToEndTheTokensOf(backup string) {
+	t := s.t
 	s.stopAll()
 	turnUp := s.copyDisk(3)
 	for _, c := range s.configs {
@@ -127,6 +132,15 @@ func TestLostDiskThatTurnsUpEndsARevivedToken(t *testing.T) {
 		var list httpapi.TokenList
 		return s.callServer(s.admin, 1, "GET /v1/tokens", "", &list) == nil && len(list.Tokens) == 0
 	})
+}
+
+func TestUpgradedDiskThatTurnsUpEndsATokenThatAnOldBackupRevived(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, true)
+	s.putFormat1Disks()
+	s.startAndAwait(1, 2, 3)
+	s.do(1, "DELETE /v1/tokens/scada", "", nil)
+	s.expectLostDiskToEndTheTokensOf(string(format1("backup.json")))
 }
 
 func TestTokenRevokedInARehearsalStaysGoodAtTheSite(t *testing.T) {

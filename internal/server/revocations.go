@@ -21,9 +21,7 @@ func (s *server) tellRevocations(ctx context.Context, g security) {
 	if g.identity == nil {
 		return
 	}
-	message := func(words ...string) []byte {
-		return []byte(s.cluster.Status().Cluster + ":" + strings.Join(words, " "))
-	}
+	message := func(sender string, words ...string) []byte { return []byte(sender + ":" + strings.Join(words, " ")) }
 	stream := s.mesh.Stream("revocations", func(_ int, msg []byte) {
 		sender, words, _ := strings.Cut(string(msg), ":")
 		g.revoke(binding(s.cluster.Status(), sender, strings.Fields(words)))
@@ -32,12 +30,12 @@ func (s *server) tellRevocations(ctx context.Context, g security) {
 	held := s.mesh.Stream("revocations-held", func(from int, msg []byte) {
 		sender, digest, _ := strings.Cut(string(msg), ":")
 		if all := g.identity.Revocations(); sender == s.cluster.Status().Cluster && len(all) > 0 && digest != digestOf(all) {
-			stream.Send(from, message(all...))
+			stream.Send(from, message(sender, all...))
 		}
 	})
 	for clock.Sleep(ctx, tellRevocationsEvery) {
 		status, fingerprints := s.cluster.Status(), g.identity.Revocations()
-		digest := message(digestOf(fingerprints))
+		digest := message(status.Cluster, digestOf(fingerprints))
 		if status.Ready { // Its leader is not revoked, and sends the others what is in the log.
 			fingerprints = s.registry.State().NotYetRevoked(fingerprints)
 		}
@@ -46,7 +44,10 @@ func (s *server) tellRevocations(ctx context.Context, g security) {
 				continue
 			}
 			if held.Send(member.Server, digest); len(fingerprints) > 0 {
-				stream.Send(member.Server, message(fingerprints...))
+				stream.Send(member.Server, message(status.Cluster, fingerprints...))
+				if status.MayBeUnnamed { // A cluster that was restored from an old backup knows this one by no other name.
+					stream.Send(member.Server, message(cluster.Unnamed, fingerprints...))
+				}
 			}
 		}
 	}

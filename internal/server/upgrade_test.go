@@ -33,14 +33,18 @@ func (s *site) expectFormat1Content(n int, query string) {
 	}
 }
 
-func TestClusterOfFormat1DisksUpgrades(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 3, false)
+func (s *site) putFormat1Disks() {
 	s.stopAll()
 	for n, c := range s.configs {
 		disk := testtool.MustGet(io.ReadAll(testtool.MustGet(gzip.NewReader(bytes.NewReader(format1(fmt.Sprint("server-", n, ".db.gz")))))))
-		testtool.Must(t, os.WriteFile(filepath.Join(c.raftDir(), "log.db"), disk, 0o600))
+		testtool.Must(s.t, os.WriteFile(filepath.Join(c.raftDir(), "log.db"), disk, 0o600))
 	}
+}
+
+func TestClusterOfFormat1DisksUpgrades(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, false)
+	s.putFormat1Disks()
 	s.start(1)
 	s.awaitAlive(1)
 	s.expectFormat1Content(1, "?allow_stale=true")
