@@ -216,6 +216,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
 - [Found by the last checks, and still open](bug-new-open-after-the-last-checks.md)
+- [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)

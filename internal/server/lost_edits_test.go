@@ -2,6 +2,8 @@ package server
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -205,6 +207,28 @@ func TestRestoreThatChangesNoRowStillStandsForItsEdits(t *testing.T) {
 		t.Errorf("got %v, and\n%s", err, s.export())
 	}
 	operator{s, s.admin}.applies(withMax(before, "c", 20))
+}
+
+func TestOwnFileUndoesNoEditFromBeforeARecovery(t *testing.T) {
+	s, own := newSite(t, 1, false), withMax(sensorsCSV, "a", 20)
+	operator{s, s.admin}.applies(own)
+	s.do(1, "PATCH /v1/inventory", "id,max\nb,30\n", nil)
+	for range 2 {
+		var backup string
+		s.do(1, "GET /v1/backup", "", &backup)
+		s.stopAll()
+		testtool.Must(t, os.RemoveAll(filepath.Join(s.configs[1].Data, "raft")))
+		s.start(1)
+		s.awaitAlive(1)
+		testtool.Eventually(t, "the server leads", func() bool { return s.status(1).Phase == "leader" })
+		s.do(1, "PUT /v1/backup", backup, nil)
+		s.stopAll()
+		s.startAndAwait(1)
+		operator{s, s.admin}.isRefused(own, `max of sensor "b"`)
+	}
+	// The next draft changes its author's own cell again, as it could have before the loss.
+	operator{s, s.admin}.applies(withMax(withMax(own, "a", 40), "b", 30))
+	operator{s, s.admin}.applies(withMax(own, "b", 50))
 }
 
 func TestRestoreUndoesNoEditUnasked(t *testing.T) {

@@ -69,7 +69,7 @@ func (h *Handler) restore(ctx context.Context, call *Call) (any, error) {
 			return nil, err
 		}
 		if !slices.Contains(saved.Clusters, h.Cluster.Status().Cluster) {
-			change.Edit = state.NewForeignRestore(call.Caller, r.Changes.Cells())
+			change.Edit, change.Restore.Edits = state.NewForeignRestore(call.Caller, r.Changes.Cells()), saved.Edits
 		} else if r.Changes.Empty() {
 			change.Edit = nil
 		}

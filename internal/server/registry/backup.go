@@ -15,13 +15,13 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// backupFormat 1 has no checksum and no revocations, and 2 names no cluster.
-const backupFormat = 3
+// backupFormat 1 has no checksum and no revocations, 2 names no cluster, and 3 has no edits.
+const backupFormat = 4
 
 const (
 	// MaxText is how far patches may grow an inventory's TextBytes.
 	MaxText = 256 << 20
-	// MaxBackup is the largest that is restored. JSON may take six bytes for each of MaxText, and numbers and tokens less than one more.
+	// MaxBackup is the largest that is restored. JSON may take six bytes for each of MaxText, and numbers, tokens and edits less than one more.
 	MaxBackup = 7 * MaxText
 )
 
@@ -44,6 +44,7 @@ type Backup struct {
 	Tokens    []Token        `json:"tokens"`
 	Revoked   []string       `json:"revoked,omitempty"`
 	Questions []api.Standing `json:"questions,omitempty"`
+	Edits     History        `json:"edits,omitempty"`
 	// Inventory is CSV, with the out-of-service marks.
 	Inventory string `json:"inventory"`
 }
@@ -58,6 +59,7 @@ func (s *State) Backup(clusters []string) ([]byte, error) {
 		return nil, err
 	}
 	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
+	b.Edits = s.editsToSave()
 	var size int
 	if b.Checksum, size, err = b.sum(); err != nil {
 		return nil, err

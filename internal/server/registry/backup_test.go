@@ -30,6 +30,12 @@ func TestDamagedBackupIsRefusedOrReadsTheSame(t *testing.T) {
 	}
 }
 
+func TestBackupWithNoEditsStillMatchesItsChecksum(t *testing.T) {
+	if _, err := ReadBackup(testtool.MustGet(os.ReadFile("testdata/backup-3.json"))); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRevocationsOnlyGrowAndSurviveASnapshot(t *testing.T) {
 	fail := func(err error) { t.Fatal(err) }
 	r, copied := open(t, fail), open(t, fail)

@@ -17,19 +17,20 @@ const (
 )
 
 // Edit records one change of the inventory, so that a file made without it cannot undo it.
+// A backup keeps only what a file with no stamp is checked against.
 type Edit struct {
 	// Version is the inventory's, after the edit. By names a token.
-	Version uint64
-	By      string
+	Version uint64 `json:"version"`
+	By      string `json:"by"`
 	// OwnFile says that it was made by applying a file that is not an export.
-	OwnFile bool
+	OwnFile bool `json:"own_file,omitempty"`
 	// Before is the inventory that it was made to.
-	Before inventory.Digest
+	Before inventory.Digest `json:"-"`
 	// Cells is what it changed, unless that was too much to list. It then counts as Everything.
-	Cells      []inventory.Edit
-	Everything bool
-	// Foreign says that it restored another cluster's backup, and so brought in edits that are not listed.
-	Foreign bool
+	Cells      []inventory.Edit `json:"cells,omitempty"`
+	Everything bool             `json:"everything,omitempty"`
+	// Foreign says that it restored another cluster's backup, and so brought in edits that are not listed here.
+	Foreign bool `json:"-"`
 }
 
 // History is the edits since the first inventory, oldest first and with no gap. It is immutable.
@@ -62,10 +63,10 @@ func countNames(cells []inventory.Edit) int {
 	return names
 }
 
-// with adds an edit. The oldest are folded into one that nobody has seen and that changed everything,
+// with adds edits. The oldest are folded into one that nobody has seen and that changed everything,
 // so forgetting can refuse a file but never lets one through.
-func (h History) with(edit Edit) History {
-	h = append(slices.Clip(h), edit)
+func (h History) with(edits ...Edit) History {
+	h = append(slices.Clip(h), edits...)
 	names := 0
 	for i, kept := range slices.Backward(h) {
 		if names += max(1, countNames(kept.Cells)); names > maxNames {
@@ -103,12 +104,26 @@ func (s *State) Unseen(from inventory.Stamp, cluster, by string) (History, error
 	if from != (inventory.Stamp{}) {
 		return s.sinceExport(from, cluster)
 	}
-	for i, edit := range slices.Backward(s.History) {
+	unseen := s.History.sinceFileOf(by)
+	if slices.ContainsFunc(unseen, func(e Edit) bool { return e.Foreign }) {
+		return slices.Concat(s.Inherited.sinceFileOf(by), unseen), nil
+	}
+	return unseen, nil
+}
+
+func (h History) sinceFileOf(by string) History {
+	for i, edit := range slices.Backward(h) {
 		if edit.OwnFile && edit.By == by {
-			return s.History[i+1:], nil
+			return h[i+1:]
 		}
 	}
-	return s.History, nil
+	return h
+}
+
+// editsToSave leaves out a restore that changed no cell, so that a restored cluster gives back the edits that it was given.
+func (s *State) editsToSave() History {
+	idle := func(e Edit) bool { return e.Foreign && len(e.Cells) == 0 && !e.Everything }
+	return s.Inherited.with(slices.DeleteFunc(slices.Clone(s.History), idle)...)
 }
 
 // sinceExport cannot go by content alone, since an edit may put things back as they were.

@@ -28,7 +28,9 @@ type State struct {
 	LastChange uint64
 	Inventory  *inventory.Inventory
 	History    History
-	Tokens     []Token
+	// Inherited is the history in the last backup of another cluster that was restored and had any.
+	Inherited History
+	Tokens    []Token
 	// NoneRevoked says that this cluster has never revoked a token. It is false if that is not known.
 	NoneRevoked bool
 	// Revoked holds the fingerprints of revoked certificates and tokens, sorted. It only grows.
@@ -75,8 +77,11 @@ type Change struct {
 	Restore        *Restore
 }
 
-// Restore says that a change comes from a backup, which names these clusters.
-type Restore struct{ Clusters []string }
+// Restore says that a change comes from a backup, which names these clusters. Edits is its history, if it is another cluster's.
+type Restore struct {
+	Clusters []string
+	Edits    History
+}
 
 // Removal says when a server was to leave the cluster, with its record of replies, in Unix milliseconds.
 type Removal struct {
@@ -94,7 +99,7 @@ type snapshot struct {
 	Revision, InventoryVersion, LastChange uint64
 	Inventory                              []byte
 	Tokens                                 []Token
-	History                                History
+	History, Inherited                     History
 	NoneRevoked                            bool
 	Revoked                                []string
 	Questions                              []api.Standing
@@ -172,7 +177,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -238,6 +243,9 @@ func (s *State) after(data []byte) (State, error) {
 	if err == nil && next.Inventory != s.Inventory {
 		next.Inventory = next.Inventory.Following(s.Inventory)
 	}
+	if c.Restore != nil && len(c.Restore.Edits) > 0 {
+		next.Inherited = History{}.with(c.Restore.Edits...)
+	}
 	if c.Edit != nil {
 		c.Edit.Version = next.InventoryVersion
 		next.History = s.History.with(*c.Edit)
@@ -266,7 +274,7 @@ func restore(data []byte) (State, error) {
 	}
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
-		Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals,
+		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 	}, err
