@@ -20,6 +20,17 @@ The second check of the record found the first, and new seeds of the simulation 
 - **A copy between servers.** It left out when the station last spoke. The new server counted its on-demand sensors later than the others did, and went on widening
   them by their rates after they should have stood at their limits. `TestCopyOfASilentStationDoesNotRestartItsSilence`.
 
+## And two more
+
+The third check of the record found the first, and suspected the second.
+
+- **An edit.** A new inventory took every station that it could not copy to have been silent only since then, even one that it had not touched.
+  It also forgot which of that station's sensors were silent. Both are now carried over, a sensor's as long as its source is the same.
+  `TestEditBringsBackNothingThatIsSilent`.
+- **A link that was held up.** A station tells once for how long a sensor has been silent, and the servers counted back from when that arrived.
+  A meter that died during a hold of 9 s was missing from the count in 15 of the next 24 replies. They now count back from when the frame left.
+  `TestNewsOfASilenceThatWasHeldUpDoesNotRestartIt`.
+
 ## What cannot be told
 
 When all servers restart and a station is not heard, nothing is left that knows for how long it has been away. It is overdue from their start.

@@ -12,8 +12,8 @@ import (
 
 // apply takes the next frame of a station, which must fit. It calls alarm for each sensor that has newly
 // broken what the inventory declares, and returns the cost of the cheapest sensor that the vouch extended, or zero for none.
-func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm func(sensor int32, text string)) (vouchCost float64) {
-	state, first := &s.Stations[station], s.Inventory.Stations[station].First
+func (s *Store) apply(left Moment, station int32, f *wire.Frame, alarm func(sensor int32, text string)) (vouchCost float64) {
+	state, first, arrived := &s.Stations[station], s.Inventory.Stations[station].First, left.Latest
 	if f.Snapshot {
 		s.upset(station)
 		s.forgetPromises(station)
@@ -77,6 +77,9 @@ func (s *Store) apply(arrived clock.Time, station int32, f *wire.Frame, alarm fu
 			stretch(first+int32(health.Sensor), limits, *v, current)
 		}
 		toldSilent := health.SilentFor > 0
+		if toldSilent {
+			health.SilentFor += state.timeOnTheWay(f.Sampling, left)
+		}
 		if health.Lag > 0 {
 			s.Sensors[first+int32(health.Sensor)].Heard = true
 		} else {

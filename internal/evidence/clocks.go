@@ -69,6 +69,15 @@ func (c *stationClock) firstRead(reading, ran clock.Time) clock.Time {
 	return first
 }
 
+// timeOnTheWay is about how long a frame took that left at a reading. A link that is held up makes that any time.
+func (c *stationClock) timeOnTheWay(reading clock.Time, left Moment) time.Duration {
+	at := left.Earliest
+	if c.sampling.Known() {
+		_, at = c.sampling.Ours(reading)
+	}
+	return max(0, left.Latest.Sub(at))
+}
+
 // keepCeiling notes the upper bound that held until a frame.
 func (c *stationClock) keepCeiling(next ceiling) {
 	kept := c.ceilings[:0]

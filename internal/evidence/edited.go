@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -63,5 +64,30 @@ func (s *Store) takeBack(station int32, r *received) {
 				}
 			}
 		}
+	}
+}
+
+// inheritSilence is for a station whose evidence was not copied. An edit brings back neither it nor any of its devices.
+func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
+	if old.station >= 0 {
+		s.Stations[old.station].OwedSince = since
+	}
+	var sampleGroups []int32
+	for _, sampleGroup := range last.SampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
+		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
+			was, row := &last.Sensors[i], &last.Inventory.Sensors[i]
+			if was.SilentSince == clock.Never {
+				continue
+			}
+			if index, found := s.Inventory.Find(row.ID); found && s.Inventory.Sensors[index].Source == row.Source {
+				sensor := &s.Sensors[index]
+				sensor.SilentSince, sensor.silenceInherited = was.SilentSince, true
+				sampleGroups = append(sampleGroups, sensor.SampleGroup)
+			}
+		}
+	}
+	slices.Sort(sampleGroups)
+	for _, b := range slices.Compact(sampleGroups) {
+		s.summarize(&s.SampleGroups[b])
 	}
 }

@@ -16,9 +16,13 @@ const stationsPerCopier = 256
 // so it only copies memory, and on every core.
 func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	var synced []int32
-	for i := range last.Stations {
+	silentSince := slices.Repeat([]clock.Time{now}, len(last.Stations))
+	for i := range int32(len(last.Stations)) {
 		if last.Stations[i].Synced {
-			synced = append(synced, int32(i))
+			synced = append(synced, i)
+		}
+		if at, since := last.SilentAt(i); now >= at {
+			silentSince[i] = min(now, since)
 		}
 	}
 	s.bind(now, last.Field)
@@ -32,6 +36,11 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 		})
 	}
 	copying.Wait()
+	for i := range last.Stations {
+		if old := &last.Stations[i]; !old.Synced {
+			s.inheritSilence(last, old, silentSince[i])
+		}
+	}
 	s.inheritExcursions(last)
 	s.Remark(s.Inventory)
 	return sampleGroups

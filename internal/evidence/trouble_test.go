@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -69,6 +70,21 @@ func TestReplyToAProbeEndsAnInheritedSilence(t *testing.T) {
 		b.hear(12, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: uint32(seq + 1), Sample: 12, Values: []float64{reading}}}})
 		if b.Trouble(midway(12)).Sensors[rated].Unreachable != math.IsNaN(reading) {
 			t.Errorf("after %v: %+v", reading, b.Trouble(midway(12)).Sensors)
+		}
+	}
+}
+
+func TestNewsOfASilenceThatWasHeldUpDoesNotRestartIt(t *testing.T) {
+	for _, related := range []bool{true, false} {
+		b, sealed := newBench(t), Moment{midway(10), midway(10), -clock.Never}
+		if !related {
+			b.ClockLost(AnyLoss)
+			sealed.TrustedFrom = midway(5)
+		}
+		frame := wire.Frame{Station: "s", Incarnation: 1, Seq: 2, Sampling: midway(3), Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: time.Second}}}
+		b.Take(midway(10), 1, sealed, &Batch{Arrivals: []Arrival{{Process: 1, Move: 1, EchoAge: 8 * time.Second, Held: time.Second, Frames: []wire.Frame{frame}}}}, b)
+		if since := b.Sensors[rated].SilentSince; since.Sub(midway(2)).Abs() > Slack {
+			t.Errorf("with the clocks related (%v), it is silent since %v", related, time.Duration(since))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 // A new sample just then may still be refused, since its probe must wait for the station's snapshot.
@@ -38,6 +39,35 @@ func TestEditOfOneSensorRefusesNothingAboutItsNeighbour(t *testing.T) {
 		}
 		if len(refused) > 0 {
 			t.Errorf("%s: %d were refused, at %v", name, len(refused), refused)
+		}
+	}
+}
+
+func TestEditBringsBackNothingThatIsSilent(t *testing.T) {
+	for name, fault := range map[string]workload.Fault{
+		"process": {Kind: KillField},
+		"station": {Kind: workload.Cut, Stations: []string{"s"}},
+		"sensors": {Kind: workload.Cut, Sensors: []string{"a", "b"}},
+	} {
+		s := newScene(t, meter{id: "a", station: "s", reads: steady(10)}, meter{id: "b", station: "s", reads: steady(20)})
+		s.Weather.Reach = 20 * time.Millisecond
+		s.strike(30, fault)
+		s.askThroughout(12, exactSum)
+		for range 3 {
+			s.edit(func(row *inventory.Sensor) {
+				if row.ID == "b" {
+					row.Limits.Hi++
+				}
+			})
+			for end := s.Now() + 2*time.Second; s.Now() < end; s.wait(0.01) {
+				if reply := s.ask("sum(load)", 1000); reply.Unreachable != 2 {
+					t.Fatalf("%s: at %v, %d are unreachable", name, s.Now(), reply.Unreachable)
+				}
+			}
+		}
+		s.RunUntil(35 * time.Second)
+		if reply := s.request(exactSum); reply.Status != api.Answer || reply.Unreachable != 0 {
+			t.Errorf("%s: once it is back, %+v", name, reply)
 		}
 	}
 }
