@@ -136,14 +136,17 @@ func (b *bench) vouchEvery(stride int64) {
 	}
 }
 
-func (b *bench) hear(i int32, f wire.Frame) {
+func (b *bench) hear(i int32, f wire.Frame) { b.hearLate(i, f, 0) }
+
+// hearLate takes a frame that was held up on its way, and so tells little of its station's clock.
+func (b *bench) hearLate(i int32, f wire.Frame, late time.Duration) {
 	if b.meters[i].absent {
 		return
 	}
 	b.meters[i].frames++
 	station := &b.store.Stations[i]
-	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = station.Name, 1, b.meters[i].frames, station.WantedDigest, b.now.Add(-doubt/2)
-	batch := evidence.Batch{Arrivals: []evidence.Arrival{{Process: 1, Move: 1, EchoAge: doubt, Frames: []wire.Frame{f}}}}
+	f.Station, f.Incarnation, f.Seq, f.Digest, f.Sampling = station.Name, 1, b.meters[i].frames, station.WantedDigest, b.now.Add(-doubt/2-late)
+	batch := evidence.Batch{Arrivals: []evidence.Arrival{{Process: 1, Move: 1, EchoAge: doubt + late, Frames: []wire.Frame{f}}}}
 	b.store.Take(b.now, 1, evidence.Moment{Earliest: b.now, Latest: b.now, TrustedFrom: -clock.Never}, &batch, b)
 }
 

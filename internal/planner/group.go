@@ -21,8 +21,8 @@ type group struct {
 	rested, total tally
 	// decimals is nil unless some waiter needs the sum without rounding.
 	decimals *query.DecimalSum
-	// retalliedFor is the instant for which tryAgain last tallied it.
-	retalliedFor clock.Time
+	// retalliedAt is when tryAgain last tallied it.
+	retalliedAt clock.Time
 
 	// planned is how far the last plan left the expected width from its target, when it could do no more. Otherwise it is zero.
 	planned float64

@@ -73,7 +73,7 @@ func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	r.nextReread = instant.At.Add(firstReread)
 	for i, layout := range l.layouts {
 		g := &r.groups[i]
-		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedFor: clock.Never}
+		*g = group{layout: layout, index: i, partLists: p.spares.take(layout), holdUntil: r.instant.At, retalliedAt: clock.Never}
 		// An earlier round's tally may rest on evidence that a list would no longer show, or that is below the floor.
 		if layout.used = now; !l.detailed && !l.floored {
 			g.memory = layout.memoryOf(now, l.question)
@@ -199,14 +199,14 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 }
 
 // tryAgain is the last resort of a round that is about to refuse. It reports whether it has tallied anything afresh,
-// which it does at most once for each reason and instant.
+// which it does at most once for each reason and moment. A reply with lists reads everything again, and what that shows must be acted on first.
 func (p *Planner) tryAgain(now clock.Time, r *round) (tallied bool) {
 	rereads := !r.rereads && p.worthRereading(now, r)
 	r.rereads = r.rereads || rereads
 	for i := range r.groups {
 		g := &r.groups[i]
-		if outdated := g.retalliedFor != r.instant.At && r.outdatesDecimals(g); outdated || rereads && g.onDemand {
-			g.memory, g.planned, g.retalliedFor, tallied = memory{}, 0, r.instant.At, true
+		if outdated := g.retalliedAt != now && (r.lane.detailed || r.outdatesDecimals(g)); outdated || rereads && g.onDemand {
+			g.memory, g.planned, g.retalliedAt, tallied = memory{}, 0, now, true
 			p.readAll(now, r, g)
 		}
 	}

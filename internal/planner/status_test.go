@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestInstantMovesOffABoundary(t *testing.T) {
@@ -22,6 +24,19 @@ func TestRoundOnABoundaryMovesBeforeItProbes(t *testing.T) {
 	// The hull of two readings would fit the accuracy, but only if the other sensor were probed too.
 	b := newBench(t, within(2.5).jumps(2, 58), within(2))
 	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer)
+}
+
+func TestExactSumMovesIfAnExactPartComesNearABoundaryMeanwhile(t *testing.T) {
+	for _, explain := range []bool{false, true} {
+		b, r := newBench(t, within(5).around(50.1).jumps(2, 70.3), within(5).around(20.7).away(100*ms)), request("sum(load)", 0, 3000)
+		r.Explain = explain
+		b.send(2005*ms, r)
+		b.runUntil(2080 * ms)
+		b.hearLate(0, wire.Frame{}, 30*ms)
+		if reply := b.await(); reply.Status != api.Answer || math.Abs(reply.Low-91) > 1e-10 {
+			t.Errorf("with explain %t, at %v got %s [%g, %g]", explain, time.Duration(b.now), reply.Status, reply.Low, reply.High)
+		}
+	}
 }
 
 func TestSensorSlowerThanTheDeadlineIsPlannedAroundAtOnce(t *testing.T) {
