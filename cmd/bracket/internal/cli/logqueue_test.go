@@ -15,6 +15,7 @@ func TestUnreadLogDropsMessagesAndSaysHowMany(t *testing.T) {
 		q := NewLogQueue(pipe)
 		for range sent {
 			fmt.Fprintf(q, "%1000s\n", "message")
+			synctest.Wait() // A writer that began late would take a full queue, and leave two notes.
 		}
 		go func() {
 			q.Close()
