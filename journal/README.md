@@ -206,6 +206,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
+- [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)

@@ -7,9 +7,11 @@ import (
 	"halden.example/bracket/api"
 )
 
+const maxEarlierChanges = 1000
+
 // Covers reports whether s is known to have every change that led to another state. It is false where that cannot be told.
 func (s *State) Covers(earlier *State) bool {
-	if s.Revision == earlier.Revision && s.LastChange == earlier.LastChange {
+	if s.Revision == earlier.Revision && s.LastChange == earlier.LastChange || slices.Contains(s.EarlierChanges, earlier.LastChange) {
 		return true
 	}
 	digest := earlier.Inventory.Digest()

@@ -33,6 +33,16 @@ func stateAfter(letters string) *State {
 	}))
 }
 
+func TestStateCoversOneThatItsLogHasPassedThrough(t *testing.T) {
+	for later, earlier := range map[string]string{"td": "t", "qu": "q", "tdt": "td", "quq": "qu"} {
+		log, joiner := open(t, nil), open(t, nil)
+		log.state.Store(stateAfter(later))
+		if joiner.Restore(log.Snapshot()); !joiner.State().Covers(stateAfter(earlier)) {
+			t.Errorf("%q does not cover %q", later, earlier)
+		}
+	}
+}
+
 func TestStateCoversOnlyWhatItIsKnownToHave(t *testing.T) {
 	for _, c := range []struct {
 		later, earlier string
@@ -41,8 +51,13 @@ func TestStateCoversOnlyWhatItIsKnownToHave(t *testing.T) {
 		{"", "", true}, {"tdq", "tdq", true}, {"mnt", "", true}, {"mn", "m", true}, {"qtrm", "qt", true}, {"tq", "t", true},
 		{"", "m", false}, {"nm", "m", false}, {"m", "t", false}, {"tm", "td", false}, {"m", "tr", false}, {"m", "q", false}, {"qm", "qu", false},
 	} {
-		if got := stateAfter(c.later).Covers(stateAfter(c.earlier)); got != c.want {
-			t.Errorf("%q covers %q: %v", c.later, c.earlier, got)
+		later := stateAfter(c.later)
+		byContent := *later // as after a snapshot of an earlier release
+		byContent.EarlierChanges = nil
+		for _, s := range []*State{later, &byContent} {
+			if got := s.Covers(stateAfter(c.earlier)); got != c.want {
+				t.Errorf("%q covers %q: %v", c.later, c.earlier, got)
+			}
 		}
 	}
 }

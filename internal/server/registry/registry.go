@@ -26,8 +26,10 @@ type State struct {
 	Revision, InventoryVersion uint64
 	// LastChange is the Change.ID that made this revision.
 	LastChange uint64
-	Inventory  *inventory.Inventory
-	History    History
+	// EarlierChanges has that of the latest revisions before it, as far as this server knows them.
+	EarlierChanges []uint64
+	Inventory      *inventory.Inventory
+	History        History
 	// Inherited is the history in the last backup of another cluster that was restored and had any.
 	Inherited History
 	Tokens    []Token
@@ -105,6 +107,7 @@ type snapshot struct {
 	Questions                              []api.Standing
 	Rosters                                inventory.Rosters
 	Removals                               []Removal
+	EarlierChanges                         []uint64
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -177,7 +180,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals})
+	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals, s.EarlierChanges})
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -214,6 +217,7 @@ func (s *State) after(data []byte) (State, error) {
 	}
 	next.Revision++
 	next.LastChange = c.ID
+	next.EarlierChanges = append(slices.Clip(s.EarlierChanges[max(0, len(s.EarlierChanges)+1-maxEarlierChanges):]), s.LastChange)
 	next.Questions = s.questionsAfter(&c)
 	if c.Removal != nil {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
@@ -274,7 +278,7 @@ func restore(data []byte) (State, error) {
 	}
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
-		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals,
+		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
 	}, err
