@@ -41,6 +41,7 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
+- [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).

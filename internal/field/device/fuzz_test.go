@@ -63,7 +63,7 @@ func FuzzRTUFrame(f *testing.F) {
 		if _, replies := subjectOf(a); !replies {
 			return
 		}
-		reply := rtuReply{request: request, cause: asdu.CauseInterrogatedStation, confirmed: true}
+		reply := rtuReply{request: request, cause: asdu.CauseInterrogatedStation, all: &underway{}, confirmed: true}
 		if reply.add(a); slices.ContainsFunc(reply.data, func(a *asdu.ASDU) bool { return a.Cause != reply.cause || !isData(a) }) {
 			t.Errorf("%v was taken for interrogated data", a)
 		}

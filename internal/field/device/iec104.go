@@ -47,7 +47,7 @@ func newOutstation(n *Network, o source.Outstation) *outstation {
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n.options), subjects: newParts[subject](interrogationWaits * n.options.Wait),
 		doubts: rtuDoubts{
-			shared: map[subject]bool{}, open: map[subject]int{},
+			shared: map[subject]bool{}, underway: map[subject]*underway{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
 			awaited: map[uint8]asdu.CommonAddr{}, trusted: map[asdu.CommonAddr]int{},
@@ -109,8 +109,8 @@ func (o *outstation) connect(ctx context.Context) error {
 		_ = c.Close()
 		return err
 	}
-	o.client, o.frames, o.open, o.answeredAt, o.doubts.line = c, frames, open, time.Now(), repeatsWithin
-	clear(o.doubts.open)
+	o.client, o.frames, o.open, o.answeredAt = c, frames, open, time.Now()
+	o.doubts.startListening()
 	go o.guard.watchApproval(open, func() { _ = c.Close() })
 	return nil
 }

@@ -27,12 +27,16 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// openRTU takes what follows the RTU's address in each source.
+// openRTU takes what follows the RTU's address in each source. The RTU is known to be quick, so that its first reply is not doubted for all of a long wait.
 func openRTU(t *testing.T, address string, wait time.Duration, objects ...string) *site {
 	for i, object := range objects {
 		objects[i] = "iec104://" + address + object
 	}
-	return open(t, NewNetwork(Options{Dir: t.TempDir(), Wait: wait, FirstConnections: []string{address}}), objects...)
+	s := open(t, NewNetwork(Options{Dir: t.TempDir(), Wait: wait, FirstConnections: []string{address}}), objects...)
+	for _, r := range s.readers {
+		r.line.protocol.(*outstation).doubts.about(subjectFor(r.request.Sources[0].(source.Object))).slowest = time.Millisecond
+	}
+	return s
 }
 
 func float(address asdu.IOA, value float32) asdu.MeasuredFloat {
@@ -120,9 +124,9 @@ func TestRTUExchangeByteForByte(t *testing.T) {
 		// The interrogation and its confirmation, two floats in sequence of which the second is invalid, and the termination.
 		{"680e 00000000 6401062b 0102 000000 14", "680e 00000200 6401072b 0102 000000 14" +
 			"6817 02000200 0d82142b 0102 030201 3333be42 00 0000803f 80" + "680e 04000200 64010a2b 0102 000000 14"},
-		// A request that is in no doubt has no number.
-		{"680e 02000600 64010600 0102 000000 14", "680e 06000400 64010700 0102 000000 14" +
-			"6817 08000400 0d821400 0102 030201 3333be42 00 0000803f 80" + "680e 0a000400 64010a00 0102 000000 14"},
+		// An RTU that has given the number back gets the next.
+		{"680e 02000600 6401062c 0102 000000 14", "680e 06000400 6401072c 0102 000000 14" +
+			"6817 08000400 0d82142c 0102 030201 3333be42 00 0000803f 80" + "680e 0a000400 64010a2c 0102 000000 14"},
 	} {
 		got, err := nextFrameButAcknowledgements(conn)
 		if err != nil || !slices.Equal(got, bytesOf(step[0])) {

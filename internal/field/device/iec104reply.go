@@ -46,14 +46,21 @@ type rtuReply struct {
 	// cause is that of the data asked for.
 	cause asdu.Cause
 
+	// all has each frame about the subject, other masters' included.
+	all *underway
+
 	confirmed bool
-	// open counts the interrogations that are confirmed and not ended, other masters' included. overlaps says that
-	// one has ended while another was open, and pending that the latest end was such a one.
-	open              int
+	// ends counts the replies that have ended. overlaps says that one did while another was open, and pending that the latest was such a one.
+	ends              int
 	overlaps, pending bool
-	// opener is the originator address of the latest confirmation.
-	opener uint8
-	data   []*asdu.ASDU
+	// running says that a confirmation has had our number, and no termination yet. leads says that
+	// no other interrogation was open then, and behind counts those that were confirmed since.
+	running, leads bool
+	behind         int
+	// numberSeen says that a confirmation has had our number, and enclosed that the reply lies between that and a termination which is no older.
+	numberSeen, enclosed bool
+
+	data []*asdu.ASDU
 	// last is the frame that ended the reply, or nil until one has.
 	last *asdu.ASDU
 }
@@ -63,45 +70,65 @@ func isRefusal(a *asdu.ASDU) bool {
 }
 
 func (r *rtuReply) add(a *asdu.ASDU) {
+	r.all.see(a)
 	switch byRead := r.request.Type == asdu.C_RD_NA_1; {
 	case isRefusal(a):
-		r.confirmed, r.data, r.last, r.pending = false, nil, a, false
+		r.confirmed, r.data, r.last, r.pending, r.running, r.enclosed = false, nil, a, false, false, false
 	case byRead && isData(a):
 		r.data, r.last = []*asdu.ASDU{a}, a
 	case byRead: // Some RTUs confirm a read first.
 	case a.Cause == asdu.CauseActivationCon:
-		r.confirmed, r.data, r.last, r.opener, r.pending = true, nil, nil, a.Originator, false
-		r.open++
+		r.confirm(a)
+	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == asdu.CauseActivationTerm:
 		r.terminate(a)
-	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == r.cause && isData(a):
 		r.data = append(r.data, a)
 	}
 }
 
+func (r *rtuReply) hasOurNumber(a *asdu.ASDU) bool {
+	return a.Originator != 0 && a.Originator == r.request.Originator
+}
+
+func (r *rtuReply) confirm(a *asdu.ASDU) {
+	if r.behind++; !r.running {
+		r.data = nil
+	}
+	if r.hasOurNumber(a) {
+		r.running, r.numberSeen, r.behind, r.leads = true, true, 0, r.all.settled && r.all.open == 1
+	}
+	r.confirmed, r.last, r.pending, r.enclosed = true, nil, false, false
+}
+
 // terminate goes on gathering after the end of another's interrogation, whose data a gateway may give after our confirmation.
 func (r *rtuReply) terminate(a *asdu.ASDU) {
-	if r.open = max(0, r.open-1); !r.confirmed {
-		return
+	ours := r.hasOurNumber(a)
+	if ours {
+		// Replies come in order, so whatever was confirmed earlier is over.
+		r.all.open, r.all.numbered = min(r.all.open, r.behind), true
 	}
-	number := r.request.Originator
-	ours, awaitsOurs := number != 0 && a.Originator == number, number != 0 && r.opener == number
-	r.last, r.pending = a, !ours && (r.open > 0 || awaitsOurs)
+	// An interrogation that has restarted ours is as good.
+	r.enclosed = r.running && (ours || r.leads && r.behind > 0 && a.Originator == r.all.opener)
+	r.last, r.ends, r.pending = a, r.ends+1, !ours && !r.enclosed && (r.all.open > 0 || r.running && r.behind == 0)
 	if r.confirmed = r.pending; r.pending {
 		r.data, r.overlaps = nil, true
+	} else {
+		r.running = false
 	}
+}
+
+func (r *rtuReply) refused() bool { return r.last != nil && isRefusal(r.last) }
+
+// held reports whether a reply has ended, and an interrogation that may be ours has not.
+func (r *rtuReply) held() bool {
+	return r.pending || r.last == nil && r.ends > 0 && !r.all.restarts()
 }
 
 // bears reports whether every frame of a whole reply has one of those originator addresses.
 func (r *rtuReply) bears(originators ...uint8) bool {
 	_, found := r.otherOriginator(originators...)
 	return !found
-}
-
-// enclosedBy reports whether an interrogation's confirmation and termination both have that originator address.
-func (r *rtuReply) enclosedBy(originator uint8) bool {
-	return r.last.Cause == asdu.CauseActivationTerm && r.opener == originator && r.last.Originator == originator
 }
 
 func (r *rtuReply) otherOriginator(than ...uint8) (uint8, bool) {

@@ -25,11 +25,13 @@ type rtuDoubts struct {
 	// The values are how long that silence must be. line is for every subject.
 	line      time.Duration
 	bySubject map[subject]time.Duration
-	// shared is the subjects of which a frame has come unasked, as when an RTU passes on another master's interrogation.
+	// shared is the subjects of which data has come unasked, and outside any interrogation.
 	shared map[subject]bool
-	// open counts the interrogations that were confirmed unasked, and have not ended.
-	open   map[subject]int
-	number uint8
+	// underway has the subjects that we have asked about, or that anyone has interrogated.
+	underway map[subject]*underway
+	// listeningSince is the time from which no frame has been missed.
+	listeningSince time.Time
+	number         uint8
 	// own is the originator address that each RTU gives instead of ours, if it is not 0.
 	own map[asdu.CommonAddr]uint8
 	// unnumbered is the RTUs whose last numbered request failed, perhaps for its number.
@@ -50,19 +52,39 @@ func (d *rtuDoubts) note(a *asdu.ASDU) {
 	}
 }
 
+func (d *rtuDoubts) about(s subject) *underway {
+	if d.underway[s] == nil {
+		d.underway[s] = &underway{}
+	}
+	return d.underway[s]
+}
+
+// startListening is for when frames have been missed, which may have confirmed interrogations.
+func (d *rtuDoubts) startListening() {
+	d.line, d.listeningSince = repeatsWithin, time.Now()
+	for _, u := range d.underway {
+		u.open, u.ended, u.settled = 0, false, false
+	}
+}
+
 func (d *rtuDoubts) raise(s subject, silence time.Duration) {
 	d.bySubject[s] = max(d.bySubject[s], silence)
 }
 
 // begin returns the silence that a request needs, which is zero if it is not in doubt, and its originator address.
 func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
-	if silence = max(d.line, d.bySubject[s]); d.shared[s] {
+	u := d.about(s)
+	if !d.owed(s) {
+		u.unanswered = 0
+	}
+	u.unanswered++
+	if silence = max(d.line, d.bySubject[s]); d.shared[s] || u.open > 0 && !u.restarts() || !u.settled {
 		silence = max(silence, repeatsWithin)
 	}
-	if silence == 0 || d.unnumbered[s.common] && d.trusted[s.common] == 0 {
+	if silence == 0 && !u.numbered || d.unnumbered[s.common] && d.trusted[s.common] == 0 {
 		return silence, 0
 	}
-	for d.number++; d.number == 0 || d.number == d.own[s.common]; {
+	for d.number++; d.number == 0 || d.number == d.own[s.common] || d.number == u.opener; {
 		d.number++
 	}
 	d.awaited[d.number] = s.common
@@ -79,8 +101,12 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	if o.client.State() != iec104.StateStarted {
 		return nil, broken{errClosedByRTU}
 	}
-	for range len(o.frames) {
+	held := len(o.frames)
+	for range held {
 		o.skip(<-o.frames)
+	}
+	if held == framesHeld {
+		o.doubts.startListening()
 	}
 	wait, common := o.network.options.Wait, asdu.CommonAddr(object.Common)
 	qualifier, within := asdu.QOIStation+asdu.QOI(object.Group), interrogationWaits*wait
@@ -89,16 +115,22 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 		reply.request, within = asdu.New(asdu.CauseRequest, common, asdu.Read{IOA: asdu.IOA(object.Address)}), wait
 	}
 	s := subjectFor(object)
+	u, sentAt := o.doubts.about(s), time.Now()
+	u.settled = u.settled || o.doubts.line == 0 && sentAt.Sub(o.doubts.listeningSince) >= u.lag(wait)
 	silence, number := o.doubts.begin(s)
-	reply.request.Originator, reply.open = number, o.doubts.open[s]
-	delete(o.doubts.open, s)
+	reply.request.Originator, reply.all = number, u
 	o.network.requests.Add(1)
 	sure, err := o.await(ctx, reply, silence, within)
-	refused := err == nil && isRefusal(reply.last)
+	refused := err == nil && reply.refused()
 	o.doubts.unnumbered[common] = number != 0 && (err != nil || refused)
+	if number != 0 && reply.ends > 0 && !reply.numberSeen {
+		u.numbered = false
+	}
 	switch {
 	case err != nil:
-		o.doubts.raise(s, wait)
+		if o.doubts.raise(s, wait); !u.numbered {
+			u.open = 0
+		}
 		return nil, err
 	case refused:
 		// A refusal can overtake old data, so it ends no doubt.
@@ -109,19 +141,20 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 		return nil, errMayBeOld
 	}
 	o.doubts.end(s)
-	if !sure {
-		o.doubts.own[common], _ = reply.otherOriginator(0, number)
+	if u.settled = true; !sure {
+		if reply.last != nil {
+			o.doubts.own[common], _ = reply.otherOriginator(0, number)
+		}
 		return nil, errMayBeOld
 	}
-	// Another master's interrogation may have begun during ours, and its data is still to come.
-	o.doubts.open[s], o.doubts.shared[s] = reply.open, reply.open > 0
+	u.slowest = max(u.slowest, time.Since(sentAt), time.Millisecond)
 	return reply.data, nil
 }
 
 // await sends a request. It returns once a whole reply is surely its own, or has been followed by the silence.
 func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within time.Duration) (sure bool, err error) {
 	s, _ := subjectOf(reply.request)
-	sentAt, number := time.Now(), reply.request.Originator
+	sentAt, u, wait := time.Now(), reply.all, o.network.options.Wait
 	ctx, cancel := context.WithTimeout(ctx, within+interrogationWaits*silence+repeatsWithin)
 	defer cancel()
 	if err := o.client.Send(ctx, reply.request); err != nil {
@@ -133,13 +166,21 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 	}
 	timer := time.NewTimer(firstWithin)
 	defer timer.Stop()
+	var heldSince time.Time
 	for {
 		select {
 		case <-ctx.Done():
+			// More replies than requests show another master, who may never leave so long a silence.
+			if u.unanswered < 0 {
+				return false, nil
+			}
 			return false, errLate
 		case <-timer.C:
-			if reply.last == nil {
+			if reply.last == nil && reply.ends == 0 {
 				return false, errLate
+			}
+			if reply.held() {
+				u.waitedInVain()
 			}
 			return false, nil
 		case <-o.open.Done():
@@ -155,39 +196,50 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			o.doubts.note(a)
 			last := reply.last
 			// The RTU has ended our own reply, so all that it owed has come. What follows is cyclic, and may never pause.
-			if reply.add(a); last != nil && last == reply.last && number != 0 && reply.enclosedBy(number) && len(reply.data) > 0 {
+			if reply.add(a); last != nil && last == reply.last && reply.enclosed && len(reply.data) > 0 {
 				continue
 			}
 		}
+		if !reply.held() {
+			heldSince = time.Time{}
+		} else if heldSince.IsZero() || u.queuedAt.After(heldSince) {
+			heldSince = time.Now()
+		}
 		switch {
-		case reply.last == nil:
+		case reply.held():
+			// A queue would have grown shorter by twice the wait, even beside a master that keeps asking.
+			timer.Reset(max(silence, repeatsWithin, min(wait, 2*wait-time.Since(heldSince))))
+		case reply.last == nil && reply.ends == 0:
 			timer.Reset(max(silence, within-time.Since(sentAt)))
-		case reply.pending:
-			timer.Reset(o.network.options.Wait)
-		case number != 0 && reply.bears(number), silence == 0 && !reply.overlaps && reply.bears(0, o.doubts.own[s.common]):
-			return true, nil
-		case number != 0 && !o.doubts.owed(s) && reply.enclosedBy(number):
+		case reply.last != nil && o.isOurs(reply, silence):
 			return true, nil
 		default:
 			silence = max(silence, repeatsWithin)
-			timer.Reset(silence)
+			if timer.Reset(silence); !u.settled && !reply.enclosed && !reply.refused() {
+				// The reply may be to a request from before the connection, with ours still to come.
+				timer.Reset(max(silence, u.lag(wait)-time.Since(sentAt)))
+			}
 		}
 	}
+}
+
+// isOurs judges a whole reply.
+func (o *outstation) isOurs(reply *rtuReply, silence time.Duration) bool {
+	s, _ := subjectOf(reply.request)
+	if number := reply.request.Originator; number != 0 {
+		return reply.bears(number) || reply.enclosed && !o.doubts.owed(s)
+	}
+	return silence == 0 && !reply.overlaps && reply.bears(0, o.doubts.own[s.common])
 }
 
 // skip drops a frame that no open request asked for. More of its reply may follow.
 func (o *outstation) skip(a *asdu.ASDU) {
 	o.doubts.note(a)
 	s, _ := subjectOf(a)
-	switch _, asked := o.doubts.bySubject[s]; {
-	case !asked, isRefusal(a):
-	case isData(a):
-		o.doubts.shared[s] = true
-	case a.Type == asdu.C_IC_NA_1 && a.Cause == asdu.CauseActivationCon:
-		o.doubts.shared[s] = true
-		o.doubts.open[s]++
-	case a.Cause == asdu.CauseActivationTerm:
-		o.doubts.open[s] = max(0, o.doubts.open[s]-1)
+	if !s.byRead || o.doubts.underway[s] != nil {
+		u := o.doubts.about(s)
+		u.see(a)
+		o.doubts.shared[s] = o.doubts.shared[s] || isData(a) && u.open == 0
 	}
 	if p := o.subjects.byID[s]; p != nil && p.failure != nil {
 		p.repliedLate()

@@ -1,0 +1,249 @@
+package device
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/otfabric/go-iec104/asdu"
+	"github.com/otfabric/go-iec104/server"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// sharedRTU confirms any master's interrogation at once, takes its values then, and delivers them later, in order, to the station.
+// Each value is the time at which it was taken.
+type sharedRTU struct {
+	// numbers is 0 if no frame has the request's originator address, 1 if all but data have, and 2 if all have.
+	numbers int
+	habit   string
+	// A delivery takes from delay to delay+jitter.
+	delay, jitter time.Duration
+
+	g      *rtuGateway
+	start  time.Time
+	random *rand.Rand
+	// The gateway's lock guards these.
+	latest    int
+	lastDue   time.Time
+	loseNext  bool
+	deadUntil time.Time
+}
+
+func (r sharedRTU) String() string {
+	return fmt.Sprintf("%s/numbers=%d/%v+%v", r.habit, r.numbers, r.delay, r.jitter)
+}
+
+func (r *sharedRTU) serveOn(t *testing.T, g *rtuGateway, seed uint64) {
+	r.g, r.start, r.random = g, time.Now(), rand.New(rand.NewPCG(seed, 0))
+	g.serve = func(request *asdu.ASDU) []*asdu.ASDU { r.answer(t, request, false); return nil }
+}
+
+func (r *sharedRTU) send(t *testing.T, frames ...*asdu.ASDU) {
+	var to *server.Session
+	if r.g.locked(func() { to = r.g.newest }); to != nil {
+		r.g.send(t, frames...)
+	}
+}
+
+func (r *sharedRTU) answer(t *testing.T, request *asdu.ASDU, toSCADA bool) {
+	dead := false
+	if r.g.locked(func() { dead = time.Now().Before(r.deadUntil) }); dead {
+		return
+	}
+	frames := replyTo(request, request.Originator*uint8(min(r.numbers, 1)), float(1, float32(time.Since(r.start).Milliseconds())))
+	if request.Type == asdu.C_IC_NA_1 {
+		if r.send(t, frames[0]); r.habit == "confirms twice" {
+			r.send(t, frames[0])
+		}
+		frames = frames[1:]
+	}
+	if frames[0].Originator *= uint8(r.numbers / 2); toSCADA && r.habit == "ends only ours" {
+		frames = frames[:1]
+	}
+	r.g.mu.Lock()
+	defer r.g.mu.Unlock()
+	r.latest++
+	// The odd nanoseconds keep a delivery from coinciding with a request.
+	mine, due := r.latest, time.Now().Add(r.delay+1+time.Duration(r.random.Int64N(int64(r.jitter)+1000)))
+	if !due.After(r.lastDue) {
+		due = r.lastDue.Add(1)
+	}
+	if r.lastDue = due; r.loseNext {
+		r.loseNext = false
+		return
+	}
+	time.AfterFunc(time.Until(due), func() {
+		restarted := false
+		if r.g.locked(func() { restarted = r.habit == "restarts" && r.latest != mine }); !restarted {
+			r.send(t, frames...)
+		}
+	})
+}
+
+func (r *sharedRTU) scada(t *testing.T) {
+	r.answer(t, asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation}), true)
+}
+
+func (r *sharedRTU) scadaEvery(t *testing.T, period time.Duration) {
+	go func() {
+		for clock.Sleep(t.Context(), period+137) {
+			r.scada(t)
+		}
+	}()
+}
+
+// read fails the test for a value from before it was asked for.
+func (r *sharedRTU) read(t *testing.T, s *site) (known bool) {
+	t.Helper()
+	reply := s.readers[0].Read(t.Context())
+	asked, got := time.Since(r.start)-reply.Answered.Sub(reply.Asked), reply.Readings[0]
+	if got.Err != nil && strings.Contains(got.Err.Error(), "malformed") {
+		t.Fatal(got.Err)
+	}
+	if got.Err == nil && got.Value < float64(asked.Milliseconds()) {
+		t.Fatalf("a read at %v gave the value of %v ms", asked, got.Value)
+	}
+	return got.Err == nil
+}
+
+// poll reads at the start of each period, and returns the share of periods that gave a value.
+func (r *sharedRTU) poll(t *testing.T, s *site, period time.Duration, periods int) (share float64) {
+	t.Helper()
+	for end := time.Now().Add(period * time.Duration(periods)); time.Now().Before(end); time.Sleep(period - time.Since(r.start)%period) {
+		if r.read(t, s) {
+			share += 1 / float64(periods)
+		}
+	}
+	return share
+}
+
+func TestRTUThatConfirmsMoreInterrogationsThanItEndsIsRead(t *testing.T) {
+	for _, kind := range []sharedRTU{
+		{habit: "restarts", delay: 500 * time.Millisecond},
+		{habit: "confirms twice", delay: 50 * time.Millisecond},
+		{habit: "ends only ours", delay: 50 * time.Millisecond},
+	} {
+		for kind.numbers = range 3 {
+			for _, scada := range []time.Duration{4300 * time.Millisecond, 10300 * time.Millisecond, time.Hour} {
+				if kind.habit == "confirms twice" && kind.numbers == 0 && scada < time.Hour {
+					continue // Two interrogations that overlap are the same bytes as four in a queue.
+				}
+				t.Run(fmt.Sprint(kind, "/", scada), func(t *testing.T) {
+					withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+						r := kind
+						r.serveOn(t, g, 1)
+						r.scadaEvery(t, scada)
+						s := g.open(t, Options{}, "/1/1").numberFrom(10)
+						r.poll(t, s, 2*time.Second, 60)
+						if share := r.poll(t, s, 2*time.Second, 100); share < 0.85 {
+							t.Errorf("%.2f of the periods had a value", share)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestGatewayThatQueuesAndSometimesLosesInterrogationsGivesNoOldValue(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		r := sharedRTU{habit: "queues", numbers: int(seed % 3), delay: upTo(3 * time.Second), jitter: upTo(1500 * time.Millisecond)}
+		t.Run(fmt.Sprint(seed, "/", r), func(t *testing.T) {
+			withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+				r.serveOn(t, g, seed)
+				r.scadaEvery(t, 2*r.delay+r.jitter+time.Second+upTo(8*time.Second))
+				s := g.open(t, Options{}, "/1/1").numberFrom(10)
+				period := time.Second + upTo(5*time.Second)
+				r.poll(t, s, period, 30)
+				for range 5 {
+					g.locked(func() { r.loseNext = true })
+					r.poll(t, s, period, 20)
+				}
+				if r.poll(t, s, period, 100) == 0 {
+					t.Error("it was never read again")
+				}
+			})
+		})
+	}
+}
+
+func TestRTUBesideABusyMasterIsReadAgainAfterALostReply(t *testing.T) {
+	for numbers := range 3 {
+		withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+			r := sharedRTU{habit: "queues", numbers: numbers, delay: 50 * time.Millisecond}
+			r.serveOn(t, g, 1)
+			r.scadaEvery(t, 4300*time.Millisecond)
+			s := g.open(t, Options{}, "/1/1").numberFrom(10)
+			r.poll(t, s, 2*time.Second, 10)
+			g.locked(func() { r.deadUntil = time.Now().Add(20 * time.Second) })
+			r.poll(t, s, 2*time.Second, 45)
+			if share := r.poll(t, s, 2*time.Second, 30); share < 0.85 {
+				t.Errorf("kind %d: %.2f of the periods had a value", numbers, share)
+			}
+		})
+	}
+}
+
+func TestRequestFromBeforeTheConnectionIsNotTakenForOurs(t *testing.T) {
+	for _, ask := range []string{"interrogation", "read"} {
+		for numbers := range 3 {
+			for _, delay := range []time.Duration{1500 * time.Millisecond, 4 * time.Second} {
+				r := sharedRTU{habit: "queues", numbers: numbers, delay: delay}
+				t.Run(fmt.Sprint(ask, "/", r), func(t *testing.T) {
+					withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+						r.serveOn(t, g, 1)
+						s := g.open(t, Options{}, "/1/1?ask="+ask).numberFrom(10)
+						for range 2 { // The second connection knows how slow the RTU is.
+							if ask == "read" {
+								r.answer(t, asdu.New(asdu.CauseRequest, 1, asdu.Read{IOA: 1}), true)
+							} else {
+								r.scada(t)
+							}
+							if time.Sleep(delay - 300*time.Millisecond); !r.read(t, s) {
+								t.Error("it was not read")
+							}
+							r.read(t, s)
+							time.Sleep(2 * idleLimit)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestInterrogationFromBeforeOurFirstOfAnRTUIsNotTakenForOurs(t *testing.T) {
+	for numbers := range 3 {
+		withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+			r := sharedRTU{habit: "queues", numbers: numbers, delay: 1500 * time.Millisecond}
+			r.serveOn(t, g, 1)
+			s := g.open(t, Options{}, "/1/1", "/2/1").numberFrom(10)
+			s.readers[1].Read(t.Context())
+			time.Sleep(10 * time.Second)
+			r.scada(t)
+			if time.Sleep(1200 * time.Millisecond); !r.read(t, s) {
+				t.Error("it was not read")
+			}
+		})
+	}
+}
+
+func TestNumberOfAnotherMastersOpenInterrogationIsNotUsed(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		r := sharedRTU{habit: "queues", numbers: 2, delay: 1500 * time.Millisecond}
+		r.serveOn(t, g, 1)
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		r.read(t, s)
+		others := asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation})
+		others.Originator = 12
+		r.answer(t, others, true)
+		if time.Sleep(1200 * time.Millisecond); !r.read(t, s) {
+			t.Error("it was not read")
+		}
+	})
+}

@@ -1,0 +1,34 @@
+# An RTU that confirmed more interrogations than it ended went unread
+
+**Found by** the attempt to break the device fixes. Counting open interrogations had brought it in.
+
+**How it showed.** An RTU that restarts an interrogation for another master was answered in 0% of queries. So were one that confirms twice, and one that passes on no termination but ours.
+
+**Cause.** The count of open interrogations never returned to 0. Each termination was taken for an older master's, and the wait for the next was renewed by that master.
+
+**Fix.** `iec104open.go` follows each subject's interrogations, whether or not one of ours is open.
+
+- An RTU that ends an interrogation under our number gets a number in every request. That termination clears all that was confirmed before it, so such an RTU needs no waiting and no guess.
+- For any other, the wait after an overlap ends by twice `--wait`. A queue would have shown two terminations in a row by then. After two such waits in vain the RTU is taken to
+  restart its interrogations, unless it has ever shown a queue.
+
+**Tests.** `iec104masters_test.go`. `TestRTUThatConfirmsMoreInterrogationsThanItEndsIsRead` has the three kinds, with each habit of numbering.
+`TestGatewayThatQueuesAndSometimesLosesInterrogationsGivesNoOldValue` guards the other side, and also held on 1,500 seeds.
+
+**Cost.** An RTU that restarts and numbers nothing is unknown for up to 10 s, twice in a process's life. In its first minute it was answered in 63% of queries, and then in 96%.
+
+**What cannot be told.** Without numbers, "confirm, confirm, end" and then silence is both a restart and a queue that lost one. A gateway that loses one in each of its first two overlaps
+is misjudged, and gives one old value at its third. An RTU that has shown a queue and also keeps ending too few is often unknown, which is the safe side.
+
+**Rejected.** Waiting only a second after an overlap: a queue that is slower for once would give an old value. Asking again until the count is used up: the surplus never goes, so every read would cost double.
+
+## Four more, found by reading
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A slow gateway with no numbers gave a value from before the read, and could stay one behind | A request from before the connection was taken for ours, and a second of silence ended the doubt | The first reply is doubted for `--wait`, and on later connections for twice the slowest so far | `TestRequestFromBeforeTheConnectionIsNotTakenForOurs` |
+| The same, for the first read of a second RTU behind a gateway | Interrogations were counted only once we had asked that RTU | All are counted, and a full queue of frames counts as a new connection | `TestInterrogationFromBeforeOurFirstOfAnRTUIsNotTakenForOurs` |
+| Another master's older data, if its originator address was our next number | Numbers ran through all 255 | That of the latest confirmation is skipped | `TestNumberOfAnotherMastersOpenInterrogationIsNotUsed` |
+| After a lost reply, an RTU with no numbers was never read again beside a master that asks within `--wait` | The silence never came | More replies than requests end that doubt after six times `--wait` | `TestRTUBesideABusyMasterIsReadAgainAfterALostReply` |
+
+The first costs an RTU that gives no numbers back 4 s more for a process's first value, also in `bracket check`. With `ask=read` that includes lib60870.
