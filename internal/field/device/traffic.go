@@ -16,10 +16,15 @@ func (n *Network) Traffic() wire.Traffic {
 
 func (n *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.dialer.DialContext(ctx, "tcp", address)
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		n.peers.Store(source.PlainAddress(address), tcp.RemoteAddr().String())
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	if peer, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		if old, known := n.peers.Swap(source.PlainAddress(address), peer.String()); known && old != peer.String() {
+			n.followMove(ctx, old.(string), peer)
+		}
+	}
+	return conn, nil
 }
 
 func (n *Network) peerOf(plainAddress string) string {

@@ -1,7 +1,10 @@
 package device
 
 import (
+	"context"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -42,10 +45,7 @@ func (t *twins) judge(claims []claim, peer string, readings []Reading) {
 			continue
 		}
 		if t.drop(c); r.Err == nil {
-			for _, at := range c.written {
-				at.Device, at.Path, at.Node = peer, "", r.node
-				c.reached, t.byOrigin[at] = append(c.reached, at), append(t.byOrigin[at], c)
-			}
+			t.place(c, peer, r.node)
 		}
 	}
 	for i, c := range claims {
@@ -55,6 +55,52 @@ func (t *twins) judge(claims []claim, peer string, readings []Reading) {
 					readings[i] = unknown(fmt.Errorf("sensor %q reads it too, as %v; check both sources", other.sensor, its))
 				}
 			}
+		}
+	}
+}
+
+func (t *twins) place(c *claim, peer, node string) {
+	for _, at := range c.written {
+		at.Device, at.Path, at.Node = peer, "", node
+		c.reached, t.byOrigin[at] = append(c.reached, at), append(t.byOrigin[at], c)
+	}
+}
+
+// followMove is for a name that leads to a new address. A value that was read on demand under another name
+// stands until it is next needed, so its claim must move too if that name has.
+func (n *Network) followMove(ctx context.Context, from string, to *net.TCPAddr) {
+	for name, claims := range n.twins.at(from) {
+		host, _, _ := net.SplitHostPort(name)
+		ips, err := n.dialer.LookupNetIP(ctx, "ip", host)
+		if err != nil || slices.ContainsFunc(ips, func(ip netip.Addr) bool { return to.IP.Equal(ip.AsSlice()) }) {
+			n.twins.move(claims, from, to.String())
+		}
+	}
+}
+
+// at returns the claims on a peer, by the name that led there.
+func (t *twins) at(peer string) map[string][]*claim {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	byName := map[string][]*claim{}
+	for origin, claims := range t.byOrigin {
+		for _, c := range claims {
+			if name := c.written[0].Device; origin.Device == peer {
+				byName[name] = append(byName[name], c)
+			}
+		}
+	}
+	return byName
+}
+
+func (t *twins) move(claims []*claim, from, to string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range claims {
+		if c.reached != nil && c.reached[0].Device == from {
+			node := c.reached[0].Node
+			t.drop(c)
+			t.place(c, to, node)
 		}
 	}
 }

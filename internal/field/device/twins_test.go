@@ -1,6 +1,9 @@
 package device
 
 import (
+	"context"
+	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +49,44 @@ func TestOneOriginUnderTwoNamesIsUnknown(t *testing.T) {
 			expect(t, first.read(), 80.0)
 			// While an edit respells a source, the old reader is still open.
 			expect(t, openNamed(t, n, "a", c.twin).read(), 80.0)
+		})
+	}
+}
+
+// directory puts the gateway at whatever address a name has.
+type directory struct {
+	*gateway
+	hosts map[string]string
+}
+
+func (d directory) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
+	return []netip.Addr{netip.MustParseAddr(d.hosts[host])}, nil
+}
+
+func (d directory) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	host, _, _ := net.SplitHostPort(address)
+	conn, err := d.gateway.DialContext(ctx, network, address)
+	return connTo{conn, &net.TCPAddr{IP: net.ParseIP(d.hosts[host]), Port: 502}}, err
+}
+
+type connTo struct {
+	net.Conn
+	peer net.Addr
+}
+
+func (c connTo) RemoteAddr() net.Addr { return c.peer }
+
+func TestTwinStaysUnknownWhenBothNamesMove(t *testing.T) {
+	for first, want := range map[string]any{"192.0.2.2": `sensor "a" reads it too`, "192.0.2.1": 80.0} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			hosts := map[string]string{"one": "192.0.2.1", "two": "192.0.2.1"}
+			g.network.dialer = directory{g, hosts}
+			expect(t, openNamed(t, g.network, "a", "modbus://one/holding/80?type=uint16").read(), 80.0)
+			twin := openNamed(t, g.network, "b", "modbus://two/holding/80?type=uint16")
+			expect(t, twin.read(), `sensor "a" reads it too`)
+			time.Sleep(2 * idleLimit)
+			hosts["one"], hosts["two"] = first, "192.0.2.2"
+			expect(t, twin.read(), want)
 		})
 	}
 }
