@@ -42,6 +42,8 @@ Three changes outdated many entries, which are marked:
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
 - [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
+- [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
+- [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).

@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,6 +131,8 @@ type netDialer struct {
 type Network struct {
 	options Options
 	dialer  dialer
+	// write is for the files of lines.
+	write func(*os.File, []byte) (int, error)
 
 	requests, bytes atomic.Int64
 	// peers has the IP address and port that each plain HOST:PORT last led to.
@@ -146,7 +149,7 @@ func NewNetwork(o Options) *Network {
 	// Keep-alives would be billed on a cellular link, and the next read finds a dead connection anyway.
 	return &Network{
 		options: o, dialer: netDialer{&net.Dialer{KeepAlive: -1}, net.DefaultResolver}, lines: map[source.Line]*line{},
-		twins: twins{byOrigin: map[source.Origin][]*claim{}},
+		write: (*os.File).Write, twins: twins{byOrigin: map[source.Origin][]*claim{}},
 	}
 }
 

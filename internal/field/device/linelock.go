@@ -100,9 +100,18 @@ func (l *lineLock) take(ctx context.Context) (other string, err error) {
 	if other == "" && l.signed { // The file is new after an eviction.
 		other = visitorMark
 	}
-	err = os.WriteFile(l.held.Path(), []byte(l.name), 0o600)
+	err = l.network.writeFile(l.held.Path(), os.O_TRUNC, []byte(l.name))
 	l.used, l.signed = true, err == nil
 	return other, err
+}
+
+func (n *Network) writeFile(path string, flag int, text []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = n.write(file, text)
+	return errors.Join(err, file.Close())
 }
 
 // lost reports whether another process has taken the line in the middle of this one's turn.

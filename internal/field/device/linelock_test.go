@@ -3,6 +3,7 @@ package device
 import (
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // process is another one on the gateway's machine.
 func (g *gateway) process(visitor bool) *Network {
 	n := NewNetwork(Options{Dir: g.network.options.Dir, Visitor: visitor})
-	n.dialer = g
+	n.dialer, n.write = g, g.network.write
 	return n
 }
 
@@ -109,4 +110,26 @@ func TestLockThatCouldNotBeSignedShowsNoVisitor(t *testing.T) {
 			t.Errorf("%d connections", g.dials())
 		}
 	})
+}
+
+func TestChecksThatAreInterruptedOnAFullDiskCrossNoReplies(t *testing.T) {
+	for checks := 1; checks < 5; checks++ {
+		withSerialServer(t, func(t *testing.T, g *gateway) {
+			g.network.options.Dir = t.TempDir()
+			g.network.write = func(*os.File, []byte) (int, error) { return 0, syscall.ENOSPC }
+			g.serve = func(q query) []byte { time.Sleep(600 * time.Millisecond); return q.give(0) }
+			station := g.open(t, "20?unit=1")
+			expect(t, station.read(), 20.0)
+			for range checks {
+				check := open(t, g.process(true), "modbus://gateway/holding/400"+onSerialLine)
+				go check.readers[0].Read(t.Context())
+				time.Sleep(700 * time.Millisecond)
+				check.close()
+			}
+			station.readers[0].line.hangUpInTurn() // The gateway replies to the newest connection.
+			for range 3 {
+				expect(t, station.read(), 20.0)
+			}
+		})
+	}
 }

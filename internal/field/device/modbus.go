@@ -35,6 +35,8 @@ type modbus struct {
 	// lock is the line's, or nil.
 	lock         *lineLock
 	recordFailed bool
+	// recordedAt is the time on the file of what is owed, as this process last left or read it.
+	recordedAt time.Time
 
 	conn net.Conn
 	in   *bufio.Reader

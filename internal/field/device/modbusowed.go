@@ -10,7 +10,10 @@ import (
 )
 
 // No reply can show how many more a unit owes an earlier process. So the holder of a serial line's lock keeps its backlog
-// in a file beside it, and the next one goes on from there.
+// in a file beside it, and the next one goes on from there. A full disk still takes the file's time, which then says
+// until when replies may come.
+
+var errUnrecorded = errors.New("an earlier process may be owed replies on this line, and the device folder had no room to say which")
 
 // owed is a debt in that file.
 type owed struct {
@@ -37,11 +40,14 @@ func (m *modbus) record() error {
 		}
 	}
 	// One write, with no truncation, leaves a whole list whenever the process ends.
-	file, err := os.OpenFile(m.owedPath(), os.O_WRONLY|os.O_CREATE, 0o600)
+	text, err := json.Marshal(all)
 	if err == nil {
-		err = errors.Join(json.NewEncoder(file).Encode(all), file.Close())
+		err = m.network.writeFile(m.owedPath(), 0, append(text, '\n'))
 	}
-	if err != nil && !m.recordFailed {
+	if err != nil {
+		err = m.recordTimeOnly(len(all) > 0)
+	}
+	if m.recordedAt = m.recordTime(); err != nil && !m.recordFailed {
 		slog.Warn("the next process on this serial line may take this one's replies for its own; mend --device-dir", "cause", err)
 	}
 	if m.recordFailed = err != nil; m.lock.lost() {
@@ -50,17 +56,49 @@ func (m *modbus) record() error {
 	return nil
 }
 
-// inherit is for a line that another process, or an earlier run of this one, may just have used.
-func (m *modbus) inherit() {
-	m.backlog.suspectAll()
+func (m *modbus) recordTimeOnly(owed bool) error {
+	until := time.Now()
+	if owed {
+		until = until.Add(2 * m.backlog.wait)
+	}
+	return errors.Join(os.Truncate(m.owedPath(), 0), os.Chtimes(m.owedPath(), time.Time{}, until))
+}
+
+// recordTime is zero if there is no record.
+func (m *modbus) recordTime() time.Time {
 	if m.lock == nil {
-		return
+		return time.Time{}
 	}
+	info, err := os.Stat(m.owedPath())
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// inherit acts if another process, or an earlier run of this one, may have used the line since this one did.
+func (m *modbus) inherit() error {
+	recordedAt := m.recordTime()
+	if !m.inherited && recordedAt.Equal(m.recordedAt) {
+		return nil
+	}
+	var text []byte
+	if m.lock != nil {
+		text, _ = os.ReadFile(m.owedPath()) // There is none before the line's first use.
+	}
+	if left := time.Until(recordedAt); len(text) == 0 && left > 0 && left <= max(longestRest, 2*m.backlog.wait) { // Any more, and the clock was set back.
+		return askAgain{error: errUnrecorded, after: left}
+	}
+	m.inherited, m.recordedAt = false, recordedAt
+	m.backlog.suspectAll()
 	var all []owed
-	text, _ := os.ReadFile(m.owedPath()) // There is none before the line's first use.
-	if json.NewDecoder(bytes.NewReader(text)).Decode(&all) != nil {
-		return
+	if json.NewDecoder(bytes.NewReader(text)).Decode(&all) == nil {
+		m.takeOver(all)
 	}
+	return nil
+}
+
+func (m *modbus) takeOver(all []owed) {
 	m.backlog.debts = nil
 	for _, o := range all {
 		d := debt{request: frame{unit: o.Unit, pdu: o.PDU[:]}, sentAt: o.SentAt, dueBy: o.DueBy, working: o.Working}

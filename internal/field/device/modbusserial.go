@@ -52,9 +52,8 @@ func (m *modbus) getInStep(id uint8, table source.Table, address int) error {
 	if err := m.skipWaitingFrames(); err != nil {
 		return broken{err}
 	}
-	if m.inherited {
-		m.inherited = false
-		m.inherit()
+	if err := m.inherit(); err != nil {
+		return err
 	}
 	var err error
 	for reads := 0; ; reads++ {

@@ -1,0 +1,18 @@
+# On a full disk, a check's reply passed for the station's
+
+**Found by** the attempt to break the device fixes, as a lead.
+
+**How it showed.** With a device folder that took no bytes, a `bracket check` was interrupted with a request on its way. The station answered [400, 400] for a register of 20.
+It needs a serial server that gives replies to whoever sent last. One that gives them to all was safe, since the station saw the check's earlier reply.
+
+**Cause.** Neither process could write its name in the lock or its backlog beside it, so neither knew of the other.
+
+**Fix.** A file's time needs no room. A process that cannot write its backlog empties the file, and sets its time to when the last reply is due (`modbusowed.go`).
+Any change of that time shows another process, and the next one waits until then.
+
+**Test.** `TestChecksThatAreInterruptedOnAFullDiskCrossNoReplies`.
+
+**Cost.** Two `stat` calls a request. On a full disk, a change of process with replies outstanding leaves the line unread for up to twice `--wait`.
+If the files cannot even be made, the log still says to run only one process.
+
+**Rejected.** Having the check refuse to run: that leaves out a station's restart, and two stations on one line.
