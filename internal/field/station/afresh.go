@@ -40,7 +40,8 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 // A sensor that takes its own samples has the same for every process.
 func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s := &h.stations[index]
-	if !s.local {
+	// The driver numbers the reports of an idle station from the start, so its members must begin anew too.
+	if !s.local && !s.idle {
 		return
 	}
 	old := s.members

@@ -86,6 +86,27 @@ func TestNewStationReadsItsDevicesOnlyOnceItHasDisplacedAnyRival(t *testing.T) {
 	}
 }
 
+func TestOnDemandSensorIsHeardAfterItsStationWasDisplacedAndEdited(t *testing.T) {
+	y := newYard()
+	meter := wire.Spec{ID: "a", Kind: wire.Live, Max: 100, MaxRate: 1, Period: time.Second, Source: "modbus://a/holding/0"}
+	welcome := func(step uint64) {
+		y.order(wire.Order{Incarnation: firstIncarnation + step, SensorList: &wire.SensorList{Digest: 1 + step, Sensors: []wire.Spec{meter}}})
+		y.pass(time.Millisecond)
+		y.order(wire.Order{Ack: y.stations[0].sent})
+	}
+	read := func(seq uint32) bool {
+		y.Read(y.now, 0, &wire.Report{Seq: seq, Values: []float64{1}}, time.Millisecond)
+		y.pass(time.Millisecond)
+		return slices.ContainsFunc(y.frames(), func(f wire.Frame) bool { return len(f.Reports) > 0 })
+	}
+	welcome(1)
+	read(50)
+	y.order(wire.Order{Displaced: true})
+	if welcome(2); !read(1) {
+		t.Error("the first read of the driver's new channel was dropped")
+	}
+}
+
 func TestDeadDeviceStaysSilentWhenTheServersHaveForgottenAll(t *testing.T) {
 	y := newYard()
 	y.stations[0].local = true
