@@ -37,5 +37,7 @@ When all servers restart and a station is not heard, nothing is left that knows 
 
 A *simulated* station can be cut off or down while the rest of its process goes on. If nobody asks about it, that looks exactly like health, for any time:
 23 s was seen. It is overdue from the first request that it leaves unanswered. A real station has no link but its process's, whose pings show a loss.
-A heartbeat from each idle station would cost a third of streaming on `lone`. Dating the silence from its last frame would call a healthy, idle station
+A station that was cut 12 s ago and one that was cut 10 ms ago have sent the same frames, so only a heartbeat can tell them apart. One every 3 s was built, and made the case hold.
+In replay at a twentieth of full size it raised the field cost by 4% on `lone`, 5% on `storm` and up to 7% on six sites. With no queries it costs a third for each station every second,
+where the manual and `TestPromisesLapseAtNoCostOnceDemandHasEnded` promise that only a process's ping is left. It would mend nothing on a real site, and was not kept. Dating the silence from its last frame would call a healthy, idle station
 unreachable whenever its first reply is late, which was bug 43.
