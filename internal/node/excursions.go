@@ -30,6 +30,18 @@ func (n *Node) excursions() []inventory.Excursion {
 	return n.store.Excursions()
 }
 
+// tellExcursions gives the other servers those that this one still has once it has caught up. They may have been away
+// when those were read, or have failed to store them.
+func (n *Node) tellExcursions() {
+	if n.toldExcursions || !n.replica.Live() {
+		return
+	}
+	n.toldExcursions = true
+	if excursions := n.store.Excursions(); len(excursions) > 0 {
+		n.append(&evidence.Batch{Excursions: excursions})
+	}
+}
+
 // checkExcursions asks for the values that would end them. Every server does, since one may know of an excursion that the others saw end.
 func (n *Node) checkExcursions() {
 	if n.Ready(n.now) {

@@ -96,7 +96,8 @@ type Node struct {
 	peerRequests []replica.Entry
 	unresolved   []unresolved
 	copying
-	stretching stretching
+	stretching     stretching
+	toldExcursions bool
 	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
 	visits int
 	behind bool
@@ -155,9 +156,8 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	store.Open(now)
 	store.Recall(n.excursions())
 	n.use(store, n.newPolicy(store), nil)
-	if excursions := store.Excursions(); m.Founder && len(excursions) > 0 {
-		n.append(&evidence.Batch{Excursions: excursions}) // Another founder may have been away when they were read.
-	}
+	n.toldExcursions = false
+	n.tellExcursions()
 }
 
 func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []int32) {
@@ -243,6 +243,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	if now.Sub(n.touchedAt) > replica.SuspectAfter {
 		n.store.Absent(now)
 	}
+	n.tellExcursions()
 	behind = r.Advance(now)
 	if n.takeGrid() {
 		r.Advance(now)

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -43,6 +45,29 @@ func TestRestartedServersCopyAllTheEvidenceAtNoCostToTheField(t *testing.T) {
 	}
 	if more := g.field.Totals().Probes - probes; more > 0 || g.snapshots > snapshots || parts < 7 {
 		t.Errorf("copies in %d parts took %d probes and %d snapshots", parts, more, g.snapshots-snapshots)
+	}
+}
+
+func TestServerThatJoinsTellsOfTheExcursionsThatOnlyItHasStored(t *testing.T) {
+	for _, stationIsAway := range []bool{true, false} {
+		g := newRig(t, 1)
+		if g.mustAnswer(1); stationIsAway {
+			g.tapUp = func(up *wire.Up) { up.Frames = nil }
+			g.members.Generation++
+			g.admit(2, true)
+			g.admit(3, true)
+		}
+		g.members.Starts = slices.Clone(g.members.Starts)
+		g.members.Starts[0].Start++
+		g.run(1)
+		g.servers[0].Excursions = []inventory.Excursion{{ID: "m00000", Reading: 150}}
+		g.admit(1, false)
+		g.pass(time.Second)
+		for _, s := range g.servers {
+			if known := s.Stretched().Excursions(); (len(known) == 1) != stationIsAway {
+				t.Errorf("with the station away (%v), server %d has %v", stationIsAway, s.Self, known)
+			}
+		}
 	}
 }
 
