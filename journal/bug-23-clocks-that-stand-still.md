@@ -61,8 +61,35 @@ Three servers refused none at 340 of 500. A round that moves its instant needs a
 
 A long query was also given up as its link returned, with over a second left: `TestLongQueryIsAnsweredOnceALoneServersLinkReturns`.
 
-**The price that cannot be avoided.** A lone server that hears no process is in the state of the one in the first case, just woken and with its link held.
-So it cannot widen by `max_rate` either, since it does not know how much time has passed.
+### What was left near boundaries
+
+Steady values had hidden how much. Of 1,000 exact sums of a moving value, in the simulation, at the longest round trips at which answers are owed:
+
+| round trip and deadline | refused before | with no second check | and with a slowed link allowed for | three servers |
+| --- | --- | --- | --- | --- |
+| 120 of 200 ms | 84 | 7 | 0 | 9 |
+| 360 of 500 ms | 282 | 73 | 1 | 8 |
+| 760 of 1,000 ms | 618 | 0 | 0 | 0 |
+
+**A round that moved waited for a second check, which it does not need.** Say that the clock stood still between the check and the new instant. The stations' clocks are then read
+as they were when the instant would have come without the stop. That is after the check, so after the query was sent, and before the reply. It fails only if some station's clock
+has been related anew since the check, and only then is there a second one. 6,000 new seeds of `TestPromisesHoldWhileALoneServersClockStandsStill` gave no wrong reply.
+
+**A link that has slowed looks like a loss of time at each check, for minutes.** A round allowed for 25 ms at most, and learned of the rest when it was too late to probe. It now starts
+with what the last two checks both found. Adding 25 ms to that was worse than doing nothing, since it asked for a sample later than the one that a probe finds.
+Several equally slow links, of which only some have slowed, still give up to 9% near boundaries, as the checks go to each in turn.
+
+`TestLoneServerAnswersNearASampleBoundaryOverASlowLink` shows both. The refusal that is left for the server's timer before a check had no `explain` and no lists:
+`TestFallbackBeforeALoneServersCheckHasAnExplanationAndLists`.
+
+### Why `max_rate` cannot be kept too
+
+Take two runs. In one, the link is cut and a query comes 0.1 s later. In the other, the link is cut, the machine is paused for an hour with its clocks, and the same query comes 0.1 s after it wakes.
+The server gets the same bytes at the same readings of its clocks, so it gives the same reply. In the second run the value may be anywhere within its limits, and promise 1 needs them all.
+So a lone server that hears no process cannot widen by a rate in the first run either, nor keep a long period's sample. The same holds until a check is back, and so for a deadline shorter than any round trip.
+
+Only a reading of another machine's clock tells the runs apart. A round trip with the client does not, since the pause came before it. A client that told its own time with each query would, from its second query on:
+the gap between two readings bounds the time since the first was answered. That needs a new field in the API, and does nothing for plain callers. It was not built.
 
 What no rule can find is a stop of the witness together with the server, as when the quickest process runs on the same paused machine.
 

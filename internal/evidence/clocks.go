@@ -108,7 +108,7 @@ func (s *Store) observe(now clock.Time, station int32, left Moment, sampling clo
 	before, at := state.sampling, min(now, left.Latest)
 	gained, _ := state.sampling.Observe(left.Earliest, left.Latest, sampling)
 	if gained != 0 || !before.Known() {
-		state.earlier = before
+		state.earlier, s.RelatedAt = before, max(s.RelatedAt, at)
 	}
 	if !before.Known() {
 		state.first = sampling

@@ -15,6 +15,8 @@ type Field struct {
 	Cursors   []*Cursor
 	Processes []*Process
 	Totals    Totals
+	// RelatedAt is when some station's clock was last related to this server's anew.
+	RelatedAt clock.Time
 
 	// byteRate was the recent bytes a second at countedAt.
 	byteRate  float64
@@ -102,7 +104,7 @@ func (f *Field) noteGap(gateway int, gap time.Duration) {
 
 // Open starts a generation with this store.
 func (s *Store) Open(now clock.Time) {
-	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, absent: -clock.Never, probesClearAt: -clock.Never}
+	f := &Field{byName: make(map[string]*Cursor, len(s.Stations)), byKey: map[uint64]*Process{}, RelatedAt: -clock.Never, absent: -clock.Never, probesClearAt: -clock.Never}
 	for i := range f.stalled {
 		f.stalled[i] = -clock.Never
 	}

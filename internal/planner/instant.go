@@ -97,7 +97,7 @@ func (p *Planner) move(now clock.Time, r *round) bool {
 		return false
 	}
 	r.instant = evidence.Instant{At: r.nextInstant, Hidden: max(r.instant.Hidden, p.likelyHidden())}
-	p.awaitCheck(r)
+	p.checkAfterMove(r)
 	for i := range r.groups {
 		g := &r.groups[i]
 		g.planned, g.holdUntil = 0, r.instant.At

@@ -65,6 +65,8 @@ type Planner struct {
 	// checked is the latest check of this server's clock that was not part of a barrier.
 	checked     evidence.Instant
 	wantedCheck clock.Time
+	// steadyHidden is what both of the last two checks found. A link that has slowed looks like a loss each time.
+	steadyHidden time.Duration
 	// inTouch says that a majority of the servers has answered lately.
 	inTouch bool
 	// Since steadySince there has been a store to read, and the clock has not stood still. clockLosses is that store's.

@@ -63,7 +63,7 @@ type round struct {
 func (p *Planner) begin(now clock.Time, l *lane, waiters []*waiter) {
 	instant := p.instantFor(waiters)
 	r := &round{lane: l, instant: instant, nextInstant: instant.At, inventoryUntil: clock.Never, clockLosses: p.store.ClockLosses, waiters: waiters, groups: make([]group, len(l.layouts))}
-	p.awaitCheck(r)
+	p.awaitCheck(r, instant.At)
 	if l.rounds++; p.Witness != nil {
 		r.witness = p.Witness(p.store)
 	}
@@ -150,9 +150,7 @@ func (p *Planner) look(now clock.Time, r *round) {
 		}
 		changed = p.readOpen(now, r, g) || changed || g.planned == 0 && now >= g.holdUntil && g.holdUntil > r.instant.At
 	}
-	if p.advance(now, r, changed); checked && len(r.waiters) > 0 {
-		p.wantedCheck = now // It may yet move past a boundary, when there is no longer time for a check.
-	}
+	p.advance(now, r, changed)
 }
 
 // advance replies to the waiters whose outcome is known, and probes for the rest.

@@ -62,7 +62,10 @@ func (s *setting) pastOldSample(sensor int32) clock.Time {
 
 // refuseUnsampled is for a query that insists on samples which cannot all be taken by its deadline.
 // Older ones must not be mistaken for those, so every sensor stands at its limits.
-func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) {
+func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLimits(now, w), now) }
+
+// atLimits is a refusal that uses no sample, with all that the query asked to be told.
+func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q, trouble := w.question, p.store.Trouble(now)
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), arithmeticOf(q)
 	for _, set := range q.Sets {
@@ -88,5 +91,5 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) {
 			}
 		}
 	}
-	p.send(w, reply, now)
+	return reply
 }

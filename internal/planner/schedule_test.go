@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 )
 
 // slowly makes each look and each new round take a whole slice.
@@ -174,6 +175,18 @@ func TestFallbackHasAnExplanationAndListsThatAddUp(t *testing.T) {
 	}
 	for _, f := range b.fallbacks {
 		if len(f.Explain) != 3 || float64(len(f.Certain)) != f.Low || float64(len(f.Certain)+len(f.Possible)) != f.High {
+			t.Errorf("got %+v", f)
+		}
+	}
+}
+
+func TestFallbackBeforeALoneServersCheckHasAnExplanationAndLists(t *testing.T) {
+	b, r := newBench(t, within(1), within(1).around(70)), request("count(load > 60)", 0, 200)
+	r.Explain, r.List = true, true
+	b.SetClockChecked(evidence.Instant{At: b.now.Add(-ms)})
+	b.Ask(b.now, 1, Ask{Request: r, Left: 150 * ms, Overtime: 15 * ms}, clock.Never)
+	for _, f := range append([]*api.Reply{b.await()}, b.fallbacks[0]) {
+		if f.Low != 0 || f.High != 2 || len(f.Explain) != 2 || len(f.Possible) != 2 {
 			t.Errorf("got %+v", f)
 		}
 	}

@@ -3,7 +3,6 @@ package planner
 import (
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
@@ -12,7 +11,11 @@ import (
 // and until then no reply may rest on the evidence.
 
 // SetClockChecked says by when any loss of time has been allowed for. Until it is called, barriers see to that.
-func (p *Planner) SetClockChecked(checked evidence.Instant) { p.checked = checked }
+func (p *Planner) SetClockChecked(checked evidence.Instant) {
+	if checked != p.checked {
+		p.checked, p.steadyHidden = checked, min(checked.Hidden, p.checked.Hidden)
+	}
+}
 
 // WantedCheck is the time that a check must reach for the queries in hand.
 func (p *Planner) WantedCheck() clock.Time {
@@ -27,16 +30,24 @@ func (p *Planner) likelyHidden() time.Duration {
 	if p.checked.At == clock.Never {
 		return p.confirmed.Hidden
 	}
-	return min(2*p.checked.Hidden+time.Millisecond, evidence.Slack)
+	return max(p.steadyHidden, min(2*p.checked.Hidden+time.Millisecond, evidence.Slack))
 }
 
-// awaitCheck follows each choice of an instant.
-func (p *Planner) awaitCheck(r *round) {
-	r.checkFrom, r.unchecked = r.instant.At, p.checked.At != clock.Never
+// awaitCheck holds back a round's replies until the clock has been checked after a time, and after its queries came.
+func (p *Planner) awaitCheck(r *round, from clock.Time) {
+	r.checkFrom, r.unchecked = from, p.checked.At != clock.Never
 	for _, w := range r.waiters {
 		r.checkFrom = max(r.checkFrom, w.arrived)
 	}
 	p.wantedCheck = max(p.wantedCheck, r.checkFrom)
+}
+
+// checkAfterMove spares most rounds a second check. If the clock has stood still since the first, the new instant stands for
+// an earlier true one, which is still after the queries came. That fails only for a station's clock that was related anew since.
+func (p *Planner) checkAfterMove(r *round) {
+	if from := min(r.instant.At, p.store.RelatedAt); from > r.checkFrom {
+		p.awaitCheck(r, from)
+	}
 }
 
 func (p *Planner) checkHasCome(r *round) bool { return r.unchecked && p.checked.At >= r.checkFrom }
@@ -60,7 +71,7 @@ func (p *Planner) takeCheck(now clock.Time, r *round) bool {
 func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
 	r.dropWaiters(func(w *waiter) {
 		if now >= w.replyBy && now < w.replyBy.Add(w.Overtime) {
-			p.fallBack(w, w.question.AtLimits(api.TooSlow, p.Stretched()), now)
+			p.fallBack(w, p.atLimits(now, w), now)
 			w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, now
 		} else if now >= w.replyBy {
 			p.refuseUnsampled(now, w)

@@ -139,6 +139,30 @@ func TestBusyLoneServerTakesOneRoundTripForEachQuery(t *testing.T) {
 	}
 }
 
+// These are the longest round trips at which answers are owed. A link that was quick at first looks like a loss of time at each check.
+func TestLoneServerAnswersNearASampleBoundaryOverASlowLink(t *testing.T) {
+	for trip, deadlineMs := range map[time.Duration]int{120 * time.Millisecond: 200, 360 * time.Millisecond: 500, 760 * time.Millisecond: 1000} {
+		for _, wasQuick := range []bool{true, false} {
+			s := loneScene(t, 1, meter{id: "a", station: "s", reads: counting})
+			if s.Weather.Reach = trip / 2; !wasQuick {
+				s.strike(0.1, workload.Fault{Kind: KillField})
+				s.wait(12)
+			}
+			request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: deadlineMs}
+			s.askThroughout(10, request)
+			var tickets []uint64
+			for range 500 {
+				tickets = append(tickets, s.Send(1, request))
+				s.wait(0.012)
+			}
+			s.wait(1)
+			if refused := slices.DeleteFunc(tickets, func(ticket uint64) bool { return s.Record(ticket).Reply.Status == api.Answer }); len(refused) > 5 {
+				t.Errorf("%d of 500 were refused over a round trip of %v (quick at first: %v)", len(refused), trip, wasQuick)
+			}
+		}
+	}
+}
+
 func TestLongQueryIsAnsweredOnceALoneServersLinkReturns(t *testing.T) {
 	for from := 6 * time.Second; from < 7*time.Second; from += 100 * time.Millisecond {
 		s := loneScene(t, 1, meter{id: "a", station: "s", reads: counting})
