@@ -205,6 +205,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
+- [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)

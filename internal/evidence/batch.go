@@ -25,7 +25,7 @@ type Batch struct {
 	Gap      time.Duration
 	Arrivals []Arrival
 	Requests *Requests
-	// Excursions is those that a founder of the generation knew before it.
+	// Excursions is all that its server knows. They are told when it joins, and after any server has taken on a new layout.
 	Excursions []inventory.Excursion
 }
 
@@ -53,7 +53,7 @@ type Arrival struct {
 }
 
 // Requests is what a server wants of the field, or has told it. Every server notes them, and each station's gateway acts.
-// Losing one costs time or money, and never truth.
+// Losing one costs time or money, and never truth. An empty one asks the other servers for their excursions.
 type Requests struct {
 	// Layout is the ID of the layout in which the indexes below hold.
 	Layout    uint64

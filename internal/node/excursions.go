@@ -42,6 +42,14 @@ func (n *Node) tellExcursions() {
 	}
 }
 
+// askExcursions follows a change of layout. Frames for the new one that came before it were dropped, as later ones for the old will be,
+// and their station may never speak again. Each answer to the next barrier brings its server's excursions.
+func (n *Node) askExcursions() {
+	n.toldExcursions = false
+	n.append(&evidence.Batch{Requests: &evidence.Requests{Layout: n.store.Layout.ID}})
+	n.replica.ConfirmAfresh()
+}
+
 // checkExcursions asks for the values that would end them. Every server does, since one may know of an excursion that the others saw end.
 func (n *Node) checkExcursions() {
 	if n.Ready(n.now) {

@@ -32,7 +32,11 @@ func (n outputs) Confirm() {
 }
 
 func (n outputs) Held(_ replica.Identity, e replica.Entry) {
-	if e.Batch.Requests != nil {
+	// Excursions only widen, so they need not wait until they are stable. A barrier may not wait for that either.
+	n.store.Recall(e.Batch.Excursions)
+	if r := e.Batch.Requests; r != nil && r.Size() == 0 {
+		n.toldExcursions = false
+	} else if r != nil {
 		n.peerRequests = append(n.peerRequests, e)
 	}
 }

@@ -31,6 +31,9 @@ type barrier struct {
 // Confirm asks for a barrier, after which Confirmed is later than now.
 func (r *Replica) Confirm() { r.requested = true }
 
+// ConfirmAfresh is Confirm, and lets no earlier barrier pass any more.
+func (r *Replica) ConfirmAfresh() { r.open, r.requested = nil, true }
+
 // Confirmed returns the latest time by which all that any server had applied is applied here. hidden is the most
 // time that this server's clock could have lost by then without that showing.
 func (r *Replica) Confirmed() (asOf clock.Time, hidden time.Duration) {

@@ -14,14 +14,17 @@ import (
 )
 
 // edit gives every server a new inventory at once.
-func (s scene) edit(change func(*inventory.Sensor)) {
+func (s scene) edit(change func(*inventory.Sensor)) { s.editAt(s.servers, change) }
+
+// editAt leaves it to the test when the other servers build the new inventory.
+func (s scene) editAt(servers []*server, change func(*inventory.Sensor)) {
 	sensors := slices.Clone(s.catalog.Inventory().Sensors)
 	for i := range sensors {
 		change(&sensors[i])
 	}
 	s.catalog, s.version = query.NewCatalog(testtool.MustGet(inventory.New(sensors, nil))), s.version+1
 	s.catalog.Version = s.version
-	for _, server := range s.servers {
+	for _, server := range servers {
 		server.life.build(s.catalog, s.version)
 	}
 }
@@ -70,6 +73,36 @@ func TestReadingOutsideTheLimitsOutlastsEveryServer(t *testing.T) {
 			}
 			s.expectHotOnEveryServer()
 		})
+	}
+}
+
+// The server catches up from the streams after a short absence, and by a copy after a long one.
+func TestServerThatWasAwayAcrossAnEditLearnsOfAReadingOutsideTheLimits(t *testing.T) {
+	for _, servers := range []int{3, 5} {
+		for _, back := range []float64{7, 14} {
+			for _, buildsAfter := range []float64{0, 0.02, 0.5} {
+				s := sceneWith(t, *firstSeed, servers, 1, []meter{{id: "hot", station: "s", reads: turns(50, 5, 150)}, {id: "other", station: "s", reads: steady(30)}})
+				s.RunUntil(3 * time.Second)
+				s.strike(back-3, workload.Fault{Kind: workload.Isolate, Server: 1})
+				s.wait(1)
+				s.editAt(s.servers[1:], func(row *inventory.Sensor) { row.Unit = "kW" })
+				s.RunUntil(6 * time.Second)
+				s.strike(100, workload.Fault{Kind: KillField})
+				s.wait(back - 6)
+				s.after(time.Duration(buildsAfter*float64(time.Second)), func() { s.servers[0].life.build(s.catalog, s.version) })
+				var tickets []uint64
+				for range 300 {
+					tickets = append(tickets, s.Send(1, api.Request{Query: "max(load)", Accuracy: api.Within(1000), DeadlineMs: 1000}))
+					s.wait(0.004)
+				}
+				s.wait(1)
+				for i, ticket := range tickets {
+					if reply := s.Record(ticket).Reply; reply.High < 150 || i == len(tickets)-1 && reply.Status != api.Answer {
+						t.Fatalf("%d servers, back at %g s, built %g s later: %+v", servers, back, buildsAfter, reply)
+					}
+				}
+			}
+		}
 	}
 }
 
