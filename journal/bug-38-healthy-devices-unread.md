@@ -59,9 +59,20 @@ They are now answered in 100%, 89% and 88%. `TestOPCUANodesThatSpoilAReadAreRead
 
 **Cost.** One more read after a refusal. Healthy nodes that lie among many dead ones are found later, since the search rests.
 
-**Open.** A repaired node waits for each dead one's turn. A try costs the line `--wait` and a new session, so trying 20 once a minute would take all of it.
-A second session for the suspects, or several reads at once, would do it. Both were rejected: small controllers have few sessions, and a server that serves one
-read at a time would be held up all the same.
+## A repaired node waited for each dead one's turn
+
+**Found by** the same check. Beside a dead controller with 32 nodes, a repaired one's node was still unknown after 65 s. A round took 330 s at a `--wait` of 1 s.
+
+**Cause.** Each try tests one node and earns a rest of nine times its cost, and the nodes took turns one by one.
+
+**Fix.** A controller's nodes die and return together, and their names tend to begin alike. Every other try now goes down the tree of names by the branch that failed longest ago
+(`opcuascout.go`), and after a success the likest name goes next. `TestOPCUARepairedControllerDoesNotWaitForEachNodeOfADeadOne` shows it. Beside 8 dead nodes, the wait was 27 s.
+
+**Cost.** Where names tell nothing, a round of plain turns takes up to twice as long, though the other tries also go round the nodes.
+
+**Open.** Such names still wait their turn (`known/repaired-node-named-like-the-dead.case`). A read with any dead node hangs, so n nodes need n tries of `--wait` each, and a new session for each.
+Trying 20 once a minute would take all of the line. A second session for the suspects, or several reads at once, would do it. Both were rejected: small controllers have few sessions,
+and a server that serves one read at a time would be held up all the same.
 
 ## Regressions of these fixes
 

@@ -181,6 +181,36 @@ func TestOPCUANodesThatSpoilAReadAreReadApart(t *testing.T) {
 	})
 }
 
+func TestOPCUARepairedControllerDoesNotWaitForEachNodeOfADeadOne(t *testing.T) {
+	t.Parallel()
+	server := devicetest.OPCUA(t, false)
+	names := []string{"fine"}
+	for i := range 48 {
+		// Their nodes are listed in turn.
+		names = append(names, fmt.Sprint([]string{"plcA", "plcA", "plcA", "plcB", "plcA", "plcA"}[i%6], i))
+	}
+	var sources []string
+	for _, name := range names {
+		server.Do("set %s Double 7.0 0", name)
+		sources = append(sources, "opc.tcp://"+server.Address+"?security=none&stamps=changes&node=ns=2;s="+name)
+	}
+	server.Do("spoil plc faulty")
+	s := openPatient(t, sources...)
+	o := s.readers[0].line.protocol.(*opcuaServer)
+	for range 100 {
+		s.read()
+		o.endRests()
+	}
+	server.Do("spoil plcA faulty")
+	for rests := 0; ; rests++ {
+		if got := slices.DeleteFunc(s.read(), func(r Reading) bool { return r.Err != nil }); len(got) == 1+8 {
+			return
+		} else if o.endRests(); rests == 4 {
+			t.Fatalf("after four rests, %d of its 8 nodes are read", len(got)-1)
+		}
+	}
+}
+
 func (s *opcuaServer) rests() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(s.requests.byID)), func(p *part) bool { return p.resting() != nil })
 }

@@ -29,6 +29,9 @@ type opcuaRequest struct {
 	// took is how long the latest read that was not held up took. misses counts the failures since a suspect was last cleared.
 	took   time.Duration
 	misses int
+	// failures counts the tries that cleared no suspect, and failedAt has that count as of each node's last try by itself.
+	failures int
+	failedAt map[int]int
 }
 
 // freeMisses is enough to find one node that holds up a read. More in a row show a dead controller with many.
@@ -48,7 +51,7 @@ type suspects struct {
 }
 
 func (s *opcuaServer) prepare(request *source.Request) asker {
-	q := &opcuaRequest{opcuaServer: s, nodes: sourcesOf[source.Node](request), period: request.Period, ahead: map[int]time.Time{}}
+	q := &opcuaRequest{opcuaServer: s, nodes: sourcesOf[source.Node](request), period: request.Period, ahead: map[int]time.Time{}, failedAt: map[int]int{}}
 	q.unknownFor = make([]int, len(q.nodes))
 	for point := range q.nodes {
 		q.together = append(q.together, point)
@@ -64,8 +67,14 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 		slices.Sort(points)
 		heldUp, err = q.try(ctx, suspects{points: points}, readings)
 	}
-	for tried, failed := map[int]bool{}, 0; err == nil && !heldUp && len(q.suspects) > 0 && failed < triesPerTurn; {
-		q.sortSuspects()
+	// returned is a node that has just given a value after failing, or -1.
+	for tried, failed, returned := map[int]bool{}, 0, -1; err == nil && !heldUp && len(q.suspects) > 0 && failed < triesPerTurn; {
+		switch q.sortSuspects(); {
+		case returned >= 0:
+			q.followKin(returned)
+		case q.misses > freeMisses && q.failures%2 == 0 && q.rest.resting() == nil:
+			q.scout()
+		}
 		next := q.suspects[0]
 		if !next.untried && tried[next.points[0]] || (!next.untried || q.misses > freeMisses) && q.rest.resting() != nil {
 			break
@@ -73,9 +82,13 @@ func (q *opcuaRequest) ask(ctx context.Context, readings []Reading) error {
 		q.suspects, tried[next.points[0]] = q.suspects[1:], true
 		known := len(q.together)
 		if heldUp, err = q.try(ctx, next, readings); len(q.together) > known {
-			q.misses = 0
+			if q.misses = 0; !next.untried {
+				returned = next.points[0]
+			}
 		} else {
-			failed++
+			if failed, returned, q.failures = failed+1, -1, q.failures+1; len(next.points) == 1 {
+				q.failedAt[next.points[0]] = q.failures
+			}
 		}
 	}
 	if err != nil {
