@@ -12,6 +12,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/share"
 	"halden.example/bracket/internal/socket"
 )
 
@@ -53,6 +54,7 @@ type connection struct {
 	raw         syscall.RawConn // nil unless it is TCP
 	accepted    clock.Time
 	requests    atomic.Int64
+	pauses      share.Pauses
 	// name is for queries that give none. local is who calls from this address, on a server with no tokens.
 	name  string
 	local *registry.Token

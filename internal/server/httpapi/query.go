@@ -26,7 +26,8 @@ func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.To
 		return err
 	}
 	// A POST costs nearly as much to refuse as to answer, so shedding alone cannot keep a flood from making others late.
-	h.turnstile.Pass(share.Caller{Owner: who.Name, Name: q.request.Client}, q.sent.Add(timetable.ToResolve(&q.request)/2))
+	h.turnstile.Pass(share.Caller{Owner: who.Name, Name: q.request.Client}, q.conn.pauses.Asked(q.sent), q.sent.Add(timetable.ToResolve(&q.request)/2))
+	defer func() { q.conn.pauses.Replied(clock.Now()) }()
 	return h.ask(r.Context(), q, func(reply []byte) { writeReply(w, r, append(reply, '\n')) })
 }
 

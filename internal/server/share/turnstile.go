@@ -37,10 +37,17 @@ type lineKey struct {
 	wholeOwner bool
 }
 
+// line serves its lanes in turn, so that a caller who is unlike a flood does not queue behind it, even under the same token or name.
 type line struct {
-	passed         int
-	waiting, aside []waiter
+	passed, queued int
+	// inside counts a name's requests that are here or in its owner's line.
+	inside int
+	// Each pace has a lane for names that have few requests inside, and one for those that have many.
+	lanes [2 * paces]lane
+	last  int
 }
+
+type lane struct{ waiting, aside []waiter }
 
 type waiter struct {
 	turn chan struct{}
@@ -48,10 +55,18 @@ type waiter struct {
 	until clock.Time
 }
 
-func (l *line) queued() bool { return len(l.waiting)+len(l.aside) > 0 }
-
-// next needs somebody to be waiting. In the plain order of arrival, all of a flood would be late, and not only its excess.
+// next needs somebody to be queued.
 func (l *line) next(now clock.Time) chan struct{} {
+	for l.queued--; ; {
+		l.last = (l.last + 1) % len(l.lanes)
+		if lane := &l.lanes[l.last]; len(lane.waiting)+len(lane.aside) > 0 {
+			return lane.next(now)
+		}
+	}
+}
+
+// next lets newer requests go first. In the plain order of arrival, all of a flood would be late, and not only its excess.
+func (l *lane) next(now clock.Time) chan struct{} {
 	for len(l.waiting) > 0 && l.waiting[0].until < now {
 		l.aside, l.waiting = append(l.aside, waiter{l.waiting[0].turn, now.Add(longestAside)}), l.waiting[1:]
 	}
@@ -78,10 +93,18 @@ func NewTurnstile(each int, awaitRound func()) *Turnstile {
 	return &Turnstile{each: each, awaitRound: awaitRound, lines: map[lineKey]*line{}, began: clock.Now()}
 }
 
-// Pass waits only if the caller has had its part of this round. After until, it gives way to the caller's newer requests.
-func (t *Turnstile) Pass(c Caller, until clock.Time) {
-	t.pass(lineKey{Caller: c}, until)
-	t.pass(lineKey{Caller{Owner: c.Owner}, true}, until)
+// Pass waits only if the caller has had its part of this round. After until, it gives way to newer requests in its lane.
+func (t *Turnstile) Pass(c Caller, pace Pace, until clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key, lane := lineKey{Caller: c}, int(pace)
+	own := t.line(key)
+	if own.inside++; own.inside > t.each {
+		lane += paces
+	}
+	t.pass(key, lane, until)
+	t.pass(lineKey{Caller{Owner: c.Owner}, true}, lane, until)
+	own.inside--
 }
 
 func (t *Turnstile) most(key lineKey, now clock.Time) int {
@@ -92,27 +115,31 @@ func (t *Turnstile) most(key lineKey, now clock.Time) int {
 	return most
 }
 
-func (t *Turnstile) pass(key lineKey, until clock.Time) {
-	t.mu.Lock()
-	l := t.lines[key]
-	if l == nil {
-		l = new(line)
-		t.lines[key] = l
+func (t *Turnstile) line(key lineKey) *line {
+	if t.lines[key] == nil {
+		t.lines[key] = new(line)
 	}
+	return t.lines[key]
+}
+
+// pass lets go of the lock while it waits.
+func (t *Turnstile) pass(key lineKey, lane int, until clock.Time) {
+	l := t.line(key)
 	// A quiet server ends a round only now and then, but before any line is full.
 	if t.passed++; t.passed >= t.each && !t.ending {
 		t.ending = true
 		go t.endRounds()
 	}
-	if !l.queued() && l.passed < t.most(key, clock.Now()) {
+	if l.queued == 0 && l.passed < t.most(key, clock.Now()) {
 		l.passed++
-		t.mu.Unlock()
 		return
 	}
 	turn := make(chan struct{})
-	l.waiting = append(l.waiting, waiter{turn, until})
+	l.lanes[lane].waiting = append(l.lanes[lane].waiting, waiter{turn, until})
+	l.queued++
 	t.mu.Unlock()
 	<-turn
+	t.mu.Lock()
 }
 
 // endRounds goes on until nobody has had to wait.
@@ -122,10 +149,10 @@ func (t *Turnstile) endRounds() {
 		t.mu.Lock()
 		now := clock.Now()
 		for key, l := range t.lines {
-			for l.passed = 0; l.passed < t.most(key, now) && l.queued(); l.passed++ {
+			for l.passed = 0; l.passed < t.most(key, now) && l.queued > 0; l.passed++ {
 				close(l.next(now))
 			}
-			if l.passed == 0 {
+			if l.passed == 0 && l.inside == 0 {
 				delete(t.lines, key)
 			}
 		}

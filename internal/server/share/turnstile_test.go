@@ -24,7 +24,7 @@ func TestAFloodMakesOnlyItsOwnExcessWait(t *testing.T) {
 			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
 			wait := func(c Caller) time.Duration {
 				asked := time.Now()
-				turnstile.Pass(c, clock.Now().Add(patience))
+				turnstile.Pass(c, 1, clock.Now().Add(patience))
 				return time.Since(asked)
 			}
 			var flood sync.WaitGroup
@@ -60,12 +60,69 @@ func TestAFloodMakesOnlyItsOwnExcessWait(t *testing.T) {
 	}
 }
 
+// The flood is on the quiet caller's own token, and asks without a pause on 2,000 connections.
+func TestAQuietCallerDoesNotQueueBehindItsTokensFlood(t *testing.T) {
+	const round, patience, setIn, length = 5 * time.Millisecond, 70 * time.Millisecond, 3 * time.Second, 8 * time.Second
+	for title, c := range map[string]struct {
+		floodNames int
+		name       string
+		// The quiet caller makes a burst of requests one after another, and then pauses.
+		burst      int
+		pause      time.Duration
+		reconnects bool
+	}{
+		"no names":                        {burst: 1, pause: 100 * time.Millisecond},
+		"no names, in bursts":             {burst: 5, pause: 100 * time.Millisecond},
+		"no names, on new connections":    {burst: 1, pause: 100 * time.Millisecond, reconnects: true},
+		"three names":                     {floodNames: 3, name: "trip", burst: 1, pause: 100 * time.Millisecond},
+		"thirty names, and never resting": {floodNames: 30, name: "trip", burst: 1, pause: time.Millisecond},
+		"a name for each connection":      {floodNames: 2000, name: "trip", burst: 1, pause: 100 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			turnstile, began := NewTurnstile(10, func() { time.Sleep(round) }), time.Now()
+			wait := func(name string, connection *Pauses) time.Duration {
+				sent := clock.Now()
+				turnstile.Pass(Caller{Owner: "scripts", Name: name}, connection.Asked(sent), sent.Add(patience))
+				connection.Replied(clock.Now())
+				return clock.Now().Sub(sent)
+			}
+			var flood sync.WaitGroup
+			for i := range 2000 {
+				name, connection := "", new(Pauses)
+				if c.floodNames > 0 {
+					name = fmt.Sprint(i % c.floodNames)
+				}
+				flood.Go(func() {
+					for time.Since(began) < length {
+						wait(name, connection)
+					}
+				})
+			}
+			time.Sleep(setIn)
+			var longest time.Duration
+			connection := new(Pauses)
+			for wait(c.name, connection); time.Since(began) < length; {
+				if time.Sleep(c.pause); c.reconnects {
+					connection = new(Pauses)
+				}
+				for range c.burst {
+					longest = max(longest, wait(c.name, connection))
+				}
+			}
+			if flood.Wait(); longest > 2*round {
+				t.Errorf("%s: it waited for %v", title, longest)
+			}
+			time.Sleep(3 * round)
+		})
+	}
+}
+
 func TestACallerThatAsksOneAtATimeNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turnstile := NewTurnstile(32, func() { time.Sleep(5 * time.Millisecond) })
 		for i := range 1000 {
 			asked := time.Now()
-			if turnstile.Pass(Caller{Owner: "desk"}, clock.Now()); time.Since(asked) > 0 {
+			if turnstile.Pass(Caller{Owner: "desk"}, 1, clock.Now()); time.Since(asked) > 0 {
 				t.Fatalf("request %d waited", i)
 			}
 			time.Sleep(time.Millisecond)
@@ -85,7 +142,7 @@ func TestSlowRoundsDoNotHoldALightCallerUp(t *testing.T) {
 			for range 100 {
 				callers.Go(func() {
 					asked := time.Now()
-					if turnstile.Pass(Caller{Owner: "scripts"}, clock.Never); time.Since(asked) > stall {
+					if turnstile.Pass(Caller{Owner: "scripts"}, 1, clock.Never); time.Since(asked) > stall {
 						t.Errorf("a request waited for %v", time.Since(asked))
 					}
 				})
