@@ -13,3 +13,6 @@ In the store they are kept whichever comes first.
 
 The third was first taken for the station that forgot a reading at the next bad one. Its case still failed once that was mended.
 The attempt to break these fixes found two places that they had missed: a station whose sensors are all on demand, and the copy for a server that joins before the restore. The same tests now cover both.
+
+A damaged file was still passed over with a warning, and gave the same wrong answer. It now stops the start too, and the message names the file to delete.
+The test had called only the function that reads it. It now starts a server, and was seen to fail both with any error ignored and with only damage ignored.

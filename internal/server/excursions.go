@@ -29,17 +29,17 @@ const (
 
 func (c *Config) excursionsFile() string { return filepath.Join(c.Data, "out-of-range.json") }
 
-// loadExcursions starts without them only if the file is damaged, since a read that failed may succeed at the next start.
+// loadExcursions leaves it to the operator to start without them, since no other server may have them.
 func loadExcursions(path string) (excursions []inventory.Excursion, err error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot read which sensors were out of range: %w. If that lasts, delete the file", err)
+	} else if err == nil {
+		err = json.Unmarshal(content, &excursions)
 	}
-	if err := json.Unmarshal(content, &excursions); err != nil {
-		slog.Warn("the list of sensors that were out of range is damaged", "file", path, "cause", err)
-		return nil, nil
+	if err != nil {
+		return nil, fmt.Errorf("cannot read which sensors were out of range: %w. If that lasts, delete %s. "+
+			"The server then learns of them from the other servers, or from their stations", err, path)
 	}
 	return excursions, nil
 }

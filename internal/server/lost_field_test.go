@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,7 +110,23 @@ func TestReadingOutsideTheLimitsOutlastsTheLossOfEveryLog(t *testing.T) {
 }
 
 func TestServerDoesNotStartWithoutReadingsThatItCannotRead(t *testing.T) {
-	if _, err := loadExcursions(t.TempDir()); err == nil {
-		t.Error("a failed read passed for an empty file")
+	s := newSite(t, 1, false)
+	s.stopAll()
+	config := s.configs[1]
+	file := config.excursionsFile()
+	for name, spoil := range map[string]func() error{
+		"unreadable": func() error { return os.Mkdir(file, 0o700) },
+		"cut short":  func() error { return os.WriteFile(file, []byte(`[{"id":"a","rea`), 0o600) },
+	} {
+		testtool.Must(t, os.RemoveAll(file))
+		testtool.Must(t, spoil())
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		if err := Run(ctx, config); err == nil || !strings.Contains(err.Error(), "delete "+file) {
+			t.Errorf("%s: it ended with %v", name, err)
+		}
+		cancel()
 	}
+	testtool.Must(t, os.RemoveAll(file))
+	s.start(1)
+	s.awaitReady(1)
 }
