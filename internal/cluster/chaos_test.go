@@ -22,6 +22,13 @@ func TestChaos(t *testing.T) {
 	}
 }
 
+// In these a leader is handing over for its own removal just as the faults end.
+func TestChaosSeedsThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{106890, 117929} {
+		runChaos(t, seed)
+	}
+}
+
 func TestSameSeedSameHistory(t *testing.T) {
 	for seed := range uint64(4) {
 		a, b := runChaos(t, seed), runChaos(t, seed)
@@ -192,9 +199,10 @@ func (c *chaos) heal() {
 		h.resume()
 	}
 	// A removal that a slow disk has held up must be through, or its server would not be readmitted below.
+	// A leader's own removal is a handing over, which no list of requests shows.
 	c.expect("a leader with no change of servers in hand", 10*time.Second, func() bool {
 		leader := c.leader()
-		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing
+		return leader != nil && leader.succeeded > 8 && len(leader.member.lead.requests) == 0 && !leader.member.lead.changing && !leader.member.transferring()
 	})
 	whole := func() bool { return c.settled() && len(c.leader().member.seat.memberList) == len(c.hosts) }
 	for try := 0; try < 10 && !c.until(time.Second, whole); try++ {
