@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -40,7 +39,7 @@ func (t *table) unedited(wordsGuarded bool) *Inventory {
 	if wordsGuarded && !t.unguarded {
 		return nil
 	}
-	verbatim := &table{header: t.header, body: bytes.NewReader(t.text), numbers: t.numbers, saved: true, unguarded: wordsGuarded}
+	verbatim := &table{header: t.header, body: t.text.reader(), numbers: t.numbers, saved: true, unguarded: wordsGuarded}
 	verbatim.columns = slices.Clone(t.columns)
 	if verbatim.keepSavedLabels(); !t.reinterpreted && wordsGuarded == t.unguarded && slices.Equal(t.columns, verbatim.columns) {
 		return nil

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -16,7 +15,7 @@ type table struct {
 	header
 	body io.Reader
 	// text is the whole body, once a scan of a file that is not saved has succeeded.
-	text    []byte
+	text    pieces
 	numbers numberReader
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
@@ -82,12 +81,12 @@ func (t *table) checkLength() error {
 	if t.saved {
 		return nil
 	}
-	var counted bytes.Buffer
+	var counted pieces
 	rows := t.rows(io.TeeReader(t.body, &counted))
 	for sensors := 0; sensors <= maxSensors; {
 		cells, err := rows.Read()
 		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
-			t.text, t.body = counted.Bytes(), io.MultiReader(&counted, t.body) // scan reports the mistake, or an earlier one.
+			t.text, t.body = counted, io.MultiReader(counted.reader(), t.body) // scan reports the mistake, or an earlier one.
 			return nil
 		}
 		if err != nil {
