@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
@@ -15,10 +16,20 @@ import (
 
 // staleFlag is embedded by the commands that save the replicated state.
 type staleFlag struct {
-	AllowStale bool `help:"Take a server's copy even if it may be behind, as when the cluster has lost its majority."`
+	AllowStale bool `help:"If no server is known to be current, as when the cluster has lost its majority, take a copy that may be behind."`
 }
 
-func (f staleFlag) query() string { return fmt.Sprint("?allow_stale=", f.AllowStale) }
+// download first asks every server for a current copy, since the quickest to answer may be one that is cut off.
+func (f staleFlag) download(ctx context.Context, from *cli.ConnectionFlags, path string) ([]byte, error) {
+	data, err := from.Call(ctx, http.MethodGet, path, nil)
+	if err == nil || !f.AllowStale {
+		return data, err
+	}
+	if data, err = from.Call(ctx, http.MethodGet, path+"?allow_stale=true", nil); err == nil {
+		fmt.Fprintln(os.Stderr, "No server gave a current copy, so this one may be behind.")
+	}
+	return data, err
+}
 
 type backupCommand struct {
 	cli.ConnectionFlags
@@ -27,7 +38,7 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	saved, err := c.Call(ctx, http.MethodGet, "/v1/backup"+c.query(), nil)
+	saved, err := c.download(ctx, &c.ConnectionFlags, "/v1/backup")
 	if err != nil {
 		return err
 	}

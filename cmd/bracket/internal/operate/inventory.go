@@ -89,7 +89,7 @@ type inventoryExportCommand struct {
 }
 
 func (c *inventoryExportCommand) Run(ctx context.Context) error {
-	csv, err := c.Call(ctx, http.MethodGet, "/v1/inventory"+c.query(), nil)
+	csv, err := c.download(ctx, &c.ConnectionFlags, "/v1/inventory")
 	if err != nil {
 		return err
 	}
