@@ -170,6 +170,28 @@ func TestFullDiskHoldsUpChangesUntilItHasRoom(t *testing.T) {
 	s.expectEverywhere(append([]byte("before"), long...))
 }
 
+func TestLogIsWholeAfterAStopOnAFullDisk(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
+	s := emptySite(t, 1)
+	s.start(1)
+	p := s.settle()
+	s.store([]byte("before"))
+
+	makeRoom := fillDisks(t)
+	result := make(chan error, 1)
+	go func() { result <- p.Propose(t.Context(), make([]byte, 2<<20), false) }()
+	s.await("the fault to show", func() bool { return strings.Contains(p.Status().DiskFault, syscall.EFBIG.Error()) })
+	p.stop()
+	if err := <-result; !errors.Is(err, ErrStopped) {
+		t.Errorf("the change that found no room gave %v", err)
+	}
+	makeRoom()
+	s.start(1)
+	s.expectEverywhere([]byte("before"))
+}
+
 func TestFailedReadIsNotTakenForDamage(t *testing.T) {
 	path, reads := writeSample(t.TempDir()), 0
 	stored, err := readSurely(path, func() (Stored, error) {
