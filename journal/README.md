@@ -191,6 +191,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
 - [Tests of the planner had been loosened, or held on one seed](bug-50-looser-tests-of-the-planner.md)
+- [Two tests of the servers that were replaced](bug-50-two-tests-of-the-servers-replaced.md)
 - [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
 - [A revocation that exited 0 was lost](bug-51-revocations-lost.md)
@@ -207,15 +208,18 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
 - [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
+- [The registry's simulation judged a cluster in the middle of a handing over](bug-new-chaos-judged-a-handing-over.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)
+- [One full disk froze a ready server, and kept a sound one out](bug-new-full-disk-stalls-the-log.md)
 - [The history had gaps that it did not admit](bug-new-gaps-in-the-record.md)
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
+- [A large file cost the leader its lead](bug-new-large-file-unseats-the-leader.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
@@ -234,6 +238,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
+- [A stale backup was taken beside a healthy majority](bug-new-stale-backup-beside-a-majority.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

@@ -31,7 +31,7 @@ func (m *Member) observeRaft() {
 	}
 	s.leader = status.Lead
 	if leads && m.lead == nil {
-		m.lead = &leadership{term: term, since: m.now, followers: map[uint64]*follower{}, changes: changes{applicants: map[int]uint64{}}}
+		m.lead = &leadership{term: term, since: m.now, moved: milestone{s.applied, m.now}, followers: map[uint64]*follower{}, changes: changes{applicants: map[int]uint64{}}}
 	}
 	m.announce()
 }

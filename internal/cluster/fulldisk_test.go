@@ -120,6 +120,74 @@ func TestDiskThatRejoinedWhileFullStillCountsInAFounding(t *testing.T) {
 	w.settle(8 * time.Second)
 }
 
+// missChange fills a server's disk, and commits a change without it.
+func missChange(w *world, full *host) {
+	w.change(w.leader(), true)
+	full.disk.full = true
+	w.change(w.leader(), false)
+	w.run(100 * ms)
+}
+
+func TestFollowerThatTheLeaderNoLongerFeedsIsNotReady(t *testing.T) {
+	w := quietWorld(t, 3)
+	full := w.hosts[w.follower().server%3]
+	missChange(w, full)
+	if w.run(5 * time.Second); !full.member.Ready() {
+		w.fail("it is not ready, though it has applied everything")
+	}
+	first := w.leader()
+	first.paused = true
+	w.run(2 * time.Second)
+	first.resume()
+	if w.settle(time.Second); w.leader() == first || w.leader() == full {
+		w.fail("server %d leads", w.leader().server)
+	}
+	for range 2 { // The first still comes with the new leader's probes.
+		w.change(w.leader(), false)
+		w.run(2 * time.Second)
+	}
+	if full.member.Ready() && !slices.Equal(full.state, w.leader().state) {
+		w.fail("it is ready with %v of %v", full.state, w.leader().state)
+	}
+	full.disk.full = false
+	w.expect("a ready server", time.Second, func() bool { return full.member.Ready() && slices.Equal(full.state, w.leader().state) })
+}
+
+func TestOneFullDiskHoldsUpNoRejoinOfASoundServer(t *testing.T) {
+	for _, c := range []struct{ servers, restarted, full, fullToo int }{ // counted from the leader
+		{3, 1, 2, 2}, {3, 0, 1, 1}, {3, 0, 2, 2}, {3, 1, 0, 0}, {5, 1, 2, 3}, {5, 0, 1, 4},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			w := quietWorld(t, c.servers)
+			from := func(steps int) *host { return w.hosts[(w.leader().server-1+steps)%c.servers] }
+			restarted, full, fullToo := from(c.restarted), from(c.full), from(c.fullToo)
+			w.change(w.leader(), true)
+			full.disk.full, fullToo.disk.full = true, true
+			w.change(w.leader(), false)
+			w.run(100 * ms)
+			restarted.kill()
+			restarted.start()
+			w.expect("a rejoin", 30*time.Second, func() bool { return restarted.member.Ready() && w.leader() != nil })
+			w.change(w.leader(), false)
+			full.disk.full, fullToo.disk.full = false, false
+			w.settle(2 * time.Second)
+			w.leader().checkNothingLost()
+		})
+	}
+}
+
+func TestLeaderStaysWhileNoMajorityOfDisksCouldFound(t *testing.T) {
+	w := quietWorld(t, 3)
+	leader, emptied := w.leader(), w.follower()
+	missChange(w, w.hosts[emptied.server%3])
+	emptied.kill()
+	emptied.disk = NewMemDisk()
+	emptied.start()
+	if w.run(time.Minute); w.leader() != leader {
+		w.fail("the leader has gone")
+	}
+}
+
 func TestWaitingForNothingHoldsUpNoRejoinOnFullDisks(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.change(w.leader(), true)

@@ -13,6 +13,7 @@ type leadership struct {
 	started   bool // Events has been told
 	beatAt    clock.Time
 	callAt    clock.Time
+	moved     milestone // when it last committed an entry, had none waiting, or was sending a snapshot
 	followers map[uint64]*follower
 
 	proposals

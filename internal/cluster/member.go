@@ -88,6 +88,7 @@ func (m *Member) Tick(now clock.Time) {
 			m.watchLeader()
 			m.runLeadership()
 			m.advance()
+			m.leaveIfStalled()
 		}
 		m.runSearch()
 	}

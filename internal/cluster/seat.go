@@ -32,8 +32,9 @@ type seat struct {
 	conf       *raftpb.ConfState
 	applied    uint64
 	parts      assembly
-	promoted   bool // it holds its server's vote
-	caughtUp   bool // and the state machine has got that far
+	promoted   bool      // it holds its server's vote
+	caughtUp   bool      // and the state machine has got that far
+	owed       milestone // what the leader had committed, and it has yet to apply
 
 	snapshots
 }
@@ -105,6 +106,9 @@ func (m *Member) onRaft(from int, body []byte) {
 		m.lead.follower(msg.GetFrom()).heardAt = m.now
 	} else if m.seat == s && msg.GetFrom() == s.leader {
 		m.touchLeader()
+		if msg.GetType() == raftpb.MsgHeartbeat {
+			m.hearCommit(msg.GetIndex())
+		}
 	}
 }
 
@@ -183,6 +187,8 @@ func (m *Member) deliver(msg *raftpb.Message) {
 	case kind == raftpb.MsgSnap:
 		m.sendSnapshot(msg)
 		return
+	case kind == raftpb.MsgHeartbeat:
+		msg.Index = new(m.seat.applied) // Raft leaves this field of a heartbeat unused.
 	}
 	m.config.Network.Send(serverOf(to), encodeRaft(msg), kind == raftpb.MsgApp)
 }

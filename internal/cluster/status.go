@@ -58,8 +58,8 @@ type MemberStatus struct {
 	DiskFault string `json:"-"`
 }
 
-// Ready reports whether this server has caught up, holds its vote and knows the leader.
-func (m *Member) Ready() bool { return m.announced != 0 }
+// Ready reports whether this server has caught up, holds its vote, knows the leader and keeps up with it.
+func (m *Member) Ready() bool { return m.announced != 0 && !m.lagging() }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {

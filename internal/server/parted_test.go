@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -33,8 +34,8 @@ func relay(ctx context.Context, to string) string {
 	return listener.Addr().String()
 }
 
-func TestServerPartedFromTheLeaderRefusesARevokedToken(t *testing.T) {
-	t.Parallel()
+// relayedSite returns a function that cuts the link between two servers.
+func relayedSite(t *testing.T) (*site, func(a, b int)) {
 	s, cuts := newSite(t, 3, true), map[[2]int]func(){}
 	s.stopAll()
 	for n, c := range s.configs {
@@ -48,13 +49,37 @@ func TestServerPartedFromTheLeaderRefusesARevokedToken(t *testing.T) {
 		s.configs[n] = c
 	}
 	s.startAndAwait(1, 2, 3)
+	return s, func(a, b int) {
+		cuts[[2]int{a, b}]()
+		cuts[[2]int{b, a}]()
+	}
+}
+
+func TestNoQuestionIsLeftToAServerThatHasNotHeardOfIt(t *testing.T) {
+	t.Parallel()
+	s, cut := relayedSite(t)
+	s.do(1, "PUT /v1/questions/first", `{"query": "max(load)", "accuracy": 100}`, nil)
+	leader := s.status(1).Leader
+	parted := leader%3 + 1
+	other := parted%3 + 1
+	cut(leader, parted)
+	for i := range 12 {
+		s.do(leader, fmt.Sprint("PUT /v1/questions/q", i), fmt.Sprintf(`{"query": "sum(load) > %d", "every_ms": 100}`, 1000+i), nil)
+	}
+	for i := range 12 {
+		s.awaitMetric(other, fmt.Sprintf(`bracket_question_answered{question="q%d"} 1`, i))
+	}
+}
+
+func TestServerPartedFromTheLeaderRefusesARevokedToken(t *testing.T) {
+	t.Parallel()
+	s, cut := relayedSite(t)
 	var issued httpapi.IssuedToken
 	s.do(1, "POST /v1/tokens", `{"name":"contractor"}`, &issued)
 	contractor, leader := s.connect(issued.Secret), s.status(1).Leader
 	parted := leader%3 + 1
 	testtool.Eventually(t, "the token works", func() bool { return s.callServer(contractor, parted, "GET /v1/catalog", "", nil) == nil })
-	cuts[[2]int{leader, parted}]()
-	cuts[[2]int{parted, leader}]()
+	cut(leader, parted)
 	s.do(parted%3+1, "DELETE /v1/tokens/contractor", "", nil)
 	testtool.Eventually(t, "the token is refused", func() bool {
 		return codeOf(s.callServer(contractor, parted, "GET /v1/catalog", "", nil)) == "unauthorized"

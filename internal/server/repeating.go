@@ -25,6 +25,8 @@ func (s *server) repeatQuestions(ctx context.Context) {
 			})
 		}
 		for server, update := range posts {
+			// Its list of questions may be old, so the others must not leave any to it.
+			update.Asking = update.Asking && s.cluster.Ready()
 			post(server, update)
 		}
 	}

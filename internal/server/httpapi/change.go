@@ -149,7 +149,7 @@ func (h *Handler) diskFaults() string {
 func (h *Handler) currentState(r *http.Request) (*registry.State, error) {
 	unready := h.unready()
 	if unready == nil && !h.awaitLeader(r.Context()) {
-		unready = unavailable("this server does not hear the registry's leader, so its copy may be behind")
+		unready = unavailable("this server does not hear the registry's leader, or cannot keep up with it, so its copy may be behind")
 	}
 	return h.stateUnless(r, unready)
 }

@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// A server whose disk is full or hangs still votes and answers heartbeats, and acknowledges nothing.
+// Raft then stops feeding it, and may keep a leader in place that can commit nothing. Neither ends by itself.
+
+const (
+	// lagLimit is shorter than a change waits to be confirmed, so a server that is named as lacking it knows that too.
+	lagLimit = time.Second
+	// stallLimit leaves a slow disk time to store a snapshot.
+	stallLimit = 10 * time.Second
+)
+
+// milestone is a commit index, and when it was reached or heard of.
+type milestone struct {
+	index uint64
+	at    clock.Time
+}
+
+// hearCommit takes the leader's commit index. The one that Raft sends stops at what the follower has acknowledged.
+func (m *Member) hearCommit(index uint64) {
+	if s := m.seat; s.applied >= s.owed.index {
+		s.owed = milestone{index, m.now}
+	}
+}
+
+func (m *Member) lagging() bool {
+	s := m.seat
+	return s != nil && s.applied < s.owed.index && m.now.Sub(s.owed.at) > lagLimit
+}
+
+// leaveIfStalled makes way for a founding. A server that has restarted gets its vote back only by a commit, so a majority
+// of disks can work while no majority of seats does.
+func (m *Member) leaveIfStalled() {
+	s, l := m.seat, m.lead
+	if l == nil {
+		return
+	}
+	last := must(s.log.LastIndex())
+	if s.applied == last || s.applied != l.moved.index || m.sendingSnapshot() {
+		l.moved = milestone{s.applied, m.now}
+	}
+	if m.now.Sub(l.moved.at) < stallLimit {
+		return
+	}
+	stored, voters := m.storedByServer(), s.memberList.voters()
+	working := slices.DeleteFunc(slices.Clone(voters), func(server int) bool {
+		seek, seeks := m.seekers[server]
+		mayFound := seeks && m.now.Sub(seek.heardAt) < seekMemory && seek.Free && s.memberList.sound(server, &seek.Disk)
+		return !mayFound && (stored[server] < last || !m.hears(s.memberList[server]))
+	})
+	if isMajority(len(working), len(voters)) {
+		m.leaveSeat()
+	}
+}
