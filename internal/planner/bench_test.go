@@ -37,6 +37,7 @@ type meter struct {
 	cutAt int64
 	// absent says that its station has never connected.
 	absent bool
+	read   string
 	// rate is its max_rate, if that is not zero.
 	rate float64
 	// period is 1 s unless it is given. A meter with another must neither jump nor be cut.
@@ -100,7 +101,7 @@ func newBench(t *testing.T, meters ...meter) *bench {
 		m.actual = cmp.Or(m.actual, m.trip)
 		sensors = append(sensors, inventory.Sensor{
 			ID: name, Station: name, Quantity: "load", Limits: interval.Interval{Hi: 100},
-			Period: cmp.Or(m.period, time.Second), MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip,
+			Period: cmp.Or(m.period, time.Second), MaxRate: cmp.Or(m.rate, math.Inf(1)), Cost: cmp.Or(m.cost, 1), Latency: m.trip, Read: m.read,
 		})
 	}
 	inv, err := inventory.New(sensors, nil)

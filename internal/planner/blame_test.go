@@ -3,9 +3,12 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
 )
 
 func TestSilentSensorThatCannotHoldTheMinCountsAsReachable(t *testing.T) {
@@ -40,5 +43,21 @@ func TestStationThatHasYetToConnectCostsOnlyItsOwnGroupItsVerdict(t *testing.T) 
 	if healthy, absent := reply.Groups[0], reply.Groups[1]; healthy.Verdict != api.No || healthy.High > 51.1 ||
 		absent.Verdict != api.Unknown || reply.Status != api.Refusal || !slices.Equal(reply.Blockers, []string{"m001"}) {
 		t.Errorf("got %+v", reply)
+	}
+}
+
+func TestLimitsGiveNoVerdictUntilAStationHasConnectedAndHadTimeToRead(t *testing.T) {
+	for _, m := range []meter{{absent: true}, {absent: true, read: inventory.OnDemand, rate: 5}} {
+		for _, connects := range []bool{false, true} {
+			b := newBench(t, m.away(time.Second))
+			b.send(1600*ms, api.Request{Query: "max(load) > 120", DeadlineMs: 500})
+			if b.runUntil(1900 * ms); connects {
+				b.meters[0].absent = false
+				b.hear(0, wire.Frame{Snapshot: true})
+			}
+			if reply := b.await(); reply.Verdict != api.Unknown {
+				t.Errorf("read %v, connecting %t: got %+v", m.read, connects, reply)
+			}
+		}
 	}
 }

@@ -142,10 +142,11 @@ func (w *waiter) ageClass() int {
 
 // heardEnough holds back a query that limits alone would settle, until each of its sensors has been heard or given up.
 // From then on a sensor reports by itself if it leaves its limits. One that takes half the deadline to answer is silent like any other.
-// Only a verdict waits longer, for a station that has yet to connect: an interval would be the same in a refusal.
+// Only a verdict waits longer, for a station that had yet to connect when it was asked: an interval would be the same in a refusal.
 // In the end it has a round too, which withholds the verdicts that would rest on such a station's limits alone.
 func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
-	if w.withheld = nil; l.heard || !w.question.SettledByLimits(w.Request.Accuracy) {
+	wasAbsent := w.withheld != nil
+	if w.withheld = nil; l.heard && !wasAbsent || !w.question.SettledByLimits(w.Request.Accuracy) {
 		return true
 	}
 	l.heard = true
@@ -154,15 +155,17 @@ func (p *Planner) heardEnough(now clock.Time, l *lane, w *waiter) bool {
 	for i, set := range l.layouts {
 		for _, sensor := range set.members {
 			state, last := &p.store.Sensors[sensor], &p.store.Probes[sensor]
-			if state.Heard || state.OutOfService || state.SilentSince != clock.Never || p.store.SampleGroups[state.SampleGroup].Kind != wire.Periodic {
+			if state.Heard || state.OutOfService || state.SilentSince != clock.Never {
 				continue
 			}
-			if station := p.store.StationOf(sensor); !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
-				synced := p.store.Stations[station].Synced
-				if l.heard, waits = false, patient; synced && !last.Sent {
+			station, periodic := p.store.StationOf(sensor), p.store.SampleGroups[state.SampleGroup].Kind == wire.Periodic
+			synced := p.store.Stations[station].Synced
+			// The reads of a connected station's on-demand sensors are left to readEnough.
+			if absent := !synced || wasAbsent; (periodic || absent) && !p.store.Lost(now, station) && (!last.Sent || now.Sub(last.SentAt) < evidence.Overdue) {
+				if l.heard, waits = false, patient; periodic && synced && !last.Sent {
 					p.probe(now, now, sensor)
 				}
-				if !synced && w.question.Decision != nil && w.meets(w.question.Limits[i]) {
+				if absent && w.question.Decision != nil && w.meets(w.question.Limits[i]) {
 					if withheld == nil {
 						withheld = make([]bool, len(l.layouts))
 					}
