@@ -224,6 +224,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
+- [Taking one station off a certificate silenced the others](bug-new-narrowed-certificate.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
@@ -43,17 +44,51 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if len(stations) == 0 {
 		return errors.New("name the stations to host with --station, or give a field process's --credentials")
 	}
-	devices, err := c.network(device.Options{})
-	if err != nil {
-		return err
-	}
-	slog.Info("station process started", "stations", len(stations), "servers", c.Server)
-	driver.Run(ctx, driver.Config{
-		Stations: stations,
-		Servers:  len(c.Server),
-		Links:    c.Dial(ctx, identity),
-		Devices:  devices,
+	return hostWhileNamed(ctx, identity, stations, func(ctx context.Context, stations []string) error {
+		devices, err := c.network(device.Options{})
+		if err != nil {
+			return err
+		}
+		slog.Info("station process started", "stations", len(stations), "servers", c.Server)
+		driver.Run(ctx, driver.Config{
+			Stations: stations,
+			Servers:  len(c.Server),
+			Links:    c.Dial(ctx, identity),
+			Devices:  devices,
+		})
+		return nil
 	})
+}
+
+// hostWhileNamed hosts those of the stations that the certificate names, and starts again whenever that changes.
+// Servers close a link that speaks for any other.
+func hostWhileNamed(ctx context.Context, identity *creds.Identity, stations []string, host func(context.Context, []string) error) error {
+	const lookEvery = time.Second
+	if identity == nil {
+		return host(ctx, stations)
+	}
+	named := func() []string {
+		party := identity.Party()
+		return slices.DeleteFunc(slices.Clone(stations), func(name string) bool { return !party.SpeaksFor(name) })
+	}
+	for ctx.Err() == nil {
+		hosted := named()
+		hosting, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			for clock.Sleep(hosting, lookEvery) && slices.Equal(named(), hosted) {
+			}
+		}()
+		if len(hosted) < len(stations) {
+			slog.Warn("the credentials no longer name all of this process's stations", "hosted", len(hosted), "of", len(stations))
+		}
+		if len(hosted) == 0 {
+			<-hosting.Done()
+		} else if err := host(hosting, hosted); err != nil {
+			stop()
+			return err
+		}
+	}
 	return nil
 }
 

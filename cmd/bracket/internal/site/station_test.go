@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/lab/testtool"
 )
 
@@ -36,6 +38,27 @@ func TestStationHostsOnlyWhatItsCredentialsName(t *testing.T) {
 	station.Station = []string{"south-1"}
 	if _, err := station.openCredentials(t.Context()); err == nil || !strings.Contains(err.Error(), "south-1") {
 		t.Errorf("another's station gave %v", err)
+	}
+}
+
+func TestStationGivesUpWhatANewCertificateDrops(t *testing.T) {
+	site := testtool.MustGet(creds.Create(filepath.Join(t.TempDir(), "site"), creds.Party{Name: "north", Stations: []string{"a", "b"}}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	identity := testtool.MustGet(creds.Open(ctx, site.Folder("north")))
+	var hosted []string
+	next := [][]string{{"b", "c"}, {"a", "b"}}
+	err := hostWhileNamed(ctx, identity, []string{"a", "b"}, func(ctx context.Context, stations []string) error {
+		if hosted = append(hosted, strings.Join(stations, "")); len(hosted) > len(next) {
+			cancel()
+		} else {
+			testtool.Must(t, site.Reissue(creds.Party{Name: "north", Stations: next[len(hosted)-1]}))
+		}
+		<-ctx.Done()
+		return nil
+	})
+	if !slices.Equal(hosted, []string{"ab", "b", "ab"}) || err != nil {
+		t.Errorf("it hosted %q, and ended with %v", hosted, err)
 	}
 }
 
