@@ -22,10 +22,12 @@ Now any check that opens a connection is divided by its round trips. Tests: `Tes
 
 **Cost.** A query that opens a connection to a near proxy of a distant server has one round trip less than it could.
 
-**Left.** Through a tunnel with no TLS, nothing shows the distance before the first query leaves. A second try, once a check is back, would get a refusal in time, but would double the queries of every client that starts under load.
+**Left.** A tunnel with no TLS was [mended later](bug-new-refusals-lost-as-no-server.md).
 With TLS and 200 ms, the three round trips of a new connection leave no time at all.
 
 **A case replaced.** `late-behind-a-proxy` also asked that a plain caller who tells nothing be on time. The server gets the same bytes at the same times as from a caller beside the proxy.
 For that one it must wait for a sensor whose round trip fits the deadline with 50 ms to spare, so no product can serve both. The case keeps the plain caller who gives `spent_ms`, and now allows the client no lost reply, where it allowed one.
 
-The case has its plain caller back, and is marked as showing its bug only now and then. Both forms failed earlier on a busy machine, and held three times on a quiet one after the planner's last fixes. We have not traced why. A server still cannot see a hidden round trip.
+The case later got its plain caller back, to show that limit, and then began to hold. The bug had not gone. The case relied on a verdict that waits for an absent station until the last moment,
+and 95c851f ends that wait a quarter of the deadline sooner: after 110 ms of 200, where it took 158. That left room for the hidden 60 ms.
+The case now hides half of the deadline, and first checks that the reply takes over half of it from nearby.
