@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -99,6 +100,34 @@ func TestAFirstQueryTellsWhatItsConnectionTookToOpen(t *testing.T) {
 	c.single.servers[0].carrier.ask(nil, time.Now().Add(time.Minute), func([]byte, error) {})
 	if ms, _ := strconv.Atoi(<-told); ms < 200 {
 		t.Errorf("it told %d ms, where the way there and back and the handshake took 200", ms)
+	}
+}
+
+// The first request's reply never comes in time, as if it were still in the tunnel.
+func TestAFirstQueryThroughATunnelIsAskedAgainOnceItsLengthIsKnown(t *testing.T) {
+	const trip = 30 * time.Second // So that the second request is due at once.
+	told, spare := make(chan int), make(chan struct{})
+	tunnel := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ms, _ := strconv.Atoi(r.Header.Get(api.RoundTripHeader))
+		select {
+		case told <- ms:
+			<-r.Context().Done()
+		case <-spare:
+			if ms < 2*int(trip.Milliseconds()) {
+				t.Errorf("the second request told %d ms", ms)
+			}
+			fmt.Fprint(w, answerJSON)
+		}
+	}))
+	tunnel.Start()
+	s := connect(t, Config{Servers: []string{tunnel.URL}}).single.servers[0]
+	outcomes := make(chan error, 2)
+	s.carrier.ask(nil, time.Now().Add(time.Minute), func(_ []byte, err error) { outcomes <- err })
+	<-told
+	close(spare)
+	s.trips.note(trip)
+	if err := <-outcomes; !errors.Is(err, errInterim) {
+		t.Errorf("there was no spare reply, but %v", err)
 	}
 }
 

@@ -6,6 +6,15 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// A server's own margin covers a round trip of nearTrip that it is not told of.
+	nearTrip = 2 * time.Millisecond
+	// A spare request leaves its server about spareTime, which is enough to refuse from the evidence.
+	spareTime = 150 * time.Millisecond
 )
 
 // posts carries each query as a request of its own.
@@ -22,8 +31,11 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 	go func() {
 		ctx, cancel := context.WithDeadlineCause(p.ctx, deadline, errOverdue)
 		defer cancel()
-		ctx, caller := p.caller.telling(ctx, p.server.trips.roundTrip(), p.server.handshakes())
-		reply, err := caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
+		// A tunnel takes a connection at once, so only TLS or a health check shows what lies beyond it.
+		if p.server.handshakes() == 1 && p.server.trips.roundTrip() == 0 {
+			go p.cover(ctx, request, deadline, done)
+		}
+		reply, err := p.post(ctx, request, 0)
 		if err != nil {
 			done(nil, cmp.Or(context.Cause(ctx), err))
 			return
@@ -31,6 +43,26 @@ func (p *posts) ask(request []byte, deadline time.Time, done func([]byte, error)
 		p.server.heard.Add(1)
 		done(reply, nil)
 	}()
+}
+
+func (p *posts) post(ctx context.Context, request []byte, spent time.Duration) ([]byte, error) {
+	ctx, caller := p.caller.telling(ctx, spent, p.server.trips.roundTrip(), p.server.handshakes())
+	return caller.call(ctx, p.server.url+"/v1/query", http.MethodPost, request)
+}
+
+// cover asks again near the deadline, if the server has proved so far away that its last refusal would be late.
+func (p *posts) cover(ctx context.Context, request []byte, deadline time.Time, done func([]byte, error)) {
+	began := time.Now()
+	for p.server.trips.roundTrip() == 0 {
+		if !clock.Sleep(ctx, quietSpell) {
+			return
+		}
+	}
+	if trip := p.server.trips.roundTrip(); trip > nearTrip && clock.Sleep(ctx, time.Until(deadline)-2*trip-spareTime) {
+		if reply, err := p.post(ctx, request, time.Since(began)); err == nil {
+			done(reply, errInterim)
+		}
+	}
 }
 
 func (p *posts) check(ctx context.Context) error {

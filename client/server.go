@@ -32,7 +32,7 @@ var errInterim = errors.New("the reply is still to come")
 
 // carrier takes queries to one server, and adds to its count of what has been heard.
 type carrier interface {
-	// ask never waits. It calls done once, and perhaps before that with errInterim. A body is good only during its call.
+	// ask never waits. It calls done once, and perhaps besides with errInterim. A body is good only during its call.
 	ask(request []byte, deadline time.Time, done func(reply []byte, err error))
 	// check returns nil if the server says that it is ready.
 	check(ctx context.Context) error

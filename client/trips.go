@@ -68,7 +68,7 @@ func (t *trips) roundTrip() time.Duration {
 
 // telling has one request say what its way takes, which a proxy hides: the wait for a connection, and the round trip.
 // If that is not known yet, the connection's handshakes show it.
-func (c caller) telling(ctx context.Context, roundTrip time.Duration, handshakes int) (context.Context, caller) {
+func (c caller) telling(ctx context.Context, spent, roundTrip time.Duration, handshakes int) (context.Context, caller) {
 	began, told := time.Now(), []string{"0"}
 	c.header = c.header.Clone()
 	c.header[api.RoundTripHeader] = told
@@ -79,7 +79,7 @@ func (c caller) telling(ctx context.Context, roundTrip time.Duration, handshakes
 			if !conn.Reused {
 				opening = max(opening, roundTrip) // A tunnel hides its own handshake.
 			}
-			told[0] = strconv.FormatInt((opening + cmp.Or(roundTrip, opening/time.Duration(handshakes))).Milliseconds(), 10)
+			told[0] = strconv.FormatInt((spent + opening + cmp.Or(roundTrip, opening/time.Duration(handshakes))).Milliseconds(), 10)
 		})
 	}}), c
 }

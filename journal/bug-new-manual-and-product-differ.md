@@ -12,8 +12,7 @@
 
 **Left.** The time of a server's first start is not stored, so after a restart `kept_from_ms` is again that of its oldest record. It errs only towards doubt.
 
-At deadlines of 20 to 30 ms, Python often gives `no_server` although a healthy server is about to refuse. It gives up 4 ms early, and the
-server's refusal is sent 5 ms early. A smaller margin could make Python late instead, so it was not changed.
+Python's `no_server` at short deadlines has [its own page](bug-new-refusals-lost-as-no-server.md).
 
 **Words only.** The pages were mended on: repeating `token add`; which changes wait for a new server; `member remove`, which can be undone; the default
 of `--peers`; `unreachable` for a reading outside the limits; a pattern too large for any deadline; plain-text errors outside `/v1`;

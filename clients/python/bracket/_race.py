@@ -11,6 +11,10 @@ from .replies import Answer, Refusal, RequestError
 # A slow reply says nothing about its server, since healthy replies wait for sensors.
 # So a server that has had the query for this long is sent a health check.
 QUIET_SPELL = 0.01
+# A server's last refusal is to be due at least this long before the client gives up.
+LEAST_LEAD = 0.005
+# A spare request leaves its server about this long, which is enough to refuse from the evidence.
+SPARE_TIME = 0.15
 
 
 class Race:
@@ -27,6 +31,9 @@ class Race:
         self._failed: set[Server] = set()
         self._overloaded: set[Server] = set()
         self._refusals: list[Refusal] = []
+        # These were asked before anything had shown how far away they are.
+        self._unmeasured: set[Server] = set()
+        self._spare: Answer | Refusal | None = None
 
     def run(self) -> Answer | Refusal:
         while True:
@@ -42,10 +49,15 @@ class Race:
                     break
                 self._failed.clear()
                 for server in self._running:
-                    server.check()
+                    if not self._cover(server):  # a check would take the connection that is open
+                        server.check()
                 continue
             if (reply := self._settle(server, outcome)) is not None:
                 return reply
+        if isinstance(self._spare, Answer):
+            return self._spare
+        if self._spare is not None:
+            self._refusals.append(self._spare)
         if self._refusals:
             return min(self._refusals, key=lambda refusal: refusal.bound.high - refusal.bound.low)
         return Refusal(reason="no_server", cause="; ".join(f"{s.address}: {s.fault}" for s in self._servers))
@@ -61,7 +73,22 @@ class Race:
         if choices and (not self._refusals or self._left() > self._margin(Health.READY)):
             choice = min(choices, key=lambda server: server.health)
             self._running.add(choice)
-            _threads.start(lambda: self._attempt(choice))
+            if choice.may_be_tunnelled():
+                self._unmeasured.add(choice)
+            _threads.start(lambda: self._outcomes.put((choice, self._ask(choice))))
+
+    def _cover(self, server: Server) -> bool:
+        """Asks again if the server has proved so far away that its last refusal would be late."""
+        trip = server.round_trip()
+        if server in self._unmeasured and 2 * trip > LEAST_LEAD and self._left() < 2 * trip + SPARE_TIME:
+            self._unmeasured.remove(server)
+            _threads.start(lambda: self._keep_spare(self._ask(server)))
+            return True
+        return False
+
+    def _keep_spare(self, outcome: Answer | Refusal | RequestError | None) -> None:
+        if isinstance(outcome, (Answer, Refusal)):
+            self._spare = outcome
 
     def _left(self) -> float:
         return self._deadline - time.monotonic()
@@ -73,16 +100,23 @@ class Race:
         the reply comes first. It is twice the Go client's, as a thread must also wait for the interpreter.
         """
         if holder in (Health.READY, Health.SILENT) and not self._refusals:
-            return min(max(self._allowed * 0.08, 0.004), 0.02)
+            return self._least_margin()
         return min(self._allowed / 4, 0.05)
 
-    def _attempt(self, server: Server) -> None:
+    def _least_margin(self) -> float:
+        return min(max(self._allowed * 0.08, 0.004), 0.02)
+
+    def _ask(self, server: Server) -> Answer | Refusal | RequestError | None:
         # The deadline stays as it was, since a short one makes stations vouch more often.
         request = self._request | {"deadline_ms": round(1000 * self._allowed)}
         left = max(0, self._left())
-        if spent_ms := int(1000 * (self._allowed - left)):
-            request["spent_ms"] = request["age_ms"] = spent_ms
-        self._outcomes.put((server, server.query(request, timeout=left + 1)))
+        if age_ms := int(1000 * (self._allowed - left)):
+            request["age_ms"] = age_ms
+        # What a server keeps back of a short deadline is hardly more than this client does.
+        way_back = min(max(self._allowed / 8, 0.005), 0.03)
+        if spent_ms := age_ms + max(0, round(1000 * (self._least_margin() + LEAST_LEAD - way_back))):
+            request["spent_ms"] = min(spent_ms, request["deadline_ms"])
+        return server.query(request, timeout=left + 1)
 
     def _settle(
         self, server: Server, outcome: Answer | Refusal | RequestError | None

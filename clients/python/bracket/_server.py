@@ -156,7 +156,11 @@ class Server:
         else:
             self.health = Health.UNREADY
 
-    def _round_trip(self) -> float:
+    def may_be_tunnelled(self) -> bool:
+        """A tunnel takes a connection at once, so only TLS or a health check shows what lies beyond it."""
+        return self._trust is None and self._checked_at == -math.inf
+
+    def round_trip(self) -> float:
         """Is zero until a health check has measured it."""
         if self._checked_at == -math.inf:
             return 0
@@ -175,7 +179,7 @@ class Server:
         while True:
             connection = self._connection(tls, timeout)
             reused, headers = connection.sock is not None, self._headers
-            on_the_way, began = self._round_trip(), time.monotonic()
+            on_the_way, began = self.round_trip(), time.monotonic()
             try:
                 if not reused:
                     connection.connect()

@@ -9,7 +9,8 @@ from collections.abc import Callable
 from typing import Any
 from unittest import mock
 
-from bracket import Answer, Client
+from bracket import Answer, Client, Refusal
+from bracket._race import Race
 from bracket._server import Health
 from bracket._tls import SecureConnection, new_context, openssl
 
@@ -74,6 +75,33 @@ class HealthTest(unittest.TestCase):
             self.expect_answer()
         told = [request["round_trip_ms"] for request in self.fake.requests]
         self.assertEqual((told[0] >= 200, told[1], 100 <= told[2] <= 125), (True, 125, True))
+
+    @mock.patch("bracket._server.Server.check", mock.Mock())
+    def test_a_first_query_through_a_tunnel_is_asked_again_once_its_length_is_known(self) -> None:
+        requests: list[dict[str, Any]] = []
+        over, refusal = threading.Event(), Refusal(reason="too_slow")
+        self.addCleanup(over.set)
+
+        def query(request: dict[str, Any], timeout: float) -> Refusal:
+            requests.append(request)
+            if len(requests) == 1:
+                self.server._checked(200, 2, 1)
+                over.wait()
+            return refusal
+
+        with mock.patch.object(self.server, "query", query):
+            self.assertIs(self.client.query("sum(load)", accuracy=0, deadline_ms=2000), refusal)
+        self.assertEqual(len(requests), 2)
+
+    def test_a_short_deadline_has_its_refusal_due_well_before_the_client_gives_up(self) -> None:
+        for deadline_ms, way_back_ms in (20, 5), (40, 5), (80, 10), (200, 25), (1000, 30):
+            with mock.patch.object(self.server, "query") as query, mock.patch("time.monotonic", lambda: 0):
+                race = Race([self.server], {}, deadline_ms / 1000)
+                race._ask(self.server)
+            request = query.call_args.args[0]
+            spent_ms = request.get("spent_ms", 0)
+            self.assertGreaterEqual(spent_ms + way_back_ms - 1000 * race._margin(Health.READY), 4.5)
+            self.assertEqual(("age_ms" in request, spent_ms > 0), (False, deadline_ms < 200))
 
     def test_a_check_that_opens_a_connection_does_not_count_its_handshakes(self) -> None:
         site = os.environ["REVOKED_SITE"]
