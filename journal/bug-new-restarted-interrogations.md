@@ -22,6 +22,9 @@ is misjudged, and gives one old value at its third. An RTU that has shown a queu
 
 **Rejected.** Waiting only a second after an overlap: a queue that is slower for once would give an old value. Asking again until the count is used up: the surplus never goes, so every read would cost double.
 
+**A mistake on the way.** With a number in every request, a lost reply that turned up inside a later one passed as enclosed by it. An older test showed that once in some tens of runs.
+An earlier number now raises the doubt, and data with our number drives out all other. `TestLostReplyThatComesInsideALaterOneIsNotTaken` shows it every time.
+
 ## Four more, found by reading
 
 | how it showed | cause | fix | test |

@@ -3,6 +3,7 @@ package device
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -246,4 +247,35 @@ func TestNumberOfAnotherMastersOpenInterrogationIsNotUsed(t *testing.T) {
 			t.Error("it was not read")
 		}
 	})
+}
+
+func TestLostReplyThatComesInsideALaterOneIsNotTaken(t *testing.T) {
+	for _, numbersData := range []uint8{0, 1} {
+		for at := 1; at < 3; at++ {
+			for length := 2; length < 4; length++ {
+				withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+					var lost []*asdu.ASDU
+					requests := 0
+					g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+						frames := replyTo(request, request.Originator, float(1, 7))
+						frames[1].Originator *= numbersData
+						switch requests++; requests {
+						case 3:
+							lost, frames[1].Objects[0] = frames, float(1, 900)
+							return nil
+						case 9:
+							return slices.Insert(frames, at, lost[:length]...)
+						}
+						return frames
+					}
+					s := g.open(t, Options{}, "/1/1").numberFrom(10)
+					for range 12 {
+						expectTrueOrUnknown(t, s.read(), 7)
+						time.Sleep(time.Second)
+					}
+					expect(t, s.read(), 7.0)
+				})
+			}
+		}
+	}
 }

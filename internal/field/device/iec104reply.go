@@ -107,6 +107,9 @@ func (r *rtuReply) terminate(a *asdu.ASDU) {
 	if ours {
 		// Replies come in order, so whatever was confirmed earlier is over.
 		r.all.open, r.all.numbered = min(r.all.open, r.behind), true
+		if slices.ContainsFunc(r.data, r.hasOurNumber) {
+			r.data = slices.DeleteFunc(r.data, func(a *asdu.ASDU) bool { return !r.hasOurNumber(a) })
+		}
 	}
 	// An interrogation that has restarted ours is as good.
 	r.enclosed = r.running && (ours || r.leads && r.behind > 0 && a.Originator == r.all.opener)

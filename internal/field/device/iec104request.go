@@ -36,7 +36,7 @@ type rtuDoubts struct {
 	own map[asdu.CommonAddr]uint8
 	// unnumbered is the RTUs whose last numbered request failed, perhaps for its number.
 	unnumbered map[asdu.CommonAddr]bool
-	// awaited has the numbers that have yet to come back in data. Once one has, its RTU's silence ends no doubt,
+	// awaited has the numbers that have yet to come back. Once one has in data, its RTU's silence ends no doubt,
 	// and trusted counts the replies without a number that it takes to change that.
 	awaited map[uint8]asdu.CommonAddr
 	trusted map[asdu.CommonAddr]int
@@ -46,9 +46,14 @@ type rtuDoubts struct {
 const trustedFor = 3
 
 func (d *rtuDoubts) note(a *asdu.ASDU) {
-	if common, ours := d.awaited[a.Originator]; ours && common == a.CommonAddr && isData(a) {
+	if common, ours := d.awaited[a.Originator]; !ours || common != a.CommonAddr {
+		return
+	}
+	if isData(a) {
+		d.trusted[a.CommonAddr] = trustedFor
+	}
+	if isData(a) || a.Cause == asdu.CauseActivationTerm {
 		delete(d.awaited, a.Originator)
-		d.trusted[common] = trustedFor
 	}
 }
 
@@ -192,6 +197,9 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			if about, _ := subjectOf(a); about != s {
 				o.skip(a)
 				continue
+			}
+			if _, ours := o.doubts.awaited[a.Originator]; ours && !reply.hasOurNumber(a) {
+				o.doubts.raise(s, repeatsWithin) // An earlier reply has come out of turn.
 			}
 			o.doubts.note(a)
 			last := reply.last
