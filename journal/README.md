@@ -206,14 +206,13 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
+- [The registry's simulation judged a cluster in the middle of a handing over](bug-new-chaos-judged-a-handing-over.md)
+- [A sensor stayed unreachable after its station and a server had both restarted](bug-new-copy-keeps-a-sensor-silent.md)
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
-- [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
-- [The registry's simulation judged a cluster in the middle of a handing over](bug-new-chaos-judged-a-handing-over.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
-- [Limits gave a verdict on on-demand sensors whose station had yet to connect](bug-new-verdict-before-an-on-demand-station.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)
@@ -233,15 +232,22 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Found by the last checks, and still open](bug-new-open-after-the-last-checks.md)
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
+- [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
+- [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
+- [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
+- [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
+- [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [A stale backup was taken beside a healthy majority](bug-new-stale-backup-beside-a-majority.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
+- [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
+- [Limits gave a verdict on on-demand sensors whose station had yet to connect](bug-new-verdict-before-an-on-demand-station.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)

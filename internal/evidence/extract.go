@@ -50,8 +50,9 @@ type SensorExtract struct {
 	Bad, OutOfRange, Heard bool
 	Lag                    time.Duration
 	// SilentFor is zero unless the sensor is silent.
-	SilentFor time.Duration
-	Lateness  wire.Lateness
+	SilentFor        time.Duration
+	SilenceInherited bool
+	Lateness         wire.Lateness
 }
 
 // Export returns one of the Cursors as of a time at which this server's clock is known to have been right.
@@ -81,7 +82,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
 			Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, OutOfRange: sensor.OutOfRange, Heard: sensor.Heard,
 			Step: sensor.Step, Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
-			Lateness: sensor.timing.lateness,
+			SilenceInherited: sensor.silenceInherited, Lateness: sensor.timing.lateness,
 		}
 		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
 			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
@@ -141,7 +142,7 @@ func (s *Store) restore(now clock.Time, at Moment, station int32, x *Extract) {
 		}
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
-		sensor.timing.lateness = from.Lateness
+		sensor.silenceInherited, sensor.timing.lateness = from.SilenceInherited, from.Lateness
 		if from.Mark != 0 && sensor.Limits == theirs {
 			s.record(index, from.Sample, interval.Interval{Lo: from.Lo, Hi: from.Hi}, from.Mark)
 		}

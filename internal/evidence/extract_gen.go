@@ -212,8 +212,8 @@ func (z *ProcessExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint32(o, z.Seq)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
@@ -239,6 +239,7 @@ func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Heard)
 	o = msgp.AppendDuration(o, z.Lag)
 	o = msgp.AppendDuration(o, z.SilentFor)
+	o = msgp.AppendBool(o, z.SilenceInherited)
 	o, err = z.Lateness.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lateness")
@@ -255,8 +256,8 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	z.Seq, bts, err = msgp.ReadUint32Bytes(bts)
@@ -344,6 +345,11 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SilentFor")
 		return
 	}
+	z.SilenceInherited, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SilenceInherited")
+		return
+	}
 	bts, err = z.Lateness.UnmarshalMsg(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Lateness")
@@ -355,6 +361,6 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SensorExtract) Msgsize() (s int) {
-	s = 3 + msgp.Uint32Size + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.Float64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + z.Lateness.Msgsize()
+	s = 3 + msgp.Uint32Size + z.Promise.Msgsize() + z.Profile.Msgsize() + msgp.Float64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize()
 	return
 }

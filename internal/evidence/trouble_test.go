@@ -61,6 +61,22 @@ func TestSilenceOutlastsARestartOfTheStationUntilTheSensorIsHeard(t *testing.T) 
 	}
 }
 
+func TestCopyKnowsThatASilenceIsInherited(t *testing.T) {
+	b := newBench(t)
+	b.hear(10, wire.Frame{Health: []wire.Health{{Sensor: rated, Lag: time.Millisecond, SilentFor: Overdue}}})
+	for _, restarted := range []bool{false, true} {
+		if restarted {
+			b.hear(11, wire.Frame{Snapshot: true, Incarnation: 2, Health: []wire.Health{{Sensor: rated}}})
+		}
+		copied, now := NewStore(b.Inventory, b.Layout), midway(11)
+		copied.Open(now)
+		copied.Import(now, Moment{now, now, -clock.Never}, new(b.Export(now, b.Cursors[0])), b)
+		if !copied.Trouble(now).Sensors[rated].Unreachable || copied.InheritsSilence(0) != restarted {
+			t.Errorf("with a restart (%v), the copy has %+v", restarted, copied.Sensors[rated])
+		}
+	}
+}
+
 // A sensor with a long period gives its new station no signal for as long.
 func TestReplyToAProbeEndsAnInheritedSilence(t *testing.T) {
 	b := newBench(t)

@@ -16,7 +16,7 @@ const MaxMessage = 1800 << 20
 
 const (
 	magic         = "BRKP"
-	formatVersion = 5
+	formatVersion = 6
 	maxGreeting   = 1 << 10
 )
 

@@ -11,7 +11,7 @@ func FuzzGreeting(f *testing.F) {
 	var sound bytes.Buffer
 	testtool.Must(f, writeGreeting(&sound, greeting{1, 2, "raft", 7, "one.example:7440"}))
 	f.Add(sound.Bytes())
-	f.Add([]byte(magic + "\x05\xff\xff\xff\xff"))
+	f.Add([]byte(magic + "\x06\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, opening []byte) {
 		g, err := readGreeting(bytes.NewReader(opening))
 		if err != nil {

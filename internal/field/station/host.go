@@ -97,7 +97,7 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 	case r.Seq >= lastReport:
 		s.spent = true
 	case s.putInRow(m, r, h.waits.patience() > slowLink):
-		if r.Pushed {
+		if m.heard = max(m.heard, r.Sample); r.Pushed {
 			m.signal(wire.Signal{Sample: r.Sample}, sampling)
 		}
 	default:

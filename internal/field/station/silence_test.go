@@ -2,9 +2,11 @@ package station
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -58,5 +60,22 @@ func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
 		if told := y.healthAfter(1, well); len(told) != 1 || told[0].SilentFor != 0 {
 			t.Errorf("%s: on its return it told %+v", name, told)
 		}
+	}
+}
+
+func TestReplyThatGoesInARowCountsAsASignOfItsSensor(t *testing.T) {
+	y := newYard()
+	y.Report(y.now, 0, &wire.Report{Seq: 2, Values: []float64{0}})
+	y.carry()
+	k := y.now.Sample(time.Second) + 1
+	y.answerPings(clock.StartOf(k, time.Second).Add(700 * time.Millisecond).Sub(y.now))
+	y.frames()
+	y.order(wire.Order{Commands: []wire.Command{{Probe: true, From: k, Through: k}}})
+	y.Reading(y.now, 0, 0, k, y.now, 0, 0)
+	y.Report(y.now, 0, &wire.Report{Seq: 3, Sample: k, Values: []float64{0}})
+	y.pass(60 * time.Millisecond)
+	sent := y.frames()
+	if len(sent) != 1 || len(sent[0].Rows) == 0 || slices.ContainsFunc(sent[0].Health, func(h wire.Health) bool { return h.Sensor == 0 && h.SilentFor > 0 }) {
+		t.Errorf("it sent %+v", sent)
 	}
 }
