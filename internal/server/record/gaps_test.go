@@ -130,9 +130,34 @@ func TestAnEmptyRecordDoesNotClaimThePast(t *testing.T) {
 
 func TestAWaitForTheFirstReplyIsNoGap(t *testing.T) {
 	l := testtool.MustGet(Open(t.TempDir(), 1<<20))
-	l.openedMs = midnight - 60_000
+	l.beganMs = midnight - 60_000
 	testtool.Must(t, put(l, night(10)))
-	if _, coverage := l.Since(t.Context(), 0); coverage.KeptFromMs != l.openedMs {
-		t.Errorf("opened at %d, but got %+v", l.openedMs, coverage)
+	if _, coverage := l.Since(t.Context(), 0); coverage.KeptFromMs != l.beganMs {
+		t.Errorf("opened at %d, but got %+v", l.beganMs, coverage)
+	}
+}
+
+func TestARestartIsNoGap(t *testing.T) {
+	dir := t.TempDir()
+	keptFromMs := func(l *Log) int64 {
+		_, coverage := l.Since(t.Context(), 0)
+		return coverage.KeptFromMs
+	}
+	restart := func(bound int64) *Log {
+		time.Sleep(2 * time.Millisecond)
+		return testtool.MustGet(Open(dir, bound))
+	}
+	first := keptFromMs(restart(1 << 20))
+	idle := restart(1 << 20)
+	records := night(1)
+	records[0].AtMs = time.Now().UnixMilli()
+	testtool.Must(t, put(idle, records))
+	if used := restart(1 << 20); keptFromMs(idle) != first || keptFromMs(used) != first {
+		t.Errorf("it began at %d, but vouches from %d and then %d", first, keptFromMs(idle), keptFromMs(used))
+	}
+	dir = t.TempDir()
+	restart(1 << 20)
+	if unrecorded := keptFromMs(restart(0)); keptFromMs(restart(1<<20)) < unrecorded {
+		t.Error("it vouches for a time in which it recorded nothing")
 	}
 }

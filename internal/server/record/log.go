@@ -30,7 +30,7 @@ const (
 type Log struct {
 	dir                    string
 	maxBytes, segmentBytes int64
-	openedMs               int64
+	beganMs                int64
 	lost                   atomic.Int64
 
 	// adding is never held across I/O, so a slow disk cannot delay a reply.
@@ -64,7 +64,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 		return nil, err
 	}
 	return &Log{
-		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), openedMs: time.Now().UnixMilli(), segments: segments, next: next,
+		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), beganMs: noteBeginning(dir, maxBytes > 0), segments: segments, next: next,
 		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
 	}, nil
 }

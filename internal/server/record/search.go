@@ -56,7 +56,7 @@ func (f *Filter) overlaps(s span) bool { return f.FromMs <= s.UntilMs && s.FromM
 
 // Coverage says what a search could not see.
 type Coverage struct {
-	// KeptFromMs is the time of the oldest record that is kept, or of this start if that is earlier and none has been deleted.
+	// KeptFromMs is the time of the oldest record that is kept, or when recording began if none has been deleted.
 	KeptFromMs int64 `json:"kept_from_ms,omitempty"`
 	// StoppedAtMs is set if the search ran out of time or room. Nothing before it was looked at.
 	StoppedAtMs int64 `json:"stopped_at_ms,omitempty"`
@@ -80,9 +80,9 @@ func (l *Log) keptFromMs(v *view) int64 {
 	case l.maxBytes == 0:
 		return time.Now().UnixMilli()
 	case len(v.segments) == 0:
-		return l.openedMs
+		return l.beganMs
 	case v.segments[0].number == 0: // None has been deleted.
-		return min(l.openedMs, v.segments[0].span.FromMs)
+		return min(l.beganMs, v.segments[0].span.FromMs)
 	}
 	return v.segments[0].span.FromMs
 }
