@@ -41,8 +41,10 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
+- [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
+- [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)
 - [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
 - [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
 - [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)

@@ -10,10 +10,10 @@
 
 **Cost.** A script that took 1 for such a flag now sees 2.
 
-**Left.** The time of a server's first start is not stored, so after a restart `kept_from_ms` is again that of its oldest record. It errs only towards doubt.
+A restart brought that [false gap](bug-new-restart-looks-like-a-gap.md) back.
 
 Python's `no_server` at short deadlines has [its own page](bug-new-refusals-lost-as-no-server.md).
 
 **Words only.** The pages were mended on: repeating `token add`; which changes wait for a new server; `member remove`, which can be undone; the default
-of `--peers`; `unreachable` for a reading outside the limits; a pattern too large for any deadline; plain-text errors outside `/v1`;
+of `--peers`; `unreachable` for a reading outside the limits; a pattern too large for any deadline;
 `allow_stale` for standing questions; and the limits of `for_ms`, of a server's number and of tokens.

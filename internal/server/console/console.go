@@ -29,6 +29,7 @@ func Handler() http.Handler {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
-		http.ServeFileFS(w, r, files, fileAt(r.URL.Path))
+		// The files are small, so ranges and conditions are ignored.
+		http.ServeFileFS(w, &http.Request{Method: r.Method, URL: r.URL}, files, fileAt(r.URL.Path))
 	})
 }

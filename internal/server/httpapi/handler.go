@@ -165,7 +165,13 @@ func New(c Config) *Handler {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := connectionOf(r)
 	c.took(r)
-	h.mux.ServeHTTP(w, r)
+	if isOwn(r.URL.Path) {
+		h.mux.ServeHTTP(w, r)
+	} else {
+		foreign := &foreignWriter{ResponseWriter: w}
+		h.mux.ServeHTTP(foreign, r)
+		foreign.finish()
+	}
 	if r.ProtoMajor == 1 {
 		c.neededUntil.Store(int64(clock.Now())) // Its one query has ended, whatever its deadline.
 	}
