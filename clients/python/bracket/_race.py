@@ -54,6 +54,10 @@ class Race:
                 continue
             if (reply := self._settle(server, outcome)) is not None:
                 return reply
+        return self._best()
+
+    def _best(self) -> Answer | Refusal:
+        """What to return when no server has settled the query."""
         if isinstance(self._spare, Answer):
             return self._spare
         if self._spare is not None:
