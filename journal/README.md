@@ -237,6 +237,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
+- [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
 - [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
@@ -244,6 +245,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
 - [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
 - [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
+- [A shed query had old limits after a server's clock had stood still](bug-new-shed-as-a-clock-restarts.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
