@@ -55,7 +55,7 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	beating.Go(func() { end(h.beat(ctx, r, stream)) })
 	end(h.repeat(ctx, each, time.Duration(everyMs)*time.Millisecond, changesOnly, stream))
 	beating.Wait()
-	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body))
+	stream.send("error", bytes.TrimSpace(outcomeOf(nil, context.Cause(ctx)).Body), clock.Never)
 	return nil
 }
 
@@ -70,7 +70,7 @@ func (h *Handler) repeat(ctx context.Context, each activeQuery, every time.Durat
 		err := h.ask(ctx, &q, func(reply []byte) {
 			if !changesOnly || !sent.Covers(q.reply) {
 				sent = q.reply
-				stream.send("reply", reply)
+				stream.send("reply", reply, q.sent.Add(q.times.Deadline))
 			}
 		})
 		if err != nil {
@@ -93,7 +93,7 @@ func (h *Handler) beat(ctx context.Context, r *http.Request, stream *eventStream
 		if _, err := h.authorize(r, registry.Reader); err != nil {
 			return err
 		}
-		stream.send("heartbeat", []byte("{}"))
+		stream.send("heartbeat", []byte("{}"), clock.Never)
 		if !clock.Sleep(ctx, heartbeatEvery) {
 			return nil
 		}
@@ -106,13 +106,15 @@ type eventStream struct {
 	end   context.CancelCauseFunc
 }
 
-func (s *eventStream) send(event string, data []byte) {
+// send dates an event no later than it was due, since this server may have been paused with it in hand.
+func (s *eventStream) send(event string, data []byte, due clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	control := http.NewResponseController(s.w)
 	_ = control.SetWriteDeadline(time.Now().Add(stuckReaderTimeout)) // Flush reports a closed connection.
 	// Events wait in a paused reader's own socket, and only their time can show that.
-	fmt.Fprintf(s.w, "event: %s\ndata: %s\nid: %d\n\n", event, data, time.Now().UnixMilli())
+	at, now := time.Now(), clock.Now()
+	fmt.Fprintf(s.w, "event: %s\ndata: %s\nid: %d\n\n", event, data, at.Add(min(due, now).Sub(now)).UnixMilli())
 	if err := control.Flush(); err != nil {
 		s.end(err)
 	}

@@ -2,9 +2,11 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -57,4 +59,24 @@ func TestAPausedReaderOfAWatchCanTellEveryOldEvent(t *testing.T) {
 		}
 		_, _ = conn.Close(), response.Body.Close()
 	}
+}
+
+// The server stalls for 7 s in a round, and then sends what it knew before.
+func TestAWatchsLateReplyIsDatedWhenItWasDue(t *testing.T) {
+	h, engine := newHandler(t, nil)
+	testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+	inVirtualTime(t, func(t *testing.T) {
+		ctx, leave := context.WithCancel(t.Context())
+		engine.asked = func(ticket uint64) {
+			h.Settle(ticket, &api.Reply{Status: api.Answer})
+			time.Sleep(7 * time.Second)
+		}
+		time.AfterFunc(8*time.Second, leave)
+		w, due := patientRecorder{httptest.NewRecorder()}, time.Now().Add(time.Second)
+		h.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/watch?query=sum(load)&accuracy=1&every_ms=60000", nil))
+		_, event, _ := strings.Cut(w.Body.String(), "event: reply\n")
+		if event, _, _ = strings.Cut(event, "\n\n"); !strings.HasSuffix(event, fmt.Sprint("\nid: ", due.UnixMilli())) {
+			t.Errorf("it was due at %d, but is %s", due.UnixMilli(), event)
+		}
+	})
 }
