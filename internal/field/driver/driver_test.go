@@ -52,6 +52,9 @@ func startStation(t *testing.T, rtus ...string) *cluster {
 		Run(ctx, Config{Stations: []string{"yard"}, Servers: 1, Links: l, Devices: l.devices})
 	}()
 	t.Cleanup(func() { stop(); <-stopped })
+	// A server gives orders only to a station that has said hello.
+	l.inbox <- fieldlink.Incoming{Down: &wire.Down{Generation: 1, Server: 1, Serving: true}}
+	<-l.frames
 	return l
 }
 

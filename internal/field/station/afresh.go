@@ -41,7 +41,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s := &h.stations[index]
 	// The driver numbers the reports of an idle station from the start, so its members must begin anew too.
-	if !s.local && !s.idle {
+	if !s.local && !s.idle && !s.readsDevices() {
 		return
 	}
 	old := s.members

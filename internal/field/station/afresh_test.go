@@ -54,6 +54,18 @@ func TestRealSensorsAreReadAfreshWhenAnotherProcessMayHaveSpokenForThem(t *testi
 	}
 }
 
+func TestStationThatHasHadNoSampleDropsItsReadsAfterARival(t *testing.T) {
+	y := newYard()
+	driver := &rereads{yard: y}
+	y.Driver, y.stations[0].sensorList[0].Source = driver, "modbus://a"
+	y.order(wire.Order{Displaced: true})
+	y.order(wire.Order{Incarnation: firstIncarnation + 2})
+	y.pass(gatherFor + time.Millisecond)
+	if y.order(wire.Order{Ack: y.stations[0].sent}); !driver.any {
+		t.Error("a read from before the rival could still be reported")
+	}
+}
+
 func TestUnlistedStationAsksAgainAboveItsLastIncarnation(t *testing.T) {
 	for wait, orders := range map[time.Duration][]wire.Order{
 		knockEvery:                 {{Unlisted: true}, {Incarnation: firstIncarnation, SensorList: &wire.SensorList{Digest: 1}}},
