@@ -48,7 +48,9 @@ type Reading struct {
 	// Age is how old the device said that the value was when it replied. It is zero if the device does not say.
 	// On demand it also covers the time since a heartbeat, and the time that the live value may take to move by a step.
 	Age time.Duration
-	Err error
+	// SinceBeat is how long before the request the heartbeat may last have changed. A gateway's value can be as old.
+	SinceBeat time.Duration
+	Err       error
 	// step is the least by which a whole number's value can change. It is 0 for a float.
 	step float64
 	// beatAfter is a time after which its heartbeat has changed.

@@ -298,3 +298,52 @@ func TestFillerAndCacheInTurnAreNoBeatOfACounter(t *testing.T) {
 		}
 	})
 }
+
+func TestHeartbeatThatIsClearedBeforeTheValuesIsNoBeat(t *testing.T) {
+	for name, c := range map[string]struct {
+		beat         func(seconds int) int
+		clearedAfter time.Duration
+	}{
+		"counter":        {func(n int) int { return n + 2 }, 10 * time.Second},
+		"counter, early": {func(n int) int { return n + 2 }, 2 * time.Second},
+		"toggle":         {func(n int) int { return (n + 1) % 2 }, 10 * time.Second},
+	} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			const life = 10 * time.Second
+			start := time.Now()
+			g.serve = func(q query) []byte {
+				if q.first != 99 {
+					return q.give(400)
+				} else if time.Since(start) > life+c.clearedAfter {
+					return q.give(-99)
+				}
+				return q.give(c.beat(int(min(time.Since(start), life).Seconds())) - 99)
+			}
+			s := open(t, g.network, withHeartbeat)
+			for ; time.Since(start) < 3*life; time.Sleep(500 * time.Millisecond) {
+				if r, at := s.read()[0], time.Since(start); at < life && r.Err != nil || at > life+3*time.Second && r.Err == nil {
+					t.Fatalf("%s: at %v, a meter that died at %v gave %+v", name, at, life, r)
+				}
+			}
+		})
+	}
+}
+
+func TestCounterThatGoesRoundThroughZeroBeatsThere(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		start := time.Now()
+		g.serve = func(q query) []byte {
+			if q.first != 99 {
+				return q.give(400)
+			}
+			return q.give(int(time.Since(start)/(2*time.Second))%4 - 99)
+		}
+		s := open(t, g.network, withHeartbeat)
+		for ; time.Since(start) < time.Minute; time.Sleep(500 * time.Millisecond) {
+			began := time.Now()
+			if r := s.read()[0]; began.Sub(start) > 15*time.Second && (r.Err != nil || time.Since(began) > time.Millisecond) {
+				t.Fatalf("at %v it gave %+v after %v", began.Sub(start), r, time.Since(began))
+			}
+		}
+	})
+}

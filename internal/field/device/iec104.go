@@ -50,7 +50,7 @@ func newOutstation(n *Network, o source.Outstation) *outstation {
 			shared: map[subject]bool{}, underway: map[subject]*underway{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
-			awaited: map[uint8]asdu.CommonAddr{}, trusted: map[asdu.CommonAddr]int{},
+			awaited: map[uint8]subject{}, trusted: map[subject]int{},
 		},
 	}
 }

@@ -279,3 +279,40 @@ func TestLostReplyThatComesInsideALaterOneIsNotTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherMastersEarlierReadIsNotTaken(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		r := sharedRTU{habit: "queues", numbers: 2, delay: 1500 * time.Millisecond}
+		r.serveOn(t, g, 1)
+		s := g.open(t, Options{}, "/1/1?ask=read").numberFrom(10)
+		for range 3 {
+			if !r.read(t, s) {
+				t.Error("it was not read")
+			}
+			r.answer(t, asdu.New(asdu.CauseRequest, 1, asdu.Read{IOA: 1}), true)
+			time.Sleep(1300 * time.Millisecond)
+		}
+	})
+}
+
+func TestOneRTUsReplyEndsNoDoubtAboutAnother(t *testing.T) {
+	for numbers := range 3 {
+		withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+			r := sharedRTU{habit: "queues", numbers: numbers, delay: 3 * time.Second}
+			r.serveOn(t, g, 1)
+			slow := g.serve
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				if request.CommonAddr == 2 {
+					return replyTo(request, request.Originator, float(1, 7))
+				}
+				return slow(request)
+			}
+			r.scada(t)
+			time.Sleep(2 * time.Second)
+			s := g.open(t, Options{}, "/1/1", "/2/1").numberFrom(10)
+			if s.readers[1].Read(t.Context()); !r.read(t, s) {
+				t.Error("it was not read")
+			}
+		})
+	}
+}

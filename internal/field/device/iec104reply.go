@@ -16,6 +16,9 @@ type subject struct {
 	address asdu.IOA
 }
 
+// kind is the same for all reads of an RTU.
+func (s subject) kind() subject { return subject{common: s.common, byRead: s.byRead} }
+
 func subjectFor(o source.Object) subject {
 	if o.ByRead {
 		return subject{asdu.CommonAddr(o.Common), true, asdu.IOA(o.Address)}

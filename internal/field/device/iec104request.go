@@ -36,21 +36,22 @@ type rtuDoubts struct {
 	own map[asdu.CommonAddr]uint8
 	// unnumbered is the RTUs whose last numbered request failed, perhaps for its number.
 	unnumbered map[asdu.CommonAddr]bool
-	// awaited has the numbers that have yet to come back. Once one has in data, its RTU's silence ends no doubt,
+	// awaited has the numbers that have yet to come back. Once one has in data, each request of that kind has one, silence ends no doubt,
 	// and trusted counts the replies without a number that it takes to change that.
-	awaited map[uint8]asdu.CommonAddr
-	trusted map[asdu.CommonAddr]int
+	awaited map[uint8]subject
+	trusted map[subject]int
 }
 
 // trustedFor allows for the late replies to requests that had no number, and for an RTU that is replaced.
 const trustedFor = 3
 
 func (d *rtuDoubts) note(a *asdu.ASDU) {
-	if common, ours := d.awaited[a.Originator]; !ours || common != a.CommonAddr {
+	s, _ := subjectOf(a)
+	if kind, ours := d.awaited[a.Originator]; !ours || kind != s.kind() {
 		return
 	}
 	if isData(a) {
-		d.trusted[a.CommonAddr] = trustedFor
+		d.trusted[s.kind()] = trustedFor
 	}
 	if isData(a) || a.Cause == asdu.CauseActivationTerm {
 		delete(d.awaited, a.Originator)
@@ -86,13 +87,13 @@ func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
 	if silence = max(d.line, d.bySubject[s]); d.shared[s] || u.open > 0 && !u.restarts() || !u.settled {
 		silence = max(silence, repeatsWithin)
 	}
-	if silence == 0 && !u.numbered || d.unnumbered[s.common] && d.trusted[s.common] == 0 {
+	if d.trusted[s.kind()] == 0 && (silence == 0 && !u.numbered || d.unnumbered[s.common]) {
 		return silence, 0
 	}
 	for d.number++; d.number == 0 || d.number == d.own[s.common] || d.number == u.opener; {
 		d.number++
 	}
-	d.awaited[d.number] = s.common
+	d.awaited[d.number] = s.kind()
 	return silence, d.number
 }
 
@@ -140,8 +141,8 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	case refused:
 		// A refusal can overtake old data, so it ends no doubt.
 		return nil, &iec104.NegativeError{ASDU: reply.last}
-	case !sure && o.doubts.trusted[common] > 0:
-		o.doubts.trusted[common]--
+	case !sure && o.doubts.trusted[s.kind()] > 0:
+		o.doubts.trusted[s.kind()]--
 		o.doubts.raise(s, max(silence, repeatsWithin))
 		return nil, errMayBeOld
 	}
@@ -223,12 +224,21 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			return true, nil
 		default:
 			silence = max(silence, repeatsWithin)
-			if timer.Reset(silence); !u.settled && !reply.enclosed && !reply.refused() {
-				// The reply may be to a request from before the connection, with ours still to come.
-				timer.Reset(max(silence, u.lag(wait)-time.Since(sentAt)))
-			}
+			timer.Reset(max(silence, o.oursWithin(reply)-time.Since(sentAt)))
 		}
 	}
+}
+
+// oursWithin is how long after the request its reply may still follow one that is not surely its own.
+func (o *outstation) oursWithin(reply *rtuReply) time.Duration {
+	switch s, _ := subjectOf(reply.request); {
+	case reply.enclosed, reply.refused():
+	case o.doubts.trusted[s.kind()] > 0:
+		return o.network.options.Wait
+	case !reply.all.settled: // That one may be to a request from before the connection.
+		return reply.all.lag(o.network.options.Wait)
+	}
+	return 0
 }
 
 // isOurs judges a whole reply.

@@ -32,6 +32,9 @@ type modbus struct {
 	backlog   *backlog
 	inherited bool
 	ignored   map[uint8]*ignoredReads
+	// overdue is the units that have left a request unanswered. Behind a gateway their frames have no number,
+	// so it may pass that reply on as the next request's.
+	overdue map[uint8]bool
 	// lock is the line's, or nil.
 	lock         *lineLock
 	recordFailed bool
@@ -53,7 +56,7 @@ type block struct {
 
 func newModbus(n *Network, gateway source.Gateway, lock *lineLock) *modbus {
 	m := &modbus{network: n, gateway: gateway, lock: lock, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
-	if gateway.RTU {
+	if m.overdue = map[uint8]bool{}; gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
 		m.ignored = map[uint8]*ignoredReads{}
 	}
@@ -114,7 +117,14 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 	if m.backlog != nil {
 		return m.readInStep(id, table, span)
 	}
-	return m.exchange(id, table, span, time.Time{})
+	words, err := m.exchange(id, table, span, time.Time{})
+	if answered := err == nil || concernsSpan(err); answered && m.overdue[id] {
+		// The pause lets the reply to this request come while the gateway awaits none.
+		m.overdue[id] = !clock.Sleep(ctx, retryPauses[0]+min(2*m.units.get(id).took, m.network.options.Wait))
+		words, err = m.exchange(id, table, span, time.Time{})
+	}
+	m.overdue[id] = m.overdue[id] || errors.Is(err, unitIsSilent) || errors.Is(err, errLate)
+	return words, err
 }
 
 // exchange makes one request. It waits as long as the unit is due, and at least until atLeast.

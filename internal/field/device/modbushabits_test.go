@@ -241,7 +241,7 @@ func TestConnectionThatHasGoneSilentIsReplaced(t *testing.T) {
 		s.read()
 		time.Sleep(time.Minute)
 		expect(t, s.read(), 7.0)
-		g.expectCounts(t, 2, 3)
+		g.expectCounts(t, 2, 4) // The first reply after the silence is discarded.
 	})
 }
 
@@ -312,4 +312,30 @@ func TestValuesBehindAStoppedHeartbeatAreUnknown(t *testing.T) {
 		expect(t, s.read(), "frozen")
 		expect(t, g.open(t, "7?heartbeat=holding/99").read(), "frozen")
 	})
+}
+
+func TestLateSerialReplyThatAGatewayWrapsInTheNextIsNotTaken(t *testing.T) {
+	for _, says := range []bool{true, false} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			var late []byte
+			requests := 0
+			g.serve = func(q query) (pdu []byte) {
+				if requests++; requests != 3 {
+					if pdu, late = late, nil; pdu == nil {
+						pdu = q.give(0)
+					}
+					return pdu
+				}
+				if late = q.give(0); says {
+					pdu = q.refuse(unitIsSilent)
+				}
+				return pdu
+			}
+			s := g.open(t, "20?unit=1", "400?unit=1")
+			for range 3 {
+				expectTrueOrUnknown(t, s.read(), 20, 400)
+			}
+			expect(t, s.read(), 20.0, 400.0)
+		})
+	}
 }

@@ -27,6 +27,8 @@ type modbusRequest struct {
 	// counts says that the heartbeat has had two values that are no filler, of which lastBeat is the later. So it does not toggle through one that is.
 	counts   bool
 	lastBeat uint16
+	// top is the value from which the counter has gone round through a filler's, or 0.
+	top uint16
 }
 
 func (m *modbus) prepare(request *source.Request) asker {
@@ -60,6 +62,9 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	}
 	answered, table := clock.Now(), q.registers[0].Heartbeat.Table
 	blankBeat, unwatched := isBlank(table, beat), asked.Sub(q.seen.asked)
+	if !blankBeat && beat < q.lastBeat && isBlank(table, q.seen.value) {
+		q.top = q.lastBeat
+	}
 	if q.seen.observe(beat, asked); !blankBeat {
 		q.sure.observe(beat, asked)
 		q.counts, q.lastBeat = q.counts || q.lastBeat != 0 && beat != q.lastBeat, beat
@@ -88,8 +93,11 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 		q.run = run
 	}
 	toggles := q.run.toggles && !q.counts
-	if blankBeat && after == beat && (!q.blank || toggles) {
+	// A gateway may clear the heartbeat before the values. That is no beat of a counter, nor of a toggle that had stopped.
+	if blankBeat && after == beat && (!q.blank || toggles) && (!q.counts || q.lastBeat == q.top) {
+		stopped := q.sure.asked.Sub(q.sure.stillSince) > within
 		q.sure.observe(beat, asked)
+		q.sure.changed = q.sure.changed && !stopped
 	}
 	proof := &q.sure
 	if toggles {
@@ -101,8 +109,8 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 		return err
 	}
 	for i, r := range values {
-		if r.beatAfter = proof.changedAfter; q.onDemand {
-			r.Age = asked.Sub(proof.changedAfter)
+		if r.beatAfter, r.SinceBeat = proof.changedAfter, asked.Sub(proof.changedAfter); q.onDemand {
+			r.Age = r.SinceBeat
 		}
 		readings[i] = r
 	}

@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -195,5 +196,27 @@ func TestCreepingValueIsPushedOnLeavingItsPromise(t *testing.T) {
 	server.Do("set oil Double 100.0 %d", uint32(ua.StatusUncertainLastUsableValue))
 	if r := l.await(0, math.NaN(), nil); r.Promise.Live() {
 		t.Errorf("a value of bad quality still has a promise: %+v", r)
+	}
+}
+
+func TestSampleIsToldToBeAsOldAsItsLastHeartbeat(t *testing.T) {
+	t.Parallel()
+	server := devicetest.Modbus(t)
+	server.Do("set 1 holding 0 uint16 abcd 10")
+	server.Do("set 1 holding 9 uint16 abcd 1")
+	l := startStation(t)
+	l.enrol("modbus://" + server.Address + "/holding/0?type=uint16&heartbeat=holding/9&heartbeat_ms=20000")
+	l.stream(0)
+	testtool.Eventually(t, "the first heartbeat has been read", func() bool { return l.devices.Traffic().Requests > 1 })
+	server.Do("set 1 holding 9 uint16 abcd 2")
+	for timeout := time.After(3 * patience); ; {
+		select {
+		case frame := <-l.frames:
+			if len(frame.Timings) > 0 && frame.Timings[0].Early > time.Second {
+				return
+			}
+		case <-timeout:
+			t.Fatal("its samples pass for measured when they were read")
+		}
 	}
 }
