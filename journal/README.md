@@ -215,6 +215,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor stayed unreachable after its station and a server had both restarted](bug-new-copy-keeps-a-sensor-silent.md)
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
+- [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)

@@ -55,18 +55,18 @@ func (p *Planner) mustMove(now clock.Time, r *round, g *group) bool {
 			width = min(t.expected.Hi, t.straddled.Hi) - t.straddled.Lo
 		}
 		if _, target := r.strictest(g, 1); width > target {
-			p.passSpent(now, r, g)
+			p.passSpent(now, r, g, false)
 		}
 	}
 	return r.moving()
 }
 
-// passSpent sets the next instant past the boundaries of a group's spent sensors.
-func (p *Planner) passSpent(now clock.Time, r *round, g *group) {
+// passSpent sets the next instant past the boundaries of a group's spent sensors. gathered says that the present one can get no tighter.
+func (p *Planner) passSpent(now clock.Time, r *round, g *group, gathered bool) {
 	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
 		if view := s.view.Of(sensor); o.prospect == spent && s.instant < s.station.JumpedAt() {
 			r.nextInstant = max(r.nextInstant, s.station.JumpedAt())
-		} else if o.prospect == spent && view.First != view.Last && s.settlesInTime(&view) {
+		} else if o.prospect == spent && view.First != view.Last && s.settlesInTime(&view, gathered) {
 			r.nextInstant = max(r.nextInstant, s.nextClear(sensor, &view))
 		}
 		return true
@@ -83,9 +83,9 @@ func (s *setting) nextClear(sensor int32, view *evidence.View) clock.Time {
 }
 
 // settlesInTime reports whether a round can wait for a late read to have replaced the sample before it.
-// It sends no probes meanwhile, so a wait in vain would loosen its refusal.
-func (s *setting) settlesInTime(view *evidence.View) bool {
-	return view.Settled == view.Began || view.Settled.Add(batchTimeOf(s.linkTrip)) < s.round.replyBy
+// It sends no probes meanwhile, so until it has gathered all, a wait in vain would loosen its refusal.
+func (s *setting) settlesInTime(view *evidence.View, gathered bool) bool {
+	return view.Settled == view.Began || gathered && view.Settled < s.round.replyBy || view.Settled.Add(batchTimeOf(s.linkTrip)) < s.round.replyBy
 }
 
 // move gives a round its next instant, once a barrier has passed that, and reports whether it did.

@@ -178,7 +178,7 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 		// Where only the instant is in the way, a later one is tried before a refusal.
 		for i := range r.groups {
 			if g := &r.groups[i]; g.total.spent > 0 && g.total.spent == g.total.blockers {
-				p.passSpent(now, r, g)
+				p.passSpent(now, r, g, true)
 			}
 		}
 		p.settle(now, r, !r.moving())

@@ -38,6 +38,18 @@ func (s scene) askThroughout(seconds float64, request api.Request) (refused int)
 	return refused
 }
 
+func TestExactSumOfARealDeviceIsAnsweredNearABoundaryOverASlowLink(t *testing.T) {
+	for _, servers := range []int{1, 3} {
+		s := sceneWith(t, *firstSeed, servers, 1, line("s", 1, time.Second, 2*time.Millisecond, counting))
+		s.Weather.Reach = 150 * time.Millisecond
+		request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500}
+		s.askThroughout(10, request)
+		if refused := s.askThroughout(39, request); refused > 3 {
+			t.Errorf("%d servers refused %d of 300", servers, refused)
+		}
+	}
+}
+
 func TestLateReadIsNotJoinedToAnotherStationsEarlierSample(t *testing.T) {
 	north := meter{id: "n", station: "north", phase: 200 * time.Millisecond, reads: func(k int) float64 { return float64(k % 2 * 60) }}
 	s := newScene(t, append(line("south", 6, time.Second, 120*time.Millisecond, func(k int) float64 { return float64(k % 2 * 10) }), north)...)
