@@ -1,13 +1,13 @@
 package inventory
 
 import (
-	"bytes"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"halden.example/bracket/internal/gobs"
 )
 
 // binaryVersion is the first byte of the stored form.
@@ -60,9 +60,14 @@ func (p *Patch) MarshalBinary() ([]byte, error) {
 }
 
 func (s *stored) encode() ([]byte, error) {
-	out := bytes.NewBuffer([]byte{binaryVersion})
-	err := gob.NewEncoder(out).Encode(s)
-	return out.Bytes(), err
+	size := 0
+	for _, c := range slices.Concat(s.Fields, s.Labels) {
+		size += 4*len(c.Codes) + 8*len(c.Numbers)
+		for _, value := range c.Values {
+			size += len(value)
+		}
+	}
+	return gobs.Encode(binaryVersion, s, size)
 }
 
 func storeText(c *Column) storedColumn {
@@ -106,7 +111,7 @@ func UnmarshalPatch(data []byte) (*Patch, error) {
 		return nil, fmt.Errorf("the stored inventory has format version %d, but this program reads version %d; upgrade it", data[0], binaryVersion)
 	}
 	var s stored
-	if err := gob.NewDecoder(bytes.NewReader(data[1:])).Decode(&s); err != nil {
+	if err := gobs.Decode(data[1:], &s); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	if len(s.Fields) == 0 || len(s.Fields[0].Codes) != s.Sensors {

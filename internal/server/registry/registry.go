@@ -3,9 +3,7 @@
 package registry
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,6 +11,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/gobs"
 	"halden.example/bracket/internal/inventory"
 )
 
@@ -95,7 +94,9 @@ type Removal struct {
 type Mark struct{ Sensor, Reason string }
 
 // Encode gives the log entry for Registry.Apply.
-func (c *Change) Encode() ([]byte, error) { return encode(c) }
+func (c *Change) Encode() ([]byte, error) {
+	return gobs.Encode(format, c, len(c.Inventory)+len(c.Patch))
+}
 
 type snapshot struct {
 	Revision, InventoryVersion, LastChange uint64
@@ -180,7 +181,7 @@ func (r *Registry) Snapshot() []byte {
 	}
 	s := r.State()
 	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := encode(snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals, s.EarlierChanges})
+	data, encodeErr := gobs.Encode(format, snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals, s.EarlierChanges}, len(sensors))
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -284,12 +285,6 @@ func restore(data []byte) (State, error) {
 	}, err
 }
 
-func encode(value any) ([]byte, error) {
-	out := bytes.NewBuffer([]byte{format})
-	err := gob.NewEncoder(out).Encode(value)
-	return out.Bytes(), err
-}
-
 func decode(data []byte, into any) error {
 	if len(data) == 0 {
 		return errors.New("an entry is empty")
@@ -297,5 +292,5 @@ func decode(data []byte, into any) error {
 	if data[0] != format {
 		return fmt.Errorf("it has format %d and this build reads format %d: upgrade this server", data[0], format)
 	}
-	return gob.NewDecoder(bytes.NewReader(data[1:])).Decode(into)
+	return gobs.Decode(data[1:], into)
 }
