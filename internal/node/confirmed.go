@@ -18,6 +18,26 @@ func (n *Node) ConfirmsInventory(now clock.Time) bool {
 	return (n.awayAt == clock.Never || confirmed > n.awayAt) && n.replica.HasNewestInventory(now)
 }
 
+// BarrierAt is when the latest barrier that has passed began. Unlike ConfirmsInventory, it rests on no clock's running.
+// It is Never for a lone server, whose inventory nobody else can change.
+func (n *Node) BarrierAt() clock.Time {
+	switch {
+	case n.replica == nil:
+		return -clock.Never
+	case n.replica.Alone():
+		return clock.Never
+	}
+	confirmed, _ := n.replica.Confirmed()
+	return confirmed
+}
+
+// WantBarrier has the next tick begin one.
+func (n *Node) WantBarrier() {
+	if n.replica != nil {
+		n.replica.Confirm()
+	}
+}
+
 // Removed reports whether this server is known to have been taken out of the cluster.
 func (n *Node) Removed() bool { return n.replica != nil && n.replica.Removed() }
 

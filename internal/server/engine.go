@@ -54,6 +54,9 @@ type engine struct {
 	recalled atomic.Bool
 	// askWait is how long the latest query stood in the queue, and tickedAt when the loop last came round.
 	askWait, tickedAt atomic.Int64
+	// barrierAt is the node's, as of the latest tick. wantsBarrier says that a request for another is in the queue.
+	barrierAt    atomic.Int64
+	wantsBarrier atomic.Bool
 }
 
 func newEngine(ctx context.Context, self int) *engine {

@@ -10,7 +10,7 @@ import (
 	"halden.example/bracket/internal/server/httpapi"
 )
 
-// Catalog, Stretched, Leader, Removed, Ready, Confirms and Field belong to httpapi.Engine.
+// Catalog, Stretched, Leader, Removed, Ready, Confirms, BarrierAt, WantBarrier and Field belong to httpapi.Engine.
 
 func (e *engine) Catalog() *query.Catalog     { return e.grid.Load().Catalog }
 func (e *engine) Stretched() *query.Stretched { return e.stretched.Load() }
@@ -32,7 +32,24 @@ func (e *engine) publish(now clock.Time) {
 	} else {
 		e.confirmed.Store(nil)
 	}
+	e.barrierAt.Store(int64(e.node.BarrierAt()))
 	e.tickedAt.Store(int64(now))
+}
+
+func (e *engine) BarrierAt() clock.Time { return clock.Time(e.barrierAt.Load()) }
+
+func (e *engine) WantBarrier() {
+	if e.wantsBarrier.Swap(true) {
+		return
+	}
+	select {
+	case e.inputs <- func(clock.Time) {
+		e.wantsBarrier.Store(false)
+		e.node.WantBarrier()
+	}:
+	default:
+		e.wantsBarrier.Store(false)
+	}
 }
 
 func (e *engine) sinceTick() time.Duration { return clock.Now().Sub(clock.Time(e.tickedAt.Load())) }

@@ -6,7 +6,6 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/share"
@@ -75,7 +74,7 @@ func (h *Handler) begin(q *activeQuery) (err error) {
 	admitted = admitted && !h.withdrawn() && h.admitQuestion(q)
 	q.sent = q.sent.Add(-time.Duration(q.request.SpentMs) * time.Millisecond)
 	if !admitted {
-		q.settled()
+		h.settle(q)
 		return nil
 	}
 	q.conn.needed(q.sent.Add(q.times.Deadline))
@@ -143,8 +142,10 @@ func (h *Handler) Settle(ticket uint64, reply *api.Reply) {
 	delete(h.unsettled.byTicket, ticket)
 	h.unsettled.Unlock()
 	if q != nil {
-		q.reply = reply
-		q.settled()
+		if reply != nil && (reply.Reason != api.Overloaded || reply.Version != 0) { // One that the engine shed has had no barrier.
+			q.reply = reply
+		}
+		h.settle(q)
 	}
 }
 
@@ -160,7 +161,7 @@ func (h *Handler) Fallback(ticket uint64, refusal *api.Reply) {
 // refusalSoFar rests on the evidence if the engine has begun on the query.
 func (h *Handler) refusalSoFar(q *activeQuery) api.Reply {
 	if q.fallback == nil {
-		return *node.Unbegun(q.question.AtLimits(api.Overloaded, h.Engine.Stretched()), h.ready(), h.confirms(q.question.InventoryVersion))
+		return *h.unbegun(q)
 	}
 	refusal := *q.fallback
 	if !h.ready() {

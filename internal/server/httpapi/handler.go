@@ -38,6 +38,9 @@ type Engine interface {
 	Ready() bool
 	// Confirms reports whether that version of the inventory is known to be in force just now.
 	Confirms(inventoryVersion uint64) bool
+	// BarrierAt is when the latest barrier that has passed began. WantBarrier asks for another.
+	BarrierAt() clock.Time
+	WantBarrier()
 	// Removed reports whether the other servers have said that this one is no longer among them.
 	Removed() bool
 	// Leader is the server that changes the registry, or 0.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
@@ -24,6 +25,10 @@ import (
 
 // stuckEngine takes every question and never replies.
 type stuckEngine struct {
+	// Without barrierAt it is a lone server.
+	barrierAt     func() clock.Time
+	barrierWanted atomic.Bool
+
 	Engine
 	catalog           *query.Catalog
 	stretched         atomic.Pointer[query.Stretched]
@@ -37,8 +42,17 @@ func (e *stuckEngine) Catalog() *query.Catalog     { return e.catalog }
 func (e *stuckEngine) Stretched() *query.Stretched { return e.stretched.Load() }
 func (e *stuckEngine) Ready() bool                 { return e.Leader() != 0 }
 func (e *stuckEngine) Confirms(uint64) bool        { return e.Ready() && !e.changing.Load() }
+func (e *stuckEngine) WantBarrier()                { e.barrierWanted.Store(true) }
 func (e *stuckEngine) Removed() bool               { return e.removed.Load() }
 func (e *stuckEngine) Leader() int                 { return int(e.leader.Load()) }
+
+func (e *stuckEngine) BarrierAt() clock.Time {
+	if e.barrierAt != nil {
+		return e.barrierAt()
+	}
+	return clock.Never
+}
+
 func (e *stuckEngine) Ask(ticket uint64, _ *api.Request, _, _ time.Duration, _ *registry.Token) bool {
 	e.asked(ticket)
 	return true

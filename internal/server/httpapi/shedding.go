@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -39,7 +41,28 @@ type cachedRefusal struct {
 	request api.Request
 	reply   *api.Reply
 	// refusal is the reply as JSON, with no id and no closing brace.
-	refusal []byte
+	refusal   []byte
+	unbounded *cachedRefusal
+}
+
+func newCachedRefusal(request api.Request, reply *api.Reply) (*cachedRefusal, error) {
+	refusal, err := reply.MarshalJSON()
+	return &cachedRefusal{request: request, reply: reply, refusal: bytes.TrimSuffix(refusal, []byte("}"))}, err
+}
+
+func (c *cachedRefusal) withoutBounds() (_ *cachedRefusal, err error) {
+	if c.unbounded == nil {
+		c.unbounded, err = newCachedRefusal(c.request, c.reply.WithoutBounds())
+	}
+	return c.unbounded, err
+}
+
+// outlastsBarrier waits for one. It will serve for all the lines that have been read by now.
+func (s *stream) outlastsBarrier(q *activeQuery, basis refusalBasis) bool {
+	for s.awaitsBarrier(q, time.Duration(q.request.SpentMs)*time.Millisecond) {
+		time.Sleep(barrierPoll)
+	}
+	return s.Engine.BarrierAt() > q.received && s.refusalBasis() == basis
 }
 
 func (s *refusalCache) find(basis refusalBasis, body []byte) *cachedRefusal {
@@ -56,11 +79,10 @@ func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error
 		return nil, err
 	}
 	basis := s.refusalCache.basis
-	made := &cachedRefusal{request: q.request, reply: node.Unbegun(question.AtLimits(api.Overloaded, basis.stretched), basis.ready, basis.confirmed)}
-	if made.refusal, err = made.reply.MarshalJSON(); err != nil {
+	made, err := newCachedRefusal(q.request, node.Unbegun(question.AtLimits(api.Overloaded, basis.stretched), basis.ready, basis.confirmed))
+	if err != nil {
 		return nil, err
 	}
-	made.refusal = made.refusal[:len(made.refusal)-1]
 	s.refusalCache.byRequest[string(body)] = made
 	s.refusalCache.bytes += 2 * (len(body) + len(made.refusal))
 	return made, nil

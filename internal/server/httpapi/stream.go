@@ -147,6 +147,7 @@ func (s *stream) takeChunk(r *http.Request, c chunk, shed *shedLines) error {
 
 // take begins a line's query or sheds it. It sheds one that has queued for long whoever sent it, so as to catch up.
 func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, shed *shedLines) (err error) {
+	current := s.Engine.BarrierAt() > q.received
 	basis := s.refusalBasis()
 	known := s.refusalCache.find(basis, line.Body)
 	if known != nil {
@@ -160,6 +161,11 @@ func (s *stream) take(q *activeQuery, line tagged.Line, queued time.Duration, sh
 	if !admitted && (!isNew || s.searches.Load() >= maxSearches) {
 		if known == nil {
 			if known, err = s.cacheRefusal(*q, line.Body); err != nil {
+				return err
+			}
+		}
+		if !current && !s.outlastsBarrier(q, basis) {
+			if known, err = known.withoutBounds(); err != nil {
 				return err
 			}
 		}

@@ -96,7 +96,13 @@ func (l *life) ask(c *call, replied func(*api.Reply)) {
 	w, times := l.world, timetable.For(&c.request, c.question)
 	l.tickets++
 	ticket := l.tickets
-	l.asked[ticket] = replied
+	received := l.now()
+	l.asked[ticket] = func(reply *api.Reply) {
+		if reply.Reason == api.Overloaded && reply.Version == 0 && l.node.BarrierAt() <= received {
+			reply = reply.WithoutBounds() // The handler would first wait a little for a barrier.
+		}
+		replied(reply)
+	}
 	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Overtime: times.Overtime(), Client: c.client.Name, Budget: c.client.Budget}
 	ask.Request.AgeMs = int((w.Now() - c.sent).Milliseconds())
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })

@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/share"
+)
+
+// By its own clock the server has never been away, so it takes its inventory for confirmed.
+func TestAShedQueryHasBoundsOnlyAfterABarrier(t *testing.T) {
+	const query = `{"query":"sum(load)","accuracy":1,"deadline_ms":200}`
+	for _, c := range []struct {
+		peers            time.Duration
+		changed, bounded bool
+	}{{peers: 4 * ms, bounded: true}, {peers: 4 * ms, changed: true}, {peers: time.Hour}} {
+		for path, body := range map[string]string{"query": query, "stream": "1 0 " + query + "\n"} {
+			for _, byEngine := range []bool{false, true} {
+				h, engine := newHandler(t, nil)
+				testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+				if !byEngine {
+					h.limiter = share.NewLimiter(1, 0)
+				}
+				engine.asked = func(ticket uint64) {
+					h.Settle(ticket, &api.Reply{Status: api.Refusal, Reason: api.Overloaded, High: 100})
+				}
+				inVirtualTime(t, func(t *testing.T) {
+					w, began := patientRecorder{httptest.NewRecorder()}, clock.Now()
+					engine.barrierAt = func() clock.Time {
+						if !engine.barrierWanted.Load() || clock.Now().Sub(began) < c.peers {
+							return began
+						}
+						engine.changing.Store(c.changed)
+						return began.Add(ms)
+					}
+					h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/"+path, strings.NewReader(body)))
+					got, took := w.Body.String(), clock.Now().Sub(began)
+					if !strings.Contains(got, `"overloaded"`) || strings.Contains(got, "e+308") == c.bounded || took > barrierWait+ms {
+						t.Errorf("%+v by %s, shed by the engine %v: after %v, %s", c, path, byEngine, took, got)
+					}
+				})
+			}
+		}
+	}
+}
