@@ -45,6 +45,7 @@ Three changes outdated many entries, which are marked:
 - [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
 - [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
+- [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)

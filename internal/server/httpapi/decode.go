@@ -94,7 +94,7 @@ func explainJSONError(err error, into any) error {
 		return mistake("wrong_type", "%s must be %s, not the JSON %.40s", wrong.Field, typeInWords(wrong.Type), wrong.Value)
 	}
 	if name, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
-		return mistake("unknown_field", "unknown field %.60s; the fields are %s", name, fieldNames(into))
+		return mistake("unknown_field", "unknown field %.60s; the fields are %s", name, strings.Join(fieldNames(into), ", "))
 	}
 	return mistake("bad_json", "cannot read the JSON body: %.200s", err)
 }
@@ -116,12 +116,12 @@ func typeInWords(t reflect.Type) string {
 	}
 }
 
-func fieldNames(pointer any) string {
+func fieldNames(pointer any) []string {
 	var names []string
 	for _, field := range reflect.VisibleFields(reflect.TypeOf(pointer).Elem()) {
 		if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
 			names = append(names, name)
 		}
 	}
-	return strings.Join(names, ", ")
+	return names
 }

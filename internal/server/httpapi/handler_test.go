@@ -185,6 +185,8 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{ask, `{"query":"sum(load)","accuracy":1,"deadline_ms":5}`, 400, "bad_deadline", "20"},
 		{ask, `{"query":"sum(load)","accuracy":1,"deadline_ms":50,"spent_ms":51}`, 400, "bad_deadline", "spent_ms"},
 		{ask, strings.Repeat(" ", maxBodyBytes+1), 400, "body_too_large", "65536"},
+		{ask + "?sampled_after=now", goodQuery, 400, "unknown_parameter", "sampled_after"},
+		{"POST /v1/stream?x=1&deadline_ms=200", "1 0 " + goodQuery, 400, "unknown_parameter", "deadline_ms"},
 		{"GET /v1/query", ``, 405, "bad_method", "POST"},
 		{"GET /v1/nothing", ``, 404, "not_found", "/v1/nothing"},
 		{"GET /nothing", ``, 404, "not_found", "/nothing"},

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"halden.example/bracket/api"
 )
 
 // parameters maps the name of each URL parameter to where its value goes.
@@ -35,6 +37,20 @@ func (p parameters) read(rawQuery string) error {
 		}
 		if err := parseInto(target, texts[0]); err != nil {
 			return mistake("bad_parameter", "%s cannot be %.40q: %.150s", name, texts[0], err)
+		}
+	}
+	return nil
+}
+
+// fieldInURL refuses what belongs in a query's body, since a caller would rely on it. Other names are ignored.
+func fieldInURL(u *url.URL) error {
+	if u.RawQuery == "" {
+		return nil
+	}
+	given := u.Query()
+	for _, name := range fieldNames(new(api.Request)) {
+		if given.Has(name) {
+			return mistake("unknown_parameter", "%s goes in the JSON of the query, not in the URL", name)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -16,7 +17,7 @@ import (
 func (h *Handler) query(w http.ResponseWriter, r *http.Request, who *registry.Token) error {
 	began := clock.Now()
 	body, err := readBody(w, r, maxBodyBytes)
-	if err != nil {
+	if err = cmp.Or(err, fieldInURL(r.URL)); err != nil {
 		return err
 	}
 	q := &activeQuery{who: who, conn: connectionOf(r), received: clock.Now()}

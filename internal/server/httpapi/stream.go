@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/http"
 	"runtime"
@@ -56,7 +57,8 @@ func (h *Handler) stream(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 {
 		w.Header().Set("Connection", "close")
 	}
-	if _, err := h.letIn(w, r, registry.Reader); err != nil {
+	_, err := h.letIn(w, r, registry.Reader)
+	if err = cmp.Or(err, fieldInURL(r.URL)); err != nil {
 		writeError(w, err)
 		return
 	}
