@@ -43,6 +43,7 @@ Three changes outdated many entries, which are marked:
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
+- [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
 - [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
 - [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)

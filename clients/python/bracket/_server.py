@@ -90,7 +90,7 @@ class Server:
             took = time.monotonic() - began
             self._round_trips = [min(trip, took) for trip in self._round_trips]
             self._least_trip = min(self._least_trip, took)
-            data = json.loads(body)
+            data = json.loads(body, object_hook=_let_others_run)
             if status >= 500:
                 raise ConnectionError(data["error"])
             if status != 200:
@@ -216,6 +216,11 @@ class Server:
         if connection.sock:
             connection.sock.settimeout(timeout)
         return connection
+
+
+def _let_others_run(data: dict[str, Any]) -> dict[str, Any]:
+    """The parser otherwise holds the interpreter throughout, and no thread can return by its deadline."""
+    return data
 
 
 def _resend_soon(link: socket.socket) -> bool:

@@ -138,7 +138,7 @@ class Refusal(_Reply):
 
 def parse_reply(data: dict[str, Any]) -> Answer | Refusal:
     """Raises KeyError or TypeError for JSON that is not a reply."""
-    data["explain"] = _build_all(Explanation, data.get("explain", []))
+    data["explain"] = [_explanation(item) for item in data.get("explain", [])]
     data["groups"] = {group["value"]: _parse_group(group) for group in data.get("groups", [])}
     if data["status"] == "answer":
         if any(getattr(group, "verdict", None) is not None for group in data["groups"].values()):
@@ -148,6 +148,13 @@ def parse_reply(data: dict[str, Any]) -> Answer | Refusal:
     if "reachable" in data:
         data["reachable"] = _build(Reachable, data["reachable"])
     return _build(Refusal, data | {"bound": Interval(data["low"], data["high"])})
+
+
+def _explanation(data: dict[str, Any]) -> Explanation:
+    """Skips the constructor, which for a large question takes longer than a server allows for."""
+    made = object.__new__(Explanation)
+    object.__setattr__(made, "__dict__", data)
+    return made
 
 
 def _parse_group(data: dict[str, Any]) -> Group | RefusedGroup:
@@ -160,7 +167,7 @@ def _verdict(data: dict[str, Any]) -> bool | None:
     return {"yes": True, "no": False, None: None}[data.get("verdict")]
 
 
-_T = TypeVar("_T", Answer, GroupVerdicts, Refusal, BlockedStation, Explanation, Reachable)
+_T = TypeVar("_T", Answer, GroupVerdicts, Refusal, BlockedStation, Reachable)
 
 
 def _build_all(kind: type[_T], items: list[dict[str, Any]]) -> list[_T]:

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from bracket import Answer, Client, Group, Interval, Refusal, RefusedGroup, RequestError
+from bracket import Answer, Client, Explanation, Group, Interval, Refusal, RefusedGroup, RequestError
 
 from .fake import Fake
 
@@ -43,6 +43,16 @@ class ClientTest(unittest.TestCase):
         reply = self.client.query("sum(load)", accuracy=0, deadline_ms=deadline_ms)
         assert isinstance(reply, Refusal), reply
         return reply
+
+    def test_a_long_explanation_is_cheap_to_read_and_lets_the_deadline_be_kept(self) -> None:
+        one = Explanation("m", "yard", 1, 2, 3, 4, probed=True, why="probed")
+        self.fakes[0].reply["explain"] = [dataclasses.asdict(one) | {"newer": 1}] * 100
+        with (
+            mock.patch.object(Explanation, "__init__", side_effect=AssertionError("it is too slow")),
+            mock.patch("bracket._server._let_others_run", side_effect=lambda item: item) as pauses,
+        ):
+            self.assertEqual(self.answer().explain, [one] * 100)
+        self.assertGreater(pauses.call_count, 100)
 
     @never_silent
     def test_slow_replies_are_not_hedged_and_a_question_keeps_its_server(self) -> None:
