@@ -82,6 +82,9 @@ Several equally slow links, of which only some have slowed, still give up to 9% 
 `TestLoneServerAnswersNearASampleBoundaryOverASlowLink` shows both. The refusal that is left for the server's timer before a check had no `explain` and no lists:
 `TestFallbackBeforeALoneServersCheckHasAnExplanationAndLists`.
 
+Two other suspicions of the check did not repeat. 21,000 exact queries at 600 a second, on one core that a busy loop shared, gave no `no_quorum`. By the code, that reason follows any stall of the engine for 0.1 s, with or without the check.
+A meter whose sample its station already held was answered in 12 runs of 12 on crowded cores.
+
 ### Why `max_rate` cannot be kept too
 
 Take two runs. In one, the link is cut and a query comes 0.1 s later. In the other, the link is cut, the machine is paused for an hour with its clocks, and the same query comes 0.1 s after it wakes.
