@@ -11,9 +11,11 @@
 | Seed 505169 refused one 10 s after all had healed. | After a loss of time, a server probed for a sample 9 s ahead, and that probe stood in for all others. | A loss of a second makes the stations' clocks unknown instead. |
 | Seed 1000500160 dropped a sensor. | A [copy restarted its silence](bug-41-silent-sensors-not-counted.md). | `TestCopyOfASilentStationDoesNotRestartItsSilence`. |
 
-**Not mended.** `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` fails on 2 of 40 other seeds, with one needless refusal. Without its cut it refused nothing in 16 minutes.
+**Uneven links.** `TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare` failed on 2 of 40 other seeds, with one needless refusal. Without its cut it refused nothing in 16 minutes.
 The processes do reach their spares, but that can take 1.2 s of the 1.5. Only then does the round find that the samples near a boundary leave it too wide,
 in one seed by 3 in 600, and it moves its instant with less than a round trip left.
+[The fixes of bug 44](bug-44-refusals-beside-faults.md#tracing-the-rest) mended that a quarter of an hour later, unnoticed. Just before 095d373, seeds 20, 30 and 75 of the first 80 fail. With it none does, nor any of 140 at 551d680.
+The test now runs those three seeds too.
 
 **Not reproduced.** One check of a record from real stations had flagged one `explain` row, of 76.695 to 77.404 for 76.679, and kept nothing else of it.
 Two more runs on Modbus, IEC 104 and OPC UA mocks, with jitter, edits, pauses and restarts, found no false row among 34,550.

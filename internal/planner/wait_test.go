@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -10,11 +11,54 @@ import (
 
 // A link that slowed during such a wait would leave no time for the vouch, or for a probe.
 func TestRecurringQuestionDoesNotWaitForALaterVouch(t *testing.T) {
-	b, r := newBench(t, within(1)), request("sum(load)", 5, 5000)
-	b.vouchEvery(2)
-	b.expect(2100*ms, r, api.Answer)
-	if took := b.expect(3600*ms, r, api.Answer); took > 300*ms || b.asked == 0 || b.needs[0].Stride != 1 {
+	for name, c := range map[string]struct {
+		deadlineMs   int
+		isNew, hurry bool
+	}{
+		"recurring": {deadlineMs: 2000},
+		"long":      {deadlineMs: 5000},
+		"new":       {deadlineMs: 2000, isNew: true},
+		"hurried":   {deadlineMs: 2000, hurry: true},
+		"short":     {deadlineMs: 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, r := newBench(t, within(1)), request("sum(load)", 5, c.deadlineMs)
+			if b.vouchEvery(2); !c.isNew {
+				b.expect(2100*ms, r, api.Answer)
+			}
+			r.Hurry = c.hurry
+			if took := b.expect(3600*ms, r, api.Answer); took > 5*ms || b.asked != 1 || b.needs[0].Stride != 1 {
+				t.Errorf("it took %v, asked for %d vouches and noted %+v", took, b.asked, b.needs)
+			}
+		})
+	}
+}
+
+func TestRoundDoesNotWaitForAPushThatWouldReachBackToIt(t *testing.T) {
+	b, r := newBench(t, within(1).jumps(5, 70)), request("sum(load)", 5, 20_000)
+	b.vouchEvery(5)
+	b.expect(1600*ms, r, api.Answer)
+	if took := b.expect(2600*ms, r, api.Answer); took > 5*ms || b.asked != 1 || b.needs[0].Stride != 1 {
 		t.Errorf("it took %v, asked for %d vouches and noted %+v", took, b.asked, b.needs)
+	}
+}
+
+func TestRoundsShareOneProbeForEachSampleAndDoNotWaitForTheNext(t *testing.T) {
+	b, r := newBench(t, within(5)), request("sum(load)", 1, 2000)
+	b.expect(1600*ms, r, api.Answer, 0)
+	b.send(2600*ms, r)
+	for i, c := range []struct {
+		at              time.Duration
+		probes, replies int
+	}{{2610 * ms, 1, 2}, {3100 * ms, 2, 3}} {
+		b.runUntil(c.at)
+		b.Ask(b.now, uint64(1+i), Ask{Request: r, Left: 1965 * ms}, clock.Never)
+		if b.runUntil(c.at + 25*ms); len(b.probed) != c.probes || len(b.replies) != c.replies {
+			t.Errorf("by %v, probes of %v gave %d replies", c.at, b.probed, len(b.replies))
+		}
+	}
+	if slices.ContainsFunc(b.replies, func(r *api.Reply) bool { return r.Status != api.Answer }) {
+		t.Error("one was refused")
 	}
 }
 

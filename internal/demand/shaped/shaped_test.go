@@ -99,6 +99,18 @@ func TestOverlappingSumsAreEachJustFilledAndASlackOnePaysNothing(t *testing.T) {
 	}
 }
 
+func TestSumHandsOutJustItsAccuracyHoweverLongItCouldWait(t *testing.T) {
+	widthWithin := func(deadline time.Duration) float64 {
+		s, all := newSite(t, 100), set(0, 100)
+		over := &query.Question{Aggregate: query.Sum, Sets: []*query.Set{all}}
+		s.pass(30, func() { s.Policy.Asked(s.now, &evidence.Asked{Question: over, Width: 40, Deadline: deadline}) })
+		return s.width(all)
+	}
+	if short, long := widthWithin(500*time.Millisecond), widthWithin(5*time.Second); math.Abs(short-40) > 1e-6 || math.Abs(long-40) > 1e-6 {
+		t.Errorf("the bands add up to %g, and to %g with a long deadline", short, long)
+	}
+}
+
 func TestEndedDemandLeavesNothingBehind(t *testing.T) {
 	s, some := newSite(t, 20), set(0, 10)
 	s.pass(10, func() {

@@ -28,8 +28,15 @@ func TestBusyProcessLeavesAPartedServerWithinATenthOfASecond(t *testing.T) {
 }
 
 func TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare(t *testing.T) {
+	// On all but the first, a query was once refused.
+	for _, seed := range []uint64{*firstSeed, 20, 30, 75} {
+		partUnevenLinks(t, seed)
+	}
+}
+
+func partUnevenLinks(t *testing.T, seed uint64) {
 	meters := loneMeters(300, time.Second, jumping(11))
-	s := sceneOf(t, 30, meters...)
+	s := seededScene(t, seed, 30, meters...)
 	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return s.upTo(300 * time.Millisecond) }
 	request := api.Request{Query: "sum(load)", Accuracy: api.Within(600), DeadlineMs: 1500}
 	for s.Now() < 20*time.Second {
@@ -40,7 +47,7 @@ func TestUnevenLinksDoNotKeepAPartedProcessOffItsSpare(t *testing.T) {
 	}
 	for s.Now() < 30*time.Second {
 		if reply := s.request(request); reply.Status != api.Answer {
-			t.Fatalf("at %v: refused as %s", s.Now(), reply.Reason)
+			t.Fatalf("seed %d, at %v: refused as %s", seed, s.Now(), reply.Reason)
 		}
 	}
 }
