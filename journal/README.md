@@ -221,6 +221,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
+- [A lone server refused at once, for want of a sample that it never asked for](bug-new-lone-server-probes-too-early-a-sample.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)

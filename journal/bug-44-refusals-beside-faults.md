@@ -68,6 +68,38 @@ field cost rose by 1 to 11% and bytes by 4 to 24%, with the day's other fixes in
 - Leaving twice the room for blockers that had only just fallen silent: 30% more on ten sites, and 13 for 8.
 - Telling of a missing signal early, alone. On a link that had slowed, the follow-up then came later than the first vouch used to.
 
+## Late probes and late signals
+
+Sites 2001 to 2180 then had 55 bad refusals, and only site 2043 was not valid. We traced those of twenty sites, and of twelve copies whose faults all slow the links to 98% of what is prompt.
+
+| cause | seen in | fix | test |
+| --- | --- | --- | --- |
+| A probe that nothing could make up for was late. That was about half of them. | 2043, 2030, 2019 | It has a copy if under 1.7 round trips are left, and two under 1.4. The station passes on the copies in one order. | `TestQueryThatNeedsOneSlowProbeIsSeldomRefused`: none of 200, for 27. |
+| A late probe or signal was given up 56 ms before other evidence is, or at once if one slow signal had made the link seem twice as slow. | 2095, 2107, 2043 | A small round waits for it to the last. | `TestProbeThatSeemsTooSlowIsWaitedForToTheLast`, `TestLateSignalIsWaitedForToTheLast` |
+| A station told of a sensor's return, but left its late sample for the next beat's vouch. | 2043, 2056 | The sample comes with the news. | `TestNewsOfASensorsReturnBringsItsLateSample` |
+| Nobody asked the station about a signal that was due in time, if the sensor seemed too slow for a probe. | 2070 | A small round asks. | `TestStationIsAskedAboutASignalThatIsDueInTimeAlthoughNoProbeWouldBe` |
+
+| sites with faults, replayed once each | bad refusals | not valid | field cost |
+| --- | --- | --- | --- |
+| 2001 to 2180, before | 55 | 1 | 1 |
+| the same with copies and the longer wait, as far as 2168 | 25 for 50 | 1 | 1.010 |
+| the same with all four | 20 | 0 | 1.027 |
+| the twelve hard copies, before | 34 | 2 | 1 |
+| the same with all four | 8 | 0 | 1.038 |
+
+Copies alone gained nothing on the hard sites. A copy counts as a double probe in a run's report, and changes the format between servers.
+The last step, which also waits to the last for a probe that is overdue, came after these runs.
+
+**Probe storms.** 3,000 sums a second over one feeder of 300 meters, each with its own accuracy, were replayed with one meter cut off for good. Streaming the feeder costs 924 a second.
+
+| accuracy, in the cut meter's limits | sensor cost a second, bd47c2e and now | probes a second | dearest second | bad refusals |
+| --- | --- | --- | --- | --- |
+| 1 to 2, with no cut | 288, 300 | 15, 22 | 412, 519 | 0, 0 |
+| 1.5 to 2 | 460, 471 | 31, 29 | 1,085, 1,662 | 69, 0 |
+| 1 to 2 | 880, 890 | 14, 16 | 1,631, 2,223 | 59, 16 |
+
+So there is no storm: probes stay shared, and within seconds narrower promises take their place. Making up for a blocker costs at most about what streaming would.
+
 ## What is left
 
 **Where the rule asks what no server can know.** On site 677, sensors were cut at 102.872 s. `sum(solar{feeder="6"})` was asked at 103.185 s, within 200 in 500 ms.
@@ -76,9 +108,9 @@ in which the bands came to 111 and no probe was needed. With the cut sensors at 
 The rule calls them prompt, since one round trip fits the deadline. But finding the cut and then probing takes more than one and a half.
 Only a server that read every such sensor exactly at every sample, cut or no cut, could be sure of this answer. That is streaming.
 
-**Where a probe is just late.** A round trip of 600 ms is prompt for 800 ms, and one in ten takes longer than the server can wait. Where one sensor is needed above all,
-as in a min or after its promise has lapsed, no spare helps. Two such refusals fail a class of under 200 queries, as on site 2030.
-Sending each such probe twice would cure most of them. That was not built, since a station takes a repeat within 400 ms for a duplicate.
+**Where a signal is just late.** One in some thousands takes 2.5 times as long as usual, and no system could use it in time.
+A min can also find, too late to probe a slow sensor, that the reading which it had counted on as its ceiling has risen.
+Most such refusals come singly, and it takes two to fail a class of under 200 queries.
 
 **A query that is sent just before a cut ends** is still refused at once. No answer is owed within 3 s of a cut, and waiting would hold every refusal until its deadline.
 On-demand sensors on slow lines were not measured again. The band of 1e-15 that was never probed no longer causes a refusal, which `TestBandBelowTheLastDigitOfASumKeepsNoExactSumFromBeingAnswered` now pins.

@@ -77,6 +77,8 @@ type ProbeRequest struct {
 	Sensor        int32
 	From, Through int64
 	Wait          time.Duration
+	// Copies is how many more of it leave with it, in case it is late. Only one that does not wait has any.
+	Copies uint8
 }
 
 // VouchRequest asks a sample group's station to speak in time for a deadline, unless it has since its frame Seq.

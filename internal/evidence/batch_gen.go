@@ -510,12 +510,13 @@ func (z *Offer) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ProbeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt32(o, z.Sensor)
 	o = msgp.AppendInt64(o, z.From)
 	o = msgp.AppendInt64(o, z.Through)
 	o = msgp.AppendDuration(o, z.Wait)
+	o = msgp.AppendUint8(o, z.Copies)
 	return
 }
 
@@ -527,8 +528,8 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Sensor, bts, err = msgp.ReadInt32Bytes(bts)
@@ -551,13 +552,18 @@ func (z *ProbeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wait")
 		return
 	}
+	z.Copies, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Copies")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ProbeRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize
+	s = 1 + msgp.Int32Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.Uint8Size
 	return
 }
 

@@ -110,8 +110,8 @@ func (s *Store) NoteProbe(at clock.Time, r ProbeRequest) (isNew bool) {
 		station.Process.expect(at.Add(3 * sensor.Lag))
 	}
 	s.reviseOne(sampleGroup.Station, r.Sensor)
-	s.Totals.Probes++
-	s.Totals.SensorCost += sensor.Cost
+	s.Totals.Probes += 1 + uint64(r.Copies)
+	s.Totals.SensorCost += sensor.Cost * float64(1+r.Copies)
 	return true
 }
 

@@ -71,7 +71,9 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 		probe.Terms = g.policy.Terms(now, p.Sensor, false)
 	}
 	order := g.orderFor(station)
-	order.Commands = append(order.Commands, probe)
+	for range 1 + p.Copies {
+		order.Commands = append(order.Commands, probe)
+	}
 }
 
 // AskVouch sends a request for a vouch that the store has found to be new, if its station is at this server.

@@ -85,6 +85,7 @@ type bench struct {
 	replies, fallbacks []*api.Reply
 	// These are what the planner has asked of the field since the last query.
 	probed []int32
+	copies int
 	asked  int
 	needs  []evidence.Need
 	noted  []evidence.Asked
@@ -213,6 +214,7 @@ func (b *bench) step() {
 func (b *bench) obey(requests *evidence.Requests) {
 	for _, p := range requests.Probes {
 		m := &b.meters[p.Sensor]
+		b.copies += int(p.Copies)
 		through := max(p.Through, b.now.Add(m.actual/2).Sample(cmp.Or(m.period, time.Second)))
 		if b.probed = append(b.probed, p.Sensor); !m.isCut(through) {
 			b.after(m.actual, func() { b.hear(p.Sensor, b.report(p.Sensor, p.From, through, false)) })
@@ -239,7 +241,7 @@ func request(text string, accuracy float64, deadlineMs int) api.Request {
 // send asks at a time, and leaves 35 ms of the deadline for the way back.
 func (b *bench) send(at time.Duration, r api.Request) {
 	b.runUntil(at)
-	b.probed, b.asked, b.needs, b.noted, b.replies = nil, 0, nil, nil, nil
+	b.probed, b.copies, b.asked, b.needs, b.noted, b.replies = nil, 0, 0, nil, nil, nil
 	b.Ask(b.now, 0, Ask{Request: r, Left: time.Duration(r.DeadlineMs-35) * ms}, clock.Never)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -66,4 +67,51 @@ func TestSensorThatNobodyHasAskedAboutIsNotSilentHoweverOldItsSample(t *testing.
 	if reply := b.await(); reply.Unreachable != 0 || reply.Explain[0].Why == api.WhySilent {
 		t.Errorf("got %+v", reply)
 	}
+}
+
+func TestProbeHasCopiesOnlyIfItMayWellBeLate(t *testing.T) {
+	for trip, copies := range map[time.Duration]int{400 * ms: 0, 500 * ms: 1, 600 * ms: 2, 970 * ms: 0} {
+		b := newBench(t, within(5).away(trip))
+		b.send(1600*ms, request("min(load)", 0, 800))
+		if reply := b.await(); len(b.probed) != 1 || b.copies != copies || reply.Cost != float64(1+copies) {
+			t.Errorf("at %v away it probed %v with %d copies, for %g", trip, b.probed, b.copies, reply.Cost)
+		}
+	}
+}
+
+func TestClientWithABudgetPaysForNoCopies(t *testing.T) {
+	b := newBench(t, within(5).away(600*ms))
+	b.Ask(b.now, 0, Ask{Request: request("min(load)", 0, 800), Left: 765 * ms, Budget: 1}, clock.Never)
+	if reply := b.await(); reply.Status != api.Answer || b.copies != 0 {
+		t.Errorf("got %+v after %d copies", reply, b.copies)
+	}
+}
+
+func TestProbeThatSeemsTooSlowIsWaitedForToTheLast(t *testing.T) {
+	for _, seeming := range []time.Duration{800 * ms, 1200 * ms} {
+		b := newBench(t, within(5).away(600*ms))
+		b.meters[0].actual = 750 * ms
+		b.send(1600*ms, request("sum(load)", 0, 800))
+		b.step()
+		b.hear(0, wire.Frame{Health: []wire.Health{{Lag: seeming / 2}}})
+		if reply := b.await(); reply.Status != api.Answer {
+			t.Errorf("with a round trip that seems to be %v, got %+v", seeming, reply)
+		}
+	}
+}
+
+func TestLateSignalIsWaitedForToTheLast(t *testing.T) {
+	b := newBench(t, within(1).away(600*ms))
+	b.meters[0].actual = 1500 * ms // Its station has yet to tell.
+	b.runUntil(2005 * ms)
+	b.vouch(0)
+	b.expect(2010*ms, request("sum(load)", 5, 800), api.Answer)
+}
+
+func TestStationIsAskedAboutASignalThatIsDueInTimeAlthoughNoProbeWouldBe(t *testing.T) {
+	b := newBench(t, within(1).away(1400*ms))
+	b.vouchEvery(7)
+	b.runUntil(2010 * ms)
+	b.vouch(0)
+	b.expect(2020*ms, request("sum(load)", 5, 1000), api.Answer)
 }

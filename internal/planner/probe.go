@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -15,18 +16,23 @@ const (
 )
 
 // probe asks a sensor for its samples from the instant on.
-func (p *Planner) probe(now, instant clock.Time, sensor int32) { p.probeAfter(now, instant, sensor, 0) }
+func (p *Planner) probe(now, instant clock.Time, sensor int32) {
+	p.probeAfter(now, evidence.Instant{At: instant}, sensor, 0, 0)
+}
 
-func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Duration) {
+func (p *Planner) probeAfter(now clock.Time, instant evidence.Instant, sensor int32, wait time.Duration, copies uint8) {
 	sampleGroup := p.store.Sensors[sensor].SampleGroup
 	current := p.store.View(sampleGroup, evidence.Instant{At: now, Hidden: p.confirmed.Hidden})
-	then := p.store.View(sampleGroup, evidence.Instant{At: instant})
-	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun()}
+	then := p.store.View(sampleGroup, instant)
+	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun(), Copies: copies}
 	if p.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait
 	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
-	if last := &p.store.Probes[sensor]; current.Doubt < smallDoubt || last.Sent && last.Through >= request.Through {
+	// A lone server's round allows for more lost time than a barrier does, so its instant may be in a later sample still.
+	if last := &p.store.Probes[sensor]; last.Sent && last.Through >= request.Through {
+		request.Through = max(current.Last, then.Last)
+	} else if current.Doubt < smallDoubt {
 		request.Through = current.Last
 	}
 	if current.Known && p.store.NoteProbe(now, request) {
@@ -37,4 +43,20 @@ func (p *Planner) probeAfter(now, instant clock.Time, sensor int32, wait time.Du
 // roundTrip is the typical time that a probe takes. The sensor's station must be in step.
 func (p *Planner) roundTrip(sensor int32) time.Duration {
 	return 2*p.store.Sensors[sensor].Lag + p.store.Stations[p.store.StationOf(sensor)].Process.RoundTrip
+}
+
+// copiesFor is how many copies should go with a probe that may well be late. Each has its own luck on the way.
+// A real device's station answers probes itself, and reads on demand take turns.
+func (p *Planner) copiesFor(sensor int32, left time.Duration) uint8 {
+	if sampleGroup := &p.store.SampleGroups[p.store.Sensors[sensor].SampleGroup]; sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
+		return 0
+	}
+	switch trip := p.roundTrip(sensor); {
+	case left >= scaled(trip, riskyTrip) || left < scaled(trip, luckyTrip):
+		return 0
+	case left >= scaled(trip, tailTrip):
+		return 1
+	default:
+		return 2
+	}
 }

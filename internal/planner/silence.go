@@ -90,3 +90,12 @@ func (s *setting) askedAfter(due clock.Time, o status) status {
 	}
 	return o
 }
+
+// toTheLast is for a sensor that is overdue, but that its station has not found silent. It is most likely only late,
+// so a small round waits for it even in its last moment.
+func (s *setting) toTheLast(o status) status {
+	if o.prospect == doubtful && !s.large {
+		o.prospect = delayed
+	}
+	return o
+}

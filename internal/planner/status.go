@@ -202,19 +202,20 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time
 	due := s.probeDue(state, sentAt)
 	switch trip := s.roundTrip(state); {
 	case s.now >= due:
-		o := s.askedAfter(due, s.silent(sentAt, s.deadline))
+		o := s.toTheLast(s.askedAfter(due, s.silent(sentAt, s.deadline)))
 		o.changes = min(o.changes, retry)
 		return o
 	case sentAt.Add(trip) > s.replyBy:
-		return s.slow(sentAt.Add(scaled(trip, luckyTrip)), due)
+		return s.slow(sentAt.Add(trip/2), due)
 	default:
 		return status{prospect: probing, changes: min(due, s.silentAt)}
 	}
 }
 
-// slow is for evidence that is on its way, but on a link too slow to count on.
+// slow is for evidence that is on its way, but on a link too slow to count on. A delay that has just changed is known from
+// one signal, and may be half of what it seems.
 func (s *setting) slow(soonest, changes clock.Time) status {
-	o := status{prospect: doubtful, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
+	o := status{prospect: delayed, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
 	if s.large || soonest > s.replyBy {
 		o.prospect = hopeless
 	}

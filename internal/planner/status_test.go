@@ -24,6 +24,12 @@ func TestRoundOnABoundaryMovesBeforeItProbes(t *testing.T) {
 	// The hull of two readings would fit the accuracy, but only if the other sensor were probed too.
 	b := newBench(t, within(2.5).jumps(2, 58), within(2))
 	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer)
+
+	// Here the hull leaves no room, and a late frame has put the way past the boundary too far off for a new round to take at once.
+	b = newBench(t, within(5).jumps(2, 70), within(2))
+	b.runUntil(2040 * ms)
+	b.hearLate(0, wire.Frame{}, 100*ms)
+	b.expect(2041*ms, request("sum(load)", 10, 200), api.Answer)
 }
 
 func TestExactSumMovesIfAnExactPartComesNearABoundaryMeanwhile(t *testing.T) {
@@ -36,6 +42,19 @@ func TestExactSumMovesIfAnExactPartComesNearABoundaryMeanwhile(t *testing.T) {
 		if reply := b.await(); reply.Status != api.Answer || math.Abs(reply.Low-91) > 1e-10 {
 			t.Errorf("with explain %t, at %v got %s [%g, %g]", explain, time.Duration(b.now), reply.Status, reply.Low, reply.High)
 		}
+	}
+}
+
+func TestLoneServerProbesForASampleThatMayHaveBegunInTimeThatItLost(t *testing.T) {
+	b, r := newBench(t, within(5)), request("sum(load)", 0, 2000)
+	b.expect(1900*ms, r, api.Answer, 0)
+	b.store.Sensors[0].Promise = wire.Promise{}
+	b.SetClockChecked(evidence.Instant{At: b.now})
+	b.send(1985*ms, r)
+	b.step()
+	b.SetClockChecked(evidence.Instant{At: clock.Time(time.Minute), Hidden: 20 * ms})
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("at %v got %s [%g, %g]", time.Duration(b.now), reply.Status, reply.Low, reply.High)
 	}
 }
 
@@ -92,6 +111,14 @@ func TestOthersMakeUpEvenWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
 	slowed.actual = 550 * ms
 	b := newBench(t, within(1).cut(2), within(10), slowed)
 	b.expect(3600*ms, request("sum(load)", 110, 500), api.Answer, 1)
+}
+
+func TestOthersMakeUpHoweverLongADelayIsAndHoweverItIsKnown(t *testing.T) {
+	for _, c := range []struct{ period, measured time.Duration }{{time.Second, 2100 * ms}, {10 * time.Second, 2100 * ms}, {10 * time.Second, 2800 * ms}} {
+		slowed := within(1)
+		slowed.period, slowed.actual = c.period, c.measured
+		newBench(t, within(1).cut(2), within(10), slowed).expect(4600*ms, request("sum(load)", 110, 2000), api.Answer, 1)
+	}
 }
 
 func TestOthersInACountMakeUpEvenWhileAnAnswerRestsOnASlowSensor(t *testing.T) {
@@ -226,7 +253,7 @@ func TestPlanTooLongForTheDeadlineIsNotSentOverAndOver(t *testing.T) {
 
 func TestSmallRoundDoesNotWaitForItsProbesTurnInALargePlan(t *testing.T) {
 	b := newBench(t, within(5))
-	b.probeAfter(b.now, b.now, 0, 800*ms)
+	b.probeAfter(b.now, evidence.Instant{At: b.now}, 0, 800*ms, 0)
 	*b.Requests = evidence.Requests{}
 	b.expect(1510*ms, request("sum(load)", 1, 200), api.Answer, 0)
 }

@@ -80,10 +80,15 @@ func (p *Planner) sendPlan(now clock.Time, r *round, g *group, payer *waiter, pr
 	for _, c := range probes {
 		last := &p.store.Probes[c.Sensor]
 		was := *last
-		if len(probes) <= urgentProbes {
-			p.probe(now, r.instant.At, c.Sensor)
-		} else {
-			p.probeAfter(now, r.instant.At, c.Sensor, p.store.NextTurn(now, pace))
+		switch {
+		case len(probes) > urgentProbes:
+			p.probeAfter(now, r.instant, c.Sensor, p.store.NextTurn(now, pace), 0)
+		case payer.account != nil:
+			p.probeAfter(now, r.instant, c.Sensor, 0, 0) // Its budget has paid for one.
+		default:
+			copies := p.copiesFor(c.Sensor, payer.replyBy.Sub(now))
+			p.probeAfter(now, r.instant, c.Sensor, 0, copies)
+			payer.cost += float64(copies) * p.store.CostOf(c.Sensor)
 		}
 		isNew = isNew || !was.InFlight || last.From < was.From || last.Through > was.Through
 		r.probed, dearest = append(r.probed, c.Sensor), max(dearest, p.store.Sensors[c.Sensor].Cost/c.Gain)

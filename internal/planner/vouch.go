@@ -47,15 +47,19 @@ func (s *setting) vouchProspect(state *evidence.Sensor) status {
 		since := s.view.Began.Add(state.Lag)
 		heardBy := max(s.view.Began, s.resumed).Add(wire.SignalDue(state.Lag))
 		lastCall := min(s.replyBy.Add(-2*s.round.lastMoment()), since.Add(s.signalPatience()))
-		if s.mayFit(state) {
+		if s.mayFit(state) || since < s.replyBy && !s.large {
 			heardBy = min(heardBy, s.replyBy.Add(-2*s.round.lastMoment()))
 		}
 		if o.changes = heardBy; s.now >= heardBy {
 			if o = s.missedSignal(since); s.now >= lastCall {
-				return s.askedAfter(max(heardBy, lastCall), o)
+				heardBy = max(heardBy, lastCall)
+			} else {
+				o.changes = min(o.changes, lastCall)
 			}
-			o.changes = min(o.changes, lastCall)
-			return s.askedAfter(heardBy, o)
+			if o = s.askedAfter(heardBy, o); s.mayFit(state) {
+				return s.toTheLast(o)
+			}
+			return o
 		}
 	}
 	if 2*state.Lag > s.deadline {

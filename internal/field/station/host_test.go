@@ -138,6 +138,16 @@ func TestRepeatedProbeReachesItsSensorOnce(t *testing.T) {
 	}
 }
 
+func TestCopiesOfAProbeReachItsSensorUnlessTheirOrderIsARepeat(t *testing.T) {
+	y := newYard()
+	for range 2 {
+		y.order(wire.Order{Commands: slices.Repeat([]wire.Command{{Probe: true, From: 1, Through: 1}}, 3)})
+	}
+	if len(y.commands) != 3 {
+		t.Errorf("the sensors got %+v", y.commands)
+	}
+}
+
 func TestHostTriesEveryServerWhenAcknowledgementsStop(t *testing.T) {
 	y := newYard()
 	y.vouch(firstPromise, firstPromise)

@@ -120,6 +120,7 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 	}
 	s.acknowledged(o.Ack)
 	s.standingOrder(o, sampling)
+	probed := -1
 	for i := range o.Commands {
 		c := o.Commands[i]
 		if int(c.Sensor) >= len(s.members) || s.idle {
@@ -140,9 +141,10 @@ func (s *station) obey(o *wire.Order, sampling clock.Time, relay func(*wire.Comm
 				// The last sample is still the latest, and the reply's frame will say so.
 				c.From, c.Through = min(c.From, m.lastRead), m.lastRead
 				m.probedFrom, m.probedThrough = c.From, c.Through
-			} else if m.repeats(&c, sampling) {
+			} else if m.repeats(&c, sampling) && probed != int(c.Sensor) {
 				continue
 			}
+			probed = int(c.Sensor) // The copies that follow a probe in one order are meant, in case it is late.
 		default:
 			m.offered(&c.Offer)
 		}

@@ -73,8 +73,9 @@ func (s *station) vouchDue(sampling clock.Time) (due bool, wake clock.Time) {
 	}
 	if s.waiting {
 		// A server that asks may be after a sensor that the last vouch left behind, and cannot wait for this beat's.
+		// Nor may the news of its return go without its sample, for which the server would then wait unasked.
 		limit := s.waitUntil()
-		return sampling >= limit || s.punctualHeard() || s.asked && slices.ContainsFunc(s.members, member.caughtUp), limit
+		return sampling >= limit || s.punctualHeard() || (s.asked || sampling >= s.speakBy) && slices.ContainsFunc(s.members, member.caughtUp), limit
 	}
 	// A sensor that was given up on has no follow-up to wait for, so it gets one with the news of its return.
 	if sampling >= s.speakBy || s.nextWave != clock.Never && (sampling >= s.nextWave || s.allHeard(func(m *member) bool { return m.toldSilent })) {
@@ -141,7 +142,7 @@ func (s *station) vouch(sampling clock.Time) *wire.Vouch {
 				firstWave = 0 // The link may have slowed, and patience has not been used up.
 			}
 		}
-		worthwhile = worthwhile || m.told < min(m.through, s.beat.Sample(m.period)) && (first || !missing)
+		worthwhile = worthwhile || m.told < min(m.through, s.beat.Sample(m.period)) && (first || !missing || sampling >= s.speakBy)
 	}
 	s.waiting, s.nextWave = false, clock.Never
 	if awaited {

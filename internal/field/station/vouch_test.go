@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,5 +60,24 @@ func TestServerThatAsksHearsOfALateSignalWhileTheNextBeatIsAwaited(t *testing.T)
 	y.pass(time.Millisecond)
 	if sent := y.frames(); len(sent) != 1 || sent[0].Vouch.Behind[1].Through != 1 {
 		t.Errorf("it sent %+v", sent)
+	}
+}
+
+func TestNewsOfASensorsReturnBringsItsLateSample(t *testing.T) {
+	for _, nextBeatIsOver := range []bool{false, true} {
+		y := patientYard(300*time.Millisecond, 300*time.Millisecond)
+		y.signalAt(1300*time.Millisecond, 0)
+		y.pass(650 * time.Millisecond)
+		y.patientOrder(wire.Order{VouchNow: true}) // So the server is told that the second is silent.
+		if y.pass(60 * time.Millisecond); nextBeatIsOver {
+			y.Signal(y.now, 0, 0, wire.Signal{Sample: 2, Promise: firstPromise})
+			y.answerPings(700 * time.Millisecond)
+		}
+		y.signalAt(time.Duration(y.now)+40*time.Millisecond, 1)
+		y.frames()
+		y.pass(noticeDelay + time.Millisecond)
+		if sent := y.frames(); len(sent) != 1 || sent[0].Vouch == nil || !slices.Contains(sent[0].Vouch.Behind, wire.Behind{Sensor: 1, Through: 1}) {
+			t.Errorf("if the next beat is over (%t), it sent %+v", nextBeatIsOver, sent)
+		}
 	}
 }

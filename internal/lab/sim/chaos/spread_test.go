@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -43,4 +44,80 @@ func TestOthersMakeUpForAFaultThatMayStillBeSpreading(t *testing.T) {
 
 func TestOthersMakeUpAsSoonAsEnoughSensorsHaveReturned(t *testing.T) {
 	cutMeters(t, 20, 30500*time.Millisecond, 33*time.Second)
+}
+
+// cutOneInFive cuts 80 of the 400 meters from 20 s to 30 s. A quarter of those would fit the accuracy. It returns the replies between two times.
+func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (replies []*api.Reply) {
+	s := seededScene(t, seed, 4, loneMeters(400, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
+	cut := workload.Fault{Kind: workload.Cut, At: 20 * time.Second, For: 10 * time.Second}
+	for i := 0; i < 400; i += 5 {
+		cut.Sensors = append(cut.Sensors, fmt.Sprint("m", i))
+	}
+	s.Inject(cut)
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(2000), DeadlineMs: 500}
+	var asked []uint64
+	for ; s.Now() < until; s.wait(0.05) {
+		if number := s.Send(1, request); s.Now() > from {
+			asked = append(asked, number)
+		}
+	}
+	s.wait(1)
+	for _, number := range asked {
+		replies = append(replies, s.Record(number).Reply)
+	}
+	return replies
+}
+
+// One run says little: its dearest query takes from 84 to 157 probes. On average that is 110, all its queries take 505, and 23 are answered.
+func TestOthersMakeUpForASpreadingFaultOnlyWhileThatMayGiveAnAnswer(t *testing.T) {
+	const runs = 16
+	dearest, probed, answers := 0, 0, 0
+	for run := range uint64(runs) {
+		most := 0
+		for _, r := range cutOneInFive(t, *firstSeed+run, 19*time.Second, 22*time.Second) {
+			if most, probed = max(most, r.Probed), probed+r.Probed; r.Status == api.Answer {
+				answers++
+			}
+		}
+		dearest += most
+	}
+	if dearest > 122*runs || probed > 535*runs || answers <= 22*runs {
+		t.Errorf("on average the dearest query took %d probes, all took %d, and %d were answered", dearest/runs, probed/runs, answers/runs)
+	}
+}
+
+func TestOnlyTheFirstAnswerMakesUpForTheLastSensorsToReturn(t *testing.T) {
+	answered := false
+	for i, r := range cutOneInFive(t, *firstSeed, 29*time.Second, 32*time.Second) {
+		isFirst := r.Status == api.Answer && !answered
+		if answered = answered || isFirst; r.Probed > 40 && !isFirst || r.Probed > 400 || answered && r.Status != api.Answer {
+			t.Errorf("query %d: %s after %d probes", i, r.Status, r.Probed)
+		}
+	}
+	if !answered {
+		t.Error("none was answered")
+	}
+}
+
+func TestQueryThatNeedsOneSlowProbeIsSeldomRefused(t *testing.T) {
+	// One probe in nine takes longer than the deadline, and all of three about once in 700.
+	meters := loneMeters(200, 0, jumping(50))
+	for i := range meters {
+		meters[i].declare = func(row *inventory.Sensor) { row.Latency = 600 * time.Millisecond }
+	}
+	s, refused := sceneOf(t, 6, meters...), 0
+	s.RunUntil(20500 * time.Millisecond)
+	var asked []uint64
+	for i, m := range meters {
+		asked = append(asked, s.Send(1+i%3, api.Request{Query: fmt.Sprintf("min(load{station=%q})", m.station), Accuracy: api.Within(0), DeadlineMs: 800}))
+	}
+	s.wait(1)
+	for _, number := range asked {
+		if s.Record(number).Reply.Status != api.Answer {
+			refused++
+		}
+	}
+	if t.Logf("%d of %d were refused", refused, len(asked)); refused > 6 {
+		t.Fail()
+	}
 }
