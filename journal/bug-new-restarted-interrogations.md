@@ -25,6 +25,9 @@ is misjudged, and gives one old value at its third. An RTU that has shown a queu
 **A mistake on the way.** With a number in every request, a lost reply that turned up inside a later one passed as enclosed by it. An older test showed that once in some tens of runs.
 An earlier number now raises the doubt, and data with our number drives out all other. `TestLostReplyThatComesInsideALaterOneIsNotTaken` shows it every time.
 
+At first any wait in vain counted. On a further run of 900 seeds, one gateway lost two interrogations that overlapped nothing, and was misjudged. A wait now counts only if the next confirmation
+came within twice the slowest reply, or after data (`TestGatewayThatLostInterrogationsBetweenOursIsNotTakenToRestartThem`).
+
 ## Four more, found by reading
 
 | how it showed | cause | fix | test |
@@ -34,4 +37,5 @@ An earlier number now raises the doubt, and data with our number drives out all 
 | Another master's older data, if its originator address was our next number | Numbers ran through all 255 | That of the latest confirmation is skipped | `TestNumberOfAnotherMastersOpenInterrogationIsNotUsed` |
 | After a lost reply, an RTU with no numbers was never read again beside a master that asks within `--wait` | The silence never came | More replies than requests end that doubt after six times `--wait` | `TestRTUBesideABusyMasterIsReadAgainAfterALostReply` |
 
-The first costs an RTU that gives no numbers back 4 s more for a process's first value, also in `bracket check`. With `ask=read` that includes lib60870.
+The first costs an RTU that gives no numbers back 4 s more for a process's first value, also in `bracket check`. With `ask=read` that includes lib60870,
+and it is once for each RTU, not for each point (`TestOnlyTheFirstPointOfAnRTUWaitsInFullOnANewConnection`).

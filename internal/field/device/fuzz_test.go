@@ -64,7 +64,7 @@ func FuzzRTUFrame(f *testing.F) {
 			return
 		}
 		reply := rtuReply{request: request, cause: asdu.CauseInterrogatedStation, all: &underway{}, confirmed: true}
-		if reply.add(a); slices.ContainsFunc(reply.data, func(a *asdu.ASDU) bool { return a.Cause != reply.cause || !isData(a) }) {
+		if reply.add(rtuFrame{ASDU: a}); slices.ContainsFunc(reply.data, func(a *asdu.ASDU) bool { return a.Cause != reply.cause || !isData(a) }) {
 			t.Errorf("%v was taken for interrogated data", a)
 		}
 		for _, object := range a.Objects {

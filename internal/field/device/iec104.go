@@ -36,7 +36,7 @@ type outstation struct {
 
 	client *client.Client
 	// frames has those that reply to some request.
-	frames chan *asdu.ASDU
+	frames chan rtuFrame
 	// open ends with the connection, and has the cause.
 	open context.Context
 	// answeredAt is when the connection was made, or last gave a reply.
@@ -47,7 +47,7 @@ func newOutstation(n *Network, o source.Outstation) *outstation {
 	return &outstation{
 		network: n, address: o.Address, guard: newMasterGuard(o, n.options), subjects: newParts[subject](interrogationWaits * n.options.Wait),
 		doubts: rtuDoubts{
-			shared: map[subject]bool{}, underway: map[subject]*underway{},
+			shared: map[subject]bool{}, underway: map[subject]*underway{}, slowest: map[subject]time.Duration{},
 			bySubject: map[subject]time.Duration{}, number: uint8(rand.Uint32()),
 			own: map[asdu.CommonAddr]uint8{}, unnumbered: map[asdu.CommonAddr]bool{},
 			awaited: map[uint8]subject{}, trusted: map[subject]int{},
@@ -71,7 +71,7 @@ func (o *outstation) connect(ctx context.Context) error {
 	if err := o.guard.allow(); err != nil {
 		return err
 	}
-	frames := make(chan *asdu.ASDU, framesHeld)
+	frames := make(chan rtuFrame, framesHeld)
 	open, lose := context.WithCancelCause(context.Background())
 	c, err := client.New(o.address,
 		client.WithDialer(dialerFunc(func(ctx context.Context, address string) (net.Conn, error) {
@@ -84,7 +84,7 @@ func (o *outstation) connect(ctx context.Context) error {
 		client.WithParams(rtuParams(o.network.options.Wait, o.guard.testAfter())),
 		client.WithHandler(client.HandlerFunc(func(a *asdu.ASDU) {
 			if _, replies := subjectOf(a); replies && len(frames) < cap(frames) {
-				frames <- a
+				frames <- rtuFrame{a, time.Now()}
 			}
 		})),
 		client.WithStateHandler(func(state iec104.State, cause error) {

@@ -34,7 +34,7 @@ func openRTU(t *testing.T, address string, wait time.Duration, objects ...string
 	}
 	s := open(t, NewNetwork(Options{Dir: t.TempDir(), Wait: wait, FirstConnections: []string{address}}), objects...)
 	for _, r := range s.readers {
-		r.line.protocol.(*outstation).doubts.about(subjectFor(r.request.Sources[0].(source.Object))).slowest = time.Millisecond
+		r.line.protocol.(*outstation).doubts.slowest[subjectFor(r.request.Sources[0].(source.Object)).kind()] = 0
 	}
 	return s
 }

@@ -316,3 +316,36 @@ func TestOneRTUsReplyEndsNoDoubtAboutAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheFirstPointOfAnRTUWaitsInFullOnANewConnection(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU { return replyTo(request, 0, float(request.First().Address(), 7)) }
+		s := g.open(t, Options{}, "/1/1?ask=read", "/1/2?ask=read")
+		for i, want := range []time.Duration{DefaultWait, repeatsWithin} {
+			began := time.Now()
+			if expect(t, s.readers[i].Read(t.Context()).Readings, 7.0); time.Since(began) != want {
+				t.Errorf("point %d took %v", i+1, time.Since(began))
+			}
+			time.Sleep(2 * idleLimit)
+		}
+	})
+}
+
+func TestGatewayThatLostInterrogationsBetweenOursIsNotTakenToRestartThem(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		r := sharedRTU{habit: "queues", delay: 1500 * time.Millisecond}
+		r.serveOn(t, g, 1)
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		for range 4 {
+			r.read(t, s)
+			g.locked(func() { r.loseNext = true })
+			r.scada(t)
+			time.Sleep(10 * time.Second)
+		}
+		r.read(t, s)
+		r.scada(t)
+		if time.Sleep(1200 * time.Millisecond); !r.read(t, s) {
+			t.Error("it was not read")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"math"
 	"time"
 
 	"github.com/otfabric/go-iec104/asdu"
@@ -8,6 +9,13 @@ import (
 
 // restartsAfter is how often an RTU must end only one of two overlapping interrogations, since a gateway may just have lost one.
 const restartsAfter = 2
+
+const never = time.Duration(math.MaxInt64)
+
+type rtuFrame struct {
+	*asdu.ASDU
+	came time.Time
+}
 
 // underway is what a subject's frames show of the requests, from any master, that its RTU has yet to finish.
 //
@@ -18,9 +26,13 @@ type underway struct {
 	open int
 	// opener is the originator address of the latest confirmation.
 	opener uint8
-	// ended says that a termination has come since the latest confirmation.
-	ended bool
-	// queuedAt is when a termination last followed another. unended counts the times that an open interrogation was waited for in vain.
+	// gave and ended say that data and a termination have come since the latest confirmation.
+	confirmedAt time.Time
+	gave, ended bool
+	// cutAfter is the least time that an open interrogation had been without data when the next was confirmed, or never.
+	// A long one shows that it was lost, and not restarted.
+	cutAfter time.Duration
+	// queuedAt is when a termination last followed another. unended counts the times that one which was cut short was waited for in vain.
 	queuedAt time.Time
 	unended  int
 	// numbered says that the RTU gives our number back in its terminations.
@@ -29,8 +41,6 @@ type underway struct {
 	unanswered int
 	// settled says that nothing from before this connection can still come.
 	settled bool
-	// slowest is the longest that a reply has taken, or zero before the first.
-	slowest time.Duration
 }
 
 // restarts reports whether a confirmation is taken to end every earlier interrogation.
@@ -38,16 +48,15 @@ func (u *underway) restarts() bool {
 	return u.unended >= restartsAfter && u.queuedAt.IsZero() && !u.numbered
 }
 
-func (u *underway) see(a *asdu.ASDU) {
+func (u *underway) see(a rtuFrame) {
 	switch {
-	case a.Cause == asdu.CauseRequest && isData(a):
+	case a.Cause == asdu.CauseRequest && isData(a.ASDU):
 		u.unanswered--
-	case a.Type != asdu.C_IC_NA_1, isRefusal(a):
+	case isData(a.ASDU):
+		u.gave = true
+	case a.Type != asdu.C_IC_NA_1, isRefusal(a.ASDU):
 	case a.Cause == asdu.CauseActivationCon:
-		if u.restarts() {
-			u.open = 0
-		}
-		u.open, u.opener, u.ended = u.open+1, a.Originator, false
+		u.confirm(a)
 	case a.Cause == asdu.CauseActivationTerm:
 		if u.ended {
 			u.queuedAt = time.Now()
@@ -56,20 +65,28 @@ func (u *underway) see(a *asdu.ASDU) {
 	}
 }
 
+func (u *underway) confirm(a rtuFrame) {
+	switch {
+	case u.open == 0 || u.restarts():
+		u.open, u.cutAfter = 0, never
+	case u.ended:
+	case u.gave:
+		u.cutAfter = 0
+	default:
+		u.cutAfter = min(u.cutAfter, a.came.Sub(u.confirmedAt))
+	}
+	u.open, u.opener, u.confirmedAt, u.gave, u.ended = u.open+1, a.Originator, a.came, false, false
+}
+
 // waitedInVain forgets the interrogations that the RTU has not ended, but for one that it has only just confirmed.
-func (u *underway) waitedInVain() {
+func (u *underway) waitedInVain(lag time.Duration) {
 	if u.open == 0 || u.numbered {
 		return
 	}
-	if u.unended, u.open = u.unended+1, 0; !u.ended {
+	if u.cutAfter <= lag {
+		u.unended++
+	}
+	if u.open, u.cutAfter = 0, never; !u.ended {
 		u.open = 1
 	}
-}
-
-// lag is how long a reply may take, as far as the RTU has shown.
-func (u *underway) lag(wait time.Duration) time.Duration {
-	if u.slowest == 0 {
-		return wait
-	}
-	return min(2*u.slowest, wait)
 }

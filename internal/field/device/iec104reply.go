@@ -72,8 +72,9 @@ func isRefusal(a *asdu.ASDU) bool {
 	return !isData(a) && (a.Negative || a.Cause.IsUnknown() || a.Cause == asdu.CauseNotAuthorized)
 }
 
-func (r *rtuReply) add(a *asdu.ASDU) {
-	r.all.see(a)
+func (r *rtuReply) add(frame rtuFrame) {
+	r.all.see(frame)
+	a := frame.ASDU
 	switch byRead := r.request.Type == asdu.C_RD_NA_1; {
 	case isRefusal(a):
 		r.confirmed, r.data, r.last, r.pending, r.running, r.enclosed = false, nil, a, false, false, false

@@ -29,6 +29,8 @@ type rtuDoubts struct {
 	shared map[subject]bool
 	// underway has the subjects that we have asked about, or that anyone has interrogated.
 	underway map[subject]*underway
+	// slowest is the longest that a reply of each kind has taken.
+	slowest map[subject]time.Duration
 	// listeningSince is the time from which no frame has been missed.
 	listeningSince time.Time
 	number         uint8
@@ -122,7 +124,7 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	}
 	s := subjectFor(object)
 	u, sentAt := o.doubts.about(s), time.Now()
-	u.settled = u.settled || o.doubts.line == 0 && sentAt.Sub(o.doubts.listeningSince) >= u.lag(wait)
+	u.settled = u.settled || o.doubts.line == 0 && sentAt.Sub(o.doubts.listeningSince) >= o.lag(s)
 	silence, number := o.doubts.begin(s)
 	reply.request.Originator, reply.all = number, u
 	o.network.requests.Add(1)
@@ -153,7 +155,7 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 		}
 		return nil, errMayBeOld
 	}
-	u.slowest = max(u.slowest, time.Since(sentAt), time.Millisecond)
+	o.doubts.slowest[s.kind()] = max(o.doubts.slowest[s.kind()], time.Since(sentAt))
 	return reply.data, nil
 }
 
@@ -186,7 +188,7 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 				return false, errLate
 			}
 			if reply.held() {
-				u.waitedInVain()
+				u.waitedInVain(o.lag(s))
 			}
 			return false, nil
 		case <-o.open.Done():
@@ -194,9 +196,10 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 				continue
 			}
 			return false, broken{context.Cause(o.open)}
-		case a := <-o.frames:
+		case frame := <-o.frames:
+			a := frame.ASDU
 			if about, _ := subjectOf(a); about != s {
-				o.skip(a)
+				o.skip(frame)
 				continue
 			}
 			if _, ours := o.doubts.awaited[a.Originator]; ours && !reply.hasOurNumber(a) {
@@ -205,7 +208,7 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			o.doubts.note(a)
 			last := reply.last
 			// The RTU has ended our own reply, so all that it owed has come. What follows is cyclic, and may never pause.
-			if reply.add(a); last != nil && last == reply.last && reply.enclosed && len(reply.data) > 0 {
+			if reply.add(frame); last != nil && last == reply.last && reply.enclosed && len(reply.data) > 0 {
 				continue
 			}
 		}
@@ -229,6 +232,14 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 	}
 }
 
+// lag is how long a reply may take, as far as the RTU has shown.
+func (o *outstation) lag(s subject) time.Duration {
+	if slowest, known := o.doubts.slowest[s.kind()]; known {
+		return min(2*slowest, o.network.options.Wait)
+	}
+	return o.network.options.Wait
+}
+
 // oursWithin is how long after the request its reply may still follow one that is not surely its own.
 func (o *outstation) oursWithin(reply *rtuReply) time.Duration {
 	switch s, _ := subjectOf(reply.request); {
@@ -236,7 +247,7 @@ func (o *outstation) oursWithin(reply *rtuReply) time.Duration {
 	case o.doubts.trusted[s.kind()] > 0:
 		return o.network.options.Wait
 	case !reply.all.settled: // That one may be to a request from before the connection.
-		return reply.all.lag(o.network.options.Wait)
+		return o.lag(s)
 	}
 	return 0
 }
@@ -251,12 +262,13 @@ func (o *outstation) isOurs(reply *rtuReply, silence time.Duration) bool {
 }
 
 // skip drops a frame that no open request asked for. More of its reply may follow.
-func (o *outstation) skip(a *asdu.ASDU) {
+func (o *outstation) skip(frame rtuFrame) {
+	a := frame.ASDU
 	o.doubts.note(a)
 	s, _ := subjectOf(a)
 	if !s.byRead || o.doubts.underway[s] != nil {
 		u := o.doubts.about(s)
-		u.see(a)
+		u.see(frame)
 		o.doubts.shared[s] = o.doubts.shared[s] || isData(a) && u.open == 0
 	}
 	if p := o.subjects.byID[s]; p != nil && p.failure != nil {
