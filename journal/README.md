@@ -41,6 +41,7 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
+- [A flood's own replies are late](bug-42-floods.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
 - [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)

@@ -14,4 +14,7 @@ No reply was wrong. Through the client, answers came back 3 to 14 s after a star
 **Why it stays.** A starved server already gives up as early as a fifth of the deadline, or 60 ms, before its usual time. We take these replies to be late because the whole process had no core for longer than that, but did not trace them.
 The client covers such a stall with its own timer, and a plain caller has nothing to. A wider margin would need to know of the stall before it comes, or else refuse what is owed.
 
+**A second attempt.** `known/late-in-a-cold-start.case` puts three servers and 1,000 field processes on one core, with 100 plain callers on others. Of about 6,800 replies, 0, 12 and 107 were late.
+We let a starved server give up as early as half the deadline before its usual time. In alternate runs 16, 72 and 91 were then late, so that was not kept.
+
 **A wrong guess.** The first runs seemed to show that the new turnstile for POSTs had doubled the late replies. Alternating builds gave 252 and 166 without it, and 245 and 151 with it.
