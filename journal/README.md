@@ -218,11 +218,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor stayed unreachable after its station and a server had both restarted](bug-new-copy-keeps-a-sensor-silent.md)
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
-- [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
+- [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
-- [A lone server refused at once, for want of a sample that it never asked for](bug-new-lone-server-probes-too-early-a-sample.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)
@@ -231,23 +230,31 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Healthy sensors with a long period were counted as unreachable](bug-new-healthy-sensors-called-silent.md)
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [A large file cost the leader its lead](bug-new-large-file-unseats-the-leader.md)
+- [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
+- [A lone server refused at once, for want of a sample that it never asked for](bug-new-lone-server-probes-too-early-a-sample.md)
+- [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [Taking one station off a certificate silenced the others](bug-new-narrowed-certificate.md)
+- [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
+- [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
 - [Found by the last checks, and still open](bug-new-open-after-the-last-checks.md)
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
+- [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
+- [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
+- [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)
 - [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
@@ -255,6 +262,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
 - [A shed query had old limits after a server's clock had stood still](bug-new-shed-as-a-clock-restarts.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
+- [An on-demand sensor was refused for 10 s after a slow spell](bug-new-slow-sensor-is-not-tried-again.md)
 - [One slow server made the sound ones refuse](bug-new-slow-server-keeps-its-stations.md)
 - [A sound new row looked shifted](bug-new-sound-row-looks-shifted.md)
 - [A stale backup was taken beside a healthy majority](bug-new-stale-backup-beside-a-majority.md)

@@ -62,5 +62,10 @@ func (p *Planner) mayRenew(now clock.Time, sensor int32) bool {
 	if silentAt, _ := p.store.SilentAt(station); state.OutOfService || now >= silentAt {
 		return false
 	}
-	return !last.Sent || now.Sub(last.SentAt) > probeBackoff+scaled(p.roundTrip(sensor), overdueTrip)
+	wait := probeBackoff
+	// A slow device that was asked again as soon as it had replied would keep its line from all others.
+	if last.InFlight || p.store.Layout.RequestOf(sensor) != nil {
+		wait += scaled(p.roundTrip(sensor), overdueTrip)
+	}
+	return !last.Sent || now.Sub(last.SentAt) > wait
 }

@@ -94,6 +94,17 @@ func TestOnDemandSensorThatWasSlowWhenLastReadIsAnsweredFromOnceItHasRecovered(t
 	}
 }
 
+func TestOnDemandSensorIsTriedAgainSoonAfterItsSlowReply(t *testing.T) {
+	s := newScene(t, onDemandMeters(1, 20*time.Millisecond)...)
+	s.strike(2, workload.Fault{Kind: workload.Slow, Sensors: []string{"m0"}, Latency: 4 * time.Second})
+	s.wait(0.1)
+	s.ask("sum(load)", 0)
+	s.wait(6)
+	if reply := s.ask("sum(load)", 0); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}
+
 // The highest of the others is probed first, and meanwhile the rest stand at the same limit as the bad one.
 func TestOnDemandSensorThatWasBadWhenLastReadIsReadAgainForAnExtreme(t *testing.T) {
 	meters := loneMeters(3, time.Second, func(i, second int) float64 {
