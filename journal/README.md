@@ -185,6 +185,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
 - [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
+- [A flood's own replies are late](bug-42-floods.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
 - [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
@@ -243,7 +244,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
 - [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
-- [Found by the last checks, and still open](bug-new-open-after-the-last-checks.md)
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
