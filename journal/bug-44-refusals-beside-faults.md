@@ -90,6 +90,10 @@ Sites 2001 to 2180 then had 55 bad refusals, and only site 2043 was not valid. W
 Copies alone gained nothing on the hard sites. A copy counts as a double probe in a run's report, and changes the format between servers.
 The last step, which also waits to the last for a probe that is overdue, came after these runs.
 
+With it, sites 2201 to 2300 had 20 bad refusals, and 2270 was not valid, for a cause that needs no fault. The first frame of a station that has long been idle tells nothing of earlier instants.
+A min met three such stations in turn, and did not move for the last, since under half its deadline was left. A round now moves while a probe still fits:
+`TestRoundMovesPastTheLateFirstFrameOfAnIdleStationWhileAProbeFits`. Site 2270 is valid with that, and the bad refusals of 2201 to 2240 are as they were. Expect under one site in a hundred to fail.
+
 **Probe storms.** 3,000 sums a second over one feeder of 300 meters, each with its own accuracy, were replayed with one meter cut off for good. Streaming the feeder costs 924 a second.
 
 | accuracy, in the cut meter's limits | sensor cost a second, bd47c2e and now | probes a second | dearest second | bad refusals |

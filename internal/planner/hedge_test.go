@@ -115,3 +115,20 @@ func TestStationIsAskedAboutASignalThatIsDueInTimeAlthoughNoProbeWouldBe(t *test
 	b.vouch(0)
 	b.expect(2020*ms, request("sum(load)", 5, 1000), api.Answer)
 }
+
+func TestRoundMovesPastTheLateFirstFrameOfAnIdleStationWhileAProbeFits(t *testing.T) {
+	b := newBench(t, within(1), within(1))
+	b.vouchEvery(1000)
+	for at := 2 * time.Second; at <= time.Minute; at += time.Second {
+		b.runUntil(at)
+		b.hear(1, wire.Frame{}) // The other station keeps their link alive.
+	}
+	b.deaf = true
+	b.send(60500*ms, request(`sum(load{station="m000"})`, 5, 500))
+	b.runUntil(60800 * ms)
+	b.deaf = false
+	b.hear(0, wire.Frame{}) // Its clock had long been in doubt, and may have stood still until now.
+	if reply := b.await(); reply.Status != api.Answer {
+		t.Errorf("got %+v", reply)
+	}
+}

@@ -19,10 +19,10 @@ func longestPromptTrip(deadline time.Duration) time.Duration {
 	return (deadline - 50*time.Millisecond) * 4 / 5
 }
 
-// restarted is for a sensor whose station has begun anew since the instant, and so can never tell of it.
+// restarted is for a sensor whose station has begun anew since the instant, or has first spoken after a long pause, and so can never tell of it.
 // A later instant is worth taking only while there is time to gather the rest again.
 func (s *setting) restarted() status {
-	if s.replyBy.Sub(s.station.JumpedAt()) > min(s.deadline/2, time.Second) {
+	if s.replyBy.Sub(s.station.JumpedAt()) > min(s.deadline/2, time.Second, batchTimeOf(s.round.lane.slowest+s.linkTrip)+evidence.Slack) {
 		return blocked(spent, api.WhyTooSlow)
 	}
 	o := blocked(hopeless, api.WhySilent)
