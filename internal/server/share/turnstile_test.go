@@ -53,7 +53,10 @@ func TestAFloodMakesOnlyItsOwnExcessWait(t *testing.T) {
 			if passed > 45_000 || soon < passed/2 || longest > longestAside+2*time.Second {
 				t.Errorf("%s: %d of the flood passed, %d of them soon, and one after %v", name, passed, soon, longest)
 			}
-			if time.Sleep(3 * round); len(turnstile.lines) > 0 {
+			time.Sleep(3 * round)
+			turnstile.mu.Lock()
+			defer turnstile.mu.Unlock()
+			if len(turnstile.lines) > 0 {
 				t.Errorf("%s: %d lines are left", name, len(turnstile.lines))
 			}
 		})
