@@ -223,6 +223,8 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
+- [With several servers, a healthy on-demand meter was called silent](bug-new-answered-read-stays-in-flight.md)
+- [One stalled look could put a round off until its deadline](bug-new-one-stalled-look.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)

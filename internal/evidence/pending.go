@@ -23,6 +23,8 @@ type Probe struct {
 	SentAt         clock.Time
 	From, Through  int64
 	Sent, InFlight bool
+	// answeredAt is when a live sensor's reply was applied.
+	answeredAt clock.Time
 	// The probe before it left at EarlierAt, and asked from earlierFrom through earlierThrough. It overtakes one that was still in flight.
 	overtakes                   bool
 	EarlierAt                   clock.Time

@@ -122,4 +122,8 @@ func (p *Probe) readAnswered(now, left clock.Time) {
 		p.SentAt = now
 	}
 	p.SentAt, p.Through, p.Sent, p.InFlight = min(p.SentAt, now), left.Add(wire.Tick).Sample(wire.LiveSample), true, false
+	p.answeredAt = now
 }
+
+// ReadSince reports whether a live sensor's latest read has been answered, at or after a time.
+func (p *Probe) ReadSince(t clock.Time) bool { return p.Sent && !p.InFlight && p.answeredAt >= t }

@@ -249,7 +249,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		r.Advance(now)
 	}
 	for _, e := range n.peerRequests {
-		n.actOnPeers(e.Sealed.Latest, e.Batch.Requests)
+		n.actOnPeers(e.Sealed, e.Batch.Requests)
 	}
 	n.peerRequests = nil
 	n.watchPeers()

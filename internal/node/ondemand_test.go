@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -216,5 +219,37 @@ func TestReadThatIsDatedBackStandsAlthoughItsRateIsDistrusted(t *testing.T) {
 	}
 	if refused, _ := m.repeat(20, 700*ms, point, 5, time.Second); refused > 0 {
 		t.Errorf("%d were refused", refused)
+	}
+}
+
+// peerAsks brings another server's request for the first meter, which it made then and dated that far ahead.
+func (m *meters) peerAsks(made clock.Time, ahead time.Duration) {
+	k := made.Add(ahead).Sample(wire.LiveSample)
+	m.node.actOnPeers(evidence.Moment{Earliest: made, Latest: made}, &evidence.Requests{Layout: m.node.store.Layout.ID, Probes: []evidence.ProbeRequest{{From: k, Through: k}}})
+}
+
+func TestPeersRequestIsReadIfTheLastReadHasEndedAlthoughItsReplyIsStillOnItsWay(t *testing.T) {
+	m := newMeters(t, meterCount, 100*ms)
+	m.peerAsks(m.now, 0)
+	m.pass(50 * ms)
+	m.peerAsks(m.now, 0) // The read under way serves this one.
+	for m.busy[0] {
+		m.pass(2 * ms)
+	}
+	m.pass(4 * ms)
+	m.peerAsks(m.now, 0)
+	if m.pass(time.Second); m.reads != 2 {
+		t.Errorf("it made %d reads", m.reads)
+	}
+}
+
+func TestPeersRequestThatItsReplyHasOvertakenIsNotAwaited(t *testing.T) {
+	m := newMeters(t, meterCount, 2*ms)
+	made := m.now
+	m.peerAsks(made, 0)
+	m.pass(40 * ms)
+	// Its doubt about the station's clock is longer than the read took.
+	if m.peerAsks(made, 30*ms); m.reads != 1 || m.node.store.Probes[0].InFlight {
+		t.Errorf("after %d reads it has %+v", m.reads, m.node.store.Probes[0])
 	}
 }

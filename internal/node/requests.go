@@ -27,9 +27,10 @@ func (n *Node) actOnOwn() {
 	}
 }
 
-// actOnPeers takes another server's requests, made at about the given time. The store drops those that repeat others.
-func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
-	if at = min(at, n.now); r.Layout != n.store.Layout.ID || n.now.Sub(at) > requestLife {
+// actOnPeers takes another server's requests, made at the given moment. The store drops those that repeat others.
+func (n *Node) actOnPeers(made evidence.Moment, r *evidence.Requests) {
+	at := min(made.Latest, n.now)
+	if r.Layout != n.store.Layout.ID || n.now.Sub(at) > requestLife {
 		return
 	}
 	n.takeNotes(r.Asked)
@@ -47,7 +48,9 @@ func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
 		n.store.Sensors[offer.Sensor].Offered(offer.Promise)
 	}
 	for _, probe := range r.Probes {
-		if n.store.NoteProbe(at, probe) {
+		if n.store.Layout.RequestOf(probe.Sensor) != nil {
+			n.readForPeer(made.Earliest, at, probe)
+		} else if n.store.NoteProbe(at, probe) {
 			n.gateway.Probe(n.now, probe)
 		}
 	}
@@ -59,6 +62,15 @@ func (n *Node) actOnPeers(at clock.Time, r *evidence.Requests) {
 	for _, station := range r.Snapshots {
 		n.gateway.AskSnapshot(n.now, station)
 	}
+}
+
+// readForPeer allows for servers applying a request and a reply in either order. One that came since may be this request's own,
+// and no other would follow. And only the station can tell whether a read is still under way.
+func (n *Node) readForPeer(earliest, at clock.Time, probe evidence.ProbeRequest) {
+	if !n.store.Probes[probe.Sensor].ReadSince(earliest) {
+		n.store.NoteProbe(at, probe)
+	}
+	n.gateway.Probe(n.now, probe)
 }
 
 func (n *Node) noteDemand(asked evidence.Asked) {

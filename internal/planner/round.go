@@ -15,6 +15,8 @@ const (
 	lookSpacing = 20 * time.Microsecond
 	// Looks that can wait take, all together, one part in lookShare of the time.
 	lookShare = 5
+	// A small round's look that takes over lookGrowth times its last was most likely held up, which says nothing of the next.
+	lookGrowth = 4
 	// Over seconds, a sensor that its rate had settled can come undone, as later evidence replaces what that rested on.
 	// The first look at those leaves time to probe while the evidence about the instant is still kept.
 	firstReread, rereadEvery = evidence.Memory / 2, time.Second
@@ -191,7 +193,11 @@ func (p *Planner) advance(now clock.Time, r *round, changed bool) {
 	gap := 1 + min(time.Duration(open)*lookSpacing, r.lane.deadline/25)
 	// Evidence trickles in, and each look reads a part again for any of it. So a round's looks get a share of the
 	// planner's time: a small one if it has slack and many others are under way.
-	r.took = p.shares.charge(p.Stopwatch(), r.payers)
+	took := p.shares.charge(p.Stopwatch(), r.payers)
+	if r.took > 0 && r.lane.parts <= manyParts && !r.lane.detailed {
+		took = min(took, lookGrowth*r.took)
+	}
+	r.took = took
 	shared := min(lookShare*time.Duration(len(p.rounds))*r.took, slack(now, now, r.replyBy))
 	r.nextLook = min(r.replyBy, now.Add(max(gap, workWeight*r.took, shared)))
 }

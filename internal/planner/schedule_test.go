@@ -142,6 +142,20 @@ func TestDearRoundIsLookedAtSeldom(t *testing.T) {
 	}
 }
 
+func TestOneStalledLookDoesNotPutASmallRoundOff(t *testing.T) {
+	b := newBench(t, within(5).away(100*ms))
+	used, each := clock.Time(0), 10*time.Microsecond
+	b.Stopwatch = func() clock.Time { used = used.Add(each); return used }
+	b.send(2500*ms, request("sum(load)", 0, 500))
+	b.runUntil(2550 * ms)
+	each = 40 * ms
+	b.step()
+	each = 10 * time.Microsecond
+	if reply := b.await(); reply.Status != api.Answer || b.now > clock.Time(2610*ms) {
+		t.Errorf("at %v got %+v", time.Duration(b.now), reply)
+	}
+}
+
 func TestQueryThatLosesItsRoundAtTheLastMomentIsLeftToItsFallback(t *testing.T) {
 	b := newBench(t, within(1).away(1100*ms))
 	b.send(2600*ms, request("sum(load)", 0, 1500))
