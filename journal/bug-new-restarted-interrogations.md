@@ -39,3 +39,13 @@ came within twice the slowest reply, or after data (`TestGatewayThatLostInterrog
 
 The first costs an RTU that gives no numbers back 4 s more for a process's first value, also in `bracket check`. With `ask=read` that includes lib60870,
 and it is once for each RTU, not for each point (`TestOnlyTheFirstPointOfAnRTUWaitsInFullOnANewConnection`).
+
+## A gateway that stamps the latest number
+
+**Found by** the attempt to break these fixes. A gateway that queues, and keeps one variable for the originator address, gives another master's older data our number. A quarter of the replies were wrong.
+
+**Partly fixed.** Two terminations in a row under our number show that habit. Such a gateway gets no more numbers, and its interrogations are counted (`TestGatewayThatGivesTwoRepliesOurNumberGetsNoMore`).
+Wrong replies in a process's first 90 s fell from 25 of 93 to 6 of 69. Beside so busy a master it is then refused most of the time, as a gateway with no numbers is.
+
+**Open.** Until then an old value can pass (`known/gateway-stamps-the-latest-originator.case`), since that first overlap has the bytes of an RTU that restarts. Waiting after each overlap until one habit
+has shown itself, as with no numbers, should close it. That has not been tried.

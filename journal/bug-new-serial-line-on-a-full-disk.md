@@ -7,12 +7,15 @@ It needs a serial server that gives replies to whoever sent last. One that gives
 
 **Cause.** Neither process could write its name in the lock or its backlog beside it, so neither knew of the other.
 
-**Fix.** A file's time needs no room. A process that cannot write its backlog empties the file, and sets its time to when the last reply is due (`modbusowed.go`).
-Any change of that time shows another process, and the next one waits until then.
+**Fix.** A file's time needs no room. A process that cannot write its backlog empties and touches the file, which shows it to the others (`modbusowed.go`).
+An empty file for each unit has the time at which its last reply is due, and the next process leaves that unit alone until then.
 
 **Test.** `TestChecksThatAreInterruptedOnAFullDiskCrossNoReplies`.
 
-**Cost.** Two `stat` calls a request. On a full disk, a change of process with replies outstanding leaves the line unread for up to twice `--wait`.
+**Cost.** Up to four `stat` calls a request. On a full disk, a change of process with replies outstanding leaves that unit unread for up to twice `--wait`.
 If the files cannot even be made, the log still says to run only one process.
+
+**A mistake on the way.** At first there was one time for the whole line. The attempt to break this fix showed that one station's dead unit then kept another off the line for good.
+`TestDeadUnitOnAFullDiskHoldsUpNoOtherStation` shows it.
 
 **Rejected.** Having the check refuse to run: that leaves out a station's restart, and two stations on one line.

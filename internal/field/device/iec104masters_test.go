@@ -349,3 +349,24 @@ func TestGatewayThatLostInterrogationsBetweenOursIsNotTakenToRestartThem(t *test
 		}
 	})
 }
+
+func TestGatewayThatGivesTwoRepliesOurNumberGetsNoMore(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		var numbers []uint8
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, 7))
+			if g.locked(func() { numbers = append(numbers, request.Originator) }); request.Originator == 12 {
+				frames = append(frames, frames[1:]...)
+			}
+			return frames
+		}
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		for range 4 {
+			expect(t, s.read(), 7.0)
+			time.Sleep(time.Second)
+		}
+		if g.locked(func() {}); len(numbers) < 4 || slices.Max(numbers[2:]) != 0 {
+			t.Errorf("the requests had the numbers %v", numbers)
+		}
+	})
+}

@@ -37,6 +37,10 @@ type underway struct {
 	unended  int
 	// numbered says that the RTU gives our number back in its terminations.
 	numbered bool
+	// ours is our latest number, and closer the originator address of the latest termination.
+	// stampsLatest says that two in a row had ours, so the RTU gives every reply the number of the latest request.
+	ours, closer uint8
+	stampsLatest bool
 	// unanswered is our requests since the subject was last in no doubt, less the replies that have ended.
 	unanswered int
 	// settled says that nothing from before this connection can still come.
@@ -60,7 +64,9 @@ func (u *underway) see(a rtuFrame) {
 	case a.Cause == asdu.CauseActivationTerm:
 		if u.ended {
 			u.queuedAt = time.Now()
+			u.stampsLatest = u.stampsLatest || u.ours != 0 && u.closer == u.ours && a.Originator == u.ours
 		}
+		u.closer = a.Originator
 		u.open, u.ended, u.unanswered = max(0, u.open-1), true, u.unanswered-1
 	}
 }

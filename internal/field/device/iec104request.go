@@ -89,13 +89,16 @@ func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
 	if silence = max(d.line, d.bySubject[s]); d.shared[s] || u.open > 0 && !u.restarts() || !u.settled {
 		silence = max(silence, repeatsWithin)
 	}
-	if d.trusted[s.kind()] == 0 && (silence == 0 && !u.numbered || d.unnumbered[s.common]) {
+	if u.stampsLatest {
+		d.trusted[s.kind()], u.numbered = 0, false
+	}
+	if d.trusted[s.kind()] == 0 && (silence == 0 && !u.numbered || d.unnumbered[s.common] || u.stampsLatest) {
 		return silence, 0
 	}
 	for d.number++; d.number == 0 || d.number == d.own[s.common] || d.number == u.opener; {
 		d.number++
 	}
-	d.awaited[d.number] = s.kind()
+	d.awaited[d.number], u.ours = s.kind(), d.number
 	return silence, d.number
 }
 

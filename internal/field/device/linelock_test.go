@@ -133,3 +133,25 @@ func TestChecksThatAreInterruptedOnAFullDiskCrossNoReplies(t *testing.T) {
 		})
 	}
 }
+
+func TestDeadUnitOnAFullDiskHoldsUpNoOtherStation(t *testing.T) {
+	withSerialServer(t, func(t *testing.T, g *gateway) {
+		g.network.options.Dir = t.TempDir()
+		g.network.write = func(*os.File, []byte) (int, error) { return 0, syscall.ENOSPC }
+		g.toAll = true
+		g.serve = func(q query) []byte {
+			if q.unit == 9 {
+				return nil
+			}
+			return q.give(0)
+		}
+		first, second := g.open(t, "20?unit=1", "20?unit=9"), open(t, g.process(false), "modbus://gateway/holding/400"+onSerialLine+"&unit=2")
+		for range 5 {
+			first.read()
+			began := time.Now()
+			if expect(t, second.read(), 400.0); time.Since(began) > time.Second {
+				t.Fatalf("a read took %v", time.Since(began))
+			}
+		}
+	})
+}

@@ -40,6 +40,8 @@ type modbus struct {
 	recordFailed bool
 	// recordedAt is the time on the file of what is owed, as this process last left or read it.
 	recordedAt time.Time
+	// marked has the times that it has itself left for units, on a full disk.
+	marked map[uint8]time.Time
 
 	conn net.Conn
 	in   *bufio.Reader
@@ -58,7 +60,7 @@ func newModbus(n *Network, gateway source.Gateway, lock *lineLock) *modbus {
 	m := &modbus{network: n, gateway: gateway, lock: lock, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
 	if m.overdue = map[uint8]bool{}; gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
-		m.ignored = map[uint8]*ignoredReads{}
+		m.ignored, m.marked = map[uint8]*ignoredReads{}, map[uint8]time.Time{}
 	}
 	return m
 }
@@ -161,10 +163,10 @@ func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
 	}
 	if m.backlog != nil {
 		m.backlog.sent(request)
-		if err := m.record(); err != nil {
+		if err := m.record(request.unit); err != nil {
 			return frame{}, err
 		}
-		defer func() { _ = m.record() }() // The line sees for itself whether its turn was lost.
+		defer func() { _ = m.record(request.unit) }() // The line sees for itself whether its turn was lost.
 	}
 	if _, err := m.conn.Write(m.framing.encode(&request)); err != nil {
 		return frame{}, err

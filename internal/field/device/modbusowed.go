@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 )
 
 // No reply can show how many more a unit owes an earlier process. So the holder of a serial line's lock keeps its backlog
-// in a file beside it, and the next one goes on from there. A full disk still takes the file's time, which then says
-// until when replies may come.
+// in a file beside it, and the next one goes on from there. A full disk still takes an empty file for each unit,
+// whose time then says until when its replies may come.
 
 var errUnrecorded = errors.New("an earlier process may be owed replies on this line, and the device folder had no room to say which")
 
@@ -26,7 +28,7 @@ type owed struct {
 func (m *modbus) owedPath() string { return m.lock.held.Path() + ".owed" }
 
 // record comes before each request leaves. It fails if the line is no longer this process's to use.
-func (m *modbus) record() error {
+func (m *modbus) record(unit uint8) error {
 	if m.lock == nil || !m.lock.held.Locked() {
 		return nil
 	}
@@ -45,9 +47,9 @@ func (m *modbus) record() error {
 		err = m.network.writeFile(m.owedPath(), 0, append(text, '\n'))
 	}
 	if err != nil {
-		err = m.recordTimeOnly(len(all) > 0)
+		err = m.recordTimeOnly(unit, slices.ContainsFunc(all, func(o owed) bool { return o.Unit == unit }))
 	}
-	if m.recordedAt = m.recordTime(); err != nil && !m.recordFailed {
+	if m.recordedAt = timeOf(m.owedPath()); err != nil && !m.recordFailed {
 		slog.Warn("the next process on this serial line may take this one's replies for its own; mend --device-dir", "cause", err)
 	}
 	if m.recordFailed = err != nil; m.lock.lost() {
@@ -56,20 +58,26 @@ func (m *modbus) record() error {
 	return nil
 }
 
-func (m *modbus) recordTimeOnly(owed bool) error {
-	until := time.Now()
-	if owed {
-		until = until.Add(2 * m.backlog.wait)
+func (m *modbus) markPath(unit uint8) string { return fmt.Sprintf("%s.%d", m.owedPath(), unit) }
+
+func (m *modbus) recordTimeOnly(unit uint8, owes bool) error {
+	now, mark := time.Now(), m.markPath(unit)
+	until := now
+	if owes {
+		until = now.Add(2 * m.backlog.wait)
 	}
-	return errors.Join(os.Truncate(m.owedPath(), 0), os.Chtimes(m.owedPath(), time.Time{}, until))
+	err := errors.Join(os.Truncate(m.owedPath(), 0), os.Chtimes(m.owedPath(), time.Time{}, now))
+	file, markErr := os.OpenFile(mark, os.O_WRONLY|os.O_CREATE, 0o600)
+	if markErr == nil {
+		markErr = errors.Join(file.Close(), os.Chtimes(mark, time.Time{}, until))
+	}
+	m.marked[unit] = timeOf(mark)
+	return errors.Join(err, markErr)
 }
 
-// recordTime is zero if there is no record.
-func (m *modbus) recordTime() time.Time {
-	if m.lock == nil {
-		return time.Time{}
-	}
-	info, err := os.Stat(m.owedPath())
+// timeOf is zero if there is no such file.
+func timeOf(path string) time.Time {
+	info, err := os.Stat(path)
 	if err != nil {
 		return time.Time{}
 	}
@@ -77,17 +85,21 @@ func (m *modbus) recordTime() time.Time {
 }
 
 // inherit acts if another process, or an earlier run of this one, may have used the line since this one did.
-func (m *modbus) inherit() error {
-	recordedAt := m.recordTime()
+func (m *modbus) inherit(unit uint8) error {
+	var recordedAt time.Time
+	if m.lock != nil {
+		until := timeOf(m.markPath(unit))
+		if left := time.Until(until); !until.Equal(m.marked[unit]) && left > 0 && left <= max(longestRest, 2*m.backlog.wait) { // Any more, and the clock was set back.
+			return askAgain{error: errUnrecorded, after: left}
+		}
+		recordedAt = timeOf(m.owedPath())
+	}
 	if !m.inherited && recordedAt.Equal(m.recordedAt) {
 		return nil
 	}
 	var text []byte
 	if m.lock != nil {
 		text, _ = os.ReadFile(m.owedPath()) // There is none before the line's first use.
-	}
-	if left := time.Until(recordedAt); len(text) == 0 && left > 0 && left <= max(longestRest, 2*m.backlog.wait) { // Any more, and the clock was set back.
-		return askAgain{error: errUnrecorded, after: left}
 	}
 	m.inherited, m.recordedAt = false, recordedAt
 	m.backlog.suspectAll()

@@ -52,7 +52,7 @@ func (m *modbus) getInStep(id uint8, table source.Table, address int) error {
 	if err := m.skipWaitingFrames(); err != nil {
 		return broken{err}
 	}
-	if err := m.inherit(); err != nil {
+	if err := m.inherit(id); err != nil {
 		return err
 	}
 	var err error
