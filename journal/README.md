@@ -213,6 +213,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A server could not rejoin over a long or thin link](bug-56-long-and-thin-links.md)
 - [Bug 57: a station that was emptied and filled again was never heard](bug-57-an-emptied-station.md)
 - [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
+- [With several servers, a healthy on-demand meter was called silent](bug-new-answered-read-stays-in-flight.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
 - [The registry's simulation judged a cluster in the middle of a handing over](bug-new-chaos-judged-a-handing-over.md)
@@ -223,8 +224,6 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
-- [With several servers, a healthy on-demand meter was called silent](bug-new-answered-read-stays-in-flight.md)
-- [One stalled look could put a round off until its deadline](bug-new-one-stalled-look.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
 - [A false conflict at the upgrade](bug-new-false-conflict-at-the-upgrade.md)
@@ -239,6 +238,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
+- [Statements that a second reader of the manual broke](bug-new-manual-read-again.md)
 - [Taking one station off a certificate silenced the others](bug-new-narrowed-certificate.md)
 - [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
@@ -246,6 +246,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
 - [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
+- [One stalled look could put a round off until its deadline](bug-new-one-stalled-look.md)
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
@@ -255,6 +256,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
+- [Replay blamed the servers for a late reply that a client would not have had](bug-new-replay-had-no-interim-refusal.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
 - [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)
 - [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)

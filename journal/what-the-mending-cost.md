@@ -17,3 +17,22 @@ All 24 runs, the calm site's included, were valid, with no wrong or late reply. 
 
 Most of the rise on `tail` came with [making up for faulty sensors](bug-44-refusals-beside-faults.md): before that change it cost 10,373.
 In an earlier set of three on 11 cores, bd47c2e was not valid on `tail` twice, once for a late reply and once for a class at 98.3%.
+
+## Again, at b87bca4
+
+The same method. One run of bd47c2e on `tail` was not valid. All others were.
+
+| case | figure | bd47c2e | b87bca4 |
+| --- | --- | --- | --- |
+| `day` | field cost a second | 7,074 to 7,085 | 7,636 to 7,649 |
+| | kB a second | 86 | 91 to 92 |
+| | share answered after the warm-up | 99.996 to 99.998% | 100.000% |
+| | p99 | 125 to 126 ms | 109 ms |
+| `failover` | field cost a second | 8,103 to 8,162 | 10,372 to 10,696 |
+| | longest run of refusals at the blackout | 4.9 to 5.4 s | 5.8 to 6.3 s |
+| | bad refusals | 4 to 5 | 0 to 5 |
+| `tail` | field cost a second | 10,176 to 10,267 | 21,043 to 21,485 |
+| | kB a second | 118 to 119 | 209 to 212 |
+| | bad refusals | 14 to 20 | 0 |
+
+So field cost is 8% higher on `day`, 30% on `failover` and twice as high on `tail`. Which of the later changes raised the last two was not traced.

@@ -26,6 +26,8 @@ contents:
     dst: /usr/share/doc/bracket/copyright
   - src: docs/*.md
     dst: /usr/share/doc/bracket/
+  - src: docs/console.png
+    dst: /usr/share/doc/bracket/console.png
 scripts:
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh

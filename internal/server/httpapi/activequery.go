@@ -104,7 +104,7 @@ func (h *Handler) advance(q *activeQuery) {
 	waiting := next > now && (!ask || left > 0)
 	if waiting {
 		h.lookAt(now, next, q.ticket)
-		if q.interim != nil && now >= q.sent.Add(q.times.GiveUpStarved) && q.times.Work <= longestBriefReply {
+		if q.interim != nil && now >= q.sent.Add(q.times.GiveUpStarved) && q.times.Work <= timetable.LongestBriefReply {
 			q.interim(h.refusalSoFar(q))
 			q.interim = nil
 		}

@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/share"
+	"halden.example/bracket/internal/server/timetable"
 )
 
 const (
@@ -18,8 +19,6 @@ const (
 	lineCost, requestCost = 15 * time.Microsecond, 60 * time.Microsecond
 	// wasteCost is for a query that was admitted, but that the engine had no time for. It shows that the costs above are too low just now.
 	wasteCost = 300 * time.Microsecond
-	// A reply that takes longer than this to make is lengthy work.
-	longestBriefReply = time.Millisecond
 	// workPerMemory makes a large reply hold more of the limiter's memory, up to mostMemory, which an idle server has room for.
 	workPerMemory, mostMemory = 64 * time.Microsecond, 1 << 13
 	// firstPlanCost is for each sensor of a selection that is new. It is high because every server's one planning goroutine
@@ -66,7 +65,7 @@ func (h *Handler) chargeWaste(q *activeQuery) {
 func (h *Handler) admitQuestion(q *activeQuery) bool {
 	if work := q.times.Work; work > workPerMemory {
 		q.replyWork = share.Work{Caller: q.work.Caller, Cost: work, Memory: min(int(work/workPerMemory), mostMemory)}
-		if work > longestBriefReply {
+		if work > timetable.LongestBriefReply {
 			q.replyWork.Kind = share.LongReply
 		}
 		if !h.reserve(q, &q.replyWork) {

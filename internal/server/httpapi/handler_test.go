@@ -221,6 +221,7 @@ func TestMistakesNameTheirCause(t *testing.T) {
 		{"PUT /v1/questions/q", `{"query":"sum(load)","accuracy":1,"for_ms":1}`, 400, "bad_question", "decision"},
 		{"PUT /v1/questions/a%20b", `{"query":"sum(load) > 1"}`, 400, "bad_question", "letters"},
 		{"DELETE /v1/questions/q", ``, 404, "not_found", `"q"`},
+		{"PUT /v1/servers/256", `{"address":"127.0.0.1:1"}`, 400, "bad_server", "1 to 255"},
 		{"PUT /v1/servers/4", `{"address":"nowhere"}`, 400, "bad_address", "HOST:PORT"},
 	} {
 		var got api.Error

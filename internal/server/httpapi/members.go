@@ -58,8 +58,8 @@ func isMember(members []cluster.MemberStatus, server int) bool {
 
 func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n int) error) (any, error) {
 	n, err := strconv.Atoi(call.Name)
-	if err != nil || n < 1 {
-		return nil, mistake("bad_server", "a server's number is a whole number from 1, not %.40q", call.Name)
+	if err != nil || n < 1 || n > cluster.MaxServerNumber {
+		return nil, mistake("bad_server", "a server's number is a whole number from 1 to %d, not %.40q", cluster.MaxServerNumber, call.Name)
 	}
 	state, err := h.latestState(ctx)
 	if err != nil {

@@ -15,6 +15,9 @@ const (
 	perListed      = 300 * time.Nanosecond
 )
 
+// LongestBriefReply is the most Work of a reply that is not lengthy. Only such a one has an interim refusal before it.
+const LongestBriefReply = time.Millisecond
+
 // Timetable counts from a query's arrival at a server.
 type Timetable struct {
 	// The engine is asked to reply by Engine. At GiveUp the server refuses from physical limits instead.

@@ -75,7 +75,7 @@ func (c *credentialsIssue) Run() error {
 
 const copyReminder = "The site's folders are up to date. Copy each to its machine, starting with any that has a new key.\n" +
 	"If it was a server's key, also give every client the new ca.pem.\n" +
-	"Every server refuses the old credentials once one has its copy. Nothing needs a restart."
+	"Every server refuses the old credentials once one has its copy. Restart only a field process that is to host more stations."
 
 type partyArguments struct {
 	siteArgument

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type race struct {
 	refused []bool
 	// best is the tightest refusal of that kind.
 	best *api.Reply
+	// interim is the last refusal that a server has sent while it went on trying.
+	interim *api.Reply
 }
 
 // Ask sends a query as a client library does: to each server in turn, and to another if that one fails.
@@ -45,7 +48,7 @@ func (w *World) Ask(request api.Request) uint64 {
 		}
 	}
 	r.first, w.races = w.turn, append(w.races, r)
-	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, r.best) })
+	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, cmp.Or(r.interim, r.best)) })
 	w.advance(r)
 	return c.number
 }
@@ -67,7 +70,7 @@ func (w *World) advance(r *race) {
 		return
 	}
 	r.running[choice.number-1] = choice.life
-	choice.life.ask(r.call, func(reply *api.Reply) {
+	choice.life.ask(r.call, func(reply *api.Reply) { r.interim = reply }, func(reply *api.Reply) {
 		if reply.Reason != api.NoQuorum {
 			w.finish(r.call, reply)
 			return

@@ -40,7 +40,7 @@ func (w *World) SendAs(client Client, server int, request api.Request) uint64 {
 	request.Client = client.Name
 	c := w.begin(client, request)
 	if l := w.servers[server-1].life; l != nil && !c.done {
-		l.ask(c, func(reply *api.Reply) { w.finish(c, reply) })
+		l.ask(c, nil, func(reply *api.Reply) { w.finish(c, reply) })
 	}
 	return c.number
 }
@@ -52,7 +52,7 @@ func (w *World) sendAgain(server int, request api.Request, age time.Duration) ui
 	c.request.SpentMs = int(age.Milliseconds())
 	w.after(age, func() {
 		if l := w.servers[server-1].life; l != nil && !c.done {
-			l.ask(c, func(reply *api.Reply) { w.finish(c, reply) })
+			l.ask(c, nil, func(reply *api.Reply) { w.finish(c, reply) })
 		}
 	})
 	return c.number
@@ -91,35 +91,47 @@ func (w *World) finish(c *call, reply *api.Reply) {
 	w.checkBasis(c, reply)
 }
 
-// ask stands in for the HTTP handler. It calls replied at most once.
-func (l *life) ask(c *call, replied func(*api.Reply)) {
+// ask stands in for the HTTP handler. It calls replied at most once, and before that interim, unless it is nil.
+func (l *life) ask(c *call, interim, replied func(*api.Reply)) {
 	w, times := l.world, timetable.For(&c.request, c.question)
 	l.tickets++
 	ticket := l.tickets
 	received := l.now()
-	l.asked[ticket] = func(reply *api.Reply) {
+	sendable := func(reply *api.Reply) *api.Reply {
 		if reply.Reason == api.Overloaded && reply.Version == 0 && l.node.BarrierAt() <= received {
-			reply = reply.WithoutBounds() // The handler would first wait a little for a barrier.
+			return reply.WithoutBounds() // The handler would first wait a little for a barrier.
 		}
-		replied(reply)
+		return reply
 	}
+	l.asked[ticket] = func(reply *api.Reply) { replied(sendable(reply)) }
 	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Overtime: times.Overtime(), Client: c.client.Name, Budget: c.client.Budget}
 	ask.Request.AgeMs = int((w.Now() - c.sent).Milliseconds())
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
+	waiting := func() bool { return l.asked[ticket] != nil && l.life == l && l.running() }
+	if interim != nil && times.Work <= timetable.LongestBriefReply {
+		w.at(c.sent+times.GiveUpStarved, func() {
+			if waiting() {
+				interim(sendable(new(*l.refusalSoFar(c, ticket))))
+			}
+		})
+	}
 	w.at(c.sent+times.GiveUp, func() {
-		if l.asked[ticket] == nil || l.life != l || !l.running() {
-			return
+		if waiting() {
+			w.Unanswered++
+			l.reply(ticket, l.refusalSoFar(c, ticket))
 		}
-		refusal, ready := l.fallbacks[ticket], l.node.Answering(l.now())
-		if refusal == nil {
-			refusal = node.Unbegun(c.question.AtLimits(api.Overloaded, l.node.Stretched()), ready, l.node.ConfirmsInventory(l.now()))
-			refusal.InventoryVersion = l.node.Grid.Version
-		} else if !ready {
-			refusal.Reason = api.NoQuorum
-		}
-		w.Unanswered++
-		l.reply(ticket, refusal)
 	})
+}
+
+func (l *life) refusalSoFar(c *call, ticket uint64) *api.Reply {
+	refusal, ready := l.fallbacks[ticket], l.node.Answering(l.now())
+	if refusal == nil {
+		refusal = node.Unbegun(c.question.AtLimits(api.Overloaded, l.node.Stretched()), ready, l.node.ConfirmsInventory(l.now()))
+		refusal.InventoryVersion = l.node.Grid.Version
+	} else if !ready {
+		refusal.Reason = api.NoQuorum
+	}
+	return refusal
 }
 
 func (l *life) reply(ticket uint64, reply *api.Reply) {

@@ -151,3 +151,20 @@ func TestIdleFieldIsFoundAgainAfterItsSpareLinkIsReplaced(t *testing.T) {
 	s.wait(5)
 	s.keepAsking("sum(load)", 4, s.Now().Seconds()+1, api.Answer)
 }
+
+// As with the client libraries, there is no time to ask another server, but this one has sent an interim refusal.
+func TestCallerKeepsARefusalFromAServerThatStopsJustBeforeItsReply(t *testing.T) {
+	s := newScene(t, meter{id: "m", station: "s", reads: steady(20), declare: func(s *inventory.Sensor) { s.Latency = 300 * time.Millisecond }})
+	s.wait(3)
+	s.strike(5, workload.Fault{Kind: workload.Slow, Sensors: []string{"m"}, Latency: 3 * time.Second})
+	ticket := s.Ask(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500})
+	if s.wait(0.44); s.Record(ticket).Reply != nil {
+		t.Fatalf("it had replied %+v", s.Record(ticket).Reply)
+	}
+	for server := range s.Servers {
+		s.strike(1, workload.Fault{Kind: workload.Pause, Server: server + 1})
+	}
+	if s.wait(0.1); s.Record(ticket).Reply == nil || s.Record(ticket).Reply.Reason == api.NoServer {
+		t.Errorf("got %+v", s.Record(ticket).Reply)
+	}
+}
