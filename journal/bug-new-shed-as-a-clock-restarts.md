@@ -21,3 +21,13 @@ It asks for one, and waits up to 10 ms, or a third of its time. On a stream one 
 | POSTs on 3,000 connections: the same | 16%, 0.2% | 11 to 16%, 1% |
 
 **Not changed.** Mistakes are still judged by the lease, so for 0.1 s such a server can call a new label unknown. They claim no value, and a 503 in their place would make clients leave a busy server.
+
+## The wait shed a whole stream
+
+**Found by** the attempt to break this fix. Between servers 30 ms apart, one name over its share had about 40% of another's queries refused, on a stream of 6,000 writes a second.
+
+**Cause.** The goroutine that takes a stream's lines slept for each barrier. Its backlog then counted as full, so every line seemed to have queued for long.
+
+**Fix.** It stops waiting when a quarter of the backlog is taken. `TestWaitingForABarrierDoesNotFillAStreamsBacklog` shows it.
+
+**Cost.** More refusals have no bounds on a stream of thousands of writes a second than the table says.

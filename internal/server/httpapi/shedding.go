@@ -58,8 +58,9 @@ func (c *cachedRefusal) withoutBounds() (_ *cachedRefusal, err error) {
 }
 
 // outlastsBarrier waits for one. It will serve for all the lines that have been read by now.
+// It stops well before the backlog counts as full, which would have the lines of other names shed too.
 func (s *stream) outlastsBarrier(q *activeQuery, basis refusalBasis) bool {
-	for s.awaitsBarrier(q, time.Duration(q.request.SpentMs)*time.Millisecond) {
+	for len(s.backlog.chunks) < backlogChunks/4 && s.awaitsBarrier(q, time.Duration(q.request.SpentMs)*time.Millisecond) {
 		time.Sleep(barrierPoll)
 	}
 	return s.Engine.BarrierAt() > q.received && s.refusalBasis() == basis

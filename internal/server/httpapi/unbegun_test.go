@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -48,4 +50,31 @@ func TestAShedQueryHasBoundsOnlyAfterABarrier(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A full backlog would have every name on the stream shed.
+func TestWaitingForABarrierDoesNotFillAStreamsBacklog(t *testing.T) {
+	const lines, gap = 1000, 100 * time.Microsecond
+	h, engine := newHandler(t, nil)
+	testtool.MustGet(engine.catalog.Resolve("sum(load)", false))
+	h.limiter = share.NewLimiter(1, 0)
+	inVirtualTime(t, func(t *testing.T) {
+		w, began := patientRecorder{httptest.NewRecorder()}, clock.Now()
+		engine.barrierAt = func() clock.Time { return began }
+		body, sender := io.Pipe()
+		go func() {
+			for tag := range lines {
+				time.Sleep(gap)
+				_, _ = fmt.Fprintf(sender, "%d 0 %s\n", tag+1, `{"query":"sum(load)","accuracy":1,"deadline_ms":200}`)
+			}
+			if took := clock.Now().Sub(began); took > lines*gap {
+				t.Errorf("the sender was held up until %v", took)
+			}
+			_ = sender.Close()
+		}()
+		h.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost/v1/stream", body))
+		if refused := strings.Count(w.Body.String(), `"overloaded"`); refused != lines {
+			t.Errorf("%d were refused", refused)
+		}
+	})
 }
