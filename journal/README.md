@@ -44,6 +44,7 @@ Three changes outdated many entries, which are marked:
 - [A flood's own replies are late](bug-42-floods.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
+- [A meter that needs a pause stayed unknown after one lost reply](bug-new-meter-that-needs-a-pause.md)
 - [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
 - [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)

@@ -17,6 +17,9 @@ import (
 // retryPauses come between the tries of a unit that is busy, or whose reply was damaged.
 var retryPauses = []time.Duration{25 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond}
 
+// firstRepeatAfter suits most units that ignore a request which follows their last reply too closely.
+const firstRepeatAfter = 250 * time.Millisecond
+
 // modbus is the connection to one gateway, shared by all its units.
 //
 // A timeout does not close the connection: the other units need it, some devices ignore the first second of a new one,
@@ -33,8 +36,8 @@ type modbus struct {
 	inherited bool
 	ignored   map[uint8]*ignoredReads
 	// overdue is the units that have left a request unanswered. Behind a gateway their frames have no number,
-	// so it may pass that reply on as the next request's.
-	overdue map[uint8]bool
+	// so it may pass that reply on as the next request's. Each has the least pause before its request is repeated.
+	overdue map[uint8]time.Duration
 	// lock is the line's, or nil.
 	lock         *lineLock
 	recordFailed bool
@@ -58,7 +61,7 @@ type block struct {
 
 func newModbus(n *Network, gateway source.Gateway, lock *lineLock) *modbus {
 	m := &modbus{network: n, gateway: gateway, lock: lock, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
-	if m.overdue = map[uint8]bool{}; gateway.RTU {
+	if m.overdue = map[uint8]time.Duration{}; gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
 		m.ignored, m.marked = map[uint8]*ignoredReads{}, map[uint8]time.Time{}
 	}
@@ -120,12 +123,19 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 		return m.readInStep(id, table, span)
 	}
 	words, err := m.exchange(id, table, span, time.Time{})
-	if answered := err == nil || concernsSpan(err); answered && m.overdue[id] {
+	pause, longest := firstRepeatAfter, m.network.options.Wait
+	if answered := err == nil || concernsSpan(err); answered && m.overdue[id] > 0 {
 		// The pause lets the reply to this request come while the gateway awaits none.
-		m.overdue[id] = !clock.Sleep(ctx, retryPauses[0]+min(2*m.units.get(id).took, m.network.options.Wait))
+		if !clock.Sleep(ctx, max(m.overdue[id], retryPauses[0]+min(2*m.units.get(id).took, longest))) {
+			return nil, broken{ctx.Err()}
+		}
+		// If the repeat goes unanswered, the unit may need a longer one.
+		pause, m.overdue[id] = 4*m.overdue[id], 0
 		words, err = m.exchange(id, table, span, time.Time{})
 	}
-	m.overdue[id] = m.overdue[id] || errors.Is(err, unitIsSilent) || errors.Is(err, errLate)
+	if errors.Is(err, unitIsSilent) || errors.Is(err, errLate) {
+		m.overdue[id] = max(m.overdue[id], min(pause, longest))
+	}
 	return words, err
 }
 

@@ -339,3 +339,28 @@ func TestLateSerialReplyThatAGatewayWrapsInTheNextIsNotTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestUnitThatNeedsAPauseIsReadAgainAfterALostReply(t *testing.T) {
+	for _, says := range []bool{true, false} {
+		for _, pause := range []time.Duration{150 * time.Millisecond, 1500 * time.Millisecond} {
+			withGateway(t, func(t *testing.T, g *gateway) {
+				var repliedAt time.Time
+				requests := 0
+				g.serve = func(q query) (pdu []byte) {
+					if requests++; requests != 3 && time.Since(repliedAt) >= pause {
+						repliedAt, pdu = time.Now(), q.give(0)
+					} else if says {
+						pdu = q.refuse(unitIsSilent)
+					}
+					return pdu
+				}
+				s := g.open(t, "20?unit=1")
+				for range 100 {
+					expectTrueOrUnknown(t, s.read(), 20)
+					time.Sleep(2 * time.Second)
+				}
+				expect(t, s.read(), 20.0)
+			})
+		}
+	}
+}
