@@ -172,3 +172,9 @@ func (g *gateway) expectCounts(t *testing.T, dials, queries int) {
 		t.Errorf("%d connections and %d requests, want %d and %d", g.dials, len(g.queries), dials, queries)
 	}
 }
+
+func (g *gateway) locked(f func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f()
+}

@@ -35,15 +35,22 @@ type heartbeat struct {
 	// stillSince is when the first read of this value left.
 	stillSince    clock.Time
 	read, changed bool
+	// watchedSince is the first of the reads of this value that followed each other within a beat. A toggle can seem still to rarer ones.
+	// stopped says that they have spanned a beat.
+	watchedSince clock.Time
+	stopped      bool
 }
 
-func (h *heartbeat) observe(value uint16, asked clock.Time) {
+func (h *heartbeat) observe(value uint16, asked clock.Time, within time.Duration) {
 	if h.read && value != h.value {
 		h.changed, h.changedAfter = true, h.asked
 	}
 	if !h.read || value != h.value {
-		h.stillSince = asked
+		h.stillSince, h.watchedSince, h.stopped = asked, asked, false
+	} else if asked.Sub(h.asked) > within {
+		h.watchedSince = asked
 	}
+	h.stopped = h.stopped || asked.Sub(h.watchedSince) >= within
 	h.read, h.value, h.asked = true, value, asked
 }
 

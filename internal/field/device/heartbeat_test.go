@@ -330,20 +330,62 @@ func TestHeartbeatThatIsClearedBeforeTheValuesIsNoBeat(t *testing.T) {
 }
 
 func TestCounterThatGoesRoundThroughZeroBeatsThere(t *testing.T) {
+	for _, round := range [][]int{{0, 1, 2, 3}, {0, 3, 2, 1}} {
+		withGateway(t, func(t *testing.T, g *gateway) {
+			start := time.Now()
+			g.serve = func(q query) []byte {
+				if q.first != 99 {
+					return q.give(400)
+				}
+				return q.give(round[int(time.Since(start)/(2*time.Second))%4] - 99)
+			}
+			s := open(t, g.network, withHeartbeat)
+			for ; time.Since(start) < time.Minute; time.Sleep(500 * time.Millisecond) {
+				began := time.Now()
+				if r := s.read()[0]; began.Sub(start) > 15*time.Second && (r.Err != nil || time.Since(began) > time.Millisecond) {
+					t.Fatalf("at %v it gave %+v after %v", began.Sub(start), r, time.Since(began))
+				}
+			}
+		})
+	}
+}
+
+func TestToggleThatLooksStillBetweenRareReadsLosesNoBeat(t *testing.T) {
 	withGateway(t, func(t *testing.T, g *gateway) {
 		start := time.Now()
 		g.serve = func(q query) []byte {
 			if q.first != 99 {
 				return q.give(400)
 			}
-			return q.give(int(time.Since(start)/(2*time.Second))%4 - 99)
+			return q.give(int(time.Since(start)/(2*time.Second))%2 - 99)
 		}
 		s := open(t, g.network, withHeartbeat)
-		for ; time.Since(start) < time.Minute; time.Sleep(500 * time.Millisecond) {
+		for i := range 20 {
+			time.Sleep(4*time.Second + time.Duration(i)*130*time.Millisecond)
 			began := time.Now()
-			if r := s.read()[0]; began.Sub(start) > 15*time.Second && (r.Err != nil || time.Since(began) > time.Millisecond) {
-				t.Fatalf("at %v it gave %+v after %v", began.Sub(start), r, time.Since(began))
+			if r := s.read()[0]; r.Err != nil || time.Since(began) > 2*time.Second+pauseFor(3*time.Second) {
+				t.Fatalf("read %d gave %+v after %v", i, r, time.Since(began))
 			}
 		}
+	})
+}
+
+func TestToggleThatStoppedIsNotRevivedBetweenRareReads(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		var clearedAt time.Time
+		g.serve = func(q query) []byte {
+			cleared := false
+			if g.locked(func() { cleared = !clearedAt.IsZero() && time.Now().After(clearedAt) }); q.first != 99 {
+				return q.give(400)
+			} else if cleared {
+				return q.give(-99)
+			}
+			return q.give(1 - 99)
+		}
+		s := open(t, g.network, withHeartbeat)
+		expect(t, s.read(), "frozen")
+		time.Sleep(time.Minute)
+		g.locked(func() { clearedAt = time.Now().Add(time.Second) })
+		expect(t, s.read(), "frozen")
 	})
 }

@@ -38,6 +38,8 @@ type modbus struct {
 	// overdue is the units that have left a request unanswered. Behind a gateway their frames have no number,
 	// so it may pass that reply on as the next request's. Each has the least pause before its request is repeated.
 	overdue map[uint8]time.Duration
+	// repeatedAt is when such a pause last ended.
+	repeatedAt time.Time
 	// lock is the line's, or nil.
 	lock         *lineLock
 	recordFailed bool
@@ -108,6 +110,9 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 		return nil, errLate
 	}
 	if _, lost := errors.AsType[broken](err); err == nil || concernsSpan(err) {
+		if m.repeatedAt.After(began) { // The pause says nothing of the unit's speed, on which the next one depends.
+			began = m.repeatedAt
+		}
 		m.units.answered(u, began)
 		m.blocks[id].answered(b, began)
 	} else if !lost && !m.blocks[id].failed(b, err, began) {
@@ -122,6 +127,7 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 	if m.backlog != nil {
 		return m.readInStep(id, table, span)
 	}
+	sentAt := time.Now()
 	words, err := m.exchange(id, table, span, time.Time{})
 	pause, longest := firstRepeatAfter, m.network.options.Wait
 	if answered := err == nil || concernsSpan(err); answered && m.overdue[id] > 0 {
@@ -131,10 +137,16 @@ func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, spa
 		}
 		// If the repeat goes unanswered, the unit may need a longer one.
 		pause, m.overdue[id] = 4*m.overdue[id], 0
+		sentAt = time.Now()
+		m.repeatedAt = sentAt
 		words, err = m.exchange(id, table, span, time.Time{})
 	}
-	if errors.Is(err, unitIsSilent) || errors.Is(err, errLate) {
-		m.overdue[id] = max(m.overdue[id], min(pause, longest))
+	silent := errors.Is(err, unitIsSilent)
+	if silent { // A unit that was late may next take as long as the gateway gives it.
+		pause = max(pause, time.Since(sentAt))
+	}
+	if silent || errors.Is(err, errLate) {
+		m.overdue[id] = min(max(m.overdue[id], pause), longest)
 	}
 	return words, err
 }

@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -363,4 +364,59 @@ func TestUnitThatNeedsAPauseIsReadAgainAfterALostReply(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The gateway gives its unit 900 ms, and takes whatever comes in that time for the reply.
+func TestLateReplyAndThenASlowOneCrossNoValues(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		type coming struct {
+			at  time.Time
+			pdu []byte
+		}
+		var queue []coming
+		var delays []time.Duration
+		g.serve = func(q query) []byte {
+			queue = slices.DeleteFunc(queue, func(c coming) bool { return !c.at.After(time.Now()) })
+			from, delay := time.Now(), 20*time.Millisecond
+			if len(queue) > 0 {
+				from = queue[len(queue)-1].at
+			}
+			g.locked(func() {
+				if len(delays) > 0 {
+					delay, delays = delays[0], delays[1:]
+				}
+			})
+			queue = append(queue, coming{from.Add(delay), q.give(0)})
+			if time.Sleep(min(time.Until(queue[0].at), 900*time.Millisecond)); time.Now().Before(queue[0].at) {
+				return q.refuse(unitIsSilent)
+			}
+			return queue[0].pdu
+		}
+		s := g.open(t, "20?unit=1", "400?unit=1", "800?unit=1")
+		for _, slow := range []time.Duration{200 * time.Millisecond, 850 * time.Millisecond} {
+			expect(t, s.read(), 20.0, 400.0, 800.0)
+			g.locked(func() { delays = []time.Duration{time.Second, slow} })
+			expectTrueOrUnknown(t, s.read(), 20, 400, 800)
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestPauseAfterABlockThatIsNeverAnsweredDoesNotGrow(t *testing.T) {
+	withGateway(t, func(t *testing.T, g *gateway) {
+		g.serve = func(q query) []byte {
+			if time.Sleep(100 * time.Millisecond); q.first == 20 {
+				return q.refuse(unitIsSilent)
+			}
+			return q.give(0)
+		}
+		s := g.open(t, "20?unit=1", "400?unit=1")
+		for range 20 {
+			began := time.Now()
+			if expect(t, s.read(), "exception 11", 400.0); time.Since(began) > time.Second {
+				t.Fatalf("a round took %v", time.Since(began))
+			}
+			time.Sleep(4 * time.Second)
+		}
+	})
 }

@@ -62,11 +62,11 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	}
 	answered, table := clock.Now(), q.registers[0].Heartbeat.Table
 	blankBeat, unwatched := isBlank(table, beat), asked.Sub(q.seen.asked)
-	if !blankBeat && beat < q.lastBeat && isBlank(table, q.seen.value) {
+	if !blankBeat && beat != q.lastBeat && isBlank(table, q.seen.value) {
 		q.top = q.lastBeat
 	}
-	if q.seen.observe(beat, asked); !blankBeat {
-		q.sure.observe(beat, asked)
+	if q.seen.observe(beat, asked, within); !blankBeat {
+		q.sure.observe(beat, asked, within)
 		q.counts, q.lastBeat = q.counts || q.lastBeat != 0 && beat != q.lastBeat, beat
 		if err := q.seen.check(answered, within); err != nil {
 			if max(unwatched, asked.Sub(q.seen.stillSince)) <= within { // The run is recent, and the next beat not yet overdue.
@@ -95,8 +95,8 @@ func (q *modbusRequest) ask(ctx context.Context, readings []Reading) error {
 	toggles := q.run.toggles && !q.counts
 	// A gateway may clear the heartbeat before the values. That is no beat of a counter, nor of a toggle that had stopped.
 	if blankBeat && after == beat && (!q.blank || toggles) && (!q.counts || q.lastBeat == q.top) {
-		stopped := q.sure.asked.Sub(q.sure.stillSince) > within
-		q.sure.observe(beat, asked)
+		stopped := q.sure.stopped
+		q.sure.observe(beat, asked, within)
 		q.sure.changed = q.sure.changed && !stopped
 	}
 	proof := &q.sure
