@@ -30,3 +30,12 @@ The counts of the simulated scenes are bounds, since any change to a message's t
 
 `TestRoundOnABoundaryMovesBeforeItProbes` passed with `mustMove` switched off, since a new round has its own way past a boundary. Its first case fails without that way.
 It now has a second, in which a late frame puts the boundary too far off for it, and which fails without `mustMove`.
+
+## The independent check
+
+It found most successors as strict, and the two of spreading faults looser with reason: their old limits demanded refusing what is owed. It mended four others.
+
+- The simulation's stand-in for the handler hid most shed bounds from the checker. It now hides them only on a server whose clock has stood still.
+- No test ran the seeds of the shed query's old limits, or its fix on real servers. Both `shed_test.go` files now do.
+- `TestSumWithTimeToSpare…` had no successor on its own scenario, and has one in `cost_test.go`.
+- The input of `TestRoundOnABoundaryMovesBeforeItProbes` had been eased in 095d373. The old one is a case again.

@@ -25,6 +25,10 @@ func TestRoundOnABoundaryMovesBeforeItProbes(t *testing.T) {
 	b := newBench(t, within(2.5).jumps(2, 58), within(2))
 	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer)
 
+	// With a wider band it does not wait for the push, but probes only the sensor that has jumped.
+	b = newBench(t, within(5).jumps(2, 58), within(2))
+	b.expect(1999*ms, request("sum(load)", 10, 200), api.Answer, 0)
+
 	// Here the hull leaves no room, and a late frame has put the way past the boundary too far off for a new round to take at once.
 	b = newBench(t, within(5).jumps(2, 70), within(2))
 	b.runUntil(2040 * ms)

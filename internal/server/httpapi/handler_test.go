@@ -91,11 +91,12 @@ func newHandlerOf(t *testing.T, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Record: testtool.MustGet(record.Open(t.TempDir(), 1<<20)), Resolver: resolver.New(), Standing: standing.NewScheduler(1, 1), Sandbox: sandbox})
-	if err := h.SeedInventory(t.Context(), []byte(csv)); err != nil {
+	config := Config{Self: 1, Engine: engine, Cluster: soloCluster{state: state}, Registry: state, Record: testtool.MustGet(record.Open(t.TempDir(), 1<<20)), Resolver: resolver.New(), Standing: standing.NewScheduler(1, 1), Sandbox: sandbox}
+	// A change's watcher outlives it a little and reads its handler's Cluster, which tests replace. So another handler makes this one.
+	if err := New(config).SeedInventory(t.Context(), []byte(csv)); err != nil {
 		t.Fatal(err)
 	}
-	return h, engine
+	return New(config), engine
 }
 
 // exchange sends "METHOD /path" over a real socket, with headers given as name, value, name, value.

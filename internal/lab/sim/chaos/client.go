@@ -98,7 +98,8 @@ func (l *life) ask(c *call, interim, replied func(*api.Reply)) {
 	ticket := l.tickets
 	received := l.now()
 	sendable := func(reply *api.Reply) *api.Reply {
-		if reply.Reason == api.Overloaded && reply.Version == 0 && l.node.BarrierAt() <= received {
+		// Where its clock has never stood still the lease alone must keep the bounds true, so they are left to be judged.
+		if l.stoodStill && reply.Reason == api.Overloaded && reply.Version == 0 && l.node.BarrierAt() <= received {
 			return reply.WithoutBounds() // The handler would first wait a little for a barrier.
 		}
 		return reply

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/lab/workload"
 )
 
 // wandering is 120 meters in ten stations, each of which moves by about 0.2 a second.
@@ -74,5 +75,41 @@ func TestEndlessAccuracyDoesNotSpoilThePromisesOfOthers(t *testing.T) {
 	}
 	if loose, endless := cost(100), cost(1e308); endless > 1.1*loose {
 		t.Errorf("the sum cost %g after a loose question, and %g after an endless one", loose, endless)
+	}
+}
+
+func TestSumMakesUpOnlyForTheBlockerThatItKnowsWhileAnotherIsAboutToShow(t *testing.T) {
+	s := wandering(t)
+	ask := func() *api.Reply {
+		return s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(150), DeadlineMs: 1000, Explain: true})
+	}
+	// A sensor whose promise had lapsed would be probed in any case. This question needs no probes, and prevents that.
+	keepPushing := func() {
+		s.request(api.Request{Query: "sum(load)", Accuracy: api.Within(1000), DeadlineMs: 1000, Hurry: true})
+	}
+	for ; s.Now() < 20*time.Second; s.wait(0.1) {
+		ask()
+		keepPushing()
+	}
+	// The first is known to be silent by the time that the second misses a signal, which holds up its station's vouch.
+	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m0"}, At: 20500 * time.Millisecond, For: time.Minute})
+	s.Inject(workload.Fault{Kind: workload.Cut, Sensors: []string{"m60"}, At: 22500 * time.Millisecond, For: time.Minute})
+	for ; s.Now() < 22400*time.Millisecond; s.wait(0.1) {
+		keepPushing()
+	}
+	s.RunUntil(23050 * time.Millisecond)
+	reply := ask()
+	if reply.Status != api.Refusal || len(reply.Blockers) != 2 {
+		t.Fatalf("got %s with blockers %v", reply.Status, reply.Blockers)
+	}
+	// The others leave room for the first blocker and for the band of the overdue one, but not a whole band more.
+	band := 0.0
+	for _, x := range reply.Explain {
+		if x.Why == api.WhyTightEnough {
+			band = max(band, x.High-x.Low)
+		}
+	}
+	if width := reply.Reachable.High - reply.Reachable.Low; width > 150 || reply.Probed > 0 && width < 150-100-2*band || band > 5 {
+		t.Errorf("%d probes narrowed the others to %g, with bands up to %g", reply.Probed, width, band)
 	}
 }

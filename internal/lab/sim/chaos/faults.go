@@ -120,6 +120,7 @@ func (w *World) strike(f workload.Fault, s *server) (mend func()) {
 		return func() { s.paused-- }
 	case Suspend:
 		w.timeLost += f.For + step
+		s.stoodStill = true
 		s.suspend(1)
 		return func() { s.suspend(-1) }
 	case workload.Isolate, Partition:

@@ -30,6 +30,8 @@ type server struct {
 	syncedAt time.Duration
 	// networkFreeAt is when the last message that has queued here is through.
 	networkFreeAt time.Duration
+	// stoodStill says that its clock has, at some time.
+	stoodStill bool
 }
 
 func (s *server) start() {
