@@ -28,6 +28,8 @@ type race struct {
 	// running holds the start of each server that has the query. refused says that it has replied without evidence.
 	running []*life
 	refused []bool
+	// shed says that it had no room or time, and so is not asked again.
+	shed []bool
 	// best is the tightest refusal of that kind.
 	best *api.Reply
 	// interim is the last refusal that a server has sent while it went on trying.
@@ -41,14 +43,14 @@ func (w *World) Ask(request api.Request) uint64 {
 	if c.done {
 		return c.number
 	}
-	r := &race{call: c, running: make([]*life, len(w.servers)), refused: make([]bool, len(w.servers)), best: api.NoServerReply()}
+	r := &race{call: c, running: make([]*life, len(w.servers)), refused: make([]bool, len(w.servers)), shed: make([]bool, len(w.servers)), best: api.NoServerReply()}
 	for range w.servers {
 		if w.turn = (w.turn + 1) % len(w.servers); w.servers[w.turn].health == ready {
 			break
 		}
 	}
 	r.first, w.races = w.turn, append(w.races, r)
-	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, cmp.Or(r.interim, r.best)) })
+	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })
 	w.advance(r)
 	return c.number
 }
@@ -58,7 +60,7 @@ func (w *World) advance(r *race) {
 	for offset := range w.servers {
 		s := w.servers[(r.first+offset)%len(w.servers)]
 		switch i := s.number - 1; {
-		case s.life == nil:
+		case s.life == nil || r.shed[i]:
 		case r.running[i] == s.life:
 			holder = min(holder, s.health)
 		case s.health != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
@@ -71,11 +73,15 @@ func (w *World) advance(r *race) {
 	}
 	r.running[choice.number-1] = choice.life
 	choice.life.ask(r.call, func(reply *api.Reply) { r.interim = reply }, func(reply *api.Reply) {
-		if reply.Reason != api.NoQuorum {
+		i, shed := choice.number-1, reply.Reason == api.Overloaded && reply.Version == 0
+		if !shed && reply.Reason != api.NoQuorum {
 			w.finish(r.call, reply)
 			return
 		}
-		r.running[choice.number-1], r.refused[choice.number-1], r.best, choice.health = nil, true, reply, unready
+		r.running[i], r.refused[i], r.shed[i], r.best = nil, true, shed, tightest(reply, r.best)
+		if !shed {
+			choice.health = unready
+		}
 		w.advance(r)
 	})
 }
@@ -104,4 +110,12 @@ func (w *World) checkHealth() {
 	for i := 0; changed && i < len(w.races); i++ {
 		w.advance(w.races[i])
 	}
+}
+
+// tightest prefers the first of two that are as wide.
+func tightest(a, b *api.Reply) *api.Reply {
+	if b.High/2-b.Low/2 < a.High/2-a.Low/2 {
+		return b
+	}
+	return a
 }

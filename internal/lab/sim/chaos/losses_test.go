@@ -168,3 +168,16 @@ func TestCallerKeepsARefusalFromAServerThatStopsJustBeforeItsReply(t *testing.T)
 		t.Errorf("got %+v", s.Record(ticket).Reply)
 	}
 }
+
+func TestCallerKeepsItsRefusalFromEvidenceIfASecondTryIsShed(t *testing.T) {
+	s := newScene(t, meter{id: "m", station: "s", reads: steady(20), declare: func(s *inventory.Sensor) { s.Latency = 300 * time.Millisecond }},
+		meter{id: "quick", station: "s", reads: steady(20)})
+	s.wait(3)
+	s.strike(5, workload.Fault{Kind: workload.Slow, Sensors: []string{"m"}, Latency: 3 * time.Second})
+	ticket := s.Ask(api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 500})
+	s.wait(0.41)
+	s.strike(1, workload.Fault{Kind: workload.Isolate, Server: s.turn + 1})
+	if s.wait(0.1); s.Record(ticket).Reply == nil || s.Record(ticket).Reply.High > 120.1 {
+		t.Errorf("got %+v", s.Record(ticket).Reply)
+	}
+}
