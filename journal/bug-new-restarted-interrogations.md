@@ -47,5 +47,25 @@ and it is once for each RTU, not for each point (`TestOnlyTheFirstPointOfAnRTUWa
 **Partly fixed.** Two terminations in a row under our number show that habit. Such a gateway gets no more numbers, and its interrogations are counted (`TestGatewayThatGivesTwoRepliesOurNumberGetsNoMore`).
 Wrong replies in a process's first 90 s fell from 25 of 93 to 6 of 69. Beside so busy a master it is then refused most of the time, as a gateway with no numbers is.
 
-**Open.** Until then an old value can pass (`known/gateway-stamps-the-latest-originator.case`), since that first overlap has the bytes of an RTU that restarts. Waiting after each overlap until one habit
-has shown itself, as with no numbers, should close it. That has not been tried.
+**The first overlap, fixed.** That has the bytes of an RTU that restarts. So a termination with our number no longer ends an interrogation that was confirmed ahead of ours, and the next is awaited.
+There is no wait once the RTU has given our number after a frame with another, or has twice been waited for in vain, or if its data begins anew with the same address.
+`TestGatewayThatStampsTheLatestNumberGivesNoOldValue` failed on all 60 seeds before, and held on 1,500 after. See also `TestRestOfAnotherMastersReplyUnderOurNumberIsNotTaken`.
+It costs an RTU that restarts and gives numbers back up to 10 s, twice in a process's life.
+
+**Open.** An interrogation that was confirmed before the station connected is not counted. Its reply has every byte of a sound first one. Three runs in six of the first case still had wrong replies,
+and `known/gateway-stamps-the-latest-originator.case` now aims at that moment. Only waiting after every first reply can tell, and three ways were tried.
+
+| tried | result |
+| --- | --- |
+| Doubting the first reply as one with no number | Sound RTUs were never read, since such a doubt ends only by a number |
+| Keeping it for `--wait`, unless any frame follows | An RTU beside a master that asks each 4.3 s was never read |
+| Listening for `--wait` after it, and counting one more open interrogation if any ends | No old value on 500 seeds, nor in the first case. But every RTU that gives numbers back has its first value 5 s later, and a healthy one whose SCADA asks each 5 s was answered in 73% of its early queries, where its check needs 90% |
+
+The third is sound, and was left out for that cost to healthy sites. Excusing terminations that follow their confirmation at once might lower it, and has not been tried.
+
+## Two more
+
+| found by | how it showed | cause | fix | test |
+| --- | --- | --- | --- | --- |
+| reading | Beside two other masters, a read gave a value from 1.2 s before it | Only the latest confirmation's originator address was skipped | Those of the latest 32 are | `TestNumbersOfSeveralMastersOpenInterrogationsAreNotUsed` |
+| the attempt to break the last device fixes | An RTU that gives the number back in its data alone was never read | The data made numbers required, and the termination had none | Data that all has our number is enough from such an RTU | `TestRTUThatNumbersOnlyItsDataIsRead` |

@@ -20,6 +20,8 @@ type sharedRTU struct {
 	// numbers is 0 if no frame has the request's originator address, 1 if all but data have, and 2 if all have.
 	numbers int
 	habit   string
+	// stampsLatest gives a delivery the originator address of the latest request, and not of its own.
+	stampsLatest bool
 	// A delivery takes from delay to delay+jitter.
 	delay, jitter time.Duration
 
@@ -28,6 +30,7 @@ type sharedRTU struct {
 	random *rand.Rand
 	// The gateway's lock guards these.
 	latest    int
+	lastAsker uint8
 	lastDue   time.Time
 	loseNext  bool
 	deadUntil time.Time
@@ -66,7 +69,7 @@ func (r *sharedRTU) answer(t *testing.T, request *asdu.ASDU, toSCADA bool) {
 	}
 	r.g.mu.Lock()
 	defer r.g.mu.Unlock()
-	r.latest++
+	r.latest, r.lastAsker = r.latest+1, request.Originator
 	// The odd nanoseconds keep a delivery from coinciding with a request.
 	mine, due := r.latest, time.Now().Add(r.delay+1+time.Duration(r.random.Int64N(int64(r.jitter)+1000)))
 	if !due.After(r.lastDue) {
@@ -78,7 +81,12 @@ func (r *sharedRTU) answer(t *testing.T, request *asdu.ASDU, toSCADA bool) {
 	}
 	time.AfterFunc(time.Until(due), func() {
 		restarted := false
-		if r.g.locked(func() { restarted = r.habit == "restarts" && r.latest != mine }); !restarted {
+		r.g.locked(func() {
+			if restarted = r.habit == "restarts" && r.latest != mine; r.stampsLatest {
+				frames[0].Originator, frames[1].Originator = r.lastAsker*uint8(r.numbers/2), r.lastAsker
+			}
+		})
+		if !restarted {
 			r.send(t, frames...)
 		}
 	})
@@ -367,6 +375,76 @@ func TestGatewayThatGivesTwoRepliesOurNumberGetsNoMore(t *testing.T) {
 		}
 		if g.locked(func() {}); len(numbers) < 4 || slices.Max(numbers[2:]) != 0 {
 			t.Errorf("the requests had the numbers %v", numbers)
+		}
+	})
+}
+
+func TestGatewayThatStampsTheLatestNumberGivesNoOldValue(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		r := sharedRTU{habit: "queues", stampsLatest: true, numbers: 1 + int(seed%2), delay: upTo(3 * time.Second), jitter: upTo(1500 * time.Millisecond)}
+		t.Run(fmt.Sprint(seed, "/", r), func(t *testing.T) {
+			withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+				r.serveOn(t, g, seed)
+				r.scadaEvery(t, 2*r.delay+r.jitter+time.Second+upTo(8*time.Second))
+				s := g.open(t, Options{}, "/1/1").numberFrom(10)
+				period := time.Second + upTo(5*time.Second)
+				if r.poll(t, s, period, 100) == 0 {
+					t.Error("it was never read")
+				}
+			})
+		})
+	}
+}
+
+func TestRestOfAnotherMastersReplyUnderOurNumberIsNotTaken(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		s := g.open(t, Options{}, "/1/2").numberFrom(10)
+		s.read()
+		g.send(t, replyTo(asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation}), 0, float(1, 900))[:2]...)
+		g.locked(func() {
+			g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+				own := replyTo(request, request.Originator, float(1, 7), float(2, 7))
+				time.AfterFunc(2*time.Second, func() { g.send(t, own[1:]...) })
+				return replyTo(request, request.Originator, float(2, 900))
+			}
+		})
+		time.Sleep(time.Second)
+		expect(t, s.read(), 7.0)
+	})
+}
+
+func TestNumbersOfSeveralMastersOpenInterrogationsAreNotUsed(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		r := sharedRTU{habit: "queues", numbers: 2, delay: 1500 * time.Millisecond}
+		r.serveOn(t, g, 1)
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		r.read(t, s)
+		// The first round shows that the gateway gives each reply its own number.
+		for _, masters := range [][]uint8{{7}, {13, 7}, {16, 15, 7}} {
+			for _, originator := range masters {
+				others := asdu.New(asdu.CauseActivation, 1, asdu.Interrogation{Qualifier: asdu.QOIStation})
+				others.Originator = originator
+				r.answer(t, others, true)
+			}
+			if time.Sleep(1200 * time.Millisecond); !r.read(t, s) {
+				t.Error("it was not read")
+			}
+		}
+	})
+}
+
+func TestRTUThatNumbersOnlyItsDataIsRead(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, 0, float(1, 7))
+			frames[1].Originator = request.Originator
+			return frames
+		}
+		s := g.open(t, Options{}, "/1/1")
+		for range 3 {
+			expect(t, s.read(), 7.0)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 // restartsAfter is how often an RTU must end only one of two overlapping interrogations, since a gateway may just have lost one.
 const restartsAfter = 2
+
+// openersKept is more interrogations than a gateway is likely to queue.
+const openersKept = 32
 
 const never = time.Duration(math.MaxInt64)
 
@@ -24,8 +28,10 @@ type rtuFrame struct {
 type underway struct {
 	// open counts the interrogations that are confirmed and not ended.
 	open int
-	// opener is the originator address of the latest confirmation.
-	opener uint8
+	// openers is the originator addresses of the latest confirmations, in order.
+	openers []uint8
+	// first is the first data of the reply that is coming, or nil.
+	first *asdu.ASDU
 	// gave and ended say that data and a termination have come since the latest confirmation.
 	confirmedAt time.Time
 	gave, ended bool
@@ -36,7 +42,8 @@ type underway struct {
 	queuedAt time.Time
 	unended  int
 	// numbered says that the RTU gives our number back in its terminations.
-	numbered bool
+	// mirrors says that it has done so after a frame with another, so it does not just give the latest request's.
+	numbered, mirrors bool
 	// ours is our latest number, and closer the originator address of the latest termination.
 	// stampsLatest says that two in a row had ours, so the RTU gives every reply the number of the latest request.
 	ours, closer uint8
@@ -57,7 +64,7 @@ func (u *underway) see(a rtuFrame) {
 	case a.Cause == asdu.CauseRequest && isData(a.ASDU):
 		u.unanswered--
 	case isData(a.ASDU):
-		u.gave = true
+		u.gave, u.first = true, cmp.Or(u.first, a.ASDU)
 	case a.Type != asdu.C_IC_NA_1, isRefusal(a.ASDU):
 	case a.Cause == asdu.CauseActivationCon:
 		u.confirm(a)
@@ -66,7 +73,7 @@ func (u *underway) see(a rtuFrame) {
 			u.queuedAt = time.Now()
 			u.stampsLatest = u.stampsLatest || u.ours != 0 && u.closer == u.ours && a.Originator == u.ours
 		}
-		u.closer = a.Originator
+		u.closer, u.first = a.Originator, nil
 		u.open, u.ended, u.unanswered = max(0, u.open-1), true, u.unanswered-1
 	}
 }
@@ -74,19 +81,20 @@ func (u *underway) see(a rtuFrame) {
 func (u *underway) confirm(a rtuFrame) {
 	switch {
 	case u.open == 0 || u.restarts():
-		u.open, u.cutAfter = 0, never
+		u.open, u.cutAfter, u.first = 0, never, nil
 	case u.ended:
 	case u.gave:
 		u.cutAfter = 0
 	default:
 		u.cutAfter = min(u.cutAfter, a.came.Sub(u.confirmedAt))
 	}
-	u.open, u.opener, u.confirmedAt, u.gave, u.ended = u.open+1, a.Originator, a.came, false, false
+	u.open, u.confirmedAt, u.gave, u.ended = u.open+1, a.came, false, false
+	u.openers = append(u.openers[max(0, len(u.openers)+1-openersKept):], a.Originator)
 }
 
 // waitedInVain forgets the interrogations that the RTU has not ended, but for one that it has only just confirmed.
 func (u *underway) waitedInVain(lag time.Duration) {
-	if u.open == 0 || u.numbered {
+	if u.open == 0 {
 		return
 	}
 	if u.cutAfter <= lag {

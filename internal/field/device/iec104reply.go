@@ -60,6 +60,12 @@ type rtuReply struct {
 	// no other interrogation was open then, and behind counts those that were confirmed since.
 	running, leads bool
 	behind         int
+	// ahead counts those that were confirmed before it and have not ended, and begun is the first data that had come of them.
+	ahead int
+	begun *asdu.ASDU
+	// passed says that a frame with another originator address has confirmed or ended one since.
+	// contested says that a termination had our number but could be that of one ahead.
+	passed, contested bool
 	// numberSeen says that a confirmation has had our number, and enclosed that the reply lies between that and a termination which is no older.
 	numberSeen, enclosed bool
 
@@ -99,7 +105,10 @@ func (r *rtuReply) confirm(a *asdu.ASDU) {
 	if r.behind++; !r.running {
 		r.data = nil
 	}
-	if r.hasOurNumber(a) {
+	if r.passed = !r.hasOurNumber(a); !r.passed {
+		if !r.running {
+			r.ahead, r.begun = r.all.open-1, r.all.first
+		}
 		r.running, r.numberSeen, r.behind, r.leads = true, true, 0, r.all.settled && r.all.open == 1
 	}
 	r.confirmed, r.last, r.pending, r.enclosed = true, nil, false, false
@@ -108,7 +117,11 @@ func (r *rtuReply) confirm(a *asdu.ASDU) {
 // terminate goes on gathering after the end of another's interrogation, whose data a gateway may give after our confirmation.
 func (r *rtuReply) terminate(a *asdu.ASDU) {
 	ours := r.hasOurNumber(a)
-	if ours {
+	r.all.mirrors = r.all.mirrors || ours && r.running && r.passed
+	if r.passed = !ours; ours && r.mayBeEarlier() {
+		ours, r.contested = false, true
+	}
+	if r.ahead, r.begun = r.ahead-1, nil; ours {
 		// Replies come in order, so whatever was confirmed earlier is over.
 		r.all.open, r.all.numbered = min(r.all.open, r.behind), true
 		if slices.ContainsFunc(r.data, r.hasOurNumber) {
@@ -116,13 +129,20 @@ func (r *rtuReply) terminate(a *asdu.ASDU) {
 		}
 	}
 	// An interrogation that has restarted ours is as good.
-	r.enclosed = r.running && (ours || r.leads && r.behind > 0 && a.Originator == r.all.opener)
+	r.enclosed = r.running && (ours || r.leads && r.behind > 0 && a.Originator == r.all.openers[len(r.all.openers)-1])
 	r.last, r.ends, r.pending = a, r.ends+1, !ours && !r.enclosed && (r.all.open > 0 || r.running && r.behind == 0)
 	if r.confirmed = r.pending; r.pending {
 		r.data, r.overlaps = nil, true
 	} else {
 		r.running = false
 	}
+}
+
+// mayBeEarlier reports whether a termination with our number could end an interrogation that was ahead of ours.
+// Some gateways queue them, and give every frame the originator address of the latest request.
+func (r *rtuReply) mayBeEarlier() bool {
+	beganAnew := r.begun != nil && len(r.data) > 0 && r.data[0].Type == r.begun.Type && r.data[0].First().Address() == r.begun.First().Address()
+	return r.ahead > 0 && !beganAnew && !r.all.mirrors && r.all.unended < restartsAfter
 }
 
 func (r *rtuReply) refused() bool { return r.last != nil && isRefusal(r.last) }
@@ -136,6 +156,12 @@ func (r *rtuReply) held() bool {
 func (r *rtuReply) bears(originators ...uint8) bool {
 	_, found := r.otherOriginator(originators...)
 	return !found
+}
+
+// onlyDataNumbered is for an RTU that gives our number back in its data alone.
+func (r *rtuReply) onlyDataNumbered() bool {
+	return !r.numberSeen && !r.pending && r.last.Originator == 0 && len(r.data) > 0 &&
+		!slices.ContainsFunc(r.data, func(a *asdu.ASDU) bool { return !r.hasOurNumber(a) })
 }
 
 func (r *rtuReply) otherOriginator(than ...uint8) (uint8, bool) {

@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	iec104 "github.com/otfabric/go-iec104"
@@ -95,7 +96,7 @@ func (d *rtuDoubts) begin(s subject) (silence time.Duration, originator uint8) {
 	if d.trusted[s.kind()] == 0 && (silence == 0 && !u.numbered || d.unnumbered[s.common] || u.stampsLatest) {
 		return silence, 0
 	}
-	for d.number++; d.number == 0 || d.number == d.own[s.common] || d.number == u.opener; {
+	for d.number++; d.number == 0 || d.number == d.own[s.common] || slices.Contains(u.openers, d.number); {
 		d.number++
 	}
 	d.awaited[d.number], u.ours = s.kind(), d.number
@@ -190,7 +191,7 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 			if reply.last == nil && reply.ends == 0 {
 				return false, errLate
 			}
-			if reply.held() {
+			if reply.held() && (!u.numbered || reply.contested) {
 				u.waitedInVain(o.lag(s))
 			}
 			return false, nil
@@ -259,7 +260,7 @@ func (o *outstation) oursWithin(reply *rtuReply) time.Duration {
 func (o *outstation) isOurs(reply *rtuReply, silence time.Duration) bool {
 	s, _ := subjectOf(reply.request)
 	if number := reply.request.Originator; number != 0 {
-		return reply.bears(number) || reply.enclosed && !o.doubts.owed(s)
+		return reply.bears(number) || reply.onlyDataNumbered() || reply.enclosed && !o.doubts.owed(s)
 	}
 	return silence == 0 && !reply.overlaps && reply.bears(0, o.doubts.own[s.common])
 }
