@@ -221,6 +221,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor stayed unreachable after its station and a server had both restarted](bug-new-copy-keeps-a-sensor-silent.md)
 - [An unquoted 1,500 passed as two numbers](bug-new-cut-number-looks-in-place.md)
 - [A station of on-demand meters was deaf after a second copy and an edit](bug-new-deaf-after-a-second-copy.md)
+- [Records that were deleted by hand left no gap](bug-new-deleted-records-leave-no-gap.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
 - [Some errors were not JSON](bug-new-errors-in-plain-text.md)
@@ -240,6 +241,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [Statements that a second reader of the manual broke](bug-new-manual-read-again.md)
+- [A meter that needs a pause stayed unknown after one lost reply](bug-new-meter-that-needs-a-pause.md)
 - [Taking one station off a certificate silenced the others](bug-new-narrowed-certificate.md)
 - [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
@@ -256,6 +258,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
+- [A removal that met a full disk left a site down](bug-new-removal-on-a-full-disk.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [Replay blamed the servers for a late reply that a client would not have had](bug-new-replay-had-no-interim-refusal.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)

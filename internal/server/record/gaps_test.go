@@ -161,3 +161,16 @@ func TestARestartIsNoGap(t *testing.T) {
 		t.Error("it vouches for a time in which it recorded nothing")
 	}
 }
+
+func TestRecordsThatWereDeletedByHandAreAGap(t *testing.T) {
+	dir, records := t.TempDir(), night(1)
+	records[0].AtMs = time.Now().UnixMilli()
+	testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<20)), records))
+	for _, path := range testtool.MustGet(filepath.Glob(filepath.Join(dir, "0*"))) {
+		testtool.Must(t, os.Remove(path))
+	}
+	time.Sleep(5 * time.Millisecond)
+	if _, coverage := testtool.MustGet(Open(dir, 1<<20)).Since(t.Context(), 0); coverage.KeptFromMs <= records[0].AtMs+2 {
+		t.Errorf("it vouches from %d, and the record of %d is gone", coverage.KeptFromMs, records[0].AtMs)
+	}
+}

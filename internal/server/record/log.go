@@ -64,7 +64,7 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 		return nil, err
 	}
 	return &Log{
-		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), beganMs: noteBeginning(dir, maxBytes > 0), segments: segments, next: next,
+		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), beganMs: noteBeginning(dir, maxBytes > 0, len(segments) == 0), segments: segments, next: next,
 		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
 	}, nil
 }
@@ -166,6 +166,7 @@ func (l *Log) write(count int, complete func([]Record)) error {
 func (l *Log) last() *segment { return &l.segments[len(l.segments)-1] }
 
 func (l *Log) addSegment() {
+	noteUse(l.dir)
 	l.segments, l.next = append(l.segments, segment{dir: l.dir, number: l.next, span: noSpan}), l.next+1
 }
 
