@@ -2,8 +2,10 @@ package inventory
 
 import (
 	"fmt"
-	"strings"
+	"regexp"
 )
+
+var wholeWithZeros = regexp.MustCompile(`^(-?\d+)[.,]0+$`)
 
 // rewrites are what programs do to text that they were only to pass on. Each undo returns the text from before, or "".
 var rewrites = []struct {
@@ -13,9 +15,9 @@ var rewrites = []struct {
 	// Gnumeric takes any first apostrophe for its own mark.
 	{"without its apostrophe", func(text string) string { return guardMark + text }},
 	// A data frame holds a column of whole numbers as floats once a cell is empty.
-	{"with .0 added", func(text string) string {
-		if whole, cut := strings.CutSuffix(text, ".0"); cut && isDigits(whole) {
-			return whole
+	{"with zeros for decimals", func(text string) string {
+		if found := wholeWithZeros.FindStringSubmatch(text); found != nil {
+			return found[1]
 		}
 		return ""
 	}},

@@ -65,9 +65,11 @@ func TestWholeNumberThatGainedAPointIsRefusedInText(t *testing.T) {
 	v := mustRead(t, "id,station,quantity,min,max,feeder\n41,9,load,0,100,17\n")
 	export := stamped(t, v)
 	for cell, refused := range map[string]bool{"\n41": true, ",9": true, ",17": true, ",100": false} {
-		file := strings.Replace(export, cell+",", cell+".0,", 1)
-		if _, err := v.ReadNext(strings.NewReader(file)); file == export || (err != nil) != refused || refused && !strings.Contains(err.Error(), "with .0 added") {
-			t.Errorf("%s: got %v", cell, err)
+		for _, saved := range []string{cell + ".0", cell + ".00", cell[:1] + `"` + cell[1:] + `,0"`} {
+			file := strings.Replace(export, cell+",", saved+",", 1)
+			if _, err := v.ReadNext(strings.NewReader(file)); file == export || (err != nil) != refused || refused && !strings.Contains(err.Error(), "with zeros for decimals") {
+				t.Errorf("%s: got %v", saved, err)
+			}
 		}
 	}
 }
