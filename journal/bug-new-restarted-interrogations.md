@@ -52,16 +52,21 @@ There is no wait once the RTU has given our number after a frame with another, o
 `TestGatewayThatStampsTheLatestNumberGivesNoOldValue` failed on all 60 seeds before, and held on 1,500 after. See also `TestRestOfAnotherMastersReplyUnderOurNumberIsNotTaken`.
 It costs an RTU that restarts and gives numbers back up to 10 s, twice in a process's life.
 
-**Open.** An interrogation that was confirmed before the station connected is not counted. Its reply has every byte of a sound first one. Three runs in six of the first case still had wrong replies,
-and `known/gateway-stamps-the-latest-originator.case` now aims at that moment. Only waiting after every first reply can tell, and three ways were tried.
+**A new connection, fixed.** Three runs in six still had wrong replies. An interrogation that was confirmed before the station connected is not counted, and its reply has every byte of a sound first one.
+The station now listens after a connection's first numbered reply, for as long as with no numbers. If another interrogation ends meanwhile, it counts one more as open and asks again.
+The same test now connects at a random moment, which failed on 4 of 60 seeds before. The case then held in all of 8 runs, as did a variant that aims at that moment and had failed twice in two.
+
+**Cost.** An RTU that gives numbers back has a process's first value after `--wait`, also in `bracket check`, and that of a later connection after twice its slowest reply.
+A slow one beside a busy master can take about three times `--wait`.
 
 | tried | result |
 | --- | --- |
 | Doubting the first reply as one with no number | Sound RTUs were never read, since such a doubt ends only by a number |
 | Keeping it for `--wait`, unless any frame follows | An RTU beside a master that asks each 4.3 s was never read |
-| Listening for `--wait` after it, and counting one more open interrogation if any ends | No old value on 500 seeds, nor in the first case. But every RTU that gives numbers back has its first value 5 s later, and a healthy one whose SCADA asks each 5 s was answered in 73% of its early queries, where its check needs 90% |
+| Counting every termination while listening | A quick, healthy RTU whose SCADA asks each 5 s was answered in 73% of its early queries. So one within 100 ms of its confirmation is excused, if ours came as soon |
 
-The third is sound, and was left out for that cost to healthy sites. Excusing terminations that follow their confirmation at once might lower it, and has not been tried.
+**What cannot be told.** With `ask=read`, such a gateway's reply to another master is byte for byte ours. An old interrogation can also pass if two in a row end within 100 ms of the next one's confirmation,
+or if the gateway loses one in each of its first two overlaps.
 
 ## Two more
 

@@ -162,7 +162,6 @@ func (o *outstation) requestUnlessResting(ctx context.Context, object source.Obj
 		return nil, err
 	}
 	replies, err := o.request(ctx, object)
-	o.guard.used()
 	switch _, lost := errors.AsType[broken](err); {
 	case lost:
 	case errors.Is(err, errMayBeOld): // The time that it took was ours.

@@ -389,6 +389,7 @@ func TestGatewayThatStampsTheLatestNumberGivesNoOldValue(t *testing.T) {
 				r.serveOn(t, g, seed)
 				r.scadaEvery(t, 2*r.delay+r.jitter+time.Second+upTo(8*time.Second))
 				s := g.open(t, Options{}, "/1/1").numberFrom(10)
+				time.Sleep(upTo(20 * time.Second)) // An interrogation may be under way when the station connects.
 				period := time.Second + upTo(5*time.Second)
 				if r.poll(t, s, period, 100) == 0 {
 					t.Error("it was never read")

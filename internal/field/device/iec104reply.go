@@ -60,12 +60,14 @@ type rtuReply struct {
 	// no other interrogation was open then, and behind counts those that were confirmed since.
 	running, leads bool
 	behind         int
-	// ahead counts those that were confirmed before it and have not ended, and begun is the first data that had come of them.
+	// ahead counts those that were confirmed before it, less the terminations since. begun is the first data that had come of them.
 	ahead int
 	begun *asdu.ASDU
 	// passed says that a frame with another originator address has confirmed or ended one since.
 	// contested says that a termination had our number but could be that of one ahead.
 	passed, contested bool
+	// lagged says that a termination did not follow its confirmation at once.
+	lagged bool
 	// numberSeen says that a confirmation has had our number, and enclosed that the reply lies between that and a termination which is no older.
 	numberSeen, enclosed bool
 
@@ -91,6 +93,7 @@ func (r *rtuReply) add(frame rtuFrame) {
 		r.confirm(a)
 	case !r.confirmed: // It is the rest of an earlier reply.
 	case a.Cause == asdu.CauseActivationTerm:
+		r.lagged = r.lagged || frame.came.Sub(r.all.confirmedAt) >= atOnce
 		r.terminate(a)
 	case a.Cause == r.cause && isData(a):
 		r.data = append(r.data, a)

@@ -15,6 +15,9 @@ import (
 // repeatsWithin is the longest pause among the frames that an RTU repeats on a new connection, and before the reply that follows them.
 const repeatsWithin = time.Second
 
+// atOnce is so soon that a queue would hardly end an older interrogation within it twice in a row.
+const atOnce = 100 * time.Millisecond
+
 var errClosedByRTU = errors.New("the RTU has closed the connection")
 
 // rtuDoubts is where an old reply may come before the next request's. An RTU repeats unacknowledged frames on its next connection,
@@ -133,6 +136,7 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	reply.request.Originator, reply.all = number, u
 	o.network.requests.Add(1)
 	sure, err := o.await(ctx, reply, silence, within)
+	o.guard.used()
 	refused := err == nil && reply.refused()
 	o.doubts.unnumbered[common] = number != 0 && (err != nil || refused)
 	if number != 0 && reply.ends > 0 && !reply.numberSeen {
@@ -153,13 +157,17 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 		return nil, errMayBeOld
 	}
 	o.doubts.end(s)
+	took := time.Since(sentAt)
+	if !u.settled && !u.mirrors && reply.numberSeen && (o.anotherEnds(ctx, s, sentAt.Add(o.lag(s)), !reply.lagged) || reply.ahead < -1) {
+		u.open, sure = u.open+1, false // Each termination so far may have been that of the interrogation before.
+	}
 	if u.settled = true; !sure {
 		if reply.last != nil {
 			o.doubts.own[common], _ = reply.otherOriginator(0, number)
 		}
 		return nil, errMayBeOld
 	}
-	o.doubts.slowest[s.kind()] = max(o.doubts.slowest[s.kind()], time.Since(sentAt))
+	o.doubts.slowest[s.kind()] = max(o.doubts.slowest[s.kind()], took)
 	return reply.data, nil
 }
 
@@ -232,6 +240,26 @@ func (o *outstation) await(ctx context.Context, reply *rtuReply, silence, within
 		default:
 			silence = max(silence, repeatsWithin)
 			timer.Reset(max(silence, o.oursWithin(reply)-time.Since(sentAt)))
+		}
+	}
+}
+
+// anotherEnds waits after a new connection's first reply. Some gateways give our number to one that was confirmed before we listened.
+func (o *outstation) anotherEnds(ctx context.Context, s subject, until time.Time, quick bool) (ends bool) {
+	timer := time.NewTimer(time.Until(until))
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			return ends
+		case <-ctx.Done():
+			return true
+		case frame := <-o.frames:
+			about, _ := subjectOf(frame.ASDU)
+			u := o.doubts.about(s)
+			prompt := quick && u.open > 0 && frame.came.Sub(u.confirmedAt) < atOnce
+			ends = ends || about == s && frame.Cause == asdu.CauseActivationTerm && !prompt
+			o.skip(frame)
 		}
 	}
 }
