@@ -28,8 +28,7 @@ so backups keep it. In other files the apostrophe stays if the stored cell has i
 
 **Cost.** Programs meet the apostrophe on more cells. An edited export with such a cell is read twice.
 
-**Left.** Months of other languages, such as `gen` and `set`, begin too many ids to guard. Telling the rewrite afterwards was tried with LibreOffice in eight languages:
-`gen-1` came back as `01/01/2001`, `maj-4` as `5/4/27` and `sann` as `TRUE`. Each is also what someone would type to edit that cell, and a changed id has no stored row to compare with.
+Other languages are in [their own file](bug-new-dates-of-other-languages.md).
 
 ## `'t Zand` became `t Zand`
 

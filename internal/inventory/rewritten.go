@@ -28,8 +28,12 @@ func (t *table) checkRewrites(cells []string) error {
 	if t.stamp < 0 || t.stored == nil || len(cells) < t.width() {
 		return nil
 	}
-	sensor := t.sensorBeforeRewrite(cells[t.idColumn()])
+	id := cells[t.idColumn()]
+	sensor := t.sensorBeforeRewrite(id)
 	if sensor < 0 {
+		if t.isRespelledID(id) {
+			return errRewritten(fmt.Sprintf("%s %.80q may be a stored one", fieldID, id), asDateOrTruth)
+		}
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
@@ -37,13 +41,27 @@ func (t *table) checkRewrites(cells []string) error {
 			continue
 		}
 		stored := t.storedText(sensor, c)
-		for _, r := range rewrites {
-			if stored != "" && stored == r.undo(textOf(cells[i])) {
-				return fmt.Errorf("%s is the stored %.80q %s; change it back, or if the row is right, write %s in its %s column", c.name, stored, r.how, asIsMark, stampPrefix)
-			}
+		if how := howRewritten(stored, cells[i]); how != "" {
+			return errRewritten(fmt.Sprintf("%s is the stored %.80q", c.name, stored), how)
 		}
 	}
 	return nil
+}
+
+func howRewritten(stored, cell string) string {
+	for _, r := range rewrites {
+		if stored != "" && stored == r.undo(textOf(cell)) {
+			return r.how
+		}
+	}
+	if isRespelled(stored, cell) {
+		return asDateOrTruth
+	}
+	return ""
+}
+
+func errRewritten(what, how string) error {
+	return fmt.Errorf("%s %s; change it back, or if the row is right, write %s in its %s column", what, how, asIsMark, stampPrefix)
 }
 
 func (t *table) sensorBeforeRewrite(id string) int32 {

@@ -123,3 +123,38 @@ func TestConsoleKnowsTheGuardedWords(t *testing.T) {
 		}
 	}
 }
+
+func TestTextThatBecameADateOrTruthValueIsRefused(t *testing.T) {
+	for refused, changes := range map[bool]string{
+		true: "gen-1>01/01/2001|maj-4>5/4/27|gen-40>01.01.1940|1 set 2024>2024-09-01|1 янв>01/01/27|1月2日>Jan 02|gen-1>gen-01|1 gen>01-gen|" +
+			"sann>TRUE|истина>FALSE|vero>VERO",
+		false: "gen-1>gen-2|gen-1>gen-02|gen-1>bay-01|unknown>2024-09-01|lot 7>2024-09-01|north>NORTH|not known>TRUE|gen-1>'01/01/2001|sann>'TRUE",
+	} {
+		for change := range strings.SplitSeq(changes, "|") {
+			stored, saved, _ := strings.Cut(change, ">")
+			v := mustRead(t, "id,quantity,min,max,place\na,load,0,100,"+stored+"\n")
+			file := strings.Replace(stamped(t, v), ","+stored+",", ","+saved+",", 1)
+			if _, err := v.ReadNext(strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
+				t.Errorf("%s: got %v", change, err)
+			}
+			if next, err := v.ReadNext(strings.NewReader(strings.TrimSpace(file) + asIsMark)); err != nil || next.Label(0, "place") != strings.TrimPrefix(saved, guardMark) {
+				t.Errorf("%s, marked %s: got %v", change, asIsMark, err)
+			}
+		}
+	}
+}
+
+func TestIDThatBecameADateOrTruthValueIsRefused(t *testing.T) {
+	for change, refused := range map[string]bool{
+		"gen-1>01/01/2001": true, "gen-1>gen-01": true, "1 gen>01-gen": true, "sann>TRUE": true, "vero>VERO": true,
+		"gen-1>gen-02": false, "gen-1>'01/01/2001": false, "17-4-12>17-4-13": false, "gen-1>17-4-2": false,
+	} {
+		stored, saved, _ := strings.Cut(change, ">")
+		v := mustRead(t, "id,quantity,min,max\n"+stored+",load,0,100\n")
+		head, row, _ := strings.Cut(stamped(t, v), "\n")
+		_, rest, _ := strings.Cut(row, ",")
+		if _, err := v.ReadNext(strings.NewReader(head + "\n" + saved + "," + rest)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
+			t.Errorf("%s: got %v", change, err)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type table struct {
 	numbersOnly map[*Column]bool
 	// storedPairs has, for some of the columns, the pairs of numbers that stored sensors have there.
 	storedPairs map[int]map[numberPair]bool
+	// valueIDs keeps the result of expectsValueIDs.
+	valueIDs *bool
 
 	sensor Sensor
 	cells  []string
