@@ -6,4 +6,6 @@
 
 **Fix.** One that names a field of a query gets 400. Others are still ignored, so that a caller's own tag keeps working.
 
-**Test.** Two rows of `TestMistakesNameTheirCause`.
+The first fix read the URL with `URL.Query`, which is exact about case and skips a pair that has a semicolon or a bad escape. A second reading found all three still ignored.
+
+**Test.** Five rows of `TestMistakesNameTheirCause`.

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"halden.example/bracket/api"
@@ -47,9 +48,12 @@ func fieldInURL(u *url.URL) error {
 	if u.RawQuery == "" {
 		return nil
 	}
-	given := u.Query()
-	for _, name := range fieldNames(new(api.Request)) {
-		if given.Has(name) {
+	// u.Query would skip a pair with a semicolon or a bad escape, and the body takes names in any case.
+	fields := fieldNames(new(api.Request))
+	for pair := range strings.FieldsFuncSeq(u.RawQuery, func(r rune) bool { return r == '&' || r == ';' }) {
+		escaped, _, _ := strings.Cut(pair, "=")
+		name, _ := url.QueryUnescape(escaped)
+		if name = strings.ToLower(name); slices.Contains(fields, name) {
 			return mistake("unknown_parameter", "%s goes in the JSON of the query, not in the URL", name)
 		}
 	}
