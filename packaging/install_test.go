@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -91,7 +92,30 @@ func TestDebianPackage(t *testing.T) {
 				usr/bin/bracket $role --help | grep -q -- "$flag="
 			done
 		done`, "ROOT="+root)
+	testLinks(t, root)
 	testInstalled(t, filepath.Join(root, "usr/bin/bracket"))
+}
+
+// testLinks follows the unit's link to the installed manual, and every link from there on.
+func testLinks(t *testing.T, root string) {
+	t.Helper()
+	unit := testtool.MustGet(os.ReadFile("bracket@.service"))
+	pages := []string{string(regexp.MustCompile(`Documentation=file://(.+)`).FindSubmatch(unit)[1])}
+	link := regexp.MustCompile(`\]\(([^):#]*[./][^):#]*)[#)]`)
+	for i := 0; i < len(pages); i++ {
+		text, err := os.ReadFile(filepath.Join(root, pages[i]))
+		if err != nil {
+			t.Errorf("the package lacks %s", pages[i])
+		}
+		if filepath.Ext(pages[i]) != ".md" {
+			continue
+		}
+		for _, found := range link.FindAllSubmatch(text, -1) {
+			if target := filepath.Join(filepath.Dir(pages[i]), string(found[1])); !slices.Contains(pages, target) {
+				pages = append(pages, target)
+			}
+		}
+	}
 }
 
 func TestUnitRestartsAfterAnyExit(t *testing.T) {

@@ -24,10 +24,31 @@ contents:
     dst: /usr/share/bracket/dashboard.json
   - src: LICENSE
     dst: /usr/share/doc/bracket/copyright
-  - src: docs/*.md
+  # The manual and all that it links, laid out as in the source.
+  - src: README.md
     dst: /usr/share/doc/bracket/
-  - src: docs/console.png
-    dst: /usr/share/doc/bracket/console.png
+  - src: CHANGELOG.md
+    dst: /usr/share/doc/bracket/
+  - src: LICENSE
+    dst: /usr/share/doc/bracket/
+  - src: docs/*
+    dst: /usr/share/doc/bracket/docs/
+  - src: audit/*.md
+    dst: /usr/share/doc/bracket/audit/
+  - src: journal/*
+    dst: /usr/share/doc/bracket/journal/
+  - src: known/*.case
+    dst: /usr/share/doc/bracket/known/
+  - src: api/openapi.json
+    dst: /usr/share/doc/bracket/api/
+  - src: clients/python/examples/*.py
+    dst: /usr/share/doc/bracket/clients/python/examples/
+  - src: internal/server/testdata/dozen-questions.json
+    dst: /usr/share/doc/bracket/internal/server/testdata/
+  - src: packaging/alerts.yml
+    dst: /usr/share/doc/bracket/packaging/
+  - src: packaging/dashboard.json
+    dst: /usr/share/doc/bracket/packaging/
 scripts:
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
