@@ -35,4 +35,19 @@ The same method. One run of bd47c2e on `tail` was not valid. All others were.
 | | kB a second | 118 to 119 | 209 to 212 |
 | | bad refusals | 14 to 20 | 0 |
 
-So field cost is 8% higher on `day`, 30% on `failover` and twice as high on `tail`. Which of the later changes raised the last two was not traced.
+So field cost is 8% higher on `day`, 30% on `failover` and twice as high on `tail`.
+
+## Which changes raised it
+
+Field cost a second in `bracket replay --servers 3`, at a tenth of the size. We replayed ten commits between bc44144 and b87bca4, and only the last three moved it.
+
+| build | `tail` | `failover` |
+| --- | --- | --- |
+| bd47c2e | 1,278 | 955 |
+| ed75043 | 1,286 | 968 |
+| bc44144, which makes up for faulty sensors | 2,130 | 1,042 |
+| c78249a, which refuses less for one late probe or signal | 2,635 | 1,089 |
+| 237199a | 2,586 | 1,081 |
+| b87bca4 | 2,586 | 1,063 |
+
+So both steps on `tail` are the price of [bug 44's fixes](bug-44-refusals-beside-faults.md). The same two raise `failover`, but by only 11% here, so a part of its 30% in real time is unexplained.
