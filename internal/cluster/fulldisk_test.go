@@ -104,6 +104,62 @@ func runFullDisks(t *testing.T, seed uint64) {
 	c.heal()
 }
 
+// TestChaosWithFullDisksInAChangeOfServers fills disks at each step of an addition, a move or a removal, and then restarts servers.
+func TestChaosWithFullDisksInAChangeOfServers(t *testing.T) {
+	for seed := range 10 * *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runChangeOnFullDisks(t, seed)
+		})
+	}
+}
+
+func runChangeOnFullDisks(t *testing.T, seed uint64) {
+	w := newWorld(t, seed, []int{2, 3, 2, 1, 2, 4, 5}[seed%7])
+	w.quiet = true
+	w.settle(time.Second)
+	w.change(w.leader(), true)
+	leader, changed, address, made := w.leader(), w.follower(), "", false
+	done := func(err error) { made = err == nil }
+	switch w.random.IntN(4) {
+	case 0:
+		changed = w.addHost()
+		w.after(w.upTo(20*ms), changed.start)
+		fallthrough
+	case 1:
+		address = "elsewhere"
+		leader.do(func() { leader.member.AddServer(changed.server, address, done) })
+	default:
+		leader.do(func() { leader.member.RemoveServer(changed.server, done) })
+	}
+	forEach(w, func(h *host) {
+		if w.random.IntN(2) == 0 {
+			w.after(w.upTo([]time.Duration{10 * ms, 30 * ms}[w.random.IntN(2)]), func() { h.disk.full = true })
+		}
+	})
+	w.run(30 * ms)
+	for range 2 {
+		w.run(w.upTo([]time.Duration{20 * ms, 3 * time.Second}[w.random.IntN(2)]))
+		forEach(w, func(h *host) {
+			if w.random.IntN(4) > 0 {
+				h.kill()
+				w.after(w.upTo(100*ms), h.start)
+			}
+		})
+	}
+	w.run(w.upTo(3 * time.Second))
+	forEach(w, func(h *host) { h.disk.full = false })
+	w.expect("a leader that all its servers follow", 30*time.Second, func() bool {
+		leader = w.leader()
+		return leader != nil && !slices.ContainsFunc(leader.member.seat.memberList.servers(), func(n int) bool { return w.hosts[n-1].following != leader.server })
+	})
+	w.change(leader, true)
+	leader.checkNothingLost()
+	if p, listed := leader.member.seat.memberList[changed.server]; made && (listed != (address != "") || p.Address != address) {
+		w.fail("a change of server %d that succeeded has been undone", changed.server)
+	}
+}
+
 func TestDiskThatRejoinedWhileFullStillCountsInAFounding(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.change(w.leader(), true)

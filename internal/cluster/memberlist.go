@@ -77,13 +77,25 @@ func (m *Member) loggedMemberList() memberList {
 		}
 		return first
 	}
-	for _, entry := range slices.Backward(m.stored.entries) {
+	return m.stored.lastMemberList(func(r memberList) bool { _, listed := r[m.config.Self]; return listed })
+}
+
+// lastMemberList returns the last one in the entries that is wanted, or else the snapshot's.
+func (s *Stored) lastMemberList(wanted func(memberList) bool) memberList {
+	for _, entry := range slices.Backward(s.entries) {
 		if entry.GetType() == raftpb.EntryConfChangeV2 {
-			_, r := decodeChange(entry)
-			if _, listed := r[m.config.Self]; listed {
+			if _, r := decodeChange(entry); r != nil && wanted(r) {
 				return r
 			}
 		}
 	}
-	return m.stored.snapshot.MemberList
+	return s.snapshot.MemberList
+}
+
+// hasSameServers reports whether two logs end with member lists that differ at most in their seats.
+func (s *Stored) hasSameServers(other *Stored) bool {
+	all := func(memberList) bool { return true }
+	return maps.EqualFunc(s.lastMemberList(all), other.lastMemberList(all), func(a, b place) bool {
+		return a.Address == b.Address && (a.Voter == 0) == (b.Voter == 0)
+	})
 }

@@ -62,15 +62,20 @@ func (w *Write) absorb(replaced ...Write) {
 // canDoWithout reports whether the writes only seat servers and leaders. A disk that loses them is like one that was put back
 // to a time since which nothing has changed, so they may be acknowledged unwritten, as long as it keeps a note of them.
 func (s *Stored) canDoWithout(writes []Write) (_ note, can bool) {
+	if s.snapshot == nil {
+		return note{}, false
+	}
 	after := s.clone()
 	for _, w := range writes {
-		if s.snapshot == nil || w.keepOld || slices.ContainsFunc(w.entries, isOfChange) {
+		if w.keepOld || slices.ContainsFunc(w.entries, isOfChange) {
 			return note{}, false
 		}
 		after.apply(w)
 	}
 	held, next := s.history(), after.history()
-	return note{after.promised, after.stamp().Index}, held.last() == next.last() && held.Confirmed == next.Confirmed && s.barred == after.barred
+	// A change of servers takes effect before its mark is in any history.
+	can = held.last() == next.last() && held.Confirmed == next.Confirmed && s.barred == after.barred && s.hasSameServers(&after)
+	return note{after.promised, after.stamp().Index}, can
 }
 
 // note is what a disk must remember of the writes that it does without.

@@ -44,14 +44,8 @@ func (h *Handler) change(ctx context.Context, call *Call, prepare func(*registry
 
 // commit returns the state after the change, and the size of the change in bytes.
 func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry.State) (*registry.Change, error)) (*registry.State, int, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := h.whileDisksWork(ctx)
 	defer cancel()
-	// The others could commit without this server's disk, but theirs have often filled up with it.
-	giveUp := time.Now().Add(majorityWait)
-	ctx = while(ctx, func() bool {
-		status := h.Cluster.Status()
-		return time.Now().Before(giveUp) || status.DiskFault == "" && !status.Unwritable()
-	})
 	select {
 	case h.changing <- struct{}{}:
 	case <-ctx.Done():
@@ -96,7 +90,7 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	case <-proposing.Done():
 	case <-ctx.Done():
 		release = func() { context.AfterFunc(proposing, func() { <-h.changing }) }
-		return nil, 0, fail(http.StatusGatewayTimeout, "unknown_outcome", "%v%s", errUnknownOutcome, h.diskFaults())
+		return nil, 0, h.leftInDoubt()
 	}
 	if failure != nil {
 		return nil, 0, clusterError(failure)
@@ -107,6 +101,17 @@ func (h *Handler) commit(ctx context.Context, call *Call, prepare func(*registry
 	}
 	slog.Info("changed the registry", "operation", call.Operation, "name", call.Name, "by", call.Caller, "revision", after.Revision)
 	return after, len(entry), nil
+}
+
+// whileDisksWork ends after majorityWait at the earliest, once disks are known to have failed.
+func (h *Handler) whileDisksWork(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	giveUp := time.Now().Add(majorityWait)
+	return while(ctx, func() bool {
+		// The others could commit without this server's disk, but theirs have often filled up with it.
+		status := h.Cluster.Status()
+		return time.Now().Before(giveUp) || status.DiskFault == "" && !status.Unwritable()
+	}), cancel
 }
 
 // latestState has a majority show that this server still leads. One that has been replaced may not know it yet.
@@ -132,6 +137,11 @@ func (h *Handler) checkWritable() error {
 }
 
 func (h *Handler) heldUp(why string) error { return unavailable(why + h.diskFaults()) }
+
+// leftInDoubt is for a change that was given up after it was proposed. It may yet be made.
+func (h *Handler) leftInDoubt() error {
+	return fail(http.StatusGatewayTimeout, "unknown_outcome", "%v%s", errUnknownOutcome, h.diskFaults())
+}
 
 // diskFaults continues a message.
 func (h *Handler) diskFaults() string {

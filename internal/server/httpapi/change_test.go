@@ -234,3 +234,42 @@ func TestChangeEndsSoonAndNamesTheFollowersWhoseDisksAreFull(t *testing.T) {
 		time.Sleep(time.Hour)
 	})
 }
+
+// fillingCluster has disks that fill up in the middle of a change of servers.
+type fillingCluster struct {
+	Cluster
+	full *atomic.Bool
+}
+
+func (c fillingCluster) Status() cluster.Status {
+	if c.full.Load() {
+		return fullFollowers{}.Status()
+	}
+	return c.Cluster.Status()
+}
+
+func (c fillingCluster) AddServer(ctx context.Context, n int, _ string) error {
+	return c.RemoveServer(ctx, n)
+}
+
+func (c fillingCluster) RemoveServer(ctx context.Context, _ int) error {
+	c.full.Store(true)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestChangeOfServersEndsSoonWhenDisksFillUp(t *testing.T) {
+	for _, call := range []*Call{
+		{Operation: "DELETE /v1/servers/{name}", Name: "3"},
+		{Operation: "PUT /v1/servers/{name}", Name: "4", Body: []byte(`{"address":"127.0.0.1:1"}`)},
+	} {
+		inTrouble(t, func(context.Context, []byte, bool) error { return nil }, func(t *testing.T, h *Handler, _ *stuckEngine) {
+			h.Cluster = fillingCluster{h.Cluster, new(atomic.Bool)}
+			began := time.Now()
+			outcome := h.Perform(t.Context(), call)
+			if outcome.Status != http.StatusGatewayTimeout || !strings.Contains(string(outcome.Body), "server 2 cannot be written: no space") || time.Since(began) > 2*majorityWait {
+				t.Errorf("%s got %s after %v", call.Operation, outcome.Body, time.Since(began))
+			}
+		})
+	}
+}

@@ -34,11 +34,11 @@ func (h *Handler) addServer(ctx context.Context, call *Call) (any, error) {
 			return nil, mistake("bad_address", "%v", err)
 		}
 	}
-	return h.changeMember(ctx, call, func(n int) error { return h.Cluster.AddServer(ctx, n, body.Address) })
+	return h.changeMember(ctx, call, func(ctx context.Context, n int) error { return h.Cluster.AddServer(ctx, n, body.Address) })
 }
 
 func (h *Handler) removeServer(ctx context.Context, call *Call) (any, error) {
-	return h.changeMember(ctx, call, func(n int) error {
+	return h.changeMember(ctx, call, func(ctx context.Context, n int) error {
 		// The note comes first, so that no server leaves without one.
 		if _, _, err := h.commit(ctx, call, func(*registry.State) (*registry.Change, error) {
 			if !isMember(h.Cluster.Status().Members, n) {
@@ -56,7 +56,7 @@ func isMember(members []cluster.MemberStatus, server int) bool {
 	return slices.ContainsFunc(members, func(m cluster.MemberStatus) bool { return m.Server == server })
 }
 
-func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n int) error) (any, error) {
+func (h *Handler) changeMember(ctx context.Context, call *Call, change func(ctx context.Context, n int) error) (any, error) {
 	n, err := strconv.Atoi(call.Name)
 	if err != nil || n < 1 || n > cluster.MaxServerNumber {
 		return nil, mistake("bad_server", "a server's number is a whole number from 1 to %d, not %.40q", cluster.MaxServerNumber, call.Name)
@@ -68,7 +68,11 @@ func (h *Handler) changeMember(ctx context.Context, call *Call, change func(n in
 	if err := h.checkWritable(); err != nil {
 		return nil, err
 	}
-	if err = change(n); err != nil && !errors.Is(err, cluster.ErrNotListed) {
+	changing, cancel := h.whileDisksWork(ctx)
+	defer cancel()
+	if err = change(changing, n); errors.Is(err, context.Canceled) {
+		return nil, h.leftInDoubt()
+	} else if err != nil && !errors.Is(err, cluster.ErrNotListed) {
 		return nil, clusterError(err)
 	}
 	// The server itself need not have it: it is expected to be away until it is started at its address.
