@@ -20,7 +20,7 @@ It asks for one, and waits up to 10 ms, or a third of its time. On a stream one 
 | streams of 100,000 and 300,000 a second: late, and refusals with no bounds | none, under 0.1% | none, 10 to 15% |
 | POSTs on 3,000 connections: the same | 16%, 0.2% | 11 to 16%, 1% |
 
-**Not changed.** Mistakes are still judged by the lease, so for 0.1 s such a server can call a new label unknown. They claim no value, and a 503 in their place would make clients leave a busy server.
+Mistakes were at first still judged by the lease: see [that bug](bug-new-label-unknown-as-a-clock-restarts.md).
 
 ## The wait shed a whole stream
 

@@ -60,19 +60,23 @@ func (u *unsettled) any() bool {
 
 func (q *activeQuery) resolveBy() clock.Time { return q.sent.Add(timetable.ToResolve(&q.request)) }
 
+func (q *activeQuery) spent() time.Duration {
+	return time.Duration(q.request.SpentMs) * time.Millisecond
+}
+
 // begin either returns an error, or sees to it that q is settled. A query that was not admitted is settled at once.
 func (h *Handler) begin(q *activeQuery) (err error) {
 	admitted, giveUp := q.work.Memory > 0, q.received
 	if admitted {
 		giveUp = q.resolveBy()
 	}
-	if q.question, err = h.check(q, giveUp); err != nil {
+	if q.question, err = h.check(q, giveUp, max(giveUp, q.barrierBy(q.spent()))); err != nil {
 		h.release(q)
 		return err
 	}
 	q.times = timetable.For(&q.request, q.question)
 	admitted = admitted && !h.withdrawn() && h.admitQuestion(q)
-	q.sent = q.sent.Add(-time.Duration(q.request.SpentMs) * time.Millisecond)
+	q.sent = q.sent.Add(-q.spent())
 	if !admitted {
 		h.settle(q)
 		return nil

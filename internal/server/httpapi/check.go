@@ -14,8 +14,9 @@ import (
 // A query that does not fit an unconfirmed inventory waits up to confirmWait, which outlasts a pause's backlog or a small change.
 const confirmWait, confirmPoll = 250 * time.Millisecond, 2 * time.Millisecond
 
-// check finds a query's sensors, or its mistake. It waits for nothing beyond giveUp.
-func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, error) {
+// check finds a query's sensors by giveUp, or its mistake. One that rests on the inventory needs a barrier that began
+// since the query came, as an answer does, and waits for that until confirmBy.
+func (h *Handler) check(q *activeQuery, giveUp, confirmBy clock.Time) (*query.Question, error) {
 	if h.Registry.State().InventoryVersion == 0 { // It may be waiting for a restore, which the query will fit.
 		return nil, errNoInventory
 	}
@@ -29,12 +30,17 @@ func (h *Handler) check(q *activeQuery, giveUp clock.Time) (*query.Question, err
 		if !restsOnInventory(err) {
 			return question, err
 		}
-		for until := min(giveUp, clock.Now().Add(confirmWait)); h.Engine.Catalog() == catalog; time.Sleep(confirmPoll) {
-			if h.confirms(catalog.Version) {
+		for until := clock.Now().Add(confirmWait); h.Engine.Catalog() == catalog; time.Sleep(confirmPoll) {
+			current := h.Engine.BarrierAt() > q.received // It is read first, so that the rest is no older.
+			confirmed := h.confirms(catalog.Version)
+			if current && confirmed {
 				return nil, err
 			}
-			if clock.Now() >= until {
+			if now := clock.Now(); now >= confirmBy || now >= until && !confirmed {
 				return nil, errUnconfirmed
+			}
+			if !current {
+				h.Engine.WantBarrier()
 			}
 		}
 	}

@@ -39,17 +39,57 @@ func (h *Handler) confirm(ctx context.Context, revision uint64, patience time.Du
 	return missing
 }
 
+// applied is the result of revisionOperation. Earlier releases leave it empty.
+type applied struct {
+	Revision uint64 `json:"revision"`
+}
+
 func (h *Handler) awaitRevision(ctx context.Context, call *Call) (any, error) {
 	revision, err := strconv.ParseUint(call.Name, 10, 64)
 	if err != nil {
 		return nil, err
 	}
+	if !h.reaches(ctx, revision) {
+		return nil, ctx.Err()
+	}
+	return applied{h.Registry.State().Revision}, nil
+}
+
+func (h *Handler) reaches(ctx context.Context, revision uint64) bool {
 	for h.Registry.State().Revision < revision {
 		if !clock.Sleep(ctx, retryAfter/4) {
-			return nil, ctx.Err()
+			return false
 		}
 	}
-	return struct{}{}, nil
+	return true
+}
+
+// catchUp waits until the registry here has all that a majority had applied when it was called.
+// A server whose clock has stood still has no other way to tell that its copy is old.
+func (h *Handler) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	voters := slices.DeleteFunc(slices.Clone(h.Cluster.Status().Members), func(m cluster.MemberStatus) bool { return !m.Voter })
+	revisions := make(chan uint64, len(voters))
+	for _, voter := range voters {
+		go func() {
+			var theirs applied
+			if h.read(ctx, voter.Server, &Call{Operation: revisionOperation, Name: "0"}, readTimeout, &theirs) == nil {
+				revisions <- theirs.Revision
+			}
+		}()
+	}
+	for range min(len(voters), len(voters)/2+1) {
+		select {
+		case revision := <-revisions:
+			if !h.reaches(ctx, revision) {
+				return errBehind
+			}
+		case <-ctx.Done():
+			return errBehind
+		}
+	}
+	return nil
 }
 
 // awaitEveryDisk is needed because a server may apply a change before its own disk has it.

@@ -15,6 +15,7 @@ var (
 	errBadToken    = fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
 	errNoInventory = unavailable("this server has not received the inventory yet")
 	errWithdrawn   = unavailable("this server is not a member of the cluster")
+	errBehind      = unavailable("this server cannot confirm that its copy of the registry is the latest")
 	errUnconfirmed = unavailable("the query does not fit this server's inventory, which it cannot confirm to be the latest")
 )
 

@@ -49,7 +49,11 @@ func (h *Handler) listQuestions(w http.ResponseWriter, r *http.Request, _ *regis
 }
 
 func (h *Handler) showQuestion(w http.ResponseWriter, r *http.Request, _ *registry.Token) error {
-	if _, err := h.stateUnless(r, h.unready()); err != nil {
+	unready := h.unready()
+	if _, found := h.Registry.State().Question(r.PathValue("name")); !found && unready == nil {
+		unready = h.catchUp(r.Context())
+	}
+	if _, err := h.stateUnless(r, unready); err != nil {
 		return err
 	}
 	status, found := h.scheduler().Status(clock.Now(), r.PathValue("name"))
@@ -117,8 +121,8 @@ func (h *Handler) checkGroupsInAll(state *registry.State, wanted *api.Standing) 
 
 func (h *Handler) checkStanding(wanted *api.Standing) error {
 	now := clock.Now()
-	q := activeQuery{request: wanted.Request, who: standingCaller, conn: new(connection), sent: now}
-	question, err := h.check(&q, q.resolveBy())
+	q := activeQuery{request: wanted.Request, who: standingCaller, conn: new(connection), sent: now, received: now}
+	question, err := h.check(&q, q.resolveBy(), now.Add(readTimeout))
 	switch {
 	case err != nil:
 		return err

@@ -60,7 +60,7 @@ func (c *cachedRefusal) withoutBounds() (_ *cachedRefusal, err error) {
 // outlastsBarrier waits for one. It will serve for all the lines that have been read by now.
 // It stops well before the backlog counts as full, which would have the lines of other names shed too.
 func (s *stream) outlastsBarrier(q *activeQuery, basis refusalBasis) bool {
-	for len(s.backlog.chunks) < backlogChunks/4 && s.awaitsBarrier(q, time.Duration(q.request.SpentMs)*time.Millisecond) {
+	for len(s.backlog.chunks) < backlogChunks/4 && s.awaitsBarrier(q, q.spent()) {
 		time.Sleep(barrierPoll)
 	}
 	return s.Engine.BarrierAt() > q.received && s.refusalBasis() == basis
@@ -75,7 +75,7 @@ func (s *refusalCache) find(basis refusalBasis, body []byte) *cachedRefusal {
 
 // cacheRefusal makes the refusal for a request that is to be shed. It never waits to look a selector up.
 func (s *stream) cacheRefusal(q activeQuery, body []byte) (*cachedRefusal, error) {
-	question, err := s.check(&q, q.received)
+	question, err := s.check(&q, q.received, q.received)
 	if err != nil {
 		return nil, err
 	}

@@ -12,14 +12,16 @@ import (
 // a barrier that began since it came. It waits for that up to barrierWait, which is a few ticks of this server and a peer.
 const barrierWait, barrierPoll = 10 * time.Millisecond, time.Millisecond
 
-// awaitsBarrier asks for one, if q needs it and has the time. spent is what q.sent does not yet allow for.
-func (h *Handler) awaitsBarrier(q *activeQuery, spent time.Duration) bool {
-	if h.Engine.BarrierAt() > q.received {
-		return false
-	}
+// barrierBy is how long a query that is shed may wait for one. spent is what q.sent does not yet allow for.
+func (q *activeQuery) barrierBy(spent time.Duration) clock.Time {
 	// A second try comes at the last moment, and its client gives up before the deadline.
 	left := q.sent.Add(time.Duration(q.request.DeadlineMs)*time.Millisecond - spent).Sub(q.received)
-	if clock.Now().Add(barrierPoll) > q.received.Add(min(barrierWait, left/3)) {
+	return q.received.Add(min(barrierWait, left/3))
+}
+
+// awaitsBarrier asks for one, if q needs it and has the time.
+func (h *Handler) awaitsBarrier(q *activeQuery, spent time.Duration) bool {
+	if h.Engine.BarrierAt() > q.received || clock.Now().Add(barrierPoll) > q.barrierBy(spent) {
 		return false
 	}
 	h.Engine.WantBarrier()

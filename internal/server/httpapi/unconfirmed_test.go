@@ -1,13 +1,18 @@
 package httpapi
 
 import (
+	"context"
 	"math"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/share"
 )
 
 func TestUnconfirmedInventoryBlamesNoQueryAndBoundsNoValue(t *testing.T) {
@@ -72,5 +77,70 @@ func TestRemovedServerServesNoTokenOfItsRegistry(t *testing.T) {
 	engine.asked = func(uint64) { t.Error("the engine was asked") }
 	if exchange(t, h, "POST /v1/query", goodQuery, &reply, "Authorization", "Bearer first"); reply.Reason != api.NoQuorum || !reply.Unbounded() {
 		t.Errorf("the first administrator got %+v", reply)
+	}
+}
+
+// By its own clock the server has never been away, so it takes its inventory for confirmed.
+func TestAQueryIsBlamedOnlyAfterABarrier(t *testing.T) {
+	const query = `{"query":"sum(flow)","accuracy":1,"deadline_ms":1000}`
+	for _, c := range []struct {
+		peers                 time.Duration
+		shed, changed, blamed bool
+	}{
+		{peers: 4 * ms, blamed: true}, {peers: 4 * ms, shed: true, blamed: true}, {peers: 2 * confirmWait, blamed: true},
+		{peers: 4 * ms, changed: true}, {peers: time.Hour}, {peers: time.Hour, shed: true},
+	} {
+		for line, body := range map[string]string{
+			"POST /v1/query": query, "POST /v1/stream": "1 0 " + query + "\n", "GET /v1/watch?accuracy=1&query=sum(flow)": "",
+		} {
+			h, engine := newHandler(t, nil)
+			if c.shed {
+				h.limiter = share.NewLimiter(1, 0)
+			}
+			inVirtualTime(t, func(t *testing.T) {
+				w, began := patientRecorder{httptest.NewRecorder()}, clock.Now()
+				engine.barrierAt = func() clock.Time {
+					if !engine.barrierWanted.Load() || clock.Now().Sub(began) < c.peers {
+						return began
+					}
+					engine.changing.Store(c.changed)
+					return began.Add(ms)
+				}
+				method, path, _ := strings.Cut(line, " ")
+				h.ServeHTTP(w, httptest.NewRequest(method, "http://localhost"+path, strings.NewReader(body)))
+				want := map[bool]string{true: `"unknown_quantity"`, false: `"unavailable"`}[c.blamed]
+				if got, took := w.Body.String(), clock.Now().Sub(began); !strings.Contains(got, want) || took >= time.Second {
+					t.Errorf("%+v by %s: after %v, %s", c, line, took, got)
+				}
+			})
+		}
+	}
+}
+
+type threeVoters struct{ Cluster }
+
+func (threeVoters) Status() cluster.Status {
+	return cluster.Status{Members: []cluster.MemberStatus{{Server: 1, Voter: true}, {Server: 2, Voter: true}, {Server: 3, Voter: true}}}
+}
+
+// Server 3 never answers.
+func TestAQuestionIsUnknownOnlyIfAMajorityHasNothingNewer(t *testing.T) {
+	for second, want := range map[string]int{"level": 404, "of an earlier release": 404, "ahead": 503, "away": 503} {
+		h, _ := newHandler(t, nil)
+		h.Cluster = threeVoters{h.Cluster}
+		revision := h.Registry.State().Revision
+		h.CallPeer = func(ctx context.Context, server int, _ *Call) (*Outcome, error) {
+			if server == 3 || second == "away" {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return outcomeOf(map[string]any{"level": applied{revision}, "of an earlier release": struct{}{}, "ahead": applied{revision + 1}}[second], nil), nil
+		}
+		inVirtualTime(t, func(t *testing.T) {
+			w := patientRecorder{httptest.NewRecorder()}
+			if h.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/v1/questions/new", nil)); w.Code != want {
+				t.Errorf("with server 2 %s: %d %s", second, w.Code, w.Body)
+			}
+		})
 	}
 }

@@ -34,8 +34,9 @@ func (h *Handler) watch(w http.ResponseWriter, r *http.Request, who *registry.To
 	if everyMs < api.MinEveryMs || everyMs > api.MaxEveryMs {
 		return mistake("bad_parameter", "every_ms must be from %d to %d, not %d", api.MinEveryMs, api.MaxEveryMs, everyMs)
 	}
-	each := activeQuery{request: request, who: who, conn: connectionOf(r), gone: r.Context().Done(), sent: clock.Now(), watched: true}
-	if _, err := h.check(&each, each.resolveBy()); err != nil {
+	now := clock.Now()
+	each := activeQuery{request: request, who: who, conn: connectionOf(r), gone: r.Context().Done(), sent: now, received: now, watched: true}
+	if _, err := h.check(&each, each.resolveBy(), each.resolveBy()); err != nil {
 		return err
 	}
 	if h.draining.Load() {
