@@ -45,6 +45,8 @@ type modbus struct {
 	recordFailed bool
 	// recordedAt is the time on the file of what is owed, as this process last left or read it.
 	recordedAt time.Time
+	// listed says that the file then had a whole list.
+	listed bool
 	// marked has the times that it has itself left for units, on a full disk.
 	marked map[uint8]time.Time
 

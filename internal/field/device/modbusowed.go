@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -46,9 +45,11 @@ func (m *modbus) record(unit uint8) error {
 	if err == nil {
 		err = m.network.writeFile(m.owedPath(), 0, append(text, '\n'))
 	}
-	if err != nil {
-		err = m.recordTimeOnly(unit, slices.ContainsFunc(all, func(o owed) bool { return o.Unit == unit }))
+	listed := err == nil
+	if !listed {
+		err = m.recordTimeOnly(unit, all)
 	}
+	m.listed = listed
 	if m.recordedAt = timeOf(m.owedPath()); err != nil && !m.recordFailed {
 		slog.Warn("the next process on this serial line may take this one's replies for its own; mend --device-dir", "cause", err)
 	}
@@ -60,19 +61,27 @@ func (m *modbus) record(unit uint8) error {
 
 func (m *modbus) markPath(unit uint8) string { return fmt.Sprintf("%s.%d", m.owedPath(), unit) }
 
-func (m *modbus) recordTimeOnly(unit uint8, owes bool) error {
-	now, mark := time.Now(), m.markPath(unit)
-	until := now
-	if owes {
-		until = now.Add(2 * m.backlog.wait)
+func (m *modbus) recordTimeOnly(unit uint8, all []owed) (err error) {
+	now := time.Now()
+	due, until := now.Add(2*m.backlog.wait), now
+	for _, o := range all {
+		if o.Unit == unit {
+			until = due
+		} else if m.listed && timeOf(m.markPath(o.Unit)).Before(due) { // Only the list, which is about to go, has this debt.
+			err = errors.Join(err, m.mark(o.Unit, due))
+		}
 	}
-	err := errors.Join(os.Truncate(m.owedPath(), 0), os.Chtimes(m.owedPath(), time.Time{}, now))
-	file, markErr := os.OpenFile(mark, os.O_WRONLY|os.O_CREATE, 0o600)
-	if markErr == nil {
-		markErr = errors.Join(file.Close(), os.Chtimes(mark, time.Time{}, until))
+	err = errors.Join(err, m.mark(unit, until), os.Truncate(m.owedPath(), 0), os.Chtimes(m.owedPath(), time.Time{}, now))
+	m.marked[unit] = timeOf(m.markPath(unit))
+	return err
+}
+
+func (m *modbus) mark(unit uint8, until time.Time) error {
+	file, err := os.OpenFile(m.markPath(unit), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
 	}
-	m.marked[unit] = timeOf(mark)
-	return errors.Join(err, markErr)
+	return errors.Join(file.Close(), os.Chtimes(file.Name(), time.Time{}, until))
 }
 
 // timeOf is zero if there is no such file.
@@ -104,7 +113,7 @@ func (m *modbus) inherit(unit uint8) error {
 	m.inherited, m.recordedAt = false, recordedAt
 	m.backlog.suspectAll()
 	var all []owed
-	if json.NewDecoder(bytes.NewReader(text)).Decode(&all) == nil {
+	if m.listed = json.NewDecoder(bytes.NewReader(text)).Decode(&all) == nil; m.listed {
 		m.takeOver(all)
 	}
 	return nil
