@@ -19,6 +19,9 @@ const (
 	leastAskGap, asksInFlight = 10 * time.Millisecond, 8
 	// A keeper that is giveUpAfter late is no longer waited for.
 	giveUpAfter = 400 * time.Millisecond
+	// A new keeper cannot show a loss from before it was first heard. So it is relied on only once an older one shows under usualJitter.
+	// If they show more for doubtFor, and in mostDoubts messages, all start afresh.
+	usualJitter, doubtFor, mostDoubts = 10 * time.Millisecond, time.Second, 3
 	// longestRun is longer than any clock has run, and keeps sums of readings from overflowing.
 	longestRun = clock.Never / 4
 )
@@ -34,6 +37,9 @@ type timekeepers struct {
 	// lostAt is when the last was.
 	covered, lostAt clock.Time
 	checked         evidence.Instant
+	// doubts counts the messages in a row that have kept a new keeper waiting. The first came at doubtedAt.
+	doubts    int
+	doubtedAt clock.Time
 	// askedAt is when the last request left, for asked keepers at once. That is zero if one has answered since.
 	askedAt clock.Time
 	asked   int
@@ -117,13 +123,32 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 	if k.since > t.covered {
 		return
 	}
-	if t.covered = max(t.covered, up.Echo); len(k.owed) == 0 || up.Echo < k.owed[0] {
+	if !t.cover(now, up.Echo, hidden) {
+		g.assumeTheWorst(now)
+		return
+	}
+	if len(k.owed) == 0 || up.Echo < k.owed[0] {
 		return
 	}
 	if t.asked = 0; up.Echo > t.checked.At {
 		t.checked = evidence.Instant{At: up.Echo, Hidden: max(0, hidden)}
 	}
 	k.owed = slices.DeleteFunc(k.owed, func(left clock.Time) bool { return left <= up.Echo })
+}
+
+// cover takes a keeper's word that no more than hidden was lost by a time. It reports false once a new keeper has waited too long.
+func (t *timekeepers) cover(now, through clock.Time, hidden time.Duration) bool {
+	if through <= t.covered {
+		return true
+	}
+	if hidden <= usualJitter || !slices.ContainsFunc(t.keepers, func(k *keeper) bool { return t.covered < k.since && k.since <= through }) {
+		t.covered, t.doubts = through, 0
+		return true
+	}
+	if t.doubts++; t.doubts == 1 {
+		t.doubtedAt = now
+	}
+	return t.doubts < mostDoubts || now.Sub(t.doubtedAt) < doubtFor
 }
 
 // CheckClock sees to it that ClockChecked will reach a time. If no process can tell, it assumes the worst.
@@ -145,7 +170,7 @@ func (g *Gateway) CheckClock(now, wanted clock.Time) {
 func (g *Gateway) assumeTheWorst(now clock.Time) {
 	t := &g.time
 	clear(t.byKey)
-	t.keepers, t.unrelated, t.lostAt, t.asked = nil, true, now, 0
+	t.keepers, t.unrelated, t.lostAt, t.asked, t.doubts = nil, true, now, 0, 0
 	g.out.LostTime(evidence.AnyLoss)
 }
 

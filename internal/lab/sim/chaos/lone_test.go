@@ -175,3 +175,30 @@ func TestLongQueryIsAnsweredOnceALoneServersLinkReturns(t *testing.T) {
 		}
 	}
 }
+
+// The stop is shorter than the far process's round trip, so it contradicts nothing. The checks at the end of the scene find an old sample.
+func TestProcessThatStartsAfterALoneServersClockStoodStillDoesNotHideThat(t *testing.T) {
+	s := loneScene(t, 2, meter{id: "a", station: "a", reads: counting}, meter{id: "b", station: "b", reads: steady(20)})
+	s.strike(0.1, workload.Fault{Kind: KillField, Server: 0})
+	s.strike(12, workload.Fault{Kind: KillField, Server: 1})
+	earlier := len(s.processes)
+	s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+		if len(s.processes) > earlier && up.Process == s.processes[earlier].key {
+			return 400 * time.Millisecond
+		}
+		return 0
+	}
+	request := api.Request{Query: `sum(load{station="a"})`, Accuracy: api.Within(0), DeadlineMs: 2000}
+	s.askThroughout(6, request)
+	s.wait(3)
+	s.strike(0.3, workload.Fault{Kind: Suspend, Server: 1})
+	s.wait(10)
+	for range 300 {
+		s.Send(1, request)
+		s.wait(0.03)
+	}
+	s.wait(2)
+	if reply := s.request(api.Request{Query: `sum(load{station="b"})`, Accuracy: api.Within(0), DeadlineMs: 200}); reply.Status != api.Answer {
+		t.Errorf("the near process never became the witness: %+v", reply)
+	}
+}
