@@ -31,6 +31,12 @@ The third check of the record found the first, and suspected the second.
   A meter that died during a hold of 9 s was missing from the count in 15 of the next 24 replies. They now count back from when the frame left.
   `TestNewsOfASilenceThatWasHeldUpDoesNotRestartIt`.
 
+## Meters behind a hung gateway
+
+A check of the core restarted the server while a gateway hung. Four of its five meters left the count for 5.5 s. Their requests wait behind the first, so they had never
+had a read with no reply, and the station read afresh from no silence. It now keeps the silence of any that has missed a period.
+`TestReadsThatAreHeldUpStaySilentWhenTheServersHaveForgottenAll` shows it. The first draft asked the driver for each device's last turn, which it may not have after a new list.
+
 ## What cannot be told
 
 When all servers restart and a station is not heard, nothing is left that knows for how long it has been away. It is overdue from their start.
@@ -41,3 +47,6 @@ A station that was cut 12 s ago and one that was cut 10 ms ago have sent the sam
 In replay at a twentieth of full size it raised the field cost by 4% on `lone`, 5% on `storm` and up to 7% on six sites. With no queries it costs a third for each station every second,
 where the manual and `TestPromisesLapseAtNoCostOnceDemandHasEnded` promise that only a process's ping is left. It would mend nothing on a real site, and was not kept. Dating the silence from its last frame would call a healthy, idle station
 unreachable whenever its first reply is late, which was bug 43.
+
+A later check of a record under faults had the count too low in 36 of 30,812 replies. The examples that were read fit two causes: such an idle station, and a killed process.
+That is overdue from the ping that it misses, up to 3 s after its end. Counting from its last message would call a process that has only just died unreachable 3 s early. Neither was changed.

@@ -47,10 +47,14 @@ func (h *Host) readAfresh(index int, sampling clock.Time) {
 	old := s.members
 	s.enrol(&wire.SensorList{Digest: s.digest, Roster: s.roster, Sensors: s.sensorList}, sampling, false)
 	h.Driver.Enrol(index, nil, nil)
-	s.idle = true
 	for i := range old {
 		s.members[i].unansweredSince = old[i].unansweredSince
+		// One that has missed a period behind a read that hangs has had no reply either.
+		if m := &old[i]; !s.idle && m.kind == wire.Periodic && !m.awaitsRead(sampling) && m.silentFor(sampling) > 0 {
+			s.members[i].unansweredSince = sampling.Add(-m.silentFor(sampling))
+		}
 	}
+	s.idle = true
 }
 
 func (s *station) readsDevices() bool {

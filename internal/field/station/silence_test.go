@@ -63,6 +63,24 @@ func TestSensorThatIsAboutToBeUnreachableIsToldOfUnasked(t *testing.T) {
 	}
 }
 
+// A gateway that hangs holds up the requests behind the first, so their reads never come to have no reply.
+func TestReadsThatAreHeldUpStaySilentWhenTheServersHaveForgottenAll(t *testing.T) {
+	for _, reading := range []bool{true, false} {
+		y := newYard()
+		y.stations[0].local, y.stations[0].idle = true, !reading
+		y.now, y.sent = y.now.Add(9*time.Second), nil
+		newer := status(0)
+		newer.Generation++
+		y.Receive(y.now, 0, newer)
+		y.pass(gatherFor + time.Millisecond)
+		frames := y.frames()
+		snapshot := frames[slices.IndexFunc(frames, func(f wire.Frame) bool { return f.Snapshot })]
+		if silent := snapshot.Health[1].SilentFor >= 8*time.Second; silent != reading {
+			t.Errorf("reading (%v), its snapshot has %+v", reading, snapshot.Health)
+		}
+	}
+}
+
 func TestReplyThatGoesInARowCountsAsASignOfItsSensor(t *testing.T) {
 	y := newYard()
 	y.Report(y.now, 0, &wire.Report{Seq: 2, Values: []float64{0}})
