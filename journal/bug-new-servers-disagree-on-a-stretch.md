@@ -21,3 +21,15 @@ Two other ways were thought through. Holding frames back until the inventory is 
 **Cause.** Only the founders of a generation told what they had stored. **Fix.** Every server does once it has caught up, unless its copy has shown the sensor to be back in range.
 
 **Test.** `TestServerThatJoinsTellsOfTheExcursionsThatOnlyItHasStored`.
+
+## The reading came after that exchange
+
+A check of the core cut a server off during an edit, and let it return while the station could send but not hear. The meter then read 150.
+That server answered `count(load > 120)` with [0, 0] after the others had given the reading, for as long as the station heard nothing.
+
+**Cause.** It had missed the snapshot, and dropped every later frame whole. **Fix.** It now takes the readings outside the limits from a frame that is for its own list of sensors.
+They only widen, so they need no order.
+
+**Test.** `TestServerThatIsOutOfStepWithAStationTakesItsReadingOutsideTheLimits`.
+
+**Cost.** That server keeps the stretch until it is in step and has had a value in range.

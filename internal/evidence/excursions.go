@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/wire"
 )
 
 // A reading outside a sensor's limits says that those are wrong, so it is kept when all other evidence is lost.
@@ -58,6 +59,27 @@ func (s *Store) Recall(excursions []inventory.Excursion) {
 		s.summarize(&s.SampleGroups[b])
 		s.changed(s.SampleGroups[b].Station)
 	}
+}
+
+// excursionsIn is for a frame that fits, of a station that is out of step here. Other servers may be in step, and tell of them.
+func (s *Store) excursionsIn(station int32, f *wire.Frame) (all []inventory.Excursion) {
+	rows := s.Inventory.Sensors[s.Inventory.Stations[station].First:]
+	add := func(row *inventory.Sensor, v float64) { all = append(all, row.Excursions(row.Limits.Stretch(v))...) }
+	for i := range f.Reports {
+		row := &rows[f.Reports[i].Sensor]
+		for _, v := range slices.Backward(f.Reports[i].Values) {
+			if isValue(row.Limits, v) {
+				add(row, v)
+				break
+			}
+		}
+	}
+	for _, health := range f.Health {
+		if health.OutOfRange != nil {
+			add(&rows[health.Sensor], *health.OutOfRange)
+		}
+	}
+	return all
 }
 
 // keepForAnInventory is for a cluster that has lost its logs, and will be restored.

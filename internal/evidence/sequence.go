@@ -192,9 +192,12 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 	if c.station < 0 {
 		return
 	}
-	if state := &s.Stations[c.station]; c.Digest != state.WantedDigest || !r.Snapshot && !c.Synced || !s.fits(c.station, r.Frame) {
+	switch {
+	case c.Digest != s.Stations[c.station].WantedDigest || !s.fits(c.station, r.Frame):
 		s.unsync(now, c)
-	} else {
+	case !r.Snapshot && !c.Synced:
+		s.Recall(s.excursionsIn(c.station, r.Frame))
+	default:
 		c.Synced = true
 		s.takeBack(c.station, r)
 		s.observe(now, c.station, r.left, r.Sampling)

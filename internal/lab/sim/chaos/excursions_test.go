@@ -141,3 +141,22 @@ func TestStationKeepsAnUnsentExcursionThroughBadReadings(t *testing.T) {
 	s.RunUntil(18 * time.Second)
 	s.expectHotOnEveryServer()
 }
+
+// Server 1 comes back after the station's snapshot, and the station cannot hear its request for another.
+func TestServerThatIsOutOfStepWithAStationTakesItsReadingOutsideTheLimits(t *testing.T) {
+	s := newScene(t, meter{id: "hot", station: "s", reads: turns(50, 7, 150)}, meter{id: "other", station: "s", reads: steady(30)})
+	s.RunUntil(3 * time.Second)
+	s.strike(2.5, workload.Fault{Kind: workload.Isolate, Server: 1})
+	s.wait(1)
+	s.editAt(s.servers[1:], func(row *inventory.Sensor) { row.Unit = "kW" })
+	s.RunUntil(5400 * time.Millisecond)
+	s.sever([]route{{1, -1}, {2, -1}, {3, -1}})
+	s.RunUntil(6 * time.Second)
+	s.servers[0].life.build(s.catalog, s.version)
+	s.RunUntil(8 * time.Second)
+	for _, server := range s.servers {
+		if known := server.life.node.Stretched().Excursions(); len(known) != 1 {
+			t.Errorf("server %d has %v", server.number, known)
+		}
+	}
+}
