@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -173,4 +174,42 @@ func TestRecordsThatWereDeletedByHandAreAGap(t *testing.T) {
 	if _, coverage := testtool.MustGet(Open(dir, 1<<20)).Since(t.Context(), 0); coverage.KeptFromMs <= records[0].AtMs+2 {
 		t.Errorf("it vouches from %d, and the record of %d is gone", coverage.KeptFromMs, records[0].AtMs)
 	}
+}
+
+func TestAStartThatLeftRepliesUnwrittenIsAGap(t *testing.T) {
+	stopped, killed, off := t.TempDir(), t.TempDir(), t.TempDir()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	idle, records := seeing(func([]Record) {}), night(1)
+	records[0].AtMs = time.Now().UnixMilli() - 60_000
+	for _, dir := range []string{stopped, off} {
+		testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<20)), records))
+	}
+	// A kill on a hung disk leaves the folder as it was when a write began.
+	kill := sync.OnceFunc(func() { testtool.Must(t, os.CopyFS(killed, os.DirFS(stopped))) })
+	testtool.MustGet(Open(stopped, 1<<20)).Run(ended, seeing(func([]Record) { kill() }))
+	for range 2 {
+		testtool.MustGet(Open(off, 0)).Run(ended, idle)
+	}
+	lastMs := time.Now().UnixMilli()
+	for dir, gap := range map[string]bool{stopped: false, killed: true, off: true} {
+		for range 2 {
+			l := testtool.MustGet(Open(dir, 1<<20))
+			_, then := l.Search(t.Context(), Filter{FromMs: lastMs - 1000, UntilMs: lastMs}, 1)
+			found, before := l.Search(t.Context(), Filter{UntilMs: records[0].AtMs}, 2)
+			_, after := l.Since(t.Context(), time.Now().UnixMilli()+1)
+			if then.Damaged != gap || before.Damaged || after.Damaged || len(found) != 1 {
+				t.Errorf("with a gap %v: %+v, then %+v, then %+v", gap, before, then, after)
+			}
+			l.Run(ended, idle)
+		}
+	}
+}
+
+func TestAFileThatIsDeletedUnderARunningServerIsAGap(t *testing.T) {
+	l := testtool.MustGet(Open(t.TempDir(), 1<<30))
+	testtool.Must(t, put(l, night(100)))
+	testtool.Must(t, l.closeSegment())
+	testtool.Must(t, l.last().remove())
+	wantSeen(t, l, 0, 0, true)
 }

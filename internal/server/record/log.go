@@ -63,10 +63,18 @@ func Open(dir string, maxBytes int64) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{
+	l := &Log{
 		dir: dir, maxBytes: maxBytes, segmentBytes: min(mostSegmentBytes, maxBytes/8), beganMs: noteBeginning(dir, maxBytes > 0, len(segments) == 0), segments: segments, next: next,
 		missed: noSpan, writing: make(chan struct{}, 1), searching: make(chan struct{}, 1), full: make(chan struct{}, 1),
-	}, nil
+	}
+	warnOf(l.admitUnfinished())
+	return l, nil
+}
+
+func warnOf(err error) {
+	if err != nil {
+		slog.Warn("cannot write the record of replies", "cause", err)
+	}
 }
 
 // Add never waits. If the disk has fallen too far behind, the record is lost and counted.
@@ -103,6 +111,7 @@ type Accountant interface {
 
 // Run writes the records now and then, and once more when ctx ends.
 func (l *Log) Run(ctx context.Context, accountant Accountant) {
+	warnOf(l.noteUnfinished())
 	for due, last := nextClose(), false; l.maxBytes > 0 && !last; {
 		count, complete := math.MaxInt, accountant.Early
 		select {
@@ -117,9 +126,11 @@ func (l *Log) Run(ctx context.Context, accountant Accountant) {
 			clock.Sleep(ctx, hearing)
 			due = nextClose()
 		}
-		if err := l.write(count, complete); err != nil {
-			slog.Warn("cannot write the record of replies", "cause", err)
+		err := l.write(count, complete)
+		if err == nil && last {
+			err = removeFile(l.unfinishedPath())
 		}
+		warnOf(err)
 	}
 }
 

@@ -129,14 +129,14 @@ func (s *segment) summarizeAgain(reachedMs, changedMs int64) error {
 	return s.writeSummary(&total)
 }
 
-// blocks reports false if some are lost. A segment that has just been deleted for its age has none.
+// blocks reports false if some are lost, or their file has been deleted.
 func (s *segment) blocks() (_ []block, whole bool, _ error) {
 	if s.bytes == 0 {
 		return nil, false, nil
 	}
 	data, err := os.ReadFile(s.path(blocksSuffix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, true, nil
+		return nil, false, nil
 	} else if err != nil {
 		return nil, false, err
 	}
