@@ -9,12 +9,15 @@ import (
 	"time"
 )
 
-var seeds = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
+var (
+	seeds     = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
+	firstSeed = flag.Uint64("seed", 0, "the first of them")
+)
 
 // TestChaos breaks a cluster at random, then heals it and demands one leader and one state.
-// Replay a seed N with: go test ./internal/cluster -seeds N+1 -run 'TestChaos/^N$'
+// Replay a seed N with: go test ./internal/cluster -run 'TestChaos$' -seed N -seeds 1
 func TestChaos(t *testing.T) {
-	for seed := range *seeds {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runChaos(t, seed)

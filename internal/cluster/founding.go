@@ -40,6 +40,9 @@ type founding struct {
 }
 
 func (m *Member) runFounding() {
+	if s := m.seat; s != nil && s.round == 1 && !m.flushed() {
+		s.promiseTook = m.now.Sub(s.invitedAt)
+	}
 	m.watchGathering()
 	if m.founding == nil {
 		m.considerFounding()
@@ -195,8 +198,9 @@ func (m *Member) onInvite(_ int, msg invite) {
 }
 
 func (m *Member) accept(msg invite) {
+	m.noteFounding()
 	m.takeSeat(msg.Group, msg.Generation)
-	m.seat.round = msg.Round
+	m.seat.round, m.seat.invitedAt = msg.Round, m.now
 	m.write(Write{promised: msg.Generation})
 }
 

@@ -398,6 +398,44 @@ func TestSlowDisksDoNotKeepAClusterDown(t *testing.T) {
 	}
 }
 
+func TestDisksSlowerThanAStallDoNotFoundForEver(t *testing.T) {
+	for _, c := range []struct {
+		seconds [3]int
+		groups  int // the most that may have a leader
+	}{{[3]int{11, 11, 11}, 1}, {[3]int{1, 11, 20}, 3}} {
+		w, led := quietWorld(t, 3), map[uint64]bool{}
+		forEach(w, (*host).kill)
+		forEach(w, func(h *host) { h.fsync = time.Duration(c.seconds[h.server-1]) * time.Second })
+		forEach(w, (*host).start)
+		w.expect(fmt.Sprint("one leader on disks of ", c.seconds), 5*time.Minute, func() bool {
+			for _, h := range w.hosts {
+				if h.member.lead != nil {
+					led[h.member.seat.group] = true
+				}
+			}
+			return w.settled()
+		})
+		if len(led) > c.groups {
+			t.Errorf("disks of %v took %d groups", c.seconds, len(led))
+		}
+	}
+}
+
+// Server 2 takes a promise at once, and is slow only with a log, as when that is large. Server 3 is late for each founding.
+func TestSlowSnapshotsDoNotFoundForEver(t *testing.T) {
+	w := quietWorld(t, 3)
+	forEach(w, (*host).kill)
+	slow, late := w.hosts[1], w.hosts[2]
+	late.fsync = 3 * time.Second
+	forEach(w, (*host).start)
+	w.expect("one leader", 10*time.Minute, func() bool {
+		if slow.fsync = 2 * ms; slow.member.hasLeader() {
+			slow.fsync = 12 * time.Second
+		}
+		return w.settled()
+	})
+}
+
 // TestChaosWithOldDisks grows and shrinks a cluster, and puts any of its disks back to any earlier time.
 // Whatever the parts do meanwhile, they must end as one cluster, and no server may erase a confirmed change that the cluster lacks.
 func TestChaosWithOldDisks(t *testing.T) {

@@ -38,7 +38,8 @@ type search struct {
 	// listenUntil is when a server that has just started may begin to found.
 	listenUntil clock.Time
 	// failures counts its foundings in a row that have run out of time.
-	failures int
+	failures    int
+	refoundings refoundings
 }
 
 type seeker struct {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"io"
 	"log"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,9 @@ import (
 type seat struct {
 	id, group, generation uint64
 	round                 int // the last round of the group's invitation that was heard
+	// invitedAt is when it accepted that, and promiseTook how long its disk then needed.
+	invitedAt   clock.Time
+	promiseTook time.Duration
 
 	node *raft.RawNode
 	log  *raftLog

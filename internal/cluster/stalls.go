@@ -15,7 +15,29 @@ const (
 	lagLimit = time.Second
 	// stallLimit leaves a slow disk time to store a snapshot.
 	stallLimit = 10 * time.Second
+	// refoundingMemory outlasts the longest wait that refoundings lead to.
+	refoundingMemory = 10 * time.Minute
 )
+
+// refoundings counts the groups in a row that this server has seen led and then replaced.
+// Disks that are only slow look stalled, and a founding gives them more to write. So each doubles the wait.
+type refoundings struct {
+	count  int
+	lastAt clock.Time
+}
+
+func (r refoundings) recent(now clock.Time) int {
+	if now.Sub(r.lastAt) > refoundingMemory {
+		return 0
+	}
+	return r.count
+}
+
+func (m *Member) noteFounding() {
+	if r := m.refoundings; m.leaderAt > r.lastAt {
+		m.refoundings = refoundings{min(r.recent(m.now)+1, maxDoublings), m.now}
+	}
+}
 
 // milestone is a commit index, and when it was reached or heard of.
 type milestone struct {
@@ -35,6 +57,12 @@ func (m *Member) lagging() bool {
 	return s != nil && s.applied < s.owed.index && m.now.Sub(s.owed.at) > lagLimit
 }
 
+// stallPatience allows for a disk that showed at the founding how slow it is. A snapshot and a commit take several times the syncs of a promise.
+func (m *Member) stallPatience() time.Duration {
+	const promises = 8
+	return min((stallLimit+promises*m.seat.promiseTook)<<m.refoundings.recent(m.now), stallLimit<<maxDoublings)
+}
+
 // leaveIfStalled makes way for a founding. A server that has restarted gets its vote back only by a commit, so a majority
 // of disks can work while no majority of seats does.
 func (m *Member) leaveIfStalled() {
@@ -46,7 +74,7 @@ func (m *Member) leaveIfStalled() {
 	if s.applied == last || s.applied != l.moved.index || m.sendingSnapshot() {
 		l.moved = milestone{s.applied, m.now}
 	}
-	if m.now.Sub(l.moved.at) < stallLimit {
+	if m.now.Sub(l.moved.at) < m.stallPatience() {
 		return
 	}
 	stored, voters := m.storedByServer(), s.memberList.voters()
