@@ -77,7 +77,12 @@ has been related anew since the check, and only then is there a second one. 6,00
 
 **A link that has slowed looks like a loss of time at each check, for minutes.** A round allowed for 25 ms at most, and learned of the rest when it was too late to probe. It now starts
 with what the last two checks both found. Adding 25 ms to that was worse than doing nothing, since it asked for a sample later than the one that a probe finds.
-Several equally slow links, of which only some have slowed, still give up to 9% near boundaries, as the checks go to each in turn.
+
+**Where only some links had slowed, that was far worse than the 9% first measured.** The witness's seeming loss was added to the doubt about a station whose link had always been slow.
+On real processes at 740 of 1,000 ms, 300 of 300 exact queries about it were refused. Once a witness has shown over 100 ms for 5 s, beside a process that has not, all relations are now dropped and made anew.
+None was then refused, in three runs. `TestLoneServerAnswersOverASlowLinkBesideOneThatHasSlowed` shows it. In it, the new start costs 10 more refusals about the slowed link, or 1.3 s of queries, once.
+The refusals of those 5 s are left, and so are those near boundaries beside a link that has slowed by less. Taking another process's word that the loss is only slowness would cost no refusals,
+but would make a wrong word last.
 
 `TestLoneServerAnswersNearASampleBoundaryOverASlowLink` shows both. The refusal that is left for the server's timer before a check had no `explain` and no lists:
 `TestFallbackBeforeALoneServersCheckHasAnExplanationAndLists`.

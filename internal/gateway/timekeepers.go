@@ -22,6 +22,9 @@ const (
 	// A new keeper cannot show a loss from before it was first heard. So it is relied on only once an older one shows under usualJitter.
 	// If they show more for doubtFor, and in mostDoubts messages, all start afresh.
 	usualJitter, doubtFor, mostDoubts = 10 * time.Millisecond, time.Second, 3
+	// A link that has slowed seems to show a loss for minutes, which adds to the doubt about links that have not.
+	// So all start afresh once a witness has shown over muchHidden for slowedFor, beside one of those.
+	muchHidden, slowedFor = 100 * time.Millisecond, 5 * time.Second
 	// longestRun is longer than any clock has run, and keeps sums of readings from overflowing.
 	longestRun = clock.Never / 4
 )
@@ -51,6 +54,8 @@ type keeper struct {
 	clock          clock.Relation
 	since, heardAt clock.Time
 	trip           time.Duration
+	// slowedAt is since when all its messages have shown over muchHidden, or Never.
+	slowedAt clock.Time
 	// owed is when each request left that it has yet to answer, oldest first.
 	owed []clock.Time
 }
@@ -97,7 +102,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 		g.assumeTheWorst(now) // That costs nothing before the newcomer's snapshots, and a round trip at the next query.
 		return
 	} else if k == nil {
-		k = &keeper{process: up.Process, since: arrived, heardAt: arrived, trip: trip}
+		k = &keeper{process: up.Process, since: arrived, heardAt: arrived, trip: trip, slowedAt: clock.Never}
 		t.byKey[up.Process], t.keepers = k, append(t.keepers, k)
 	}
 	if t.unrelated {
@@ -120,6 +125,9 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 		g.out.LostTime(most)
 	}
 	k.heardAt, k.trip = arrived, evidence.UsualTrip(k.trip, trip)
+	if k.slowedAt = min(k.slowedAt, now); hidden <= muchHidden {
+		k.slowedAt = clock.Never
+	}
 	if k.since > t.covered {
 		return
 	}
@@ -128,6 +136,10 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, up *wire.Up) {
 		return
 	}
 	if len(k.owed) == 0 || up.Echo < k.owed[0] {
+		return
+	}
+	if k.slowedAt < now.Add(-slowedFor) && slices.ContainsFunc(t.keepers, func(other *keeper) bool { return other.slowedAt == clock.Never && other.heardAt > k.slowedAt }) {
+		g.assumeTheWorst(now)
 		return
 	}
 	if t.asked = 0; up.Echo > t.checked.At {

@@ -202,3 +202,28 @@ func TestProcessThatStartsAfterALoneServersClockStoodStillDoesNotHideThat(t *tes
 		t.Errorf("the near process never became the witness: %+v", reply)
 	}
 }
+
+// The witness's link was quick at first. The other's has always been a little slower, which an older echo stands in for until both are.
+func TestLoneServerAnswersOverASlowLinkBesideOneThatHasSlowed(t *testing.T) {
+	for trip, deadlineMs := range map[time.Duration]int{340 * time.Millisecond: 500, 720 * time.Millisecond: 1000} {
+		for _, about := range []string{"slow", "slowed"} {
+			s := loneScene(t, 2, meter{id: "a", station: "slow", reads: counting}, meter{id: "b", station: "slowed", reads: counting})
+			s.strike(0.1, workload.Fault{Kind: KillField})
+			s.Seams.Up = func(up *wire.Up, _ func(*wire.Down)) time.Duration {
+				if up.Process != s.processes[len(s.processes)-1].key || len(s.processes) == 2 {
+					return 0
+				} else if s.Now() < 9*time.Second && up.Echo != 0 {
+					up.Echo = up.Echo.Add(-trip / 2)
+				}
+				return trip/2 - s.Weather.Reach + 20*time.Millisecond
+			}
+			s.RunUntil(8 * time.Second)
+			s.Weather.Reach = trip / 2
+			request := api.Request{Query: `sum(load{station="` + about + `"})`, Accuracy: api.Within(0), DeadlineMs: deadlineMs}
+			s.askThroughout(15, request)
+			if refused := s.askThroughout(26, request); refused > 2 {
+				t.Errorf("%d were refused about the %s link, at a round trip of %v", refused, about, trip)
+			}
+		}
+	}
+}
