@@ -32,6 +32,14 @@ link was never told. It too now keeps it until a value, which `TestStationKeepsA
 **Cost.** Batches and copies between servers have one more field. A server that was away may bring back an excursion that has ended,
 which only widens, until the sensor is next heard.
 
+**An ended one that comes back.** `known/ended-stretch-comes-back.case` shows that cost on real processes. A server is away while the meter returns into range and then fails.
+It then tells the others of its old reading, and all stand at [0, 150] and name the meter until it gives a value. That is true, but not the tightest.
+Dropping a told reading on the word of a server that has none was the first fix's mistake, above, and lost real ones. It would be safe only if that server has seen a value since,
+and has missed no frame after it. Copies would have to say so, which changes the peers' format, and a slip there gives wrong answers. It was not built.
+
+**One batch holds them all.** That cannot pass a message's limit of 1,800 MiB. A sensor has at most two, each its id, its source and under 20 bytes more. With 200 MiB of inventory and a million sensors
+that is under 450 MiB, and a beat takes no further entry after a large one.
+
 **What is left, and why.** A reading is lost if no server has stored it when the last one dies, and its station then stays away or restarts.
 Storing takes 20 ms, or up to a second just after a slow write, and never happens on a full disk. The restarted servers are then in exactly the state of servers
 that never heard the meter, whose limits an answer may rest on. So only what happens before the crash could help:

@@ -9,3 +9,7 @@
 **Fix.** Only a vouch that is on its way can be late, and that doubt never counts towards being unreachable.
 
 **Test.** `TestSensorThatNobodyHasAskedAboutIsNotSilentHoweverOldItsSample`.
+
+**On real processes.** Ten simulated sensors with a period of 10 s were asked about loosely, 7 s into a sample, after four kinds of earlier demand. None was called silent or unreachable,
+nor was any in a check of 6,000 requests with mixed periods and no fault. That holds for 551d680, which has the fix, and for later builds. But it also holds for the commit before the fix,
+so these runs do not reach the bug, and only the test shows it.

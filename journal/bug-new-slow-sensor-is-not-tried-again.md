@@ -6,7 +6,10 @@
 
 **Cause.** Only a read shows that such a sensor is quick again. The next one waited for 2 s and 1.8 times the last round trip, even after the reply had come.
 
-**Fix.** The round trip counts only while a probe is out. `TestOnDemandSensorIsTriedAgainSoonAfterItsSlowReply` shows it. It was not run on real processes.
+**Fix.** The round trip counts only while a probe is out. `TestOnDemandSensorIsTriedAgainSoonAfterItsSlowReply` shows it.
+
+**On real processes.** Three simulated sensors took 4 or 6 s for one read. Asked again 0.5 to 2 s after that reply, each was answered at once with the fix.
+551d680 refused ten of twelve such first queries, and answered 0.5 s later. So the runs agree with the fix, but did not show a wait of 10 s.
 
 **Cost.** A blocker that stays slow is probed up to about twice as often, and never more than once in 2 s.
 
