@@ -359,6 +359,30 @@ func TestInterimRefusalStandsInOnlyForAReplyThatDoesNotCome(t *testing.T) {
 	}
 }
 
+// interimCarrier sends its reply as an interim refusal. Then it fails, or else says nothing more.
+type interimCarrier struct {
+	cannedCarrier
+	failure error
+}
+
+func (c interimCarrier) ask(_ []byte, _ time.Time, done func([]byte, error)) {
+	if done([]byte(c.cannedCarrier), errInterim); c.failure != nil {
+		done(nil, c.failure)
+	}
+}
+
+func TestInterimRefusalIsNotReplacedByAnotherServersLooserOne(t *testing.T) {
+	p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
+	home := p.homeOf(aQuestion.Query)
+	p.servers[home].carrier = interimCarrier{`{"status":"refusal","reason":"overloaded","low":0,"high":9}`, errors.New("lost")}
+	p.servers[1-home].carrier = interimCarrier{`{"status":"refusal","reason":"overloaded","low":0,"high":100}`, nil}
+	synctest.Test(t, func(t *testing.T) {
+		if reply, err := newRace(p, aQuestion, time.Now().Add(time.Second)).run(t.Context()); err != nil || reply.High != 9 {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	})
+}
+
 func TestRefusalInHandDoesNotCutAReadyServerShort(t *testing.T) {
 	p := newPool([]string{"a", "b"}, func(*server) carrier { return nil })
 	home := p.homeOf(aQuestion.Query)

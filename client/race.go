@@ -183,7 +183,7 @@ func (r *race) send(server int) bool {
 	s, inTime := r.pool.servers[server], !r.askedAnother
 	s.ask(&request, r.deadline, func(reply *api.Reply, err error) {
 		if errors.Is(err, errInterim) {
-			r.interim.Store(reply)
+			r.keepInterim(reply)
 			return
 		}
 		// Even an idle server refuses as overloaded at the last moment.
@@ -215,7 +215,18 @@ func (r *race) settles(o outcome) bool {
 }
 
 func (r *race) keep(refusal *api.Reply) {
-	if r.best == nil || refusal.High-refusal.Low <= r.best.High-r.best.Low {
+	if replaces(refusal, r.best) {
 		r.best = refusal
 	}
+}
+
+// keepInterim may run on any goroutine. A server that is asked at the last moment sends only the limits, which must not replace better.
+func (r *race) keepInterim(refusal *api.Reply) {
+	for held := r.interim.Load(); replaces(refusal, held) && !r.interim.CompareAndSwap(held, refusal); {
+		held = r.interim.Load()
+	}
+}
+
+func replaces(refusal, held *api.Reply) bool {
+	return held == nil || refusal.High-refusal.Low <= held.High-held.Low
 }
