@@ -124,10 +124,7 @@ func (q *activeQuery) engineTime(now clock.Time, sooner time.Duration) (left, ov
 	if left = q.sent.Add(q.times.Engine - sooner).Sub(now); q.interim != nil {
 		overtime = q.times.Overtime()
 	}
-	if left < overtime {
-		return left + overtime, 0 // A second try may come this late, and still find its evidence there.
-	}
-	return left, overtime
+	return timetable.BeginInOvertime(left, overtime)
 }
 
 // nextLook is when to give up, or before then if the lag could grow enough to bring that forward.

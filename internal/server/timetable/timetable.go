@@ -51,6 +51,15 @@ func ToResolve(request *api.Request) time.Duration {
 // Overtime is how long after Engine an answer can still replace the refusal that the engine has left.
 func (t Timetable) Overtime() time.Duration { return (t.GiveUp - t.Engine) * 5 / 6 }
 
+// BeginInOvertime gives the engine a query's overtime at once if little else is left.
+// A second try may come this late, and still find its evidence there.
+func BeginInOvertime(left, overtime time.Duration) (newLeft, newOvertime time.Duration) {
+	if left < overtime {
+		return left + overtime, 0
+	}
+	return left, overtime
+}
+
 // Sooner is how much earlier to reply on a machine where a goroutine waits this long for a core. A reply waits about four times:
 // for its timer, to be written, to be read, and for its caller. The way back already has room for a little of that.
 func (t Timetable) Sooner(lag time.Duration) time.Duration {

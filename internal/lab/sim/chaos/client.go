@@ -106,10 +106,13 @@ func (l *life) ask(c *call, interim, replied func(*api.Reply)) {
 	}
 	l.asked[ticket] = func(reply *api.Reply) { replied(sendable(reply)) }
 	ask := node.Ask{Request: c.request, Left: times.Engine - (w.Now() - c.sent), Overtime: times.Overtime(), Client: c.client.Name, Budget: c.client.Budget}
+	if interim != nil {
+		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, ask.Overtime)
+	}
 	ask.Request.AgeMs = int((w.Now() - c.sent).Milliseconds())
 	l.take(func(now clock.Time) { l.node.Ask(now, ticket, ask) })
 	waiting := func() bool { return l.asked[ticket] != nil && l.life == l && l.running() }
-	if interim != nil && times.Work <= timetable.LongestBriefReply {
+	if interim != nil && ask.Left > 0 && times.Work <= timetable.LongestBriefReply {
 		w.at(c.sent+times.GiveUpStarved, func() {
 			if waiting() {
 				interim(sendable(new(*l.refusalSoFar(c, ticket))))
