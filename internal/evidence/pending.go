@@ -167,7 +167,7 @@ func (s *Store) answered(now clock.Time, station int32, f *wire.Frame) {
 		s.reviseOne(station, sensor)
 		if p := &s.Probes[sensor]; s.Layout.RequestOf(sensor) != nil {
 			p.readAnswered(now, f.Sampling)
-		} else if p.InFlight && r.Sample >= p.Through-s.unreadSamples(sensor, p.Through) && r.Sample-int64(len(r.Values)) < p.From {
+		} else if p.InFlight && r.Sample >= p.Through-s.samplesShort(sensor, r, p.Through) && r.Sample-int64(len(r.Values)) < p.From {
 			// A push, or the reply to another probe, may begin too late to stand in for this one's.
 			p.InFlight, p.Through, p.SentAt = false, r.Sample, min(p.SentAt, now)
 			s.SampleGroups[s.Sensors[sensor].SampleGroup].LastProbe.join(p)

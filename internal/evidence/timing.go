@@ -96,5 +96,14 @@ func (s *Store) unreadSamples(sensor int32, k int64) int64 {
 	return int64(bit(until != 0 && until.Sample(s.SampleGroups[state.SampleGroup].SampleLength) == k))
 }
 
+// samplesShort is 1 if a report of the sample before k may be all that a probe for k gets. A device that is waiting for its turn
+// replies with that one, and its frame cannot say so if the device has been read by the time that it leaves.
+func (s *Store) samplesShort(sensor int32, r *wire.Report, k int64) int64 {
+	if !r.Pushed && s.SampleGroups[s.Sensors[sensor].SampleGroup].Timed() {
+		return 1
+	}
+	return s.unreadSamples(sensor, k)
+}
+
 // Begun is the newest sample whose period had surely begun.
 func (v *View) Begun() int64 { return v.earliest.Sample(v.sampleGroup.SampleLength) }

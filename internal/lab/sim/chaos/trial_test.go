@@ -127,3 +127,12 @@ func TestLateReadSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 }
+
+// In these seeds a probe comes while its device waits for its turn, and the device has been read by the time that the reply leaves.
+func TestProbeThatGotTheSampleBeforeIsSentAgain(t *testing.T) {
+	for _, seed := range []uint64{StandstillSeeds + 4014862, LoneSeeds + 10330} {
+		if _, err := survive(seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+}
