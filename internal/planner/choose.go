@@ -68,7 +68,7 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 	p.candidates = appendBest(p.candidates, p.reads.usable(p.store, now, r, g, need-gain), left, need)
 	if chosen.probes = p.candidates; target > 0 && !chosen.partial {
 		chosen.probes, _ = cover.Cheapest(p.candidates, need)
-		if spare := p.mayBeLate(chosen.probes, left); spare > 0 {
+		if spare := p.mayBeLate(r, g, chosen.probes, left); spare > 0 {
 			chosen.probes, _ = cover.Cheapest(p.candidates, need+min(target, spare))
 		}
 	}
@@ -76,10 +76,13 @@ func (p *Planner) chooseCover(now clock.Time, r *round, g *group, target float64
 }
 
 // mayBeLate is the gain that a plan should be able to do without: that of its largest risky probe, or a share of them all.
-func (p *Planner) mayBeLate(probes []cover.Candidate, left time.Duration) float64 {
+// Beside blockers any sensor may have failed since its last sample, so a probe is also risky if no other could follow it.
+func (p *Planner) mayBeLate(r *round, g *group, probes []cover.Candidate, left time.Duration) float64 {
 	largest, total := 0.0, 0.0
 	for _, c := range probes {
-		if trip := p.roundTrip(c.Sensor); trip <= left && scaled(trip, riskyTrip) > left && p.store.Layout.RequestOf(c.Sensor) == nil {
+		trip := p.roundTrip(c.Sensor)
+		risky := scaled(trip, riskyTrip) > left || g.total.blockers > g.total.spent && probePatience(trip, r.lane.deadline)+batchTimeOf(trip) > left
+		if trip <= left && risky && p.store.Layout.RequestOf(c.Sensor) == nil {
 			largest, total = max(largest, c.Gain), total+c.Gain
 		}
 	}
@@ -103,6 +106,8 @@ func (p *Planner) chooseLowest(now clock.Time, r *round, g *group, target float6
 	}
 	if r.instant.At > now || r.hurried() {
 		scouting = 0 // Reading ahead has only one batch, and so has a query that will not wait.
+	} else if g.plans >= maxBatches && left < r.lane.deadline/2 {
+		scouting = 0 // Among equals some scout always looks worth sending, until no time is left for a late reply.
 	}
 	offer := func(sensor int32, term interval.Interval, cost float64, trip time.Duration) {
 		c := cover.Contender{

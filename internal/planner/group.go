@@ -31,6 +31,8 @@ type group struct {
 	holdUntil clock.Time
 	// scouts end that wait, once they have all replied.
 	scouts []int32
+	// blockage is what probeSlowBlockers last acted on.
+	blockage blockage
 }
 
 // readAll tallies the group afresh.

@@ -132,3 +132,24 @@ func TestRoundMovesPastTheLateFirstFrameOfAnIdleStationWhileAProbeFits(t *testin
 		t.Errorf("got %+v", reply)
 	}
 }
+
+func TestPlanBesideABlockerCanDoWithoutAProbeThatNoneCouldFollow(t *testing.T) {
+	b := newBench(t, append(slices.Repeat([]meter{within(5).away(70 * ms)}, 4), within(1).cut(2))...)
+	b.runUntil(3600 * ms)
+	b.meters[3].cutAt = 3 // It has failed since its last signal.
+	b.send(3600*ms, request("sum(load)", 131, 200))
+	if reply := b.await(); reply.Status != api.Answer || len(b.probed) != 2 || !slices.Contains(b.probed, 3) {
+		t.Errorf("got %+v after probes of %v", reply, b.probed)
+	}
+}
+
+func TestMinAmongEqualsStopsScoutingWhileALateReplyStillFits(t *testing.T) {
+	b := newBench(t, slices.Repeat([]meter{{value: 5, hi: 5}}, 200)...)
+	for i := range b.meters {
+		b.meters[i].actual = 30 * ms
+		b.store.Sensors[i].Reading = 1 // Each is hoped to lower the ceiling, and none does.
+	}
+	if b.send(1600*ms, request("min(load)", 4, 400)); b.await().Status != api.Answer || b.now > clock.Time(1870*ms) {
+		t.Errorf("at %v got %+v", time.Duration(b.now), b.replies[0])
+	}
+}

@@ -20,6 +20,9 @@ const (
 	// idleLife is how long a lane or a layout is kept without use. It bounds memory by the rate of queries.
 	idleLife     = 3 * time.Second
 	cleanupEvery = 100 * time.Millisecond
+	// A server that has been out of touch for cutOffAfter has had no evidence since, so its refusals must not blame the field.
+	// Their callers would take them as final, while another server is about to answer.
+	cutOffAfter = 60 * time.Millisecond
 )
 
 // Outputs is where a planner's work goes.
@@ -67,8 +70,8 @@ type Planner struct {
 	wantedCheck clock.Time
 	// steadyHidden is what both of the last two checks found. A link that has slowed looks like a loss each time.
 	steadyHidden time.Duration
-	// inTouch says that a majority of the servers has answered lately.
-	inTouch bool
+	// inTouch says that a majority of the servers has answered lately. cutOff is set sooner, while it may yet be a brief stall.
+	inTouch, cutOff bool
 	// Since steadySince there has been a store to read, and the clock has not stood still. clockLosses is that store's.
 	steadySince clock.Time
 	clockLosses int
@@ -95,9 +98,10 @@ type Planner struct {
 	shares                           shares
 	cleanups                         clock.Time
 
-	candidates []cover.Candidate
-	contenders []cover.Contender
-	reads      reads
+	candidates   []cover.Candidate
+	contenders   []cover.Contender
+	slowBlockers []slowBlocker
+	reads        reads
 
 	// recurring is in order of width.
 	recurring   []*recurring
@@ -179,6 +183,7 @@ func (p *Planner) Pending() int { return p.pending }
 // Rounds may speak of the confirmed instant. A majority last answered at touchedAt, which is -Never if none is expected to soon.
 func (p *Planner) Tick(now clock.Time, confirmed evidence.Instant, touchedAt clock.Time) (behind bool) {
 	p.confirmed, p.inTouch = confirmed, touchedAt != -clock.Never
+	p.cutOff = !p.inTouch || now.Sub(touchedAt) > cutOffAfter
 	p.shares.begin(p.Stopwatch())
 	if p.store != nil && (p.store.ClockLosses != p.clockLosses || confirmed.At == -clock.Never) {
 		p.steadySince, p.clockLosses = now, p.store.ClockLosses

@@ -36,7 +36,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case reply.Status == api.Answer:
 	case !over:
 		return nil
-	case !p.inTouch:
+	case p.cutOff:
 		reply.Reason = api.NoQuorum
 	case w.overdrawn:
 		reply.Reason = api.Overloaded

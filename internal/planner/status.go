@@ -32,7 +32,7 @@ const (
 const (
 	// A round trip is taken to fall between these multiples of its typical time.
 	luckyTrip, tailTrip, overdueTrip = 0.8, 1.4, 1.8
-	// Among manyParts some slow sensor is always missing, so none is waited for.
+	// Among manyParts some slow sensor is always missing, so few are waited for.
 	manyParts = 256
 )
 
@@ -161,7 +161,9 @@ func (s *setting) judge(sensor int32, have interval.Interval, basis evidence.Bas
 		sentAt := last.LeftAt(&s.view, s.instant)
 		if retry := s.probeDue(state, sentAt).Add(probeBackoff); last.InFlight && s.now < retry {
 			// A probe that left too late for this round does not stop its vouch.
-			if o := s.awaitingProbe(state, sentAt, retry); !promised || !o.blocks() || o.why != api.WhyTooSlow {
+			if o := s.awaitingProbe(state, sentAt, retry); promised && o.prospect == probing {
+				return s.unlessSignalIsOverdue(state, o)
+			} else if !promised || o.why != api.WhyTooSlow {
 				return o
 			}
 		}
@@ -193,9 +195,13 @@ func (s *setting) overtakes(state *evidence.Sensor, last *evidence.Probe) bool {
 	return leftAt > s.now.Add(evidence.Slack) && leftAt.Add(batchTimeOf(s.roundTrip(state))) > s.replyBy
 }
 
-// probeDue leaves a third of a long deadline before planning around a reply, since that costs more probes.
 func (s *setting) probeDue(state *evidence.Sensor, sentAt clock.Time) clock.Time {
-	return max(sentAt, s.resumed).Add(max(scaled(s.roundTrip(state), overdueTrip)+evidence.Slack, s.deadline/3))
+	return max(sentAt, s.resumed).Add(probePatience(s.roundTrip(state), s.deadline))
+}
+
+// probePatience leaves a third of a long deadline before planning around a reply, since that costs more probes.
+func probePatience(trip, deadline time.Duration) time.Duration {
+	return max(scaled(trip, overdueTrip)+evidence.Slack, deadline/3)
 }
 
 func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time) status {
@@ -206,17 +212,26 @@ func (s *setting) awaitingProbe(state *evidence.Sensor, sentAt, retry clock.Time
 		o.changes = min(o.changes, retry)
 		return o
 	case sentAt.Add(trip) > s.replyBy:
-		return s.slow(sentAt.Add(trip/2), due)
+		return s.slow(state, sentAt.Add(trip/2), due)
 	default:
 		return status{prospect: probing, changes: min(due, s.silentAt)}
 	}
 }
 
+// unlessSignalIsOverdue keeps a plan from counting on the probe of a sensor that it would otherwise be planning around,
+// if others could not be probed once that is overdue too.
+func (s *setting) unlessSignalIsOverdue(state *evidence.Sensor, probed status) status {
+	if probed.changes.Add(batchTimeOf(s.round.lane.slowest)) > s.replyBy && s.vouchProspect(state).why == api.WhySilent {
+		probed.prospect, probed.why, probed.silentSince = delayed, api.WhySilent, clock.Never
+	}
+	return probed
+}
+
 // slow is for evidence that is on its way, but on a link too slow to count on. A delay that has just changed is known from
-// one signal, and may be half of what it seems.
-func (s *setting) slow(soonest, changes clock.Time) status {
+// one signal, and may be half of what it seems. A large round waits only for a sensor that may be prompt, and not behind its own long plan.
+func (s *setting) slow(state *evidence.Sensor, soonest, changes clock.Time) status {
 	o := status{prospect: delayed, why: api.WhyTooSlow, silentSince: clock.Never, changes: changes}
-	if s.large || soonest > s.replyBy {
+	if soonest > s.replyBy || s.large && (s.round.paced || !s.mayReplyInTime(state, s.instant)) {
 		o.prospect = hopeless
 	}
 	return o

@@ -246,6 +246,18 @@ func TestServerThatIsCutOffLetsGoOfItsRounds(t *testing.T) {
 	}
 }
 
+func TestServerThatIsLosingTouchDoesNotBlameTheField(t *testing.T) {
+	for silence, reason := range map[time.Duration]api.Reason{cutOffAfter / 2: api.TooSlow, 2 * cutOffAfter: api.NoQuorum} {
+		b := newBench(t, within(5).away(700*ms))
+		b.send(1600*ms, request("sum(load)", 0, 600))
+		b.runUntil(2100 * ms)
+		b.now = clock.Time(2165 * ms)
+		if b.Tick(b.now, evidence.Instant{At: b.now.Add(-silence)}, b.now.Add(-silence)); b.replies[0].Reason != reason || b.replies[0].Low != 45 {
+			t.Errorf("after %v got %+v", silence, b.replies[0])
+		}
+	}
+}
+
 func TestPlanTooLongForTheDeadlineIsNotSentOverAndOver(t *testing.T) {
 	const meters = 50_000 // Their probes take longer to leave than a probe counts as a duplicate.
 	b := newBench(t, slices.Repeat([]meter{within(5).away(60 * ms)}, meters)...)

@@ -22,6 +22,9 @@ func (p *Planner) tighten(now clock.Time, r *round, g *group) {
 		g.holdUntil, g.scouts = r.instant.At, nil
 		sent = p.planProbes(now, r, g)
 	}
+	if !r.moving() {
+		p.probeSlowBlockers(now, r, g)
+	}
 	for i := 0; i < len(g.open) && g.total.unsolicited > 0; i++ {
 		if g.open[i].unsolicited > 0 {
 			p.askVouch(now, r, &g.parts[g.open[i].part])

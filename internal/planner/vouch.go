@@ -17,13 +17,19 @@ const leastVouchDeadline = 200 * time.Millisecond
 func (s *setting) awaitingVouch(state *evidence.Sensor, have interval.Interval) status {
 	o := s.vouchProspect(state)
 	o.expect = have
-	if promise, until := state.Expected(), s.countedOnUntil(state); s.now < until {
-		if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); expect.Lo <= expect.Hi {
-			o.expect = expect
-		}
-		o.changes = min(o.changes, until)
+	if until := s.countedOnUntil(state); s.now < until {
+		o.expect, o.changes = s.withinPromise(state, have), min(o.changes, until)
 	}
 	return o
+}
+
+// withinPromise is what will be known of a sensor if its promise is vouched for.
+func (s *setting) withinPromise(state *evidence.Sensor, have interval.Interval) interval.Interval {
+	promise := state.Expected()
+	if expect := promise.At(s.view.Last).Hull(promise.At(max(s.view.First, promise.Start))).Meet(have); state.Promise.Live() && expect.Lo <= expect.Hi {
+		return expect
+	}
+	return have
 }
 
 // vouchProspect is whether the vouch for a sensor can be expected in time.
@@ -64,7 +70,7 @@ func (s *setting) vouchProspect(state *evidence.Sensor) status {
 	}
 	if 2*state.Lag > s.deadline {
 		askVouch := o.askVouch
-		o = s.slow(s.view.Began.Add(state.Lag/2), o.changes)
+		o = s.slow(state, s.view.Began.Add(state.Lag/2), o.changes)
 		o.askVouch = askVouch
 	}
 	return o

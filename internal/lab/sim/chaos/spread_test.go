@@ -8,6 +8,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -46,8 +47,8 @@ func TestOthersMakeUpAsSoonAsEnoughSensorsHaveReturned(t *testing.T) {
 	cutMeters(t, 20, 30500*time.Millisecond, 33*time.Second)
 }
 
-// cutOneInFive cuts 80 of the 400 meters from 20 s to 30 s. A quarter of those would fit the accuracy. It returns the replies between two times.
-func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (replies []*api.Reply) {
+// cutOneInFive cuts 80 of the 400 meters from 20 s to 30 s. A quarter of those would fit the accuracy. It returns the queries between two times.
+func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (records []check.Record) {
 	s := seededScene(t, seed, 4, loneMeters(400, time.Second, func(i, second int) float64 { return 50 + 5*math.Sin(float64(i+second)/9) })...)
 	cut := workload.Fault{Kind: workload.Cut, At: 20 * time.Second, For: 10 * time.Second}
 	for i := 0; i < 400; i += 5 {
@@ -63,9 +64,9 @@ func cutOneInFive(t *testing.T, seed uint64, from, until time.Duration) (replies
 	}
 	s.wait(1)
 	for _, number := range asked {
-		replies = append(replies, s.Record(number).Reply)
+		records = append(records, s.Record(number))
 	}
-	return replies
+	return records
 }
 
 // One run says little: its dearest query takes from 84 to 157 probes. On average that is 110, all its queries take 505, and 23 are answered.
@@ -75,7 +76,7 @@ func TestOthersMakeUpForASpreadingFaultOnlyWhileThatMayGiveAnAnswer(t *testing.T
 	for run := range uint64(runs) {
 		most := 0
 		for _, r := range cutOneInFive(t, *firstSeed+run, 19*time.Second, 22*time.Second) {
-			if most, probed = max(most, r.Probed), probed+r.Probed; r.Status == api.Answer {
+			if most, probed = max(most, r.Reply.Probed), probed+r.Reply.Probed; r.Reply.Status == api.Answer {
 				answers++
 			}
 		}
@@ -86,15 +87,23 @@ func TestOthersMakeUpForASpreadingFaultOnlyWhileThatMayGiveAnAnswer(t *testing.T
 	}
 }
 
+// Queries overlap, so the first to be answered need not be the first that was sent, nor the one that paid for the probes.
 func TestOnlyTheFirstAnswerMakesUpForTheLastSensorsToReturn(t *testing.T) {
-	answered := false
-	for i, r := range cutOneInFive(t, *firstSeed, 29*time.Second, 32*time.Second) {
-		isFirst := r.Status == api.Answer && !answered
-		if answered = answered || isFirst; r.Probed > 40 && !isFirst || r.Probed > 400 || answered && r.Status != api.Answer {
-			t.Errorf("query %d: %s after %d probes", i, r.Status, r.Probed)
+	records, firstAnswer := cutOneInFive(t, *firstSeed, 29*time.Second, 32*time.Second), time.Hour
+	for _, r := range records {
+		if r.Reply.Status == api.Answer {
+			firstAnswer = min(firstAnswer, r.Received)
 		}
 	}
-	if !answered {
+	paid := false
+	for i, r := range records {
+		dear, answered := r.Reply.Probed > 40, r.Reply.Status == api.Answer
+		if dear && (paid || !answered || r.Sent >= firstAnswer) || r.Reply.Probed > 400 || !answered && r.Received >= firstAnswer {
+			t.Errorf("query %d: %s after %d probes", i, r.Reply.Status, r.Reply.Probed)
+		}
+		paid = paid || dear
+	}
+	if firstAnswer == time.Hour {
 		t.Error("none was answered")
 	}
 }

@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"math"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/cover"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/wire"
+)
+
+// A sensor whose link has just slowed is planned around, but may still be quick enough for the deadline. If its band would
+// not do, a probe must leave now: by the time that its signal has shown how slow it is, none would be back in time.
+
+// quickestTrip is how much of its seeming round trip a probe may take, when the delay is known from only a few signals.
+const quickestTrip = 0.6
+
+// slowBlocker is one that a probe might reach in time. hoped is its term if it is heard without one.
+type slowBlocker struct {
+	sensor int32
+	hoped  interval.Interval
+}
+
+// blockage tells whether a group's blockers have changed.
+type blockage struct {
+	blockers int32
+	blocked  interval.Interval
+}
+
+// probeSlowBlockers probes the blockers that would keep a waiter with no budget from being met even if they were heard.
+func (p *Planner) probeSlowBlockers(now clock.Time, r *round, g *group) {
+	t, a := &g.total, r.lane.arithmetic
+	present := blockage{t.blockers, t.blocked}
+	if t.blockers == t.spent+t.unreachable || present == g.blockage || r.lane.parts > manyParts || r.instant.At > now || !r.blockedFor(g) {
+		return
+	}
+	g.blockage = present
+	payer, allowed := (*waiter)(nil), math.Inf(1)
+	for _, w := range r.waiters {
+		if width := w.wanted(a, g); w.account == nil && width < allowed {
+			payer, allowed = w, width
+		}
+	}
+	if payer == nil {
+		return
+	}
+	probes := p.chooseSlowBlockers(now, r, g, allowed)
+	for _, c := range probes {
+		p.probeAfter(now, r.instant, c.Sensor, 0, 0)
+		r.probed = append(r.probed, c.Sensor)
+	}
+	if payer.probed, payer.cost = payer.probed+len(probes), payer.cost+p.costOf(probes); len(probes) > 0 {
+		p.readLoose(now, r, g)
+	}
+}
+
+func (p *Planner) chooseSlowBlockers(now clock.Time, r *round, g *group, allowed float64) []cover.Candidate {
+	a, hoped := r.lane.arithmetic, g.total.expected
+	p.slowBlockers, p.candidates = p.slowBlockers[:0], p.candidates[:0]
+	p.eachHeldUp(now, r, g, func(s *setting, sensor int32, _ interval.Interval, o *status) bool {
+		if s.mayOnlyBeSlow(sensor, o) {
+			have, _, _ := s.at(sensor)
+			term := a.term(sensor, s.withinPromise(&p.store.Sensors[sensor], have))
+			p.slowBlockers, hoped = append(p.slowBlockers, slowBlocker{sensor, term}), a.join(hoped, term)
+		}
+		return len(p.slowBlockers) < urgentProbes
+	})
+	for _, b := range p.slowBlockers {
+		if b.hoped.Width() > 0 && (!a.extreme || b.hoped.Lo < min(hoped.Hi, g.total.blocked.Hi)-allowed) {
+			p.candidates = append(p.candidates, cover.Candidate{Sensor: b.sensor, Gain: b.hoped.Width(), Cost: p.store.Sensors[b.sensor].Cost})
+		}
+	}
+	if a.extreme {
+		return p.candidates
+	}
+	probes, _ := cover.Cheapest(p.candidates, hoped.Width()-allowed)
+	return probes
+}
+
+// mayOnlyBeSlow reports whether a sensor blocks for its delay alone, and has no probe although one might be in time.
+// A real device's station answers probes itself, and has nothing more to tell until the device has replied.
+func (s *setting) mayOnlyBeSlow(sensor int32, o *status) bool {
+	state := &s.store.Sensors[sensor]
+	late := o.why == api.WhyTooSlow && o.prospect != spent || o.why == api.WhySilent && o.prospect <= doubtful
+	return late && s.sampleGroup.Kind == wire.Periodic && !s.sampleGroup.Timed() && s.view.Known && s.now < s.silentAt &&
+		!s.store.Probes[sensor].Covers(&s.view, s.instant) && s.mayReplyInTime(state, s.now)
+}
+
+func (s *setting) mayReplyInTime(state *evidence.Sensor, probedAt clock.Time) bool {
+	return probedAt.Add(scaled(s.roundTrip(state), quickestTrip)) <= s.replyBy
+}
