@@ -14,4 +14,4 @@
 
 **Cost.** If a full disk keeps a sound server out within ten minutes of a founding that its leader lived through, that lasts 20 s or more, not 10 s.
 
-**Limit.** At 3 s a sync every server answered, and there was one founding, but no change had been taken after 300 s.
+**Limit.** At 3 s a sync every server answered, and there was one founding, but no change had been taken after 300 s. The release before did the same.
