@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
@@ -15,13 +16,26 @@ func (s *server) repeatQuestions(ctx context.Context) {
 	post := peer.Typed(s.mesh, "standing", func(from int, b *standing.Update) { s.standing.Receive(clock.Now(), from, b) })
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	for clock.Sleep(ctx, standing.TickEvery) {
+	ticks, urgent := time.NewTicker(standing.TickEvery), make(chan struct{}, 1)
+	defer ticks.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		case <-urgent:
+		}
 		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
 		rounds, posts := s.standing.Tick(clock.Now(), s.handler.Serving(), s.others())
 		for _, round := range rounds {
 			asking.Go(func() {
 				reply, err := s.handler.AskStanding(ctx, &round.Question)
-				s.standing.Finish(round, reply, err)
+				if s.standing.Finish(round, reply, err) {
+					select {
+					case urgent <- struct{}{}:
+					default:
+					}
+				}
 			})
 		}
 		for server, update := range posts {

@@ -65,6 +65,19 @@ func (e *entry) next(asked clock.Time, reply *api.Reply, problem error, follows 
 	return r
 }
 
+// endsRunOf reports whether some group that was yes in the result before, if there is one, is no longer.
+func (r *result) endsRunOf(before *result) bool {
+	if before == nil {
+		return false
+	}
+	for group := range before.Runs {
+		if _, goesOn := r.Runs[group]; !goesOn {
+			return true
+		}
+	}
+	return false
+}
+
 // groups is how many of the site's groups a result holds.
 func (r *result) groups() int {
 	if r == nil || r.Reply == nil {

@@ -192,21 +192,27 @@ func (e *entry) due(now clock.Time) bool {
 
 // Finish takes a round's reply or, if there is none, the reason.
 // A lack of quorum is this server's trouble and no result, so the question stays due for whichever server can ask it.
-func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) {
+// It reports whether to call Tick at once: a result that ends a run of yes must be posted before this server can be lost,
+// or the next to ask would count on from the yes before.
+func (b *Scheduler) Finish(r Round, reply *api.Reply, problem error) (urgent bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := r.entry
 	e.begun = false
 	if b.byName[e.question.Name] != e || reply != nil && reply.Reason == api.NoQuorum || e.latest != nil && e.latest.asked >= r.asked {
-		return
+		return false
 	}
 	if reply != nil && len(reply.Groups) > 0 && b.groups-e.latest.groups()+len(reply.Groups) > maxKept {
 		reply, problem = nil, errTooManyGroups
 	}
 	made := e.next(r.asked, reply, problem, e.fresh(r.asked) && e.newestAt >= b.resumedAt)
 	made.Server, made.Start = b.self, b.start
+	if urgent = made.endsRunOf(e.latest); urgent {
+		b.postedAt = -clock.Never
+	}
 	b.keep(e, made)
 	e.newestAt = max(e.newestAt, r.asked)
+	return urgent
 }
 
 func (b *Scheduler) keep(e *entry, r *result) {

@@ -193,6 +193,21 @@ func TestAnAlarmHoldsThroughThePauseOfEachServer(t *testing.T) {
 	}
 }
 
+func TestNoEndsARunAlthoughItsServerIsLostBeforeItsNextRegularPost(t *testing.T) {
+	for phase := time.Duration(0); phase < postEvery; phase += TickEvery {
+		r := newRoom(t, 1)
+		r.run(8*time.Second + phase)
+		s, _ := r.schedulers[1].Status(r.clock(1), "q000")
+		asker := r.schedulers[s.Server]
+		if asker.Finish(Round{s.Standing, asker.entries[0], r.clock(s.Server)}, no, nil) {
+			r.tick(s.Server)
+		}
+		delete(r.schedulers, s.Server)
+		r.run(2 * time.Second)
+		r.want(api.StatePending, s.Server%3+1, (s.Server+1)%3+1)
+	}
+}
+
 func TestALackOfQuorumAtOneServerEndsNoRun(t *testing.T) {
 	r := newRoom(t, 30)
 	r.run(8 * time.Second)
