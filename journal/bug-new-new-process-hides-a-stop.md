@@ -18,4 +18,11 @@ The same run then gave 150 answers, none of them old.
 **Not taken.** Preferring the witness that shows the least loss was the first idea for the refusals. It would have picked this newcomer on purpose.
 
 **Left.** A stop of up to 10 ms can still be hidden so. With no allowance, an uneven link would keep every newcomer waiting.
-By the code, a server that starts can hide a stop from a peer in the same way, if that was shorter than the round trip to every other. That was not shown.
+
+## The same among servers
+
+Server 2 was down, server 3 was 150 ms away, and the station 400 ms. Server 1's clock stood still for 0.12 s, and server 2 then started. On real processes 25 and 22 of 300 answers were of old samples,
+and none with a clock that ran on. A new peer now waits in the same way, and the rule for one that no witness has covered for a second does the rest. Both runs then gave 300 true answers.
+`TestServerThatStartsAfterAPeersClockStoodStillDoesNotHideThat` shows it.
+
+**Cost.** If a server starts while every other link between servers is over 10 ms slower than in the last minutes, it answers no barrier by itself for a second. Each other server then relates all clocks anew.

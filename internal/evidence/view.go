@@ -42,6 +42,9 @@ func (s *Store) SamplingClock(station int32, instant Instant) (earliest, latest 
 	return earliest, latest.Add(instant.Hidden), state.sampling.Known()
 }
 
+// UsualJitter is the seeming loss of time that an uneven link explains. A witness that shows more lets no new one take its place.
+const UsualJitter = 10 * time.Millisecond
+
 // AnyLoss stands for a loss of time that nothing bounds.
 const AnyLoss = 1000 * time.Hour
 

@@ -19,9 +19,9 @@ const (
 	leastAskGap, asksInFlight = 10 * time.Millisecond, 8
 	// A keeper that is giveUpAfter late is no longer waited for.
 	giveUpAfter = 400 * time.Millisecond
-	// A new keeper cannot show a loss from before it was first heard. So it is relied on only once an older one shows under usualJitter.
-	// If they show more for doubtFor, and in mostDoubts messages, all start afresh.
-	usualJitter, doubtFor, mostDoubts = 10 * time.Millisecond, time.Second, 3
+	// A new keeper cannot show a loss from before it was first heard. So it is relied on only once an older one shows none.
+	// If they show one for doubtFor, and in mostDoubts messages, all start afresh.
+	doubtFor, mostDoubts = time.Second, 3
 	// A link that has slowed seems to show a loss for minutes, which adds to the doubt about links that have not.
 	// So all start afresh once a witness has shown over muchHidden for slowedFor, beside one of those.
 	muchHidden, slowedFor = 100 * time.Millisecond, 5 * time.Second
@@ -153,7 +153,7 @@ func (t *timekeepers) cover(now, through clock.Time, hidden time.Duration) bool 
 	if through <= t.covered {
 		return true
 	}
-	if hidden <= usualJitter || !slices.ContainsFunc(t.keepers, func(k *keeper) bool { return t.covered < k.since && k.since <= through }) {
+	if hidden <= evidence.UsualJitter || !slices.ContainsFunc(t.keepers, func(k *keeper) bool { return t.covered < k.since && k.since <= through }) {
 		t.covered, t.doubts = through, 0
 		return true
 	}

@@ -32,6 +32,8 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	}
 	earliest, unwidened := clock.After(b.Echo, b.Held), p.clock
 	unwidened.Widen(-p.allowedTwice)
+	_, ceiling := p.clock.Theirs(earliest)
+	seemsLost := p.clock.Known() && b.Sent.Sub(ceiling) > evidence.UsualJitter
 	gained, _ := unwidened.Observe(earliest, arrived, b.Sent)
 	_, most := p.clock.Observe(earliest, arrived, b.Sent)
 	if p.allowedTwice = 0; gained < 0 {
@@ -43,8 +45,9 @@ func (r *Replica) checkClocks(now, arrived clock.Time, p *peer, b *Beat) (hidden
 	if !p.witness {
 		return evidence.AnyLoss
 	}
+	// A new peer could not show a loss from before it was first heard, so it waits while this one seems to.
 	for _, other := range r.peers {
-		other.witness = other.witness || other.clock.Known() && other.trustedFrom <= b.Echo
+		other.witness = other.witness || !seemsLost && other.clock.Known() && other.trustedFrom <= b.Echo
 	}
 	return max(0, most)
 }
@@ -58,7 +61,7 @@ func (r *Replica) LoseTime(now clock.Time, most time.Duration) {
 	r.out.LostTime(most)
 }
 
-// replaceWitnesses assumes the worst if no witness has answered since a new peer was first heard, and then relies on the new ones.
+// replaceWitnesses assumes the worst if no witness has ruled out a loss since a new peer was first heard, and then relies on the new ones.
 func (r *Replica) replaceWitnesses(now clock.Time) {
 	if !slices.ContainsFunc(r.peers, func(p *peer) bool { return !p.witness && p.clock.Known() && now.Sub(p.trustedFrom) > witnessWait }) {
 		return

@@ -73,3 +73,24 @@ func TestSampledAfterTakesNoSampleFromBeforeAFieldMachineStoodStill(t *testing.T
 		}
 	}
 }
+
+// The stop is shorter than the round trips to the far server and to the station. The checks at the end of the scene find an old sample.
+func TestServerThatStartsAfterAPeersClockStoodStillDoesNotHideThat(t *testing.T) {
+	s := newScene(t, meter{id: "a", station: "a", reads: counting})
+	s.Weather.Far, s.Weather.FarBy = 3, 80*time.Millisecond
+	s.Seams.Up = func(*wire.Up, func(*wire.Down)) time.Duration { return 400 * time.Millisecond }
+	s.strike(0.1, workload.Fault{Kind: KillField})
+	s.strike(12, workload.Fault{Kind: workload.Kill, Server: 2})
+	request := api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 2000}
+	s.askThroughout(6, request)
+	s.wait(3)
+	s.strike(0.144, workload.Fault{Kind: Suspend, Server: 1})
+	s.wait(1)
+	for range 1200 {
+		s.Send(1, request)
+		s.wait(0.007)
+	}
+	if refused := s.askThroughout(3, request); refused > 0 {
+		t.Errorf("%d were refused afterwards", refused)
+	}
+}
