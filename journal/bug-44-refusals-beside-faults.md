@@ -104,6 +104,42 @@ A min met three such stations in turn, and did not move for the last, since unde
 
 So there is no storm: probes stay shared, and within seconds narrower promises take their place. Making up for a blocker costs at most about what streaming would.
 
+## Slowed sensors, and servers that are being lost
+
+Sites 3134, 3135 and 3201 were not valid. We traced those, and most sites with a bad refusal among 4001 to 4200.
+
+| cause | seen in | fix | test |
+| --- | --- | --- | --- |
+| A sensor that had just slowed was waited for, although its band would not do. By the time of its signal no probe fitted. | 4004, 4017, 4024 | A small round probes it at once, even if it seems somewhat too slow. | `TestSlowedSensorIsProbedAtOnceOnlyIfItsBandWouldNotDo`, `TestSensorThatOnlySeemsTooSlowIsProbed` |
+| Other rounds would then count on that probe, although the sensor may be cut off. | | They plan around it if no probe could follow. | `TestOthersMakeUpForASensorWithAnOverdueSignalAlthoughItIsBeingProbed` |
+| A large round gave up at once on a prompt sensor whose delay was measured too long. | 3135, 4130 | It waits for one that may be prompt. | `TestLargeRoundWaitsForASignalThatIsDueInTimeFromASensorThatMayBePrompt`, `TestLargeRoundWaitsForAProbeThatOnlySeemsTooLate` |
+| A quick probe got no reply, and none could follow it. | 4075 | Beside blockers such a plan has a spare. | `TestPlanBesideABlockerCanDoWithoutAProbeThatNoneCouldFollow` |
+| A max among equal readings sent over 20 batches of scouts, until its 5 s were gone. | 4131 | After three batches and half the deadline it probes the rest. | `TestMinAmongEqualsStopsScoutingWhileALateReplyStillFits` |
+| An isolated server blamed the field for up to 0.4 s. Its caller took that as final. | 4012, 4106, 4118 | After 0.1 s the reason is `no_quorum`. | `TestServerThatIsLosingTouchDoesNotBlameTheField` |
+| A server was paused after its interim refusal. The next one's, with only the limits, replaced that in the client. | 3134, 4035, 4066 | The Go client keeps the tighter. | `TestInterimRefusalIsNotReplacedByAnotherServersLooserOne` |
+
+**Wrong guess.** That 3134's fallback was out of date. The first server's rounds were tight in time.
+
+Part of that last kind was the simulation's own. Its stand-in for the handler shed late second tries that a real server begins in overtime, and sent an interim refusal where a real one sends none.
+It now follows the real one, which is why 3134 became valid. Replay's caller still keeps the latest interim refusal, so it is harsher than the client. That seems to cause 5 of the 29 below.
+
+| sites 4001 to 4200, which were tuned on | bad refusals | not valid | field cost | bytes |
+| --- | --- | --- | --- | --- |
+| before | 39 | 3 | 1 | 1 |
+| after | 29 | 1 | 1.04, and at most 1.31 | 1.02 |
+
+Any change draws other delays, so single refusals come and go by chance. The six outside cases at a scale of 0.1 are valid, and cost at most 0.5% more.
+Site 4086 is not valid, for one signal that took over 2.4 times as long as usual. Site 3201 now is, but its cause remains: the sensor that a min had counted on as its ceiling was cut, and that showed too late to probe the others.
+
+**Tried and not kept.**
+
+- Counting on no promise without its vouch once a probe could no longer follow. That makes `refusals-beside-a-faulty-field` hold, but is close to streaming, with or without a fault:
+  92% more field cost on `storm`, and 42% on four sites, whose bad refusals stayed as they were. It does not cover a round that begins after the others have been vouched for.
+- Copies and spares from 2 round trips, in place of 1.7. On 24 sites the late probes remained.
+
+**A test was replaced.** `TestOnlyTheFirstAnswerMakesUpForTheLastSensorsToReturn` took overlapping queries to end in the order in which they were sent, and failed on 2 of 8 other seeds before these changes.
+It now goes by when replies came, with the same bounds on probes.
+
 ## What is left
 
 **Where the rule asks what no server can know.** On site 677, sensors were cut at 102.872 s. `sum(solar{feeder="6"})` was asked at 103.185 s, within 200 in 500 ms.
