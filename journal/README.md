@@ -41,20 +41,6 @@ Three changes outdated many entries, which are marked:
 ## Field cost and planning
 
 - [Small gains in a tuned policy](small-gains-in-the-policy.md)
-- [A flood's own replies are late](bug-42-floods.md)
-- [Some errors were not JSON](bug-new-errors-in-plain-text.md)
-- [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
-- [A meter that needs a pause stayed unknown after one lost reply](bug-new-meter-that-needs-a-pause.md)
-- [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
-- [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
-- [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
-- [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
-- [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
-- [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
-- [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)
-- [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
-- [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
-- [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Waiting for later vouches](waiting-for-later-vouches.md). Replaced: [the waiting is removed](bug-44-refusals-beside-faults.md).
 - [Fewer vouches](fewer-vouches.md)
 - [Probing no more than is owed](probing-no-more-than-is-owed.md). Its limits on making up for blockers are [removed](bug-44-refusals-beside-faults.md#tracing-the-rest).
@@ -186,8 +172,10 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A sensor counted as unreachable, and yet was exact](bug-41-unreachable-but-exact.md)
 - [Late replies in a cold start with many field processes](bug-42-cold-starts.md)
 - [Behind a distant proxy, first and rare slow replies were lost](bug-42-first-replies-behind-a-proxy.md)
+- [A flood's own replies are late](bug-42-floods.md)
 - [The clients' replies were late after a blackout, and behind a proxy](bug-42-late-after-a-blackout.md)
 - [Needless refusals on a healthy site](bug-43-needless-refusals-on-a-healthy-site.md)
+- [Bug 44: answers that were owed were refused while the field was faulty](bug-44-refusals-beside-faults.md)
 - [Adding a server beside a dead one stopped all answers](bug-45-adding-a-server-beside-a-dead-one.md)
 - [An edit of one sensor refused queries about the rest of its station](bug-45-an-edit-refuses-its-neighbours.md)
 - [The loss of a server was allowed to refuse a query](bug-45-refusals-at-a-servers-loss.md)
@@ -225,6 +213,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Records that were deleted by hand left no gap](bug-new-deleted-records-leave-no-gap.md)
 - [Dry runs could fill the leader's memory](bug-new-dry-runs-fill-memory.md)
 - [A cluster that was waiting for its restore blamed its callers](bug-new-empty-cluster-blames-callers.md)
+- [Some errors were not JSON](bug-new-errors-in-plain-text.md)
 - [An exact sum with `explain` was refused with seconds left](bug-new-explained-sum-refused-early.md)
 - [An old export retired a sensor that had just been put back in service](bug-new-export-retires-a-repaired-sensor.md)
 - [Exports that came back changed from a spreadsheet, or not at all](bug-new-export-through-a-spreadsheet.md)
@@ -235,18 +224,23 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A server that joined replied from an inventory that the others had yet to take on](bug-new-joining-with-a-newer-inventory.md)
 - [A new label or question was called unknown after a server's clock had stood still](bug-new-label-unknown-as-a-clock-restarts.md)
 - [A large file cost the leader its lead](bug-new-large-file-unseats-the-leader.md)
+- [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [A lone server refused at once, for want of a sample that it never asked for](bug-new-lone-server-probes-too-early-a-sample.md)
+- [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
 - [After an old backup's restore, a lost disk's revocations were ignored](bug-new-lost-disk-revokes-nothing.md)
 - [A standing decision held although a reply had just said no](bug-new-lost-no-keeps-holding.md)
 - [Small differences between the manual and the product](bug-new-manual-and-product-differ.md)
 - [Statements that a second reader of the manual broke](bug-new-manual-read-again.md)
+- [A meter that needs a pause stayed unknown after one lost reply](bug-new-meter-that-needs-a-pause.md)
 - [Taking one station off a certificate silenced the others](bug-new-narrowed-certificate.md)
 - [A field process that started after a lone server's clock had stood still hid the stop](bug-new-new-process-hides-a-stop.md)
+- [After a server's pause, a watch's event had old bounds and a new `id`](bug-new-old-event-with-a-new-id.md)
 - [Python kept the round trip of a slow spell for good](bug-new-old-round-trip.md)
 - [Old results of standing questions passed for new ones](bug-new-old-standing-results.md)
 - [Three more ways for a gateway to pass an old value](bug-new-old-values-from-gateways.md)
 - [After a total loss, an older backup undid the restore](bug-new-older-backup-undoes-a-restore.md)
+- [A station that reads only on demand went back to an older reading](bug-new-on-demand-station-goes-backwards.md)
 - [One stalled look could put a round off until its deadline](bug-new-one-stalled-look.md)
 - [Four faults of gateways and RTUs](bug-new-open-in-the-connectors.md)
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
@@ -254,13 +248,19 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A probe that came just before its device's turn was never over](bug-new-probe-at-a-devices-turn.md)
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
+- [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
+- [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
+- [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A removal that met a full disk left a site down](bug-new-removal-on-a-full-disk.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)
 - [Replay blamed the servers for a late reply that a client would not have had](bug-new-replay-had-no-interim-refusal.md)
 - [`refusals` and `costs` undercounted with over 200 names](bug-new-reports-undercount.md)
+- [After a restart, the history suggested a gap where there was none](bug-new-restart-looks-like-a-gap.md)
+- [An RTU that confirmed more interrogations than it ended went unread](bug-new-restarted-interrogations.md)
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
+- [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
 - [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)
 - [A shed query had old limits after a server's clock had stood still](bug-new-shed-as-a-clock-restarts.md)
 - [A shed query could get the limits of an inventory that had been replaced](bug-new-shed-query-old-inventory.md)
@@ -271,6 +271,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A stale backup was taken beside a healthy majority](bug-new-stale-backup-beside-a-majority.md)
 - [A start could drop the stored readings outside the limits](bug-new-stored-readings-dropped-at-a-start.md)
 - [The record of replies hid three gaps](bug-new-the-record-hid-three-gaps.md)
+- [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Limits gave a verdict on on-demand sensors whose station had yet to connect](bug-new-verdict-before-an-on-demand-station.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
