@@ -188,6 +188,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [The documents disagreed with each other](bug-49-documents-disagree.md)
 - [Tests of devices had come to cover less](bug-50-looser-tests-of-devices.md)
 - [Tests of the planner had been loosened, or held on one seed](bug-50-looser-tests-of-the-planner.md)
+- [Replay's caller is not quite the Go client](bug-50-replays-caller-and-the-client.md)
 - [Two tests of the servers that were replaced](bug-50-two-tests-of-the-servers-replaced.md)
 - [The audit had lost `sampled_after` and marks of service](bug-50-what-the-audit-had-lost.md)
 - [The checkers excused too much, and some seeds failed](bug-50-what-the-checkers-excused.md)
