@@ -17,9 +17,6 @@ import (
 // retryPauses come between the tries of a unit that is busy, or whose reply was damaged.
 var retryPauses = []time.Duration{25 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond}
 
-// firstRepeatAfter suits most units that ignore a request which follows their last reply too closely.
-const firstRepeatAfter = 250 * time.Millisecond
-
 // modbus is the connection to one gateway, shared by all its units.
 //
 // A timeout does not close the connection: the other units need it, some devices ignore the first second of a new one,
@@ -35,10 +32,9 @@ type modbus struct {
 	backlog   *backlog
 	inherited bool
 	ignored   map[uint8]*ignoredReads
-	// overdue is the units that have left a request unanswered. Behind a gateway their frames have no number,
-	// so it may pass that reply on as the next request's. Each has the least pause before its request is repeated.
-	overdue map[uint8]time.Duration
-	// repeatedAt is when such a pause last ended.
+	// arrears is empty if the framing is RTU.
+	arrears map[uint8]*arrears
+	// repeatedAt is when a pause before a repeated request last ended.
 	repeatedAt time.Time
 	// lock is the line's, or nil.
 	lock         *lineLock
@@ -65,7 +61,7 @@ type block struct {
 
 func newModbus(n *Network, gateway source.Gateway, lock *lineLock) *modbus {
 	m := &modbus{network: n, gateway: gateway, lock: lock, framing: newTCPFraming(), units: newParts[uint8](n.options.Wait), blocks: map[uint8]*parts[block]{}}
-	if m.overdue = map[uint8]time.Duration{}; gateway.RTU {
+	if m.arrears = map[uint8]*arrears{}; gateway.RTU {
 		m.framing, m.backlog, m.inherited = rtuFraming{}, &backlog{wait: n.options.Wait}, true
 		m.ignored, m.marked = map[uint8]*ignoredReads{}, map[uint8]time.Time{}
 	}
@@ -102,11 +98,9 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 	if err := cmp.Or(u.resting(), b.resting()); err != nil {
 		return nil, err
 	}
-	words, err := m.readOnce(ctx, id, table, span)
-	for _, pause := range retryPauses {
-		if mayPass(err) && clock.Sleep(ctx, pause) {
-			words, err = m.readOnce(ctx, id, table, span)
-		}
+	words, err := m.readNow(ctx, id, table, span)
+	if errors.Is(err, errBehind) { // It has not failed, and needs no rest.
+		return nil, err
 	}
 	if errors.Is(err, errYields) {
 		return nil, errLate
@@ -123,32 +117,21 @@ func (m *modbus) read(ctx context.Context, id uint8, table source.Table, span so
 	return words, err
 }
 
-func (m *modbus) readOnce(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
+func (m *modbus) readNow(ctx context.Context, id uint8, table source.Table, span source.Span) ([]uint16, error) {
 	conn := m.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if m.backlog != nil {
-		return m.readInStep(id, table, span)
+	if m.backlog == nil {
+		return m.readPastArrears(ctx, id, table, span)
 	}
-	sentAt := time.Now()
-	words, err := m.exchange(id, table, span, time.Time{})
-	pause, longest := firstRepeatAfter, m.network.options.Wait
-	if answered := err == nil || concernsSpan(err); answered && m.overdue[id] > 0 {
-		// The pause lets the reply to this request come while the gateway awaits none.
-		if !clock.Sleep(ctx, max(m.overdue[id], retryPauses[0]+min(2*m.units.get(id).took, longest))) {
-			return nil, broken{ctx.Err()}
+	return retrying(ctx, func() ([]uint16, error) { return m.readInStep(id, table, span) })
+}
+
+func retrying(ctx context.Context, read func() ([]uint16, error)) ([]uint16, error) {
+	words, err := read()
+	for _, pause := range retryPauses {
+		if mayPass(err) && clock.Sleep(ctx, pause) {
+			words, err = read()
 		}
-		// If the repeat goes unanswered, the unit may need a longer one.
-		pause, m.overdue[id] = 4*m.overdue[id], 0
-		sentAt = time.Now()
-		m.repeatedAt = sentAt
-		words, err = m.exchange(id, table, span, time.Time{})
-	}
-	silent := errors.Is(err, unitIsSilent)
-	if silent { // A unit that was late may next take as long as the gateway gives it.
-		pause = max(pause, time.Since(sentAt))
-	}
-	if silent || errors.Is(err, errLate) {
-		m.overdue[id] = min(max(m.overdue[id], pause), longest)
 	}
 	return words, err
 }
@@ -182,6 +165,10 @@ func (m *modbus) exchange(id uint8, table source.Table, span source.Span, atLeas
 
 func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
 	sentAt := time.Now()
+	raw, behind := m.framing.encode(&request), m.arrears[request.unit]
+	if behind != nil {
+		behind.sent(request)
+	}
 	if err := m.conn.SetDeadline(sentAt.Add(wait)); err != nil {
 		return frame{}, err
 	}
@@ -192,7 +179,7 @@ func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
 		}
 		defer func() { _ = m.record(request.unit) }() // The line sees for itself whether its turn was lost.
 	}
-	if _, err := m.conn.Write(m.framing.encode(&request)); err != nil {
+	if _, err := m.conn.Write(raw); err != nil {
 		return frame{}, err
 	}
 	m.network.requests.Add(1)
@@ -202,7 +189,10 @@ func (m *modbus) roundTrip(request frame, wait time.Duration) (frame, error) {
 		if err != nil {
 			return reply, err
 		}
-		if !reply.answers(request) {
+		ofUnit := reply.unit == request.unit || reply.answers(request)
+		if ofUnit && behind != nil && behind.received(reply) && reply.transaction == request.transaction {
+			reply.strangers = !reply.answers(request) || !reply.fits(request) && len(behind.owed) > 0
+		} else if !reply.answers(request) {
 			m.units.get(reply.unit).repliedLate()
 			continue
 		}

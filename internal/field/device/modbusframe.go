@@ -19,7 +19,7 @@ type frame struct {
 	pdu []byte
 	// damaged says that an RTU frame has the wrong checksum.
 	damaged bool
-	// strangers says that an RTU frame may be the reply to another process.
+	// strangers says that an RTU frame may be the reply to another process, or that a TCP frame is to an earlier request.
 	strangers bool
 }
 

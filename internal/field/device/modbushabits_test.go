@@ -242,7 +242,7 @@ func TestConnectionThatHasGoneSilentIsReplaced(t *testing.T) {
 		s.read()
 		time.Sleep(time.Minute)
 		expect(t, s.read(), 7.0)
-		g.expectCounts(t, 2, 4) // The first reply after the silence is discarded.
+		g.expectCounts(t, 2, 5) // The first reply after the silence is discarded, and a marker follows.
 	})
 }
 
