@@ -449,3 +449,26 @@ func TestRTUThatNumbersOnlyItsDataIsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterConnectionToAQuickGatewayTakesNoReplyThatItOwedFromBefore(t *testing.T) {
+	withRTUGateway(t, func(t *testing.T, g *rtuGateway) {
+		owes := false
+		g.serve = func(request *asdu.ASDU) []*asdu.ASDU {
+			frames := replyTo(request, request.Originator, float(1, 7))
+			var late bool
+			if g.locked(func() { late, owes = owes, false }); !late {
+				return frames
+			}
+			time.AfterFunc(400*time.Millisecond, func() { g.send(t, frames[1:]...) })
+			return replyTo(request, request.Originator, float(1, 400))
+		}
+		s := g.open(t, Options{}, "/1/1").numberFrom(10)
+		expect(t, s.read(), 7.0)
+		time.Sleep(2 * idleLimit)
+		g.locked(func() { owes = true })
+		readings := s.read()
+		if time.Sleep(time.Second); g.dials() != 2 || readings[0].Value == 400 {
+			t.Errorf("got %+v on connection %d", readings, g.dials())
+		}
+	})
+}

@@ -158,7 +158,7 @@ func (o *outstation) request(ctx context.Context, object source.Object) ([]*asdu
 	}
 	o.doubts.end(s)
 	took := time.Since(sentAt)
-	if !u.settled && !u.mirrors && reply.numberSeen && (o.anotherEnds(ctx, s, sentAt.Add(o.lag(s)), !reply.lagged) || reply.ahead < -1) {
+	if !u.settled && !u.mirrors && reply.numberSeen && (o.anotherEnds(ctx, s, sentAt.Add(max(o.lag(s), repeatsWithin)), !reply.lagged) || reply.ahead < -1) {
 		u.open, sure = u.open+1, false // Each termination so far may have been that of the interrogation before.
 	}
 	if u.settled = true; !sure {
