@@ -226,6 +226,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A new label or question was called unknown after a server's clock had stood still](bug-new-label-unknown-as-a-clock-restarts.md)
 - [A large file cost the leader its lead](bug-new-large-file-unseats-the-leader.md)
 - [Five more ways for a device's old value to pass for new](bug-new-late-and-cached-device-values.md)
+- [A unit that was late twice crossed its values](bug-new-late-twice-behind-a-gateway.md)
 - [Lengths in logs and messages were taken on trust](bug-new-lengths-taken-on-trust.md)
 - [A lone server refused at once, for want of a sample that it never asked for](bug-new-lone-server-probes-too-early-a-sample.md)
 - [Python was late with a long `explain`, or lost it](bug-new-long-explanation-in-python.md)
@@ -252,6 +253,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)
 - [A quiet caller waited 2 s behind a flood on its token](bug-new-quiet-caller-behind-a-flood.md)
 - [Exact queries about a real device were refused over a slow link](bug-new-real-device-on-a-slow-link.md)
+- [A later connection to an RTU listened too briefly](bug-new-reconnect-listens-too-briefly.md)
 - [Clients gave `no_server` while a healthy server's refusal was on its way](bug-new-refusals-lost-as-no-server.md)
 - [A removal that met a full disk left a site down](bug-new-removal-on-a-full-disk.md)
 - [A count's repair list left out broken sensors](bug-new-repair-list-of-a-count.md)

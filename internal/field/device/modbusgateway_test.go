@@ -88,14 +88,15 @@ func (u *serialUnit) round(t *testing.T, s *site) (known int) {
 }
 
 func TestUnitThatIsLateSeveralTimesCrossesNoValues(t *testing.T) {
-	for _, ms := range [][]time.Duration{{1100, 600}, {1100, 1100, 300}, {1100, 1500, 500, 500}, {2100, 600, 600, 600}, {1100, 1100, 1100, 1100, 800}} {
+	for _, ms := range [][]int{{1100, 600}, {1100, 1100, 300}, {1100, 1500, 500, 500}, {2100, 600, 600, 600}, {1100, 1100, 1100, 1100, 800}} {
 		eachSerialUnit(t, func(t *testing.T, g *gateway, u *serialUnit) {
-			delays := slices.Concat([]time.Duration{20, 20, 20}, ms)
-			u.takes = func(query) (takes time.Duration) {
-				if takes = 20; len(delays) > 0 {
+			delays := slices.Concat([]int{20, 20, 20}, ms)
+			u.takes = func(query) time.Duration {
+				takes := 20
+				if len(delays) > 0 {
 					takes, delays = delays[0], delays[1:]
 				}
-				return takes * time.Millisecond
+				return time.Duration(takes) * time.Millisecond
 			}
 			s, known := g.open(t, "1?unit=1", "3?unit=1", "5?unit=1"), 0
 			for range 30 {
