@@ -277,4 +277,5 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One point under two names counted twice after its address changed](bug-new-twin-after-a-move.md)
 - [Two processes with one number](bug-new-two-processes-with-one-number.md)
 - [Limits gave a verdict on on-demand sensors whose station had yet to connect](bug-new-verdict-before-an-on-demand-station.md)
+- [A reply used a sensor that its inventory version had out of service](bug-new-version-from-before-a-return.md)
 - [Classes made from `\w` took the wrong sensors](bug-new-word-classes.md)
