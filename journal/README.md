@@ -248,6 +248,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [After a recovery, a file with no stamp undid confirmed edits](bug-new-own-file-after-a-recovery.md)
 - [A percentage beside a blocker was refused although an answer was owed](bug-new-percentage-beside-a-blocker.md)
 - [A probe that came just before its device's turn was never over](bug-new-probe-at-a-devices-turn.md)
+- [A sensor's first probe after its return to service was dropped](bug-new-probe-dropped-after-a-return.md)
 - [A healthy device looked silent after a probe](bug-new-probed-row-looks-silent.md)
 - [An outage of Prometheus ended an alarm](bug-new-prometheus-forgets-an-alarm.md)
 - [A query's fields were ignored in its URL](bug-new-query-fields-in-the-url.md)

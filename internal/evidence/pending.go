@@ -29,6 +29,17 @@ type Probe struct {
 	overtakes                   bool
 	EarlierAt                   clock.Time
 	earlierFrom, earlierThrough int64
+	// NotBefore is set if a probe was forgotten. Until then, the station would drop another as its duplicate.
+	NotBefore clock.Time
+}
+
+// forget is for a probe whose reply has been forgotten, and so must not stand in for another.
+func (p *Probe) forget() {
+	notBefore := p.NotBefore
+	if p.Sent {
+		notBefore = p.SentAt.Add(ProbeRetry + 4*Slack)
+	}
+	*p = Probe{NotBefore: notBefore}
 }
 
 // LeftAt is when the first probe left that is in flight and speaks about an instant. The latest must be one.

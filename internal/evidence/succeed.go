@@ -93,7 +93,7 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}
-			s.Probes[i] = Probe{} // What it brought is forgotten, so it must not stand in for another.
+			s.Probes[i].forget()
 			s.forgetSensor(int32(i))
 			s.summarize(sampleGroup)
 			s.changed(sampleGroup.Station)

@@ -27,6 +27,9 @@ func (p *Planner) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 	request := evidence.ProbeRequest{Sensor: sensor, From: then.Of(sensor).First, Through: current.Begun(), Copies: copies}
 	if p.store.Layout.RequestOf(sensor) == nil {
 		request.Wait = wait
+		if notBefore := p.store.Probes[sensor].NotBefore; notBefore != 0 {
+			request.Wait = max(wait, notBefore.Sub(now))
+		}
 	}
 	// Asking again for a sample that was already probed would tell nothing, however long the next one may be in coming.
 	// A lone server's round allows for more lost time than a barrier does, so its instant may be in a later sample still.
