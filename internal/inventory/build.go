@@ -122,21 +122,29 @@ func (b *Builder) joinQuantity(s *Sensor) error {
 		return nil
 	}
 	model := b.sensor(i)
-	if s.Quantity != model.Quantity {
-		return fmt.Errorf("quantity %q differs only in letter case from %q (%s); spell them alike",
-			s.Quantity, model.Quantity, b.Place(i))
-	}
-	if s.Unit != model.Unit {
-		return fmt.Errorf("mixed units: %s is in %q here but in %q (%s); a quantity has one unit",
-			s.Quantity, s.Unit, model.Unit, b.Place(i))
+	if !s.measuresLike(model) {
+		return s.unlike(model, b.Place(i))
 	}
 	s.Unit = model.Unit
 	return nil
 }
 
+func (s *Sensor) measuresLike(model *Sensor) bool {
+	return s.Quantity == model.Quantity && s.Unit == model.Unit
+}
+
+// unlike says how a sensor differs from an earlier one of its quantity, which is at place.
+func (s *Sensor) unlike(model *Sensor, place string) error {
+	if s.Quantity != model.Quantity {
+		return fmt.Errorf("quantity %q differs only in letter case from %q (%s); spell them alike", s.Quantity, model.Quantity, place)
+	}
+	return fmt.Errorf("mixed units: %s is in %q here but in %q (%s); a quantity has one unit", s.Quantity, s.Unit, model.Unit, place)
+}
+
 // Finish takes the stamp of the file that the sensors came from, if it had one.
 func (b *Builder) Finish(from Stamp) *Inventory {
 	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(lazyDigest), exportedFrom: from}
+	v.blank = blankColumn(len(b.lines))
 	b.stations.index()
 	order := make([]int32, 0, len(b.lines))
 	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {

@@ -45,9 +45,12 @@ func (c *Column) LookAlike(value string) (int32, bool) {
 	if code, ok := c.codeOf[value]; ok {
 		return code, true
 	}
-	folded := Fold(value)
-	if code, ok := c.codeOfFolded[folded]; ok || folded == value {
-		return code, ok
+	return c.lookUpFolded(Fold(value))
+}
+
+func (c *Column) lookUpFolded(folded string) (int32, bool) {
+	if code, ok := c.codeOfFolded[folded]; ok {
+		return code, true
 	}
 	return c.Lookup(folded)
 }

@@ -12,15 +12,15 @@ import (
 // Exports and the replicated log hold digests, so the way that they are computed is a stored format.
 type Digest uint64
 
-// lazyDigest is the slow part of a digest, which copies that differ only in their marks share.
+// lazyDigest is the slow part of each kind of digest, which copies that differ only in their marks share.
 type lazyDigest struct {
-	once   sync.Once
-	digest Digest
+	once, sumOnce sync.Once
+	digest, sum   Digest
 }
 
 // Digest covers every cell that is not empty.
 func (v *Inventory) Digest() Digest {
-	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks() })
+	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks(0, int32(len(v.Sensors))) })
 	d := digester{sum: sha256.New()}
 	d.number(uint64(v.unmarked.digest))
 	for i := range v.Sensors {
@@ -32,9 +32,43 @@ func (v *Inventory) Digest() Digest {
 	return d.digest()
 }
 
-func (v *Inventory) digestWithoutMarks() Digest {
-	d := digester{sum: sha256.New()}
+// Digest is that of the only slice, until the site is split. It is then a sum over the stations and the marks.
+// That does not depend on where the site was cut, and an edit need not read the slices that it left alone.
+func (s *Site) Digest() (sum Digest) {
+	if !s.IsSplit() {
+		return s.slices[0].Digest()
+	}
+	terms, _ := buildEach(len(s.slices), func(partition int) (Digest, error) { return s.slices[partition].summedDigest(), nil })
+	for _, term := range terms {
+		sum += term
+	}
+	return sum
+}
+
+// HasDigest reports whether a site with this digest, split or not, has v's content.
+func (v *Inventory) HasDigest(d Digest) bool { return v.Digest() == d || v.summedDigest() == d }
+
+func (v *Inventory) summedDigest() Digest {
+	v.unmarked.sumOnce.Do(func() {
+		for _, station := range v.Stations {
+			v.unmarked.sum += v.digestWithoutMarks(station.First, station.End)
+		}
+	})
+	sum := v.unmarked.sum
 	for i := range v.Sensors {
+		if s := &v.Sensors[i]; s.OutOfService != "" {
+			d := digester{sum: sha256.New()}
+			d.text(s.ID)
+			d.text(s.OutOfService)
+			sum += d.digest()
+		}
+	}
+	return sum
+}
+
+func (v *Inventory) digestWithoutMarks(first, end int32) Digest {
+	d := digester{sum: sha256.New()}
+	for i := first; i < end; i++ {
 		for _, f := range Fields {
 			switch s := &v.Sensors[i]; {
 			case f.Name == FieldOutOfService, f.Name == FieldRead && s.Read == "":
@@ -49,13 +83,13 @@ func (v *Inventory) digestWithoutMarks() Digest {
 			}
 		}
 		for _, c := range v.labels {
-			if value := c.Of(int32(i)); value != "" {
+			if value := c.Of(i); value != "" {
 				d.text(c.name)
 				d.text(value)
 			}
 		}
 		d.text("") // No label has this name, so it ends the row.
-		if i%blockSize == 0 {
+		if len(d.pending) > 16*sha256.BlockSize {
 			d.flush()
 		}
 	}

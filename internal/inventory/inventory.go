@@ -15,6 +15,8 @@ type Inventory struct {
 	ids, stations, quantities *Column
 	// labels is sorted by name.
 	labels []*Column
+	// blank stands in for a label that only other slices of the site have.
+	blank func() *Column
 
 	unmarked     *lazyDigest
 	exportedFrom Stamp
@@ -44,20 +46,24 @@ func (v *Inventory) Quantities() *Column { return v.quantities }
 // Column returns a label's column, or that of id or station. It returns nil if there is none.
 // The name may be spelled in any way that a header may.
 func (v *Inventory) Column(name string) *Column {
-	for _, c := range v.labels {
-		if c.name == name {
+	return columnNamed(name, v.ids, v.stations, v.labels)
+}
+
+func columnNamed[C interface{ Name() string }](name string, ids, stations C, labels []C) (none C) {
+	for _, c := range labels {
+		if c.Name() == name {
 			return c
 		}
 	}
 	switch plain := ColumnName(name); {
 	case plain == FieldID:
-		return v.ids
+		return ids
 	case plain == FieldStation:
-		return v.stations
+		return stations
 	case plain != name:
-		return v.Column(plain)
+		return columnNamed(plain, ids, stations, labels)
 	}
-	return nil
+	return none
 }
 
 // Label returns a sensor's value for a label, or "" if it lacks that label.

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Rosters counts for each station, by name, the changes that have given it other sensors. A station that finds that it
+// Rosters counts for each station, by name, the changes that have given it other sensors or another partition. A station that finds that it
 // has missed one cannot know who read its sensors meanwhile, even if it has the same ones again. It is never changed in place.
 type Rosters map[string]uint64
 
@@ -21,17 +21,42 @@ func (v *Inventory) WithRosters(rosters Rosters) *Inventory {
 
 // Following returns v as the inventory that comes after old, with old's rosters counted on.
 func (v *Inventory) Following(old *Inventory) *Inventory {
-	if v.MarkedFrom(old) || len(old.Sensors) == 0 {
-		return v.WithRosters(old.rosters)
+	return v.WithRosters(SiteOf(v).rostersAfter(SiteOf(old)))
+}
+
+// rostersAfter counts old's on.
+func (s *Site) rostersAfter(old *Site) Rosters {
+	if old.Size() == 0 {
+		return old.rosters
+	}
+	changed := Rosters{}
+	for partition, v := range s.slices {
+		stations := v.Stations
+		if partition < len(old.slices) {
+			if v.MarkedFrom(old.slices[partition]) {
+				continue
+			}
+			stations = slices.Concat(stations, old.slices[partition].Stations)
+		}
+		for _, station := range stations {
+			was, before := old.sensorsOf(station.Name)
+			if is, after := s.sensorsOf(station.Name); is != was || !slices.EqualFunc(before, after, func(a, b Sensor) bool { return a.ID == b.ID }) {
+				changed[station.Name] = old.rosters[station.Name] + 1
+			}
+		}
+	}
+	if len(changed) == 0 {
+		return old.rosters
 	}
 	rosters := Rosters{}
 	maps.Copy(rosters, old.rosters)
-	for _, station := range slices.Concat(old.Stations, v.Stations) {
-		if !slices.EqualFunc(old.sensorsOf(station.Name), v.sensorsOf(station.Name), func(a, b Sensor) bool { return a.ID == b.ID }) {
-			rosters[station.Name] = old.rosters[station.Name] + 1
-		}
-	}
-	return v.WithRosters(rosters)
+	maps.Copy(rosters, changed)
+	return rosters
+}
+
+func (s *Site) sensorsOf(station string) (partition uint64, _ []Sensor) {
+	partition, _ = s.PartitionOf(station)
+	return partition, s.slices[partition].sensorsOf(station)
 }
 
 func (v *Inventory) sensorsOf(station string) []Sensor {

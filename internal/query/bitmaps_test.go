@@ -38,7 +38,7 @@ func TestEveryIndexFindsWhatALookAtEverySensorDoes(t *testing.T) {
 			if symbol == "=~" {
 				listed = append(listed, value())
 			}
-			matchers = append(matchers, condition(column, symbol, strings.Join(listed, "|")))
+			matchers = append(matchers, condition(column.Name(), symbol, strings.Join(listed, "|")))
 			want = slices.DeleteFunc(want, func(i int32) bool { return slices.Contains(listed, column.Of(i)) == (symbol == "!=") })
 		}
 		text, got := fmt.Sprintf("sum(%s{%s})", quantity, strings.Join(matchers, ",")), []int32(nil)

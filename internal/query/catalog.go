@@ -8,20 +8,55 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// Catalog resolves queries against one inventory, and remembers recent ones. It is safe for concurrent use.
+// Catalog resolves queries against one version of a site, or one slice of that, and remembers recent ones. It is safe for concurrent use.
+// Names and values are always judged by the whole site, so a slice's catalog finds exactly its part of each question.
 type Catalog struct {
 	// Version is the inventory's, for replies to give. Set it before the catalog is used.
 	Version uint64
 
+	site *inventory.Site
+	// slices is nil unless this is the catalog of the whole of a split site. The rest is then as for partition 0.
+	slices        []*Catalog
+	partition     uint64
 	inventory     *inventory.Inventory
 	sensorColumns *sensorColumns
 	cache         *cache
 }
 
-// NewCatalog starts with nothing remembered. It takes time in proportion to the inventory's size.
-func NewCatalog(v *inventory.Inventory) *Catalog {
+// NewCatalog is that of a site with one partition.
+func NewCatalog(v *inventory.Inventory) *Catalog { return NewSiteCatalog(inventory.SiteOf(v), 0, nil) }
+
+// NewSiteCatalog starts with nothing remembered. It takes time in proportion to the size of the slices that the site
+// does not share with that of last, which may be nil.
+func NewSiteCatalog(site *inventory.Site, version uint64, last *Catalog) *Catalog {
 	const baseBytes, bytesPerSensor = 32 << 20, 64
-	return &Catalog{inventory: v, sensorColumns: newSensorColumns(v.Sensors), cache: newCache(baseBytes + bytesPerSensor*len(v.Sensors))}
+	all := make([]*Catalog, len(site.Slices()))
+	for partition, v := range site.Slices() {
+		c := &Catalog{Version: version, site: site, partition: uint64(partition), inventory: v}
+		if last != nil && site.Shares(last.site, c.partition) {
+			c.sensorColumns = last.Slice(c.partition).sensorColumns
+		} else {
+			c.sensorColumns = newSensorColumns(v.Sensors)
+		}
+		c.cache, all[partition] = newCache(baseBytes/min(len(all), 4)+bytesPerSensor*len(v.Sensors)), c
+	}
+	if !site.IsSplit() {
+		return all[0]
+	}
+	whole := *all[0]
+	whole.slices, whole.cache = all, newCache(baseBytes+bytesPerSensor*site.Size()) // Most of this is shared with the slices.
+	return &whole
+}
+
+// Site returns all the slices, even from the catalog of one.
+func (c *Catalog) Site() *inventory.Site { return c.site }
+
+// Slice returns the catalog that a partition's node runs. Call it on that of the whole site, with a partition that the site has.
+func (c *Catalog) Slice(partition uint64) *Catalog {
+	if c.slices == nil && partition == c.partition {
+		return c
+	}
+	return c.slices[partition]
 }
 
 // Inventory returns the inventory that the sets' members index.
@@ -81,38 +116,85 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 	if err != nil {
 		return nil, err
 	}
-	q.InventoryVersion, q.inventory = c.Version, c.inventory
-	const bytesPerLimit = 16
-	c.cache.add(&entry{key: cacheKey{text: text, skip: skipOutOfService}, question: q, base: base, bytes: len(q.Key) + bytesPerLimit*len(q.Limits)})
+	c.cache.add(&entry{key: cacheKey{text: text, skip: skipOutOfService}, question: q, base: base, bytes: q.bytes()})
 	return q, nil
+}
+
+// bytes estimates the memory that a question holds beyond its selection.
+func (q *Question) bytes() int {
+	const perLimit, perPart = 16, 320
+	total := len(q.Key) + perLimit*len(q.Limits)
+	for _, part := range q.Parts {
+		total += perPart + part.Question.bytes()
+	}
+	return total
 }
 
 // question also returns the entry of its selection.
 func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q *Question, base *entry, err error) {
-	var parts []*selection
+	var sums []*selection
+	var units []string
 	for i := range st.operands {
-		s, err := bind(c.inventory, &st.operands[i], st.by, skipOutOfService)
+		s, err := bind(c.site, &st.operands[i], st.by, skipOutOfService)
 		if err != nil {
 			return nil, nil, err
 		}
-		if base = c.selected(s.key(s.skip), pause, func(m *meter) (*selection, error) { return s.selection(c.sensorColumns, m) }); base.err != nil {
+		if base = c.selected(s.key(s.skip), pause, func(m *meter) (*selection, error) { return c.selection(s, m) }); base.err != nil {
 			return nil, nil, base.err
 		}
-		parts = append(parts, base.selection)
-	}
-	if !st.isCombination() {
-		if q = base.selection.question(&st.operands[0], st.decision); q.Under != nil {
-			err = c.sensorColumns.countOutside(q, &meter{pause: pause})
+		// One slice cannot tell whether another has the sensors of a sum that it lacks.
+		if isWhole := c.slices != nil || !c.site.IsSplit(); len(base.selection.sets) == 0 && (isWhole || !st.isCombination()) {
+			return nil, nil, s.noMatch(base.selection)
 		}
-		return q, base, err
+		sums, units = append(sums, base.selection), append(units, c.site.UnitOf(s.quantity))
 	}
-	base = c.selected(combinationKey(st.operands, parts), pause, func(m *meter) (*selection, error) { return combine(c.sensorColumns, st.operands, parts, m) })
-	if base.err != nil {
-		return nil, nil, base.err
+	unit := units[0]
+	if st.isCombination() {
+		base = c.selected(combinationKey(st.operands, sums), pause, func(m *meter) (*selection, error) { return c.combination(st.operands, sums, m) })
+		if base.err != nil {
+			return nil, nil, base.err
+		}
+		if len(base.selection.sets) == 0 {
+			return nil, nil, mistake(CodeNoMatch, "the sums cancel out, so no sensor is left")
+		}
+		if unit, err = combinedUnit(st.operands, units); err != nil {
+			return nil, nil, err
+		}
 	}
-	q = base.selection.question(&st.operands[0], st.decision)
-	q.Unit, err = combinedUnit(st.operands, parts)
+	q, err = c.questionOf(base.selection, st, unit, &meter{pause: pause})
 	return q, base, err
+}
+
+func (c *Catalog) questionOf(sel *selection, st *statement, unit string, m *meter) (*Question, error) {
+	q := sel.question(&st.operands[0], st.decision, unit)
+	q.InventoryVersion, q.site, q.inventory = c.Version, c.site, c.inventory
+	switch {
+	case c.slices != nil:
+		return q, c.joinParts(q, sel, st, unit, m)
+	case q.Under != nil:
+		return q, c.sensorColumns.countOutside(q, m)
+	}
+	return q, nil
+}
+
+func (c *Catalog) selection(s *selector, m *meter) (*selection, error) {
+	if err := s.prepare(m); err != nil {
+		return nil, err
+	}
+	if c.slices != nil {
+		return c.joinedSelection(s, m)
+	}
+	if own := s.in(c.partition, c.inventory); own != nil {
+		return own.selection(c.sensorColumns, m)
+	}
+	return &selection{key: s.key(false), grouped: s.by != nil}, nil
+}
+
+func (c *Catalog) combination(operands []operand, sums []*selection, m *meter) (*selection, error) {
+	if c.slices != nil {
+		return c.joinedCombination(operands, sums, m)
+	}
+	return combine(c.sensorColumns, operands, sums, m)
 }
 
 var errFoundMeanwhile = errors.New("another query has found these sensors")
@@ -149,6 +231,9 @@ func (c *Catalog) selected(text string, pause Pause, find func(*meter) (*selecti
 
 // TimeToSample is how long it takes until all of the question's sensors take a new sample.
 func (q *Question) TimeToSample() (longest time.Duration) {
+	for _, part := range q.Parts {
+		longest = max(longest, part.Question.TimeToSample())
+	}
 	sensors := q.inventory.Sensors
 	for _, set := range q.Sets {
 		for _, sensor := range set.Members {

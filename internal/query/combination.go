@@ -48,18 +48,22 @@ func combinationKey(operands []operand, parts []*selection) (key string) {
 }
 
 // combinedUnit is that of the sums with no factor. Only a factor can make different units fit.
-func combinedUnit(operands []operand, parts []*selection) (unit string, _ error) {
+func combinedUnit(operands []operand, units []string) (unit string, _ error) {
 	found := false
-	for i, part := range parts {
+	for i, other := range units {
 		if operands[i].scaled {
 			continue
 		}
-		if found && part.unit != unit {
-			return "", mistake(CodeMixedUnits, "these sums are in %.40q and in %.40q; give one of them a factor, as in 0.001 * sum(...)", unit, part.unit)
+		if found && other != unit {
+			return "", mistake(CodeMixedUnits, "these sums are in %.40q and in %.40q; give one of them a factor, as in 0.001 * sum(...)", unit, other)
 		}
-		unit, found = part.unit, true
+		unit, found = other, true
 	}
 	return unit, nil
+}
+
+func tooManyCombinedGroups() error {
+	return mistake(CodeTooManyGroups, "the sums make more than %d groups; narrow their selectors", MaxGroups)
 }
 
 func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter) (*selection, error) {
@@ -70,6 +74,7 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 			first, end, count = min(first, set.Members[0]), max(end, set.Members[len(set.Members)-1]+1), count+len(set.Members)
 		}
 	}
+	first = min(first, end) // A slice may have none of the sensors.
 	const stepsPerMember = 8
 	if err := m.spend(stepsPerMember*count + int(end-first)/64); err != nil {
 		return nil, err
@@ -88,7 +93,7 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 		}
 	}
 	if len(byValue) > MaxGroups {
-		return nil, mistake(CodeTooManyGroups, "the sums make more than %d groups; narrow their selectors", MaxGroups)
+		return nil, tooManyCombinedGroups()
 	}
 	if err := sel.weights.addFactors(operands); err != nil {
 		return nil, err
@@ -98,9 +103,6 @@ func combine(f *sensorColumns, operands []operand, parts []*selection, m *meter)
 	}
 	for _, value := range slices.Sorted(maps.Keys(byValue)) {
 		sel.addSet(f, value, byValue[value])
-	}
-	if len(sel.sets) == 0 {
-		return nil, mistake(CodeNoMatch, "the sums cancel out, so no sensor is left")
 	}
 	return sel, nil
 }

@@ -12,6 +12,11 @@ func (e *Edit) Spares(before, after *Question) bool {
 	if after.InventoryVersion > before.InventoryVersion+1 {
 		return false
 	}
+	if before.Parts != nil || after.Parts != nil {
+		return slices.Equal(before.skippedIDs, after.skippedIDs) && slices.EqualFunc(before.Parts, after.Parts, func(a, b Part) bool {
+			return a.Partition == b.Partition && e.Spares(a.Question, b.Question)
+		})
+	}
 	if e.sameRows == nil {
 		e.sameRows = map[[2]*Set]bool{}
 	}

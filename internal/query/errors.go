@@ -35,10 +35,13 @@ func malformed(character int, format string, args ...any) error {
 	return mistake(CodeMalformed, "malformed query at character %d: %s", character, fmt.Sprintf(format, args...))
 }
 
+// mostCompared is how many known words a hint will look through.
+const mostCompared = 10_000
+
 // hint ends a message about an unknown word: with its near miss, or else with a short list of what is known.
 func hint(word string, known []string) string {
-	const mostCompared, mostListed, longestWord = 10_000, 12, 64
-	if len(known) > mostCompared || len(word) > longestWord {
+	const mostListed, longestWord = 12, 64
+	if len(word) > longestWord {
 		return ""
 	}
 	best, tolerance := "", min(2, len(word)/2)

@@ -12,29 +12,29 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// filter is a matcher with its label looked up.
+// filter is a matcher with its label looked up in the whole site, which alone can tell whether it is a mistake.
 type filter struct {
 	matcher
-	column *inventory.Column
+	column *inventory.SiteColumn
 
-	// prepare sets pattern, or else listed: the codes of the values that the matcher names, ascending.
+	// prepare sets pattern, or else listed: the values that the matcher names and some sensor has, ascending.
 	pattern *automaton
-	listed  []int32
+	listed  []string
 }
 
-func newFilter(m matcher, column *inventory.Column) filter {
+func newFilter(m matcher, column *inventory.SiteColumn) filter {
 	if m.isPattern() {
 		m.value = norm.NFC.String(m.value)
-	} else if code, held := find(column, m.value); held {
-		m.value = column.Values()[code]
+	} else if spelled, held := find(column, m.value); held {
+		m.value = spelled
 	}
 	return filter{matcher: m, column: column}
 }
 
 // find looks a value up however its accents were typed.
-func find(column *inventory.Column, value string) (int32, bool) {
-	code, ok := column.LookAlike(value)
-	return code, ok && norm.NFC.String(column.Values()[code]) == norm.NFC.String(value)
+func find(column *inventory.SiteColumn, value string) (string, bool) {
+	spelled, ok := column.LookAlike(value)
+	return spelled, ok && norm.NFC.String(spelled) == norm.NFC.String(value)
 }
 
 func (f *filter) prepare(m *meter) error {
@@ -71,8 +71,8 @@ func (f *filter) list(values []string, m *meter) error {
 		if err := m.spend(stepsToLookUp(value)); err != nil {
 			return err
 		}
-		if code, held := find(f.column, value); held {
-			f.listed = append(f.listed, code)
+		if spelled, held := find(f.column, value); held {
+			f.listed = append(f.listed, spelled)
 		} else {
 			absent = append(absent, value)
 		}
@@ -83,8 +83,8 @@ func (f *filter) list(values []string, m *meter) error {
 		if err := m.spend(stepsToLookUp(value)); err != nil {
 			return err
 		}
-		if code, ok := f.meantBy(value); ok && !f.lists(code) {
-			return mistake(CodeNoMatch, "no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), value, f.column.Values()[code])
+		if meant, ok := f.meantBy(value); ok && !f.lists(meant) {
+			return mistake(CodeNoMatch, "no sensor has %s=%+.80q; did you mean %.80q?", f.column.Name(), value, meant)
 		}
 	}
 	if err := f.checkVisible([]rune(strings.Join(absent, "")), m); err != nil || len(absent) == 0 || f.isPattern() {
@@ -94,7 +94,7 @@ func (f *filter) list(values []string, m *meter) error {
 		return mistake(CodeNoMatch, "no sensor has %s=%.80q; a pattern takes =~ or !~", f.column.Name(), f.value)
 	}
 	if !f.negated() {
-		return mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values()))
+		return mistake(CodeNoMatch, "no sensor has %s=%.80q%s", f.column.Name(), f.value, hint(f.value, f.column.Values(mostCompared)))
 	}
 	return nil
 }
@@ -106,13 +106,13 @@ func stepsToLookUp(value string) int {
 }
 
 // meantBy also knows UTF-8 that was read as Windows-1252, as PowerShell reads a script with no byte-order mark.
-func (f *filter) meantBy(value string) (int32, bool) {
-	if code, ok := f.column.LookAlike(value); ok || utf8.RuneCountInString(value) == len(value) {
-		return code, ok
+func (f *filter) meantBy(value string) (string, bool) {
+	if meant, ok := f.column.LookAlike(value); ok || utf8.RuneCountInString(value) == len(value) {
+		return meant, ok
 	}
 	original, err := charmap.Windows1252.NewEncoder().String(value)
-	code, ok := f.column.LookAlike(original)
-	return code, ok && err == nil
+	meant, ok := f.column.LookAlike(original)
+	return meant, ok && err == nil
 }
 
 // checkVisible refuses a character that nobody means to ask for, such as the \n in "plant\north", unless a sensor has it.
@@ -122,10 +122,9 @@ func (f *filter) checkVisible(characters []rune, m *meter) error {
 	})
 	slices.Sort(odd)
 	for _, r := range slices.Compact(odd) {
-		if err := m.spend(len(f.column.Values())); err != nil {
+		if held, err := f.anyHas(r, m); err != nil {
 			return err
-		}
-		if slices.ContainsFunc(f.column.Values(), func(value string) bool { return strings.ContainsRune(value, r) }) {
+		} else if held {
 			continue
 		}
 		if r == utf8.RuneError {
@@ -136,57 +135,19 @@ func (f *filter) checkVisible(characters []rune, m *meter) error {
 	return nil
 }
 
-func (f *filter) lists(code int32) bool {
-	_, found := slices.BinarySearch(f.listed, code)
+func (f *filter) anyHas(r rune, m *meter) (bool, error) {
+	for _, column := range f.column.Slices() {
+		if err := m.spend(len(column.Values())); err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(column.Values(), func(value string) bool { return strings.ContainsRune(value, r) }) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (f *filter) lists(value string) bool {
+	_, found := slices.BinarySearch(f.listed, value)
 	return found
-}
-
-// holders counts the sensors that have a listed value.
-func (f *filter) holders() (count int) {
-	for _, code := range f.listed {
-		count += len(f.column.Sensors(code))
-	}
-	return count
-}
-
-// keep filters members in place.
-func (f *filter) keep(members []int32) ([]int32, error) {
-	negated := f.negated()
-	if f.pattern != nil {
-		return f.keepMatching(members)
-	}
-	if len(f.listed) == 0 && negated {
-		return members, nil
-	}
-	listed := newBitSet(len(f.column.Values()))
-	for _, code := range f.listed {
-		listed.add(uint32(code))
-	}
-	kept, codes := 0, f.column.Codes()
-	for _, i := range members {
-		if members[kept] = i; listed.has(uint32(codes[i])) != negated {
-			kept++
-		}
-	}
-	return members[:kept], nil
-}
-
-// keepMatching runs the pattern once for each distinct value.
-func (f *filter) keepMatching(members []int32) ([]int32, error) {
-	tried, matched := newBitSet(len(f.column.Values())), newBitSet(len(f.column.Values()))
-	kept, negated := members[:0], f.negated()
-	for _, i := range members {
-		code := uint32(f.column.Code(i))
-		if tried.add(code) {
-			if ok, err := f.pattern.matches(f.column.Values()[code]); err != nil {
-				return nil, err
-			} else if ok {
-				matched.add(code)
-			}
-		}
-		if matched.has(code) != negated {
-			kept = append(kept, i)
-		}
-	}
-	return kept, nil
 }

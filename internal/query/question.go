@@ -58,11 +58,25 @@ type Set struct {
 	Key string
 	// Value is the group's label value, or empty without a by clause.
 	Value string
-	// Members are indexes into the inventory's sensors, ascending.
+	// Members are indexes into the inventory's sensors, ascending. A question that has Parts leaves them to those.
 	Members []int32
+	// inParts counts the sensors that are left to parts.
+	inParts int
 }
 
-// Question is a query resolved against one inventory. It is immutable.
+// Size counts the set's sensors, in whichever partitions they are.
+func (s *Set) Size() int { return len(s.Members) + s.inParts }
+
+// Part is the share of a question that lies in one partition.
+type Part struct {
+	Partition uint64
+	// Question is what that slice's catalog makes of the same query.
+	Question *Question
+	// Groups has, for each of its sets, the index of the whole question's set with the same value.
+	Groups []int32
+}
+
+// Question is a query resolved against one inventory, or against all the slices of a site. It is immutable.
 type Question struct {
 	// Key is equal for questions that compute the same thing. It leaves out Decision.
 	Key       string
@@ -85,5 +99,12 @@ type Question struct {
 	// Skipped are the out-of-service sensors that were left out of Sets on request.
 	Skipped    []int32
 	skippedIDs []string
-	inventory  *inventory.Inventory
+	// Parts is nil unless the question is of the whole of a split site. It then has one for each partition that has any of its sensors, in order.
+	Parts []Part
+
+	site      *inventory.Site
+	inventory *inventory.Inventory
 }
+
+// SkippedIDs names the sensors that were left out, in all partitions. Callers must not change the list.
+func (q *Question) SkippedIDs() []string { return q.skippedIDs }

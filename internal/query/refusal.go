@@ -10,11 +10,42 @@ import (
 	"halden.example/bracket/internal/inventory"
 )
 
-// Stretched is the sensors of one inventory that have read outside their limits. It is immutable, and nil has none.
+// Stretched is the sensors of one inventory, or of a site, that have read outside their limits. It is immutable, and nil has none.
 type Stretched struct {
 	inventory *inventory.Inventory
 	// all is in the order of the sensors.
 	all []Stretch
+	// slices is nil unless this was joined from those of several inventories. It then has none of its own.
+	slices []*Stretched
+}
+
+// JoinStretched takes those of a site's slices, in any order and of any versions.
+func JoinStretched(ofSlices ...*Stretched) *Stretched {
+	ofSlices = slices.DeleteFunc(slices.Clone(ofSlices), func(s *Stretched) bool { return s == nil })
+	if len(ofSlices) <= 1 {
+		return cmp.Or(ofSlices...)
+	}
+	return &Stretched{slices: ofSlices}
+}
+
+// in returns the stretches of the sensors that one of a site's slices has.
+func (s *Stretched) in(site *inventory.Site, v *inventory.Inventory) (own *Stretched) {
+	if s == nil {
+		return nil
+	}
+	pieces := s.slices
+	if pieces == nil {
+		pieces = []*Stretched{s}
+	}
+	for _, piece := range pieces {
+		switch {
+		case piece.inventory == v && own == nil:
+			own = piece
+		case piece.inventory == v || !slices.Contains(site.Slices(), piece.inventory): // Its sensors may be anywhere by now.
+			return NewStretched(v, s.Excursions())
+		}
+	}
+	return own
 }
 
 // Stretch is one sensor's stretched limits. A reply may list it as out of range only once it is Named.
@@ -29,7 +60,7 @@ func StretchedOf(v *inventory.Inventory, all []Stretch) *Stretched {
 	if len(all) == 0 {
 		return nil
 	}
-	return &Stretched{v, all}
+	return &Stretched{inventory: v, all: all}
 }
 
 // NewStretched leaves out the excursions that do not apply to the inventory.
@@ -53,6 +84,9 @@ func NewStretched(v *inventory.Inventory, excursions []inventory.Excursion) *Str
 
 // Excursions names the stretches, so that they can be applied to another inventory.
 func (s *Stretched) Excursions() (all []inventory.Excursion) {
+	for i := 0; s != nil && i < len(s.slices); i++ {
+		all = append(all, s.slices[i].Excursions()...)
+	}
 	for i := 0; s != nil && i < len(s.all); i++ {
 		for _, x := range s.inventory.Sensors[s.all[i].Sensor].Excursions(s.all[i].Limits) {
 			x.Unnamed = !s.all[i].Named
@@ -88,25 +122,23 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 	if q.Decision != nil {
 		r.Verdict = api.Unknown
 	}
-	if stretched != nil && stretched.inventory != q.inventory {
-		stretched = NewStretched(q.inventory, stretched.Excursions())
+	limits := q.Limits
+	if stretched != nil {
+		limits = slices.Clone(limits)
+		if q.Parts == nil {
+			q.stretchPart(Part{Question: q}, stretched, limits, r)
+		}
+		for _, part := range q.Parts {
+			q.stretchPart(part, stretched, limits, r)
+		}
 	}
 	span := q.Limits[0]
 	for i, set := range q.Sets {
-		limits := q.Limits[i]
-		if some := stretched.among(set.Members); some != nil {
-			limits = q.stretch(limits, len(set.Members), some)
-			for _, x := range some {
-				if x.Named && len(r.OutOfRange) < api.MaxBlockers {
-					r.OutOfRange = append(r.OutOfRange, q.inventory.Sensors[x.Sensor].ID)
-				}
-			}
-		}
-		span = span.Hull(limits)
-		r.Sensors += len(set.Members)
+		span = span.Hull(limits[i])
+		r.Sensors += set.Size()
 		if q.Grouped {
 			r.Groups = append(r.Groups, api.Group{
-				Value: set.Value, Status: api.Refusal, Verdict: r.Verdict, Low: limits.Lo, High: limits.Hi, Sensors: len(set.Members),
+				Value: set.Value, Status: api.Refusal, Verdict: r.Verdict, Low: limits[i].Lo, High: limits[i].Hi, Sensors: set.Size(),
 			})
 		}
 	}
@@ -114,9 +146,27 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 	return r
 }
 
+// stretchPart widens the limits of q's sets by the stretches in one part, and names their sensors in the reply.
+func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interval.Interval, r *api.Reply) {
+	own := part.Question
+	stretched = stretched.in(own.site, own.inventory)
+	for group, set := range own.Sets {
+		some := stretched.among(set.Members)
+		if part.Groups != nil {
+			group = int(part.Groups[group])
+		}
+		limits[group] = own.stretch(q.Limits[group], limits[group], q.Sets[group].Size(), some)
+		for _, x := range some {
+			if x.Named && len(r.OutOfRange) < api.MaxBlockers {
+				r.OutOfRange = append(r.OutOfRange, own.inventory.Sensors[x.Sensor].ID)
+			}
+		}
+	}
+}
+
 // stretch widens the aggregate of a set's declared limits without a pass over its members, which a server that sheds has no time for.
-func (q *Question) stretch(declared interval.Interval, members int, some []Stretch) interval.Interval {
-	widened := declared
+// Other partitions' stretches may have widened it already.
+func (q *Question) stretch(declared, widened interval.Interval, members int, some []Stretch) interval.Interval {
 	for _, x := range some {
 		sensor := x.Sensor
 		was, is := q.Term(q.inventory.Sensors[sensor].Limits), q.Term(x.Limits)

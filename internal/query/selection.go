@@ -17,9 +17,9 @@ const MaxGroups = 10_000
 const inService = " in service"
 
 // selection is what a selector matches. Questions that differ only in aggregate or threshold share one.
+// It may have no sets, which is a mistake only if no slice has any.
 type selection struct {
 	key     string
-	unit    string
 	grouped bool
 	sets    []*Set
 	// weights is nil unless this is a combination of sums.
@@ -28,6 +28,8 @@ type selection struct {
 	limits     []setLimits
 	skipped    []int32
 	skippedIDs []string
+	// parts is nil unless this is joined from those of a split site's slices.
+	parts []selectionPart
 }
 
 // key is equal for selectors that are sure to give the same selection.
@@ -51,13 +53,13 @@ func brief(text string) string {
 	return fmt.Sprintf("#%x", sha256.Sum256([]byte(text)))
 }
 
-func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
+func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error) {
 	members, err := s.match(&f.bitmaps, m)
 	if err != nil {
 		return nil, err
 	}
 	sensors := s.inventory.Sensors
-	sel := &selection{unit: sensors[members[0]].Unit, grouped: s.by != nil}
+	sel := &selection{grouped: s.by != nil}
 	if s.skip && f.outOfService != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
 			out := f.outOfService.has(uint32(i))
@@ -67,10 +69,9 @@ func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
 			return out
 		})
 	}
-	if len(members) == 0 {
-		return nil, mistake(CodeNoMatch, "every sensor that matches %.200s is out of service", s.text())
+	if sel.key = s.key(len(sel.skipped) > 0); len(members) == 0 {
+		return sel, nil
 	}
-	sel.key = s.key(len(sel.skipped) > 0)
 	if s.by == nil {
 		sel.sets = []*Set{{Key: sel.key, Members: members}}
 	} else if sel.sets, err = s.groups(members, len(sel.skipped) > 0); err != nil {
@@ -85,7 +86,7 @@ func (s *selector) selection(f *sensorColumns, m *meter) (*selection, error) {
 
 // groups are in the order of their values. Sensors that lack the label form a group whose value is empty.
 // A group has the key of the selector that names it outright, so the two share evidence and probes, unless that is long.
-func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
+func (s *sliceSelector) groups(members []int32, skipped bool) ([]*Set, error) {
 	byValue, keyOf := map[string]*Set{}, s.text
 	if whole := s.text(); brief(whole) != whole {
 		hash := brief(whole)
@@ -100,11 +101,11 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 		set := byValue[value]
 		if set == nil {
 			if len(byValue) == MaxGroups {
-				return nil, mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.byText(), MaxGroups)
+				return nil, s.tooManyGroups()
 			}
 			var conditions []string
-			for _, column := range s.by {
-				conditions = append(conditions, condition(column, "=", column.Of(members[0])))
+			for i, column := range s.by {
+				conditions = append(conditions, condition(s.selector.by[i].Name(), "=", column.Of(members[0])))
 			}
 			set = &Set{Key: brief(keyOf(conditions...)), Value: value}
 			if skipped {
@@ -121,6 +122,18 @@ func (s *selector) groups(members []int32, skipped bool) ([]*Set, error) {
 	return sets, nil
 }
 
+func (s *selector) tooManyGroups() error {
+	return mistake(CodeTooManyGroups, "by (%s) makes more than %d groups; narrow the selector", s.byText(), MaxGroups)
+}
+
+// noMatch says why a selection of this selector's has no sets.
+func (s *selector) noMatch(empty *selection) error {
+	if len(empty.skippedIDs) > 0 {
+		return mistake(CodeNoMatch, "every sensor that matches %.200s is out of service", s.text())
+	}
+	return mistake(CodeNoMatch, "no sensor matches %.200s", s.text())
+}
+
 func (s *selector) byText() string {
 	var names []string
 	for _, column := range s.by {
@@ -129,7 +142,7 @@ func (s *selector) byText() string {
 	return strings.Join(names, ", ")
 }
 
-func (s *selector) sameGroup(a, b int32) bool {
+func (s *sliceSelector) sameGroup(a, b int32) bool {
 	for _, column := range s.by {
 		if column.Code(a) != column.Code(b) {
 			return false
@@ -139,7 +152,7 @@ func (s *selector) sameGroup(a, b int32) bool {
 }
 
 // groupOf is the value of the one label, or those of several as a row of CSV.
-func (s *selector) groupOf(sensor int32) string {
+func (s *sliceSelector) groupOf(sensor int32) string {
 	if len(s.by) == 1 {
 		return s.by[0].Of(sensor)
 	}
@@ -152,11 +165,11 @@ func (s *selector) groupOf(sensor int32) string {
 	return strings.Join(cells, ",")
 }
 
-// question takes time in proportion to the number of sets, not of sensors.
-func (sel *selection) question(st *operand, decision *Comparison) *Question {
+// question takes time in proportion to the number of sets, not of sensors. It leaves the limits of a joined selection to joinParts.
+func (sel *selection) question(st *operand, decision *Comparison, unit string) *Question {
 	q := &Question{
 		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Test: st.test, Under: st.under, Decision: decision, Weights: sel.weights,
-		Unit: sel.unit, Grouped: sel.grouped, Sets: sel.sets, Limits: make([]interval.Interval, len(sel.sets)),
+		Unit: unit, Grouped: sel.grouped, Sets: sel.sets, Limits: make([]interval.Interval, len(sel.sets)),
 		Skipped: sel.skipped, skippedIDs: sel.skippedIDs,
 	}
 	if st.aggregate == Count {
@@ -176,12 +189,18 @@ func (sel *selection) question(st *operand, decision *Comparison) *Question {
 // bytes estimates the memory that the selection holds.
 func (sel *selection) bytes() int {
 	const perSet, perMember, perSkipped, perLimit = 256, 4, 20, 16
-	total := len(sel.key) + perSkipped*len(sel.skipped)
+	total := len(sel.key) + perSkipped*len(sel.skippedIDs)
+	for _, part := range sel.parts {
+		total += part.bytes() + perMember*len(part.groups)
+	}
 	if sel.weights != nil {
 		total += len(sel.weights.masks) + 8*len(sel.weights.byMask)
 	}
-	for i, set := range sel.sets {
-		total += perSet + len(set.Key) + perMember*cap(set.Members) + perLimit*(len(sel.limits[i].lows)+len(sel.limits[i].highs))
+	for _, set := range sel.sets {
+		total += perSet + len(set.Key) + perMember*cap(set.Members)
+	}
+	for _, limits := range sel.limits {
+		total += perLimit * (len(limits.lows) + len(limits.highs))
 	}
 	return total
 }

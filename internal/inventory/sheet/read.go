@@ -31,7 +31,7 @@ func read(r io.Reader, stored *inventory.Inventory) (*inventory.Inventory, error
 	if err != nil || t.stamp < 0 {
 		return v, err
 	}
-	if t.unguarded && v.Digest() == t.exportedFrom.Digest {
+	if t.unguarded && v.HasDigest(t.exportedFrom.Digest) {
 		return v, nil
 	}
 	return cmp.Or(t.unedited(false), t.unedited(true), v), nil
@@ -60,7 +60,7 @@ func (t *table) unedited(wordsGuarded bool) *inventory.Inventory {
 	if verbatim.keepSavedLabels(); !t.reinterpreted && wordsGuarded == t.unguarded && slices.Equal(t.columns, verbatim.columns) {
 		return nil
 	}
-	if v, err := build(verbatim, noReview); err == nil && v.Digest() == t.exportedFrom.Digest {
+	if v, err := build(verbatim, noReview); err == nil && v.HasDigest(t.exportedFrom.Digest) {
 		return v
 	}
 	return nil

@@ -79,7 +79,7 @@ func (d *Desk) admitQuestion(now clock.Time, q *Query) bool {
 	}
 	sensors := 0
 	for _, set := range q.question.Sets {
-		sensors += len(set.Members)
+		sensors += set.Size()
 	}
 	if sensors <= fewSensors {
 		return true

@@ -75,7 +75,7 @@ func replyWork(request *api.Request, question *query.Question) time.Duration {
 		perSensor += perListed
 	}
 	for _, set := range question.Sets {
-		work += perGroup + perSensor*time.Duration(len(set.Members))
+		work += perGroup + perSensor*time.Duration(set.Size())
 	}
 	return work
 }

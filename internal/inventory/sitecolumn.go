@@ -1,0 +1,89 @@
+package inventory
+
+import (
+	"slices"
+	"sync"
+)
+
+// SiteColumn is one text attribute of every sensor of a site.
+type SiteColumn struct {
+	name    string
+	columns []*Column
+}
+
+func (s *Site) newColumn(name string, of func(*Inventory) *Column) *SiteColumn {
+	c := &SiteColumn{name: name}
+	for _, v := range s.slices {
+		c.columns = append(c.columns, of(v))
+	}
+	return c
+}
+
+// Quantities is what the sensors measure.
+func (s *Site) Quantities() *SiteColumn { return s.quantities }
+
+// UnitOf takes a quantity as the site spells it.
+func (s *Site) UnitOf(quantity string) string {
+	for _, v := range s.slices {
+		if code, found := v.quantities.Lookup(quantity); found {
+			return v.Sensors[v.quantities.Sensors(code)[0]].Unit
+		}
+	}
+	return ""
+}
+
+// Column is as for an inventory. It returns nil only if no slice has the label.
+func (s *Site) Column(name string) *SiteColumn { return columnNamed(name, s.ids, s.stations, s.labels) }
+
+// Name is the column's name in its plain spelling.
+func (c *SiteColumn) Name() string { return c.name }
+
+// Slices has each partition's column. Where a slice lacks the label, all its sensors have the empty value.
+func (c *SiteColumn) Slices() []*Column { return c.columns }
+
+// LookAlike returns the value itself if any sensor has it, and otherwise as for Column.LookAlike.
+func (c *SiteColumn) LookAlike(value string) (string, bool) {
+	for _, column := range c.columns {
+		if _, found := column.Lookup(value); found {
+			return value, true
+		}
+	}
+	folded := Fold(value)
+	for _, column := range c.columns {
+		if code, found := column.lookUpFolded(folded); found {
+			return column.values[code], true
+		}
+	}
+	return "", false
+}
+
+// Values lists the distinct values, or none if there are more than most.
+func (c *SiteColumn) Values(most int) (values []string) {
+	seen := map[string]bool{}
+	for _, column := range c.columns {
+		if len(column.values) > most {
+			return nil
+		}
+		for _, value := range column.values {
+			if !seen[value] {
+				seen[value], values = true, append(values, value)
+			}
+		}
+		if len(values) > most {
+			return nil
+		}
+	}
+	return values
+}
+
+// blankColumn puts off making a column in which no sensor has a value, since few inventories ever need one.
+func blankColumn(sensors int) func() *Column {
+	return sync.OnceValue(func() *Column { return columnOf("", make([]string, sensors)) })
+}
+
+func (v *Inventory) labelOrBlank(name string) *Column {
+	if i := slices.IndexFunc(v.labels, func(c *Column) bool { return c.name == name }); i >= 0 {
+		return v.labels[i]
+	}
+	return v.blank()
+}
