@@ -220,7 +220,7 @@ func (m *Member) found(f *founding) {
 		return
 	}
 	first.History.RolledBack = max(first.History.RolledBack, m.rolledBack)
-	first.Term = max(first.Term+gap, m.unixMs(), first.History.RolledBack)
+	first.Term = max(max(first.Term, m.witnessedElsewhere())+gap, m.unixMs(), first.History.RolledBack)
 	first.Renewal = disk.Renewal{Epoch: first.Term, Index: first.Index, Voters: first.MemberList.Voters()}
 	scratch := m.config.State.Scratch() // Readers must not see the states that the log passes through.
 	for step := range disk.ReplaySteps(old, scratch) {

@@ -94,6 +94,9 @@ func (m *Member) onSeek(from int, msg lineage.Seek) {
 	m.actOn(w)
 	switch s := m.seat; {
 	case m.leading():
+		if !m.pass(s.loggedElsewhere(&msg)) {
+			return // Joining would replace what may be the only record of that epoch.
+		}
 		_, listed := s.memberList[from]
 		if listed && msg.Group == s.group && serverOf(msg.Seat) == from {
 			m.lead.applicants[from] = msg.Seat

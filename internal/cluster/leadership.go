@@ -12,6 +12,7 @@ type leadership struct {
 	term      uint64
 	since     clock.Time
 	started   bool // Events has been told
+	renewing  bool // it has proposed its epoch's one renewal
 	beatAt    clock.Time
 	callAt    clock.Time
 	moved     milestone // when it last committed an entry, had none waiting, or was sending a snapshot

@@ -20,7 +20,7 @@ func (m *Member) Renew(above uint64) {
 	next := l.term + 1
 	switch {
 	case above < l.term:
-		l.short = append(l.short, &proposal{kind: disk.EntryRenewal})
+		m.proposeRenewal()
 		return
 	case above == s.renewal.Epoch:
 	case above < most:
@@ -29,7 +29,58 @@ func (m *Member) Renew(above uint64) {
 	default:
 		return
 	}
-	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.id), Term: new(next)})
+	m.skipTo(next)
+}
+
+// pass reports whether the group's generation is above an epoch of another group. If not, the leader takes the next step to make it so.
+//
+// A founding knows only the disks and witnesses that are there, and a wall clock that may be behind an earlier founder's.
+// So one that turns up later may have seen this generation's number, or a higher one. Unlike a claim of the field's, it can be believed.
+func (m *Member) pass(epoch uint64) (passed bool) {
+	switch {
+	case epoch < m.seat.renewal.Epoch:
+		return true
+	case epoch < m.lead.term:
+		m.proposeRenewal()
+	default:
+		m.skipTo(epoch + epochGap)
+	}
+	return false
+}
+
+// loggedElsewhere is the highest epoch that a seeker's disk has from outside this seat's group.
+func (s *seat) loggedElsewhere(seek *lineage.Seek) (epoch uint64) {
+	if seek.Disk.Group != s.group {
+		epoch = seek.Disk.Log.Term
+	}
+	// A full disk's note names no group, only a ballot.
+	if seek.Promised != s.ballot || seek.Disk.ReachedTerm > s.term {
+		epoch = max(epoch, seek.Disk.ReachedTerm)
+	}
+	return epoch
+}
+
+// witnessedElsewhere is the highest epoch that a witness has from outside this seat's group.
+func (m *Member) witnessedElsewhere() (epoch uint64) {
+	for _, w := range m.witnesses {
+		if w.Group != m.seat.group {
+			epoch = max(epoch, w.Epoch)
+		}
+	}
+	return epoch
+}
+
+func (m *Member) proposeRenewal() {
+	if l := m.lead; !l.renewing {
+		l.renewing = true
+		l.short = append(l.short, &proposal{kind: disk.EntryRenewal})
+	}
+}
+
+// skipTo ends this leadership, so that the next has an epoch above the given one.
+func (m *Member) skipTo(epoch uint64) {
+	s := m.seat
+	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(s.id), Term: new(epoch)})
 	m.observeRaft()
 	// Followers ignore a candidate until they have heard that it no longer leads.
 	s.campaignAt = m.now.Add(heartbeatInterval)

@@ -31,6 +31,7 @@ type Seated struct {
 // Apart from Self and Newcomer, it is the same on every server that has the same Ballot and Index. It is never changed in place.
 type Applied struct {
 	Cluster string // its identity. Ballots of two clusters cannot be compared
+	Group   uint64 // drawn at its founding. Old disks can repeat a ballot or an epoch, but not this
 	Ballot  uint64
 	Index   uint64
 	Renewal disk.Renewal
@@ -47,7 +48,7 @@ func (m *Member) Applied() Applied { return m.applied }
 // noteApplied publishes the seat's position once the state machine has got there.
 func (m *Member) noteApplied(identity string) {
 	s := m.seat
-	applied := Applied{Cluster: identity, Ballot: s.ballot, Index: s.applied, Renewal: s.renewal, Newcomer: s.newcomer}
+	applied := Applied{Cluster: identity, Group: s.group, Ballot: s.ballot, Index: s.applied, Renewal: s.renewal, Newcomer: s.newcomer}
 	for _, server := range s.memberList.Servers() {
 		p := s.memberList[server]
 		if p.Latest() == 0 {

@@ -73,7 +73,7 @@ func (m *Member) Ready() bool { return m.announced != 0 && !m.lagging() }
 
 // Status returns this server's view.
 func (m *Member) Status() Status {
-	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.witness()}
+	status := Status{Self: m.config.Self, Leader: m.announced, Ready: m.Ready(), Phase: m.phase(), Witness: m.Witness()}
 	status.Cluster, status.Conflict = m.stored.Identity(), m.conflict()
 	var h *lineage.History
 	if s := m.seat; s != nil && s.applied > 0 {

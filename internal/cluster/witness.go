@@ -34,10 +34,10 @@ type rollback struct {
 	done  func(error)
 }
 
-// witness is zero until the seat has seen its group commit. A group's first snapshot may hold changes that only its founder's disk has.
-func (m *Member) witness() (w lineage.Witness) {
+// Witness is what the field should remember. It is zero until the seat has seen its group commit. A group's first snapshot may hold changes that only its founder's disk has.
+func (m *Member) Witness() (w lineage.Witness) {
 	if s := m.seat; m.Ready() && s.sawCommit {
-		w = lineage.Witness{Cluster: m.stored.Identity(), Epoch: s.renewal.Epoch, Last: s.history.Last(), Confirmed: s.history.Confirmed}
+		w = lineage.Witness{Cluster: m.stored.Identity(), Epoch: s.renewal.Epoch, Last: s.history.Last(), Confirmed: s.history.Confirmed, Group: s.group}
 		if n := len(s.history.Supersedes); n > 0 {
 			w.Supersedes = s.history.Supersedes[n-1]
 		}
@@ -47,7 +47,9 @@ func (m *Member) witness() (w lineage.Witness) {
 
 // HearWitness takes one that a server of this site has made.
 func (m *Member) HearWitness(w lineage.Witness) {
-	i := slices.IndexFunc(m.witnesses, func(held lineage.Witness) bool { return held.Cluster == w.Cluster && held.Epoch == w.Epoch })
+	i := slices.IndexFunc(m.witnesses, func(held lineage.Witness) bool {
+		return held.Cluster == w.Cluster && held.Group == w.Group && held.Epoch == w.Epoch
+	})
 	switch {
 	case i < 0:
 		m.witnesses = append(m.witnesses, w)
@@ -82,7 +84,7 @@ func (m *Member) contradicted(disk *lineage.Summary) bool {
 	return slices.ContainsFunc(m.witnesses, func(w lineage.Witness) bool { return w.Contradicts(disk, m.rolledBack) })
 }
 
-// heedWitnesses leaves a group that a witness contradicts, or whose log has yet to record a rollback.
+// heedWitnesses leaves a group that a witness contradicts, or whose log has yet to record a rollback. Any other group must pass their epochs.
 func (m *Member) heedWitnesses() {
 	if m.now < m.heedAt {
 		return
@@ -100,6 +102,8 @@ func (m *Member) heedWitnesses() {
 		m.forsake()
 	case s.history.RolledBack < m.rolledBack:
 		m.leaveSeat()
+	case m.leading():
+		m.pass(m.witnessedElsewhere())
 	}
 }
 
@@ -141,7 +145,7 @@ func (m *Member) runRollback() {
 		for _, w := range m.witnesses {
 			m.voidWitnessesBelow(w.Epoch + 1)
 		}
-	case m.witness() != lineage.Witness{} && m.seat.history.RolledBack >= m.rolledBack:
+	case m.Witness() != lineage.Witness{} && m.seat.history.RolledBack >= m.rolledBack:
 		m.rollback = nil
 		m.finish(r.done, nil)
 	}

@@ -53,7 +53,7 @@ func (p *fieldProcess) talkTo(h *host) {
 	if m.Ready() && m.seat.ballot > p.guardsFrom && p.guards != 0 && !slices.Contains(h.state, p.guards) {
 		p.w.fail("server %d serves without change %d, beside a station that has seen it", h.server, p.guards)
 	}
-	offer := m.witness()
+	offer := m.Witness()
 	if offer == (lineage.Witness{}) || offer.Epoch < p.kept.Epoch || offer.Epoch == p.kept.Epoch && offer.Serial() < p.kept.Serial() || m.applied.Index != m.seat.applied {
 		return
 	}

@@ -115,7 +115,7 @@ func TestStationFromARehearsedRestoreStopsNoRunningCluster(t *testing.T) {
 func TestGroupThatWasPutBackWhileRunningStops(t *testing.T) {
 	w := quietWorld(t, 3)
 	w.change(w.leader(), true)
-	later := w.leader().member.witness()
+	later := w.leader().member.Witness()
 	later.Last.Index += 2
 	forEach(w, func(h *host) { h.member.HearWitness(later) })
 	w.run(200 * ms)

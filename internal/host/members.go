@@ -9,6 +9,7 @@ import (
 func membersOf(self int, a cluster.Applied) replica.Members {
 	m := replica.Members{
 		Cluster:    a.Cluster,
+		Group:      a.Group,
 		Generation: a.Renewal.Epoch,
 		Founders:   replica.List{Index: a.Renewal.Index, Servers: a.Renewal.Voters},
 		Voters:     replica.List{Index: a.Index},

@@ -57,6 +57,8 @@ type Beat struct {
 	Suspects []int
 
 	Runs []Run
+	// Group is as in Members.
+	Group uint64
 }
 
 // Position is how far the sender has got in one stream. Entries are numbered from 1.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendUint64(o, z.Generation)
 	// array header, size 2
@@ -74,6 +74,7 @@ func (z *Beat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Group)
 	return
 }
 
@@ -415,6 +416,14 @@ func (z *Beat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -445,6 +454,7 @@ func (z *Beat) Msgsize() (s int) {
 	for za0007 := range z.Runs {
 		s += z.Runs[za0007].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -24,7 +24,9 @@ type Outputs interface {
 
 // Members is the cluster as the registry's log has it.
 type Members struct {
-	Cluster    string
+	Cluster string
+	// Group is the Raft group that began the generation. One that was founded on old disks may repeat another's number.
+	Group      uint64
 	Generation uint64
 	// Founders is the list with which the generation began, and Voters the present one.
 	Founders, Voters List
@@ -38,6 +40,7 @@ type Members struct {
 type Replica struct {
 	out        Outputs
 	cluster    string
+	group      uint64
 	generation uint64
 	self       Identity
 
@@ -62,7 +65,7 @@ type Replica struct {
 // Its peers become witnesses of the clock, and the caller must settle what they find before each Advance.
 func New(m Members, inventory uint64, witnesses *clock.Witnesses, out Outputs) *Replica {
 	r := &Replica{
-		out: out, cluster: m.Cluster, generation: m.Generation, self: m.Self, live: m.Founder, trip: unknownTrip,
+		out: out, cluster: m.Cluster, group: m.Group, generation: m.Generation, self: m.Self, live: m.Founder, trip: unknownTrip,
 		witnesses:   witnesses,
 		members:     members{lists: []List{m.Founders}},
 		barriers:    barriers{confirmed: -clock.Never},
@@ -80,7 +83,7 @@ func (r *Replica) Generation() uint64 { return r.generation }
 
 // Within reports whether the members are of this replica's cluster and generation.
 func (r *Replica) Within(m Members) bool {
-	return m.Cluster == r.cluster && m.Generation == r.generation
+	return m.Cluster == r.cluster && m.Group == r.group && m.Generation == r.generation
 }
 
 // Live reports whether this server has caught up, and counts.
@@ -98,7 +101,7 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 		return
 	}
 	r.outdated = r.outdated || b.Generation > r.generation
-	if b.Generation != r.generation {
+	if b.Generation != r.generation || b.Group != r.group {
 		return
 	}
 	// These come first, or a position could be counted together with one that a restarted server has forgotten.
@@ -189,7 +192,7 @@ func (p *peer) address(now clock.Time, b Beat) *Beat {
 
 func (r *Replica) describe(now clock.Time) *Beat {
 	b := &Beat{
-		Cluster: r.cluster, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
+		Cluster: r.cluster, Group: r.group, Generation: r.generation, From: r.self, Sent: now, Live: r.live, Leaving: !r.WantsLinks(),
 		Starts: r.starts, Retired: r.retired, Lists: r.lists, Positions: r.positions(), Built: r.built, Wanted: r.wanted, Trip: r.trip,
 	}
 	for _, p := range r.peers {

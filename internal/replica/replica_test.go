@@ -124,6 +124,19 @@ func TestLaterGenerationEndsAReplica(t *testing.T) {
 	}
 }
 
+func TestSameGenerationOfAnotherGroupIsNotHeard(t *testing.T) {
+	g := newRig(t, three...)
+	g.members.Group++
+	g.run(Identity{1, 1}, true)
+	g.run(Identity{2, 1}, true)
+	if g.pass(time.Second); g.confirms(3, time.Second) || g.servers[3].Within(g.members) {
+		t.Error("a server that was left behind takes the new group for its own")
+	}
+	if !g.confirms(1, time.Second) {
+		t.Error("the new group passes no barrier")
+	}
+}
+
 func TestOnlyAMajoritySuspectsAServer(t *testing.T) {
 	g := newRig(t, three...)
 	serves := func(asked, server int) bool { return g.servers[asked].Serving(g.servers[asked].now, server) }

@@ -754,8 +754,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Cluster)
 	o = msgp.AppendString(o, z.Supersedes)
 	o = msgp.AppendUint64(o, z.Epoch)
@@ -769,6 +769,7 @@ func (z *Witness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Confirmed.Group)
 	o = msgp.AppendUint64(o, z.Confirmed.Term)
 	o = msgp.AppendUint64(o, z.Confirmed.Index)
+	o = msgp.AppendUint64(o, z.Group)
 	return
 }
 
@@ -889,6 +890,14 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Group, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -903,6 +912,6 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Witness) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Supersedes) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Cluster) + msgp.StringPrefixSize + len(z.Supersedes) + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -86,4 +86,5 @@ type Witness struct {
 	Epoch      uint64 // of the last Renewal
 	// Last is the last committed change, and Confirmed is as in history.
 	Last, Confirmed Position
+	Group           uint64 // the one that had the epoch
 }
