@@ -22,6 +22,8 @@ type Config struct {
 	// Servers lists every server, as HOST:PORT or as a URL.
 	// HOST:PORT means HTTPS, except on loopback with no CAFile.
 	Servers []string
+	// Near lists those of the Servers that stand in this program's own centre. The others are asked only when these cannot answer.
+	Near []string
 	// Token is sent as a bearer token, if set.
 	Token string
 	// CAFile is the site's ca.pem. It is reread every second, for the certificates that it revokes.
@@ -60,6 +62,13 @@ func New(config Config) (*Client, error) {
 		}
 		urls = append(urls, base)
 	}
+	near := map[string]bool{}
+	for _, address := range config.Near {
+		base, _ := baseURL(address, config.CAFile != "") // One that is malformed is not among them either.
+		if near[base] = true; !slices.Contains(urls, base) {
+			return nil, fmt.Errorf("the near server %q is not one of the servers", address)
+		}
+	}
 	header := http.Header{"Content-Type": {"application/json"}, api.InterimHeader: {"1"}}
 	if config.Token != "" {
 		header.Set("Authorization", "Bearer "+strings.TrimSpace(config.Token))
@@ -84,6 +93,7 @@ func New(config Config) (*Client, error) {
 		return &streamer{ctx: ctx, caller: c.streams, server: s}
 	})
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
+		s.near = near[s.url]
 		c.monitors.Go(func() { s.monitor(ctx) })
 	}
 	return c, nil

@@ -29,11 +29,11 @@ func newPool(urls []string, carry func(*server) carrier) *pool {
 }
 
 // homeOf gives a question the same ready server in every client, so that its queries share rounds and probes there.
-// It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move.
+// It is rendezvous hashing: a sick server's questions are spread over the rest, and no others move. Near servers come first.
 func (p *pool) homeOf(query string) int {
 	home, highest := -1, uint64(0)
 	for i, s := range p.servers {
-		if rank := rankFor(query, s.url); rank >= highest && s.health() == ready {
+		if rank := s.rank(query); rank >= highest && s.health() == ready {
 			home, highest = i, rank
 		}
 	}
@@ -41,6 +41,14 @@ func (p *pool) homeOf(query string) int {
 		return p.nextTurn()
 	}
 	return home
+}
+
+func (s *server) rank(query string) uint64 {
+	rank := rankFor(query, s.url) >> 1
+	if s.near {
+		rank |= 1 << 63
+	}
+	return rank
 }
 
 // rankFor uses a hash that Python has too.

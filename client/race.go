@@ -159,7 +159,7 @@ func (r *race) advance() health {
 		willing := r.standing[i] == untried && r.best == nil || h == ready && (!refusedForLoad || s.hasRoom() && r.standing[i] != overloaded)
 		if r.standing[i] == running {
 			holder = min(holder, h)
-		} else if willing && h < choiceHealth {
+		} else if willing && (h < choiceHealth || h == choiceHealth && choice >= 0 && s.near && !r.pool.servers[choice].near) {
 			choice, choiceHealth = i, h
 		}
 	}

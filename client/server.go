@@ -42,6 +42,7 @@ type carrier interface {
 // While another is better, a sick server is tried again by health checks alone, so finding out never risks a query.
 type server struct {
 	url     string
+	near    bool
 	carrier carrier
 	state   atomic.Int32
 	fault   atomic.Pointer[error] // why it last failed

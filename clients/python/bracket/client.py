@@ -23,9 +23,10 @@ SANDBOX_SERVERS = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 class Client:
     """Asks a cluster, leaves a server that fails or falls silent, and returns by the deadline.
 
-    Arguments default to BRACKET_SERVER, BRACKET_TOKEN, BRACKET_CA and BRACKET_CLIENT, and then to the servers
-    of `bracket up`. HOST:PORT means HTTPS, except on loopback with no `ca`. The names under one token share
-    its time fairly. Threads may share one client, and forked processes may go on using it.
+    Arguments default to BRACKET_SERVER, BRACKET_TOKEN, BRACKET_CA, BRACKET_CLIENT and BRACKET_NEAR, and then
+    to the servers of `bracket up`. HOST:PORT means HTTPS, except on loopback with no `ca`. The names under
+    one token share its time fairly. `near` lists those of the servers that stand in this centre, and are
+    asked first. Threads may share one client, and forked processes may go on using it.
     """
 
     def __init__(
@@ -35,6 +36,7 @@ class Client:
         token: str | None = None,
         ca: str | None = None,
         name: str | None = None,
+        near: str | Sequence[str] | None = None,
     ) -> None:
         if servers is None:
             servers = os.environ.get("BRACKET_SERVER", SANDBOX_SERVERS)
@@ -43,9 +45,12 @@ class Client:
         token, ca = token or os.environ.get("BRACKET_TOKEN"), ca or os.environ.get("BRACKET_CA")
         if token and not (token.isascii() and token.strip().isprintable()):
             raise ValueError("the token holds a character that no token has")
-        addresses = servers.split(",") if isinstance(servers, str) else servers
+        addresses = _addresses(servers)
+        self._near = set(_addresses((os.environ.get("BRACKET_NEAR") if near is None else near) or []))
+        if strangers := self._near.difference(addresses):
+            raise ValueError(f"the near server {min(strangers)!r} is not one of the servers")
         trust = functools.cache(lambda: _threads.call(lambda: Trust(ca)))
-        self._servers = [Server(address.strip(), token, bool(ca), trust) for address in addresses]
+        self._servers = [Server(address, token, bool(ca), trust) for address in addresses]
         self._name = name or os.environ.get("BRACKET_CLIENT")
         self._process = os.getpid()
 
@@ -88,6 +93,7 @@ class Client:
                 server.start_afresh()
             self._process = os.getpid()
         servers = sorted(self._servers, key=lambda server: server.rank_for(str(query)), reverse=True)
+        servers.sort(key=lambda server: server.address not in self._near)
         return Race(servers, request, deadline_ms / 1000).run()
 
     def watch(
@@ -121,6 +127,10 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _addresses(servers: str | Sequence[str]) -> list[str]:
+    return [address.strip() for address in (servers.split(",") if isinstance(servers, str) else servers)]
 
 
 def _now() -> float:

@@ -67,6 +67,16 @@ class ClientTest(unittest.TestCase):
             self.client.query(f"sum(load) > {limit}", deadline_ms=10_000)
         self.assertGreater(min(len(fake.requests) for fake in self.fakes), 5)
 
+    @never_silent
+    def test_a_near_server_is_asked_first_but_not_alone(self) -> None:
+        addresses = [fake.address for fake in self.fakes]
+        self.client = Client(addresses, near=addresses[1])
+        self.addCleanup(self.client.close)
+        self.assertEqual(self.answer().version, 1)
+        self.fakes[1].refuse("no_quorum")
+        self.assertEqual(self.answer().version, 0)
+        self.assertRaises(ValueError, Client, addresses[0], near=addresses[1])
+
     def test_sends_token_and_zero_accuracy(self) -> None:
         self.answer()
         request = self.fakes[0].requests[0]

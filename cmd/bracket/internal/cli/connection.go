@@ -10,6 +10,7 @@ import (
 // ConnectionFlags is embedded by every command that talks to a running cluster.
 type ConnectionFlags struct {
 	Server []string `env:"BRACKET_SERVER" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" placeholder:"HOST:PORT" help:"Every server's HTTP address. The default is the servers of 'bracket up'."`
+	Near   []string `env:"BRACKET_NEAR" placeholder:"HOST:PORT" help:"Those of the servers that stand in this centre, and are asked first."`
 	Token  string   `env:"BRACKET_TOKEN" help:"Access token. Other users of this machine can see a flag, so prefer the variable."`
 	CA     string   `env:"BRACKET_CA" name:"ca" placeholder:"FILE" help:"The site's certificate authority."`
 	StreamFlag
@@ -22,7 +23,7 @@ type StreamFlag struct {
 
 // Connect returns a client, which the caller must close.
 func (f *ConnectionFlags) Connect() (*client.Client, error) {
-	return client.New(client.Config{Servers: f.Server, Token: f.Token, CAFile: f.CA, NoStream: f.NoStream})
+	return client.New(client.Config{Servers: f.Server, Near: f.Near, Token: f.Token, CAFile: f.CA, NoStream: f.NoStream})
 }
 
 // Call makes one request of whichever server can take it.
