@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} could not record some replies. Its disk may be full or too slow."
+      - alert: BracketPartitionLost
+        expr: max(bracket_partitions_lost) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have lost most of their servers, so their sensors stand at their limits. Run `bracket status`."
       - alert: BracketStationsMissing
         expr: max(bracket_stations - bracket_stations_synced) > 0
         for: 2m

@@ -32,6 +32,7 @@ type greeting struct {
 	Process  uint64 // drawn at each start
 	Address  string // the caller's own, as it has it
 	Levels   wire.Levels
+	Centre   string // where the caller stands, if it has been told
 }
 
 // acceptance is what the listener tells of itself.

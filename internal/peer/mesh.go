@@ -24,6 +24,7 @@ type Config struct {
 	Self   int
 	Listen string
 	Peers  map[int]string // addresses by server number; may include Self
+	Centre string         // where this server stands; may be empty
 
 	// ServerTLS and ClientTLS are both nil for plain TCP. ServerTLS must admit only servers.
 	ServerTLS *tls.Config
@@ -45,6 +46,7 @@ type Mesh struct {
 	process  uint64
 	isolated atomic.Bool
 	arriving atomic.Int32
+	centres  sync.Map        // server number to name
 	ctx      context.Context // ends with Close, and closes every connection
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
@@ -71,6 +73,7 @@ func Listen(c Config) (*Mesh, error) {
 		config: c, listener: listener, dialer: newDialer(), process: rand.Uint64() | 1, ctx: ctx, cancel: cancel,
 		addresses: map[int]*addresses{}, contacts: map[int]*contact{}, streams: map[string]*Stream{},
 	}
+	m.centres.Store(c.Self, c.Centre)
 	for server, address := range c.Peers {
 		m.SetAddresses(server, address)
 	}
@@ -80,6 +83,14 @@ func Listen(c Config) (*Mesh, error) {
 
 // Addr returns the address that the mesh listens on.
 func (m *Mesh) Addr() string { return m.listener.Addr().String() }
+
+// Centre is where a server stands, as it said when it last called. It is empty if that is not known.
+func (m *Mesh) Centre(server int) string {
+	if name, told := m.centres.Load(server); told {
+		return name.(string)
+	}
+	return ""
+}
 
 // Isolate silently drops every message to and from this server while on, as a cut cable would.
 func (m *Mesh) Isolate(on bool) { m.isolated.Store(on) }

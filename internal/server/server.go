@@ -41,6 +41,7 @@ type Config struct {
 	HTTP, Field string
 	Peers       map[int]string
 	PeerListen  string
+	Centre      string
 	Data        string
 	Inventory   string
 	Policy      string
@@ -156,7 +157,8 @@ func (s *server) listen(ctx context.Context, c *Config, guards security) (err er
 		return fmt.Errorf("--peers: %w", err)
 	}
 	s.mesh, err = peer.Listen(peer.Config{
-		Self: c.ID, Listen: forPeers, Peers: c.Peers, ServerTLS: guards.fromPeers, ClientTLS: guards.toPeers, Watch: guards.watchPeer,
+		Self: c.ID, Listen: forPeers, Peers: c.Peers, Centre: c.Centre,
+		ServerTLS: guards.fromPeers, ClientTLS: guards.toPeers, Watch: guards.watchPeer,
 	})
 	if err != nil {
 		return fmt.Errorf("--peers: %w", err)
@@ -198,7 +200,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	calls := newCalls(ctx)
 	web := httpapi.Config{
 		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels},
-		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing,
+		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}
 	if c.Sandbox != nil {

@@ -68,6 +68,7 @@ interface Explained {
 interface Field {
   stations: number;
   stations_synced: number;
+  partitions?: { partition: number; sensors: number; stations: number; servers: number[]; ready: number[] }[];
   unreachable: number;
   unreachable_sensors?: { sensor: string; station: string; silent_ms: number }[];
   out_of_range: number;
@@ -91,7 +92,7 @@ interface Status {
   inventory_version: number;
   sensors: number;
   out_of_service: number;
-  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string }[];
+  servers?: { server: number; address: string; role: string; reachable: boolean; lag: number; disk_fault?: string; centre?: string }[];
   field?: Field;
 }
 

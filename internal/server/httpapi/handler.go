@@ -57,6 +57,8 @@ type Config struct {
 	// ExpectInventory keeps the server unready until the cluster has its first inventory.
 	ExpectInventory bool
 	Sandbox         *Sandbox
+	// Centre, if set, says where a server stands.
+	Centre func(server int) string
 }
 
 // Handler serves the whole interface.

@@ -138,6 +138,14 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	if field == nil {
 		return
 	}
+	var lost, short float64
+	for _, p := range field.Partitions {
+		lost += oneIf(len(p.Ready) == 0)
+		short += oneIf(len(p.Ready) < len(p.Servers))
+	}
+	gauge("partitions", "Partitions that the sensors are divided into.", float64(max(1, len(field.Partitions))))
+	gauge("partitions_degraded", "Partitions of which some replica is not ready.", short)
+	gauge("partitions_lost", "Partitions of which no replica is ready. Their sensors stand at their limits.", lost)
 	gauge("stations", "Stations in the inventory.", float64(field.Stations))
 	gauge("stations_synced", "Stations that are being heard.", float64(field.StationsSynced))
 	gauge("sensors_unreachable", "Sensors that have stopped signalling, or whose field process is lost.", float64(field.Unreachable))

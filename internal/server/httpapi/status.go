@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/admin"
+	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -48,6 +49,8 @@ type Member struct {
 	Stations int `json:"stations"`
 	// DiskFault is why its log cannot be written.
 	DiskFault string `json:"disk_fault,omitempty"`
+	// Centre is its --centre, if it has told the server that was asked.
+	Centre string `json:"centre,omitempty"`
 }
 
 // Field is all stations and sensors, as any server that is ready sees them. Its totals start again when that server does.
@@ -72,6 +75,8 @@ type Field struct {
 	BytesPerS          float64        `json:"bytes_per_s"`
 	StreamBytesPerS    float64        `json:"stream_bytes_per_s"`
 	PendingQueries     int            `json:"pending_queries"`
+	// Partitions is absent while the site is in one piece.
+	Partitions []census.Partition `json:"partitions,omitempty"`
 	// StationsAt is shown as Member.Stations.
 	StationsAt map[int]int `json:"-"`
 }
@@ -94,6 +99,9 @@ func (h *Handler) status(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 		for i := range status.Servers {
 			status.Servers[i].Stations = status.Field.StationsAt[status.Servers[i].Server]
 		}
+	}
+	for i := 0; i < len(status.Servers) && h.Centre != nil; i++ {
+		status.Servers[i].Centre = h.Centre(status.Servers[i].Server)
 	}
 	own := h.Cluster.Status()
 	status.Cluster, status.Conflict = own.Cluster, cmp.Or(own.Conflict, status.Conflict)
@@ -123,7 +131,9 @@ func (h *Handler) ownStatus(leader int) *Status {
 		} else if !m.Voter {
 			role = "learner"
 		}
-		status.Servers = append(status.Servers, Member{m.Server, m.Address, role, m.Reachable || m.Server == h.Self, m.Lag, 0, m.DiskFault})
+		status.Servers = append(status.Servers, Member{
+			Server: m.Server, Address: m.Address, Role: role, Reachable: m.Reachable || m.Server == h.Self, Lag: m.Lag, DiskFault: m.DiskFault,
+		})
 	}
 	return status
 }

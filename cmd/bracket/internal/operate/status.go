@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
@@ -31,6 +33,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return cli.FellShort
 	}
 	return err
+}
+
+func numbers(list []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(list), "[]"), " ", ",")
 }
 
 func printStatus(s *httpapi.Status) {
@@ -67,7 +73,19 @@ func printStatus(s *httpapi.Status) {
 		} else if m.Reachable {
 			state = "up"
 		}
+		if m.Centre != "" {
+			state += ", in " + m.Centre
+		}
 		return []any{m.Server, m.Address, m.Role, m.Lag, m.Stations, state}
+	}))
+	cli.PrintTable("PARTITION\tSENSORS\tSTATIONS\tSERVERS\tSTATE", cli.RowsOf(s.Field.Partitions, len(s.Field.Partitions), func(p census.Partition) []any {
+		state := "ready"
+		if len(p.Ready) == 0 {
+			state = "LOST: its sensors stand at their limits"
+		} else if len(p.Ready) < len(p.Servers) {
+			state = "READY ONLY on " + numbers(p.Ready)
+		}
+		return []any{p.Partition, p.Sensors, p.Stations, numbers(p.Servers), state}
 	}))
 	cli.PrintTable("UNREACHABLE SENSOR\tSTATION\tSILENT FOR", cli.RowsOf(s.Field.UnreachableSensors, cli.ShownRows, func(u httpapi.SilentSensor) []any {
 		return []any{u.Sensor, u.Station, (time.Duration(u.SilentMs) * time.Millisecond).Round(time.Second)}

@@ -16,6 +16,7 @@ type serverCommand struct {
 	Field       string          `default:"127.0.0.1:7420" help:"Where to listen for field processes."`
 	Peers       map[int]string  `default:"1=127.0.0.1:7440" mapsep:"," placeholder:"N=HOST:PORT,..." help:"Where the servers reach each other, this one included. The default is a cluster of one, at 127.0.0.1:7440."`
 	PeerListen  string          `placeholder:"HOST:PORT" help:"Where to listen for other servers, if not at this server's address in --peers."`
+	Centre      string          `placeholder:"NAME" help:"The control centre that this server stands in. Each partition's servers are chosen from different centres."`
 	Data        string          `required:"" placeholder:"DIR" help:"This server's own folder. It is made if need be."`
 	Inventory   string          `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
 	Policy      string          `placeholder:"NAME" help:"How promises are shaped. Leave it out for the default."`

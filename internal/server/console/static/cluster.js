@@ -19,9 +19,10 @@ export function showCluster(status) {
   showConnection(status);
   showCost(status);
   showStations(status?.field);
+  showPartitions(status?.field);
   showTable("#servers table", ["Server", "Peer address", "Role", "State", "Entries behind"], status?.servers ?? [],
-    ({ server, address, role, reachable, lag, disk_fault }) => [
-      server === status?.server ? `${server} (this page)` : `${server}`, address, role,
+    ({ server, address, role, reachable, lag, disk_fault, centre }) => [
+      server === status?.server ? `${server} (this page)` : `${server}`, centre ? `${address} in ${centre}` : address, role,
       disk_fault ? "✕ cannot write" : reachable ? "up" : "✕ unreachable", reachable ? number(lag) : "–",
     ],
     ({ reachable, disk_fault }) => !reachable || Boolean(disk_fault));
@@ -90,6 +91,16 @@ function showStations(field) {
   }
   showTable("#stations table", ["Station", "Silent for", "Unreachable sensors"], [...stations],
     ([station, { ids, silentMs }]) => [`✕ ${station}`, duration(silentMs), someOf(ids)], () => true);
+}
+
+/** @param {Field | undefined} field */
+function showPartitions(field) {
+  find("#partitions").hidden = !field?.partitions;
+  showTable("#partitions table", ["Partition", "Sensors", "Stations", "Servers", "Ready on"], field?.partitions ?? [],
+    ({ partition, sensors, stations, servers, ready }) => [
+      `${partition}`, number(sensors), number(stations), servers.join(", "), ready.join(", ") || "✕ none: its sensors stand at their limits",
+    ],
+    ({ servers, ready }) => ready.length === 0 || ready.length < servers.length);
 }
 
 export function drawCost() {
