@@ -11,8 +11,9 @@ type Accountant struct {
 	Catalog func() *query.Catalog
 	// Spent is the cost since it last succeeded.
 	Spent func() (Spending, error)
-	// Tell has the other servers Hear.
-	Tell func(Uses)
+	// Tell has the other servers Hear, and TellDivision has them HearDivision.
+	Tell         func(Uses)
+	TellDivision func(*Division)
 }
 
 // Early leaves these replies' part to the later ones of their questions, since only whole stretches can be divided.
@@ -26,7 +27,11 @@ func (a *Accountant) Close(records []record.Record) (complete func([]record.Reco
 		a.note(told{uses, true})
 		return func([]record.Record) {} // The records matter more than their costs.
 	}
-	return func(records []record.Record) { a.Charge(spent, records) }
+	return func(records []record.Record) {
+		for _, division := range a.Charge(spent, records) {
+			a.TellDivision(division)
+		}
+	}
 }
 
 func (a *Accountant) tell(records []record.Record) Uses {

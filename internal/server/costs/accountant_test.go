@@ -51,7 +51,7 @@ func TestACostIsChargedOnceWheneverTheServersAreAsked(t *testing.T) {
 				s.Catalog = func() *query.Catalog { return catalog }
 				s.Tell = func(uses Uses) { time.AfterFunc(150*time.Millisecond, func() { servers[1-i].Hear(uses) }) }
 				s.Spent = func() (Spending, error) {
-					spent := Spending{catalog, make([]float32, 4), make([]float32, 3)}
+					spent := Spending{Catalog: catalog, Pushes: make([]float32, 4), Stations: make([]float32, 3)}
 					if len(pushes[i]) > 0 {
 						spent.Pushes[0] = <-pushes[i]
 					}

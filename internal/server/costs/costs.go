@@ -30,6 +30,9 @@ const (
 type Spending struct {
 	Catalog          *query.Catalog
 	Pushes, Stations []float32
+	// A split site has Parts in their place, for the partitions that this server holds. Stretch numbers their time alike on all servers.
+	Parts   []PartSpending
+	Stretch int64
 }
 
 type account struct {
@@ -51,13 +54,17 @@ type told struct {
 
 // Accounts is one server's. Hear may be called at any time, and Charge by one goroutine.
 type Accounts struct {
+	Self int
+
 	mu         sync.Mutex
 	heard      []told
+	divisions  []*Division
 	heardBytes int
 
-	byKey map[Key]*account
-	bytes int
-	rates *rates
+	byKey      map[Key]*account
+	bytes      int
+	rates      *rates
+	partitions map[uint64]*dividing
 }
 
 // UsesOf is what to tell the others of new records. They must hear it before they divide the cost of that time,
@@ -107,11 +114,11 @@ func (a *Accounts) note(t told) {
 
 func (k Key) bytes() int { return accountBytes + len(k.Query) }
 
-// Charge takes what was spent since it was last called, and sets the records' SharedCost.
-func (a *Accounts) Charge(spent Spending, records []record.Record) {
+// Charge takes what was spent since it was last called, and sets the records' SharedCost. The result is for the other servers.
+func (a *Accounts) Charge(spent Spending, records []record.Record) (made []*Division) {
 	a.mu.Lock()
-	heard := a.heard
-	a.heard, a.heardBytes = nil, 0
+	heard, divisions := a.heard, a.divisions
+	a.heard, a.divisions, a.heardBytes = nil, nil, 0
 	a.mu.Unlock()
 	for key, c := range a.byKey {
 		if c.Replies, c.own, c.Tightness = fade*c.Replies, fade*c.own, fade*c.Tightness; c.Replies < faint {
@@ -149,7 +156,13 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) {
 			}
 		}
 	}
-	a.divide(spent)
+	if spent.Catalog.Site().IsSplit() {
+		a.chargeDivisions(divisions)
+		made = a.divideParts(spent)
+		a.chargeDivisions(made)
+	} else {
+		a.divide(spent, &a.rates, (*account).sets, (*account).owe)
+	}
 	for i, c := range charged {
 		if c != nil {
 			records[i].SharedCost = rounded(c.owed / c.latest.Replies)
@@ -161,6 +174,7 @@ func (a *Accounts) Charge(spent Spending, records []record.Record) {
 	for _, c := range a.byKey {
 		c.question = nil
 	}
+	return made
 }
 
 // account is nil if there is no room. It has no question if the catalog cannot give it at once. The node has looked up all that are asked.
@@ -200,37 +214,51 @@ func rounded(cost float64) float64 {
 	return math.Ldexp(math.Round(fraction*2048)/2048, exponent)
 }
 
-// divide visits each set once, however many questions share it, and again if this server has replies to charge.
-func (a *Accounts) divide(spent Spending) {
-	claims := map[*query.Set]claim{}
+// divide gives owe the cost of each question that this server may have to charge. It visits each set twice, however many questions share it.
+func (a *Accounts) divide(spent Spending, kept **rates, sets func(*account) []*query.Set, owe func(*account, float64)) {
+	claims, claimants := map[*query.Set]claim{}, map[*account][]*query.Set{}
 	for _, c := range a.byKey {
-		if c.claims() {
-			for _, set := range c.question.Sets {
-				claims[set] = claim{claims[set].onPushes + c.Tightness, claims[set].onStations + c.Replies}
-			}
+		if c.Tightness == 0 {
+			continue
+		}
+		own := sets(c)
+		for _, set := range own {
+			claims[set] = claim{claims[set].onPushes + c.Tightness, claims[set].onStations + c.Replies}
+		}
+		if len(own) > 0 && (c.own > 0 || spent.Catalog.Site().IsSplit()) {
+			claimants[c] = own
 		}
 	}
 	if len(claims) == 0 || len(spent.Pushes) == 0 {
 		return
 	}
-	if a.rates == nil || a.rates.catalog != spent.Catalog {
-		a.rates = newRates(spent.Catalog)
+	if *kept == nil || (*kept).catalog != spent.Catalog {
+		*kept = newRates(spent.Catalog)
 	}
-	a.rates.set(spent, claims)
+	(*kept).set(spent, claims)
 	prices := map[*query.Set]claim{}
-	for _, c := range a.byKey {
-		if c.own == 0 || !c.claims() {
-			continue
-		}
-		for _, set := range c.question.Sets {
+	for c, own := range claimants {
+		var cost float64
+		for _, set := range own {
 			price, known := prices[set]
 			if !known {
-				price = a.rates.price(set)
+				price = (*kept).price(set)
 				prices[set] = price
 			}
-			c.owed += (price.onPushes*c.Tightness + price.onStations*c.Replies) * c.own / c.Replies
+			cost += price.onPushes*c.Tightness + price.onStations*c.Replies
+		}
+		if cost > 0 {
+			owe(c, cost)
 		}
 	}
 }
 
-func (c *account) claims() bool { return c.question != nil && c.Tightness > 0 }
+func (c *account) sets() []*query.Set {
+	if c.question == nil {
+		return nil
+	}
+	return c.question.Sets
+}
+
+// owe takes the cost of all servers' replies.
+func (c *account) owe(cost float64) { c.owed += cost * c.own / c.Replies }

@@ -23,7 +23,7 @@ d,west,wind,0,100
 // Sensors a, b, c and d push for 20, 10, 30 and 1000, and the stations vouch for 6, 3 and 1000.
 func spending() Spending {
 	catalog := query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(sensors))))
-	return Spending{catalog, []float32{20, 10, 30, 1000}, []float32{6, 3, 1000}}
+	return Spending{Catalog: catalog, Pushes: []float32{20, 10, 30, 1000}, Stations: []float32{6, 3, 1000}}
 }
 
 func asked(text string, accuracy float64) record.Record {

@@ -134,6 +134,9 @@ func (l *Log) Run(ctx context.Context, accountant Accountant) {
 	}
 }
 
+// Stretch numbers the block that ends at about this time.
+func Stretch(now time.Time) int64 { return now.Round(closeEvery).UnixMilli() }
+
 func nextClose() <-chan time.Time {
 	return time.After(time.Until(time.Now().Truncate(closeEvery).Add(closeEvery)))
 }
