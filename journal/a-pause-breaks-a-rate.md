@@ -41,4 +41,4 @@ A real breach is logged one round trip later, and takes one more frame. A jump w
 ## Left
 
 - A stop that nothing proves still breaks the rate. It may be shorter than the round trip, or than the drift since the last frame, or the connection may end with it. Excusing those would also excuse rates that are really too low.
-- A doubt is not logged. If the station and all servers are lost within that round trip, the jump is forgotten. No alarm has shown it by then.
+- A doubt is not logged. If the station and all servers are lost within that round trip, the jump is forgotten. No alarm has shown it by then. A reply could have, which is [now fixed](bug-jump-shown-before-it-was-logged.md).

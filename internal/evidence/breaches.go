@@ -40,6 +40,8 @@ type breaches struct {
 	insideAt breach.Place
 	// withheld holds every reading that open limits have stood in for.
 	withheld *breach.Stretch
+	// aside has the evidence that the limits stand in for while a jump is withheld, with one cell for each row.
+	aside []cell
 }
 
 // breachesOf makes a sensor's if it has none.
@@ -106,14 +108,15 @@ func (s *Store) hasRate(index int32) bool {
 }
 
 // doubtRate takes a station's word on whether a rate must be set aside. That is no breach, and is not logged.
-func (s *Store) doubtRate(index int32, doubted bool) {
+func (s *Store) doubtRate(index int32, doubted, excused bool) {
 	sensor := &s.Sensors[index]
-	if doubted == sensor.rateDoubted {
+	if doubted == sensor.rateDoubted && excused == sensor.jumpExcused {
 		return
 	}
-	if sensor.rateDoubted, sensor.Step = doubted, math.Inf(1); !doubted && s.hasRate(index) {
+	if sensor.rateDoubted, sensor.jumpExcused, sensor.Step = doubted, excused, math.Inf(1); !doubted && s.hasRate(index) {
 		sensor.Step = sensor.declaredStep
 	}
+	s.judgeJump(index)
 	s.upset(s.StationOf(index))
 	s.redraw(index)
 }
@@ -121,7 +124,7 @@ func (s *Store) doubtRate(index int32, doubted bool) {
 // breakDoubtedRates is for a station that has started anew, and so can never explain its jumps.
 func (s *Store) breakDoubtedRates(station int32) {
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		if s.Sensors[i].rateDoubted {
+		if s.Sensors[i].awaitsVerdict() {
 			s.breakRate(i)
 		}
 	}
@@ -188,6 +191,7 @@ func (s *Store) judge(index int32) (changed bool) {
 		s.upset(s.StationOf(index))
 		s.redraw(index)
 	}
+	s.judgeJump(index)
 	if sensor.side == inside {
 		b.insideAt = s.place(index)
 	}

@@ -57,6 +57,7 @@ type SensorExtract struct {
 	SilenceInherited bool
 	Lateness         wire.Lateness
 	RateDoubted      bool
+	JumpExcused      bool
 }
 
 // Export returns one of the Cursors as of an instant by which this server's clock has been checked.
@@ -86,7 +87,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
 			Side: uint8(sensor.side), Heard: sensor.Heard,
 			Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
-			SilenceInherited: sensor.silenceInherited, Lateness: sensor.timing.lateness, RateDoubted: sensor.rateDoubted,
+			SilenceInherited: sensor.silenceInherited, Lateness: sensor.timing.lateness, RateDoubted: sensor.rateDoubted, JumpExcused: sensor.jumpExcused,
 		}
 		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
 			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
@@ -144,7 +145,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		sensor := &s.Sensors[index]
 		sensor.Seq, sensor.Promise, sensor.Profile, sensor.Heard = from.Seq, from.Promise, from.Profile, from.Heard
 		s.restoreBreaches(index, from)
-		s.doubtRate(index, from.RateDoubted)
+		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		sensor.silenceInherited, sensor.timing.lateness = from.SilenceInherited, from.Lateness

@@ -274,8 +274,8 @@ func (z *ProcessExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint32(o, z.Seq)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
@@ -315,6 +315,7 @@ func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.RateDoubted)
+	o = msgp.AppendBool(o, z.JumpExcused)
 	return
 }
 
@@ -490,6 +491,14 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.JumpExcused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JumpExcused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -510,6 +519,6 @@ func (z *SensorExtract) Msgsize() (s int) {
 	} else {
 		s += z.Stretch.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -9,7 +9,7 @@ import (
 
 // One silent or slow sensor must not make its neighbours dear to read, so the health of all is also kept in two bytes each.
 
-// Unhealthy is the lag of a sensor that is silent, bad, out of range or out of service. It fits no deadline.
+// Unhealthy is the lag of a sensor that is silent, bad, withheld, out of range or out of service. It fits no deadline.
 const Unhealthy = math.MaxUint16 * time.Millisecond
 
 // Lag is at least the sensor's own, or else Unhealthy.
@@ -23,7 +23,7 @@ func (s *Store) summarize(sampleGroup *SampleGroup) {
 	for i := sampleGroup.First; i < sampleGroup.End; i++ {
 		sensor := &s.Sensors[i]
 		lag := min(sensor.Lag+time.Millisecond-1, Unhealthy)
-		if sensor.Bad || sensor.OutOfRange || sensor.OutOfService || sensor.SilentSince != clock.Never {
+		if sensor.Bad || sensor.OutOfRange || sensor.JumpWithheld || sensor.OutOfService || sensor.SilentSince != clock.Never {
 			sampleGroup.Troubled, lag = true, Unhealthy
 		}
 		s.lagsMs[i] = uint16(lag / time.Millisecond)

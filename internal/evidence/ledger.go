@@ -106,6 +106,9 @@ func (s *Store) InheritBreaches(last *Store) {
 		if index, found := b.seen.In(s.Inventory); found {
 			row := &s.Inventory.Sensors[index]
 			b.seen, b.logged = seenUnder(b.seen, row), b.logged.Under(row)
+			if !s.Sensors[index].JumpWithheld {
+				b.aside = nil // The rest of its evidence was not inherited either.
+			}
 			if *s.breachesOf(index) = b; b.logged.Rate != nil {
 				s.brokenRates = append(s.brokenRates, index)
 			}
@@ -187,7 +190,7 @@ func (s *Store) forgetEnded(now clock.Time, index int32) {
 	} else if sensor.side == inside && (sensor.OutOfRange || b.logged.Stretch != nil) {
 		s.restate(index)
 	}
-	if b.seen.Empty() && b.logged.Empty() && b.ended == nil {
+	if b.seen.Empty() && b.logged.Empty() && b.ended == nil && !sensor.JumpWithheld {
 		s.breaches[index] = nil
 	}
 }

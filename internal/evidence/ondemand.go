@@ -63,6 +63,7 @@ func (s *Store) ageRead(index int32, by time.Duration) {
 		s.forgetSensor(index)
 		s.upset(s.StationOf(index))
 	default:
+		sensor.Latest = s.latestAside(index) // Recording it withholds it again.
 		value, seq := sensor.widenedBy(sensor.declaredStep * float64(by) / float64(wire.LiveSample))
 		s.record(index, sensor.LatestSample, value, 2*seq)
 		s.redraw(index)

@@ -36,32 +36,44 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 			r := &f.Reports[i]
 			switch sensor := first + int32(r.Sensor); {
 			case !r.Pushed:
-			case g.store.Sensors[sensor].Unlogged:
+			case g.store.Sensors[sensor].AwaitsLog():
 				g.unacknowledged[sensor] = r
 			default:
 				delete(g.unacknowledged, sensor)
 				order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
 			}
 		}
+		for i := range f.Health { // A jump that is excused needs no commit.
+			g.acknowledgeLate(now, first+int32(f.Health[i].Sensor))
+		}
 	}
 }
 
-// AcknowledgeLogged answers the pushes of readings outside the limits that the log now has. Until then their sensors repeat them.
+// AcknowledgeLogged answers the pushes of the breaches that the log now has.
 func (g *Gateway) AcknowledgeLogged(now clock.Time) {
 	var logged []int32
 	for sensor := range g.unacknowledged {
-		if !g.store.Sensors[sensor].Unlogged {
+		if !g.store.Sensors[sensor].AwaitsLog() {
 			logged = append(logged, sensor)
 		}
 	}
 	slices.Sort(logged)
 	for _, sensor := range logged {
-		if station, r := g.store.StationOf(sensor), g.unacknowledged[sensor]; g.Holds(station) && r.Seq == g.store.Sensors[sensor].Seq {
-			order := g.orderFor(station)
-			order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
-		}
-		delete(g.unacknowledged, sensor)
+		g.acknowledgeLate(now, sensor)
 	}
+}
+
+// acknowledgeLate answers a sensor's push that was held back, unless it must still wait.
+func (g *Gateway) acknowledgeLate(now clock.Time, sensor int32) {
+	r := g.unacknowledged[sensor]
+	if r == nil || g.store.Sensors[sensor].AwaitsLog() {
+		return
+	}
+	if station := g.store.StationOf(sensor); g.Holds(station) && r.Seq == g.store.Sensors[sensor].Seq {
+		order := g.orderFor(station)
+		order.Commands = append(order.Commands, g.acknowledge(now, sensor, r))
+	}
+	delete(g.unacknowledged, sensor)
 }
 
 // acknowledge uses a push's acknowledgement, which is free, to give the sensor a promise that suits today's demand.

@@ -14,22 +14,24 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/durable"
-	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/mailbox"
 )
 
 // A reading that keeps climbing is saved only once in excursionsRest.
 const excursionsRest = time.Second
 
-// excursionFiles keeps each station's readings outside the limits across restarts. A station that has none has no file.
+// excursionFiles keeps each station's readings outside the limits, and its broken rates, across restarts. A station that has none has no file.
 type excursionFiles struct {
 	dir     string
 	changes *mailbox.Box[excursionList]
 }
 
+type keptBreach = station.Breach
+
 type excursionList struct {
 	station string
-	all     []inventory.Excursion
+	all     []keptBreach
 }
 
 func newExcursionFiles(dir string) *excursionFiles {
@@ -42,10 +44,10 @@ func (f *excursionFiles) path(station string) string {
 }
 
 // load goes on without a damaged file, since the servers have every reading that they have shown.
-func (f *excursionFiles) load(stations []string) map[string][]inventory.Excursion {
-	kept := map[string][]inventory.Excursion{}
+func (f *excursionFiles) load(stations []string) map[string][]keptBreach {
+	kept := map[string][]keptBreach{}
 	for i := 0; i < len(stations) && f.dir != ""; i++ {
-		var all []inventory.Excursion
+		var all []keptBreach
 		content, err := os.ReadFile(f.path(stations[i]))
 		if err == nil {
 			err = json.Unmarshal(content, &all)
@@ -59,7 +61,7 @@ func (f *excursionFiles) load(stations []string) map[string][]inventory.Excursio
 	return kept
 }
 
-func (f *excursionFiles) keep(station string, all []inventory.Excursion) {
+func (f *excursionFiles) keep(station string, all []keptBreach) {
 	if f.dir != "" {
 		f.changes.Put(excursionList{station, all})
 	}
@@ -67,7 +69,7 @@ func (f *excursionFiles) keep(station string, all []inventory.Excursion) {
 
 // run saves what keep is given, until ctx ends. A disk that cannot be written stops nothing else.
 func (f *excursionFiles) run(ctx context.Context) {
-	unsaved := map[string][]inventory.Excursion{}
+	unsaved := map[string][]keptBreach{}
 	var again <-chan time.Time
 	for running := true; running; clock.Sleep(ctx, excursionsRest) {
 		select {
@@ -83,7 +85,7 @@ func (f *excursionFiles) run(ctx context.Context) {
 			if err := f.save(station, all); err == nil {
 				delete(unsaved, station)
 			} else if again == nil {
-				slog.Warn("a reading outside its limits cannot be saved", "file", f.path(station), "cause", err)
+				slog.Warn("a reading outside its limits cannot be saved, nor can a broken max_rate", "file", f.path(station), "cause", err)
 			}
 		}
 		if again = nil; len(unsaved) > 0 {
@@ -92,7 +94,7 @@ func (f *excursionFiles) run(ctx context.Context) {
 	}
 }
 
-func (f *excursionFiles) save(station string, all []inventory.Excursion) error {
+func (f *excursionFiles) save(station string, all []keptBreach) error {
 	if len(all) == 0 {
 		if err := durable.Remove(f.path(station)); !errors.Is(err, fs.ErrNotExist) {
 			return err

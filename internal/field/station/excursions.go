@@ -1,29 +1,39 @@
 package station
 
 import (
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
-// excursions is the readings outside the limits of a station's real sensors, kept apart from its members.
-// Those start afresh at a restart, or when no inventory lists the station, and the servers may have yet to log the reading.
+// Breach is what a station keeps on disk: a Rate that a sensor has jumped past or, if that is nil, a Reading outside its limits.
+type Breach struct {
+	breach.Key
+	Reading float64      `json:"reading"`
+	Rate    *breach.Rate `json:"rate,omitempty"`
+}
+
+// excursions is the readings outside the limits and the jumps of a station's real sensors, kept apart from its members.
+// Those start afresh at a restart, or when no inventory lists the station, and the servers may have yet to log the breach.
 // A device that has failed since would never tell of it again.
 type excursions struct {
 	// furthest has one reading of each excursion. It moves only outwards, so that one that wanders does not wear out a disk.
-	furthest map[point]float64
-	changed  bool
+	furthest map[breach.Key]float64
+	// jumped has the rates that are broken, or whose jumps await a verdict.
+	jumped  map[breach.Key]breach.Rate
+	changed bool
 }
 
-// point is what a reading outside the limits belongs to.
-type point struct{ id, source string }
+func pointOf(spec wire.Spec) breach.Key { return breach.Key{ID: spec.ID, Source: spec.Source} }
 
-func pointOf(spec wire.Spec) point { return point{spec.ID, spec.Source} }
-
-func (s *station) recallExcursions(all []inventory.Excursion) {
-	s.excursions.furthest = map[point]float64{}
+func (s *station) recallExcursions(all []Breach) {
+	s.excursions = excursions{furthest: map[breach.Key]float64{}, jumped: map[breach.Key]breach.Rate{}}
 	for _, x := range all {
-		s.excursions.furthest[point{x.ID, x.Source}] = x.Reading
+		if x.Rate != nil {
+			s.excursions.jumped[x.Key] = *x.Rate
+		} else {
+			s.excursions.furthest[x.Key] = x.Reading
+		}
 	}
 }
 
@@ -65,25 +75,30 @@ func (s *station) noteExcursion(sensor int) {
 
 // dropUnlistedExcursions follows a new sensor list. An empty one drops none, since it comes after the loss of every disk.
 func (s *station) dropUnlistedExcursions() {
-	if len(s.members) == 0 || len(s.excursions.furthest) == 0 {
+	if len(s.members) == 0 || len(s.excursions.furthest)+len(s.excursions.jumped) == 0 {
 		return
 	}
 	last := s.excursions.furthest
-	s.excursions = excursions{furthest: map[point]float64{}, changed: true}
+	s.recallExcursions(nil)
+	s.excursions.changed = true
 	for sensor := range s.members {
 		if at := pointOf(s.sensorList[sensor]); s.members[sensor].excused {
 			s.excursions.furthest[at] = last[at]
 		}
 		s.noteExcursion(sensor)
+		s.noteJump(&s.members[sensor].rate)
 	}
 }
 
 func (h *Host) keepExcursions() {
 	for i := 0; i < len(h.stations) && h.KeepExcursions != nil; i++ {
 		if s := &h.stations[i]; s.excursions.changed {
-			var all []inventory.Excursion
+			var all []Breach
 			for at, v := range s.excursions.furthest {
-				all = append(all, inventory.Excursion{ID: at.id, Source: at.source, Reading: v})
+				all = append(all, Breach{Key: at, Reading: v})
+			}
+			for at, rate := range s.excursions.jumped {
+				all = append(all, Breach{Key: at, Rate: &rate})
 			}
 			s.excursions.changed = false
 			h.KeepExcursions(s.name, all)

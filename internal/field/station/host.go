@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -45,9 +44,9 @@ type Config struct {
 	// Contested, unless it is nil, is told when another process runs with a station's name, and whether that one has it.
 	Contested func(station string, displaced bool)
 	// Excursions is, for each station, what an earlier start gave to KeepExcursions.
-	Excursions map[string][]inventory.Excursion
-	// KeepExcursions, unless it is nil, is given all of a station's readings outside the limits when they change. It must not wait.
-	KeepExcursions func(station string, all []inventory.Excursion)
+	Excursions map[string][]Breach
+	// KeepExcursions, unless it is nil, is given all of a station's breaches when they change. It must not wait.
+	KeepExcursions func(station string, all []Breach)
 	// Traffic is nil unless there are real devices.
 	Traffic func() wire.Traffic
 }

@@ -212,6 +212,6 @@ func (m *member) health(index int, sampling clock.Time, always bool) (wire.Healt
 	m.toldLag, m.toldSilent, m.rate.changed = m.lag, silentFor > 0, false
 	return wire.Health{
 		Sensor: uint16(index), Lag: m.lag, SilentFor: silentFor, Bad: m.bad, OutOfRange: m.outOfRange,
-		RateBroken: m.rateBroken || m.rate.broken, RateDoubted: m.rate.doubted,
+		RateBroken: m.rateBroken || m.rate.broken, RateDoubted: m.rate.doubted, JumpExcused: m.rate.doubted && m.rate.excess == 0,
 	}, true
 }

@@ -5,18 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/wire"
 )
 
 // A real device's value moves on while its station's clock stands still, so that clock alone cannot show that a rate is broken.
-// A jump only puts the rate in doubt, and the servers cease to use it. The acknowledgement of that news bears a server's
+// A jump only puts the rate in doubt, and the servers use neither it nor the value. The acknowledgement of that news bears a server's
 // clock, which is the second that spans both reads. The rate is broken unless that shows a stop which explains the jump.
 
 // rate checks a real device's values against its max_rate.
 type rate struct {
-	perSecond, step float64
-	last            read
+	of       breach.Key
+	declared breach.Rate
+	step     float64
+	live     bool
+	last     read
 	// excess is the time that the jumps since the last verdict would have needed, beyond what this clock has counted.
 	// The first began at since, and frame tells of it.
 	excess time.Duration
@@ -35,7 +39,39 @@ type read struct {
 }
 
 func newRate(spec wire.Spec) rate {
-	return rate{perSecond: spec.MaxRate, step: spec.MaxStep(), last: read{value: math.NaN()}}
+	return rate{
+		of: pointOf(spec), declared: breach.Rate{MaxRate: spec.MaxRate, Period: spec.Period},
+		step: spec.MaxStep(), live: spec.Kind == wire.Live, last: read{value: math.NaN()},
+	}
+}
+
+// recallJump is for a new member, whose sensor had the rate was in the last list, or nil.
+// If only the record of a jump is left, then nothing can explain it any more.
+func (s *station) recallJump(r, was *rate) {
+	if was == nil || was.of != r.of || was.declared != r.declared {
+		jumped, ok := s.excursions.jumped[r.of]
+		r.broken = ok && jumped == r.declared
+		return
+	}
+	fresh := *r
+	*r = *was
+	// A driver that starts afresh does not keep its first sample within a step of the last.
+	if r.step, r.live = fresh.step, fresh.live; !was.live || !fresh.live {
+		r.last = fresh.last
+	}
+}
+
+// noteJump must follow each jump and each verdict.
+func (s *station) noteJump(r *rate) {
+	x := &s.excursions
+	switch _, noted := x.jumped[r.of]; {
+	case noted == (r.broken || r.excess > 0):
+	case noted:
+		delete(x.jumped, r.of)
+		x.changed = true
+	default:
+		x.jumped[r.of], x.changed = r.declared, true
+	}
 }
 
 // checkRate takes a read that was true no later than a sample. It must come before anything is said of that read.
@@ -46,13 +82,12 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 	}
 	r.last = next
 	samples := through - min(next.sample, last.sample)
-	if over := math.Abs(next.value-last.value) - r.step*float64(samples); over > 0 && (m.kind == wire.Live || samples == 1) {
-		if r.excess == 0 {
+	if over := math.Abs(next.value-last.value) - r.step*float64(samples); over > 0 && (r.live || samples > 0) {
+		needed, first := time.Duration(min(over/r.declared.MaxRate, clock.AnyLoss.Seconds())*float64(time.Second)), r.excess == 0
+		if r.excess = min(r.excess+needed+1, clock.AnyLoss); first {
 			r.since, r.frame = last.asked, s.sent+1
 			s.doubt(r, true, sampling)
 		}
-		needed := time.Duration(min(over/r.perSecond, clock.AnyLoss.Seconds()) * float64(time.Second))
-		r.excess = min(r.excess+needed+1, clock.AnyLoss)
 	} else if r.doubted && r.excess == 0 && sampling >= r.clearAt {
 		s.doubt(r, false, sampling)
 	}
@@ -61,7 +96,8 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 // doubt has the next frame tell the state of a rate.
 func (s *station) doubt(r *rate, doubted bool, sampling clock.Time) {
 	r.doubted, r.changed, s.speakBy = doubted, true, min(s.speakBy, sampling)
-	s.verdictDue = s.verdictDue || doubted
+	s.verdictDue = s.verdictDue || r.excess > 0
+	s.noteJump(r)
 }
 
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.
@@ -95,9 +131,7 @@ func (s *station) judgeRates(acked uint64, sampling clock.Time, lost func(since 
 		default:
 			r.broken, r.excess, r.clearAt = r.excess > lost(r.since), 0, sampling.Add(latenessMemory)
 			// Servers age a live read by both clocks. A periodic sample's step must not reach back across the stop.
-			if r.broken || s.members[i].kind == wire.Live {
-				s.doubt(r, false, sampling)
-			}
+			s.doubt(r, !r.broken && !r.live, sampling)
 		}
 	}
 }

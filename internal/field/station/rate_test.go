@@ -1,6 +1,7 @@
 package station
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -48,10 +49,10 @@ func TestPeriodicJumpIsDoubtedAtOnceAndJudgedByTheServersClock(t *testing.T) {
 
 		// A step is 2, so this takes 3 s more than the station has counted.
 		lost, delay = c.stop, c.ackDelay
-		if sample(15); !told.RateDoubted || told.RateBroken {
+		if sample(15); !told.RateDoubted || told.RateBroken || told.JumpExcused {
 			t.Errorf("with %s, the jump was told as %+v", name, told)
 		}
-		if acknowledge(); told.RateBroken != c.broken || told.RateDoubted == c.broken {
+		if acknowledge(); told.RateBroken != c.broken || told.RateDoubted == c.broken || told.JumpExcused == c.broken {
 			t.Errorf("with %s, the verdict was %+v", name, told)
 		}
 		delay = 0
@@ -59,8 +60,44 @@ func TestPeriodicJumpIsDoubtedAtOnceAndJudgedByTheServersClock(t *testing.T) {
 			acknowledge()
 			sample(15)
 		}
-		if told.RateBroken != c.broken || told.RateDoubted {
+		if told.RateBroken != c.broken || told.RateDoubted || (len(y.stations[0].excursions.jumped) > 0) != c.broken {
 			t.Errorf("with %s, it ended as %+v", name, told)
+		}
+	}
+}
+
+func TestJumpIsKeptAcrossRestartsAndEditsUntilItsRateIsEdited(t *testing.T) {
+	meter := wire.Spec{ID: "m", Max: 100, Period: time.Second, MaxRate: 1, Source: "modbus://meter"}
+	for name, c := range map[string]struct {
+		edit func(*wire.Spec)
+		kept bool
+	}{
+		"no edit":      {func(*wire.Spec) {}, true},
+		"wider limits": {func(s *wire.Spec) { s.Max++ }, true},
+		"a new rate":   {func(s *wire.Spec) { s.MaxRate++ }, false},
+		"a new period": {func(s *wire.Spec) { s.Period *= 2 }, false},
+		"a new source": {func(s *wire.Spec) { s.Source += "2" }, false},
+	} {
+		for _, restart := range []bool{false, true} {
+			y := newYard()
+			var saved []Breach
+			y.KeepExcursions = func(_ string, all []Breach) { saved = all }
+			s, edited := &y.stations[0], meter
+			s.enrol(&wire.SensorList{Sensors: []wire.Spec{meter}}, y.now, true)
+			for k, value := range []float64{10, math.NaN(), 50} { // A failed read must not hide the jump.
+				y.Reading(y.now, 0, 0, int64(k), y.now, 0, value)
+			}
+			if y.Tick(y.now); restart {
+				*s = newStation(s.name)
+				s.recallExcursions(saved)
+			}
+			c.edit(&edited)
+			s.enrol(&wire.SensorList{Sensors: []wire.Spec{edited}}, y.now, true)
+			y.Tick(y.now)
+			told, _ := s.members[0].health(0, y.now, true)
+			if told.RateBroken != (c.kept && restart) || told.RateDoubted != (c.kept && !restart) || told.OutOfRange != nil || (len(saved) > 0) != c.kept {
+				t.Errorf("after %s, with a restart: %t, it tells %+v and keeps %v", name, restart, told, saved)
+			}
 		}
 	}
 }

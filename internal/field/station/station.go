@@ -66,9 +66,9 @@ func newStation(name string) station {
 
 // enrol replaces the sensor list, and returns for each sensor its old index, or -1 if it starts afresh.
 func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep bool) (kept []int) {
-	old := make(map[wire.Spec]int, len(s.sensorList))
+	old, rates := make(map[wire.Spec]int, len(s.sensorList)), make(map[string]*rate, len(s.sensorList))
 	for i, spec := range s.sensorList {
-		old[spec] = i
+		old[spec], rates[spec.ID] = i, &s.members[i].rate
 	}
 	members := make([]member, len(sensorList.Sensors))
 	s.periods = nil
@@ -79,6 +79,7 @@ func (s *station) enrol(sensorList *wire.SensorList, sampling clock.Time, keep b
 		} else {
 			members[i], was = newMember(spec, sampling), -1
 			s.recallExcursion(&members[i], spec)
+			s.recallJump(&members[i].rate, rates[spec.ID])
 		}
 		kept = append(kept, was)
 		if spec.Kind == wire.Periodic && !slices.Contains(s.periods, spec.Period) {

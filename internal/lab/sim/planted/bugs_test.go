@@ -350,6 +350,11 @@ var bugs = []bug{
 		breaches("wrong: "),
 	},
 	{
+		"a jump is shown before its broken rate is logged",
+		[]edit{{"evidence/jumps.go", " || b.rateIsUnlogged()", ""}},
+		catcher{"lab/sim/chaos", "JumpThatWasShown", "forgotten: "},
+	},
+	{
 		"the end of an excursion is not logged",
 		[]edit{{"breach/ledger.go", "range a.Ends {", "range a.Ends[:0] {"}},
 		breaches("the healed site gave"),
