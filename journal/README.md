@@ -27,6 +27,7 @@ Three changes outdated many entries, which are marked:
 - [Logging readings outside the limits, and broken rates](logging-breaches.md)
 - [A jump was shown before its broken rate was logged](bug-jump-shown-before-it-was-logged.md)
 - [Breaches that were lost to an old disk, or to an edit that was undone](bug-breaches-lost-to-old-disks-and-edits.md)
+- [Generations that fell, or were used twice, after old disks](bug-generations-and-wall-clocks.md)
 - [Evidence stays off the disk](evidence-off-the-disk.md). Stands in part: **leader**.
 - [One leader holds the evidence and plans](one-leader-does-the-planning.md). Replaced: **leader**.
 - [Deleting what shielded the leader](deleting-what-shielded-the-leader.md)

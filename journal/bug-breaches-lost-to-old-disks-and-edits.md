@@ -50,9 +50,9 @@ On 5,000 new seeds, from 910,000, no breach was forgotten in the 853,606 replies
 The registry's six searches each passed 5,000 seeds from 910,000. Two seeds of the breach search failed other checks.
 
 - Seed 910,860 was the search's own fault. It put back a disk of a first cluster that a wipe had erased, and the servers rightly waited for an operator. Such a copy now counts as an empty disk.
-- Seed 914,366 **still fails** the check for stale reports. A cluster is founded while a wall clock is an hour ahead. Old disks later found one at the right time, so its generation is lower,
+- Seed 914,366 failed the check for stale reports. A cluster is founded while a wall clock is an hour ahead. Old disks later found one at the right time, so its generation is lower,
   and the current disk joins it. The restarted station remembers nothing, so its new reports are numbered below its old ones. That is the [stated limit](../docs/replication.md#limits) on `version`.
-  It could be narrowed by having the joining server ask for a generation above its own disk's, which was not tried.
+  It was [fixed later](bug-generations-and-wall-clocks.md).
 
 ## What is left
 

@@ -212,6 +212,16 @@ var bugs = []bug{
 		test("lab/sim/chaos", "TestVersionRisesAfterEveryDiskIsLost"),
 	},
 	{
+		"a server joins a generation that is below its disk's",
+		[]edit{{"cluster/hearing.go", "m.pass(s.loggedElsewhere(&msg))", "m.pass(0)"}},
+		test("cluster", "TestServerJoinsOnlyAGenerationAboveItsDisks"),
+	},
+	{
+		"old disks use a witnessed generation again",
+		[]edit{{"cluster/renewal.go", "w.Group != m.seat.group", "false"}},
+		test("lab/sim/chaos", "TestGenerationsRiseWhateverTheWallClocksSay"),
+	},
+	{
 		"only the newest list of servers counts",
 		[]edit{{"replica/members.go", "r.learnLists([]List{r.lists[0], r.voters})", "r.learnLists([]List{r.voters})"}},
 		model(missedBatch),
