@@ -17,6 +17,9 @@ The old build is 2807d74. No seed here was used for tuning.
 
 The p99 is about 1 ms higher. We did not trace that.
 
+A second comparison used seed 812 and ebebd5f, which has the last fixes. Two new runs cost 7,380 and 7,395, against 7,352 to 7,422 for the old. Their p99 was 110.8 to 111.4 ms, against 108.1 to 110.5.
+The third new run had two late replies and was not valid. Its virtual machine had waited 300 core-seconds for the host's processors.
+
 ## In replay
 
 These are single replays at scale 0.1 with three servers, against 3e3748c. All were valid.
