@@ -7,6 +7,8 @@ type Standing struct {
 	EveryMs int `json:"every_ms"`
 	// ForMs is how long a decision must have been yes before it holds.
 	ForMs int `json:"for_ms,omitempty"`
+	// Owner names the operator's token that may change or remove it. An administrator always may.
+	Owner string `json:"owner,omitempty"`
 }
 
 // State is where a standing question, or one of its groups, stands now.

@@ -181,9 +181,13 @@ func (p *parser) readSelector() {
 	} else {
 		p.quantity = p.word("a quantity")
 	}
-	if !p.accept("{") {
-		return
+	if p.accept("{") {
+		p.readMatchers()
 	}
+}
+
+// readMatchers reads what follows an opening brace.
+func (p *parser) readMatchers() {
 	for p.err == nil && !p.accept("}") {
 		if len(p.matchers) == maxMatchers {
 			p.failAt(p.at, "a selector takes at most %d matchers", maxMatchers)

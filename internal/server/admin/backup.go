@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/inventory"
@@ -73,7 +74,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 }
 
 // restoreTokens gives each a new secret, since a backup cannot say which have been revoked after it.
-// It leaves alone a name that the cluster has, and leaves out a token that the cluster knows to be revoked.
+// It leaves alone a name that the cluster has, and leaves out a token that has expired or is known to be revoked.
 func (r *replacement) restoreTokens(state *registry.State, saved []registry.Token, change *registry.Change) error {
 	tokens, present := slices.Clone(state.Tokens), map[string]bool{}
 	for _, token := range tokens {
@@ -83,7 +84,7 @@ func (r *replacement) restoreTokens(state *registry.State, saved []registry.Toke
 	for _, token := range saved {
 		switch {
 		case present[token.Name]:
-		case state.RevokesToken(token):
+		case state.RevokesToken(token), token.Expired(time.Now()):
 			r.TokensLeftOut = append(r.TokensLeftOut, token.Name)
 		default:
 			r.NewSecrets[token.Name], token.Hash = registry.NewSecret()

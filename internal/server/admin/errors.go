@@ -11,7 +11,7 @@ import (
 
 // ErrBadToken and ErrWithdrawn are given by the server that takes a request, and again by the leader.
 var (
-	ErrBadToken  = rpc.Fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked")
+	ErrBadToken  = rpc.Fail(http.StatusUnauthorized, "unauthorized", "the token is unknown or has been revoked, or it has expired")
 	ErrWithdrawn = rpc.Unavailable("this server is not a member of the cluster, or its disk is out of date. Its /readyz and its log say more")
 	errBehind    = rpc.Unavailable("this server cannot confirm that its copy of the registry is the latest")
 )

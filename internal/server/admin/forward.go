@@ -35,7 +35,8 @@ func revokedIn(c *rpc.Call, state *registry.State) bool {
 	if c.Caller == registry.SiteAdmin {
 		return state.Revokes(hex.EncodeToString(c.Token[:]))
 	}
-	return c.Token != (registry.Hash{}) && !state.Holds(c.Token)
+	token := state.Token(c.Token)
+	return c.Token != (registry.Hash{}) && (token == nil || token.Expired(time.Now()))
 }
 
 // Operation returns what goes into the response as JSON.

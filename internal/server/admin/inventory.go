@@ -102,6 +102,9 @@ func (a *Admin) mark(ctx context.Context, call *rpc.Call, reason string) (Change
 		if !ok {
 			return nil, rpc.Fail(http.StatusNotFound, "not_found", "the inventory has no sensor %.100q", call.Name)
 		}
+		if err := checkInScope(operatorOf(call, state), inventory.SiteOf(state.Inventory), "is not", call.Name); err != nil {
+			return nil, err
+		}
 		if state.Inventory.Sensors[i].OutOfService == reason {
 			return nil, nil
 		}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"net/http"
-	"slices"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
@@ -28,7 +26,7 @@ func (a *Admin) patchInventory(ctx context.Context, call *rpc.Call) (any, error)
 		if r.Changes.Empty() {
 			return nil, nil
 		}
-		if err := cmp.Or(checkMayChange(call, state, r.Changes), r.checkPartOfExport(state, patch, a.Cluster.Status().Cluster, call.Caller)); err != nil {
+		if err := cmp.Or(checkMayChange(call, state, next, r.Changes), r.checkPartOfExport(state, patch, a.Cluster.Status().Cluster, call.Caller)); err != nil {
 			return nil, err
 		}
 		if err := state.CheckGrowth(next); err != nil {
@@ -38,15 +36,6 @@ func (a *Admin) patchInventory(ctx context.Context, call *rpc.Call) (any, error)
 		change.Patch, err = patch.MarshalBinary()
 		return change, err
 	})
-}
-
-// checkMayChange goes by what changes, so that an operator can send whole rows of an export.
-func checkMayChange(c *rpc.Call, state *registry.State, changes inventory.Changes) error {
-	limited := slices.ContainsFunc(state.Tokens, func(t registry.Token) bool { return t.Hash == c.Token && !t.Role.Covers(registry.Admin) })
-	if edit, beyond := changes.BeyondLabels(); limited && beyond {
-		return rpc.Fail(http.StatusForbidden, "forbidden", "%s may change only labels and marks of service, not %v; nothing was changed", c.Caller, edit)
-	}
-	return nil
 }
 
 // checkPartOfExport guards the edits made since an export. A patch with no stamp holds only cells that were meant.

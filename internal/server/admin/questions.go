@@ -27,6 +27,9 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		return nil, err
 	}
 	return a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
+		if err := claimQuestion(operatorOf(call, state), state, &wanted); err != nil {
+			return nil, err
+		}
 		if had, found := state.Question(wanted.Name); found && *had == wanted {
 			return nil, nil
 		}
@@ -87,7 +90,7 @@ func (a *Admin) removeQuestion(ctx context.Context, call *rpc.Call) (any, error)
 		if _, found = state.Question(call.Name); !found {
 			return nil, nil
 		}
-		return &registry.Change{RemoveQuestion: call.Name}, nil
+		return &registry.Change{RemoveQuestion: call.Name}, checkOwnsQuestion(operatorOf(call, state), state, call.Name)
 	})
 	if err != nil || found {
 		return changed, err

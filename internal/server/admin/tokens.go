@@ -1,10 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -15,6 +19,29 @@ type NewToken struct {
 	Role     registry.Role     `json:"role"`
 	Priority registry.Priority `json:"priority"`
 	Budget   float64           `json:"budget"`
+	// ExpiresInMs is nil for a token that lasts until it is revoked.
+	ExpiresInMs *int64 `json:"expires_in_ms,omitempty"`
+	// Scope is nil for the whole site. An empty one, as from a script's unset variable, is a mistake.
+	Scope *string `json:"scope,omitempty"`
+}
+
+const maxExpiresInMs = 10 * 365 * 24 * 60 * 60 * 1000
+
+func (n *NewToken) token(state *registry.State, hash registry.Hash, now time.Time) (registry.Token, error) {
+	token := registry.Token{Name: n.Name, Role: n.Role, Priority: n.Priority, Budget: n.Budget, Hash: hash}
+	if lasts := n.ExpiresInMs; lasts != nil {
+		if *lasts < 1 || *lasts > maxExpiresInMs {
+			return token, fmt.Errorf("a token must expire in 1 ms to ten years, not in %d ms", *lasts)
+		}
+		token.ExpiresAtMs = now.UnixMilli() + *lasts
+	}
+	if n.Scope != nil {
+		if _, err := scopeIn(inventory.SiteOf(state.Inventory), *n.Scope); err != nil {
+			return token, fmt.Errorf("the scope: %w", err)
+		}
+		token.Scope = *n.Scope
+	}
+	return token, nil
 }
 
 // IssuedToken holds the only copy of a token's secret.
@@ -31,9 +58,11 @@ func (a *Admin) addToken(ctx context.Context, call *rpc.Call) (any, error) {
 	call.Name = wanted.Name
 	secret, hash := registry.NewSecret()
 	changed, err := a.committer.change(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		tokens := append(slices.Clone(state.Tokens),
-			registry.Token{Name: wanted.Name, Role: wanted.Role, Priority: wanted.Priority, Budget: wanted.Budget, Hash: hash})
-		if err := registry.CheckTokens(tokens); err != nil {
+		now := time.Now()
+		token, mistake := wanted.token(state, hash, now)
+		// Expired tokens leave here, so that a name can be given out again for each shift.
+		tokens := append(slices.DeleteFunc(slices.Clone(state.Tokens), func(t registry.Token) bool { return t.Expired(now) }), token)
+		if err := cmp.Or(mistake, registry.CheckTokens(tokens)); err != nil {
 			return nil, rpc.Mistake("bad_token", "%v", err)
 		}
 		return &registry.Change{SetTokens: true, Tokens: tokens}, nil

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/registry"
@@ -68,6 +69,9 @@ func (h *Handler) recognize(secret string) (*registry.Token, error) {
 	if who, ok := h.Registry.State().Authenticate(secret); ok {
 		if h.IsRevoked != nil && h.IsRevoked(who.Fingerprint()) {
 			return nil, admin.ErrBadToken
+		}
+		if who.Expired(time.Now()) {
+			return nil, rpc.Fail(http.StatusUnauthorized, "unauthorized", "the token %s expired at %s", who.Name, time.UnixMilli(who.ExpiresAtMs).UTC().Format(time.RFC3339))
 		}
 		if h.withdrawn() {
 			return nil, admin.ErrWithdrawn // It would never hear that the token was revoked.

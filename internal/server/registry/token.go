@@ -9,12 +9,14 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"time"
 )
 
 // Role is what a token may do.
 type Role string
 
-// A reader asks and looks. An operator also changes labels and marks of service, and an administrator everything.
+// A reader asks and looks. An operator also changes labels, marks of service and its own standing questions,
+// and an administrator everything.
 const (
 	Reader   Role = "reader"
 	Operator Role = "operator"
@@ -62,8 +64,20 @@ type Token struct {
 	Priority Priority `json:"priority"`
 	// Budget is the field cost per second that its queries may spend on probes. Zero is no limit.
 	Budget float64 `json:"budget"`
-	Hash   Hash    `json:"sha256,omitzero"`
+	// ExpiresAtMs is in Unix milliseconds, by each server's wall clock. Zero is never.
+	ExpiresAtMs int64 `json:"expires_at_ms,omitempty"`
+	// Scope, unless empty, selects the only sensors that an operator may change.
+	Scope string `json:"scope,omitempty"`
+	Hash  Hash   `json:"sha256,omitzero"`
 }
+
+// Expired reports whether the token's time is over.
+func (t Token) Expired(now time.Time) bool {
+	return t.ExpiresAtMs != 0 && now.UnixMilli() >= t.ExpiresAtMs
+}
+
+// Token returns the one with this hash, even if it has expired, or nil.
+func (s *State) Token(hash Hash) *Token { return s.byHash[hash] }
 
 // Fingerprint names the token among the revoked credentials.
 func (t Token) Fingerprint() string { return hex.EncodeToString(t.Hash[:]) }
@@ -107,6 +121,8 @@ func CheckTokens(tokens []Token) error {
 			return fmt.Errorf("priority must be low, normal or high, not %.40q", t.Priority)
 		case !(t.Budget >= 0) || math.IsInf(t.Budget, 0):
 			return fmt.Errorf("budget must be a finite number, zero or more, not %v", t.Budget)
+		case t.Scope != "" && t.Role != Operator:
+			return fmt.Errorf("a scope limits what an operator may change, so it cannot go with the role %s", t.Role)
 		case t.Hash == Hash{}:
 			return fmt.Errorf("token %q has no sha256", t.Name)
 		}

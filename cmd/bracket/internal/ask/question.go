@@ -67,12 +67,12 @@ func (c *questionListCommand) Run(ctx context.Context) error {
 		return cli.PrintJSON(list)
 	}
 	fmt.Printf("Standing questions: %d.\n", len(list.Questions))
-	cli.PrintTable("NAME\tSTATE\tLATEST\tEVERY\tFOR\tQUERY", cli.RowsOf(list.Questions, len(list.Questions), func(s api.StandingStatus) []any {
+	cli.PrintTable("NAME\tSTATE\tLATEST\tEVERY\tFOR\tQUERY\tOWNER", cli.RowsOf(list.Questions, len(list.Questions), func(s api.StandingStatus) []any {
 		latest := s.Problem
 		if s.Reply != nil {
 			latest = replyHeadline(s.Reply)
 		}
-		return []any{s.Name, statesText(s.Parts), latest, milliseconds(s.EveryMs), milliseconds(s.ForMs), s.Query}
+		return []any{s.Name, statesText(s.Parts), latest, milliseconds(s.EveryMs), milliseconds(s.ForMs), s.Query, s.Owner}
 	}))
 	return nil
 }

@@ -74,7 +74,7 @@ func printRestored(a *admin.Applied) error {
 		fmt.Printf("Standing questions brought back: %s.\n", strings.Join(a.QuestionsRestored, ", "))
 	}
 	if len(a.TokensLeftOut) > 0 {
-		fmt.Printf("Tokens left out, since they were revoked after the backup: %s.\n", strings.Join(a.TokensLeftOut, ", "))
+		fmt.Printf("Tokens left out, since they expired or were revoked after the backup: %s.\n", strings.Join(a.TokensLeftOut, ", "))
 	}
 	if len(a.TokensRestored) == 0 {
 		return nil

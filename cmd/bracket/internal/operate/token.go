@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/server/admin"
@@ -21,14 +22,19 @@ type tokenCommand struct {
 type tokenAddCommand struct {
 	cli.ConnectionFlags
 	Name     string            `arg:"" help:"Who it is for. The record of replies shows this name."`
-	Role     registry.Role     `enum:"reader,operator,admin" default:"reader" help:"reader, operator or admin. An operator may change only labels and marks of service."`
+	Role     registry.Role     `enum:"reader,operator,admin" default:"reader" help:"reader, operator or admin. An operator may change only labels, marks of service and its own standing questions."`
 	Priority registry.Priority `enum:"low,normal,high" default:"normal" help:"low, normal or high. Under overload, each step doubles the token's share."`
 	Budget   float64           `placeholder:"COST" help:"The field cost per second that its probes may spend. Without it there is no limit."`
+	Expires  *time.Duration    `placeholder:"12h" help:"How long it lasts. Without it, the token lasts until it is revoked."`
+	Scope    *string           `placeholder:"SELECTOR" help:"The only sensors that an operator may change, such as {region=\"north\"}."`
 }
 
 func (c *tokenAddCommand) Run(ctx context.Context) error {
 	var issued admin.IssuedToken
-	wanted := admin.NewToken{Name: c.Name, Role: c.Role, Priority: c.Priority, Budget: c.Budget}
+	wanted := admin.NewToken{Name: c.Name, Role: c.Role, Priority: c.Priority, Budget: c.Budget, Scope: c.Scope}
+	if c.Expires != nil {
+		wanted.ExpiresInMs = new(c.Expires.Milliseconds())
+	}
 	if err := c.CallJSON(ctx, http.MethodPost, "/v1/tokens", wanted, &issued); err != nil {
 		return err
 	}
@@ -55,12 +61,16 @@ func (c *tokenListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("Tokens besides the site administrator's: %d.\n", len(list.Tokens))
-	cli.PrintTable("NAME\tROLE\tPRIORITY\tBUDGET", cli.RowsOf(list.Tokens, len(list.Tokens), func(t registry.Token) []any {
+	cli.PrintTable("NAME\tROLE\tPRIORITY\tBUDGET\tEXPIRES\tSCOPE", cli.RowsOf(list.Tokens, len(list.Tokens), func(t registry.Token) []any {
 		budget := "no limit"
 		if t.Budget > 0 {
 			budget = fmt.Sprint(t.Budget, "/s")
 		}
-		return []any{t.Name, t.Role, t.Priority, budget}
+		expires := "never"
+		if t.ExpiresAtMs != 0 {
+			expires = time.UnixMilli(t.ExpiresAtMs).Format(time.RFC3339)
+		}
+		return []any{t.Name, t.Role, t.Priority, budget, expires, t.Scope}
 	}))
 	return nil
 }

@@ -1,0 +1,55 @@
+package query
+
+import (
+	"time"
+	"unicode/utf8"
+
+	"halden.example/bracket/internal/inventory"
+)
+
+// Scope is a selector with no quantity, such as {region="north"}.
+type Scope struct{ matchers []matcher }
+
+// ParseScope refuses a scope with no condition, which would take every sensor.
+func ParseScope(text string) (Scope, error) {
+	if len(text) > maxTextBytes || !utf8.ValidString(text) {
+		return Scope{}, mistake(CodeMalformed, "a selector must be UTF-8, of at most %d bytes", maxTextBytes)
+	}
+	p := &parser{scanner: scanner{text: text}}
+	p.require("{")
+	if p.readMatchers(); len(p.matchers) == 0 {
+		p.failAt(0, `a selector needs a condition, as in {region="north"}`)
+	} else if p.rest() != "" {
+		p.expected("the end")
+	}
+	return Scope{p.matchers}, p.err
+}
+
+// SiteScope is a Scope with its names looked up.
+type SiteScope struct{ filters []filter }
+
+// In looks the names up. As in a query, a label or value that no sensor has is a mistake.
+func (s Scope) In(site *inventory.Site) (bound SiteScope, _ error) {
+	work := &meter{pause: func(time.Duration) error { return nil }}
+	for _, m := range s.matchers {
+		column, err := findLabel(site, m.label)
+		if err != nil {
+			return bound, err
+		}
+		f := newFilter(m, column)
+		if err := f.prepare(work); err != nil {
+			return bound, err
+		}
+		bound.filters = append(bound.filters, f)
+	}
+	return bound, nil
+}
+
+// Keep filters sensors of one partition in place.
+func (s SiteScope) Keep(partition uint64, sensors []int32) (_ []int32, err error) {
+	for i := 0; i < len(s.filters) && err == nil; i++ {
+		f := s.filters[i].in(partition)
+		sensors, err = f.keep(sensors)
+	}
+	return sensors, err
+}

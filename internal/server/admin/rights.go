@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// With these limits, 60 operators take an eighth of the questions and rounds that a site may have.
+const (
+	maxOwnQuestions = 20
+	minOwnEveryMs   = 1000
+)
+
+func forbid(format string, args ...any) error {
+	return rpc.Fail(http.StatusForbidden, "forbidden", format+"; nothing was changed", args...)
+}
+
+// operatorOf returns the caller's token, or nil if the caller may change everything.
+func operatorOf(c *rpc.Call, state *registry.State) *registry.Token {
+	if token := state.Token(c.Token); token != nil && !token.Role.Covers(registry.Admin) {
+		return token
+	}
+	return nil
+}
+
+// checkMayChange goes by what changes, so that an operator can send whole rows of an export.
+func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Inventory, changes inventory.Changes) error {
+	operator := operatorOf(c, state)
+	if operator == nil {
+		return nil
+	}
+	if edit, beyond := changes.BeyondLabels(); beyond {
+		return forbid("%s may change only labels and marks of service, not %v", c.Caller, edit)
+	}
+	var ids []string
+	for _, cell := range changes.Cells() {
+		ids = append(ids, cell.ID)
+	}
+	if err := checkInScope(operator, inventory.SiteOf(state.Inventory), "is not", ids...); err != nil {
+		return err
+	}
+	// A sensor that left the scope would change the sums of someone else's.
+	return checkInScope(operator, inventory.SiteOf(next), "would no longer be", ids...)
+}
+
+// checkInScope takes ids that the site has.
+func checkInScope(operator *registry.Token, site *inventory.Site, outside string, ids ...string) error {
+	if operator == nil || operator.Scope == "" {
+		return nil
+	}
+	if err := findOutside(operator.Scope, site, outside, ids); err != nil {
+		return forbid("%s may change only the sensors in %s, and %v", operator.Name, operator.Scope, err)
+	}
+	return nil
+}
+
+func findOutside(text string, site *inventory.Site, outside string, ids []string) error {
+	scope, err := scopeIn(site, text)
+	if err != nil {
+		return err
+	}
+	byPartition := map[uint64][]int32{}
+	for _, id := range ids {
+		partition, sensor, _ := site.Find(id)
+		byPartition[partition] = append(byPartition[partition], sensor)
+	}
+	for partition, sensors := range byPartition {
+		inside, err := scope.Keep(partition, slices.Clone(sensors))
+		if err != nil {
+			return err
+		}
+		for i, sensor := range sensors {
+			if i == len(inside) || inside[i] != sensor {
+				return fmt.Errorf("%q %s one of them", site.Slices()[partition].Sensors[sensor].ID, outside)
+			}
+		}
+	}
+	return nil
+}
+
+func scopeIn(site *inventory.Site, text string) (query.SiteScope, error) {
+	scope, err := query.ParseScope(text)
+	if err != nil {
+		return query.SiteScope{}, err
+	}
+	return scope.In(site)
+}
+
+// checkOwnsQuestion passes a name that no question has.
+func checkOwnsQuestion(operator *registry.Token, state *registry.State, name string) error {
+	if had, found := state.Question(name); operator != nil && found && had.Owner != operator.Name {
+		return forbid("the question %q is not one of %s's own", name, operator.Name)
+	}
+	return nil
+}
+
+// claimQuestion makes an operator the owner of a question, if it is one that an operator may keep.
+func claimQuestion(operator *registry.Token, state *registry.State, wanted *api.Standing) error {
+	if operator == nil {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(state.Questions), func(q api.Standing) bool { return q.Owner != operator.Name || q.Name == wanted.Name })
+	switch {
+	case wanted.Owner != "" && wanted.Owner != operator.Name:
+		return forbid("only an administrator may give a question to %.70q", wanted.Owner)
+	case operator.Budget > 0:
+		return forbid("%s has a budget, which would not limit a standing question, so an administrator must add it", operator.Name)
+	case wanted.EveryMs < minOwnEveryMs:
+		return forbid("an operator's question needs an every_ms of at least %d", minOwnEveryMs)
+	case len(others) >= maxOwnQuestions:
+		return forbid("an operator may keep %d standing questions, so remove one first", maxOwnQuestions)
+	}
+	wanted.Owner = operator.Name
+	return checkOwnsQuestion(operator, state, wanted.Name)
+}
