@@ -60,8 +60,21 @@ func (l *Ledger) Amended(a *Amendment) *Ledger {
 	return l.next(l.Inventory, slices.SortedFunc(maps.Values(touched), func(a, b Breach) int { return a.Compare(b.Key) }), l.closedWith(closed))
 }
 
+// Rows is an inventory, or all the slices of a site.
+type Rows interface {
+	Sensor(id string) *inventory.Sensor
+}
+
+// rowIn returns nil if the sensor is gone, or is read from elsewhere.
+func (k Key) rowIn(v Rows) *inventory.Sensor {
+	if row := v.Sensor(k.ID); row != nil && row.Source == k.Source {
+		return row
+	}
+	return nil
+}
+
 // Under leaves out what an amendment says of rows that have been edited since it was made.
-func (a Amendment) Under(v *inventory.Inventory) *Amendment {
+func (a Amendment) Under(v Rows) *Amendment {
 	a.Breaches = slices.Clone(a.Breaches)
 	for i, b := range a.Breaches {
 		a.Breaches[i] = b.in(v)
@@ -70,7 +83,7 @@ func (a Amendment) Under(v *inventory.Inventory) *Amendment {
 }
 
 // Under removes what a new version of the inventory has mended or retired. It returns l itself if that is nothing.
-func (l *Ledger) Under(v *inventory.Inventory, version uint64) *Ledger {
+func (l *Ledger) Under(v Rows, version uint64) *Ledger {
 	var changed []Breach
 	var mended []Closed
 	for _, b := range l.Breaches {
@@ -80,16 +93,16 @@ func (l *Ledger) Under(v *inventory.Inventory, version uint64) *Ledger {
 			}
 		}
 	}
-	closed, retired := l.closedWith(mended), func(c Closed) bool { _, found := c.In(v); return !found }
+	closed, retired := l.closedWith(mended), func(c Closed) bool { return c.rowIn(v) == nil }
 	if slices.ContainsFunc(closed, retired) {
 		closed = slices.DeleteFunc(slices.Clone(closed), retired)
 	}
 	return l.next(version, changed, closed)
 }
 
-func (b Breach) in(v *inventory.Inventory) Breach {
-	if sensor, found := b.In(v); found {
-		return b.Under(&v.Sensors[sensor])
+func (b Breach) in(v Rows) Breach {
+	if row := b.rowIn(v); row != nil {
+		return b.Under(row)
 	}
 	return Breach{Key: b.Key}
 }

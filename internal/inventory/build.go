@@ -143,7 +143,7 @@ func (s *Sensor) unlike(model *Sensor, place string) error {
 
 // Finish takes the stamp of the file that the sensors came from, if it had one.
 func (b *Builder) Finish(from Stamp) *Inventory {
-	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(lazyDigest), exportedFrom: from}
+	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(summary), exportedFrom: from}
 	v.blank = blankColumn(len(b.lines))
 	b.stations.index()
 	order := make([]int32, 0, len(b.lines))
@@ -154,6 +154,7 @@ func (b *Builder) Finish(from Stamp) *Inventory {
 		v.Stations = append(v.Stations, Station{Name: name, First: int32(first), End: int32(len(order))})
 	}
 	v.Sensors = copySensors(len(order), func(i int) *Sensor { return b.sensor(order[i]) })
+	v.marked = findMarks(v.Sensors)
 	for _, c := range append([]*Column{v.ids, v.stations, v.quantities}, v.labels...) {
 		c.reorder(order)
 	}

@@ -25,11 +25,11 @@ func MarkOf(id string) Edit { return Edit{ID: id, Columns: []string{FieldOutOfSe
 
 // Undoes reports whether e overwrites an earlier edit of the same sensor. One with no columns is of the whole row.
 // present is the inventory that e would be made to.
-func (e Edit) Undoes(earlier Edit, present *Inventory) bool {
+func (e Edit) Undoes(earlier Edit, present *Site) bool {
 	if len(e.Columns) == 0 {
 		// Retiring a sensor that is out of service is the usual end of it.
-		i, found := present.Find(e.ID)
-		return !found || present.Sensors[i].OutOfService == "" || !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
+		s := present.Sensor(e.ID)
+		return s == nil || s.OutOfService == "" || !slices.Equal(earlier.Columns, MarkOf(e.ID).Columns)
 	}
 	return len(earlier.Columns) == 0 || slices.ContainsFunc(e.Columns, func(name string) bool { return slices.Contains(earlier.Columns, name) })
 }
@@ -89,38 +89,58 @@ func (c Changes) String() string {
 }
 
 // Diff compares sensors by ID.
-func Diff(old, next *Inventory) Changes {
-	var changes Changes
-	labels := slices.Compact(slices.Sorted(slices.Values(append(old.LabelNames(), next.LabelNames()...))))
-	kept := make([]bool, len(old.Sensors))
-	for i := range next.Sensors {
-		after := &next.Sensors[i]
-		j, ok := old.Find(after.ID)
-		if !ok {
-			changes.Added = append(changes.Added, after.ID)
-			continue
-		}
-		kept[j] = true
-		before := &old.Sensors[j]
-		if before.Station != after.Station {
-			changes.Moved = append(changes.Moved, Move{ID: after.ID, From: before.Station, To: after.Station})
-		}
-		columns := editedFields(before, after)
-		for _, name := range labels {
-			if old.Label(j, name) != next.Label(int32(i), name) {
-				columns = append(columns, name)
+func Diff(old, next *Inventory) Changes { return SiteOf(old).ChangesTo(SiteOf(next)) }
+
+// ChangesTo is Diff for sites. It does not read the slices that they share.
+func (s *Site) ChangesTo(next *Site) (changes Changes) {
+	labels := labelNamesOf(slices.Concat(s.slices, next.slices))
+	kept := map[*Inventory][]bool{}
+	for _, v := range s.ChangedSince(next) {
+		kept[v] = make([]bool, len(v.Sensors))
+	}
+	for _, v := range next.ChangedSince(s) {
+		var before Row
+		for i := range v.Sensors {
+			after := Row{&v.Sensors[i], v, int32(i)}
+			if before = s.rowAfter(before, after.ID); before.Sensor == nil {
+				changes.Added = append(changes.Added, after.ID)
+				continue
 			}
-		}
-		if len(columns) > 0 {
-			changes.Edited = append(changes.Edited, Edit{ID: after.ID, Columns: columns})
+			kept[before.In][before.Index] = true
+			changes.compare(before, after, labels)
 		}
 	}
-	for j := range old.Sensors {
-		if !kept[j] {
-			changes.Retired = append(changes.Retired, old.Sensors[j].ID)
+	for _, v := range s.ChangedSince(next) {
+		for i, isKept := range kept[v] {
+			if !isKept {
+				changes.Retired = append(changes.Retired, v.Sensors[i].ID)
+			}
 		}
 	}
 	return changes
+}
+
+// rowAfter is Row, but needs no search if the sensor comes just after last.
+func (s *Site) rowAfter(last Row, id string) Row {
+	if i := last.Index + 1; last.Sensor != nil && int(i) < len(last.In.Sensors) && last.In.Sensors[i].ID == id {
+		return Row{&last.In.Sensors[i], last.In, i}
+	}
+	return s.Row(id)
+}
+
+func (c *Changes) compare(before, after Row, labels []string) {
+	if before.Station != after.Station {
+		c.Moved = append(c.Moved, Move{ID: after.ID, From: before.Station, To: after.Station})
+	}
+	columns := editedFields(before.Sensor, after.Sensor)
+	for _, name := range labels {
+		if before.In.labelOrBlank(name).Of(before.Index) != after.In.labelOrBlank(name).Of(after.Index) {
+			columns = append(columns, name)
+		}
+	}
+	if len(columns) > 0 {
+		c.Edited = append(c.Edited, Edit{ID: after.ID, Columns: columns})
+	}
 }
 
 func editedFields(before, after *Sensor) []string {

@@ -12,10 +12,12 @@ import (
 // Exports and the replicated log hold digests, so the way that they are computed is a stored format.
 type Digest uint64
 
-// lazyDigest is the slow part of each kind of digest, which copies that differ only in their marks share.
-type lazyDigest struct {
-	once, sumOnce sync.Once
-	digest, sum   Digest
+// summary is what takes a pass over all of an inventory's cells, and so is worked out once, when it is first needed.
+// It leaves out the marks, so that copies which differ only in those can share it.
+type summary struct {
+	once, sumOnce, textOnce sync.Once
+	digest, sum             Digest
+	textBytes               int
 }
 
 // Digest covers every cell that is not empty.
@@ -23,11 +25,8 @@ func (v *Inventory) Digest() Digest {
 	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks(0, int32(len(v.Sensors))) })
 	d := digester{sum: sha256.New()}
 	d.number(uint64(v.unmarked.digest))
-	for i := range v.Sensors {
-		if s := &v.Sensors[i]; s.OutOfService != "" {
-			d.text(s.ID)
-			d.text(s.OutOfService)
-		}
+	for _, i := range v.marked() {
+		d.mark(&v.Sensors[i])
 	}
 	return d.digest()
 }
@@ -55,13 +54,10 @@ func (v *Inventory) summedDigest() Digest {
 		}
 	})
 	sum := v.unmarked.sum
-	for i := range v.Sensors {
-		if s := &v.Sensors[i]; s.OutOfService != "" {
-			d := digester{sum: sha256.New()}
-			d.text(s.ID)
-			d.text(s.OutOfService)
-			sum += d.digest()
-		}
+	for _, i := range v.marked() {
+		d := digester{sum: sha256.New()}
+		d.mark(&v.Sensors[i])
+		sum += d.digest()
 	}
 	return sum
 }
@@ -106,6 +102,11 @@ func (d *digester) number(n uint64) { d.pending = binary.AppendUvarint(d.pending
 func (d *digester) text(s string) {
 	d.number(uint64(len(s)))
 	d.pending = append(d.pending, s...)
+}
+
+func (d *digester) mark(s *Sensor) {
+	d.text(s.ID)
+	d.text(s.OutOfService)
 }
 
 func (d *digester) flush() {

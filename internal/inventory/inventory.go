@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Inventory is an immutable, valid list of sensors. Everything else names a sensor by its index in Sensors.
@@ -18,7 +19,9 @@ type Inventory struct {
 	// blank stands in for a label that only other slices of the site have.
 	blank func() *Column
 
-	unmarked     *lazyDigest
+	// marked lists the sensors that are out of service. It looks for them when it is first called.
+	marked       func() []int32
+	unmarked     *summary
 	exportedFrom Stamp
 	rosters      Rosters
 }
@@ -30,6 +33,15 @@ func (v *Inventory) Find(id string) (int32, bool) {
 		return 0, false
 	}
 	return v.ids.Sensors(code)[0], true
+}
+
+// Sensor returns nil if none has this id. Callers must not change it.
+func (v *Inventory) Sensor(id string) *Sensor {
+	i, found := v.Find(id)
+	if !found {
+		return nil
+	}
+	return &v.Sensors[i]
 }
 
 // Station returns the index in Stations of the station with this name.
@@ -103,13 +115,14 @@ func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
 
 // WithMarksOf carries old's out-of-service marks over to the sensors that have none.
 // Otherwise applying an ordinary sensor list, or an older export, would put every broken sensor back in service.
-func (v *Inventory) WithMarksOf(old *Inventory) *Inventory {
-	next := v.clone()
-	for j := range old.Sensors {
-		if s := &old.Sensors[j]; s.OutOfService != "" {
-			if i, ok := v.Find(s.ID); ok && v.Sensors[i].OutOfService == "" {
-				next.Sensors[i].OutOfService = s.OutOfService
+func (v *Inventory) WithMarksOf(old *Site) *Inventory {
+	next := v
+	for s := range old.OutOfService() {
+		if i, ok := v.Find(s.ID); ok && v.Sensors[i].OutOfService == "" {
+			if next == v {
+				next = v.clone()
 			}
+			next.Sensors[i].OutOfService = s.OutOfService
 		}
 	}
 	return next
@@ -123,7 +136,19 @@ func (v *Inventory) MarkedFrom(old *Inventory) bool { return v.ids == old.ids }
 func (v *Inventory) clone() *Inventory {
 	next := *v
 	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })
+	next.marked = findMarks(next.Sensors)
 	return &next
+}
+
+func findMarks(sensors []Sensor) func() []int32 {
+	return sync.OnceValue(func() (marked []int32) {
+		for i := range sensors {
+			if sensors[i].OutOfService != "" {
+				marked = append(marked, int32(i))
+			}
+		}
+		return marked
+	})
 }
 
 // StreamBytes is what a plain stream of every sample, at 4 bytes each, carries in a second.

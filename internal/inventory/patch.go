@@ -35,7 +35,7 @@ func (v *Inventory) Patched(p *Patch) (*Inventory, error) {
 		}
 		rows[row] = i
 	}
-	next.labels, next.unmarked = slices.Clone(v.labels), new(lazyDigest)
+	next.labels, next.unmarked = slices.Clone(v.labels), new(summary)
 	for _, name := range slices.Sorted(maps.Keys(p.Labels)) {
 		if err := next.relabel(name, rows, p.Labels[name]); err != nil {
 			return nil, err

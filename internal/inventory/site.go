@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // Site is all of a cluster's sensors, as one inventory for each partition: its slice. No station or id is in two slices.
@@ -18,6 +19,8 @@ type Site struct {
 	ids, stations, quantities *SiteColumn
 	// labels is sorted by name.
 	labels []*SiteColumn
+	// lastFound is the partition in which Find looks first, since a file mostly lists neighbours together.
+	lastFound atomic.Uint64
 }
 
 // SiteOf returns the site whose only partition holds v.
@@ -70,21 +73,63 @@ func (s *Site) PartitionOf(station string) (uint64, bool) {
 
 // Find returns a sensor's partition, and its index in that slice.
 func (s *Site) Find(id string) (partition uint64, sensor int32, found bool) {
-	for partition, v := range s.slices {
-		if sensor, found := v.Find(id); found {
-			return uint64(partition), sensor, true
+	first := s.lastFound.Load()
+	for tried := range uint64(len(s.slices)) {
+		partition = (first + tried) % uint64(len(s.slices))
+		if sensor, found = s.slices[partition].Find(id); found {
+			if tried > 0 {
+				s.lastFound.Store(partition)
+			}
+			return partition, sensor, true
 		}
 	}
 	return 0, 0, false
 }
 
-// Sensor returns nil if none has this id. Callers must not change it.
-func (s *Site) Sensor(id string) *Sensor {
+// Row is one sensor, with its place in an inventory. Callers must not change it.
+type Row struct {
+	*Sensor
+	In    *Inventory
+	Index int32
+}
+
+// Label is "" if the sensor lacks that label.
+func (r Row) Label(name string) string { return r.In.Label(r.Index, name) }
+
+// Row has a nil Sensor if none has this id.
+func (s *Site) Row(id string) Row {
 	partition, sensor, found := s.Find(id)
 	if !found {
-		return nil
+		return Row{}
 	}
-	return &s.slices[partition].Sensors[sensor]
+	return Row{&s.slices[partition].Sensors[sensor], s.slices[partition], sensor}
+}
+
+// Sensor is as for an inventory.
+func (s *Site) Sensor(id string) *Sensor { return s.Row(id).Sensor }
+
+// OutOfService gives the sensors that are. Callers must not change them.
+func (s *Site) OutOfService() iter.Seq[*Sensor] {
+	return func(yield func(*Sensor) bool) {
+		for _, v := range s.slices {
+			for _, i := range v.marked() {
+				if !yield(&v.Sensors[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ChangedSince gives the slices that s does not share with another site.
+func (s *Site) ChangedSince(other *Site) iter.Seq2[uint64, *Inventory] {
+	return func(yield func(uint64, *Inventory) bool) {
+		for partition, v := range s.slices {
+			if !s.Shares(other, uint64(partition)) && !yield(uint64(partition), v) {
+				return
+			}
+		}
+	}
 }
 
 // LabelNames lists the labels of all slices, in alphabetical order.

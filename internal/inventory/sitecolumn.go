@@ -41,12 +41,23 @@ func (c *SiteColumn) Name() string { return c.name }
 // Slices has each partition's column. Where a slice lacks the label, all its sensors have the empty value.
 func (c *SiteColumn) Slices() []*Column { return c.columns }
 
+// Has reports whether some sensor has the value.
+func (c *SiteColumn) Has(value string) bool {
+	return slices.ContainsFunc(c.columns, func(column *Column) bool {
+		_, found := column.Lookup(value)
+		return found
+	})
+}
+
+// Any reports whether some sensor's value passes a test.
+func (c *SiteColumn) Any(passes func(value string) bool) bool {
+	return slices.ContainsFunc(c.columns, func(column *Column) bool { return slices.ContainsFunc(column.values, passes) })
+}
+
 // LookAlike returns the value itself if any sensor has it, and otherwise as for Column.LookAlike.
 func (c *SiteColumn) LookAlike(value string) (string, bool) {
-	for _, column := range c.columns {
-		if _, found := column.Lookup(value); found {
-			return value, true
-		}
+	if c.Has(value) {
+		return value, true
 	}
 	folded := Fold(value)
 	for _, column := range c.columns {

@@ -15,7 +15,7 @@ const MaxPartitions = 256
 func (s *Site) Split(size int) *Site {
 	moves, next := map[string]uint64{}, len(s.slices)
 	for partition, v := range s.slices {
-		if size == 0 || len(v.Sensors)/2 < size {
+		if !v.Outgrows(size) {
 			continue
 		}
 		staying := min(partition, 1)
@@ -35,6 +35,9 @@ func (s *Site) Split(size int) *Site {
 	}
 	return split.Split(size) // Large stations can leave a piece that is still too large.
 }
+
+// Outgrows reports whether v is too large for one partition of that size.
+func (v *Inventory) Outgrows(size int) bool { return size > 0 && len(v.Sensors)/2 >= size }
 
 // Moved returns the site in which some stations are in other partitions, which need not exist yet.
 func (s *Site) Moved(moves map[string]uint64) (*Site, error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/server/admin"
@@ -156,7 +157,7 @@ func TestTokenRevokedInARehearsalStaysGoodAtTheSite(t *testing.T) {
 	s.startAndAwait(1, 2, 3)
 	// As under an earlier release, the rehearsal revokes the very secret that the site uses.
 	saved := testtool.MustGet(registry.ReadBackup([]byte(backup)))
-	revoking := registry.State{Inventory: testtool.MustGet(sheet.ReadSaved(strings.NewReader(saved.Inventory))), Revoked: []string{saved.Tokens[0].Fingerprint()}}
+	revoking := registry.State{Site: inventory.SiteOf(testtool.MustGet(sheet.ReadSaved(strings.NewReader(saved.Inventory)))), Revoked: []string{saved.Tokens[0].Fingerprint()}}
 	s.do(1, "PUT /v1/backup", string(testtool.MustGet(revoking.Backup(saved.Clusters))), nil)
 	s.stopAll()
 	rehearsed := s.copyDisk(3)

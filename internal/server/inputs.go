@@ -18,10 +18,9 @@ const agreeWithin = 6 * time.Second
 
 // adopt waits until the node answers from this inventory, unless the node is not ready: it may need the log to go on first.
 // So the registry can be ahead of the node, and whoever acknowledges a change must look at the Status too.
-func (e *engine) adopt(v *inventory.Inventory, version uint64) {
-	catalog := query.NewCatalog(v)
-	catalog.Version = version
-	first := len(e.Newest().Catalog.Inventory().Sensors) == 0
+func (e *engine) adopt(site *inventory.Site, version uint64) {
+	catalog := query.NewSiteCatalog(site, version, e.Newest().Catalog)
+	first := e.Newest().Catalog.Site().Size() == 0
 	grid := e.Prepare(catalog, version)
 	if grid.HasOwnStore() {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.

@@ -173,7 +173,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 	s.registry.OnRevoked(guards.revoke)
-	grid := node.Prepare(query.NewCatalog(s.registry.State().Inventory), 0, nil)
+	grid := node.Prepare(query.NewSiteCatalog(s.registry.State().Site, 0, nil), 0, nil)
 	config := node.Config{Self: c.ID, Machine: clock.Machine(), Policy: c.Policy, Grid: grid, Stopwatch: clock.Now, FieldBytes: s.fieldBytes, Out: s}
 	if e.Runner, err = s.host.Add(wire.SitePartition, config, e); err != nil {
 		return err
@@ -228,6 +228,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
 	parts.Go(func() { s.keepRecord(ctx) })
+	parts.Go(func() { s.handler.Admin.KeepSplit(ctx) })
 	parts.Go(func() { s.repeatQuestions(ctx) })
 	parts.Go(func() { s.hub.Serve(ctx, s.fieldListener) })
 	vital(func() error { return s.cluster.Run(ctx) })

@@ -69,8 +69,8 @@ func (t *table) asStored(cells []string) (columns []int) {
 		return nil
 	}
 	id := t.idColumn()
-	sensor := t.storedSensor(unguard(cells[id]))
-	if sensor < 0 {
+	row := t.storedRow(unguard(cells[id]))
+	if row.Sensor == nil {
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
@@ -78,7 +78,7 @@ func (t *table) asStored(cells []string) (columns []int) {
 		case i == id:
 		case t.stamp < 0, i > 0 && inventory.IsPlain(cells[i]) && c.name != inventory.FieldOutOfService: // The latter reads the same either way.
 			continue
-		case !t.repeats(sensor, c, cells[i]):
+		case !repeats(row, c, cells[i]):
 			continue
 		}
 		columns = append(columns, i)
@@ -86,20 +86,18 @@ func (t *table) asStored(cells []string) (columns []int) {
 	return columns
 }
 
-// storedSensor returns the index of the stored sensor with this id, or -1.
-func (t *table) storedSensor(id string) int32 {
-	if t.stored != nil {
-		if sensor, found := t.stored.Find(id); found {
-			return sensor
-		}
+// storedRow has no Sensor unless one with this id is stored.
+func (t *table) storedRow(id string) inventory.Row {
+	if t.stored == nil {
+		return inventory.Row{}
 	}
-	return -1
+	return t.stored.Row(id)
 }
 
-// repeats reports whether a cell is what the stored sensor has in that column.
-func (t *table) repeats(sensor int32, c heading, cell string) bool {
+// repeats reports whether a cell is what the stored row has in that column.
+func repeats(stored inventory.Row, c heading, cell string) bool {
 	if c.field != nil {
-		return cell == formatField(c.field, &t.stored.Sensors[sensor])
+		return cell == formatField(c.field, stored.Sensor)
 	}
-	return unguard(cell) == t.stored.Label(sensor, c.name)
+	return unguard(cell) == stored.Label(c.name)
 }

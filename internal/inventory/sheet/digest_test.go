@@ -11,7 +11,7 @@ import (
 func TestStampSurvivesASpreadsheet(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max,feeder\na,load,0,10,17\n")
 	var out strings.Builder
-	testtool.Must(t, Export(&out, v, 7))
+	testtool.Must(t, Export(&out, inventory.SiteOf(v), 7))
 	export := out.String()
 	for form, text := range map[string]string{
 		"as written":         export,

@@ -24,11 +24,11 @@ func FuzzExportReadsBack(f *testing.F) {
 			return
 		}
 		var export strings.Builder
-		testtool.Must(t, Export(&export, v, 0))
+		testtool.Must(t, Export(&export, inventory.SiteOf(v), 0))
 		for _, text := range []string{export.String(), unended(export.String()), notes.ReplaceAllString(unended(export.String()), ",")} {
 			first, _ := Read(strings.NewReader(text))
-			_, patched, _ := ReadPatch(v, strings.NewReader(text))
-			next, err := ReadNext(v, strings.NewReader(text))
+			_, patched, _ := readPatch(v, strings.NewReader(text))
+			next, err := readNext(v, strings.NewReader(text))
 			if err != nil && !strings.Contains(err.Error(), "spell them alike") {
 				t.Errorf("%q is refused: %v", text, err)
 			}
@@ -45,15 +45,15 @@ func FuzzExportReadsBack(f *testing.F) {
 func FuzzReadChange(f *testing.F) {
 	stored := mustRead(f, clean)
 	var export strings.Builder
-	testtool.Must(f, Export(&export, stored, 0))
+	testtool.Must(f, Export(&export, inventory.SiteOf(stored), 0))
 	for _, text := range []string{export.String(), unended(export.String()) + "c,mill,load,kW,0,9,,,,,,,,4,5,17\n", "id;Feeder;max;\nl1;18;2,5;\n", "id,out_of_service\nt1,n/a"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if v, err := ReadNext(stored, strings.NewReader(text)); err == nil {
+		if v, err := readNext(stored, strings.NewReader(text)); err == nil {
 			checkRoundTrips(t, v)
 		}
-		patch, next, err := ReadPatch(stored, strings.NewReader(text))
+		patch, next, err := readPatch(stored, strings.NewReader(text))
 		if err != nil {
 			return
 		}

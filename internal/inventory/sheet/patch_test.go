@@ -27,7 +27,7 @@ func TestPatchChangesOnlyItsCells(t *testing.T) {
 	} {
 		old, want := mustRead(t, clean), mustRead(t, strings.NewReplacer(c.edits...).Replace(clean))
 		old.Digest()
-		p, next, err := ReadPatch(old, strings.NewReader(c.patch))
+		p, next, err := readPatch(old, strings.NewReader(c.patch))
 		testtool.Must(t, err)
 		replicated := testtool.MustGet(old.Patched(testtool.MustGet(inventory.UnmarshalPatch(testtool.MustGet(p.MarshalBinary())))))
 		for _, got := range []*inventory.Inventory{next, replicated} {
@@ -44,7 +44,7 @@ func TestPatchChangesOnlyItsCells(t *testing.T) {
 
 func TestPatchSetsAndClearsMarks(t *testing.T) {
 	old := testtool.MustGet(testtool.MustGet(mustRead(t, clean).WithOutOfService("l1", "flooded")).WithOutOfService("t1", "burnt"))
-	_, next, err := ReadPatch(old, strings.NewReader("id,Out of service\nl1,\nl2,meter swap\n"))
+	_, next, err := readPatch(old, strings.NewReader("id,Out of service\nl1,\nl2,meter swap\n"))
 	testtool.Must(t, err)
 	if got := [...]string{next.Sensors[0].OutOfService, next.Sensors[1].OutOfService, next.Sensors[2].OutOfService}; got != [...]string{"meter swap", "", "burnt"} {
 		t.Errorf("got %q", got)
@@ -52,7 +52,7 @@ func TestPatchSetsAndClearsMarks(t *testing.T) {
 }
 
 func TestMistakenPatchNamesItsCause(t *testing.T) {
-	_, old, err := ReadPatch(mustRead(t, clean), strings.NewReader("id,source\nl1,"+meter))
+	_, old, err := readPatch(mustRead(t, clean), strings.NewReader("id,source\nl1,"+meter))
 	testtool.Must(t, err)
 	for patch, want := range map[string]string{
 		"feeder\n17":                "must include id",
@@ -75,7 +75,7 @@ func TestMistakenPatchNamesItsCause(t *testing.T) {
 		"id,source\nt1," + meter:    `is read by sensor "l1" too`,
 		"id,source\nt1,ftp://meter": "a source is modbus:",
 	} {
-		if _, _, err := ReadPatch(old, strings.NewReader(patch)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := readPatch(old, strings.NewReader(patch)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: want %q, got %v", patch, want, err)
 		}
 	}

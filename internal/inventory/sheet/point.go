@@ -31,11 +31,11 @@ func (t *table) checkPoints() error {
 	if t.stamp < 0 {
 		return nil
 	}
-	sensor := t.storedSensor(t.sensor.ID)
-	if sensor < 0 {
+	row := t.storedRow(t.sensor.ID)
+	if row.Sensor == nil {
 		return nil
 	}
-	stored := &t.stored.Sensors[sensor]
+	stored := row.Sensor
 	newUnit := t.has(inventory.FieldNamed(inventory.FieldUnit)) && t.sensor.Unit != stored.Unit
 	for _, c := range t.columns {
 		f := c.field

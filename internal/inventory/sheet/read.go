@@ -15,9 +15,9 @@ import (
 func Read(r io.Reader) (*inventory.Inventory, error) { return read(r, nil) }
 
 // ReadNext is Read for a file that is to replace v, whose cells help to tell what the file means.
-func ReadNext(v *inventory.Inventory, r io.Reader) (*inventory.Inventory, error) { return read(r, v) }
+func ReadNext(v *inventory.Site, r io.Reader) (*inventory.Inventory, error) { return read(r, v) }
 
-func read(r io.Reader, stored *inventory.Inventory) (*inventory.Inventory, error) {
+func read(r io.Reader, stored *inventory.Site) (*inventory.Inventory, error) {
 	t, err := openTable(r, requiredFields()...)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (t *table) keepExportedLabels() {
 		return
 	}
 	for i, c := range t.columns {
-		if conversionConstant.MatchString(squash(c.name)) && (t.stored == nil || len(t.stored.Sensors) == 0 || t.stored.Column(c.name) != nil) {
+		if conversionConstant.MatchString(squash(c.name)) && (t.stored == nil || t.stored.Size() == 0 || t.stored.Column(c.name) != nil) {
 			t.columns[i].marked = true
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // ReadPatch takes CSV as Read does, but needs no column other than id. It also returns v as patched.
-func ReadPatch(v *inventory.Inventory, r io.Reader) (*inventory.Patch, *inventory.Inventory, error) {
+func ReadPatch(v *inventory.Site, r io.Reader) (*inventory.Patch, *inventory.Site, error) {
 	t, err := openTable(r, inventory.FieldNamed(inventory.FieldID))
 	if err != nil {
 		return nil, nil, err
@@ -25,7 +25,7 @@ func ReadPatch(v *inventory.Inventory, r io.Reader) (*inventory.Patch, *inventor
 	}
 	labels, lines := t.labels(), map[string]int{}
 	err = t.scan(func(line int, s *inventory.Sensor, cells []string) error {
-		if _, ok := v.Find(s.ID); !ok {
+		if v.Sensor(s.ID) == nil {
 			return fmt.Errorf("the inventory has no sensor %.80q; a patch adds none", s.ID)
 		}
 		if other, seen := lines[s.ID]; seen {
@@ -50,7 +50,7 @@ func ReadPatch(v *inventory.Inventory, r io.Reader) (*inventory.Patch, *inventor
 	return p, next, nil
 }
 
-func newPatch(v *inventory.Inventory, h *header) (*inventory.Patch, error) {
+func newPatch(v *inventory.Site, h *header) (*inventory.Patch, error) {
 	p := &inventory.Patch{Labels: map[string][]string{}, ExportedFrom: h.exportedFrom}
 	for i := range h.columns {
 		switch c := &h.columns[i]; {
@@ -72,7 +72,7 @@ func newPatch(v *inventory.Inventory, h *header) (*inventory.Patch, error) {
 }
 
 // checkNewLabel keeps a misspelt heading from adding a label and leaving the one that was meant as it is.
-func checkNewLabel(v *inventory.Inventory, name string) error {
+func checkNewLabel(v *inventory.Site, name string) error {
 	for _, meant := range append(v.LabelNames(), inventory.FieldQuantity, inventory.FieldMin, inventory.FieldMax) {
 		isLimit := (meant == inventory.FieldMin || meant == inventory.FieldMax) && strings.HasPrefix(name, meant+"imum")
 		if isLimit || slices.Contains(strings.Split(name, "_"), meant) || levenshtein.ComputeDistance(name, meant) <= min(len(meant)/3, 2) {
@@ -83,36 +83,37 @@ func checkNewLabel(v *inventory.Inventory, name string) error {
 }
 
 // reviewPatch judges only what the patch changes, since the rest is stored.
-func reviewPatch(p *inventory.Patch, old, next *inventory.Inventory, labels []heading, lines map[string]int) error {
+func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading, lines map[string]int) error {
 	r := newReview(labels)
 	changed := func(s *inventory.Sensor) bool {
-		i, _ := old.Find(s.ID)
-		return !inventory.DiffersOnlyInMark(old.Sensors[i], *s)
+		_, listed := lines[s.ID]
+		return listed && !inventory.DiffersOnlyInMark(*old.Sensor(s.ID), *s)
 	}
-	if !next.MarkedFrom(old) {
-		for i := range next.Sensors {
-			if s := &next.Sensors[i]; !changed(s) {
-				r.keep(s)
+	if slices.ContainsFunc(p.Sensors, func(s inventory.Sensor) bool { return changed(next.Sensor(s.ID)) }) {
+		for _, v := range next.ChangedSince(old) { // Sources can clash only within a station.
+			for i := range v.Sensors {
+				if s := &v.Sensors[i]; !changed(s) {
+					r.keep(s)
+				}
 			}
 		}
 	}
 	cells := make([]string, len(labels))
 	// stored has the options that each label left out of the patch may stand for.
-	stored := map[*inventory.Column][]sourceOption{}
-	for _, c := range old.Labels() {
-		if !slices.ContainsFunc(labels, func(h heading) bool { return h.name == c.Name() }) {
-			stored[c] = optionsMeantBy(c.Name())
+	stored := map[string][]sourceOption{}
+	for _, name := range old.LabelNames() {
+		if !slices.ContainsFunc(labels, func(h heading) bool { return h.name == name }) {
+			stored[name] = optionsMeantBy(name)
 		}
 	}
 	for row := range p.Sensors {
-		i, _ := next.Find(p.Sensors[row].ID)
-		s := &next.Sensors[i]
+		s := next.Sensor(p.Sensors[row].ID)
 		for j, label := range labels {
 			cells[j] = p.Labels[label.name][row]
 		}
 		err := r.options(s, cells)
 		if err == nil && changed(s) {
-			err = cmp.Or(r.source(s), checkStoredOptions(old, s, stored))
+			err = cmp.Or(r.source(s), checkStoredOptions(old.Row(s.ID), s, stored))
 		}
 		if err != nil {
 			return atLine(lines[s.ID], err)
@@ -126,14 +127,13 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Inventory, labels []he
 }
 
 // checkStoredOptions refuses a sensor's first source if a label that the patch leaves out looks like an option that it lacks.
-func checkStoredOptions(old *inventory.Inventory, s *inventory.Sensor, stored map[*inventory.Column][]sourceOption) error {
-	i, _ := old.Find(s.ID)
-	if old.Sensors[i].Source != "" || s.Source == "" {
+func checkStoredOptions(old inventory.Row, s *inventory.Sensor, stored map[string][]sourceOption) error {
+	if old.Source != "" || s.Source == "" {
 		return nil
 	}
-	for _, c := range old.Labels() {
-		for _, option := range stored[c] {
-			if err := option.check(c.Name(), c.Of(i), s.Source); err != nil {
+	for _, c := range old.In.Labels() {
+		for _, option := range stored[c.Name()] {
+			if err := option.check(c.Name(), c.Of(old.Index), s.Source); err != nil {
 				return fmt.Errorf("the stored %w, in this patch", err)
 			}
 		}
@@ -142,21 +142,40 @@ func checkStoredOptions(old *inventory.Inventory, s *inventory.Sensor, stored ma
 }
 
 // checkSpellings looks at the column as patched, so that a patch can respell all of a value's sensors at once.
-func checkSpellings(p *inventory.Patch, old, next *inventory.Inventory, before, c *inventory.Column, lines map[string]int) error {
-	if c == before {
-		return nil
+func checkSpellings(p *inventory.Patch, old, next *inventory.Site, before, after *inventory.SiteColumn, lines map[string]int) error {
+	valueOf := func(site *inventory.Site, c *inventory.SiteColumn, id string) string {
+		partition, sensor, _ := site.Find(id)
+		return c.Slices()[partition].Of(sensor)
 	}
-	spellings := map[string][]int32{}
-	for code, value := range c.Values() {
-		spellings[inventory.Fold(value)] = append(spellings[inventory.Fold(value)], int32(code))
+	type spelling struct {
+		column *inventory.Column
+		code   int32
+		sensor string
 	}
+	var respelled []string
+	spellings := map[string][]spelling{}
 	for row := range p.Sensors {
 		id := p.Sensors[row].ID
-		i, _ := old.Find(id)
-		j, _ := next.Find(id)
-		for _, code := range spellings[inventory.Fold(c.Of(j))] {
-			if code != c.Code(j) && (before == nil || before.Of(i) != c.Of(j)) {
-				return atLine(lines[id], errSpelling(c, c.Of(j), code, fmt.Sprintf("sensor %q", next.Sensors[c.Sensors(code)[0]].ID)))
+		if value := valueOf(next, after, id); before == nil || valueOf(old, before, id) != value {
+			respelled, spellings[inventory.Fold(value)] = append(respelled, id), nil
+		}
+	}
+	if respelled == nil {
+		return nil
+	}
+	for partition, c := range after.Slices() {
+		for code, value := range c.Values() {
+			folded := inventory.Fold(value)
+			if known, wanted := spellings[folded]; wanted {
+				spellings[folded] = append(known, spelling{c, int32(code), next.Slices()[partition].Sensors[c.Sensors(int32(code))[0]].ID})
+			}
+		}
+	}
+	for _, id := range respelled {
+		value := valueOf(next, after, id)
+		for _, other := range spellings[inventory.Fold(value)] {
+			if other.column.Values()[other.code] != value {
+				return atLine(lines[id], errSpelling(other.column, value, other.code, fmt.Sprintf("sensor %q", other.sensor)))
 			}
 		}
 	}

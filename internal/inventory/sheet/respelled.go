@@ -68,14 +68,13 @@ func (t *table) isRespelledID(cell string) bool {
 			}
 		}
 	}
-	return savedValue.MatchString(cell) && !t.expectsValueIDs() || slices.ContainsFunc(before, func(id string) bool { return t.storedSensor(id) >= 0 && isRespelled(id, cell) })
+	return savedValue.MatchString(cell) && !t.expectsValueIDs() || slices.ContainsFunc(before, func(id string) bool { return t.storedRow(id).Sensor != nil && isRespelled(id, cell) })
 }
 
 // expectsValueIDs reports whether nothing stored speaks against an id in the form of a saved value, such as the pole 17-4-12.
 func (t *table) expectsValueIDs() bool {
 	if t.valueIDs == nil {
-		sensors := t.stored.Sensors
-		t.valueIDs = new(len(sensors) == 0 || slices.ContainsFunc(sensors, func(s inventory.Sensor) bool { return savedValue.MatchString(s.ID) }))
+		t.valueIDs = new(t.stored.Size() == 0 || t.stored.Column(inventory.FieldID).Any(savedValue.MatchString))
 	}
 	return *t.valueIDs
 }

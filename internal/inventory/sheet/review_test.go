@@ -148,10 +148,10 @@ func TestRowThatWouldBeMisreadIsRefused(t *testing.T) {
 	checkRefused(t, header+"a,q,0,1,,,\n# b,q,0,1,,,\n", "line 3: the row begins with \"# b\"")
 	checkRefused(t, "id,quantity,min,max,Max rate (%)\na,q,0,500,2\n", "looks like max_rate")
 	v := mustRead(t, "quantity,id,min,max\nq,#1,0,1\n")
-	if _, _, err := ReadPatch(v, strings.NewReader("id,max,max_rate\n#1,2,500,\n")); err == nil || !strings.Contains(err.Error(), "this row has 4") {
+	if _, _, err := readPatch(v, strings.NewReader("id,max,max_rate\n#1,2,500,\n")); err == nil || !strings.Contains(err.Error(), "this row has 4") {
 		t.Errorf("a patch with a cell too many gave %v", err)
 	}
-	_, _, err := ReadPatch(v, strings.NewReader("id,max\n#1,2\n"))
+	_, _, err := readPatch(v, strings.NewReader("id,max\n#1,2\n"))
 	testtool.Must(t, err)
 }
 
@@ -160,7 +160,7 @@ func TestFirstSourceMustHoldTheStoredScale(t *testing.T) {
 	for patch, refused := range map[string]bool{
 		"id,source\na," + meter: true, "id,source\na," + meter + "&scale=0.1": false, "id,source,label:scale\na," + meter + ",0.1": false,
 	} {
-		if _, _, err := ReadPatch(v, strings.NewReader(patch)); (err != nil) != refused {
+		if _, _, err := readPatch(v, strings.NewReader(patch)); (err != nil) != refused {
 			t.Errorf("%q gave %v", patch, err)
 		}
 	}
@@ -183,7 +183,7 @@ func TestExportReadsBackWhateverIsStored(t *testing.T) {
 		s.Station = s.ID
 		v := testtool.MustGet(inventory.New([]inventory.Sensor{s}, map[string][]string{"note": {text}}))
 		checkRoundTrips(t, v)
-		if _, next, err := ReadPatch(v, strings.NewReader(stamped(t, v))); err != nil || !inventory.Diff(v, next).Empty() {
+		if _, next, err := readPatch(v, strings.NewReader(stamped(t, v))); err != nil || !inventory.Diff(v, next).Empty() {
 			t.Errorf("the export with %q does not patch its own inventory: %v", text, err)
 		}
 	}
@@ -198,7 +198,7 @@ func TestExportReadsBackWhateverIsStored(t *testing.T) {
 		"id,out_of_service\npump 1,n/a":                                      {"", "n/a"},
 		"id,out_of_service\npump\u00a01,flooded":                             {"n/a", "flooded"},
 	} {
-		_, next, err := ReadPatch(v, strings.NewReader(patch))
+		_, next, err := readPatch(v, strings.NewReader(patch))
 		testtool.Must(t, err)
 		if got := [2]string{next.Sensors[0].OutOfService, next.Sensors[1].OutOfService}; got != want {
 			t.Errorf("%q left the reasons %q", patch, got)
@@ -254,12 +254,12 @@ func TestExportWithNoNotesReadsBack(t *testing.T) {
 		s.ID, s.Station, s.Quantity, s.OutOfService = text, text, "q", text
 		v := testtool.MustGet(inventory.New([]inventory.Sensor{s}, map[string][]string{"note": {text}}))
 		var export strings.Builder
-		testtool.Must(t, Export(&export, v, 0))
+		testtool.Must(t, Export(&export, inventory.SiteOf(v), 0))
 		old := notes.ReplaceAllString(unended(export.String()), "")
 		if back := mustRead(t, old); !inventory.Diff(v, back).Empty() {
 			t.Errorf("on an empty cluster, the export with %q became\n%s", text, exported(t, back))
 		}
-		edited := testtool.MustGet(ReadNext(v, strings.NewReader(strings.Replace(old, ",1000,", ",2000,", 1))))
+		edited := testtool.MustGet(readNext(v, strings.NewReader(strings.Replace(old, ",1000,", ",2000,", 1))))
 		if s.Period *= 2; edited.Sensors[0] != s || edited.Label(0, "note") != text {
 			t.Errorf("with a new period, the export with %q became\n%s", text, exported(t, edited))
 		}

@@ -31,18 +31,18 @@ func (t *table) checkRewrites(cells []string) error {
 		return nil
 	}
 	id := cells[t.idColumn()]
-	sensor := t.sensorBeforeRewrite(id)
-	if sensor < 0 {
+	row := t.rowBeforeRewrite(id)
+	if row.Sensor == nil {
 		if t.isRespelledID(id) {
 			return errRewritten(fmt.Sprintf("%s %.80q may be a stored one", inventory.FieldID, id), asDateOrTruth)
 		}
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
-		if c.field != nil && c.field.Text == nil || cells[i] == "" || t.repeats(sensor, c, cells[i]) {
+		if c.field != nil && c.field.Text == nil || cells[i] == "" || repeats(row, c, cells[i]) {
 			continue
 		}
-		stored := t.storedText(sensor, c)
+		stored := storedText(row, c)
 		if how := howRewritten(stored, cells[i]); how != "" {
 			return errRewritten(fmt.Sprintf("%s is the stored %.80q", c.name, stored), how)
 		}
@@ -66,22 +66,22 @@ func errRewritten(what, how string) error {
 	return fmt.Errorf("%s %s; change it back, or if the row is right, write %s in its %s column", what, how, asIsMark, stampPrefix)
 }
 
-func (t *table) sensorBeforeRewrite(id string) int32 {
-	sensor := t.storedSensor(unguard(id))
-	if sensor < 0 {
-		sensor = t.storedSensor(textOf(id))
+func (t *table) rowBeforeRewrite(id string) inventory.Row {
+	row := t.storedRow(unguard(id))
+	if row.Sensor == nil {
+		row = t.storedRow(textOf(id))
 	}
 	for _, r := range rewrites {
-		if sensor < 0 {
-			sensor = t.storedSensor(r.undo(textOf(id)))
+		if row.Sensor == nil {
+			row = t.storedRow(r.undo(textOf(id)))
 		}
 	}
-	return sensor
+	return row
 }
 
-func (t *table) storedText(sensor int32, c heading) string {
+func storedText(row inventory.Row, c heading) string {
 	if c.field != nil {
-		return *c.field.Text(&t.stored.Sensors[sensor])
+		return *c.field.Text(row.Sensor)
 	}
-	return t.stored.Label(sensor, c.name)
+	return row.Label(c.name)
 }

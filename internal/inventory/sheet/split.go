@@ -33,7 +33,7 @@ func (t *table) checkSplit(rows rowReader, cells []string) error {
 
 // isFamiliar reports whether the row is a stored sensor's, and has only labels that stored sensors have.
 func (t *table) isFamiliar(cells []string) bool {
-	return t.storedSensor(textOf(cells[t.idColumn()])) >= 0 && t.likeness(cells).new == 0
+	return t.storedRow(textOf(cells[t.idColumn()])).Sensor != nil && t.likeness(cells).new == 0
 }
 
 func textOf(cell string) string { return unguard(Tidy(unguardWord(cell))) }
@@ -106,8 +106,8 @@ func (t *table) inPlaceFrom(cells []string, column int) bool {
 		}
 		if t.storedPairs[i] == nil {
 			t.storedPairs[i] = map[numberPair]bool{}
-			for j := range t.stored.Sensors {
-				s := &t.stored.Sensors[j]
+			for v, j := range t.stored.Rows() {
+				s := &v.Sensors[j]
 				t.storedPairs[i][numberPair{s.Quantity, f.Value(s), g.Value(s)}] = true
 			}
 		}
@@ -125,8 +125,8 @@ func (t *table) quantityOf(cells []string) string {
 			return textOf(cells[i])
 		}
 	}
-	if sensor := t.storedSensor(textOf(cells[t.idColumn()])); sensor >= 0 {
-		return t.stored.Sensors[sensor].Quantity
+	if row := t.storedRow(textOf(cells[t.idColumn()])); row.Sensor != nil {
+		return row.Quantity
 	}
 	return ""
 }
@@ -147,7 +147,7 @@ func (t *table) likeness(cells []string) (l likeness) {
 		if c == nil {
 			continue
 		}
-		if _, known := c.Lookup(value); known {
+		if c.Has(value) {
 			l.known++
 		} else if l.new++; !isNumber(value) && t.holdsNumbersOnly(c) {
 			l.odd++
@@ -156,10 +156,10 @@ func (t *table) likeness(cells []string) (l likeness) {
 	return l
 }
 
-func (t *table) holdsNumbersOnly(c *inventory.Column) bool {
+func (t *table) holdsNumbersOnly(c *inventory.SiteColumn) bool {
 	only, seen := t.numbersOnly[c]
 	if !seen {
-		only = slices.ContainsFunc(c.Values(), isNumber) && !slices.ContainsFunc(c.Values(), func(v string) bool { return v != "" && !isNumber(v) })
+		only = c.Any(isNumber) && !c.Any(func(v string) bool { return v != "" && !isNumber(v) })
 		t.numbersOnly[c] = only
 	}
 	return only

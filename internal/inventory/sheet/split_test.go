@@ -23,17 +23,17 @@ func TestShiftedRowIsToldByTheStoredLabels(t *testing.T) {
 			"c,load,0,100,Quay,17A,,":              "",
 			"c,load,0,100,,17A,,":                  "",
 		} {
-			_, err := ReadNext(stored, strings.NewReader(file+row))
+			_, err := readNext(stored, strings.NewReader(file+row))
 			if (err == nil) != (cut == "") || err != nil && !strings.Contains(err.Error(), `line 4: "`+cut+`" may be one cell`) {
 				t.Errorf("%s under %q: got %v", row, last, err)
 			}
 		}
 		for _, spaced := range []string{strings.Replace(file, "a,load", "a, load ", 1), file + `c, load, 0, 100,"Mill Road, east", 17, , `} {
-			if _, err := ReadNext(stored, strings.NewReader(spaced)); err != nil {
+			if _, err := readNext(stored, strings.NewReader(spaced)); err != nil {
 				t.Errorf("stray spaces under %q: got %v", last, err)
 			}
 		}
-		if _, err := ReadNext(stored, strings.NewReader(file+"c,load,0,100,Mill Road,east,17,"+asIsMark)); (err == nil) != (last != "") {
+		if _, err := readNext(stored, strings.NewReader(file+"c,load,0,100,Mill Road,east,17,"+asIsMark)); (err == nil) != (last != "") {
 			t.Errorf("a row that is vouched for under %q: got %v", last, err)
 		}
 	}
@@ -43,7 +43,7 @@ func TestNumbersOfOtherSensorsDoNotVouchForACutOne(t *testing.T) {
 	const header = "id,quantity,min,max,period_ms,feeder,note\na,load,0,900,,17,spare\n"
 	for _, others := range []string{"b,closed,0,1,500,17,\n", "b,load,0,1,,17,\nc,load,0,900,500,17,\n"} {
 		stored := mustRead(t, header+others)
-		_, err := ReadNext(stored, strings.NewReader(unended(stamped(t, stored))+"new,,load,,0,1,500,,,,,,,,17,"))
+		_, err := readNext(stored, strings.NewReader(unended(stamped(t, stored))+"new,,load,,0,1,500,,,,,,,,17,"))
 		if err == nil || !strings.Contains(err.Error(), `"1,500" may be one cell`) {
 			t.Errorf("beside %q: got %v", others, err)
 		}
@@ -59,7 +59,7 @@ func TestNumbersInTheirPlacesShowThatARowIsNotShifted(t *testing.T) {
 		"l3,default,load,kW,0,2,500,,,,,,,,A,":        false,
 		"l3,default,load,kW,0,100,1000,,1,5,,,,,A,":   false,
 	} {
-		if _, err := ReadNext(stored, strings.NewReader(unended(stamped(t, stored))+row)); (err == nil) != sound || !sound && !strings.Contains(err.Error(), "look shifted") {
+		if _, err := readNext(stored, strings.NewReader(unended(stamped(t, stored))+row)); (err == nil) != sound || !sound && !strings.Contains(err.Error(), "look shifted") {
 			t.Errorf("%s: got %v", row, err)
 		}
 	}

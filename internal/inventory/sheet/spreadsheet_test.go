@@ -25,8 +25,8 @@ func TestNumberThatLostItsPointIsRefused(t *testing.T) {
 	export := stamped(t, v)
 	check := func(file string, refused bool) {
 		t.Helper()
-		_, whole := ReadNext(v, strings.NewReader(file))
-		_, _, patch := ReadPatch(v, strings.NewReader(file))
+		_, whole := readNext(v, strings.NewReader(file))
+		_, _, patch := readPatch(v, strings.NewReader(file))
 		for _, err := range []error{whole, patch} {
 			if (err != nil) != refused || refused && !strings.Contains(err.Error(), "without its decimal point") {
 				t.Errorf("got %v for %s", err, file)
@@ -53,10 +53,10 @@ func TestTextThatLostItsApostropheIsRefused(t *testing.T) {
 		if file == export {
 			t.Fatalf("%s is not in %s", cell, export)
 		}
-		if _, err := ReadNext(v, strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "without its apostrophe") {
+		if _, err := readNext(v, strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), "without its apostrophe") {
 			t.Errorf("%s: got %v", cell, err)
 		}
-		if _, err := ReadNext(v, strings.NewReader(strings.ReplaceAll(file, endMark+"\n", asIsMark+" "+endMark+"\n"))); err != nil {
+		if _, err := readNext(v, strings.NewReader(strings.ReplaceAll(file, endMark+"\n", asIsMark+" "+endMark+"\n"))); err != nil {
 			t.Errorf("%s, vouched for: got %v", cell, err)
 		}
 	}
@@ -68,7 +68,7 @@ func TestWholeNumberThatGainedAPointIsRefusedInText(t *testing.T) {
 	for cell, refused := range map[string]bool{"\n41": true, ",9": true, ",17": true, ",100": false} {
 		for _, saved := range []string{cell + ".0", cell + ".00", cell[:1] + `"` + cell[1:] + `,0"`} {
 			file := strings.Replace(export, cell+",", saved+",", 1)
-			if _, err := ReadNext(v, strings.NewReader(file)); file == export || (err != nil) != refused || refused && !strings.Contains(err.Error(), "with zeros for decimals") {
+			if _, err := readNext(v, strings.NewReader(file)); file == export || (err != nil) != refused || refused && !strings.Contains(err.Error(), "with zeros for decimals") {
 				t.Errorf("%s: got %v", saved, err)
 			}
 		}
@@ -93,7 +93,7 @@ func TestExportGuardsWordsThatSpreadsheetsRewrite(t *testing.T) {
 				t.Errorf("%q was exported as %s", text, export)
 			}
 			checkRoundTrips(t, v)
-			if _, next, err := ReadPatch(v, strings.NewReader(export)); err != nil || next.Digest() != v.Digest() {
+			if _, next, err := readPatch(v, strings.NewReader(export)); err != nil || next.Digest() != v.Digest() {
 				t.Errorf("%q does not come back as a patch: %v", text, err)
 			}
 		}
@@ -107,7 +107,7 @@ func TestStoredApostropheOutlivesTheGuardOfWords(t *testing.T) {
 	for form, back := range map[string]*inventory.Inventory{
 		"backup":                     testtool.MustGet(ReadSaved(strings.NewReader(head + row))),
 		"export on an empty cluster": mustRead(t, oldExport),
-		"file":                       testtool.MustGet(ReadNext(v, strings.NewReader(head+row))),
+		"file":                       testtool.MustGet(readNext(v, strings.NewReader(head+row))),
 	} {
 		if back.Digest() != v.Digest() {
 			t.Errorf("an earlier release's %s became\n%s", form, exported(t, back))
@@ -135,10 +135,10 @@ func TestTextThatBecameADateOrTruthValueIsRefused(t *testing.T) {
 			stored, saved, _ := strings.Cut(change, ">")
 			v := mustRead(t, "id,quantity,min,max,place\na,load,0,100,"+stored+"\n")
 			file := strings.Replace(stamped(t, v), ","+stored+",", ","+saved+",", 1)
-			if _, err := ReadNext(v, strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
+			if _, err := readNext(v, strings.NewReader(file)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
 				t.Errorf("%s: got %v", change, err)
 			}
-			if next, err := ReadNext(v, strings.NewReader(strings.TrimSpace(file)+" "+asIsMark)); err != nil || next.Label(0, "place") != strings.TrimPrefix(saved, guardMark) {
+			if next, err := readNext(v, strings.NewReader(strings.TrimSpace(file)+" "+asIsMark)); err != nil || next.Label(0, "place") != strings.TrimPrefix(saved, guardMark) {
 				t.Errorf("%s, marked %s: got %v", change, asIsMark, err)
 			}
 		}
@@ -154,7 +154,7 @@ func TestIDThatBecameADateOrTruthValueIsRefused(t *testing.T) {
 		v := mustRead(t, "id,quantity,min,max\n"+stored+",load,0,100\n")
 		head, row, _ := strings.Cut(stamped(t, v), "\n")
 		_, rest, _ := strings.Cut(row, ",")
-		if _, err := ReadNext(v, strings.NewReader(head+"\n"+saved+","+rest)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
+		if _, err := readNext(v, strings.NewReader(head+"\n"+saved+","+rest)); (err != nil) != refused || refused && !strings.Contains(err.Error(), asDateOrTruth) {
 			t.Errorf("%s: got %v", change, err)
 		}
 	}

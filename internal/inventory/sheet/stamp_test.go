@@ -20,7 +20,7 @@ func TestExportThatIsCutAnywhereIsRefusedOrOnlyRetires(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max,feeder,note,out_of_service\na,load,0,100,17,end,n/a\nb,load,0,100,18,\"two\nlines\",\nc,load,0,100,19,weekend,\n")
 	for _, export := range []string{stamped(t, v), unended(stamped(t, v))} {
 		for size := range len(export) {
-			next, err := ReadNext(v, strings.NewReader(export[:size]))
+			next, err := readNext(v, strings.NewReader(export[:size]))
 			if err != nil {
 				continue
 			}
@@ -35,7 +35,7 @@ func TestExportThatIsCutInAColumnAfterItsStampIsRefused(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max\na,load,0,100\n")
 	export := strings.NewReplacer(endedFormat+"\n", endedFormat+",zone\n", endMark+"\n", endMark+",175\n").Replace(stamped(t, v))
 	for size := range len(export) + 1 {
-		if next, err := ReadNext(v, strings.NewReader(export[:size])); (err == nil && len(next.Sensors) > 0) != (size == len(export)) {
+		if next, err := readNext(v, strings.NewReader(export[:size])); (err == nil && len(next.Sensors) > 0) != (size == len(export)) {
 			t.Errorf("%q gave %v", export[:size], err)
 		}
 	}
@@ -54,7 +54,7 @@ func TestRowAddedToAnExportMustEnd(t *testing.T) {
 		"Mill Road,,,end as_is":   "Mill Road",
 		"Mill Road,,,as_is end":   "Mill Road",
 	} {
-		next, err := ReadNext(v, strings.NewReader(stamped(t, v)+",,,\nc,default,load,,0,100,,,,,,,,"+labels))
+		next, err := readNext(v, strings.NewReader(stamped(t, v)+",,,\nc,default,load,,0,100,,,,,,,,"+labels))
 		if address == "" && (err == nil || !strings.Contains(err.Error(), "line 5: the row lacks the word end")) || address != "" && (err != nil || next.Label(2, "address") != address) {
 			t.Errorf("%s: got %v", labels, err)
 		}
@@ -68,10 +68,10 @@ func TestExportOfTheSeventhReleaseApplies(t *testing.T) {
 		t.Fatalf("it became\n%s", exported(t, v))
 	}
 	edited := strings.Replace(export, "Quay", "Pier", 1) + "c,default,load,kW,0,5,,,,,,,,Pier,17,,\n"
-	if got := inventory.Diff(v, testtool.MustGet(ReadNext(v, strings.NewReader(edited)))).String(); got != "1 added, 1 edited, 0 moved, 0 retired" {
+	if got := inventory.Diff(v, testtool.MustGet(readNext(v, strings.NewReader(edited)))).String(); got != "1 added, 1 edited, 0 moved, 0 retired" {
 		t.Errorf("with an edit and a row that does not end: %s", got)
 	}
-	if _, err := ReadNext(mustRead(t, "id,quantity,min,max\na,load,0,1"), strings.NewReader(strings.Replace(export, "&scale=0.1", "", 1))); err == nil || !strings.Contains(err.Error(), "kconv1") {
+	if _, err := readNext(mustRead(t, "id,quantity,min,max\na,load,0,1"), strings.NewReader(strings.Replace(export, "&scale=0.1", "", 1))); err == nil || !strings.Contains(err.Error(), "kconv1") {
 		t.Errorf("where its factor is a new label: got %v", err)
 	}
 	checkRoundTrips(t, v)

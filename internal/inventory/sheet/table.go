@@ -22,13 +22,13 @@ type table struct {
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
 	// stored is the inventory that the file changes, if that is known.
-	stored *inventory.Inventory
+	stored *inventory.Site
 	// reinterpreted says that a cell was read as something other than it holds.
 	reinterpreted bool
 	// unguarded says that a word lost its apostrophe. In a saved table, it says that words are to.
 	unguarded bool
 	// numbersOnly has, for some of the stored labels, whether all its values are numbers.
-	numbersOnly map[*inventory.Column]bool
+	numbersOnly map[*inventory.SiteColumn]bool
 	// storedPairs has, for some of the columns, the pairs of numbers that stored sensors have there.
 	storedPairs map[int]map[numberPair]bool
 	// valueIDs keeps the result of expectsValueIDs.
@@ -41,7 +41,7 @@ type table struct {
 func openTable(r io.Reader, required ...*inventory.Field) (*table, error) {
 	in := Text(r)
 	h, err := findHeader(in, required)
-	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*inventory.Column]bool{}, storedPairs: map[int]map[numberPair]bool{}}, err
+	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*inventory.SiteColumn]bool{}, storedPairs: map[int]map[numberPair]bool{}}, err
 }
 
 // scan gives each row to take, which must not keep its arguments.

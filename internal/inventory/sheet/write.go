@@ -10,34 +10,37 @@ import (
 )
 
 // Write gives CSV that ReadSaved gives back whole, and in which a spreadsheet runs no formula.
-func Write(w io.Writer, v *inventory.Inventory) error { return write(w, v) }
+func Write(w io.Writer, v *inventory.Inventory) error { return write(w, inventory.SiteOf(v)) }
 
-// Export is Write for a copy that may be edited and come back through Read: it also says which inventory it was made from.
-func Export(w io.Writer, v *inventory.Inventory, point uint32) error {
-	return write(w, v, headingOf(inventory.Stamp{Digest: v.Digest(), Point: point})+endedFormat)
+// WriteSite is Write for all of a site's slices. Its rows do not show where the site is cut.
+func WriteSite(w io.Writer, site *inventory.Site) error { return write(w, site) }
+
+// Export is WriteSite for a copy that may be edited and come back through Read: it also says which inventory it was made from.
+func Export(w io.Writer, site *inventory.Site, point uint32) error {
+	return write(w, site, headingOf(inventory.Stamp{Digest: site.Digest(), Point: point})+endedFormat)
 }
 
-func write(w io.Writer, v *inventory.Inventory, stamp ...string) error {
+func write(w io.Writer, site *inventory.Site, stamp ...string) error {
 	var row []string
 	for _, f := range inventory.Fields {
 		row = append(row, f.Name)
 	}
 	// A server that knows no stamps stores one as an empty label.
-	labels := slices.DeleteFunc(slices.Clone(v.Labels()), func(c *inventory.Column) bool { return stampHeading.MatchString(c.Name()) })
-	for _, c := range labels {
-		row = append(row, labelHeading(c.Name()))
+	labels := slices.DeleteFunc(site.LabelNames(), stampHeading.MatchString)
+	for _, name := range labels {
+		row = append(row, labelHeading(name))
 	}
 	out := csv.NewWriter(w)
 	if err := out.Write(append(row, stamp...)); err != nil {
 		return err
 	}
-	for i := range v.Sensors {
+	for v, i := range site.Rows() {
 		row = row[:0]
 		for _, f := range inventory.Fields {
 			row = append(row, formatField(f, &v.Sensors[i]))
 		}
-		for _, c := range labels {
-			row = append(row, guard(c.Of(int32(i))))
+		for _, name := range labels {
+			row = append(row, guard(v.Label(i, name)))
 		}
 		if len(stamp) > 0 {
 			note := asIsNote(row)

@@ -26,7 +26,7 @@ func checkRoundTrips(t *testing.T, v *inventory.Inventory) {
 func stamped(t *testing.T, v *inventory.Inventory) string {
 	t.Helper()
 	var out strings.Builder
-	testtool.Must(t, write(&out, v, stampPrefix+"0123456789abcdef"+endedFormat))
+	testtool.Must(t, write(&out, inventory.SiteOf(v), stampPrefix+"0123456789abcdef"+endedFormat))
 	return out.String()
 }
 
@@ -73,10 +73,10 @@ func TestMarksOutliveAFileThatDoesNotMentionThem(t *testing.T) {
 	if err != nil || plain.Sensors[0].OutOfService != "" {
 		t.Fatalf("error %v, original %+v", err, plain.Sensors[0])
 	}
-	if got := mustRead(t, clean).WithMarksOf(marked).Sensors[0].OutOfService; got != "flooded" {
+	if got := mustRead(t, clean).WithMarksOf(inventory.SiteOf(marked)).Sensors[0].OutOfService; got != "flooded" {
 		t.Errorf("a file with no column for marks left %q", got)
 	}
-	if got := mustRead(t, exported(t, plain)).WithMarksOf(marked).Sensors[0].OutOfService; got != "flooded" {
+	if got := mustRead(t, exported(t, plain)).WithMarksOf(inventory.SiteOf(marked)).Sensors[0].OutOfService; got != "flooded" {
 		t.Errorf("an empty cell left %q", got)
 	}
 	if _, err := plain.WithOutOfService("nobody", "x"); err == nil {

@@ -44,7 +44,7 @@ func (*stubHost) Catalog() *query.Catalog { return &query.Catalog{Version: math.
 
 func newAdmin(t *testing.T) (*Admin, *stubHost) {
 	t.Helper()
-	host, state := new(stubHost), testtool.MustGet(registry.New(func(*inventory.Inventory, uint64) {}, func(err error) { t.Error(err) }))
+	host, state := new(stubHost), testtool.MustGet(registry.New(func(*inventory.Site, uint64) {}, func(err error) { t.Error(err) }))
 	host.leader.Store(1)
 	parts := Parts{Self: 1, Cluster: soloCluster{state: state}, Registry: state}
 	// A change's watcher outlives it a little and reads the Cluster, which tests replace. So a copy makes this one.

@@ -52,7 +52,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 		return nil, err
 	}
 	return a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
-		change, err := r.toInventory(state, file, call.Caller)
+		change, err := r.toInventory(state, file, a.PartitionSize, call.Caller)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func (a *Admin) restore(ctx context.Context, call *rpc.Call) (any, error) {
 			return nil, err
 		}
 		// Whoever comes back for a token or a question may not mean to turn the inventory back as well.
-		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Inventory), "Add missing tokens and questions anew")
+		return change, r.refuseLoss(state, state.AllEdits().CheckKeptBy(r.Changes.Cells(), state.Site), "Add missing tokens and questions anew")
 	})
 }
 

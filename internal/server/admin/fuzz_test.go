@@ -55,7 +55,7 @@ func FuzzRestore(f *testing.F) {
 			}
 			again.Tokens[i].Hash = first.Tokens[i].Hash
 		}
-		if resaved := testtool.MustGet(again.Backup(nil)); again.Inventory.Digest() != first.Inventory.Digest() || !bytes.Equal(resaved, saved) {
+		if resaved := testtool.MustGet(again.Backup(nil)); again.Site.Digest() != first.Site.Digest() || !bytes.Equal(resaved, saved) {
 			t.Fatalf("%s became %s", saved, resaved)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/query"
@@ -29,7 +30,7 @@ func (h laggingHost) Catalog() *query.Catalog {
 }
 
 func TestInventoryIsAcknowledgedOnlyOnceQueriesAreAnsweredFromIt(t *testing.T) {
-	saved := registry.State{Inventory: testtool.MustGet(sheet.Read(strings.NewReader(oneSensor)))}
+	saved := registry.State{Site: inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(oneSensor))))}
 	for _, call := range []*rpc.Call{
 		takingOut(),
 		{Operation: ApplyInventory, Parameters: "retire=2", Body: []byte(oneSensor)},

@@ -34,7 +34,7 @@ func (a *Admin) SeedInventory(ctx context.Context, csv []byte) error {
 func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error) {
 	r := replacement{ifVersion: anyVersion, csv: bytes.NewReader(call.Body)}
 	r.read = func(file io.Reader) (*inventory.Inventory, error) {
-		return sheet.ReadNext(a.Registry.State().Inventory, file)
+		return sheet.ReadNext(a.Registry.State().Site, file)
 	}
 	retire, accepted := unconfirmed, r.parameters()
 	accepted["retire"] = &retire
@@ -43,11 +43,11 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 	}
 	return a.replaceInventory(ctx, call, &r, func(state *registry.State, file *inventory.Inventory) (*registry.Change, error) {
 		if len(call.Body) > MaxInventoryBytes {
-			if err := state.CheckGrowth(file); err != nil {
+			if err := state.CheckGrowth(inventory.SiteOf(file)); err != nil {
 				return nil, rpc.Mistake("bad_inventory", "%v", err)
 			}
 		}
-		change, err := r.toInventory(state, file.WithMarksOf(state.Inventory), call.Caller)
+		change, err := r.toInventory(state, file.WithMarksOf(state.Site), a.PartitionSize, call.Caller)
 		if err != nil || change.Edit == nil {
 			return change, err
 		}
@@ -59,7 +59,7 @@ func (a *Admin) applyInventory(ctx context.Context, call *rpc.Call) (any, error)
 			}
 			return change, nil
 		}
-		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Inventory))
+		loss := cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Site))
 		return change, cmp.Or(r.refuseLoss(state, loss, "Make your edit in a new export"), r.confirmRetiring(state, retire))
 	})
 }
@@ -69,7 +69,7 @@ const unconfirmed = -1
 // confirmRetiring guards against a part of the inventory, such as a file that was cut between two rows, being applied
 // as the whole. A dry run needs no confirmation, since that is where to learn the number.
 func (r *replacement) confirmRetiring(state *registry.State, confirmed int) error {
-	retired, of := len(r.Changes.Retired), len(state.Inventory.Sensors)
+	retired, of := len(r.Changes.Retired), state.Site.Size()
 	if confirmed == retired || confirmed == unconfirmed && (retired == 0 || r.DryRun) {
 		return nil
 	}
@@ -98,18 +98,18 @@ func (a *Admin) putBack(ctx context.Context, call *rpc.Call) (any, error) {
 
 func (a *Admin) mark(ctx context.Context, call *rpc.Call, reason string) (Changed, error) {
 	return a.committer.changeSensors(ctx, call, func(state *registry.State) (*registry.Change, error) {
-		i, ok := state.Inventory.Find(call.Name)
-		if !ok {
+		sensor := state.Site.Sensor(call.Name)
+		if sensor == nil {
 			return nil, rpc.Fail(http.StatusNotFound, "not_found", "the inventory has no sensor %.100q", call.Name)
 		}
-		if err := checkInScope(operatorOf(call, state), inventory.SiteOf(state.Inventory), "is not", call.Name); err != nil {
+		if err := checkInScope(operatorOf(call, state), state.Site, "is not", call.Name); err != nil {
 			return nil, err
 		}
-		if state.Inventory.Sensors[i].OutOfService == reason {
+		if sensor.OutOfService == reason {
 			return nil, nil
 		}
 		// Tried here first, because an entry that cannot be applied stops every server.
-		if _, err := state.Inventory.WithOutOfService(call.Name, reason); err != nil {
+		if _, err := state.Site.WithOutOfService(call.Name, reason); err != nil {
 			return nil, rpc.Mistake("bad_reason", "%v", err)
 		}
 		edit := state.NewEdit(call.Caller, []inventory.Edit{inventory.MarkOf(call.Name)})

@@ -18,11 +18,11 @@ func (a *Admin) patchInventory(ctx context.Context, call *rpc.Call) (any, error)
 		return nil, err
 	}
 	return a.changeInventory(ctx, call, &r, func(state *registry.State) (*registry.Change, error) {
-		patch, next, err := sheet.ReadPatch(state.Inventory, bytes.NewReader(call.Body))
+		patch, next, err := sheet.ReadPatch(state.Site, bytes.NewReader(call.Body))
 		if err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
-		r.compare(state.Inventory, next)
+		r.compare(state.Site, next)
 		if r.Changes.Empty() {
 			return nil, nil
 		}
@@ -44,5 +44,5 @@ func (r *replacement) checkPartOfExport(state *registry.State, patch *inventory.
 		return nil
 	}
 	unseen, err := state.Unseen(patch.ExportedFrom, cluster, by)
-	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Inventory)), "Make your edit in a new export")
+	return r.refuseLoss(state, cmp.Or(err, unseen.CheckKeptBy(r.Changes.Cells(), state.Site)), "Make your edit in a new export")
 }

@@ -15,7 +15,7 @@ import (
 func TestPatchCannotGrowTheInventoryPastItsLimit(t *testing.T) {
 	a, _ := newAdmin(t)
 	const labels, cell = 60, 1000
-	sensor, note := a.Registry.State().Inventory.Sensors[0], strings.Repeat("x", cell)
+	sensor, note := a.Registry.State().Site.Slices()[0].Sensors[0], strings.Repeat("x", cell)
 	var sensors []inventory.Sensor
 	notes := map[string][]string{}
 	for i := range registry.MaxText/labels/cell + 1 {

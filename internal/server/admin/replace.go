@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -43,18 +44,25 @@ func (r *replacement) parameters() rpc.Parameters {
 	return rpc.Parameters{"dry_run": &r.DryRun, "if_version": &r.ifVersion}
 }
 
-func (r *replacement) compare(old, next *inventory.Inventory) {
-	r.Sensors, r.Changes, r.NewNumericLabels = len(next.Sensors), inventory.Diff(old, next), sheet.NewNumericLabels(old, next)
+func (r *replacement) compare(old, next *inventory.Site) {
+	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), nil
+	for _, v := range next.ChangedSince(old) {
+		r.NewNumericLabels = sheet.NewNumericLabels(old.Slices()[len(old.Slices())-1], v)
+	}
 }
 
-// toInventory is the change that puts next in force. It holds no inventory if that is so already.
-func (r *replacement) toInventory(state *registry.State, next *inventory.Inventory, by string) (change *registry.Change, err error) {
-	r.compare(state.Inventory, next)
-	change = &registry.Change{Edit: state.NewEdit(by, r.Changes.Cells())}
-	if !r.DryRun && (!r.Changes.Empty() || state.InventoryVersion == 0) {
-		change.Inventory, err = next.MarshalBinary()
+// toInventory is the change that puts a file's sensors in force, and splits what has grown too large. It sets no site if they are so already.
+func (r *replacement) toInventory(state *registry.State, file *inventory.Inventory, partitionSize int, by string) (*registry.Change, error) {
+	r.compare(state.Site, inventory.SiteOf(file))
+	change := &registry.Change{Edit: state.NewEdit(by, r.Changes.Cells()), PartitionSize: partitionSize}
+	if r.DryRun || r.Changes.Empty() && state.InventoryVersion > 0 {
+		return change, nil
 	}
-	return change, err
+	next, err := state.Site.Replaced(file)
+	if err != nil {
+		return nil, err
+	}
+	return change, change.SetSite(state.Site, next.Split(cmp.Or(partitionSize, state.PartitionSizeInForce())))
 }
 
 // refuseLoss allows one only to a caller who names the present version, and so has seen all that led to it.
@@ -84,11 +92,11 @@ func (a *Admin) replaceInventory(ctx context.Context, call *rpc.Call, r *replace
 	}
 	r.Sensors = len(file.Sensors)
 	return a.changeInventory(ctx, call, r, func(state *registry.State) (*registry.Change, error) {
-		if r.Sensors == 0 && len(state.Inventory.Sensors) > 0 {
-			return nil, rpc.Mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", len(state.Inventory.Sensors))
+		if r.Sensors == 0 && state.Site.Size() > 0 {
+			return nil, rpc.Mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", state.Site.Size())
 		}
 		change, err := plan(state, file)
-		if err != nil || (change.Inventory == nil && change.Edit == nil && change.Restore == nil) {
+		if err != nil || (!change.SetsSite() && change.Edit == nil && change.Restore == nil) {
 			return nil, err
 		}
 		return change, nil

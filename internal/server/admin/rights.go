@@ -31,7 +31,7 @@ func operatorOf(c *rpc.Call, state *registry.State) *registry.Token {
 }
 
 // checkMayChange goes by what changes, so that an operator can send whole rows of an export.
-func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Inventory, changes inventory.Changes) error {
+func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Site, changes inventory.Changes) error {
 	operator := operatorOf(c, state)
 	if operator == nil {
 		return nil
@@ -43,11 +43,11 @@ func checkMayChange(c *rpc.Call, state *registry.State, next *inventory.Inventor
 	for _, cell := range changes.Cells() {
 		ids = append(ids, cell.ID)
 	}
-	if err := checkInScope(operator, inventory.SiteOf(state.Inventory), "is not", ids...); err != nil {
+	if err := checkInScope(operator, state.Site, "is not", ids...); err != nil {
 		return err
 	}
 	// A sensor that left the scope would change the sums of someone else's.
-	return checkInScope(operator, inventory.SiteOf(next), "would no longer be", ids...)
+	return checkInScope(operator, next, "would no longer be", ids...)
 }
 
 // checkInScope takes ids that the site has.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
@@ -36,7 +35,7 @@ func (n *NewToken) token(state *registry.State, hash registry.Hash, now time.Tim
 		token.ExpiresAtMs = now.UnixMilli() + *lasts
 	}
 	if n.Scope != nil {
-		if _, err := scopeIn(inventory.SiteOf(state.Inventory), *n.Scope); err != nil {
+		if _, err := scopeIn(state.Site, *n.Scope); err != nil {
 			return token, fmt.Errorf("the scope: %w", err)
 		}
 		token.Scope = *n.Scope

@@ -2,9 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"math"
 	"net/http"
 	"slices"
-	"strings"
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/server/registry"
@@ -41,34 +41,48 @@ func (h *Handler) describeCatalog(w http.ResponseWriter, _ *http.Request, _ *reg
 	}
 	state, catalog := h.Registry.State(), h.catalog.Load()
 	if catalog == nil || catalog.InventoryVersion != state.InventoryVersion {
-		catalog = &Catalog{state.InventoryVersion, quantitiesOf(state.Inventory)}
+		catalog = &Catalog{state.InventoryVersion, quantitiesOf(state.Site)}
 		h.catalog.Store(catalog)
 	}
 	writeJSON(w, catalog)
 	return nil
 }
 
-func quantitiesOf(v *inventory.Inventory) []Quantity {
+func quantitiesOf(site *inventory.Site) []Quantity {
 	quantities := []Quantity{}
-	for code, name := range v.Quantities().Values() {
-		sensors := v.Quantities().Sensors(int32(code))
-		first := &v.Sensors[sensors[0]]
-		q := Quantity{Name: name, Unit: first.Unit, Sensors: len(sensors), Min: first.Limits.Lo, Max: first.Limits.Hi, Labels: []Label{}}
-		for _, i := range sensors {
-			q.Min, q.Max = min(q.Min, v.Sensors[i].Limits.Lo), max(q.Max, v.Sensors[i].Limits.Hi)
-		}
-		for _, label := range v.LabelNames() {
-			if values := valuesAmong(v.Column(label), sensors); len(values) > 0 {
-				q.Labels = append(q.Labels, Label{label, len(values), values[:min(len(values), maxLabelValues)]})
-			}
-		}
-		quantities = append(quantities, q)
+	for _, name := range slices.Sorted(slices.Values(site.Quantities().Values(math.MaxInt))) {
+		quantities = append(quantities, quantityOf(site, name))
 	}
-	slices.SortFunc(quantities, func(a, b Quantity) int { return strings.Compare(a.Name, b.Name) })
 	return quantities
 }
 
-// valuesAmong sorts shorter values first, which puts 9 before 10.
+func quantityOf(site *inventory.Site, name string) Quantity {
+	q := Quantity{Name: name, Unit: site.UnitOf(name), Min: math.Inf(1), Max: math.Inf(-1), Labels: []Label{}}
+	valuesOf := map[string][]string{}
+	for _, v := range site.Slices() {
+		code, found := v.Quantities().Lookup(name)
+		if !found {
+			continue
+		}
+		sensors := v.Quantities().Sensors(code)
+		q.Sensors += len(sensors)
+		for _, i := range sensors {
+			q.Min, q.Max = min(q.Min, v.Sensors[i].Limits.Lo), max(q.Max, v.Sensors[i].Limits.Hi)
+		}
+		for _, column := range v.Labels() {
+			valuesOf[column.Name()] = append(valuesOf[column.Name()], valuesAmong(column, sensors)...)
+		}
+	}
+	for _, label := range site.LabelNames() {
+		// Shorter values come first, which puts 9 before 10.
+		slices.SortFunc(valuesOf[label], func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+		if values := slices.Compact(valuesOf[label]); len(values) > 0 {
+			q.Labels = append(q.Labels, Label{label, len(values), values[:min(len(values), maxLabelValues)]})
+		}
+	}
+	return q
+}
+
 func valuesAmong(column *inventory.Column, sensors []int32) (values []string) {
 	seen := map[int32]bool{}
 	for _, i := range sensors {
@@ -77,6 +91,5 @@ func valuesAmong(column *inventory.Column, sensors []int32) (values []string) {
 			values = append(values, column.Of(i))
 		}
 	}
-	slices.SortFunc(values, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
 	return values
 }

@@ -40,7 +40,7 @@ func (h *Handler) exportInventory(w http.ResponseWriter, r *http.Request, _ *reg
 	if err != nil {
 		return err
 	}
-	if sheet.Export(startDownload(w, "text/csv; charset=utf-8"), state.Inventory, state.Point(h.Cluster.Status().Cluster)) != nil {
+	if sheet.Export(startDownload(w, "text/csv; charset=utf-8"), state.Site, state.Point(h.Cluster.Status().Cluster)) != nil {
 		panic(http.ErrAbortHandler) // A cut-off file must not look whole.
 	}
 	return nil

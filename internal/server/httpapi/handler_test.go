@@ -120,9 +120,8 @@ func newHandlerOf(t testing.TB, sandbox *Sandbox, csv string) (*Handler, *stuckE
 	engine.asked = func(ticket uint64) { engine.tickets <- ticket }
 	engine.leader.Store(1)
 	engine.barrierAt.Store(int64(clock.Never))
-	state, err := registry.New(func(v *inventory.Inventory, version uint64) {
-		engine.catalog = query.NewCatalog(v)
-		engine.catalog.Version = version
+	state, err := registry.New(func(site *inventory.Site, version uint64) {
+		engine.catalog = query.NewSiteCatalog(site, version, nil)
 	}, func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)

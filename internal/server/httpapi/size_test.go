@@ -33,7 +33,7 @@ func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 func TestExportMayBeLargerThanOtherInventoryFiles(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	var export strings.Builder
-	testtool.Must(t, sheet.Export(&export, h.Registry.State().Inventory, 0))
+	testtool.Must(t, sheet.Export(&export, h.Registry.State().Site, 0))
 	for _, method := range []string{http.MethodPut, http.MethodPatch} {
 		for _, c := range []struct {
 			start string

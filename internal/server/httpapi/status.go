@@ -121,7 +121,7 @@ func (h *Handler) ownStatus(leader int) *Status {
 	view, state := h.Cluster.Status(), h.Registry.State()
 	status := &Status{
 		Conflict: view.Conflict, Epoch: view.Epoch, Policy: h.Policy, InventoryVersion: state.InventoryVersion,
-		Sensors: len(state.Inventory.Sensors), OutOfService: countOutOfService(state.Inventory),
+		Sensors: state.Site.Size(), OutOfService: countOutOfService(state.Site),
 		Servers: []Member{}, Leader: leader,
 	}
 	for _, m := range view.Members {
@@ -138,11 +138,9 @@ func (h *Handler) ownStatus(leader int) *Status {
 	return status
 }
 
-func countOutOfService(v *inventory.Inventory) (n int) {
-	for i := range v.Sensors {
-		if v.Sensors[i].OutOfService != "" {
-			n++
-		}
+func countOutOfService(site *inventory.Site) (n int) {
+	for range site.OutOfService() {
+		n++
 	}
 	return n
 }

@@ -28,8 +28,8 @@ const (
 )
 
 // CheckGrowth refuses an inventory whose backup might be too large to restore, unless it is no larger than the present one.
-func (s *State) CheckGrowth(next *inventory.Inventory) error {
-	if size := next.TextBytes(); size > MaxText && size > s.Inventory.TextBytes() {
+func (s *State) CheckGrowth(next *inventory.Site) error {
+	if size := next.TextBytes(); size > MaxText && size > s.Site.TextBytes() {
 		return fmt.Errorf("the inventory would hold %d MiB of text, and may grow to only %d", size>>20+1, MaxText>>20)
 	}
 	return nil
@@ -56,8 +56,8 @@ type Backup struct {
 func (s *State) Backup(clusters []string) ([]byte, error) {
 	const usualNumbers = 64 // bytes in a row
 	var csv strings.Builder
-	csv.Grow(s.Inventory.TextBytes() + usualNumbers*len(s.Inventory.Sensors))
-	err := sheet.Write(&csv, s.Inventory)
+	csv.Grow(s.Site.TextBytes() + usualNumbers*s.Site.Size())
+	err := sheet.WriteSite(&csv, s.Site)
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,16 @@ func (s *State) amended(data []byte) (State, error) {
 	next := *s
 	var a breach.Amendment
 	_, err := a.UnmarshalMsg(data)
-	next.Breaches = s.Breaches.Amended(a.Under(s.Inventory))
+	next.Breaches = s.Breaches.Amended(a.Under(s.Site))
 	return next, err
 }
 
 // breachesAfter takes the state that a change has otherwise led to.
 // A backup only adds to them, since it cannot show that an excursion has ended.
 func (s *State) breachesAfter(c *Change) *breach.Ledger {
-	ledger := s.Breaches.Under(s.Inventory, s.InventoryVersion)
+	ledger := s.Breaches.Under(s.Site, s.InventoryVersion)
 	if c.Restore == nil {
 		return ledger
 	}
-	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Inventory))
+	return ledger.Amended(breach.Amendment{Breaches: c.Restore.Breaches}.Under(s.Site))
 }

@@ -13,7 +13,7 @@ import (
 
 func TestBreachLastsUntilItsRowIsMended(t *testing.T) {
 	fresh := func() *Registry {
-		return testtool.MustGet(New(func(*inventory.Inventory, uint64) {}, func(err error) { t.Fatal(err) }))
+		return testtool.MustGet(New(func(*inventory.Site, uint64) {}, func(err error) { t.Fatal(err) }))
 	}
 	r := fresh()
 	row := inventory.Sensor{ID: "a", Station: "s", Quantity: "load", Limits: interval.Interval{Hi: 100}, Period: time.Second, MaxRate: 1, Cost: 1}

@@ -14,8 +14,8 @@ func (s *State) Covers(earlier *State) bool {
 	if s.Revision == earlier.Revision && s.LastChange == earlier.LastChange || slices.Contains(s.EarlierChanges, earlier.LastChange) {
 		return true
 	}
-	digest := earlier.Inventory.Digest()
-	hadInventory := s.InventoryVersion == earlier.InventoryVersion && s.Inventory.Digest() == digest ||
+	digest := earlier.Site.Digest()
+	hadInventory := s.InventoryVersion == earlier.InventoryVersion && s.Site.Digest() == digest ||
 		slices.ContainsFunc(s.History, func(e Edit) bool { return e.Version == earlier.InventoryVersion+1 && e.Before == digest })
 	lostToken := slices.ContainsFunc(earlier.Tokens, func(t Token) bool { return !s.Holds(t.Hash) && !s.RevokesToken(t) })
 	// A token or a question that only s has may have been added since, or may be one that the other had removed.

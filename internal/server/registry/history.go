@@ -31,6 +31,8 @@ type Edit struct {
 	Everything bool             `json:"everything,omitempty"`
 	// Foreign says that it restored another cluster's backup, and so brought in edits that are not listed here.
 	Foreign bool `json:"-"`
+	// Split says that it changed no cell, but gave stations other partitions.
+	Split bool `json:"-"`
 }
 
 // History is the edits since the first inventory, oldest first and with no gap. It is immutable.
@@ -43,14 +45,14 @@ func (s *State) NewEdit(by string, cells []inventory.Edit) *Edit {
 		return nil // The first inventory is nobody's edit.
 	}
 	if countNames(cells) > maxNamesInEdit {
-		return &Edit{By: by, Before: s.Inventory.Digest(), Everything: true}
+		return &Edit{By: by, Before: s.Site.Digest(), Everything: true}
 	}
-	return &Edit{By: by, Before: s.Inventory.Digest(), Cells: cells}
+	return &Edit{By: by, Before: s.Site.Digest(), Cells: cells}
 }
 
 // NewForeignRestore is NewEdit for another cluster's backup, which counts even as the first inventory.
 func (s *State) NewForeignRestore(by string, cells []inventory.Edit) *Edit {
-	edit := cmp.Or(s.NewEdit(by, cells), &Edit{By: by, Before: s.Inventory.Digest()})
+	edit := cmp.Or(s.NewEdit(by, cells), &Edit{By: by, Before: s.Site.Digest()})
 	edit.Foreign = true
 	return edit
 }
@@ -80,7 +82,7 @@ var errUnknownExport = errors.New("this file was exported from an inventory that
 
 // Point names the present version in a stamp, if the inventory may have had this content before.
 func (s *State) Point(cluster string) uint32 {
-	digest := s.Inventory.Digest()
+	digest := s.Site.Digest()
 	if !s.History.folded() && !slices.ContainsFunc(s.History, func(e Edit) bool { return e.Before == digest }) {
 		return 0
 	}
@@ -120,15 +122,15 @@ func (h History) sinceFileOf(by string) History {
 	return h
 }
 
-// editsToSave leaves out a restore that changed no cell, so that a restored cluster gives back the edits that it was given.
+// editsToSave leaves out a split or a restore that changed no cell, so that a restored cluster gives back the edits that it was given.
 func (s *State) editsToSave() History {
-	idle := func(e Edit) bool { return e.Foreign && len(e.Cells) == 0 && !e.Everything }
+	idle := func(e Edit) bool { return e.Split || e.Foreign && len(e.Cells) == 0 && !e.Everything }
 	return s.Inherited.with(slices.DeleteFunc(slices.Clone(s.History), idle)...)
 }
 
 // sinceExport cannot go by content alone, since an edit may put things back as they were.
 func (s *State) sinceExport(from inventory.Stamp, cluster string) (History, error) {
-	h, present := s.History, from.Digest == s.Inventory.Digest()
+	h, present := s.History, from.Digest == s.Site.Digest()
 	if present && from.Point == pointOf(cluster, s.InventoryVersion) {
 		return nil, nil
 	}
@@ -158,7 +160,7 @@ func (s *State) AllEdits() History {
 	unrecorded := s.InventoryVersion
 	if len(s.History) > 0 {
 		unrecorded = s.History[0].Version
-		if s.History[0].Everything || len(s.History[0].Cells) > 0 {
+		if s.History[0].Everything || s.History[0].Split || len(s.History[0].Cells) > 0 {
 			unrecorded--
 		}
 	}
@@ -169,7 +171,7 @@ func (s *State) AllEdits() History {
 }
 
 // CheckKeptBy names the latest edit that changing these cells of the present inventory would undo, if there is one.
-func (h History) CheckKeptBy(cells []inventory.Edit, present *inventory.Inventory) error {
+func (h History) CheckKeptBy(cells []inventory.Edit, present *inventory.Site) error {
 	if len(h) == 0 || len(cells) == 0 {
 		return nil
 	}

@@ -23,7 +23,7 @@ func openThirdRelease(t *testing.T) *Registry {
 func TestSnapshotWithoutHistoryOpensWhole(t *testing.T) {
 	s := openThirdRelease(t).State()
 	var csv strings.Builder
-	testtool.Must(t, sheet.Export(&csv, s.Inventory, s.Point("c")))
+	testtool.Must(t, sheet.Export(&csv, s.Site, s.Point("c")))
 	// This also pins the digest, which exports and logs keep.
 	if want := ",feeder,exported_from_d54213dfbdde1f8b_v2\na,default,load,,0,10,1000,,1,50,,,flooded,17,end\n"; !strings.HasSuffix(csv.String(), want) {
 		t.Errorf("got\n%s", &csv)
@@ -52,21 +52,21 @@ func TestForgottenEditsAreStillKept(t *testing.T) {
 		many[i].ID = fmt.Sprint(i)
 	}
 	first := []inventory.Edit{{ID: "first"}}
-	if s.History.with(*s.NewEdit("bob", many)).CheckKeptBy(many[:1], s.Inventory) == nil {
+	if s.History.with(*s.NewEdit("bob", many)).CheckKeptBy(many[:1], s.Site) == nil {
 		t.Error("an edit too large to list was not kept")
 	}
 	h := s.History.with(*s.NewEdit("bob", first))
 	for range 20 {
 		h = h.with(*s.NewEdit("bob", many[1:]))
 	}
-	if err := h.CheckKeptBy(first, s.Inventory); err == nil || len(h) != maxNames/maxNamesInEdit+1 {
+	if err := h.CheckKeptBy(first, s.Site); err == nil || len(h) != maxNames/maxNamesInEdit+1 {
 		t.Errorf("%d edits gave %v", len(h), err)
 	}
 }
 
 func TestEditsFromBeforeTheHistoryCountAsEverything(t *testing.T) {
 	s := openThirdRelease(t).State()
-	if s.AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}, s.Inventory) == nil {
+	if s.AllEdits().CheckKeptBy([]inventory.Edit{inventory.MarkOf("a")}, s.Site) == nil {
 		t.Error("the mark that made version 2 may be undone")
 	}
 }

@@ -32,7 +32,7 @@ func TestServerStopsAtALevelThatItLacks(t *testing.T) {
 	for name, meet := range map[string]func(*Registry){
 		"an entry": func(r *Registry) { r.Apply(testtool.MustGet((&Change{Level: later}).Encode())) },
 		"a snapshot": func(r *Registry) {
-			saved := snapshot{Inventory: testtool.MustGet(r.State().Inventory.MarshalBinary()), Level: later}
+			saved := snapshot{Inventory: testtool.MustGet(r.State().Site.Slices()[0].MarshalBinary()), Level: later}
 			r.Restore(testtool.MustGet(gobs.Encode(format, saved, 0)))
 		},
 	} {

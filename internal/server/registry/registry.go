@@ -3,6 +3,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -20,6 +21,23 @@ import (
 // within a format if the inventory and the tokens come out the same without it.
 const format = 1
 
+// splitFormat is that of a change or snapshot which has slices, since a build that skipped them would lose the inventory.
+const splitFormat = 2
+
+func formatFor(slices [][]byte) byte {
+	if len(slices) > 0 {
+		return splitFormat
+	}
+	return format
+}
+
+func totalBytes(all ...[]byte) (total int) {
+	for _, data := range all {
+		total += len(data)
+	}
+	return total
+}
+
 // State is the registry at one revision. It is immutable.
 type State struct {
 	// Revision counts all changes, and InventoryVersion those that set the inventory. Zero means never.
@@ -28,8 +46,10 @@ type State struct {
 	LastChange uint64
 	// EarlierChanges has that of the latest revisions before it, as far as this server knows them.
 	EarlierChanges []uint64
-	Inventory      *inventory.Inventory
-	History        History
+	Site           *inventory.Site
+	// PartitionSize is the one that an operator has chosen, or zero.
+	PartitionSize int
+	History       History
 	// Inherited is the history in the last backup of another cluster that was restored and had any.
 	Inherited History
 	Tokens    []Token
@@ -62,8 +82,11 @@ func (s *State) Holds(hash Hash) bool { return s.byHash[hash] != nil }
 // so a proposal that commits late cannot undo a newer one.
 type Change struct {
 	ID, Base uint64
-	// Inventory, unless empty, is the binary form of the new inventory.
+	// Inventory, unless empty, is the binary form of the new inventory. A split site has Slices instead: see SetSite.
 	Inventory []byte
+	Slices    [][]byte
+	// PartitionSize, unless zero, replaces the one that was chosen.
+	PartitionSize int
 	// Patch, unless empty, is the binary form of a patch of the inventory.
 	Patch []byte
 	// Mark takes one sensor out of service, or puts it back.
@@ -102,7 +125,7 @@ type Mark struct{ Sensor, Reason string }
 
 // Encode gives the log entry for Registry.Apply.
 func (c *Change) Encode() ([]byte, error) {
-	return gobs.Encode(format, c, len(c.Inventory)+len(c.Patch))
+	return gobs.Encode(formatFor(c.Slices), c, len(c.Inventory)+len(c.Patch)+totalBytes(c.Slices...))
 }
 
 type snapshot struct {
@@ -118,13 +141,16 @@ type snapshot struct {
 	EarlierChanges                         []uint64
 	Breaches                               breach.Ledger
 	Level                                  uint32
+	// Slices takes the place of Inventory once the site is split.
+	Slices        [][]byte
+	PartitionSize int
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
 type Registry struct {
 	state   atomic.Pointer[State]
 	initial *State
-	adopt   func(v *inventory.Inventory, version uint64)
+	adopt   func(site *inventory.Site, version uint64)
 	fail    func(error)
 	revoke  func(fingerprints []string)
 	enforce func(level uint32)
@@ -135,12 +161,12 @@ type Registry struct {
 
 // New returns an empty registry. It calls adopt with each new inventory before State shows it,
 // and fail when it meets data that it cannot read, after which the server must stop.
-func New(adopt func(v *inventory.Inventory, version uint64), fail func(error)) (*Registry, error) {
+func New(adopt func(site *inventory.Site, version uint64), fail func(error)) (*Registry, error) {
 	empty, err := inventory.New(nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{initial: &State{Inventory: empty, NoneRevoked: true, Breaches: &breach.Ledger{}}, adopt: adopt, fail: fail}
+	r := &Registry{initial: &State{Site: inventory.SiteOf(empty), NoneRevoked: true, Breaches: &breach.Ledger{}}, adopt: adopt, fail: fail}
 	r.state.Store(r.initial)
 	return r, nil
 }
@@ -148,7 +174,7 @@ func New(adopt func(v *inventory.Inventory, version uint64), fail func(error)) (
 // Read returns the state that replay builds in a registry which nobody else sees.
 func Read(replay func(*Registry) error) (*State, error) {
 	var unreadable error
-	scratch, err := New(func(*inventory.Inventory, uint64) {}, func(err error) { unreadable = err })
+	scratch, err := New(func(*inventory.Site, uint64) {}, func(err error) { unreadable = err })
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +189,7 @@ func (r *Registry) OnRevoked(revoke func(fingerprints []string)) { r.revoke = re
 
 // Scratch returns an empty registry that tells nobody of its inventories and revocations.
 func (r *Registry) Scratch() cluster.StateMachine {
-	scratch := &Registry{initial: r.initial, adopt: func(*inventory.Inventory, uint64) {}, fail: r.fail}
+	scratch := &Registry{initial: r.initial, adopt: func(*inventory.Site, uint64) {}, fail: r.fail}
 	scratch.state.Store(r.initial)
 	return scratch
 }
@@ -190,8 +216,14 @@ func (r *Registry) Snapshot() []byte {
 		return r.encoded
 	}
 	s := r.State()
-	sensors, marshalErr := s.Inventory.MarshalBinary()
-	data, encodeErr := gobs.Encode(format, snapshot{s.Revision, s.InventoryVersion, s.LastChange, sensors, s.Tokens, s.History, s.Inherited, s.NoneRevoked, s.Revoked, s.Questions, s.Inventory.Rosters(), s.Removals, s.EarlierChanges, *s.Breaches, s.Level}, len(sensors))
+	saved := snapshot{
+		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
+		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
+		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Level: s.Level, PartitionSize: s.PartitionSize,
+	}
+	var marshalErr error
+	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
+	data, encodeErr := gobs.Encode(formatFor(saved.Slices), saved, len(saved.Inventory)+totalBytes(saved.Slices...))
 	if err := errors.Join(marshalErr, encodeErr); err != nil {
 		// Returning would let the log be compacted against a snapshot that holds nothing.
 		panic(fmt.Sprintf("registry: encode in memory: %v", err))
@@ -210,8 +242,8 @@ func (r *Registry) publish(next State, err error) {
 	for i := range next.Tokens {
 		next.byHash[next.Tokens[i].Hash] = &next.Tokens[i]
 	}
-	if next.Inventory != r.State().Inventory {
-		r.adopt(next.Inventory, next.InventoryVersion)
+	if next.Site != r.State().Site {
+		r.adopt(next.Site, next.InventoryVersion)
 	}
 	if r.revoke != nil && !slices.Equal(next.Revoked, r.State().Revoked) {
 		r.revoke(next.Revoked)
@@ -235,7 +267,7 @@ func (s *State) after(data []byte) (State, error) {
 	next.Revision++
 	next.LastChange, next.Level = c.ID, max(s.Level, c.Level)
 	next.EarlierChanges = append(slices.Clip(s.EarlierChanges[max(0, len(s.EarlierChanges)+1-maxEarlierChanges):]), s.LastChange)
-	next.Questions = s.questionsAfter(&c)
+	next.Questions, next.PartitionSize = s.questionsAfter(&c), cmp.Or(c.PartitionSize, s.PartitionSize)
 	if c.Removal != nil {
 		next.Removals = append(slices.DeleteFunc(slices.Clone(s.Removals), func(r Removal) bool { return r.Server == c.Removal.Server }), *c.Removal)
 	}
@@ -250,23 +282,13 @@ func (s *State) after(data []byte) (State, error) {
 	if len(c.Revoked) > 0 && slices.ContainsFunc(next.Tokens, next.RevokesToken) {
 		next.Tokens, next.NoneRevoked = slices.DeleteFunc(slices.Clone(next.Tokens), next.RevokesToken), false
 	}
-	switch {
-	case len(c.Inventory) > 0:
-		next.InventoryVersion++
-		next.Inventory, err = inventory.Unmarshal(c.Inventory)
-	case len(c.Patch) > 0:
-		next.InventoryVersion++
-		next.Inventory, err = patched(s.Inventory, c.Patch)
-	case c.Mark != nil:
-		next.InventoryVersion++
-		next.Inventory, err = s.Inventory.WithOutOfService(c.Mark.Sensor, c.Mark.Reason)
+	if next.Site, err = c.appliedTo(s.Site); err != nil {
+		return next, err
 	}
-	if err == nil && next.Inventory != s.Inventory {
-		next.Inventory = next.Inventory.Following(s.Inventory)
+	if next.Site != s.Site {
+		next.InventoryVersion++
 	}
-	if err == nil {
-		next.Breaches = next.breachesAfter(&c)
-	}
+	next.Breaches = next.breachesAfter(&c)
 	if c.Restore != nil && len(c.Restore.Edits) > 0 {
 		next.Inherited = History{}.with(c.Restore.Edits...)
 	}
@@ -276,15 +298,7 @@ func (s *State) after(data []byte) (State, error) {
 	} else if next.InventoryVersion != s.InventoryVersion {
 		next.History = nil
 	}
-	return next, err
-}
-
-func patched(v *inventory.Inventory, data []byte) (*inventory.Inventory, error) {
-	patch, err := inventory.UnmarshalPatch(data)
-	if err != nil {
-		return nil, err
-	}
-	return v.Patched(patch)
+	return next, nil
 }
 
 func restore(data []byte) (State, error) {
@@ -292,16 +306,16 @@ func restore(data []byte) (State, error) {
 	if err := decode(data, &s); err != nil {
 		return State{}, err
 	}
-	sensors, err := inventory.Unmarshal(s.Inventory)
-	if err == nil {
-		sensors = sensors.WithRosters(s.Rosters)
+	if s.Slices == nil {
+		s.Slices = [][]byte{s.Inventory}
 	}
+	site, err := inventory.UnmarshalSite(s.Slices, s.Rosters)
 	return State{
-		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Inventory: sensors, History: s.History,
+		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Site: site, History: s.History,
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
-		Level: s.Level,
+		Level: s.Level, PartitionSize: s.PartitionSize,
 	}, err
 }
 
@@ -309,8 +323,8 @@ func decode(data []byte, into any) error {
 	if len(data) == 0 {
 		return errors.New("an entry is empty")
 	}
-	if data[0] != format {
-		return fmt.Errorf("it has format %d and this build reads format %d: upgrade this server", data[0], format)
+	if data[0] != format && data[0] != splitFormat {
+		return fmt.Errorf("it has format %d and this build reads up to format %d: upgrade this server", data[0], splitFormat)
 	}
 	return gobs.Decode(data[1:], into)
 }

@@ -11,7 +11,7 @@ import (
 
 func open(t *testing.T, fail func(error)) *Registry {
 	t.Helper()
-	r, err := New(func(*inventory.Inventory, uint64) {}, fail)
+	r, err := New(func(*inventory.Site, uint64) {}, fail)
 	testtool.Must(t, err)
 	return r
 }
@@ -38,14 +38,14 @@ func TestSnapshotKeepsEverything(t *testing.T) {
 	copied := open(t, fail)
 	copied.Restore(r.Snapshot())
 	s := copied.State()
-	if s.Revision != 3 || s.InventoryVersion != 2 || s.Inventory.Sensors[0].OutOfService != "flooded" {
+	if s.Revision != 3 || s.InventoryVersion != 2 || s.Site.Slices()[0].Sensors[0].OutOfService != "flooded" {
 		t.Errorf("restored %+v", s)
 	}
 	if token, ok := s.Authenticate(secret); !ok || token.Name != "scada" {
 		t.Errorf("the secret gave %v", token)
 	}
 	copied.Restore(nil)
-	if _, ok := copied.State().Authenticate(secret); ok || len(copied.State().Inventory.Sensors) > 0 {
+	if _, ok := copied.State().Authenticate(secret); ok || len(copied.State().Site.Slices()[0].Sensors) > 0 {
 		t.Error("an empty snapshot left something behind")
 	}
 }
@@ -61,7 +61,7 @@ func TestChangeFromAnOldRevisionIsIgnored(t *testing.T) {
 
 func TestNewerFormatStopsTheServer(t *testing.T) {
 	var failure error
-	open(t, func(err error) { failure = err }).Apply([]byte{format + 1, 0})
+	open(t, func(err error) { failure = err }).Apply([]byte{splitFormat + 1, 0})
 	if failure == nil || !strings.Contains(failure.Error(), "upgrade") {
 		t.Errorf("got %v", failure)
 	}

@@ -17,14 +17,14 @@ func TestSensorThatIsMovedBackLeavesItsStationsWithOtherRosters(t *testing.T) {
 		csv := "id,station,quantity,min,max\nm," + station + ",load,0,9\nx,main,load,0,9\ny,other,load,0,9\n"
 		v := testtool.MustGet(sheet.Read(strings.NewReader(csv)))
 		apply(t, r, &Change{Base: r.State().Revision, Inventory: testtool.MustGet(v.MarshalBinary())})
-		return r.State().Inventory
+		return r.State().Site.Slices()[0]
 	}
 	before := place("main")
 	place("spare")
 	after := place("main")
 	restored := open(t, func(err error) { t.Error(err) })
 	restored.Restore(r.Snapshot())
-	if got := restored.State().Inventory.Rosters(); !maps.Equal(got, inventory.Rosters{"main": 2, "spare": 2}) {
+	if got := restored.State().Site.Slices()[0].Rosters(); !maps.Equal(got, inventory.Rosters{"main": 2, "spare": 2}) {
 		t.Errorf("the rosters are %v", got)
 	}
 	listOf := func(v *inventory.Inventory, station int32) uint64 {

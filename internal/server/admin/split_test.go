@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/server/registry"
+	"halden.example/bracket/internal/server/rpc"
+)
+
+// tenToAStation is a file of so many sensors.
+func tenToAStation(sensors int) string {
+	file := "id,station,quantity,min,max,feeder\n"
+	for i := range sensors {
+		file += fmt.Sprintf("s%d,st%d,load,0,10,%d\n", i, i/10, i/20)
+	}
+	return file
+}
+
+func mustPerform(t *testing.T, a *Admin, operation, parameters, body string) *registry.State {
+	t.Helper()
+	if outcome := a.Peers.Perform(t.Context(), &rpc.Call{Operation: operation, Parameters: parameters, Body: []byte(body)}); outcome.Status != http.StatusOK {
+		t.Fatalf("%s got %d %s", operation, outcome.Status, outcome.Body)
+	}
+	return a.Registry.State()
+}
+
+func TestEditsOfASplitSiteRebuildOnlyTheirSlices(t *testing.T) {
+	a, _ := newAdmin(t)
+	a.PartitionSize = 20
+	state := mustPerform(t, a, ApplyInventory, "retire=2", tenToAStation(80))
+	for _, step := range []struct{ operation, body, rebuilt string }{
+		{ApplyInventory, tenToAStation(90), "[4]"},
+		{ApplyInventory, tenToAStation(100), "[4 5]"},
+		{PatchInventory, "id,max\ns25,11\n", "[2]"},
+		{PatchInventory, "id,station\ns0,st9\n", "[1 5]"},
+		{PatchInventory, "id,station\ns25,new\ns45,new\n", "[2 3]"},
+	} {
+		next := mustPerform(t, a, step.operation, "", step.body)
+		var rebuilt []uint64
+		for partition := range next.Site.ChangedSince(state.Site) {
+			rebuilt = append(rebuilt, partition)
+		}
+		if fmt.Sprint(rebuilt) != step.rebuilt || next.InventoryVersion != state.InventoryVersion+1 {
+			t.Fatalf("version %d rebuilt %v, not %s", next.InventoryVersion, rebuilt, step.rebuilt)
+		}
+		state = next
+	}
+	copied := testtool.MustGet(registry.Read(func(r *registry.Registry) error { r.Restore(a.Registry.Snapshot()); return nil }))
+	for partition, v := range state.Site.Slices() {
+		if got := copied.Site.Slices()[partition]; got.Digest() != v.Digest() || !maps.Equal(got.Rosters(), state.Site.Rosters()) || copied.PartitionSize != 20 {
+			t.Errorf("a snapshot gives another partition %d", partition)
+		}
+	}
+}
+
+func TestLeaderSplitsAStoredSiteWithoutEditingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := newAdmin(t)
+		a.Registry.Restore(nil)
+		before := mustPerform(t, a, ApplyInventory, "", tenToAStation(80))
+		var export strings.Builder
+		testtool.Must(t, sheet.Export(&export, before.Site, before.Point("")))
+
+		a.PartitionSize = 20
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		a.KeepSplit(ctx)
+		after := a.Registry.State()
+		if len(after.Site.Slices()) != 5 || after.Revision != before.Revision+1 {
+			t.Fatalf("%d slices at revision %d", len(after.Site.Slices()), after.Revision)
+		}
+		if !bytes.Equal(testtool.MustGet(a.Backup(before)), testtool.MustGet(a.Backup(after))) || after.AllEdits()[0].Everything {
+			t.Error("the split counts as an edit")
+		}
+		mustPerform(t, a, ApplyInventory, "", strings.Replace(export.String(), ",0,10,", ",0,11,", 1))
+	})
+}
