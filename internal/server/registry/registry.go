@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/gobs"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/placement"
 )
 
 // format is the first byte of every change and snapshot. Gob skips fields that it does not know, so one may be added
@@ -63,6 +64,8 @@ type State struct {
 	Removals []Removal
 	// Breaches has revisions of its own.
 	Breaches *breach.Ledger
+	// Placement has its own too. It is never nil.
+	Placement *placement.Table
 	// Level is the highest that an operator has raised the site to, or zero.
 	Level uint32
 
@@ -144,6 +147,7 @@ type snapshot struct {
 	// Slices takes the place of Inventory once the site is split.
 	Slices        [][]byte
 	PartitionSize int
+	Placement     placement.Table
 }
 
 // Registry is a cluster.StateMachine. State may be called from any goroutine.
@@ -166,7 +170,7 @@ func New(adopt func(site *inventory.Site, version uint64), fail func(error)) (*R
 	if err != nil {
 		return nil, err
 	}
-	r := &Registry{initial: &State{Site: inventory.SiteOf(empty), NoneRevoked: true, Breaches: &breach.Ledger{}}, adopt: adopt, fail: fail}
+	r := &Registry{initial: &State{Site: inventory.SiteOf(empty), NoneRevoked: true, Breaches: &breach.Ledger{}, Placement: &placement.Table{}}, adopt: adopt, fail: fail}
 	r.state.Store(r.initial)
 	return r, nil
 }
@@ -219,7 +223,7 @@ func (r *Registry) Snapshot() []byte {
 	saved := snapshot{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Tokens: s.Tokens, History: s.History, Inherited: s.Inherited,
 		NoneRevoked: s.NoneRevoked, Revoked: s.Revoked, Questions: s.Questions, Rosters: s.Site.Rosters(), Removals: s.Removals,
-		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Level: s.Level, PartitionSize: s.PartitionSize,
+		EarlierChanges: s.EarlierChanges, Breaches: *s.Breaches, Placement: *s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 	}
 	var marshalErr error
 	saved.Inventory, saved.Slices, marshalErr = marshalSite(s.Site, nil)
@@ -257,6 +261,9 @@ func (r *Registry) publish(next State, err error) {
 func (s *State) after(data []byte) (State, error) {
 	if len(data) > 0 && data[0] == amendmentFormat {
 		return s.amended(data[1:])
+	}
+	if len(data) > 0 && data[0] == placementFormat {
+		return s.placed(data[1:])
 	}
 	next := *s
 	var c Change
@@ -315,7 +322,7 @@ func restore(data []byte) (State, error) {
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,
 		// If every change set the inventory, none was a revocation, whether or not the snapshot says so.
 		Tokens: s.Tokens, NoneRevoked: s.NoneRevoked || s.Revision == s.InventoryVersion,
-		Level: s.Level, PartitionSize: s.PartitionSize,
+		Placement: &s.Placement, Level: s.Level, PartitionSize: s.PartitionSize,
 	}, err
 }
 
