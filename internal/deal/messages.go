@@ -1,4 +1,4 @@
-// Package deal is what a coordinator and its partitions say to each other about a round, and how its accuracy is dealt out.
+// Package deal is what a server says to the replicas of partitions about its queries, and how a round's accuracy is dealt out.
 //
 // Any message may be lost, repeated or overtaken. So each carries its sender's whole state and a number, the highest
 // number replaces all others, and a round ends by itself when its time is up. No message is changed once it has been sent.
@@ -16,32 +16,88 @@ import (
 	"halden.example/bracket/internal/tally"
 )
 
-// Round names one question at one instant. Another instant is another round.
+//go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false
+//msgp:vartuple Message Round Caller Open Dating Report Group Offer Explanation Aim Target Close Ask Reply Roll
+//msgp:replace clock.Time with:int64
+//msgp:replace api.Why with:string
+//msgp:shim api.Request as:string using:toJSON/fromJSON[api.Request] mode:convert
+//msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
+
+// Message passes between a server that has a query and a replica of one partition. One of its pointers is set, or both Open and Aim.
+// A message with none is a replica's sign of life: it has the round, and nothing new to say.
+type Message struct {
+	Partition uint64
+	Round     Round
+	// Era is that of the asking server's site. Versions of the inventory compare only within one.
+	Era uint64
+	// FromReplica gives the direction. Unready says that the replica cannot begin on a query just now.
+	FromReplica, Unready bool
+	// Has is the number of the latest report that the coordinator has from this replica. A later one is sent again.
+	Has uint64
+
+	Open   *Open
+	Aim    *Aim
+	Close  *Close
+	Report *Report
+
+	Ask   *Ask
+	Reply *Reply
+	Roll  *Roll
+}
+
+// Round names one question at one instant, or one query that is passed on whole. Another instant is another round.
 type Round struct {
 	// Coordinator is different for each start of each coordinator.
 	Coordinator, Number uint64
 }
 
-// Open asks a partition to report on its share of a question. A repeat asks for the latest report again.
+// Caller is who is charged for time and for probes. Budget is zero for no limit.
+type Caller struct {
+	Client, Name string
+	Priority     int
+	Budget       float64
+}
+
+// Open asks a partition to report on its share of a question.
 type Open struct {
-	Round            Round
 	Query            string
 	SkipOutOfService bool
+	// The coordinator has seen to it that the question's sensors were as this version has them at the instant.
 	InventoryVersion uint64
-	// Instant is on the coordinator's clock.
-	Instant clock.Time
-	// Deadline is the longest of the queries', and Left is how long the round lasts from now.
-	Deadline, Left time.Duration
-	Hurry          bool
+	Caller           Caller
+	Instant          Dating
+	// If the round is Floored, nothing counts that was measured over Floor before the instant.
+	Floored bool
+	Floor   time.Duration
+	// Deadline is that of the queries. Evidence is needed within Left from now, and the round lasts for Overtime more.
+	Deadline, Left, Overtime time.Duration
+	// Resent says that some query came with part of its deadline spent.
+	Hurry, Resent, Explain, List bool
+	// Offers is each group's Target.Offers until the first Aim.
+	Offers bool
 	// SettledByLimits says that limits alone would answer some query, so sensors that were never heard must be tried first.
+	// VerdictByLimits, unless it is empty, says for each group whether that answer would be a verdict.
 	SettledByLimits bool
-	// Wanted, unless it is nil, is the width of each group that promises should be shaped for.
-	Wanted []float64
+	VerdictByLimits []bool
+}
+
+// Dating is a past reading of the coordinator's clock, with what a replica needs to find that moment on its own.
+type Dating struct {
+	At clock.Time
+	// The message was sent at least Age after it. It came at least Since after the replica's clock read Echo.
+	Age, Since time.Duration
+	Echo       clock.Time
+	// EchoOf is the Origin of the start of the replica's server whose clock that was.
+	EchoOf uint64
+}
+
+// Local bounds the moment on the clock of a replica that had the message at arrived. That clock must have run since Echo.
+func (d *Dating) Local(arrived clock.Time) (earliest, latest clock.Time) {
+	return clock.After(d.Echo, d.Since), clock.NoLater(arrived, -d.Age)
 }
 
 // Report is all that one replica of a partition knows of a round.
 type Report struct {
-	Round Round
 	// Number counts this replica's reports. Aim is the number of the latest that it has acted on, or zero.
 	Number, Aim      uint64
 	InventoryVersion uint64
@@ -49,35 +105,67 @@ type Report struct {
 	Void bool
 
 	Groups []Group
-	// Idle says that nothing worth waiting for is on its way.
-	Idle bool
+	// Idle says that nothing worth waiting for is on its way. Overdrawn says that the caller's budget has not paid for a plan.
+	Idle, Overdrawn bool
 	// Later, unless it is zero, proposes an instant that much later, which would be past the boundaries that are in the way.
+	// Stale says that a sample from before the floor may be current until then.
 	Later time.Duration
+	Stale bool
+	// Streaming is the field cost per second of reading every sample of the partition's share.
+	Streaming float64
 
 	// The rest are as in a reply.
-	Probed, Unreachable  int
-	Cost                 float64
-	Reason               api.Reason
-	Blockers, OutOfRange []string
-	BlockedStations      []api.BlockedStation
+	Probed, Unreachable int
+	Cost                float64
+	OutOfRange          []string
 }
 
-// Group is a partition's share of one set.
+// Group is a partition's share of one set. The lists are empty unless they were asked for.
 type Group struct {
 	// Total is raw. Its SampledAt is on the coordinator's clock.
 	Total tally.Total
-	// Offers is empty for a min or a max.
-	Offers Offers
+	// Batch is how long to allow for a batch of probes.
+	Batch time.Duration
 	// Unheard says that a station has yet to connect, so that no verdict may rest on limits alone.
 	Unheard bool
+	Offers  Offers
+	// Blockers held the group up. If it is Unprobed, none did, and they are the sensors that are not exact.
+	Blockers []tally.Blocker
+	Unprobed bool
+	// Decimals is the two ends of the sum, as exact fractions.
+	Decimals   []string
+	Explained  []Explanation
+	Contenders []tally.Contender
 }
 
-// Aim tells a partition how narrow to make each group. A repeat asks for the latest report again.
+// Offer is the width that probes of about one price could remove.
+type Offer struct {
+	// Step is the cost of a unit of width, in half octaves.
+	Step int
+	// Cost is higher for probes that may be late. Spend is what a budget would pay.
+	Gain, Cost, Spend float64
+}
+
+// Offers is in order of price, with one for each step.
+type Offers []Offer
+
+// Explanation is api.Explanation, with a quicker encoding than JSON.
+type Explanation struct {
+	Sensor, Station string
+	Low, High       float64
+	Incarnation     uint64
+	Seq             uint32
+	Probed          bool
+	Why             api.Why
+}
+
+// Aim tells a partition how narrow to make each group.
 type Aim struct {
-	Round Round
 	// Number counts from 1.
 	Number  uint64
 	Targets []Target
+	// Wanted, unless it is empty, is the width of each group that promises should be shaped for. It counts once in a round.
+	Wanted []float64
 }
 
 // Target is what is asked of one group.
@@ -88,12 +176,38 @@ type Target struct {
 	Ceiling float64
 	// Blocked says that blockers are in the way of an answer, so those that may have recovered are worth a probe.
 	Blocked bool
+	// These ask for the lists of the same names in the group's reports.
+	Offers, Blockers, Decimals bool
 }
 
-// NoTarget is what a group has until the first Aim.
-func NoTarget() Target { return Target{Width: math.Inf(1), Ceiling: math.Inf(1)} }
+// FirstTarget is what a group has until the first Aim. A report that lists sensors is too dear to ask for again, so it has its blockers.
+func (o *Open) FirstTarget() Target {
+	return Target{Width: math.Inf(1), Ceiling: math.Inf(1), Offers: o.Offers, Blockers: o.Explain || o.List}
+}
 
-// Close ends a round early. It only saves work.
+// Close ends a round early. Wanted is as in an Aim, of which there may have been none.
 type Close struct {
-	Round Round
+	Wanted []float64
+}
+
+// Ask passes on a query whose sensors all lie in the partition. The times count from when it was sent.
+type Ask struct {
+	Request        api.Request
+	Caller         Caller
+	Left, Overtime time.Duration
+	// Floor is for a request with sampled_after: nothing counts that was measured longer ago than that.
+	Floor time.Duration
+}
+
+// Reply answers an Ask, or is the refusal to send if nothing Final comes in time. Its receiver owns it.
+type Reply struct {
+	Reply *api.Reply
+	Final bool
+	// Both are on the replica's clock. Instant is Never if the reply rests on no evidence.
+	Instant, Sent clock.Time
+}
+
+// Roll lists the numbers of queries that were passed on. The replica sends back those that it does not have in hand.
+type Roll struct {
+	Numbers []uint64
 }

@@ -6,31 +6,22 @@ import (
 	"slices"
 )
 
-// Offer is the width that probes of about one price could remove, and what they would cost.
-type Offer struct {
-	// Step is the cost of a unit of width, in half octaves.
-	Step       int
-	Gain, Cost float64
-}
-
-// Offers is in order of price, with one for each step.
-type Offers []Offer
-
 // With adds one probe, which must gain something.
-func (o Offers) With(gain, cost float64) Offers {
+func (o Offers) With(gain, cost, spend float64) Offers {
 	const farthest = 4096 // beyond the step of any finite price
 	step := int(min(max(math.Floor(2*math.Log2(cost/gain)), -farthest), farthest))
 	i, found := slices.BinarySearchFunc(o, step, func(x Offer, step int) int { return cmp.Compare(x.Step, step) })
 	if !found {
 		o = slices.Insert(o, i, Offer{Step: step})
 	}
-	o[i].Gain, o[i].Cost = o[i].Gain+gain, o[i].Cost+cost
+	o[i].Gain, o[i].Cost, o[i].Spend = o[i].Gain+gain, o[i].Cost+cost, o[i].Spend+spend
 	return o
 }
 
 // Widths deals the target of a count or a sum out to the shares of one set, by taking the cheapest offers.
 // A share of which nothing is taken is held to the width that it expects. The widths add up to no more than the target, if the offers allow that.
-func Widths(shares []*Group, target float64) []float64 {
+// spend is about what the probes will cost.
+func Widths(shares []*Group, target float64) (widths []float64, spend float64) {
 	type bid struct {
 		Offer
 		share int
@@ -38,7 +29,7 @@ func Widths(shares []*Group, target float64) []float64 {
 	var bids []bid
 	widths, need := make([]float64, len(shares)), -target
 	if target == 0 {
-		return widths // Taking every gain off would leave its rounding.
+		need = math.Inf(1)
 	}
 	for i, g := range shares {
 		widths[i] = g.Total.Expected.Width()
@@ -51,7 +42,11 @@ func Widths(shares []*Group, target float64) []float64 {
 	slices.SortStableFunc(bids, func(x, y bid) int { return cmp.Compare(x.Cost/x.Gain, y.Cost/y.Gain) })
 	for i := 0; i < len(bids) && need > 0; i++ {
 		b := &bids[i]
+		spend += b.Spend * min(1, need/b.Gain)
 		widths[b.share], need = max(0, widths[b.share]-min(b.Gain, need)), need-b.Gain
 	}
-	return widths
+	if target == 0 {
+		clear(widths) // Taking every gain off would leave its rounding.
+	}
+	return widths, spend
 }

@@ -3,6 +3,9 @@ package interval
 
 import "math"
 
+//go:generate go tool msgp -file interval.go -o codec_gen.go -io=false -tests=false
+//msgp:vartuple Interval
+
 // Interval is the closed range [Lo, Hi].
 type Interval struct{ Lo, Hi float64 }
 

@@ -114,7 +114,7 @@ var layers = map[string][]string{
 	"internal/planner":          {"internal/deal", "internal/evidence", "internal/cover", "internal/tally", "internal/prospect"},
 	"internal/planner/ondemand": {"internal/evidence", "internal/cover", "internal/tally", "internal/prospect"},
 	"internal/node":             {"internal/deal", "internal/evidence", "internal/replica", "internal/demand", "internal/gateway", "internal/planner"},
-	"internal/host":             {"internal/replica", "internal/node", "internal/cluster"},
+	"internal/host":             {"internal/deal", "internal/span", "internal/replica", "internal/node", "internal/cluster"},
 	"internal/cluster":          nil,
 	"internal/field":            nil,
 }

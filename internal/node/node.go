@@ -196,10 +196,6 @@ func (n *Node) SetWallClock(now clock.Time, unixMs int64) {
 	n.wallClockOffsetMs = unixMs - int64(now)/int64(time.Millisecond)
 }
 
-func (n *Node) unixMs(t clock.Time) int64 {
-	return n.wallClockOffsetMs + int64(t)/int64(time.Millisecond)
-}
-
 // LinkUp says that a field process has connected.
 func (n *Node) LinkUp(now clock.Time, link uint64) { n.gateway.LinkUp(now, link) }
 

@@ -3,17 +3,52 @@ package node
 import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/planner"
+	"halden.example/bracket/internal/replica"
 )
 
-// OpenRound takes a coordinator's round, whose instant lies within a moment on this server's clock. Its reports go to report.
-func (n *Node) OpenRound(now clock.Time, open *deal.Open, instant evidence.Moment, report func(*deal.Report)) {
+// Budgets is what clients may still spend on probes.
+type Budgets = planner.Budgets
+
+// Budgets are those that this node keeps in step with its peers'.
+func (n *Node) Budgets() *Budgets { return n.planner.Budgets() }
+
+// FromFront takes a message about a query that some server has, which may be this one. Its probes are paid for from the site replica's budgets.
+func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budgets, send func(*deal.Message)) {
 	n.now = now
-	n.planner.Open(now, open, instant, report)
+	partition, round, era := m.Partition, m.Round, m.Era
+	answer := func(a *deal.Message) {
+		if era != n.Era() {
+			a = new(deal.Message) // Its inventory's version would mean something else to the asker.
+		}
+		if a.Partition, a.Round, a.FromReplica, a.Unready = partition, round, true, n.unready() || era != n.Era(); a.Reply != nil {
+			a.Reply.Sent = n.now
+		}
+		send(a)
+	}
+	if era != n.Era() || (m.Open != nil || m.Ask != nil) && n.unready() {
+		answer(new(deal.Message))
+	}
+	if era == n.Era() {
+		n.planner.Take(now, planner.Letter{Message: m, Arrived: min(arrived, now), Budgets: budgets, Answer: answer})
+	}
 }
 
-// AimRound takes a coordinator's targets.
-func (n *Node) AimRound(now clock.Time, aim *deal.Aim) { n.planner.Aim(now, aim) }
+// Era changes whenever versions of the inventory may begin to repeat.
+func (n *Node) Era() uint64 { return n.stamp().Version }
 
-// CloseRound ends a coordinator's round.
-func (n *Node) CloseRound(now clock.Time, c *deal.Close) { n.planner.Close(now, c) }
+// unready is false of a node that is only working off a backlog. The other replicas may well have one too, and asking them all would treble it.
+func (n *Node) unready() bool {
+	return !n.Answering(n.now) && (n.awayAt == clock.Never || !n.Ready(n.now) || !n.replica.InTouch(n.now, replica.SuspectAfter))
+}
+
+// Vantage is as of the last tick.
+func (n *Node) Vantage(now clock.Time) *deal.Vantage {
+	v := n.planner.Vantage()
+	if v.At, v.Stamp, v.Era = now, n.stamp(), n.Era(); n.replica != nil {
+		for id, heard := range n.replica.Heard() {
+			v.Peers = append(v.Peers, deal.Peer{Origin: n.origin(id), Sent: heard.Sent, Arrived: heard.Arrived, Trip: heard.Trip})
+		}
+	}
+	return v
+}

@@ -26,6 +26,10 @@ type Ask struct {
 
 	question *query.Question
 	catalog  *query.Catalog
+	// These are the planner's own, unless the query came in a Letter.
+	replies  Replies
+	budgets  *Budgets
+	inLetter bool
 }
 
 // Resolve remembers its result, so that calling it ahead of time spares the planner's goroutine.
@@ -71,20 +75,27 @@ type waiter struct {
 
 // Ask takes a query. Unless sampledAfter is Never, only samples taken since then may answer it.
 func (p *Planner) Ask(now clock.Time, ticket uint64, ask Ask, sampledAfter clock.Time) {
+	if !ask.inLetter {
+		ask.replies, ask.budgets = p.Out, p.budgets
+	}
 	if p.pending >= maxPending || ask.Left <= 0 {
 		if p.find(&ask, p.catalog) == nil { // Otherwise the inventory has just changed, and the server's own timer replies.
-			p.Out.Reply(ticket, ask.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
+			ask.replies.Reply(ticket, ask.question.AtLimits(api.Overloaded, p.Stretched()), clock.Never)
 		}
 		return
 	}
-	arrived := clock.NoLater(now, -ask.Waited)
-	w := &waiter{
-		Ask: ask, ticket: ticket, account: p.budgets.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client),
-		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
-	}
-	w.floor = sampledAfter
+	w := p.newWaiter(now, ask)
+	w.ticket, w.floor = ticket, sampledAfter
 	p.pending++
 	p.admit(now, w)
+}
+
+func (p *Planner) newWaiter(now clock.Time, ask Ask) *waiter {
+	arrived := clock.NoLater(now, -ask.Waited)
+	return &waiter{
+		Ask: ask, account: ask.budgets.accountOf(now, ask.Client, ask.Budget), payer: p.shares.of(ask.Client, ask.Request.Client), floor: clock.Never,
+		sent: clock.NoLater(arrived, -time.Duration(ask.Request.AgeMs)*time.Millisecond), arrived: arrived, notBefore: arrived, replyBy: now.Add(ask.Left), nextFallback: now,
+	}
 }
 
 func (p *Planner) admit(now clock.Time, w *waiter) {
@@ -103,11 +114,7 @@ func (w *waiter) deadline() time.Duration {
 
 // bounds is the group's interval as this query would be told it, and whether that meets the query.
 func (w *waiter) bounds(a tally.Arithmetic, g *group) (interval.Interval, bool) {
-	proven := g.total.Bounds(a)
-	if g.decimals != nil && w.needsDecimals(proven, g) {
-		// The decimals were read later, when the doubt about the instant may have grown.
-		proven = proven.Meet(g.decimals.Result(w.question.Aggregate, w.question.Decision))
-	}
+	proven := w.goal().Bounds(a, g.index, &g.total, g.decimals)
 	return proven, w.meets(proven) && !w.withholds(g)
 }
 
@@ -115,9 +122,9 @@ func (w *waiter) withholds(g *group) bool { return w.withheld != nil && w.withhe
 
 func (w *waiter) needsDecimals(proven interval.Interval, g *group) bool {
 	if w.dealt != nil {
-		return false
+		return w.dealt.target(g).Decimals
 	}
-	return w.question.NeedsDecimals(proven, g.total.Magnitude, len(g.members), w.Request.Accuracy) || w.question.Swamped(g.index, g.total.Magnitude, len(g.members))
+	return w.goal().NeedsDecimals(g.index, &g.total, proven)
 }
 
 func (w *waiter) goal() tally.Goal {
@@ -140,10 +147,10 @@ func (w *waiter) wanted(a tally.Arithmetic, g *group) float64 {
 	switch {
 	case w.dealt == nil:
 		return w.goal().Wanted(a, &g.total)
-	case w.dealt.open.Wanted == nil:
+	case w.dealt.wanted == nil:
 		return w.dealt.target(g).Width
 	}
-	return w.dealt.open.Wanted[g.index]
+	return w.dealt.wanted[g.index]
 }
 
 func (w *waiter) settledByLimits() bool {
@@ -151,6 +158,14 @@ func (w *waiter) settledByLimits() bool {
 		return w.dealt.open.SettledByLimits
 	}
 	return w.question.SettledByLimits(w.Request.Accuracy)
+}
+
+// verdictByLimits reports whether limits alone would give a group its verdict.
+func (w *waiter) verdictByLimits(group int) bool {
+	if w.dealt != nil {
+		return group < len(w.dealt.open.VerdictByLimits) && w.dealt.open.VerdictByLimits[group]
+	}
+	return w.goal().VerdictByLimits(group)
 }
 
 func (w *waiter) met(r *round) bool {

@@ -1,62 +1,63 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
+	"halden.example/bracket/internal/tally"
 )
 
 // blockers returns the part of a refusal that says what was in the way. Nothing was, in the groups that are answered.
-func (p *replier) blockers(groups []api.Group) *api.Reply {
+func (p *replier) blockers(groups []api.Group) *tally.Blame {
 	if p.blame != nil && slices.EqualFunc(groups, p.blamed, func(x, y api.Group) bool { return x.Status == y.Status }) {
 		return p.blame
 	}
-	p.blamed = groups
-	r, a := p.round, p.round.lane.Arithmetic
-	p.blame = &api.Reply{Reason: api.TooSlow}
-	for i := 0; i < len(r.groups) && len(p.blame.BlockedStations) < api.MaxBlockers; i++ {
-		if groups != nil && groups[i].Status == api.Answer {
-			continue
-		}
-		g := &r.groups[i]
-		named := len(p.blame.Blockers)
-		if p.blameParts(g, appendParts(p.reader.visited[:0], g, heldUp)); len(p.blame.Blockers) == named && named < api.MaxBlockers {
-			// Nothing held it up, but time ran out before the rest were probed.
-			p.blameParts(g, unsettledParts(p.reader.visited[:0], g))
-			continue
-		}
-		if g.total.Unreachable > 0 {
-			p.blame.Reason = api.Unreachable
-		}
-		left := int(g.total.Blockers + g.total.AwaitedSensors)
-		if len(p.blame.Blockers) < api.MaxBlockers && a.Extreme {
-			left = len(p.blame.Blockers) // The others cannot hold the extreme, and so change nothing by being counted in.
-		}
-		if n := len(g.members) - left; n > 0 && !a.Question.Grouped {
-			bounds := a.Result(g.total.Proven, g.total.Magnitude, n)
-			p.blame.Reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
+	p.blame, p.blamed = new(tally.Blame), groups
+	for i := 0; i < len(p.round.groups) && !p.blame.Full(); i++ {
+		if groups == nil || groups[i].Status != api.Answer {
+			p.blameGroup(&p.round.groups[i], math.Inf(1))
 		}
 	}
 	return p.blame
 }
 
+// blockersOf is for a report, whose groups together name no more than a reply could.
+func (p *replier) blockersOf(g *group, ceiling float64) (found []tally.Blocker, unprobed bool) {
+	if p.found = nil; p.blame == nil {
+		p.blame = new(tally.Blame)
+	}
+	unprobed = !p.blameGroup(g, ceiling)
+	return p.found, unprobed
+}
+
+// blameGroup reports whether some sensors held a group up. One that is above a min's ceiling does not matter.
+func (p *replier) blameGroup(g *group, ceiling float64) bool {
+	return p.blame.AddSet(p.round.lane.Arithmetic, &g.total, func(unprobed bool) {
+		if unprobed {
+			p.blameParts(g, ceiling, unsettledParts(p.reader.visited[:0], g))
+		} else {
+			p.blameParts(g, ceiling, appendParts(p.reader.visited[:0], g, heldUp))
+		}
+	})
+}
+
 // blameParts names the given members, as far as they matter. What is still on its way at the deadline has blocked too.
 // When the list of sensors is full it goes on with the first of each further station. Otherwise one large station would seem to block alone.
-func (p *replier) blameParts(g *group, parts []partMembers) {
+func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 	a, blame := p.round.lane.Arithmetic, p.blame
-	hasRoom := func() bool { return len(blame.Blockers) < api.MaxBlockers }
 	visit := func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		if !a.Extreme || term.Lo < g.total.Proven.Hi {
-			p.blameSensor(s, sensor, o)
-			return hasRoom()
+		if g.total.Matters(a, term.Lo) && term.Lo <= ceiling {
+			p.blameSensor(s, sensor, term, o)
+			return blame.HasRoom()
 		}
 		return true
 	}
-	for i, listed := 0, int32(-1); i < len(parts) && len(blame.BlockedStations) < api.MaxBlockers; i++ {
+	for i, listed := 0, int32(-1); i < len(parts) && !blame.Full(); i++ {
 		station := g.parts[parts[i].part].station
-		if !hasRoom() && (station == listed || p.placeOf(p.store.Inventory.Stations[station].Name) >= 0) {
+		if !blame.HasRoom() && (station == listed || blame.PlaceOf(p.store.Inventory.Stations[station].Name) >= 0) {
 			listed = station
 			continue
 		}
@@ -65,28 +66,15 @@ func (p *replier) blameParts(g *group, parts []partMembers) {
 	p.reader.visited = parts
 }
 
-func (p *replier) placeOf(station string) int {
-	return slices.IndexFunc(p.blame.BlockedStations, func(b api.BlockedStation) bool { return b.Station == station })
-}
-
-func (p *replier) blameSensor(s *prospect.Setting, sensor int32, o *prospect.Status) {
-	blame := p.blame
-	// A silent sensor is only late until it counts as unreachable.
-	if o.Why == api.WhyBadReading || o.Unreachable(s.Now) {
-		blame.Reason = api.Unreachable
-	}
+func (p *replier) blameSensor(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) {
 	row := &p.store.Inventory.Sensors[sensor]
-	at := p.placeOf(row.Station)
-	if at < 0 {
-		at = len(blame.BlockedStations)
-		blame.BlockedStations = append(blame.BlockedStations, api.BlockedStation{Station: row.Station, Sensors: []string{}})
-	}
-	station := &blame.BlockedStations[at]
-	if len(blame.Blockers) < api.MaxBlockers {
-		blame.Blockers, station.Sensors = append(blame.Blockers, row.ID), append(station.Sensors, row.ID)
-	}
+	// A silent sensor is only late until it counts as unreachable.
+	b := tally.Blocker{Sensor: row.ID, Station: row.Station, Lowest: term.Lo, Unreachable: o.Why == api.WhyBadReading || o.Unreachable(s.Now)}
 	if o.Blocks() {
-		station.SilentMs = max(station.SilentMs, s.Now.Sub(o.SilentSince).Milliseconds())
+		b.SilentMs = s.Now.Sub(o.SilentSince).Milliseconds()
+	}
+	if p.blame.Add(&b); p.round.dealt != nil {
+		p.found = append(p.found, b)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"halden.example/bracket/internal/planner/ondemand"
 	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/shape"
+	"halden.example/bracket/internal/tally"
 )
 
 const (
@@ -59,7 +60,7 @@ func (ch *chooser) offersOf(now clock.Time, r *round, g *group) (offers deal.Off
 	ch.findCandidates(now, r, g, g.total.Expected.Width())
 	for _, c := range ch.candidates {
 		if c.Gain > 0 {
-			offers = offers.With(c.Gain, c.Cost)
+			offers = offers.With(c.Gain, c.Cost, ch.store.CostOf(c.Sensor))
 		}
 	}
 	return offers
@@ -136,7 +137,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 	}
 	if r.instant.At > now || r.hurried() {
 		scouting = 0 // Reading ahead has only one batch, and so has a query that will not wait.
-	} else if g.plans >= maxBatches && left < r.lane.deadline/2 {
+	} else if g.plans >= tally.MaxBatches && left < r.lane.deadline/2 {
 		scouting = 0 // Among equals some scout always looks worth sending, until no time is left for a late reply.
 	}
 	offer := func(sensor int32, term interval.Interval, cost float64, trip time.Duration) {

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
@@ -18,59 +20,107 @@ type dealt struct {
 	instant evidence.Moment
 	// aim is nil until one has been acted on, and nextAim unless a later one waits for the next look.
 	aim, nextAim *deal.Aim
+	// wanted is nil until the coordinator has told it.
+	wanted []float64
 	// round is nil until it has begun, and once it has ended.
 	round *round
-	// proposed is where the round would have moved by itself.
-	proposed     clock.Time
-	idle, closed bool
+	// proposed is where the round would have moved by itself. stale says that its floor needs that.
+	proposed            clock.Time
+	stale, idle, closed bool
 
-	send func(*deal.Report)
+	send func(*deal.Message)
 	last *deal.Report
 }
 
-// Open takes a coordinator's round, whose instant lies within a moment on this server's clock.
-func (p *Planner) Open(now clock.Time, open *deal.Open, instant evidence.Moment, send func(*deal.Report)) {
-	if w := p.opened[open.Round]; w != nil {
-		w.dealt.repeat()
-		return
+// Letter is a message from a server that has a query.
+type Letter struct {
+	*deal.Message
+	Arrived clock.Time
+	// Budgets pay for its probes, and Answer takes what this replica has to say of it.
+	Budgets *Budgets
+	Answer  func(*deal.Message)
+}
+
+// Take acts on a letter.
+func (p *Planner) Take(now clock.Time, m Letter) {
+	switch w := p.opened[m.Round]; {
+	case m.Ask != nil:
+		p.askWhole(now, m)
+	case m.Roll != nil:
+		m.Answer(&deal.Message{Roll: p.missing(m.Message)})
+	case w == nil && m.Open != nil:
+		p.openDealt(now, m)
+	case w == nil: // It has overtaken its Open.
+	case m.Close != nil:
+		p.closeDealt(now, w, m.Close)
+	case m.Aim != nil && !w.done && m.Aim.Number > w.dealt.latestAim():
+		if w.dealt.nextAim = m.Aim; w.dealt.round != nil {
+			w.dealt.round.nextLook = min(w.dealt.round.nextLook, now)
+		}
+	case w.dealt.last != nil && w.dealt.last.Number > m.Has:
+		m.Answer(&deal.Message{Report: w.dealt.last})
+	default:
+		m.Answer(new(deal.Message))
 	}
-	request := api.Request{Query: open.Query, SkipOutOfService: open.SkipOutOfService, DeadlineMs: max(1, int(open.Deadline.Milliseconds())), Hurry: open.Hurry}
-	w := &waiter{
-		Ask: Ask{Request: request, Left: open.Left}, dealt: &dealt{open: open, instant: instant, proposed: instant.Earliest, send: send},
-		payer: p.shares.of("", ""), floor: clock.Never, arrived: now, notBefore: max(now, instant.Latest), replyBy: now.Add(open.Left),
+}
+
+func (d *dealt) latestAim() uint64 {
+	switch {
+	case d.nextAim != nil:
+		return d.nextAim.Number
+	case d.aim != nil:
+		return d.aim.Number
 	}
-	p.opened[open.Round] = w
-	if p.pending++; p.pending > maxPending || open.Left <= 0 || instant.Latest < instant.Earliest {
+	return 0
+}
+
+func (m *Letter) ask(now clock.Time, request api.Request, caller deal.Caller, left, overtime time.Duration) Ask {
+	waited := now.Sub(m.Arrived)
+	return Ask{Request: request, Left: left - waited, Waited: waited, Overtime: overtime, Client: caller.Client, Priority: caller.Priority, Budget: caller.Budget, budgets: m.Budgets, inLetter: true}
+}
+
+func (p *Planner) openDealt(now clock.Time, m Letter) {
+	open, d := m.Open, &dealt{open: m.Open, nextAim: m.Aim, send: m.Answer}
+	d.instant.Earliest, d.instant.Latest = open.Instant.Local(m.Arrived)
+	request := api.Request{
+		Query: open.Query, SkipOutOfService: open.SkipOutOfService, DeadlineMs: max(1, int(open.Deadline.Milliseconds())),
+		Hurry: open.Hurry, Explain: open.Explain, List: open.List, Client: open.Caller.Name,
+	}
+	if open.Resent {
+		request.SpentMs = 1
+	}
+	w := p.newWaiter(now, m.ask(now, request, open.Caller, open.Left, open.Overtime))
+	if w.dealt, w.notBefore = d, max(w.arrived, d.instant.Latest); open.Floored {
+		w.floor = clock.NoLater(d.instant.Latest, -open.Floor)
+	}
+	p.opened[m.Round] = w
+	if p.pending++; p.pending > maxPending || w.outOfTime(now) || d.instant.Latest < d.instant.Earliest {
 		p.void(w)
-		return
-	}
-	p.admit(now, w)
-}
-
-// Aim takes a round's targets. One that has overtaken its Open is dropped.
-func (p *Planner) Aim(now clock.Time, aim *deal.Aim) {
-	w := p.opened[aim.Round]
-	if w == nil {
-		return
-	}
-	switch d := w.dealt; {
-	case w.done || d.aim != nil && aim.Number <= d.aim.Number:
-		d.repeat()
-	case d.nextAim == nil || aim.Number > d.nextAim.Number:
-		if d.nextAim = aim; d.round != nil {
-			d.round.nextLook = min(d.round.nextLook, now)
-		}
+	} else {
+		p.admit(now, w)
 	}
 }
 
-// Close has a round's time run out now.
-func (p *Planner) Close(now clock.Time, c *deal.Close) {
-	if w := p.opened[c.Round]; w != nil && !w.done {
-		w.replyBy, w.dealt.closed = now, true
-		if r := w.dealt.round; r != nil {
-			r.replyBy, r.nextLook = now, now
-		}
+// closeDealt has a round's time run out now.
+func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
+	if w.done {
+		return
 	}
+	w.replyBy, w.Overtime, w.dealt.closed = now, 0, true
+	if r := w.dealt.round; r != nil {
+		p.takeWanted(r, c.Wanted)
+		r.dropWaiters(p.void)
+		r.nextLook = clock.Never
+		p.spares.keep(r)
+	}
+}
+
+// outOfTime reports whether a coordinator's round must end. It goes into overtime first, for the coordinator's later queries.
+func (w *waiter) outOfTime(now clock.Time) bool {
+	if now >= w.replyBy {
+		w.replyBy, w.Overtime = w.replyBy.Add(w.Overtime), 0
+	}
+	return now >= w.replyBy
 }
 
 // void ends a coordinator's round.
@@ -78,7 +128,7 @@ func (p *Planner) void(w *waiter) {
 	d := w.dealt
 	w.done, d.round = true, nil
 	if p.pending--; d.closed {
-		d.last = nil
+		d.last, d.aim = nil, nil
 	} else {
 		d.report(&deal.Report{Void: true, InventoryVersion: p.catalog.Version})
 	}
@@ -88,13 +138,16 @@ func (p *Planner) void(w *waiter) {
 // A client's round would take the nearest instant that is not, but the other partitions would know nothing of that.
 func (p *Planner) beginDealt(now clock.Time, l *lane, w *waiter) {
 	open, at := w.dealt.open, w.dealt.instant
-	if at.Earliest < max(p.steadySince, p.edit.at, now.Add(-evidence.Memory)) ||
-		w.question.InventoryVersion != open.InventoryVersion || open.Wanted != nil && len(open.Wanted) != len(l.layouts) {
+	steadyFrom := min(at.Earliest, open.Instant.Echo)
+	if steadyFrom < p.steadySince || at.Earliest < now.Add(-evidence.Memory) || w.question.InventoryVersion != open.InventoryVersion {
 		p.void(w)
 		return
 	}
+	// If this clock has lost time unseen, it read less at the instant. A lone round would just speak of a later one, but this one must not.
+	at.Earliest = at.Earliest.Add(-p.likelyHidden())
 	// To the evidence, an instant that may be later is the same as a clock that may have lost time.
 	width := clock.NoLater(at.Earliest, at.Latest.Sub(at.Earliest)).Sub(at.Earliest)
+	w.dealt.proposed = at.Earliest
 	p.begin(now, l, []*waiter{w}, at.Earliest, width)
 }
 
@@ -104,20 +157,39 @@ func (p *Planner) takeAim(now clock.Time, r *round) bool {
 	if d == nil || d.nextAim == nil || len(d.nextAim.Targets) != len(r.groups) {
 		return false
 	}
+	before := *d
 	d.aim, d.nextAim = d.nextAim, nil
+	p.takeWanted(r, d.aim.Wanted)
 	for i := range r.groups {
 		g := &r.groups[i]
-		if g.planned = 0; g.scouts == nil {
-			g.holdUntil = r.instant.At
+		was, is := before.target(g), d.target(g)
+		if was.Width != is.Width || was.Ceiling != is.Ceiling {
+			if g.planned = 0; g.scouts == nil {
+				g.holdUntil = r.instant.At
+			}
 		}
-		p.reader.sum(now, r, g)
+		// Blockers are asked for when a refusal is near, and that must be the tightest.
+		if reread := is.Blockers && !was.Blockers && p.reader.readLoose(now, r, g); !reread && is != was {
+			p.reader.sum(now, r, g)
+		}
 	}
 	return true
 }
 
+// takeWanted notes a round's standing demand, the first time that it is told.
+func (p *Planner) takeWanted(r *round, wanted []float64) {
+	if r.dealt.wanted != nil || len(wanted) != len(r.groups) {
+		return
+	}
+	r.dealt.wanted = wanted
+	for i := range r.groups {
+		p.notes.noteDemand(r, &r.groups[i])
+	}
+}
+
 func (d *dealt) target(g *group) deal.Target {
 	if d.aim == nil {
-		return deal.NoTarget()
+		return d.open.FirstTarget()
 	}
 	return d.aim.Targets[g.index]
 }

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/tally"
 )
 
 // Listing a round's sensors takes about listingWork times as long as opening it.
@@ -44,15 +45,13 @@ func (p *replier) readCopy() {
 
 func (p *Planner) fallBack(w *waiter, refusal *api.Reply, instant clock.Time) {
 	refusal.Probed, refusal.Cost = w.probed, w.cost
-	p.Out.Fallback(w.ticket, refusal, instant)
+	w.replies.Fallback(w.ticket, refusal, instant)
 }
 
 // asItStands is w's refusal with nothing read again. It is one even if w has just been met, which is for the next look to find.
 func (p *replier) asItStands(w *waiter) *api.Reply {
 	reply := p.bounds(w, false)
-	if reply.Status, reply.Reason = api.Refusal, api.Overloaded; reply.Verdict != "" {
-		reply.Verdict = api.Unknown
-	}
+	tally.CutShort(reply)
 	p.finish(w, reply)
 	return reply
 }
@@ -65,7 +64,9 @@ func (p *Planner) refuseOverdue(now clock.Time, r *round) {
 	replier := replier{Planner: p, now: now, round: r}
 	r.dropWaiters(func(w *waiter) {
 		switch {
-		case now < w.replyBy:
+		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
+		case w.dealt != nil:
+			p.void(w)
 		case w.detailed():
 			p.leaveToFallback(w) // That has its lists, for which there is no time now.
 		default:

@@ -25,13 +25,15 @@ func (p *Planner) find(a *Ask, catalog *query.Catalog) (err error) {
 // findOrSetAside reports whether the waiter has its question. If not, the server's own timer may have to reply.
 func (p *Planner) findOrSetAside(w *waiter) bool {
 	switch err := p.find(&w.Ask, p.catalog); {
+	case !w.inLetter && p.catalog.Site().IsSplit():
+		p.forget(w) // The site has been split under it, and this slice may have only some of its sensors.
 	case err == nil:
 		return true
 	case errors.Is(err, query.ErrLengthy):
 		p.unfound = append(p.unfound, w)
 		p.Out.Resolve(w.Request.Query, w.Request.SkipOutOfService)
 	default:
-		p.pending-- // The inventory no longer has its sensors.
+		p.forget(w) // The inventory no longer has its sensors.
 	}
 	return false
 }
@@ -43,7 +45,7 @@ func (p *Planner) takeFound(now clock.Time) {
 		if w.question = p.catalog.Remembered(w.Request.Query, w.Request.SkipOutOfService); w.question != nil {
 			p.enqueue(now, w)
 		} else if now >= w.replyBy {
-			p.pending--
+			p.forget(w)
 		}
 		return w.question != nil || now >= w.replyBy
 	})

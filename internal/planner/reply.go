@@ -1,9 +1,12 @@
 package planner
 
 import (
+	"slices"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/tally"
 )
 
 // replier makes a round's replies at one moment, and does only once the work that they share.
@@ -12,8 +15,11 @@ type replier struct {
 	now   clock.Time
 	round *round
 	// fresh and whole say that the loose parts, or all parts, have been read again at this moment.
-	fresh, whole   bool
-	blame, trouble *api.Reply
+	fresh, whole bool
+	trouble      *api.Reply
+	blame        *tally.Blame
+	// found is the blockers that are to be reported to a coordinator.
+	found []tally.Blocker
 	// blamed is the groups of the refusal that blame was found for.
 	blamed []api.Group
 }
@@ -41,13 +47,7 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 	case w.overdrawn:
 		reply.Reason = api.Overloaded
 	default:
-		blame := p.blockers(reply.Groups)
-		reply.Reason = blame.Reason
-		// If time ran out before even the others were tight, there is no reachable part to speak of.
-		if part := blame.Reachable; part != nil && (w.question.Decision != nil || w.meets(interval.Interval{Lo: part.Low, Hi: part.High})) {
-			reply.Reachable = part
-		}
-		reply.Blockers, reply.BlockedStations = blame.Blockers, blame.BlockedStations
+		w.goal().Refuse(reply, p.blockers(reply.Groups))
 	}
 	p.finish(w, reply)
 	return reply
@@ -60,11 +60,15 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 	}
 	trouble := p.troubled()
 	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
-	if w.Request.Explain {
-		reply.Explain = p.explain()
-	}
-	if w.Request.List {
-		reply.Certain, reply.Possible = p.list()
+	for i := 0; i < len(p.round.groups) && w.detailed(); i++ {
+		a, g := p.round.lane.Arithmetic, &p.round.groups[i]
+		if w.Request.Explain {
+			reply.Explain = slices.Grow(reply.Explain, reply.Sensors-len(reply.Explain))
+			p.explain(g, func(x deal.Explanation) { reply.Explain = append(reply.Explain, api.Explanation(x)) })
+		}
+		if w.Request.List {
+			a.List(reply, p.contenders(g), g.total.Known(a))
+		}
 	}
 }
 
@@ -77,24 +81,17 @@ func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 	reply.Probed, reply.Cost = w.probed, w.cost
 	w.done = true
 	p.pending--
-	p.Out.Reply(w.ticket, reply, instant)
+	w.replies.Reply(w.ticket, reply, instant)
 }
 
 // bounds is w's reply as far as the tallies give it.
 func (p *replier) bounds(w *waiter, over bool) *api.Reply {
-	q := w.question
-	reply := &api.Reply{Status: api.Answer, Unit: q.Unit, InventoryVersion: q.InventoryVersion}
+	reply := w.goal().NewReply()
 	for i := range p.round.groups {
 		g := &p.round.groups[i]
-		bounds, met := w.bounds(p.round.lane.Arithmetic, g)
-		if over && !met && !w.withholds(g) {
-			bounds = q.Trim(bounds, w.Request.Accuracy)
-		}
-		w.goal().AddGroup(reply, i, bounds, w.withholds(g))
+		bounds, _ := w.bounds(p.round.lane.Arithmetic, g)
+		w.goal().AddGroup(reply, i, bounds, over, w.withholds(g))
 		reply.SampleAgeMs = max(reply.SampleAgeMs, p.now.Sub(g.total.SampledAt).Milliseconds())
-	}
-	for _, sensor := range q.Skipped {
-		reply.Skipped = append(reply.Skipped, p.store.Inventory.Sensors[sensor].ID)
 	}
 	return reply
 }

@@ -1,57 +1,79 @@
 package planner
 
 import (
-	"slices"
-
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/prospect"
 )
 
-// report tells a coordinator how its round stands, if that is news.
+// ReportWitness is a Witness that is also told of each report, which rests on what has been tallied by then.
+type ReportWitness interface {
+	Reported(report *deal.Report)
+}
+
+// report tells a coordinator how its round stands, if that is news. Reports that list their sensors are spaced out, unless they may be the last.
 func (p *Planner) report(now clock.Time, r *round, changed bool) {
-	d := r.dealt
-	if len(r.waiters) == 0 || r.unchecked || !changed && d.last != nil && d.last.Idle == d.idle {
+	if len(r.waiters) == 0 || r.unchecked {
 		return
 	}
-	w, replier := r.waiters[0], replier{Planner: p, now: now, round: r}
+	d, w, replier := r.dealt, r.waiters[0], replier{Planner: p, now: now, round: r}
+	if w.outdated = w.outdated || changed || d.last == nil || d.last.Idle != d.idle; !w.outdated || now < w.nextFallback && !d.idle {
+		return
+	}
+	if w.outdated = false; w.detailed() {
+		replier.readCopy()
+		w.nextFallback = now.Add(min(workWeight*listingWork*r.lane.openingTime, w.replyBy.Sub(now)/2, w.deadline()/8))
+	}
 	trouble := replier.troubled()
 	report := &deal.Report{
-		InventoryVersion: w.question.InventoryVersion, Groups: make([]deal.Group, len(r.groups)), Idle: d.idle,
-		Probed: w.probed, Cost: w.cost, Unreachable: trouble.Unreachable, OutOfRange: trouble.OutOfRange,
+		InventoryVersion: w.question.InventoryVersion, Groups: make([]deal.Group, len(r.groups)), Idle: d.idle, Overdrawn: w.overdrawn, Stale: d.stale,
+		Streaming: r.lane.streamingCost, Probed: w.probed, Cost: w.cost, Unreachable: trouble.Unreachable, OutOfRange: trouble.OutOfRange,
 	}
 	for i := range r.groups {
-		g := &r.groups[i]
-		total := g.total
-		if total.Expected = g.ownExpected; total.SampledAt != clock.Never {
-			total.SampledAt = d.open.Instant.Add(total.SampledAt.Sub(d.instant.Latest))
-		}
-		if total.Spent > 0 {
-			p.mover.passSpent(now, r, g, d.idle)
-		}
-		report.Groups[i] = deal.Group{Total: total, Offers: p.tightener.chooser.offersOf(now, r, g), Unheard: w.withholds(g)}
+		replier.reportGroup(w, &replier.round.groups[i], &report.Groups[i])
 	}
 	report.Later = d.proposed.Sub(r.instant.At)
-	if slices.ContainsFunc(r.groups, func(g group) bool { return g.total.Blockers > 0 }) {
-		blame := replier.blockers(nil)
-		report.Reason, report.Blockers, report.BlockedStations = blame.Reason, blame.Blockers, blame.BlockedStations
+	if witness, ok := r.witness.(ReportWitness); ok {
+		witness.Reported(report)
 	}
 	d.report(report)
 }
 
+func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
+	r, d, target := p.round, w.dealt, w.dealt.target(g)
+	report.Total, report.Batch, report.Unheard = g.total, prospect.BatchTime(g.slowest), w.withholds(g)
+	if report.Total.Expected = g.ownExpected; g.total.SampledAt != clock.Never {
+		report.Total.SampledAt = d.open.Instant.At.Add(g.total.SampledAt.Sub(d.instant.Latest))
+	}
+	if g.total.Spent > 0 {
+		p.mover.passSpent(p.now, r, g, d.idle)
+	}
+	if target.Offers {
+		report.Offers = p.tightener.chooser.offersOf(p.now, r, g)
+	}
+	if target.Blockers {
+		report.Blockers, report.Unprobed = p.blockersOf(g, target.Ceiling)
+	}
+	if g.decimals != nil {
+		report.Decimals = g.decimals.Ends()
+	}
+	if w.Request.Explain {
+		report.Explained = make([]deal.Explanation, 0, len(g.members))
+		p.explain(g, func(x deal.Explanation) { report.Explained = append(report.Explained, x) })
+	}
+	if w.Request.List {
+		report.Contenders = p.contenders(g)
+	}
+}
+
 // report numbers a report, and sends it.
 func (d *dealt) report(r *deal.Report) {
-	if r.Round, r.Number = d.open.Round, 1; d.last != nil {
+	if r.Number = 1; d.last != nil {
 		r.Number += d.last.Number
 	}
 	if d.aim != nil {
 		r.Aim = d.aim.Number
 	}
 	d.last = r
-	d.send(r)
-}
-
-func (d *dealt) repeat() {
-	if d.last != nil {
-		d.send(d.last)
-	}
+	d.send(&deal.Message{Report: r})
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/tally"
@@ -12,7 +13,9 @@ import (
 func (m *mover) passOldSamples(now clock.Time, r *round, g *group) {
 	m.reader.eachUnsettled(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, _ *prospect.Status) bool {
 		if next := s.PastOldSample(sensor); next.Add(prospect.BatchTime(s.LinkTrip)) < r.replyBy {
-			r.nextInstant = max(r.nextInstant, next)
+			if r.moveTo(next); r.dealt != nil && next > r.instant.At {
+				r.dealt.stale = true
+			}
 		}
 		return true
 	})
@@ -26,28 +29,18 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLim
 func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q, trouble := w.question, p.store.Trouble(now)
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
-	for _, set := range q.Sets {
-		whole := a.None()
+	for i, set := range q.Sets {
 		for _, sensor := range set.Members {
 			if trouble.Sensors[sensor].Unreachable {
 				reply.Unreachable++
 			}
-			if w.Request.List {
-				whole = a.Join(whole, a.Term(sensor, p.store.Sensors[sensor].Limits))
-			}
 		}
-		for i := 0; i < len(set.Members) && w.detailed(); i++ {
-			sensor := set.Members[i]
-			row, limits := &p.store.Inventory.Sensors[sensor], p.store.Sensors[sensor].Limits
-			if w.Request.Explain {
-				reply.Explain = append(reply.Explain, api.Explanation{Sensor: row.ID, Station: row.Station, Low: limits.Lo, High: limits.Hi, Why: api.WhyTooSlow})
-			}
-			if certain, possible := a.Listed(a.Term(sensor, limits), whole); w.Request.List && certain {
-				reply.Certain = append(reply.Certain, row.ID)
-			} else if w.Request.List && possible {
-				reply.Possible = append(reply.Possible, row.ID)
-			}
+		lists, whole := new(deal.Group), a.None()
+		lists.ListAtLimits(&w.Request, a, i, p.Stretched(), api.WhyTooSlow)
+		for _, c := range lists.Contenders {
+			whole = a.Join(whole, c.Term)
 		}
+		deal.List(reply, a, whole, lists)
 	}
 	return reply
 }

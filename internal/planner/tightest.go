@@ -32,7 +32,7 @@ func (p *Planner) keepTightest(now clock.Time, r *round) {
 
 // tightest chooses between a reply and the waiter's earlier one.
 func (w *waiter) tightest(reply *api.Reply, instant clock.Time) (*api.Reply, clock.Time) {
-	if kept := w.earlier.reply; kept != nil && reply.Status != api.Answer && (kept.Status == api.Answer || tally.Looseness(kept) < tally.Looseness(reply)) {
+	if kept := w.earlier.reply; tally.Prefer(kept, reply) {
 		if kept.Status == api.Refusal && reply.Reason == api.NoQuorum {
 			kept.Reason = api.NoQuorum // The caller should still try another server.
 		}

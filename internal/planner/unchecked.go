@@ -87,10 +87,14 @@ func (p *Planner) takeCheck(now clock.Time, r *round) bool {
 // refuseUnchecked gives the limits to the waiters that are out of time.
 func (p *Planner) refuseUnchecked(now clock.Time, r *round) {
 	r.dropWaiters(func(w *waiter) {
-		if now >= w.replyBy && now < w.replyBy.Add(w.Overtime) {
+		switch {
+		case now < w.replyBy, w.dealt != nil && !w.outOfTime(now):
+		case w.dealt != nil:
+			p.void(w)
+		case now < w.replyBy.Add(w.Overtime):
 			p.fallBack(w, p.atLimits(now, w), now)
 			w.replyBy, w.Overtime, w.nextFallback = w.replyBy.Add(w.Overtime), 0, now
-		} else if now >= w.replyBy {
+		default:
 			p.refuseUnsampled(now, w)
 		}
 	})

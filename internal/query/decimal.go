@@ -15,6 +15,8 @@ type DecimalSum struct {
 	// byWeight holds the two ends of the terms that have each weight.
 	byWeight map[float64][2]decimals
 	terms    int64
+	// joined holds the two ends of other sums that have been added.
+	joined [2]big.Rat
 	// exact is nil until the ends of this aggregate have been worked out.
 	aggregate Aggregate
 	exact     [2]*big.Rat
@@ -39,6 +41,25 @@ func (s *DecimalSum) Add(v interval.Interval, weight float64) {
 	ends[1].add(v.Hi)
 }
 
+// Ends writes the two ends of the sum as fractions, for Join.
+func (s *DecimalSum) Ends() []string {
+	s.workOut(Sum)
+	return []string{s.exact[0].String(), s.exact[1].String()}
+}
+
+// Join adds another sum of so many terms. It reports false, and adds nothing, if those are not its Ends.
+func (s *DecimalSum) Join(ends []string, terms int) bool {
+	var read [2]big.Rat
+	if len(ends) != len(read) || read[0].UnmarshalText([]byte(ends[0])) != nil || read[1].UnmarshalText([]byte(ends[1])) != nil {
+		return false
+	}
+	for end := range read {
+		s.joined[end].Add(&s.joined[end], &read[end])
+	}
+	s.exact[0], s.terms = nil, s.terms+int64(terms)
+	return true
+}
+
 // Result is the sum or the average, each end as the nearest float64. If an end would land on the decision's limit
 // without being equal to it, it is the next float64 on its own side. So Decide gives the exact verdict.
 // It works the sum out once, since each waiter asks several times.
@@ -61,7 +82,7 @@ func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval
 func (s *DecimalSum) workOut(a Aggregate) {
 	s.aggregate = a
 	for end := range s.exact {
-		exact := new(big.Rat)
+		exact := new(big.Rat).Set(&s.joined[end])
 		for weight, ends := range s.byWeight {
 			total := ends[end].total()
 			if weight != 1 {

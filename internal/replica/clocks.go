@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"iter"
 	"slices"
+	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
@@ -42,4 +44,21 @@ func (p *peer) date(passed clock.Time, m evidence.Moment) (local evidence.Moment
 // Date puts a past reading of a peer's clock on this server's. The lower bound takes that to have run since echo.
 func (r *Replica) Date(now clock.Time, server int, reading clock.Time) (local evidence.Moment, echo clock.Time) {
 	return cmp.Or(r.peer(server), &peer{}).date(now, evidence.Moment{Earliest: reading, Latest: reading})
+}
+
+// Heard is a peer's latest beat, which it Sent by its own clock, and which Arrived by this server's. Trip is the quickest round trip of late.
+type Heard struct {
+	Sent, Arrived clock.Time
+	Trip          time.Duration
+}
+
+// Heard lists the peers that have sent a beat.
+func (r *Replica) Heard() iter.Seq2[Identity, Heard] {
+	return func(yield func(Identity, Heard) bool) {
+		for _, p := range r.peers {
+			if p.latest != nil && !yield(p.Identity, Heard{p.latest.Sent, p.arrivedAt, min(p.trips.newer, p.trips.older)}) {
+				return
+			}
+		}
+	}
 }

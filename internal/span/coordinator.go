@@ -1,228 +1,258 @@
-// Package span answers the queries whose sensors lie in several partitions.
-//
-// The invariant: a reply joins one total from each partition, and all are of one round, so of one instant and one inventory.
-// A partition that has not reported stands at its limits. The package does no I/O, and is told the time.
 package span
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
-// sensorSpacing sets the gap between a lane's rounds, so that one large question takes a bounded share of every partition's time.
-const sensorSpacing = 80 * time.Nanosecond
-
-// Address is one replica of a partition.
-type Address struct{ Partition, Server int }
-
-// Outputs is where a coordinator's work goes. None of it may call the coordinator.
-type Outputs interface {
-	Open(to Address, m *deal.Open)
-	Aim(to Address, m *deal.Aim)
-	Close(to Address, m *deal.Close)
-	// Reply comes at most once for a ticket. It does not come if the site's barrier has not passed the instant in time.
-	Reply(ticket uint64, r *api.Reply, instant clock.Time)
-}
-
-// Part is one partition's share of a question.
-type Part struct {
-	Partition int
-	// Servers hold its replicas, the nearest first.
-	Servers []int
-	// Question is resolved in the partition's own inventory, of which Stretched is too.
-	Question  *query.Question
-	Stretched *query.Stretched
-}
-
-// Query has passed Catalog.Check. Its request may not ask for explain, list or sampled_after.
-type Query struct {
-	Ticket  uint64
-	Request api.Request
-	ReplyBy clock.Time
-	// Question is resolved in the whole inventory. Each of its sensors is in exactly one of Parts.
-	Question *query.Question
-	Parts    []Part
-}
-
-type waiter struct {
-	Query
-	// earlier is the tightest refusal of the instants that it has left, or nil. probed and cost are what those spent.
-	earlier   *api.Reply
-	earlierAt clock.Time
-	probed    int
-	cost      float64
-}
-
-func (w *waiter) goal() tally.Goal {
-	return tally.Goal{Question: w.Question, Accuracy: w.Request.Accuracy}
-}
-
-func (w *waiter) deadline() time.Duration {
-	return time.Duration(w.Request.DeadlineMs) * time.Millisecond
-}
-
-type laneKey struct {
-	question   string
-	version    uint64
-	deadlineMs int
-}
-
-// lane is the queries that ask one question with one deadline. Those that wait together share a round.
-type lane struct {
-	key       laneKey
-	waiters   []*waiter
-	nextRound clock.Time
-}
-
-// Coordinator is not safe for concurrent use.
+// Coordinator answers queries by joining the reports of partitions. It is not safe for concurrent use.
 type Coordinator struct {
-	out Outputs
+	// Witness, unless it is nil, is told of the reports that each reply or fallback joins. A partition that stands at its limits has nil.
+	// A reply that only repeats an earlier one is given with that, and no reports.
+	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
+
+	server Server
+	*roster
 	// last is the latest round that was opened.
 	last   deal.Round
-	lanes  []*lane
-	byKey  map[laneKey]*lane
-	rounds []*round
-	byName map[deal.Round]*round
-	// askedSince is, for each partition that owes a report, when it was first asked for one.
-	askedSince map[int]clock.Time
+	lanes  map[laneKey]*lane
+	queued []*lane
+	// arrivals have yet to join a lane. Some wait for their sensors to be found.
+	arrivals []*Query
+	rounds   []*round
+	byName   map[deal.Round]*round
+	cleanup  clock.Time
 }
 
-// New returns a coordinator. No other, nor an earlier start of this one, may have had its id.
-func New(id uint64, out Outputs) *Coordinator {
-	return &Coordinator{out: out, last: deal.Round{Coordinator: id}, byKey: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, askedSince: map[int]clock.Time{}}
+// New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
+func New(id uint64, self int, server Server) *Coordinator {
+	return &Coordinator{
+		server: server, roster: newRoster(self), last: deal.Round{Coordinator: id},
+		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never,
+	}
 }
+
+// Busy reports whether there are queries in hand.
+func (c *Coordinator) Busy() bool { return len(c.arrivals)+len(c.queued)+len(c.rounds) > 0 }
 
 // Ask takes a query.
-func (c *Coordinator) Ask(now clock.Time, q Query) {
-	key := laneKey{q.Question.Key, q.Question.InventoryVersion, q.Request.DeadlineMs}
-	l := c.byKey[key]
-	if l == nil {
-		l = &lane{key: key, nextRound: now}
-		c.byKey[key], c.lanes = l, append(c.lanes, l)
+func (c *Coordinator) Ask(q *Query) { c.arrivals = append(c.arrivals, q) }
+
+// admit reports whether a query has joined its lane, or has run out of time.
+func (c *Coordinator) admit(now clock.Time, q *Query) bool {
+	if !c.server.Find(q) {
+		return now >= q.ReplyBy
 	}
-	l.waiters = append(l.waiters, &waiter{Query: q})
+	key := keyOf(q)
+	l := c.lanes[key]
+	if l == nil {
+		l = newLane(now, q)
+		c.lanes[key] = l
+	}
+	if len(l.waiters) == 0 {
+		c.queued = append(c.queued, l)
+	}
+	l.waiters, l.used, q.nextFallback = append(l.waiters, q), now, now
+	return true
 }
 
-// Report takes a replica's message.
-func (c *Coordinator) Report(now clock.Time, from Address, m *deal.Report) {
-	if !m.Void {
-		delete(c.askedSince, from.Partition)
+// Take takes a replica's message.
+func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
+	if c.of(m.Partition, from).heardAt = now; m.Report != nil && !m.Report.Void {
+		delete(c.owedSince, m.Partition)
 	}
-	r := c.byName[m.Round]
-	if r == nil {
-		return
-	}
-	for _, s := range r.shares {
-		if s.Partition == from.Partition && s.take(now, from.Server, m) {
+	if r := c.byName[m.Round]; r != nil && r.shares != nil {
+		if i, found := r.lane.placeOf[m.Partition]; found && r.shares[i].take(now, from, m) {
 			r.changed = true
 		}
 	}
 }
 
-// Recall ends every round, and hands back the queries to be asked again. Call it when the inventory changes, or this clock has stood still.
-func (c *Coordinator) Recall() (queries []Query) {
-	var waiters []*waiter
-	for _, r := range c.rounds {
-		waiters = append(waiters, r.waiters...)
-		c.end(r)
-	}
-	for _, l := range c.lanes {
-		waiters, l.waiters = append(waiters, l.waiters...), nil
-	}
-	for _, w := range waiters {
-		queries = append(queries, w.Query)
-	}
-	c.rounds = nil
-	return queries
-}
-
-// Tick does what is due. Call it every millisecond or two while there are queries in hand. The site's barrier has passed confirmed.
-func (c *Coordinator) Tick(now, confirmed clock.Time) {
-	c.lanes = slices.DeleteFunc(c.lanes, func(l *lane) bool {
-		if now < l.nextRound {
-			return false
+// Tick does what is due. Call it after each batch of inputs, and every millisecond or two while the coordinator is Busy.
+func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
+	c.site = site
+	c.arrivals = slices.DeleteFunc(c.arrivals, func(q *Query) bool { return c.admit(now, q) })
+	c.queued = slices.DeleteFunc(c.queued, func(l *lane) bool {
+		if now >= l.nextRound {
+			c.openLane(now, l)
 		}
-		if len(l.waiters) == 0 {
-			delete(c.byKey, l.key)
-			return true
-		}
-		r := c.open(now, l.waiters)
-		l.waiters, l.nextRound = nil, now.Add(min(time.Duration(r.sensors())*sensorSpacing, r.waiters[0].deadline()/12))
-		return false
+		return len(l.waiters) == 0
 	})
-	for _, r := range c.rounds {
-		if c.advance(now, confirmed, r); len(r.waiters) == 0 {
-			c.end(r)
+	for i, r := range c.rounds {
+		for r != nil {
+			moved := c.advance(now, r)
+			if c.rounds[i] = r; len(r.waiters) == 0 {
+				delete(c.byName, r.name)
+				r.close(c.server)
+			}
+			r = moved
 		}
 	}
 	c.rounds = slices.DeleteFunc(c.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+	if now >= c.cleanup {
+		c.cleanup = now.Add(time.Second)
+		maps.DeleteFunc(c.lanes, func(_ laneKey, l *lane) bool { return now.Sub(l.used) > idleLife && len(l.waiters) == 0 })
+	}
 }
 
-func (c *Coordinator) open(instant clock.Time, waiters []*waiter) *round {
-	c.last.Number++
-	r := newRound(c.last, instant, waiters)
-	c.byName[c.last], c.rounds = r, append(c.rounds, r)
-	for _, s := range r.shares {
-		if _, owes := c.askedSince[s.Partition]; !owes {
-			c.askedSince[s.Partition] = instant
+// openLane starts a round for the waiters whose instant can be chosen.
+func (c *Coordinator) openLane(now clock.Time, l *lane) {
+	var waiters []*Query
+	instant, dating := -clock.Never, c.site
+	l.waiters = slices.DeleteFunc(l.waiters, func(q *Query) bool {
+		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
+		case q.Catalog != c.site.Catalog:
+			c.Ask(q)
+		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime):
+			c.giveUp(q)
+		// Only a barrier shows how much of a query's age this clock may have missed.
+		case c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
+			return false
+		default:
+			if waiters = append(waiters, q); c.instantFor(now, l, q) > instant {
+				instant, dating = c.instantFor(now, l, q), q.Met
+			}
+		}
+		return true
+	})
+	if waiters != nil {
+		c.rounds, l.nextRound = append(c.rounds, c.open(now, l, waiters, instant, dating)), now.Add(l.spacing)
+	}
+}
+
+// instantFor is the earliest that suits a query, since slow sensors have had the longest to tell of that.
+func (c *Coordinator) instantFor(now clock.Time, l *lane, q *Query) clock.Time {
+	at := min(q.Arrived, clock.NoLater(q.Arrived, c.site.Confirmed.Hidden-q.age()))
+	if q.Floor != clock.Never {
+		if at = q.Arrived; l.sampledAt(q) < q.ReplyBy {
+			at = max(at, l.sampledAt(q))
 		}
 	}
+	return max(at, q.editedAt, c.site.Since, now.Add(-oldestInstant))
+}
+
+func (c *Coordinator) open(now clock.Time, l *lane, waiters []*Query, instant clock.Time, dating *deal.Vantage) *round {
+	c.last.Number++
+	r := &round{Arithmetic: l.Arithmetic, name: c.last, lane: l, waiters: waiters, instant: instant, opensAt: max(now, instant), dating: dating, hidden: c.site.Confirmed.Hidden}
+	c.byName[r.name] = r
 	return r
 }
 
-func (c *Coordinator) end(r *round) {
-	delete(c.byName, r.open.Round)
-	for _, s := range r.shares {
-		for _, server := range s.Servers[:min(len(s.Servers), s.turns+1)] {
-			c.out.Close(Address{s.Partition, server}, &deal.Close{Round: r.open.Round})
-		}
+// giveUp is for a query that can have no further round.
+func (c *Coordinator) giveUp(q *Query) {
+	if q.earlier == nil {
+		c.server.Reply(q, nil, clock.Never)
+	} else {
+		q.send(c.site, c.server, c.repeat(q), q.earlierAt)
 	}
 }
 
 // advance replies to the waiters whose outcome is known, and has the partitions work for the rest.
-func (c *Coordinator) advance(now, confirmed clock.Time, r *round) {
-	changed, passed := r.join(now), confirmed >= r.open.Instant
-	if c.settle(now, r, passed, false); len(r.waiters) == 0 {
-		return
+// It returns nil unless they have all moved to another round.
+func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
+	if r.waiters[0].Catalog != c.site.Catalog || r.instant < c.site.Since {
+		r.dropWaiters(func(q *Query) bool {
+			q.probed, q.cost = r.spent(q)
+			c.Ask(q)
+			return true
+		})
+		return nil
 	}
-	if next, moves := r.nextInstant(now); moves {
-		for i := 0; passed && i < len(r.waiters); i++ {
-			w := r.waiters[i]
-			w.earlier, w.earlierAt = c.tightest(now, r, w)
-			w.probed, w.cost = w.earlier.Probed, w.earlier.Cost
+	if r.shares == nil {
+		if c.site.At <= r.instant {
+			r.dating = c.site
 		}
-		c.open(next, r.waiters).reopened = r.reopened || r.disowned()
-		r.waiters = nil
-		return
+		if now < r.opensAt {
+			return nil // Only a reading of this clock that has passed can be found on another.
+		}
+		r.begin(now, c.roster, c.server)
 	}
-	if changed {
-		r.deal()
+	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
+		r.passed, r.changed = true, true
 	}
-	if c.settle(now, r, passed, r.exhausted(now)); len(r.waiters) > 0 {
-		for _, s := range r.shares {
-			s.speak(now, r, c.out)
+	changed := r.join(now, c.roster, c.server)
+	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
+		c.settle(now, r, !c.site.InTouch)
+	}
+	if len(r.waiters) > 0 && r.joined && (changed || now >= r.nextDeal) {
+		moved = c.proceed(now, r)
+	}
+	c.leaveFallbacks(now, r, changed)
+	for i := 0; i < len(r.shares) && len(r.waiters) > 0 && !r.overdrawn; i++ {
+		r.shares[i].speak(now, r, c)
+	}
+	return moved
+}
+
+// proceed moves a round, or deals again, or else refuses if nothing more can come.
+func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
+	next, moves := r.nextInstant(now, false)
+	if !moves && !r.deal(now, c.server) {
+		next, moves = r.nextInstant(now, r.gathered())
+	}
+	if !moves {
+		if r.askForBlockers(now); r.overdrawn || r.exhausted() {
+			c.settle(now, r, true)
+		}
+		return nil
+	}
+	for _, q := range r.waiters {
+		if r.passed {
+			q.keep(c.tightest(now, r, q))
+		} else {
+			q.probed, q.cost = r.spent(q)
 		}
 	}
+	moved = c.open(now, r.lane, r.waiters, next, r.dating)
+	if moved.disownings, r.waiters = r.disownings, nil; r.disowned() {
+		moved.disownings++
+	}
+	return moved
 }
 
 // settle replies to every waiter that is met or out of time, and with final to all the others too.
-func (c *Coordinator) settle(now clock.Time, r *round, passed, final bool) {
-	r.waiters = slices.DeleteFunc(r.waiters, func(w *waiter) bool {
-		switch over := now >= w.ReplyBy; {
-		case passed && (over || final || r.meets(w)):
-			reply, instant := c.tightest(now, r, w)
-			c.out.Reply(w.Ticket, reply, instant)
-		case !over:
-			return false
-		case w.earlier != nil:
-			c.out.Reply(w.Ticket, w.earlier, w.earlierAt)
+func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
+	r.dropWaiters(func(q *Query) bool {
+		over, spare := now >= q.ReplyBy, now < q.ReplyBy.Add(q.Overtime) && c.site.InTouch
+		switch {
+		case !r.passed && spare:
+		case !r.passed || !r.joined:
+			c.giveUp(q)
+			return true
+		case over || final || r.meets(q):
+			reply, instant := c.tightest(now, r, q)
+			if reply.Status == api.Answer || final || !spare || r.gathered() {
+				q.send(c.site, c.server, reply, instant)
+				return true
+			}
+			c.server.Fallback(q, reply, instant)
+			q.nextFallback = clock.Never
 		}
-		return true
+		if over {
+			q.ReplyBy, q.Overtime = q.ReplyBy.Add(q.Overtime), 0
+		}
+		return false
 	})
+}
+
+// leaveFallbacks lets the server refuse from the evidence if this loop is held up past a deadline.
+// Each is made when half the time after the last has gone, so a query has few and the last is recent.
+func (c *Coordinator) leaveFallbacks(now clock.Time, r *round, changed bool) {
+	for _, q := range r.waiters {
+		if q.outdated = q.outdated || changed; !q.outdated || now < q.nextFallback || !r.passed || !r.joined {
+			continue
+		}
+		q.outdated, q.nextFallback = false, now.Add(max(q.ReplyBy.Sub(now)/2, r.lane.listing))
+		refusal := r.bounds(now, q, false)
+		if tally.CutShort(refusal); !tally.Prefer(q.earlier, refusal) {
+			c.finish(r, q, refusal)
+			c.server.Fallback(q, refusal, r.instant)
+		}
+	}
 }

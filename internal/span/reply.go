@@ -1,82 +1,140 @@
 package span
 
 import (
-	"slices"
-	"time"
-
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/tally"
 )
 
-// unreachableAfter is promise 5's.
-const unreachableAfter = 5 * time.Second
+// withholds reports whether a group must be refused, because its verdict might rest on the limits of sensors that have yet to be tried.
+func (r *round) withholds(q *Query, group int) bool {
+	return r.unsampled || r.groups[group].unheard && q.goal().VerdictByLimits(group)
+}
 
-// withholds reports whether a group's verdict might rest on the limits of sensors that have yet to be tried.
-func (r *round) withholds(w *waiter, group int) bool {
-	return r.unheard[group] && w.Question.Decision != nil && w.goal().MetBy(w.Question.Limits[group])
+func (r *round) meetsGroup(q *Query, i int) bool {
+	g := &r.groups[i]
+	return q.goal().MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i)
 }
 
 // meets reports whether a waiter can be answered. Each partition is heard first, or given up, since it may know of a reading outside the limits.
-func (r *round) meets(w *waiter) bool {
-	for i := range r.totals {
-		if !w.goal().MetBy(r.totals[i].Bounds(r.Arithmetic)) || r.withholds(w, i) {
+func (r *round) meets(q *Query) bool {
+	for i := range r.groups {
+		if !r.meetsGroup(q, i) {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(r.shares, func(s *share) bool { return s.report == nil && !s.silent })
+	return !r.any(func(s *share) bool { return s.report == nil && !s.hopeless })
 }
 
-// tightest chooses between the round's reply and the waiter's earlier one.
-func (c *Coordinator) tightest(now clock.Time, r *round, w *waiter) (*api.Reply, clock.Time) {
-	reply := r.bounds(now, w)
-	c.addTrouble(now, r, reply)
-	reply.Probed, reply.Cost = reply.Probed+w.probed, reply.Cost+w.cost
-	if kept := w.earlier; kept != nil && reply.Status != api.Answer && tally.Looseness(kept) < tally.Looseness(reply) {
-		kept.Probed, kept.Cost = reply.Probed, reply.Cost
-		return kept, w.earlierAt
+// tightest is the round's answer or refusal, unless the waiter has an earlier one that is better.
+func (c *Coordinator) tightest(now clock.Time, r *round, q *Query) (*api.Reply, clock.Time) {
+	reply := r.bounds(now, q, true)
+	if reply.Status == api.Refusal && r.overdrawn {
+		reply.Reason = api.Overloaded
+	} else if reply.Status == api.Refusal {
+		q.goal().Refuse(reply, c.blame(now, r, reply.Groups))
 	}
-	return reply, r.open.Instant
+	if !tally.Prefer(q.earlier, reply) {
+		c.finish(r, q, reply)
+		return reply, r.instant
+	}
+	kept := c.repeat(q)
+	if kept.Probed, kept.Cost = r.spent(q); kept.Reason == api.Overloaded { // It was a replica's fallback, which blames nothing.
+		kept.Reason, kept.Blockers, kept.BlockedStations = reply.Reason, reply.Blockers, reply.BlockedStations
+	}
+	return kept, q.earlierAt
 }
 
-// bounds is a reply as far as the totals give it. This is the one place where they are rounded and trimmed.
-func (r *round) bounds(now clock.Time, w *waiter) *api.Reply {
-	q := w.Question
-	reply := &api.Reply{Status: api.Answer, Unit: q.Unit, InventoryVersion: q.InventoryVersion}
-	for i := range r.totals {
-		bounds := q.Trim(r.totals[i].Bounds(r.Arithmetic), w.Request.Accuracy)
-		w.goal().AddGroup(reply, i, bounds, r.withholds(w, i))
-		reply.SampleAgeMs = max(reply.SampleAgeMs, now.Sub(r.totals[i].SampledAt).Milliseconds())
+// repeat copies a query's earlier refusal, since the server may have that as a fallback.
+func (c *Coordinator) repeat(q *Query) *api.Reply {
+	reply := new(*q.earlier)
+	if c.Witness != nil {
+		c.Witness(reply, q.earlier, nil)
 	}
 	return reply
 }
 
-// addTrouble says what was in the way, and what was spent.
-func (c *Coordinator) addTrouble(now clock.Time, r *round, reply *api.Reply) {
-	reason, refused := api.TooSlow, reply.Status == api.Refusal
-	for _, s := range r.shares {
-		m := s.report
-		if m == nil {
-			limits := s.Question.AtLimits(reason, s.Stretched)
-			if since, owes := c.askedSince[s.Partition]; owes && now.Sub(since) >= unreachableAfter {
-				reply.Unreachable, reason = reply.Unreachable+limits.Sensors, api.Unreachable
-			}
-			reply.OutOfRange = appendFew(reply.OutOfRange, limits.OutOfRange)
-			continue
+// bounds is a reply as far as the totals give it. This is the one place where they are rounded, and trimmed if the query is over.
+func (r *round) bounds(now clock.Time, q *Query, over bool) *api.Reply {
+	reply := q.goal().NewReply()
+	for i := range r.groups {
+		g := &r.groups[i]
+		q.goal().AddGroup(reply, i, q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals), over, r.withholds(q, i))
+		reply.SampleAgeMs = max(reply.SampleAgeMs, now.Sub(g.total.SampledAt).Milliseconds())
+	}
+	return reply
+}
+
+// finish adds what every reply from the evidence has.
+func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
+	reply.Probed, reply.Cost = r.spent(q)
+	var reports []*deal.Report
+	for i := range r.shares {
+		s := &r.shares[i]
+		switch {
+		case s.lost:
+			reply.Unreachable += s.limitsOf(c.server).sensors
+		case s.report != nil:
+			reply.Unreachable += s.report.Unreachable
 		}
-		reply.Probed, reply.Cost, reply.Unreachable = reply.Probed+m.Probed, reply.Cost+m.Cost, reply.Unreachable+m.Unreachable
-		if reply.OutOfRange = appendFew(reply.OutOfRange, m.OutOfRange); refused {
-			reply.Blockers, reply.BlockedStations = appendFew(reply.Blockers, m.Blockers), appendFew(reply.BlockedStations, m.BlockedStations)
+		joined := s.report
+		if s.standIn != nil {
+			s.standIn.list(&q.Request)
+			joined, reply.OutOfRange = nil, append(reply.OutOfRange, s.standIn.outOfRange...)
+		} else {
+			reply.OutOfRange = append(reply.OutOfRange, joined.OutOfRange...)
 		}
-		if m.Reason == api.Unreachable {
-			reason = m.Reason
+		if reply.OutOfRange = reply.OutOfRange[:min(len(reply.OutOfRange), api.MaxBlockers)]; c.Witness != nil {
+			reports = append(reports, joined)
 		}
 	}
-	if refused {
-		reply.Reason = reason
+	if q.Request.Explain {
+		reply.Explain = make([]api.Explanation, 0, reply.Sensors)
+	}
+	for i := 0; i < len(r.groups) && q.detailed(); i++ {
+		var shares []*deal.Group
+		for _, p := range r.lane.places[i] {
+			shares = append(shares, r.shares[p.part].group(p.group))
+		}
+		deal.List(reply, r.Arithmetic, r.groups[i].total.Known(r.Arithmetic), shares...)
+	}
+	if c.Witness != nil {
+		c.Witness(reply, nil, reports)
 	}
 }
 
-func appendFew[T any](list, more []T) []T {
-	return append(list, more[:min(len(more), api.MaxBlockers-len(list))]...)
+// blame says what was in the way. Nothing was, in the groups that are answered.
+func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally.Blame {
+	blame := new(tally.Blame)
+	for i := 0; i < len(r.groups) && !blame.Full() && !r.unsampled; i++ {
+		if groups != nil && groups[i].Status == api.Answer {
+			continue
+		}
+		blame.AddSet(r.Arithmetic, &r.groups[i].total, func(unprobed bool) {
+			for _, p := range r.lane.places[i] {
+				c.blameShare(now, r, p, unprobed, blame)
+			}
+		})
+	}
+	return blame
+}
+
+// blameShare names all the sensors of an absent partition, whatever it said before.
+func (c *Coordinator) blameShare(now clock.Time, r *round, p place, unprobed bool, blame *tally.Blame) {
+	s := &r.shares[p.part]
+	var blockers []tally.Blocker
+	if own := s.group(p.group); s.live() && own.Unprobed == unprobed {
+		blockers = own.Blockers
+	} else if !s.live() && !unprobed {
+		blockers = s.limitsOf(c.server).blockers(p.group)
+	}
+	for _, b := range blockers {
+		if !s.live() {
+			b.SilentMs, b.Unreachable = now.Sub(s.silentSince).Milliseconds(), s.lost
+		}
+		if r.groups[s.Groups[p.group]].total.Matters(r.Arithmetic, b.Lowest) {
+			blame.Add(&b)
+		}
+	}
 }

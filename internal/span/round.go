@@ -1,212 +1,250 @@
 package span
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
-// A round moves only if one part in moveShare of its deadline would be left.
-const moveShare = 8
+const (
+	// A round moves only if one part in moveShare of its deadline would be left.
+	moveShare = 8
+	// moveMargin is added to a move, since a replica's doubt about the next instant may be greater.
+	moveMargin = time.Millisecond
+)
 
-// round answers queries about one instant, by which all of them had come.
+// round answers queries about one instant, by which all of them had been sent.
 type round struct {
 	tally.Arithmetic
+	name    deal.Round
+	lane    *lane
+	waiters []*Query
+	// The partitions hear of it at opensAt. Until then it has no shares, and none of the fields after those are set.
+	instant, opensAt clock.Time
+	// dating is a state of the site from before the instant, or else from before a barrier that found this clock to have lost at most hidden.
+	dating *deal.Vantage
+	hidden time.Duration
+	// disownings counts the earlier instants that a partition would not speak of.
+	disownings int
+
+	shares []share
 	// open is what every partition is told alike.
-	open    deal.Open
-	endsAt  clock.Time
-	waiters []*waiter
-	shares  []*share
-	// totals joins each group's shares, unless they have changed since. unheard is as in a report.
-	totals  []tally.Total
-	unheard []bool
-	changed bool
-	// reopened says that an earlier instant was disowned, which a partition without a majority would do to every one.
-	reopened bool
+	open deal.Open
+	// replyBy is the earliest of the waiters', and endsAt the latest with its overtime.
+	replyBy, endsAt clock.Time
+	// passed says that the site's barrier has passed barrierFrom.
+	barrierFrom clock.Time
+	passed      bool
+	// unsampled says that the samples which its queries insist on cannot all be taken in time. Older ones must not be mistaken for those.
+	unsampled bool
+
+	// groups joins the shares, once it is joined, unless they have changed since.
+	groups          []group
+	joined, changed bool
+	// nextDeal is when to deal again, even if nothing has changed.
+	nextDeal  clock.Time
+	overdrawn bool
+	// payer is the waiter for which the partitions have last been asked to probe.
+	payer *Query
+	// paidProbes and paidCost is what they had spent by then, which earlier payers have been charged.
+	paidProbes int
+	paidCost   float64
 }
 
-func newRound(name deal.Round, instant clock.Time, waiters []*waiter) *round {
-	first := waiters[0]
-	q := first.Question
-	r := &round{
-		Arithmetic: tally.ArithmeticOf(q), waiters: waiters, endsAt: first.ReplyBy, totals: make([]tally.Total, len(q.Sets)), unheard: make([]bool, len(q.Sets)), changed: true,
-		open: deal.Open{
-			Round: name, Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService,
-			InventoryVersion: q.InventoryVersion, Instant: instant, Deadline: first.deadline(),
-		},
+// group is one set of the question, over all the partitions.
+type group struct {
+	total tally.Total
+	// decimals is nil unless some waiter needs the sum without rounding, and every partition has told it.
+	decimals *query.DecimalSum
+	// unheard is as in a report.
+	unheard bool
+	// plans counts its batches of probes. The next waits until holdUntil for what the last will read.
+	plans     int
+	holdUntil clock.Time
+}
+
+func (r *round) begin(now clock.Time, ro *roster, server Server) {
+	first, l := r.waiters[0], r.lane
+	r.open = deal.Open{
+		Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService, InventoryVersion: r.Question.InventoryVersion,
+		Caller: first.Caller, Deadline: first.deadline(),
+		Explain: first.Request.Explain, List: first.Request.List, SettledByLimits: first.Question.SettledByLimits(first.Request.Accuracy),
+		Offers: !r.Extreme && len(l.parts) > 1 && (l.cheapOffers() || now < l.probedAt.Add(idleLife)),
 	}
-	for _, w := range waiters {
-		r.endsAt, r.open.Hurry = max(r.endsAt, w.ReplyBy), r.open.Hurry || w.Request.Hurry
-		r.open.SettledByLimits = r.open.SettledByLimits || w.Question.SettledByLimits(w.Request.Accuracy)
+	if first.Floor != clock.Never {
+		r.open.Floored, r.open.Floor, r.unsampled = true, r.instant.Sub(first.Floor), r.instant < l.sampledAt(first)
 	}
-	groupOf, sensors := make(map[string]int, len(q.Sets)), 0
-	for i, set := range q.Sets {
-		groupOf[set.Value] = i
-	}
-	for _, p := range first.Parts {
-		r.shares = append(r.shares, newShare(r.Arithmetic, p, groupOf, instant))
-		for _, set := range p.Question.Sets {
-			sensors += len(set.Members)
+	r.replyBy, r.endsAt, r.barrierFrom, r.nextDeal = clock.Never, now, r.instant, clock.Never
+	for _, q := range r.waiters {
+		r.replyBy, r.endsAt, r.barrierFrom = min(r.replyBy, q.ReplyBy), max(r.endsAt, q.ReplyBy.Add(q.Overtime)), max(r.barrierFrom, q.Arrived)
+		r.open.Hurry, r.open.Resent = r.open.Hurry || q.Request.Hurry, r.open.Resent || q.Request.SpentMs > 0
+		if q.Caller != first.Caller {
+			r.open.Caller = deal.Caller{} // One caller's flood must not put the others behind.
 		}
 	}
-	if sensors != r.sensors() {
-		panic("span: the parts do not add up to the question")
+	r.shares, r.groups, r.payer = make([]share, len(l.parts)), make([]group, len(l.places)), first
+	for i := range r.shares {
+		r.shares[i] = share{lanePart: &l.parts[i]}
+		r.shares[i].begin(now, ro, server.Servers(l.parts[i].Partition), r.open.FirstTarget())
 	}
-	return r
 }
 
-func (r *round) sensors() (n int) {
-	for _, set := range r.Question.Sets {
-		n += len(set.Members)
-	}
-	return n
-}
-
-// join brings the totals up to date, and reports whether they may have changed.
-func (r *round) join(now clock.Time) bool {
-	for _, s := range r.shares {
-		if silent := now.Sub(s.heardAt) >= silentAfter; silent != s.silent {
-			s.silent, r.changed = silent, true
+// openFor is the Open for a partition's present replica.
+func (r *round) openFor(now clock.Time, s *share, ro *roster) *deal.Open {
+	open, to := r.open, s.present.server
+	open.Left = r.replyBy.Sub(now) - ro.trip(to) - handOver
+	open.Overtime = r.endsAt.Sub(now) - open.Left + silentAfter
+	open.Instant = deal.Dating{At: r.instant, Age: now.Sub(r.instant)}
+	if peer := r.dating.Peer(to); to == ro.self {
+		open.Instant.Echo = r.instant
+	} else if peer != nil {
+		if open.Instant.Echo, open.Instant.EchoOf, open.Instant.Since = peer.Sent, peer.Origin, r.instant.Sub(peer.Arrived); r.instant < peer.Arrived {
+			open.Instant.Since -= r.hidden
 		}
 	}
-	if !r.changed {
+	for i := 0; i < len(s.Groups) && open.SettledByLimits; i++ {
+		open.VerdictByLimits = append(open.VerdictByLimits, slices.ContainsFunc(r.waiters, func(q *Query) bool { return q.goal().VerdictByLimits(int(s.Groups[i])) }))
+	}
+	return &open
+}
+
+func (r *round) close(server Server) {
+	for i := range r.shares {
+		s := &r.shares[i]
+		for k := range s.replicas {
+			if to := &s.replicas[k]; to.asked && !to.void {
+				c := new(deal.Close)
+				if to == s.source {
+					c.Wanted = s.wanted
+				}
+				server.Send(to.server, &deal.Message{Partition: s.Partition, Round: r.name, Close: c})
+			}
+		}
+	}
+}
+
+// dropWaiters keeps those for which done reports false.
+func (r *round) dropWaiters(done func(*Query) bool) {
+	r.waiters, r.replyBy = slices.DeleteFunc(r.waiters, done), clock.Never
+	for _, q := range r.waiters {
+		r.replyBy = min(r.replyBy, q.ReplyBy)
+	}
+}
+
+func (r *round) any(is func(*share) bool) bool {
+	for i := range r.shares {
+		if is(&r.shares[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// join brings the groups up to date, and reports whether they may have changed. The first time, it waits for every partition that may yet speak.
+func (r *round) join(now clock.Time, ro *roster, server Server) bool {
+	for i := range r.shares {
+		r.changed = r.shares[i].watch(now, r, ro) || r.changed
+	}
+	if r.joined && !r.changed || !r.joined && now < r.replyBy && r.any((*share).behind) {
 		return false
 	}
-	for i := range r.totals {
-		r.totals[i], r.unheard[i] = tally.Total{Tally: r.Empty()}, false
+	for i := range r.groups {
+		g := &r.groups[i]
+		g.total, g.decimals, g.unheard = tally.Total{Tally: r.Empty()}, nil, false
 	}
-	for _, s := range r.shares {
-		for i, group := range s.groups {
-			r.totals[group].Join(r.Arithmetic, new(s.total(r.Arithmetic, i)))
-			r.unheard[group] = r.unheard[group] || s.report == nil && !s.silent || s.report != nil && s.report.Groups[i].Unheard
+	for i := range r.shares {
+		s := &r.shares[i]
+		if s.standIn = nil; s.report == nil || r.unsampled {
+			s.standIn = s.limitsOf(server)
+		}
+		r.overdrawn = r.overdrawn || s.report != nil && s.report.Overdrawn
+		for own, group := range s.Groups {
+			g, t := &r.groups[group], &s.group(own).Total
+			if s.absent && s.standIn == nil {
+				// What it has proved stays true, but what it expected will not come.
+				stuck := blocking(r.Arithmetic, t.Known(r.Arithmetic), t.Magnitude, t.Sensors)
+				stuck.SampledAt, t = t.SampledAt, &stuck
+			}
+			g.total.Join(r.Arithmetic, t)
+			g.unheard = g.unheard || s.group(own).Unheard || s.report == nil && !s.lost
 		}
 	}
-	r.changed = false
+	for i := range r.groups {
+		r.joinDecimals(i)
+	}
+	if !r.joined {
+		r.shareDemand()
+	}
+	r.joined, r.changed = true, false
 	return true
 }
 
-// target is the narrowest width that a waiter needs of a group.
-func (r *round) target(group int) float64 {
-	target := math.Inf(1)
-	for _, w := range r.waiters {
-		target = min(target, w.goal().Target(r.Arithmetic, &r.totals[group], 1))
+// group is what was last joined of one of its own groups.
+func (s *share) group(own int) *deal.Group {
+	if s.standIn != nil {
+		return &s.standIn.groups[own]
 	}
-	return target
+	return &s.report.Groups[own]
 }
 
-// deal gives the partitions new targets where the old would not do. It waits for all that are not silent to have acted on the last.
-func (r *round) deal() {
-	if slices.ContainsFunc(r.shares, (*share).behind) {
+// joinDecimals asks for a group's sum without rounding, if some waiter needs that, and joins it once all have told it.
+func (r *round) joinDecimals(i int) {
+	g := &r.groups[i]
+	bounds := g.total.Bounds(r.Arithmetic)
+	if !slices.ContainsFunc(r.waiters, func(q *Query) bool { return q.goal().NeedsDecimals(i, &g.total, bounds) }) {
 		return
 	}
-	reports, targets := make([][]*deal.Group, len(r.totals)), make([][]*deal.Target, len(r.totals))
-	next := make([][]deal.Target, len(r.shares))
-	for k, s := range r.shares {
-		next[k] = s.targets()
-		for i := 0; i < len(s.groups) && s.live(); i++ {
-			group := s.groups[i]
-			reports[group], targets[group] = append(reports[group], &s.report.Groups[i]), append(targets[group], &next[k][i])
+	sum, whole := new(query.DecimalSum), true
+	for _, p := range r.lane.places[i] {
+		s := &r.shares[p.part]
+		own := s.group(p.group)
+		ends := own.Decimals
+		if s.standIn != nil {
+			ends = s.standIn.decimals(p.group)
+		} else {
+			s.revise(p.group, func(t *deal.Target) { t.Decimals = true })
 		}
+		whole = whole && sum.Join(ends, own.Total.Sensors)
 	}
-	for group := range r.totals {
-		r.dealGroup(group, reports[group], targets[group])
+	if whole {
+		g.decimals = sum
 	}
-	for k, s := range r.shares {
-		if !slices.Equal(next[k], s.targets()) {
-			aim := &deal.Aim{Round: r.open.Round, Number: 1, Targets: next[k]}
-			if s.aim != nil {
-				aim.Number += s.aim.Number
-			}
-			s.aim, s.unsent = aim, true
-		}
-	}
-}
-
-// targets is a copy of those that the partition was last dealt.
-func (s *share) targets() []deal.Target {
-	if s.aim == nil {
-		return slices.Repeat([]deal.Target{deal.NoTarget()}, len(s.groups))
-	}
-	return slices.Clone(s.aim.Targets)
-}
-
-func (r *round) dealGroup(group int, reports []*deal.Group, targets []*deal.Target) {
-	t, target := &r.totals[group], r.target(group)
-	expected := t.ExpectedBounds(r.Arithmetic)
-	blocked := slices.ContainsFunc(r.waiters, func(w *waiter) bool { return !w.goal().MetBy(expected) })
-	for i := range targets {
-		targets[i].Blocked = blocked && reports[i].Total.Blockers > 0
-	}
-	if !r.Extreme {
-		target = max(0, target-t.Straddled.Width())
-	}
-	switch {
-	case t.Expected.Width() <= target:
-	case r.Extreme:
-		for _, one := range targets {
-			one.Width, one.Ceiling = target, t.Expected.Hi
-		}
-	default:
-		for i, width := range deal.Widths(reports, target) {
-			targets[i].Width = width
-		}
-	}
-}
-
-// wanted is a partition's share of the standing demand: a sum's accuracy in proportion to its sensors, or an extreme's whole accuracy.
-// What a decision or a percentage needs is not known before the reports, so those make none.
-func (r *round) wanted(s *share) (widths []float64) {
-	for _, w := range r.waiters {
-		if w.Question.Decision != nil || w.Request.Accuracy.Percent {
-			continue
-		}
-		if widths == nil {
-			widths = slices.Repeat([]float64{math.Inf(1)}, len(s.groups))
-		}
-		for i, group := range s.groups {
-			width := w.goal().Wanted(r.Arithmetic, &r.totals[group])
-			if !r.Extreme {
-				width *= float64(s.limits[i].Sensors) / float64(r.totals[group].Sensors)
-			}
-			widths[i] = min(widths[i], width)
-		}
-	}
-	return widths
 }
 
 // gathered reports whether the partitions that speak have nothing more on its way.
 func (r *round) gathered() bool {
-	return !slices.ContainsFunc(r.shares, func(s *share) bool { return s.behind() || s.live() && !s.report.Idle })
+	return !r.any(func(s *share) bool { return s.behind() || s.live() && !s.report.Idle })
 }
 
-// exhausted reports whether waiting would gain nothing. A silent partition may be back for as long as some replica could speak.
-func (r *round) exhausted(now clock.Time) bool {
-	_, moves := r.nextInstant(now)
-	return r.gathered() && !moves && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.silent && !s.disowned() })
+// exhausted reports whether waiting would gain nothing. An absent partition may be back at any time until it counts as lost.
+func (r *round) exhausted() bool {
+	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost })
 }
 
-func (r *round) disowned() bool { return slices.ContainsFunc(r.shares, (*share).disowned) }
+func (r *round) disowned() bool { return r.any((*share).disowned) }
 
-// nextInstant is where all partitions should move, if this instant is in the way.
-func (r *round) nextInstant(now clock.Time) (next clock.Time, moves bool) {
+// nextInstant is where all partitions should move, if this instant is in the way. gathered says that it can get no tighter.
+func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, moves bool) {
 	var later time.Duration
-	for _, s := range r.shares {
-		if s.live() {
-			later = max(later, s.report.Later)
+	for i := range r.shares {
+		if s := &r.shares[i]; s.live() {
+			later, moves = max(later, s.report.Later), moves || s.report.Stale
 		}
 	}
-	for i := 0; i < len(r.totals) && later > 0 && !slices.ContainsFunc(r.shares, (*share).behind); i++ {
-		if t := &r.totals[i]; t.Spent > 0 {
+	for i := 0; i < len(r.groups) && later > 0 && !moves; i++ {
+		if t := &r.groups[i].total; t.Spent > 0 {
 			// Where only the instant is in the way, a later one is also tried before a refusal.
-			moves = moves || t.SpentWidth(r.Arithmetic) > r.target(i) || t.Spent == t.Blockers && r.gathered()
+			_, target := r.strictest(t, 1)
+			moves = t.SpentWidth(r.Arithmetic) > target || t.Spent == t.Blockers && gathered
 		}
 	}
-	if next = r.open.Instant.Add(later); r.disowned() && !r.reopened {
-		next, moves = max(now, next), true
+	if next = r.instant.Add(later + moveMargin); r.disowned() {
+		// It has most likely just started, or is about to take on the inventory.
+		next, moves = max(next, now.Add(handOver<<min(r.disownings, 6))), true
 	}
-	return next, moves && r.endsAt.Sub(max(now, next)) > r.open.Deadline/moveShare
+	return next, moves && !r.unsampled && r.replyBy.Sub(max(now, next)) > r.open.Deadline/moveShare
 }

@@ -2,127 +2,182 @@ package span
 
 import (
 	"slices"
-	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/interval"
-	"halden.example/bracket/internal/query"
-	"halden.example/bracket/internal/tally"
 )
-
-// A replica that has said nothing for repeatAfter is asked again, and after silentAfter the next one is.
-const repeatAfter, silentAfter = 12 * time.Millisecond, 40 * time.Millisecond
 
 // share is a round's talk with one partition.
 type share struct {
-	Part
-	// groups is the round's group for each of the partition's own, and limits is where each stands without a report.
-	groups []int
-	limits []tally.Total
-	// report and aim are the latest, or nil. unsent says that the present replica has not been told all.
-	report *deal.Report
-	aim    *deal.Aim
-	unsent bool
+	*lanePart
+	// report is the latest, or nil. source is the replica that gave it, and present the one that is being asked.
+	report          *deal.Report
+	replicas        []replica
+	source, present *replica
+	// standIn is what was last joined in place of a report.
+	standIn *limits
 
-	// replicas has an entry for each server. The present one has been asked since askedAt, after so many turns to another.
-	replicas                 []replica
-	present, turns           int
-	askedAt, sentAt, heardAt clock.Time
-	// silent says that the round is doing without the partition.
-	silent bool
+	// targets and wanted are what the partition should be told, and revised says that the targets have changed since aim was made.
+	targets []deal.Target
+	wanted  []float64
+	revised bool
+	aim     *deal.Aim
+
+	// unsent says that the present replica has not been told all. It has answered nothing that was sent from owedSince on.
+	unsent            bool
+	sentAt, owedSince clock.Time
+	// waitingSince is Never, or since when the round has waited for the partition's next word. Once it is absent, the round does without.
+	waitingSince clock.Time
+	absent       bool
+	// hopeless says that no replica can speak just now. It is lost once it has also been silent for unreachableAfter.
+	hopeless, lost bool
+	silentSince    clock.Time
 }
 
 type replica struct {
-	// number is that of its latest report.
-	number uint64
-	void   bool
+	server int
+	*record
+	// number is that of its latest report, and aim the Aim that it had acted on by then. knows says that it has had the Open.
+	number, aim  uint64
+	asked, knows bool
+	// probed and cost are what it has spent.
+	probed int
+	cost   float64
+	// One that has failed is silent or not ready, and may recover. One that is void will say no more of this instant.
+	failed, void bool
 }
 
-func newShare(a tally.Arithmetic, p Part, groupOf map[string]int, instant clock.Time) *share {
-	s := &share{Part: p, replicas: make([]replica, len(p.Servers)), unsent: true, askedAt: instant, heardAt: instant}
-	refusal := p.Question.AtLimits(api.TooSlow, p.Stretched)
-	for i, set := range p.Question.Sets {
-		limits, n := interval.Interval{Lo: refusal.Low, Hi: refusal.High}, len(set.Members)
-		if p.Question.Grouped {
-			limits = interval.Interval{Lo: refusal.Groups[i].Low, Hi: refusal.Groups[i].High}
-		}
-		if p.Question.Aggregate == query.Avg {
-			limits = interval.Interval{Lo: limits.Lo * float64(n), Hi: limits.Hi * float64(n)} // The magnitude covers this rounding.
-		}
-		s.groups, s.limits = append(s.groups, groupOf[set.Value]), append(s.limits, blocking(a, a.Mirror(limits), max(limits.Hi, -limits.Lo), n))
+func (r *replica) usable() bool { return !r.failed && !r.void }
+
+func (s *share) begin(now clock.Time, ro *roster, servers []int, first deal.Target) {
+	s.replicas = make([]replica, 0, len(servers))
+	for _, server := range ro.rank(now, s.Partition, servers) {
+		s.replicas = append(s.replicas, replica{server: server, record: ro.of(s.Partition, server), failed: ro.silent(server)})
 	}
-	return s
-}
-
-// blocking is the total of sensors of which nothing more can be learned.
-func blocking(a tally.Arithmetic, terms interval.Interval, magnitude float64, sensors int) tally.Total {
-	t := tally.Total{Tally: a.Empty(), Sensors: sensors}
-	t.Blocked, t.Magnitude, t.Blockers = terms, magnitude, int32(sensors)
-	return t
-}
-
-// live reports whether the partition can be dealt a target.
-func (s *share) live() bool { return s.report != nil && !s.silent }
-
-// behind reports whether the round is waiting for the partition's next word.
-func (s *share) behind() bool {
-	return !s.silent && (s.report == nil || s.aim != nil && s.report.Aim < s.aim.Number)
-}
-
-// total is that of one of its own groups. What a silent partition has proved stays true, but what it expected will not come.
-func (s *share) total(a tally.Arithmetic, i int) tally.Total {
-	if s.report == nil {
-		return s.limits[i]
+	if s.unsent, s.owedSince, s.waitingSince, s.silentSince = true, clock.Never, now, now; len(servers) > 0 {
+		s.present = &s.replicas[0]
 	}
-	t := s.report.Groups[i].Total
-	if s.silent {
-		stuck := blocking(a, t.Known(a), t.Magnitude, t.Sensors)
-		stuck.SampledAt = t.SampledAt
-		return stuck
-	}
-	return t
+	s.targets = slices.Repeat([]deal.Target{first}, len(s.Groups))
 }
 
 // take reports whether a message has replaced the partition's report.
-func (s *share) take(now clock.Time, server int, m *deal.Report) bool {
-	i := slices.Index(s.Servers, server)
-	if i < 0 || m.Number < s.replicas[i].number {
+func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
+	i := slices.IndexFunc(s.replicas, func(r replica) bool { return r.server == server })
+	if i < 0 {
 		return false
 	}
-	s.replicas[i] = replica{m.Number, m.Void || m.InventoryVersion != s.Question.InventoryVersion || len(m.Groups) != len(s.groups)}
-	if s.replicas[i].void || i != s.present && s.live() {
+	from, report := &s.replicas[i], m.Report
+	if from.knows, from.failed = true, m.Unready; m.Unready {
+		from.shun(now)
+	} else if from == s.present {
+		s.owedSince = clock.Never
+	}
+	if report == nil || report.Number <= from.number {
 		return false
 	}
-	s.report, s.present, s.heardAt = m, i, now
+	if from.void = report.Void || report.InventoryVersion != s.Question.InventoryVersion || len(report.Groups) != len(s.Groups); from.void {
+		from.number = report.Number
+		return false
+	}
+	if from.probed, from.cost = max(from.probed, report.Probed), max(from.cost, report.Cost); from != s.present && s.present == s.source && s.present.usable() {
+		return false // Another has taken over.
+	}
+	if from != s.present {
+		s.present, s.unsent = from, s.aim != nil
+	}
+	from.number, from.aim, from.failed = report.Number, report.Aim, false
+	s.report, s.source, s.owedSince = report, from, clock.Never
 	return true
 }
 
-// disowned reports whether no replica will speak of the round's instant.
+// behind reports whether the round is waiting for the partition's next word.
+func (s *share) behind() bool { return !s.absent && s.owes() }
+
+func (s *share) owes() bool {
+	return s.report == nil || s.revised || s.aim != nil && s.report.Aim < s.aim.Number || !s.source.usable()
+}
+
+// live reports whether the partition can be dealt a target.
+func (s *share) live() bool { return s.report != nil && !s.absent }
+
+// disowned reports whether the partition is at work, but no replica will speak of the round's instant.
 func (s *share) disowned() bool {
-	return !slices.ContainsFunc(s.replicas, func(r replica) bool { return !r.void })
+	return s.hopeless && slices.ContainsFunc(s.replicas, func(r replica) bool { return r.void && !r.failed })
+}
+
+// watch reports whether the partition has become absent, hopeless or lost, or has returned.
+// The others may have to probe much to make up for it, so a long deadline waits longer.
+func (s *share) watch(now clock.Time, r *round, ro *roster) (changed bool) {
+	was := [...]bool{s.absent, s.hopeless, s.lost}
+	if !s.owes() {
+		s.waitingSince, s.absent, s.hopeless, s.lost = clock.Never, false, false, false
+		return was[0]
+	}
+	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
+	if s.absent = s.hopeless || now.Sub(s.waitingSince) >= max(silentAfter+2*repeatAfter, r.open.Deadline/4); s.hopeless {
+		s.silentSince = ro.lostSince(s.waitingSince, s.Partition, s.replicas)
+	}
+	s.lost = s.hopeless && now.Sub(s.silentSince) >= unreachableAfter
+	return was != [...]bool{s.absent, s.hopeless, s.lost}
+}
+
+// turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.
+func (s *share) turn(now clock.Time, ro *roster) {
+	overdue := now.Sub(s.owedSince) >= silentAfter+ro.trip(s.present.server)
+	if overdue {
+		s.present.failed = true
+		s.present.shun(now)
+	}
+	if s.present.usable() {
+		return
+	}
+	next := slices.IndexFunc(s.replicas, func(r replica) bool { return r.usable() })
+	if next < 0 && overdue {
+		next = (slices.IndexFunc(s.replicas, func(r replica) bool { return r.server == s.present.server }) + 1) % len(s.replicas)
+	}
+	if next >= 0 {
+		s.present, s.owedSince, s.unsent = &s.replicas[next], clock.Never, true
+	}
 }
 
 // speak sends what the present replica may lack. Its answer to a repeat is also its sign of life.
-func (s *share) speak(now clock.Time, r *round, out Outputs) {
-	if s.disowned() {
+func (s *share) speak(now clock.Time, r *round, c *Coordinator) {
+	if s.revised {
+		aim := &deal.Aim{Number: 1, Targets: slices.Clone(s.targets), Wanted: s.wanted}
+		if s.aim != nil {
+			aim.Number += s.aim.Number
+		}
+		s.aim, s.revised, s.unsent = aim, false, true
+	}
+	if s.present == nil || !s.owes() && s.report.Idle {
 		return
 	}
-	for s.replicas[s.present].void || now.Sub(max(s.askedAt, s.heardAt)) >= silentAfter {
-		s.present, s.turns, s.askedAt, s.unsent = (s.present+1)%len(s.Servers), s.turns+1, now, true
+	if s.owedSince != clock.Never || !s.present.usable() {
+		s.turn(now, c.roster)
 	}
-	if !s.unsent && now.Sub(s.sentAt) < repeatAfter {
+	to := s.present
+	// A replica that speaks of other rounds is alive, so it is asked only now and then, in case a report was lost.
+	quietSince := s.sentAt
+	if !s.owes() && s.owedSince == clock.Never {
+		quietSince = max(s.sentAt, min(to.heardAt, s.sentAt.Add(r.open.Deadline/8)))
+	}
+	if !s.unsent && now.Sub(quietSince) < repeatAfter+c.trip(to.server) {
 		return
 	}
-	to := Address{s.Partition, s.Servers[s.present]}
-	if s.aim == nil || s.replicas[s.present].number == 0 {
-		open := r.open
-		open.Left, open.Wanted = r.endsAt.Sub(now), r.wanted(s)
-		out.Open(to, &open)
+	m := &deal.Message{Partition: s.Partition, Round: r.name, Has: to.number}
+	if !to.knows {
+		m.Open = r.openFor(now, s, c.roster)
 	}
-	if s.aim != nil {
-		out.Aim(to, s.aim)
+	if s.aim != nil && to.aim < s.aim.Number {
+		m.Aim = s.aim
 	}
-	s.unsent, s.sentAt = false, now
+	s.unsent, s.sentAt, s.owedSince, to.asked = false, now, min(s.owedSince, now), true
+	c.server.Send(to.server, m)
+}
+
+// revise changes the target of one of its groups.
+func (s *share) revise(group int, change func(*deal.Target)) {
+	was := s.targets[group]
+	change(&s.targets[group])
+	s.revised = s.revised || s.targets[group] != was
 }

@@ -1,135 +1,193 @@
-package span
+package span_test
 
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
-	"halden.example/bracket/api"
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/host"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
-	replicas "halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/replica"
 	"halden.example/bracket/internal/wire"
 )
 
 const (
-	tick   = 2 * time.Millisecond
-	period = time.Second
+	tick     = 2 * time.Millisecond
+	period   = time.Second
+	stations = 6
 )
 
-// site is partitions of three real nodes and a simulated field each, under a coordinator whose clock is the true one.
+// site is four servers with real fronts and clocks of their own. Each partition is a cluster of real nodes, with its own simulated field.
+// Partition 0 is on all four. It has no sensors if there are others, which are on three each.
 type site struct {
 	*rand.Rand
-	now         clock.Time
-	catalog     *query.Catalog
-	truth       map[string]workload.Series
-	partitions  []*partition
-	coordinator *Coordinator
-	due         map[clock.Time][]func()
-	// A round's message is lost, and also repeated, by the chance loss. It takes up to delay ticks more than one.
+	now clock.Time
+	// catalog is the last of catalogs, which has each version.
+	catalog    *query.Catalog
+	catalogs   []*query.Catalog
+	truth      map[string]workload.Series
+	servers    []*server
+	partitions []*partition
+	due        map[clock.Time][]func()
+	// A front's message between servers is lost, and also repeated, by the chance loss. It takes up to delay ticks more than one.
 	loss  float64
 	delay int
-	// doubt is the most by which a replica is unsure of an instant, each way.
-	doubt time.Duration
-	// confirmed is the site's barrier, which stands still while it is barred.
-	confirmed clock.Time
+	// slowBeats is how many ticks more the site's beats take, which adds to the doubt about an instant. While it is barred they are lost.
+	slowBeats int
 	barred    bool
-	replied   func(ticket uint64, r *api.Reply, instant clock.Time)
+	// tap, unless it is nil, sees each of a front's messages between servers.
+	tap   func(*deal.Message)
+	calls []*call
+}
+
+type server struct {
+	*site
+	number int
+	// ahead is its clock's lead.
+	ahead time.Duration
+	front *host.Front
 }
 
 type partition struct {
 	*site
-	slice   *query.Catalog
 	field   *sim.Field
-	servers []*server
+	members []*member
 }
 
-type server struct {
-	*partition
+// member is one server's replica of a partition. One that is deaf keeps up with its peers, but gets nothing from any front.
+type member struct {
+	*server
+	of   *partition
 	node *node.Node
-	// ahead is its clock's lead. One that is deaf keeps up its replica, but gets no round.
-	ahead time.Duration
-	deaf  bool
+	deaf bool
 }
 
-func catalogOf(rows string) *query.Catalog {
-	c := query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader("id,station,quantity,min,max,period_ms,latency_ms,cost,zone\n" + rows))))
-	c.Version = 1
-	return c
-}
-
-// newSite has the same sensors and values for a seed, however many partitions it has.
+// newSite has the same sensors and values for a seed, however many partitions it is split into. With none, partition 0 answers by itself.
 func newSite(seed uint64, partitions int) *site {
 	s := &site{Rand: rand.New(rand.NewPCG(seed, 0)), now: clock.Time(time.Second), truth: map[string]workload.Series{}, due: map[clock.Time][]func(){}}
-	rows := make([]string, partitions)
-	for station := range 6 {
-		phase := time.Duration(s.IntN(1000)) * time.Millisecond
-		for i := range 2 + s.IntN(6) {
-			id, values := fmt.Sprintf("m%d-%d", station, i), []float64{float64(30 + s.IntN(40))}
-			for k := range 30 {
+	rows, homes := "id,station,quantity,min,max,period_ms,latency_ms,cost,zone,read,max_rate\n", map[string]uint64{}
+	for station := range stations {
+		phase, loads := time.Duration(s.IntN(1000))*time.Millisecond, 2+s.IntN(6)
+		for i := range loads + 2 {
+			id, values, kind := fmt.Sprintf("m%d-%d", station, i), []float64{float64(30 + s.IntN(40))}, [2]string{"load", ","}
+			for k := range 90 {
 				values = append(values, min(100, max(0, values[k]+float64(s.IntN(25)-12)/4)))
 			}
+			switch i - loads {
+			case 0:
+				kind = [2]string{"level", "on_demand,3"}
+			case 1:
+				kind[0], values = "tenth", slices.Repeat([]float64{0.1}, len(values))
+			}
 			s.truth[id] = workload.Series{Phase: phase, Values: values}
-			rows[station%partitions] += fmt.Sprintf("%s,s%d,load,0,100,1000,%d,%d,z%d\n", id, station, 4+s.IntN(30), 1+s.IntN(9), (station+s.IntN(2))%4)
+			rows += fmt.Sprintf("%s,s%d,%s,0,100,1000,%d,%d,z%d,%s\n", id, station, kind[0], 4+s.IntN(30), 1+s.IntN(9), (station+s.IntN(2))%4, kind[1])
 		}
+		homes[fmt.Sprint("s", station)] = uint64(1 + station%max(1, partitions))
 	}
-	s.catalog, s.coordinator = catalogOf(strings.Join(rows, "")), New(1, s)
-	for _, own := range rows {
-		s.partitions = append(s.partitions, s.newPartition(catalogOf(own)))
-	}
-	s.pass(300 * time.Millisecond)
+	s.start(rows, homes, partitions)
 	return s
 }
 
-func (s *site) newPartition(slice *query.Catalog) *partition {
-	p, list := &partition{site: s, slice: slice}, replicas.List{Index: 1, Servers: []int{1, 2, 3}}
-	var truth []workload.Series
-	for i := range slice.Inventory().Sensors {
-		truth = append(truth, s.truth[slice.Inventory().Sensors[i].ID])
+func (s *site) start(rows string, homes map[string]uint64, partitions int) {
+	whole := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(rows))))
+	for p := range uint64(partitions) {
+		for station, home := range homes {
+			if home == p+1 {
+				whole = testtool.MustGet(whole.Moved(map[string]uint64{station: home}))
+			}
+		}
 	}
-	p.field = sim.NewField(s.now, sim.Config{Inventory: slice.Inventory(), Truth: truth, Servers: 3, Uplink: p, Seed: 1})
+	s.catalog = query.NewSiteCatalog(whole, 1, nil)
+	s.catalogs = append(s.catalogs, s.catalog)
+	for number := 1; number <= 4; number++ {
+		v := &server{site: s, number: number, ahead: time.Duration(s.IntN(3_600_000)) * time.Millisecond}
+		v.front = host.NewFront(host.FrontConfig{
+			Self: number, Start: 1, Now: v.clock, Servers: s.serversOf, Offer: v.offer, Send: v.send, Reply: s.Reply, Fallback: s.Fallback,
+			Stretched: func(*query.Catalog) *query.Stretched { return nil }, Coordinators: 2, Wake: func(int) {},
+		})
+		s.servers = append(s.servers, v)
+	}
+	for p := range whole.Slices() {
+		s.partitions = append(s.partitions, s.newPartition(uint64(p)))
+	}
+	s.pass(1300 * time.Millisecond)
+}
+
+func (s *site) serversOf(p uint64) []int {
+	return slices.DeleteFunc([]int{1, 2, 3, 4}, func(n int) bool { return p > 0 && n == 1+int(p+2)%4 })
+}
+
+// gridOf makes a slice look like a site of its own.
+func (s *site) gridOf(p uint64) *node.Grid {
+	slice := s.catalog.Site().Slices()[p]
+	return node.Prepare(query.NewSiteCatalog(inventory.SiteOf(slice), s.catalog.Version, nil), s.catalog.Version, nil)
+}
+
+func (s *site) newPartition(number uint64) *partition {
+	p, list, slice := &partition{site: s}, replica.List{Index: 1, Servers: s.serversOf(number)}, s.catalog.Site().Slices()[number]
+	var truth []workload.Series
+	for i := range slice.Sensors {
+		truth = append(truth, s.truth[slice.Sensors[i].ID])
+	}
+	p.field = sim.NewField(s.now, sim.Config{Inventory: slice, Truth: truth, Servers: len(list.Servers), Uplink: p, Seed: 1})
 	members := node.Members{Generation: 1, Founders: list, Voters: list, Founder: true}
 	for _, n := range list.Servers {
-		members.Starts = append(members.Starts, replicas.Identity{Server: n, Start: 1})
+		members.Starts = append(members.Starts, replica.Identity{Server: n, Start: 1})
 	}
 	for i, n := range list.Servers {
-		v := &server{partition: p, ahead: time.Duration(s.Int64N(int64(time.Hour)))}
-		v.node = testtool.MustGet(node.New(v.clock(), node.Config{Self: n, Grid: node.Prepare(slice, 1, nil), Out: v}))
-		p.servers, members.Self = append(p.servers, v), members.Starts[i]
+		m := &member{server: s.servers[n-1], of: p}
+		m.node = testtool.MustGet(node.New(m.clock(), node.Config{Self: n, Grid: s.gridOf(number), Out: m}))
+		p.members, members.Self = append(p.members, m), members.Starts[i]
 		p.field.Receive(s.now, i, nil)
-		v.node.LinkUp(v.clock(), 1)
-		v.node.SetLedger(&breach.Ledger{})
-		v.node.SetMembers(v.clock(), members)
+		m.node.LinkUp(m.clock(), 1)
+		m.node.SetWallClock(m.clock(), time.Duration(s.now).Milliseconds())
+		m.node.SetLedger(&breach.Ledger{})
+		m.node.SetMembers(m.clock(), members)
 	}
 	return p
 }
 
+// edit has the partitions take an inventory on a little after the site.
+func (s *site) edit(next *inventory.Site) {
+	s.catalog = query.NewSiteCatalog(next, s.catalog.Version+1, s.catalog)
+	s.catalogs = append(s.catalogs, s.catalog)
+	for number, p := range s.partitions {
+		for _, m := range p.members {
+			grid := s.gridOf(uint64(number))
+			s.after(1+min(number, 1)*4, func() { m.node.Built(m.clock(), grid) })
+		}
+	}
+}
+
 func (s *site) pass(d time.Duration) {
 	for range d / tick {
-		if !s.barred {
-			s.confirmed = s.now
-		}
 		s.now = s.now.Add(tick)
 		for _, do := range s.due[s.now] {
 			do()
 		}
 		delete(s.due, s.now)
 		for _, p := range s.partitions {
-			for _, v := range p.servers {
-				v.node.Tick(v.clock())
+			for _, m := range p.members {
+				m.node.Tick(m.clock())
 			}
 			p.field.Advance(s.now)
 		}
-		s.coordinator.Tick(s.now, s.confirmed)
+		for _, m := range s.partitions[0].members {
+			m.front.SiteTurned(m.clock(), m.node, s.catalogs[m.node.Grid.Version-1])
+			m.front.Turn(0)
+			m.front.Turn(1)
+		}
 	}
 }
 
@@ -138,56 +196,65 @@ func (s *site) after(ticks int, do func()) {
 	s.due[at] = append(s.due[at], do)
 }
 
-// carry takes a round's message to or from a server.
-func (s *site) carry(at Address, deliver func(*server)) {
-	v := s.partitions[at.Partition].servers[at.Server-1]
-	for _, arrives := range []bool{s.Float64() >= s.loss, s.Float64() < s.loss} {
-		if arrives && !v.deaf {
-			s.after(1+s.IntN(1+s.delay), func() { deliver(v) })
-		}
+func (s *site) inject(f workload.Fault) {
+	f.At = time.Duration(s.now)
+	for _, p := range s.partitions {
+		p.field.Inject(f)
 	}
-}
-
-func (s *site) Open(to Address, m *deal.Open) {
-	s.carry(to, func(v *server) {
-		at, doubt := m.Instant.Add(v.ahead), func() time.Duration { return time.Duration(s.Int64N(1 + int64(s.doubt))) }
-		v.node.OpenRound(v.clock(), m, evidence.Moment{Earliest: at.Add(-doubt()), Latest: at.Add(doubt())}, func(r *deal.Report) {
-			s.carry(to, func(*server) { s.coordinator.Report(s.now, to, r) })
-		})
-	})
-}
-
-func (s *site) Aim(to Address, m *deal.Aim) {
-	s.carry(to, func(v *server) { v.node.AimRound(v.clock(), m) })
-}
-
-func (s *site) Close(to Address, m *deal.Close) {
-	s.carry(to, func(v *server) { v.node.CloseRound(v.clock(), m) })
-}
-
-func (s *site) Reply(ticket uint64, r *api.Reply, instant clock.Time) { s.replied(ticket, r, instant) }
-
-func (*partition) Redial(int) {}
-
-func (p *partition) Send(link int, up *wire.Up) {
-	p.after(1, func() { v := p.servers[link]; v.node.FromField(v.clock(), v.clock(), 1, up) })
 }
 
 func (v *server) clock() clock.Time { return v.now.Add(v.ahead) }
 
-func (v *server) ToPeer(to int, m *node.Message) {
-	v.after(1, func() { peer := v.servers[to-1]; peer.node.FromPeer(peer.clock(), peer.clock(), v.node.Self, m) })
+func (v *server) offer(partition uint64, input host.Input) bool {
+	for _, m := range v.partitions[partition].members {
+		if m.server == v && !m.deaf {
+			v.after(1, func() { input(m.node, v.clock()) })
+		}
+	}
+	return true
 }
 
-func (v *server) ToField(_ uint64, d *wire.Down) {
-	v.after(1, func() { v.field.Receive(v.now, v.node.Self-1, d) })
+func (v *server) send(to int, m *deal.Message) {
+	data, peer := testtool.MustGet(m.MarshalMsg(nil)), v.servers[to-1]
+	for _, arrives := range []bool{v.Float64() >= v.loss, v.Float64() < v.loss} {
+		if read := new(deal.Message); arrives {
+			if testtool.MustGet(read.UnmarshalMsg(data)); v.tap != nil {
+				v.tap(read)
+			}
+			v.after(1+v.IntN(1+v.delay), func() { peer.front.FromPeer(peer.clock(), v.number, read) })
+		}
+	}
 }
 
-func (*server) Reply(uint64, *api.Reply)         { panic("a coordinator's round got a reply") }
-func (*server) Fallback(uint64, *api.Reply)      { panic("a coordinator's round got a fallback") }
-func (*server) Renew(uint64)                     {}
-func (*server) Amend(*breach.Amendment) bool     { return false }
-func (*server) Resolve(*node.Grid, string, bool) {}
-func (*server) Using(*node.Grid)                 {}
-func (*server) Alarm(_, _ string)                {}
-func (*server) LinksChanged(_, _ []string)       {}
+func (p *partition) setDeaf(deaf bool) {
+	for _, m := range p.members {
+		m.deaf = deaf
+	}
+}
+
+func (*partition) Redial(int) {}
+
+func (p *partition) Send(link int, up *wire.Up) {
+	p.after(1, func() { m := p.members[link]; m.node.FromField(m.clock(), m.clock(), 1, up) })
+}
+
+func (m *member) ToPeer(to int, message *node.Message) {
+	ticks, peer := 1, m.of.members[slices.IndexFunc(m.of.members, func(x *member) bool { return x.number == to })]
+	if m.of == m.partitions[0] {
+		if ticks += m.slowBeats; m.barred {
+			return
+		}
+	}
+	m.after(ticks, func() { peer.node.FromPeer(peer.clock(), peer.clock(), m.number, message) })
+}
+
+func (m *member) ToField(_ uint64, d *wire.Down) {
+	m.after(1, func() { m.of.field.Receive(m.now, slices.Index(m.of.members, m), d) })
+}
+
+func (*member) Renew(uint64)                     {}
+func (*member) Amend(*breach.Amendment) bool     { return false }
+func (*member) Resolve(*node.Grid, string, bool) {}
+func (*member) Using(*node.Grid)                 {}
+func (*member) Alarm(_, _ string)                {}
+func (*member) LinksChanged(_, _ []string)       {}

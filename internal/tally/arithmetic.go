@@ -84,11 +84,3 @@ func (a Arithmetic) Read(sensor int32, term interval.Interval, width float64) in
 		return term.Meet(interval.Interval{Lo: at.Lo - width/2, Hi: at.Hi + width/2})
 	}
 }
-
-// Listed says whether a sensor surely, or perhaps, passes a count's test or holds the extreme. whole joins its set's terms.
-func (a Arithmetic) Listed(term, whole interval.Interval) (surely, perhaps bool) {
-	if a.Extreme {
-		return term.Hi <= whole.Lo, term.Lo <= whole.Hi
-	}
-	return term.Lo == 1, term.Hi == 1
-}

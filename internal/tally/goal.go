@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
@@ -124,4 +125,35 @@ func (g Goal) Wanted(a Arithmetic, t *Total) float64 {
 		}
 	}
 	return width * t.scale(a)
+}
+
+// NeedsDecimals reports whether a set's sum, which has these bounds, must be worked out without rounding.
+func (g Goal) NeedsDecimals(set int, t *Total, bounds interval.Interval) bool {
+	return g.Question.NeedsDecimals(bounds, t.Magnitude, t.Sensors, g.Accuracy) || g.Question.Swamped(set, t.Magnitude, t.Sensors)
+}
+
+// Bounds is a set's interval as the query would be told it. decimals may be nil.
+func (g Goal) Bounds(a Arithmetic, set int, t *Total, decimals *query.DecimalSum) interval.Interval {
+	proven := t.Bounds(a)
+	if decimals != nil && g.NeedsDecimals(set, t, proven) {
+		// The decimals were read later, when the doubt about the instant may have grown.
+		return proven.Meet(decimals.Result(g.Question.Aggregate, g.Question.Decision))
+	}
+	return proven
+}
+
+// Hopeful reports whether the width that is needed depends on what the probes read, so that each batch should wait for the last.
+func (g Goal) Hopeful() bool { return g.Accuracy.Percent || g.Question.Decision != nil }
+
+// MaxBatches bounds a round's batches of probes, since a long deadline is no reason to wait.
+const MaxBatches = 3
+
+// Batches is how many more there is time for, when each takes so long and some have been sent.
+func Batches(left, each time.Duration, sent int) int {
+	return max(1, min(int(left/each)-1, MaxBatches-sent))
+}
+
+// VerdictByLimits reports whether the physical limits alone would give a set its verdict.
+func (g Goal) VerdictByLimits(set int) bool {
+	return g.Question.Decision != nil && g.MetBy(g.Question.Limits[set])
 }

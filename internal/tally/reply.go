@@ -5,13 +5,23 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
-// AddGroup puts the bounds of the question's next set in a reply, which begins as an answer. A set that is withheld is refused, with no verdict.
-func (g Goal) AddGroup(reply *api.Reply, set int, bounds interval.Interval, withheld bool) {
+// NewReply begins an answer that has no groups.
+func (g Goal) NewReply() *api.Reply {
+	q := g.Question
+	return &api.Reply{Status: api.Answer, Unit: q.Unit, InventoryVersion: q.InventoryVersion, Skipped: q.SkippedIDs()}
+}
+
+// AddGroup puts the bounds of the question's next set in a reply. A set that is withheld is refused, with no verdict.
+// Once the query is over, bounds that only rounding has made too wide are trimmed.
+func (g Goal) AddGroup(reply *api.Reply, set int, bounds interval.Interval, over, withheld bool) {
+	if over && !withheld {
+		bounds = g.Question.Trim(bounds, g.Accuracy)
+	}
 	q, span := g.Question, bounds
 	if set > 0 {
 		span = interval.Interval{Lo: reply.Low, Hi: reply.High}.Hull(bounds)
 	}
-	result := api.Group{Value: q.Sets[set].Value, Status: api.Answer, Low: bounds.Lo, High: bounds.Hi, Sensors: len(q.Sets[set].Members)}
+	result := api.Group{Value: q.Sets[set].Value, Status: api.Answer, Low: bounds.Lo, High: bounds.Hi, Sensors: q.Sets[set].Size()}
 	if withheld || !g.MetBy(bounds) {
 		reply.Status, result.Status = api.Refusal, api.Refusal
 	}
@@ -37,4 +47,27 @@ func Looseness(reply *api.Reply) (width float64) {
 		width += reply.Groups[i].High - reply.Groups[i].Low
 	}
 	return width
+}
+
+// Refuse gives a refusal its reason and its blockers.
+func (g Goal) Refuse(reply *api.Reply, b *Blame) {
+	if reply.Reason, reply.Blockers, reply.BlockedStations = api.TooSlow, b.Sensors, b.Stations; b.Unreachable {
+		reply.Reason = api.Unreachable
+	}
+	// If time ran out before even the others were tight, there is no reachable part to speak of.
+	if part := b.reachable; part != nil && (g.Question.Decision != nil || g.MetBy(interval.Interval{Lo: part.Low, Hi: part.High})) {
+		reply.Reachable = part
+	}
+}
+
+// Prefer reports whether a reply about an earlier instant, which may be nil, should be sent in place of the latest.
+func Prefer(earlier, latest *api.Reply) bool {
+	return earlier != nil && latest.Status != api.Answer && (earlier.Status == api.Answer || Looseness(earlier) < Looseness(latest))
+}
+
+// CutShort makes a reply the refusal of a server that has had no time to finish. It is one even if its query has just been met.
+func CutShort(reply *api.Reply) {
+	if reply.Status, reply.Reason = api.Refusal, api.Overloaded; reply.Verdict != "" {
+		reply.Verdict = api.Unknown
+	}
 }

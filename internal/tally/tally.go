@@ -9,6 +9,11 @@ import (
 	"halden.example/bracket/internal/interval"
 )
 
+//go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
+//msgp:vartuple Tally Total Blocker Contender
+//msgp:ignore Arithmetic Goal Blame
+//msgp:replace clock.Time with:int64
+
 // Tally is the joined terms of some sensors at one instant.
 type Tally struct {
 	// What is known is split three ways: the sensors that block, those whose evidence is on its way, and the rest.

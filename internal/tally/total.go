@@ -40,3 +40,22 @@ func (t *Total) scale(a Arithmetic) float64 {
 	}
 	return 1
 }
+
+// BoundsWithin is about what Bounds will be once the sensors that do not block have been brought to a width. It proves nothing.
+func (t *Total) BoundsWithin(a Arithmetic, width float64) interval.Interval {
+	expected := t.Expected
+	if excess := expected.Width() - width; excess > 0 && a.Extreme {
+		expected.Lo += excess
+	} else if excess > 0 {
+		expected = interval.Interval{Lo: expected.Lo + excess/2, Hi: expected.Hi - excess/2}
+	}
+	return a.Result(a.Join(expected, t.Blocked), t.Magnitude, t.Sensors)
+}
+
+// Unstraddled is what the sensors near a boundary leave of a target for probes to reach.
+func (t *Total) Unstraddled(a Arithmetic, target float64) float64 {
+	if a.Extreme {
+		return target
+	}
+	return max(0, target-t.Straddled.Width())
+}

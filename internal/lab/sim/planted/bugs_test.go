@@ -23,7 +23,7 @@ var bugs = []bug{
 	},
 	{
 		"a partition clamps an instant",
-		[]edit{{"planner/dealt.go", "open, at := w.dealt.open, w.dealt.instant", "open, at := w.dealt.open, w.dealt.instant\nat.Earliest, at.Latest = max(at.Earliest, p.steadySince), max(at.Latest, p.steadySince)"}},
+		[]edit{{"planner/dealt.go", "steadyFrom := min(at.Earliest, open.Instant.Echo)", "steadyFrom := p.steadySince\nat.Earliest, at.Latest = max(at.Earliest, steadyFrom), max(at.Latest, steadyFrom)"}},
 		test("span", "TestPartitionDisownsAnotherInventoryOrAnInstantBeforeItsStart"),
 	},
 	{
@@ -33,37 +33,42 @@ var bugs = []bug{
 	},
 	{
 		"a coordinator joins two rounds' reports",
-		[]edit{{"span/coordinator.go", "r := c.byName[m.Round]", "r := c.byName[m.Round]\nif r == nil {\nr = c.byName[c.last]\n}"}},
+		[]edit{{"span/coordinator.go", "if r := c.byName[m.Round];", "r := c.byName[m.Round]\nif r == nil {\nr = c.byName[c.last]\n}\nif"}},
 		spanning("wrong:"),
 	},
 	{
 		"a coordinator joins two inventories' reports",
-		[]edit{{"span/share.go", "m.InventoryVersion != s.Question.InventoryVersion || ", ""}},
+		[]edit{{"span/share.go", "report.InventoryVersion != s.Question.InventoryVersion || ", ""}},
 		test("span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
 	},
 	{
 		"an overtaken report replaces a newer one",
-		[]edit{{"span/share.go", " || m.Number < s.replicas[i].number", ""}},
+		[]edit{{"span/share.go", " || report.Number <= from.number", ""}},
 		test("span", "TestOnlyANewerReportOfTheRoundsInventoryIsTaken"),
 	},
 	{
 		"a coordinator replies before the site's barrier",
-		[]edit{{"span/coordinator.go", "confirmed >= r.open.Instant", "true"}},
+		[]edit{{"span/query.go", "return site.Confirmed.At >= at", "return true"}},
 		test("span", "TestNoReplyLeavesBeforeTheSitesBarrier"),
 	},
 	{
+		"a query that an edit has spread over two partitions is answered by one",
+		[]edit{{"span/relay.go", "len(parts) == 1 && parts[0].Partition == q.partition &&", "parts != nil &&"}},
+		test("span", "TestSensorThatMovesCountsOnce"),
+	},
+	{
 		"a dead partition is dropped",
-		[]edit{{"span/share.go", "return s.limits[i]", "return tally.Total{Tally: a.Empty()}"}},
+		[]edit{{"span/limits.go", "l.Mirror(terms)", "l.None()"}},
 		spanning("wrong:"),
 	},
 	{
 		"a coordinator waits for a silent replica",
-		[]edit{{"span/share.go", " || now.Sub(max(s.askedAt, s.heardAt)) >= silentAfter", ""}},
+		[]edit{{"span/share.go", "overdue := now", "overdue := false && now"}},
 		spanning("needless:"),
 	},
 	{
 		"a coordinator repeats no message",
-		[]edit{{"span/share.go", "!s.unsent && now.Sub(s.sentAt) < repeatAfter", "!s.unsent || s.turns >= len(s.Servers)"}},
+		[]edit{{"span/share.go", "now.Sub(quietSince) < repeatAfter+", "now.Sub(quietSince) < 1000*repeatAfter+"}},
 		spanning("needless:"),
 	},
 	{
@@ -251,7 +256,7 @@ var bugs = []bug{
 	},
 	{
 		"the version counts the server's own seconds",
-		[]edit{{"node/ask.go", "versionBase+n.replica.Generation()", "versionBase+n.replica.Generation()+uint64(n.unixMs(n.now)/1000)"}},
+		[]edit{{"node/ask.go", "versionBase+n.replica.Generation()", "versionBase+n.replica.Generation()+uint64((n.wallClockOffsetMs+int64(n.now)/1e6)/1000)"}},
 		simulation("backwards: .*version"),
 	},
 	{

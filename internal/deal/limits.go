@@ -1,0 +1,35 @@
+package deal
+
+import (
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/tally"
+)
+
+// ListAtLimits gives a group the lists that a request asks for, with every sensor of one set at its stretched limits.
+func (g *Group) ListAtLimits(request *api.Request, a tally.Arithmetic, set int, stretched *query.Stretched, why api.Why) {
+	if !request.Explain && !request.List {
+		return
+	}
+	for m := range a.Question.MembersAtLimits(set, stretched) {
+		if request.Explain {
+			g.Explained = append(g.Explained, Explanation{Sensor: m.ID, Station: m.Station, Low: m.Limits.Lo, High: m.Limits.Hi, Why: why})
+		}
+		if request.List {
+			g.Contenders = append(g.Contenders, tally.Contender{Sensor: m.ID, Term: a.Term(m.Sensor, m.Limits)})
+		}
+	}
+}
+
+// List adds the lists of all the shares of one set to a reply. whole joins the set's terms.
+func List(reply *api.Reply, a tally.Arithmetic, whole interval.Interval, shares ...*Group) {
+	var contenders []tally.Contender
+	for _, g := range shares {
+		for _, x := range g.Explained {
+			reply.Explain = append(reply.Explain, api.Explanation(x))
+		}
+		contenders = append(contenders, g.Contenders...)
+	}
+	a.List(reply, contenders, whole)
+}

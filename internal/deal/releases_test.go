@@ -1,0 +1,9 @@
+package deal
+
+import (
+	"testing"
+
+	"halden.example/bracket/internal/lab/linktest"
+)
+
+func TestMessagesPassBetweenReleases(t *testing.T) { linktest.Check(t, new(Message)) }

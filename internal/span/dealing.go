@@ -1,0 +1,190 @@
+package span
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/tally"
+)
+
+// strictest returns the waiter that needs the narrowest width of a total, and that width.
+func (r *round) strictest(t *tally.Total, batches int) (strictest *Query, target float64) {
+	target = math.Inf(1)
+	for _, q := range r.waiters {
+		if width := q.goal().Target(r.Arithmetic, t, batches); width < target {
+			strictest, target = q, width
+		}
+	}
+	return strictest, target
+}
+
+// deal gives the partitions new targets where the old would not do, and reports whether some have yet to act on theirs.
+// A count or a sum waits for that. A min need not, since each partition can use a lower ceiling at once.
+func (r *round) deal(now clock.Time, server Server) (behind bool) {
+	r.nextDeal = clock.Never
+	if !r.unsampled && !r.overdrawn && (r.Extreme || !r.any((*share).behind)) {
+		spend := 0.0
+		for i := range r.groups {
+			spend += r.dealGroup(now, i)
+		}
+		// The partitions pay as they probe. If only some could, their probes would be wasted, and the caller would never save up.
+		r.overdrawn = spend > 0 && r.open.Caller.Budget > 0 && !server.Affords(r.open.Caller, spend)
+	}
+	return r.any((*share).behind)
+}
+
+// eachLive visits a group's shares that can be dealt a target.
+func (r *round) eachLive(group int, visit func(report *deal.Group, target *deal.Target)) {
+	for _, p := range r.lane.places[group] {
+		if s := &r.shares[p.part]; s.live() {
+			s.revise(p.group, func(t *deal.Target) { visit(&s.report.Groups[p.group], t) })
+		}
+	}
+}
+
+// dealGroup returns about what the new targets will cost, as far as offers tell that.
+func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
+	g, batch := &r.groups[i], time.Millisecond
+	t := &g.total
+	r.eachLive(i, func(report *deal.Group, _ *deal.Target) { batch = max(batch, report.Batch) })
+	payer, target := r.strictest(t, tally.Batches(r.replyBy.Sub(now), batch+repeatAfter, g.plans))
+	target = t.Unstraddled(r.Arithmetic, target)
+	if t.Blockers > 0 {
+		hoped := t.BoundsWithin(r.Arithmetic, target)
+		blocked := slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.goal().MetBy(q.Question.Trim(hoped, q.Request.Accuracy)) })
+		r.eachLive(i, func(report *deal.Group, own *deal.Target) {
+			inTheWay := blocked && report.Total.Blockers > report.Total.Spent
+			own.Blocked, own.Blockers = inTheWay && r.open.Caller.Budget == 0, own.Blockers || inTheWay
+		})
+	}
+	if g.plans > 0 && now < g.holdUntil && (t.Coming > 0 || r.any((*share).behind)) {
+		r.nextDeal = min(r.nextDeal, g.holdUntil)
+		return 0
+	}
+	dealt := false
+	if r.Extreme {
+		dealt = r.dealCeiling(i, target)
+	} else if t.Expected.Width() > target {
+		dealt, spend = r.dealWidths(now, i, target)
+	}
+	if dealt && payer != nil {
+		if g.plans++; payer.goal().Hopeful() {
+			g.holdUntil = now.Add(batch + repeatAfter)
+		}
+		r.charge(payer)
+	}
+	return spend
+}
+
+// dealCeiling tells the partitions that may hold a sensor too far below a min's ceiling, or were last told that they might.
+// It reports whether it has asked for a narrower width.
+func (r *round) dealCeiling(group int, target float64) (narrower bool) {
+	ceiling := r.groups[group].total.Expected.Hi
+	r.eachLive(group, func(report *deal.Group, own *deal.Target) {
+		if lowest := report.Total.Expected.Lo; ceiling-lowest > target || own.Ceiling-lowest > own.Width {
+			narrower = narrower || target < own.Width
+			own.Width, own.Ceiling = target, ceiling
+		}
+	})
+	return narrower
+}
+
+// dealWidths reports false if it must first ask for offers, or would deal what it has already.
+// The offers of a large sum take a pass over its sensors. So they stop at the first deal, and go on only if there has to be a second.
+func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt bool, spend float64) {
+	var reports []*deal.Group
+	offered := true
+	r.eachLive(group, func(report *deal.Group, own *deal.Target) {
+		reports, offered = append(reports, report), offered && (own.Offers || report.Total.Expected.Width() == 0)
+	})
+	widths, spend := deal.Widths(reports, target)
+	if len(reports) == 1 {
+		widths[0] = target
+	} else if r.lane.probedAt = now; !offered && (target > 0 || r.open.Caller.Budget > 0) {
+		r.eachLive(group, func(_ *deal.Group, own *deal.Target) { own.Offers = true })
+		return false, 0
+	}
+	r.eachLive(group, func(_ *deal.Group, own *deal.Target) {
+		dealt = dealt || own.Width != widths[0]
+		own.Width, widths = widths[0], widths[1:]
+		own.Offers = own.Offers && (r.groups[group].plans > 0 || r.lane.cheapOffers())
+	})
+	return dealt, spend
+}
+
+// charge has a waiter pay for the probes from now on, so that each is counted in one reply.
+func (r *round) charge(payer *Query) {
+	if last := r.payer; payer != last {
+		probed, cost := r.spent(last)
+		r.paidProbes, r.paidCost = r.paidProbes+probed-last.probed, r.paidCost+cost-last.cost
+		last.probed, last.cost, r.payer = probed, cost, payer
+	}
+}
+
+// spent is what has been sent for a query, in all its rounds.
+func (r *round) spent(q *Query) (probed int, cost float64) {
+	if q != r.payer {
+		return q.probed, q.cost
+	}
+	for i := range r.shares {
+		for _, from := range r.shares[i].replicas {
+			probed, cost = probed+from.probed, cost+from.cost
+		}
+	}
+	return q.probed + probed - r.paidProbes, q.cost + max(0, cost-r.paidCost)
+}
+
+// askForBlockers prepares for a refusal, once nothing more can come or little time is left.
+func (r *round) askForBlockers(now clock.Time) {
+	if from := r.replyBy.Add(-min(r.open.Deadline/6, 2*silentAfter)); now < from && !r.gathered() {
+		r.nextDeal = min(r.nextDeal, from)
+		return
+	}
+	for i := 0; i < len(r.groups) && !r.unsampled; i++ {
+		if slices.ContainsFunc(r.waiters, func(q *Query) bool { return !r.meetsGroup(q, i) }) {
+			t := &r.groups[i].total
+			r.eachLive(i, func(report *deal.Group, own *deal.Target) {
+				if known := report.Total.Known(r.Arithmetic); known.Width() > 0 && t.Matters(r.Arithmetic, known.Lo) {
+					own.Blockers = true
+				}
+			})
+		}
+	}
+}
+
+// shareDemand gives each partition its share of the standing demand: a sum's accuracy in proportion to its sensors, or an extreme's whole accuracy.
+// Promises cost pushes that nobody is billed for, so a caller with a budget shapes them only if it could pay for the worst case.
+func (r *round) shareDemand() {
+	streaming := 0.0
+	for i := range r.shares {
+		if report := r.shares[i].report; report != nil {
+			streaming += report.Streaming
+		}
+	}
+	if budget := r.open.Caller.Budget; budget > 0 && budget < streaming || r.unsampled || !slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.noted }) {
+		return
+	}
+	for i := range r.shares {
+		r.shares[i].wanted = make([]float64, len(r.shares[i].Groups))
+	}
+	for i := range r.groups {
+		t, wanted := &r.groups[i].total, math.Inf(1)
+		for _, q := range r.waiters {
+			if !q.noted {
+				wanted = min(wanted, q.goal().Wanted(r.Arithmetic, t))
+			}
+		}
+		for _, p := range r.lane.places[i] {
+			s := &r.shares[p.part]
+			if s.wanted[p.group] = wanted; !r.Extreme {
+				s.wanted[p.group] *= float64(s.group(p.group).Total.Sensors) / float64(t.Sensors)
+			}
+		}
+	}
+	for _, q := range r.waiters {
+		q.noted = true
+	}
+}

@@ -1,0 +1,196 @@
+package span_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+)
+
+// call is one query, and what came of it.
+type call struct {
+	api.Request
+	sent, repliedAt clock.Time
+	replies         int
+	reply           *api.Reply
+	fallbacks       []*api.Reply
+}
+
+func (c *call) String() string {
+	return fmt.Sprintf("%+v, sent at %v, got %+v", c.Request, time.Duration(c.sent), c.reply)
+}
+
+func (c *call) due() clock.Time { return c.sent.Add(time.Duration(c.DeadlineMs) * time.Millisecond) }
+
+func (s *site) ask(server int, r api.Request, budget float64) *call {
+	c := &call{Request: r, sent: s.now.Add(-time.Duration(r.AgeMs) * time.Millisecond)}
+	ticket, ask := uint64(len(s.calls)), node.Ask{Request: r, Left: c.due().Sub(s.now) - 20*time.Millisecond, Client: "script", Budget: budget}
+	s.calls = append(s.calls, c)
+	if m := s.partitions[0].members[server-1]; len(s.partitions) == 1 {
+		m.node.Ask(m.clock(), ticket, ask)
+	} else if !m.front.Ask(ticket, ask) {
+		s.Reply(ticket, nil)
+	}
+	return c
+}
+
+func (s *site) Reply(ticket uint64, r *api.Reply) {
+	c := s.calls[ticket]
+	c.reply, c.repliedAt, c.replies = r, s.now, c.replies+1
+}
+
+func (s *site) Fallback(ticket uint64, r *api.Reply) {
+	s.calls[ticket].fallbacks = append(s.calls[ticket].fallbacks, r)
+}
+
+// await returns a query's reply, once that has been judged.
+func (s *site) await(t *testing.T, c *call) *api.Reply {
+	t.Helper()
+	for c.replies == 0 && s.now < c.due() {
+		s.pass(tick)
+	}
+	if s.judge(t, c); c.reply == nil {
+		t.Fatalf("no reply: %v", c)
+	}
+	return c.reply
+}
+
+var aggregates = []string{"count(%s > 50)", "sum(%s)", "avg(%s)", "min(%s)", "max(%s)"}
+
+// request has a deadline that a healthy site can keep.
+func request(random *rand.Rand) api.Request {
+	selector := []string{"load", "load", "load", `load{station=~"s[01]"}`, `load{station=~"s[2]"}`}[random.IntN(5)]
+	r := api.Request{Accuracy: api.Within([]float64{0, 1, 5, 40}[random.IntN(4)]), DeadlineMs: 1000, Explain: random.IntN(5) == 0, Hurry: random.IntN(5) == 0}
+	if random.IntN(6) == 0 {
+		selector = "level"
+	}
+	aggregate := random.IntN(len(aggregates))
+	r.Query, r.List = fmt.Sprintf(aggregates[aggregate], selector), random.IntN(4) == 0 && aggregate != 1 && aggregate != 2
+	if random.IntN(3) == 0 {
+		r.Query += " by (zone)"
+	}
+	switch random.IntN(4) {
+	case 0:
+		r.Query, r.Accuracy = fmt.Sprintf("%s > %d", r.Query, random.IntN(70)), api.Accuracy{}
+	case 1:
+		r.Accuracy.Percent = true
+	}
+	switch random.IntN(12) {
+	case 0:
+		r.SampledAfter, r.DeadlineMs = "now", 2000
+	case 1:
+		r.SpentMs, r.AgeMs = 100, 100
+	}
+	return r
+}
+
+// judge demands that each reply and fallback is true of the instant that it names. A query that was passed on names one that may be a little later.
+func (s *site) judge(t *testing.T, c *call) {
+	t.Helper()
+	if c.replies > 1 {
+		t.Errorf("a second reply: %v", c)
+	}
+	for _, r := range append(c.fallbacks, c.reply) {
+		if r == nil {
+			continue
+		}
+		q := testtool.MustGet(s.catalogs[r.InventoryVersion-1].Resolve(c.Query, c.SkipOutOfService))
+		instant := clock.Time(time.Duration(r.InstantMs) * time.Millisecond)
+		fault := s.faultOf(c, q, r, instant)
+		for at := c.sent; fault != "" && len(q.Parts) == 1 && at < instant; at = at.Add(time.Millisecond) {
+			if s.faultOf(c, q, r, at) == "" {
+				fault = ""
+			}
+		}
+		if instant < c.sent || r == c.reply && instant > c.repliedAt {
+			fault = "its instant is outside its window"
+		}
+		if fault != "" {
+			t.Errorf("wrong: %s: %v, in %+v", fault, c, r)
+		}
+	}
+}
+
+// membersOf names the sensors of each set.
+func membersOf(q *query.Question) [][]string {
+	ids := make([][]string, len(q.Sets))
+	for i := 0; i < len(ids) && q.Parts == nil; i++ {
+		for m := range q.MembersAtLimits(i, nil) {
+			ids[i] = append(ids[i], m.ID)
+		}
+	}
+	for _, p := range q.Parts {
+		for own, some := range membersOf(p.Question) {
+			ids[p.Groups[own]] = append(ids[p.Groups[own]], some...)
+		}
+	}
+	return ids
+}
+
+func (s *site) valueAt(id string, at clock.Time) float64 {
+	series := s.truth[id]
+	return series.At(series.SampleAt(time.Duration(at), period))
+}
+
+func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) string {
+	groups, explained := r.Groups, r.Explain
+	if !q.Grouped {
+		groups = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
+	}
+	if c.Explain && len(explained) != r.Sensors || r.Reason == api.NoQuorum && !s.barred {
+		return "it lacks explanations, or a quorum"
+	}
+	if c.SampledAfter == "now" && r.Status == api.Answer && r.SampleAgeMs > c.repliedAt.Sub(c.sent).Milliseconds()+1 {
+		return "it rests on old samples"
+	}
+	for i, ids := range membersOf(q) {
+		var values, lows, highs []float64
+		for _, id := range ids {
+			values = append(values, s.valueAt(id, at))
+		}
+		g, truth := groups[i], math.Round(q.Of(values)*1e11)/1e11
+		if !groupIsRight(c, q, g, truth) || g.Sensors != len(ids) {
+			return fmt.Sprintf("group %d was %v", i, truth)
+		}
+		for k, id := range ids {
+			holds := values[k] == truth
+			if q.Aggregate == query.Count {
+				holds = q.Term(interval.Point(values[k])).Lo == 1
+			}
+			if certain := slices.Contains(r.Certain, id); c.List && (certain && !holds || holds && !certain && !slices.Contains(r.Possible, id)) {
+				return "its lists are wrong about " + id
+			}
+			if c.Explain {
+				x := explained[0]
+				if explained, lows, highs = explained[1:], append(lows, x.Low), append(highs, x.High); x.Sensor != id || values[k] < x.Low || values[k] > x.High {
+					return "its explanation is wrong about " + id
+				}
+			}
+		}
+		if c.Explain && math.Abs(q.Of(lows)-g.Low)+math.Abs(q.Of(highs)-g.High) > 1e-9 {
+			return "its explanations do not add up to it"
+		}
+	}
+	return ""
+}
+
+func groupIsRight(c *call, q *query.Question, g api.Group, truth float64) bool {
+	switch {
+	case truth < g.Low-1e-9 || truth > g.High+1e-9:
+		return false
+	case g.Status != api.Answer:
+		return true
+	case q.Decision != nil:
+		return g.Verdict != api.Unknown && (g.Verdict == api.Yes) == q.Decision.Holds(truth)
+	}
+	return g.High-g.Low <= c.Accuracy.Allows(g.Low, g.High)
+}

@@ -1,0 +1,91 @@
+package span
+
+import (
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/tally"
+)
+
+// limits stands in for the report of a partition that gives none. What takes a pass over its sensors is found when it is first needed.
+type limits struct {
+	tally.Arithmetic
+	stretched  *query.Stretched
+	groups     []deal.Group
+	outOfRange []string
+	sensors    int
+	listed     bool
+}
+
+// limitsOf is kept with the lane, since a partition that is lost is so for many rounds.
+func (s *share) limitsOf(server Server) *limits {
+	if stretched := server.Stretched(s.Partition); s.limits == nil || s.limits.stretched != stretched {
+		s.limits = newLimits(s.Question, stretched)
+	}
+	return s.limits
+}
+
+func newLimits(q *query.Question, stretched *query.Stretched) *limits {
+	refusal := q.AtLimits(api.TooSlow, stretched)
+	l := &limits{Arithmetic: tally.ArithmeticOf(q), stretched: stretched, groups: make([]deal.Group, len(q.Sets)), outOfRange: refusal.OutOfRange, sensors: refusal.Sensors}
+	for i, set := range q.Sets {
+		terms, n := interval.Interval{Lo: refusal.Low, Hi: refusal.High}, len(set.Members)
+		if q.Grouped {
+			terms = interval.Interval{Lo: refusal.Groups[i].Low, Hi: refusal.Groups[i].High}
+		}
+		if q.Aggregate == query.Avg {
+			terms = interval.Interval{Lo: terms.Lo * float64(n), Hi: terms.Hi * float64(n)} // The magnitude covers this rounding.
+		}
+		l.groups[i].Total = blocking(l.Arithmetic, l.Mirror(terms), max(terms.Hi, -terms.Lo), n)
+	}
+	return l
+}
+
+// blocking is the total of sensors of which nothing more can be learned.
+func blocking(a tally.Arithmetic, terms interval.Interval, magnitude float64, sensors int) tally.Total {
+	t := tally.Total{Tally: a.Empty(), Sensors: sensors}
+	t.Blocked, t.Magnitude, t.Blockers = terms, magnitude, int32(sensors)
+	return t
+}
+
+// blockers names as many of a group's sensors and stations as a reply could.
+func (l *limits) blockers(group int) []tally.Blocker {
+	g := &l.groups[group]
+	if g.Blockers != nil {
+		return g.Blockers
+	}
+	var blame tally.Blame
+	for m := range l.Question.MembersAtLimits(group, l.stretched) {
+		if !blame.HasRoom() && m.Station == g.Blockers[len(g.Blockers)-1].Station {
+			continue
+		}
+		if term := l.Term(m.Sensor, m.Limits); term.Width() > 0 && (blame.HasRoom() || blame.PlaceOf(m.Station) < 0) {
+			g.Blockers = append(g.Blockers, tally.Blocker{Sensor: m.ID, Station: m.Station, Lowest: term.Lo})
+			if blame.Add(&g.Blockers[len(g.Blockers)-1]); blame.Full() {
+				break
+			}
+		}
+	}
+	return g.Blockers
+}
+
+func (l *limits) decimals(group int) []string {
+	g := &l.groups[group]
+	if g.Decimals == nil {
+		var sum query.DecimalSum
+		for m := range l.Question.MembersAtLimits(group, l.stretched) {
+			sum.Add(m.Limits, l.Question.Weights.Of(m.Sensor))
+		}
+		g.Decimals = sum.Ends()
+	}
+	return g.Decimals
+}
+
+// list gives every group the lists that the lane's queries ask for.
+func (l *limits) list(request *api.Request) {
+	for i := 0; i < len(l.groups) && !l.listed; i++ {
+		l.groups[i].ListAtLimits(request, l.Arithmetic, i, l.stretched, api.WhySilent)
+	}
+	l.listed = true
+}

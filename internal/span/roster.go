@@ -1,0 +1,118 @@
+package span
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
+)
+
+const (
+	// A replica that has said nothing for repeatAfter is asked again. One that has not answered after silentAfter is passed over.
+	repeatAfter, silentAfter = 12 * time.Millisecond, 40 * time.Millisecond
+	// For shunFor after that, other queries try it last.
+	shunFor = time.Second
+	// Round trips that differ by less than nearBy are taken to be within one centre.
+	nearBy = 3 * time.Millisecond
+	// unreachableAfter is promise 5's.
+	unreachableAfter = 5 * time.Second
+	// handOver is allowed for a message's wait at both ends, on top of its round trip.
+	handOver = 2 * time.Millisecond
+)
+
+type address struct {
+	partition uint64
+	server    int
+}
+
+// roster is what has been seen of the replicas, so that one query's wait for a silent one spares the next.
+type roster struct {
+	self     int
+	site     *deal.Vantage
+	replicas map[address]*record
+	// owedSince is, for each partition that no replica would speak for, when it was first asked.
+	owedSince map[uint64]clock.Time
+}
+
+type record struct{ heardAt, shunnedUntil clock.Time }
+
+func newRoster(self int) *roster {
+	return &roster{self: self, replicas: map[address]*record{}, owedSince: map[uint64]clock.Time{}}
+}
+
+func (ro *roster) of(partition uint64, server int) *record {
+	r := ro.replicas[address{partition, server}]
+	if r == nil {
+		r = &record{-clock.Never, -clock.Never}
+		ro.replicas[address{partition, server}] = r
+	}
+	return r
+}
+
+func (r *record) shun(now clock.Time) { r.shunnedUntil = now.Add(shunFor) }
+
+// beatAt is when the site last heard a server.
+func (ro *roster) beatAt(server int) clock.Time {
+	if server == ro.self {
+		return ro.site.At
+	} else if p := ro.site.Peer(server); p != nil {
+		return p.Arrived
+	}
+	return ro.site.Began
+}
+
+func (ro *roster) silent(server int) bool { return ro.site.At.Sub(ro.beatAt(server)) > silentAfter }
+
+// trip is the round trip to a server. One that is longer than silentAfter, or unknown, counts as that.
+func (ro *roster) trip(server int) time.Duration {
+	if server == ro.self {
+		return 0
+	} else if p := ro.site.Peer(server); p != nil {
+		return min(p.Trip, silentAfter)
+	}
+	return silentAfter
+}
+
+// rank puts a partition's servers in the order in which to try them: this one, then the nearest, and those in doubt last.
+// Equals are in an order that differs between servers and partitions, which spreads the load.
+func (ro *roster) rank(now clock.Time, partition uint64, servers []int) []int {
+	first := (ro.self + int(partition)) % max(1, len(servers))
+	servers, nearest := slices.Concat(servers[first:], servers[:first]), silentAfter
+	for _, server := range servers {
+		if server != ro.self {
+			nearest = min(nearest, ro.trip(server))
+		}
+	}
+	distance := func(server int) time.Duration {
+		switch {
+		case ro.silent(server):
+			return 2 * time.Hour
+		case now < ro.of(partition, server).shunnedUntil:
+			return time.Hour
+		case server == ro.self:
+			return -1
+		}
+		return (ro.trip(server) - nearest).Truncate(nearBy)
+	}
+	slices.SortStableFunc(servers, func(x, y int) int { return cmp.Compare(distance(x), distance(y)) })
+	return servers
+}
+
+// lostSince is for a partition that has said nothing since it was asked. It may be known to have been lost for longer:
+// since an earlier round asked in vain, or since most of its servers were last heard.
+func (ro *roster) lostSince(asked clock.Time, partition uint64, replicas []replica) clock.Time {
+	if since, owes := ro.owedSince[partition]; owes {
+		asked = min(asked, since)
+	}
+	if ro.owedSince[partition] = asked; len(replicas) == 0 {
+		return asked
+	}
+	heard := make([]clock.Time, 0, 4)
+	for i := range replicas {
+		heard = append(heard, ro.beatAt(replicas[i].server))
+	}
+	slices.Sort(heard)
+	return min(asked, heard[(len(heard)-1)/2])
+}

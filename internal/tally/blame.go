@@ -1,0 +1,74 @@
+package tally
+
+import (
+	"slices"
+
+	"halden.example/bracket/api"
+)
+
+// Blocker is a sensor that was in the way of an answer.
+type Blocker struct {
+	Sensor, Station string
+	// Lowest is the lower end of its term.
+	Lowest      float64
+	SilentMs    int64
+	Unreachable bool
+}
+
+// Blame is the part of a refusal that says what was in the way.
+type Blame struct {
+	Unreachable bool
+	Sensors     []string
+	Stations    []api.BlockedStation
+	reachable   *api.Reachable
+}
+
+// Matters reports whether a term that begins at lowest may widen a total.
+func (t *Tally) Matters(a Arithmetic, lowest float64) bool { return !a.Extreme || lowest < t.Proven.Hi }
+
+// HasRoom reports whether another sensor would be named. After that, Add still lists stations until the blame is Full.
+func (b *Blame) HasRoom() bool { return len(b.Sensors) < api.MaxBlockers }
+
+// Full reports whether nothing more can be added.
+func (b *Blame) Full() bool { return len(b.Stations) >= api.MaxBlockers }
+
+// PlaceOf is a station's index, or -1.
+func (b *Blame) PlaceOf(station string) int {
+	return slices.IndexFunc(b.Stations, func(s api.BlockedStation) bool { return s.Station == station })
+}
+
+// Add takes one blocker, as far as there is room.
+func (b *Blame) Add(x *Blocker) {
+	b.Unreachable = b.Unreachable || x.Unreachable
+	at := b.PlaceOf(x.Station)
+	if at < 0 {
+		if b.Full() {
+			return
+		}
+		at, b.Stations = len(b.Stations), append(b.Stations, api.BlockedStation{Station: x.Station, Sensors: []string{}})
+	}
+	station := &b.Stations[at]
+	if station.SilentMs = max(station.SilentMs, x.SilentMs); b.HasRoom() {
+		b.Sensors, station.Sensors = append(b.Sensors, x.Sensor), append(station.Sensors, x.Sensor)
+	}
+}
+
+// AddSet reports whether some sensors held a set up, which add is to name. Otherwise time ran out before
+// the rest were probed, and add is called again for those.
+func (b *Blame) AddSet(a Arithmetic, t *Total, add func(unprobed bool)) (heldUp bool) {
+	named := len(b.Sensors)
+	if add(false); len(b.Sensors) == named && b.HasRoom() {
+		add(true)
+		return false
+	}
+	b.Unreachable = b.Unreachable || t.Unreachable > 0
+	left := int(t.Blockers + t.AwaitedSensors)
+	if b.HasRoom() && a.Extreme {
+		left = len(b.Sensors) // The others cannot hold the extreme, and so change nothing by being counted in.
+	}
+	if n := t.Sensors - left; n > 0 && !a.Question.Grouped {
+		bounds := a.Result(t.Proven, t.Magnitude, n)
+		b.reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
+	}
+	return true
+}
