@@ -36,8 +36,12 @@ A periodic sensor's doubt lasts 10 s beyond its excuse. Withholding for that lon
 ## The search
 
 `TestJumpThatWasShownIsNeverForgotten` stops the station, and mostly all servers, as soon as a reply shows a jump, or earlier. It adds bad links, full disks and a fault of one server.
-Its sensors are periodic, on demand, or read by their station, and its stations have no disks. The old rule failed on 159 of 300 seeds.
-Real meters that are read on demand exist only in the node's tests, so `TestJumpOfALiveMeterIsLoggedBeforeItIsShown` covers those.
+Its sensors are periodic, on demand, or read by their station, and its stations have no disks. The old rule failed on 160 of 300 seeds.
+The new one passed 2,000.
+Real meters that are read on demand exist only in the node's tests, so `TestJumpOfALiveMeterIsLoggedBeforeItIsShown` covers those. The old rule failed all its 60 seeds.
+
+My first search did not reach the very case in the known issue. A planted bug that showed a jump before its verdict passed, because a simulated device that its station reads
+also checked its own rate, and so needed no verdict. It now leaves that to the station, as a real one does.
 
 ## What it costs
 
@@ -45,7 +49,7 @@ Real meters that are read on demand exist only in the node's tests, so `TestJump
 
 | deadline | before | now |
 | --- | --- | --- |
-| 50 ms | 5 | 16 |
+| 50 ms | 5 | 25 |
 | 200 ms | 0 | 0 |
 | 1,000 ms | 0 | 0 |
 

@@ -107,11 +107,6 @@ func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 
 func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 	d := device{period: spec.Period, taken: math.MinInt64}
-	if spec.Kind == wire.Periodic {
-		d.sensor = sensor.New(index, spec)
-	} else {
-		d.onDemand = sensor.NewOnDemand(spec)
-	}
 	switch id, ok := f.config.Inventory.Find(spec.ID); {
 	case !ok || spec.Kind == wire.Live:
 	case f.config.Wired != nil:
@@ -123,6 +118,14 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 		if f.afflict(&d); f.config.Reads != nil {
 			d.reads = f.config.Reads[id]
 		}
+	}
+	if d.reads != nil {
+		spec.MaxRate = math.Inf(1) // As for a real device, only the station checks the rate.
+	}
+	if spec.Kind == wire.Periodic {
+		d.sensor = sensor.New(index, spec)
+	} else {
+		d.onDemand = sensor.NewOnDemand(spec)
 	}
 	return d
 }

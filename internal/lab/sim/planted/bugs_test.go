@@ -370,6 +370,11 @@ var bugs = []bug{
 		catcher{"lab/sim/chaos", "JumpThatWasShown", "forgotten: "},
 	},
 	{
+		"a jump is shown before its station has judged it",
+		[]edit{{"evidence/jumps.go", "sensor.awaitsVerdict() && b.logged.Rate == nil || ", ""}},
+		catcher{"lab/sim/chaos", "JumpThatWasShown", "forgotten: "},
+	},
+	{
 		"the end of an excursion is not logged",
 		[]edit{{"breach/ledger.go", "range a.Ends {", "range a.Ends[:0] {"}},
 		breaches("the healed site gave"),
