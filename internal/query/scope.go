@@ -53,3 +53,28 @@ func (s SiteScope) Keep(partition uint64, sensors []int32) (_ []int32, err error
 	}
 	return sensors, err
 }
+
+// IDs names all of a site's sensors that are in the scope. It is a mistake if none is.
+func (s Scope) IDs(site *inventory.Site) (ids []string, _ error) {
+	bound, err := s.In(site)
+	if err != nil {
+		return nil, err
+	}
+	var sensors []int32
+	for partition, v := range site.Slices() {
+		sensors = sensors[:0]
+		for i := range v.Sensors {
+			sensors = append(sensors, int32(i))
+		}
+		if sensors, err = bound.Keep(uint64(partition), sensors); err != nil {
+			return nil, err
+		}
+		for _, i := range sensors {
+			ids = append(ids, v.Sensors[i].ID)
+		}
+	}
+	if ids == nil {
+		return nil, mistake(CodeNoMatch, "no sensor matches the selector")
+	}
+	return ids, nil
+}

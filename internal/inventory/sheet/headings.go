@@ -114,13 +114,11 @@ func labelHeading(name string) string {
 
 // NewNumericLabels names the labels that next is the first to use, and that hold only numbers. No list of headings
 // can tell every factor or offset from a feeder's number, so whoever applies the file is told that these change no reading.
-func NewNumericLabels(old, next *inventory.Inventory) (names []string) {
-	used := func(c *inventory.Column) bool {
-		return c != nil && slices.ContainsFunc(c.Values(), func(v string) bool { return v != "" })
-	}
-	for _, c := range next.Labels() {
-		if used(c) && !used(old.Column(c.Name())) && !slices.ContainsFunc(c.Values(), func(v string) bool { return v != "" && !numeric.MatchString(v) }) {
-			names = append(names, c.Name())
+func NewNumericLabels(old, next *inventory.Site) (names []string) {
+	used := func(c *inventory.SiteColumn) bool { return c != nil && c.Any(func(v string) bool { return v != "" }) }
+	for _, name := range next.LabelNames() {
+		if c := next.Column(name); used(c) && !used(old.Column(name)) && !c.Any(func(v string) bool { return v != "" && !numeric.MatchString(v) }) {
+			names = append(names, name)
 		}
 	}
 	return names

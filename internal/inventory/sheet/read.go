@@ -115,4 +115,10 @@ func ReadFile(path string) (*inventory.Inventory, error) {
 	return v, nil
 }
 
-func atLine(line int, err error) error { return fmt.Errorf("line %d: %w", line, err) }
+// atLine takes line 0 for a cell that came from no file.
+func atLine(line int, err error) error {
+	if line == 0 {
+		return err
+	}
+	return fmt.Errorf("line %d: %w", line, err)
+}

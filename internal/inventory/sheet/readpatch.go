@@ -19,35 +19,53 @@ func ReadPatch(v *inventory.Site, r io.Reader) (*inventory.Patch, *inventory.Sit
 		return nil, nil, err
 	}
 	t.stored = v
-	p, err := newPatch(v, &t.header)
+	d, err := newDraft(v, &t.header)
 	if err != nil {
 		return nil, nil, atLine(t.line, err)
 	}
-	labels, lines := t.labels(), map[string]int{}
-	err = t.scan(func(line int, s *inventory.Sensor, cells []string) error {
-		if v.Sensor(s.ID) == nil {
-			return fmt.Errorf("the inventory has no sensor %.80q; a patch adds none", s.ID)
-		}
-		if other, seen := lines[s.ID]; seen {
-			return fmt.Errorf("duplicate id %q: line %d has it too", s.ID, other)
-		}
-		lines[s.ID], p.Sensors = line, append(p.Sensors, *s)
-		for j, label := range labels {
-			p.Labels[label.name] = append(p.Labels[label.name], cells[j])
-		}
-		return nil
-	})
-	if err != nil {
+	if err := t.scan(d.add); err != nil {
 		return nil, nil, err
 	}
-	next, err := v.Patched(p)
+	return d.finish()
+}
+
+// draft is a patch that is being put together.
+type draft struct {
+	site   *inventory.Site
+	patch  *inventory.Patch
+	labels []heading
+	// lines has the line of the file that each sensor came from, or 0.
+	lines map[string]int
+}
+
+func newDraft(site *inventory.Site, h *header) (*draft, error) {
+	patch, err := newPatch(site, h)
+	return &draft{site, patch, h.labels(), map[string]int{}}, err
+}
+
+func (d *draft) add(line int, s *inventory.Sensor, cells []string) error {
+	if d.site.Sensor(s.ID) == nil {
+		return fmt.Errorf("the inventory has no sensor %.80q; a patch adds none", s.ID)
+	}
+	if other, seen := d.lines[s.ID]; seen {
+		return fmt.Errorf("duplicate id %q: line %d has it too", s.ID, other)
+	}
+	d.lines[s.ID], d.patch.Sensors = line, append(d.patch.Sensors, *s)
+	for j, label := range d.labels {
+		d.patch.Labels[label.name] = append(d.patch.Labels[label.name], cells[j])
+	}
+	return nil
+}
+
+func (d *draft) finish() (*inventory.Patch, *inventory.Site, error) {
+	next, err := d.site.Patched(d.patch)
 	if err == nil {
-		err = reviewPatch(p, v, next, labels, lines)
+		err = reviewPatch(d.patch, d.site, next, d.labels, d.lines)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return p, next, nil
+	return d.patch, next, nil
 }
 
 func newPatch(v *inventory.Site, h *header) (*inventory.Patch, error) {

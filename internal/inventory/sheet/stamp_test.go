@@ -85,7 +85,7 @@ func TestConversionConstantsAreRefusedAndOtherNumbersNamed(t *testing.T) {
 		}
 	}
 	old, next := mustRead(t, head+"k"+row), mustRead(t, head+"k,m,place,unused"+row+"0.1,-500,Quay,")
-	if got := NewNumericLabels(old, next); !slices.Equal(got, []string{"k", "m"}) {
+	if got := NewNumericLabels(inventory.SiteOf(old), inventory.SiteOf(next)); !slices.Equal(got, []string{"k", "m"}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -56,6 +56,7 @@ type Host interface {
 const (
 	ApplyInventory = "PUT /v1/inventory"
 	PatchInventory = "PATCH /v1/inventory"
+	SetCells       = "POST /v1/inventory/set"
 	Restore        = "PUT /v1/backup"
 	TakeOut        = "PUT /v1/out-of-service/{name}"
 	PutBack        = "DELETE /v1/out-of-service/{name}"
@@ -73,7 +74,7 @@ const ShowLevels = "GET /v1/level"
 
 // changesWithParameters read their own. Every other change refuses all, so that none is made in spite of a dry_run.
 // The leader checks that, since the server that took the request may be of a release that knows more of them.
-var changesWithParameters = []string{ApplyInventory, PatchInventory, Restore}
+var changesWithParameters = []string{ApplyInventory, PatchInventory, SetCells, Restore}
 
 // Admin turns each request for a change into an entry of the registry's log.
 type Admin struct {
@@ -100,6 +101,7 @@ func New(parts *Parts, host Host) *Admin {
 	a.committer = &committer{Parts: parts, peers: peers, changing: make(chan struct{}, 1)}
 	a.whenLeading(ApplyInventory, a.applyInventory)
 	a.whenLeading(PatchInventory, a.patchInventory)
+	a.whenLeading(SetCells, a.setCells)
 	a.whenLeading(Restore, a.restore)
 	a.whenLeading(TakeOut, a.takeOut)
 	a.whenLeading(PutBack, a.putBack)

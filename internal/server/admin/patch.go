@@ -7,18 +7,51 @@ import (
 
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/registry"
 	"halden.example/bracket/internal/server/rpc"
 )
 
-// patchInventory reads the patch against the latest inventory, so patches that are sent together all take effect.
+// Assignment is the body of POST /v1/inventory/set.
+type Assignment struct {
+	// Where is a selector with no quantity.
+	Where string `json:"where"`
+	// Set has, by its heading, each cell that those sensors are to have.
+	Set map[string]string `json:"set"`
+}
+
 func (a *Admin) patchInventory(ctx context.Context, call *rpc.Call) (any, error) {
+	return a.patch(ctx, call, func(site *inventory.Site) (*inventory.Patch, *inventory.Site, error) {
+		return sheet.ReadPatch(site, bytes.NewReader(call.Body))
+	})
+}
+
+func (a *Admin) setCells(ctx context.Context, call *rpc.Call) (any, error) {
+	var body Assignment
+	if err := rpc.DecodeJSON(call.Body, &body); err != nil {
+		return nil, err
+	}
+	scope, err := query.ParseScope(body.Where)
+	if err != nil {
+		return nil, rpc.Mistake("bad_inventory", "%v", err)
+	}
+	return a.patch(ctx, call, func(site *inventory.Site) (*inventory.Patch, *inventory.Site, error) {
+		ids, err := scope.IDs(site)
+		if err != nil {
+			return nil, nil, err
+		}
+		return sheet.Assign(site, ids, body.Set)
+	})
+}
+
+// patch reads the patch against the latest inventory, so patches that are sent together all take effect.
+func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.Site) (*inventory.Patch, *inventory.Site, error)) (any, error) {
 	r := replacement{ifVersion: anyVersion}
 	if err := r.parameters().Read(call.Parameters); err != nil {
 		return nil, err
 	}
 	return a.changeInventory(ctx, call, &r, func(state *registry.State) (*registry.Change, error) {
-		patch, next, err := sheet.ReadPatch(state.Site, bytes.NewReader(call.Body))
+		patch, next, err := read(state.Site)
 		if err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}

@@ -34,3 +34,34 @@ func TestPatchCannotGrowTheInventoryPastItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSetChangesTheSensorsThatASelectorFinds(t *testing.T) {
+	a, _ := newAdmin(t)
+	a.PartitionSize = 20
+	before := mustPerform(t, a, ApplyInventory, "retire=2", tenToAStation(80))
+	for body, want := range map[string]string{
+		`{"where": "{}", "set": {"feeder": "9"}}`:                              "needs a condition",
+		`{"where": "{feeder=\"7\"}", "set": {"feeder": "9"}}`:                  "no sensor has",
+		`{"where": "{feeder=\"1\", station=\"st0\"}", "set": {"feeder": "9"}}`: "no sensor matches",
+		`{"where": "{feeder=\"1\"}", "set": {"feedr": "9"}}`:                   "looks like feeder",
+		`{"where": "{feeder=\"1\"}", "set": {"feeder": "9", "Feeder": "8"}}`:   "two columns",
+		`{"where": "{feeder=\"1\"}", "set": {"id": "9"}}`:                      "not a column that can be set",
+		`{"where": "{feeder=\"1\"}", "set": {"max": "1,500"}}`:                 "could mean",
+		`{"where": "{feeder=\"1\"}", "set": {"min": "11"}}`:                    "above max",
+		`{"where": "{feeder=\"1\"}"}`:                                          "no column to set",
+	} {
+		if outcome := a.Peers.Perform(t.Context(), &rpc.Call{Operation: SetCells, Body: []byte(body)}); outcome.Status != http.StatusBadRequest || !strings.Contains(string(outcome.Body), want) {
+			t.Errorf("%s got %d %s", body, outcome.Status, outcome.Body)
+		}
+	}
+	const switching = `{"where": "{station=~\"st1|st6\"}", "set": {"Feeder": " 9", "max": "12.5"}}`
+	if mustPerform(t, a, SetCells, "dry_run=true", switching) != before {
+		t.Fatal("a mistake or a dry run changed something")
+	}
+	for v, i := range mustPerform(t, a, SetCells, "", switching).Site.Rows() {
+		s := v.Sensors[i]
+		if chosen := s.Station == "st1" || s.Station == "st6"; chosen != (v.Label(i, "feeder") == "9") || chosen != (s.Limits.Hi == 12.5) {
+			t.Errorf("%+v has feeder %s", s, v.Label(i, "feeder"))
+		}
+	}
+}

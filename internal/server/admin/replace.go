@@ -45,10 +45,7 @@ func (r *replacement) parameters() rpc.Parameters {
 }
 
 func (r *replacement) compare(old, next *inventory.Site) {
-	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), nil
-	for _, v := range next.ChangedSince(old) {
-		r.NewNumericLabels = sheet.NewNumericLabels(old.Slices()[len(old.Slices())-1], v)
-	}
+	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), sheet.NewNumericLabels(old, next)
 }
 
 // toInventory is the change that puts a file's sensors in force, and splits what has grown too large. It sets no site if they are so already.

@@ -118,6 +118,7 @@ func New(c Config) *Handler {
 
 	h.routeToLeader(admin.ApplyInventory, registry.Admin, maxInventoryBytes)
 	h.routeToLeader(admin.PatchInventory, registry.Operator, maxInventoryBytes)
+	h.routeToLeader(admin.SetCells, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.Restore, registry.Admin, registry.MaxBackup)
 	h.routeToLeader(admin.TakeOut, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.PutBack, registry.Operator, 0)

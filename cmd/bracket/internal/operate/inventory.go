@@ -2,12 +2,14 @@ package operate
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/inventory"
@@ -17,16 +19,22 @@ import (
 type inventoryCommand struct {
 	Apply  inventoryApplyCommand  `cmd:"" help:"Make the inventory match a CSV file, in one step. Sensors that the file lacks are retired, if --retire gives their number. A file that would undo an edit that it has not seen is refused."`
 	Patch  inventoryPatchCommand  `cmd:"" help:"Change only the rows and columns of a CSV file, in one step. It needs an id column."`
+	Set    inventorySetCommand    `cmd:"" help:"Give the same cells to every sensor that a selector finds, in one step."`
 	Export inventoryExportCommand `cmd:"" help:"Print the inventory as CSV."`
 }
 
-// replaceFlags is embedded by the commands that change the inventory from a file.
-type replaceFlags struct {
+// changeFlags is embedded by the commands that change the inventory.
+type changeFlags struct {
 	cli.ConnectionFlags
-	File      string `arg:"" type:"existingfile"`
-	DryRun    bool   `help:"Show what would change, and change nothing."`
-	IfVersion *uint  `placeholder:"N" help:"Overwrite any edit up to this version, and refuse unless the inventory is still at it."`
-	JSON      bool   `name:"json" help:"Print JSON, with every change."`
+	DryRun    bool  `help:"Show what would change, and change nothing."`
+	IfVersion *uint `placeholder:"N" help:"Overwrite any edit up to this version, and refuse unless the inventory is still at it."`
+	JSON      bool  `name:"json" help:"Print JSON, with every change."`
+}
+
+// replaceFlags is for those that do so from a file.
+type replaceFlags struct {
+	changeFlags
+	File string `arg:"" type:"existingfile"`
 }
 
 func (f *replaceFlags) send(ctx context.Context, method, path string, parameters url.Values) error {
@@ -34,13 +42,18 @@ func (f *replaceFlags) send(ctx context.Context, method, path string, parameters
 	if err != nil {
 		return err
 	}
+	return f.change(ctx, f.File, method, path, parameters, body)
+}
+
+// change names its subject in any error.
+func (f *changeFlags) change(ctx context.Context, subject, method, path string, parameters url.Values, body []byte) (err error) {
 	parameters.Set("dry_run", fmt.Sprint(f.DryRun))
 	if f.IfVersion != nil {
 		parameters.Set("if_version", fmt.Sprint(*f.IfVersion))
 	}
 	var applied admin.Applied
 	if err := f.CallJSON(ctx, method, path+"?"+parameters.Encode(), body, &applied); err != nil {
-		return fmt.Errorf("%s: %w", f.File, err)
+		return fmt.Errorf("%s: %w", subject, err)
 	}
 	if f.JSON {
 		err = cli.PrintJSON(applied)
@@ -88,6 +101,31 @@ type inventoryPatchCommand struct{ replaceFlags }
 
 func (c *inventoryPatchCommand) Run(ctx context.Context) error {
 	return c.send(ctx, http.MethodPatch, "/v1/inventory", url.Values{})
+}
+
+type inventorySetCommand struct {
+	changeFlags
+	Selector string   `arg:"" help:"The sensors to change, such as '{section=\"17c\"}'."`
+	Cells    []string `arg:"" name:"column=value" sep:"none" help:"Their new cells, such as feeder=18. An empty value removes a label, or restores a default."`
+}
+
+func (c *inventorySetCommand) Run(ctx context.Context) error {
+	assignment := admin.Assignment{Where: c.Selector, Set: map[string]string{}}
+	for _, cell := range c.Cells {
+		column, value, found := strings.Cut(cell, "=")
+		if !found || !utf8.ValidString(cell) {
+			return fmt.Errorf("%q must be COLUMN=VALUE in UTF-8, as in feeder=18", cell)
+		}
+		if _, repeated := assignment.Set[column]; repeated {
+			return fmt.Errorf("%s is given more than once", column)
+		}
+		assignment.Set[column] = value
+	}
+	body, err := json.Marshal(assignment)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, c.Selector, http.MethodPost, "/v1/inventory/set", url.Values{}, body)
 }
 
 type inventoryExportCommand struct {
