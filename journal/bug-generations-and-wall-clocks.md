@@ -40,6 +40,8 @@ The other servers are dead or cut off, and may crash as they join. In half of th
 | without the group in the replicas' beats | 0; only `TestSameGenerationOfAnotherGroupIsNotHeard` shows that |
 | with all of it | 0 |
 
+It also passed 600 new seeds from 1,000. The breach search passed the 5,000 from 910,000, which include 914,366, and the main search passed 1,000 from 930,000.
+
 ## The cost
 
 In simulation, a join that needs a higher generation took 215 ms, against 50 ms for a plain one. It costs an election, and the evidence is gathered afresh.
