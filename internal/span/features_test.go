@@ -145,21 +145,6 @@ func TestSampledAfterWaitsForNewSamplesOrUsesNone(t *testing.T) {
 	}
 }
 
-// A round that dealt that width out too would fall short, and have to move.
-func TestBoundaryTakesItsWidthBeforeTheRestIsDealt(t *testing.T) {
-	for seed := range uint64(8) {
-		s := newSite(seed, 3)
-		s.slowBeats = 4
-		for s.pass(100 * time.Millisecond); s.untilBoundary(0) > tick; {
-			s.pass(tick)
-		}
-		c := s.ask(1, api.Request{Query: "sum(load)", Accuracy: api.Within(300), DeadlineMs: 1000}, 0)
-		if r := s.await(t, c); r.Status != api.Answer || r.InstantMs != time.Duration(c.sent).Milliseconds() {
-			t.Errorf("seed %d: %v", seed, c)
-		}
-	}
-}
-
 func TestEveryKindOfQueryMakesStandingDemandOnce(t *testing.T) {
 	s := newSite(1, 2)
 	s.await(t, s.ask(1, api.Request{Query: "sum(tenth)", DeadlineMs: 1000}, 0))

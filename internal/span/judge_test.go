@@ -35,6 +35,7 @@ func (s *site) ask(server int, r api.Request, budget float64) *call {
 	c := &call{Request: r, sent: s.now.Add(-time.Duration(r.AgeMs) * time.Millisecond)}
 	ticket, ask := uint64(len(s.calls)), node.Ask{Request: r, Left: c.due().Sub(s.now) - 20*time.Millisecond, Client: "script", Budget: budget}
 	s.calls = append(s.calls, c)
+	testtool.MustGet(s.catalog.Resolve(r.Query, r.SkipOutOfService))
 	if m := s.partitions[0].members[server-1]; len(s.partitions) == 1 {
 		m.node.Ask(m.clock(), ticket, ask)
 	} else if !m.front.Ask(ticket, ask) {

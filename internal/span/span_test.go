@@ -114,6 +114,29 @@ func TestSensorThatMovesCountsOnce(t *testing.T) {
 	})
 }
 
+func TestQueryThatAnEditSpreadsOverTwoPartitionsCountsBoth(t *testing.T) {
+	s := newSite(1, 3)
+	c := s.ask(1, api.Request{Query: `sum(load{station=~"s[03]"})`, Accuracy: api.Within(5), SampledAfter: "now", DeadlineMs: 2000}, 0)
+	s.edit(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s3": 2})))
+	if s.await(t, c).InventoryVersion != 2 {
+		t.Error(c)
+	}
+}
+
+func TestOverlappingRoundsOfOneQuestionAreKeptApart(t *testing.T) {
+	s := newSite(1, 4)
+	s.delay = 15
+	for range 200 {
+		s.ask(1, api.Request{Query: "sum(load)", Accuracy: api.Within(0), DeadlineMs: 1000}, 0)
+		s.pass(10 * tick)
+	}
+	s.pass(time.Second)
+	for _, c := range s.calls {
+		s.judge(t, c)
+	}
+	demandAnswers(t, s.calls)
+}
+
 func TestDeadPartitionStandsAtItsLimitsAndBecomesUnreachable(t *testing.T) {
 	s := newSite(1, 3)
 	s.partitions[3].setDeaf(true)

@@ -34,7 +34,7 @@ var bugs = []bug{
 	{
 		"a coordinator joins two rounds' reports",
 		[]edit{{"span/coordinator.go", "if r := c.byName[m.Round];", "r := c.byName[m.Round]\nif r == nil {\nr = c.byName[c.last]\n}\nif"}},
-		spanning("wrong:"),
+		catcher{"span", "OverlappingRounds", "wrong:"},
 	},
 	{
 		"a coordinator joins two inventories' reports",
@@ -54,7 +54,27 @@ var bugs = []bug{
 	{
 		"a query that an edit has spread over two partitions is answered by one",
 		[]edit{{"span/relay.go", "len(parts) == 1 && parts[0].Partition == q.partition &&", "parts != nil &&"}},
-		test("span", "TestSensorThatMovesCountsOnce"),
+		test("span", "TestQueryThatAnEditSpreadsOverTwoPartitionsCountsBoth"),
+	},
+	{
+		"the width that a boundary takes is dealt out",
+		[]edit{{"span/dealing.go", "target = t.Unstraddled(r.Arithmetic, target)", ""}},
+		test("span", "TestBoundariesTakeTheirWidthBeforeTheRestIsDealt"),
+	},
+	{
+		"each partition has a budget of its own",
+		[]edit{{"node/rounds.go", "Budgets: budgets,", "Budgets: n.Budgets(),"}},
+		test("span", "TestBudgetIsSpentOnceForAllPartitionsAndServers"),
+	},
+	{
+		"a silent partition's limits give a verdict at once",
+		[]edit{{"span/round.go", " || s.report == nil && !s.lost", ""}},
+		test("span", "TestVerdictByLimitsWaitsForAPartitionUntilItIsLost"),
+	},
+	{
+		"each partition rounds its own sum",
+		[]edit{{"query/decimal.go", "s.exact[0].String(), s.exact[1].String()", "new(big.Rat).SetFloat64(s.nearest[0]).String(), new(big.Rat).SetFloat64(s.nearest[1]).String()"}},
+		test("span", "TestVerdictIsExactAcrossPartitions"),
 	},
 	{
 		"a dead partition is dropped",

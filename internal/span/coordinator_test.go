@@ -1,0 +1,113 @@
+package span
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/tally"
+)
+
+// script is a coordinator whose partitions are played by a test. Each has one sensor, and one replica on the same server.
+type script struct {
+	*Coordinator
+	now      clock.Time
+	catalog  *query.Catalog
+	sent     []*deal.Message
+	answered int
+}
+
+func newScript(partitions int) *script {
+	rows := "id,station,quantity,min,max,period_ms,latency_ms,cost\n"
+	for p := range partitions {
+		rows += fmt.Sprintf("m%d,s%d,load,0,100,1000,4,1\n", p, p)
+	}
+	site := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(rows)))).Split(1)
+	s := &script{catalog: query.NewSiteCatalog(site, 1, nil)}
+	s.Coordinator = New(1, 1, s)
+	return s
+}
+
+func (s *script) vantage() *deal.Vantage {
+	return &deal.Vantage{At: s.now, Catalog: s.catalog, Confirmed: clock.Instant{At: s.now}, InTouch: true}
+}
+
+func (s *script) ask(text string, accuracy float64) tally.Arithmetic {
+	q := &Query{Request: api.Request{Query: text, Accuracy: api.Within(accuracy), DeadlineMs: 500}, Arrived: s.now, ReplyBy: s.now.Add(480 * time.Millisecond), Met: s.vantage(), Floor: clock.Never}
+	q.Follow(q.Met, testtool.MustGet(s.catalog.Resolve(text, false)), nil)
+	s.Ask(q)
+	return tally.ArithmeticOf(q.Question)
+}
+
+// step returns what was sent in the next millisecond.
+func (s *script) step() []*deal.Message {
+	s.now, s.sent = s.now.Add(time.Millisecond), s.sent[:0]
+	s.Tick(s.now, s.vantage())
+	return s.sent
+}
+
+func (s *script) report(to *deal.Message, r *deal.Report) {
+	s.Take(s.now, 1, &deal.Message{Partition: to.Partition, Round: to.Round, FromReplica: true, Report: r})
+}
+
+func (s *script) Send(_ int, m *deal.Message) bool {
+	s.sent = append(s.sent, m)
+	return true
+}
+
+func (s *script) Reply(_ *Query, r *api.Reply, _ clock.Time) {
+	if r != nil && r.Status == api.Answer {
+		s.answered++
+	}
+}
+
+func (*script) Confirm(clock.Time)                      {}
+func (*script) Fallback(*Query, *api.Reply, clock.Time) {}
+func (*script) Find(*Query) bool                        { return true }
+func (*script) Coordinate(*Query)                       {}
+func (*script) Servers(uint64) []int                    { return []int{1} }
+func (*script) Stretched(uint64) *query.Stretched       { return nil }
+func (*script) Affords(deal.Caller, float64) bool       { return true }
+
+func TestBoundariesTakeTheirWidthBeforeTheRestIsDealt(t *testing.T) {
+	s := newScript(2)
+	a := s.ask("sum(load)", 10)
+	for _, open := range s.step() {
+		total := tally.Total{Tally: a.Empty(), Sensors: 2}
+		total.Proven, total.Expected = interval.Interval{Hi: 20}, interval.Interval{Hi: 20}
+		total.Blocked, total.Straddled, total.Blockers, total.Spent = interval.Interval{Hi: 2}, interval.Interval{Hi: 2}, 1, 1
+		s.report(open, &deal.Report{Number: 1, InventoryVersion: 1, Idle: true, Later: time.Millisecond, Groups: []deal.Group{{Total: total, Offers: deal.Offers{}.With(20, 1, 1)}}})
+	}
+	var widths []float64
+	for _, m := range s.step() {
+		if m.Aim != nil {
+			widths = append(widths, m.Aim.Targets[0].Width)
+		}
+	}
+	if !slices.Equal(widths, []float64{0, 6}) {
+		t.Errorf("boundaries took 4 of 10, and the partitions were dealt %v", widths)
+	}
+}
+
+func TestOnlyANewerReportOfTheRoundsInventoryIsTaken(t *testing.T) {
+	s := &share{lanePart: &lanePart{Part: query.Part{Question: &query.Question{InventoryVersion: 1}, Groups: []int32{0}}}, replicas: []replica{{server: 1}}}
+	s.present = &s.replicas[0]
+	for _, c := range []struct {
+		number, version uint64
+		taken           bool
+	}{{2, 1, true}, {1, 1, false}, {3, 2, false}} {
+		if s.take(0, 1, &deal.Message{Report: &deal.Report{Number: c.number, InventoryVersion: c.version, Groups: make([]deal.Group, 1)}}) != c.taken {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
