@@ -25,6 +25,8 @@ type Vantage struct {
 	// Peers has those that have been heard since Began.
 	Peers []Peer
 	Began clock.Time
+	// The server itself last stood idle from PausedAt until WokeAt.
+	PausedAt, WokeAt clock.Time
 }
 
 // Peer is another server's latest beat, which it Sent by its own clock, and which Arrived by this one's.
@@ -33,6 +35,30 @@ type Peer struct {
 	Sent, Arrived clock.Time
 	// Trip is the quickest round trip of late.
 	Trip time.Duration
+}
+
+// A longer gap between the site's ticks than longestGap was a pause of this server.
+const longestGap = 20 * time.Millisecond
+
+// Succeed gives a vantage its catalog, and what follows from the last one, which may be nil.
+func (v *Vantage) Succeed(last *Vantage, catalog *query.Catalog) {
+	if v.Catalog, v.EditedAt, v.Began, v.PausedAt, v.WokeAt = catalog, v.At, v.At, v.At, v.At; last == nil {
+		return
+	}
+	if v.Began, v.PausedAt = last.Began, last.At; v.At.Sub(last.At) <= longestGap {
+		v.PausedAt, v.WokeAt = last.PausedAt, last.WokeAt
+	}
+	if catalog == last.Catalog {
+		v.EditedAt = last.EditedAt
+	}
+}
+
+// Listened is how long this server has been running between two times. Its own pause must not be held against others.
+func (v *Vantage) Listened(from, until clock.Time) time.Duration {
+	if until.Sub(v.At) > longestGap {
+		until = v.At
+	}
+	return until.Sub(from) - max(0, v.WokeAt.Sub(max(from, v.PausedAt)))
 }
 
 // Peer returns nil for a server that has not been heard.

@@ -81,12 +81,11 @@ func NewFront(config FrontConfig) *Front {
 // SiteTurned is for the site's loop, after each turn of its node. The catalog is of the whole site, in the version that the node is using.
 func (f *Front) SiteTurned(now clock.Time, n *node.Node, catalog *query.Catalog) {
 	site := &siteState{n.Vantage(now), n.Budgets()}
-	site.Catalog, site.Began, site.EditedAt = catalog, now, now
-	if last := f.site.Load(); last != nil {
-		if site.Began = last.Began; catalog == last.Catalog {
-			site.EditedAt = last.EditedAt
-		}
+	var last *deal.Vantage
+	if before := f.site.Load(); before != nil {
+		last = before.Vantage
 	}
+	site.Succeed(last, catalog)
 	f.withRelay(func() {
 		f.site.Store(site)
 		f.relayed.startFinding(site.Vantage)
@@ -129,12 +128,18 @@ func (f *Front) Ask(ticket uint64, ask node.Ask) bool {
 	return true
 }
 
+// coordinate keeps the last of three or more coordinators for queries with explain, since one of those can take a long turn.
 func (f *Front) coordinate(q *span.Query) bool {
-	key := q.Request.Query
+	shared, key := len(f.coordinators), q.Request.Query
+	if shared > 2 {
+		if shared--; q.Request.Explain {
+			return f.post(shared, letter{query: q})
+		}
+	}
 	if q.Question != nil {
 		key = q.Question.Key
 	}
-	return f.post(int(crc32.ChecksumIEEE([]byte(key))%uint32(len(f.coordinators))), letter{query: q})
+	return f.post(int(crc32.ChecksumIEEE([]byte(key))%uint32(shared)), letter{query: q})
 }
 
 func (f *Front) post(coordinator int, l letter) bool {

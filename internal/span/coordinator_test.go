@@ -111,3 +111,36 @@ func TestOnlyANewerReportOfTheRoundsInventoryIsTaken(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkWideRound is the work for one count over 40 partitions, with one begun each millisecond.
+// Each partition reports three times in 60 ms, and answers every repeat. The messages are not encoded.
+func BenchmarkWideRound(b *testing.B) {
+	s, messages := newScript(40), 0
+	due := map[clock.Time][]func(){}
+	for i := 0; b.Loop(); i++ {
+		a := s.ask(fmt.Sprintf("count(load > %d)", 1+i%64), 0)
+		for _, m := range s.step() {
+			if messages++; m.Open == nil && m.Close == nil {
+				s.report(m, nil)
+				messages++
+			}
+			for k := 0; k < 3 && m.Open != nil; k++ {
+				total := tally.Total{Tally: a.Empty(), Sensors: 1}
+				total.Awaited.Hi, total.AwaitedSensors = float64(2-k), 1
+				at := s.now.Add(time.Duration(k*(10+int(m.Partition)/2)) * time.Millisecond)
+				due[at] = append(due[at], func() {
+					s.report(m, &deal.Report{Number: uint64(1 + k), InventoryVersion: 1, Idle: k == 2, Groups: []deal.Group{{Total: total}}})
+				})
+			}
+		}
+		for _, report := range due[s.now] {
+			report()
+			messages++
+		}
+		delete(due, s.now)
+	}
+	if s.answered < b.N-100 {
+		b.Errorf("%d of %d were answered", s.answered, b.N)
+	}
+	b.ReportMetric(float64(messages)/float64(b.N), "messages/op")
+}

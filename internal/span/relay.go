@@ -190,7 +190,7 @@ func (r *Relay) Tick(now clock.Time, site *deal.Vantage) {
 		switch l.queries = slices.DeleteFunc(l.queries, (*relayed).answered); {
 		case len(l.queries) == 0:
 			l.owedSince = clock.Never
-		case now.Sub(l.owedSince) >= silentAfter-repeatAfter+r.trip(l.server) || r.silent(l.server):
+		case r.site.Listened(l.owedSince, now) >= silentAfter-repeatAfter+r.trip(l.server) || r.silent(l.server):
 			r.giveUp(now, l)
 		case now >= l.calledAt.Add(silentAfter) || now >= max(l.calledAt, l.heardAt).Add(repeatAfter):
 			r.callRoll(now, l)

@@ -63,7 +63,9 @@ func (ro *roster) beatAt(server int) clock.Time {
 	return ro.site.Began
 }
 
-func (ro *roster) silent(server int) bool { return ro.site.At.Sub(ro.beatAt(server)) > silentAfter }
+func (ro *roster) silent(server int) bool {
+	return ro.site.Listened(ro.beatAt(server), ro.site.At) > silentAfter
+}
 
 // trip is the round trip to a server. One that is longer than silentAfter, or unknown, counts as that.
 func (ro *roster) trip(server int) time.Duration {

@@ -123,7 +123,7 @@ func (s *share) watch(now clock.Time, r *round, ro *roster) (changed bool) {
 
 // turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.
 func (s *share) turn(now clock.Time, ro *roster) {
-	overdue := now.Sub(s.owedSince) >= silentAfter+ro.trip(s.present.server)
+	overdue := ro.site.Listened(s.owedSince, now) >= silentAfter+ro.trip(s.present.server)
 	if overdue {
 		s.present.failed = true
 		s.present.shun(now)

@@ -83,7 +83,7 @@ var bugs = []bug{
 	},
 	{
 		"a coordinator waits for a silent replica",
-		[]edit{{"span/share.go", "overdue := now", "overdue := false && now"}},
+		[]edit{{"span/share.go", "overdue := ro", "overdue := false && ro"}},
 		spanning("needless:"),
 	},
 	{
