@@ -85,3 +85,13 @@ func (m *Member) skipTo(epoch uint64) {
 	// Followers ignore a candidate until they have heard that it no longer leads.
 	s.campaignAt = m.now.Add(heartbeatInterval)
 }
+
+// Resign ends this server's leadership, if it has the given epoch. The next leader has a higher one.
+func (m *Member) Resign(epoch uint64) {
+	if m.leading() && m.lead.term == epoch {
+		m.skipTo(epoch + 1)
+	}
+}
+
+// Resign is Member.Resign. It does not wait.
+func (s *Server) Resign(epoch uint64) { s.calls.Put(func() { s.member.Resign(epoch) }) }

@@ -50,9 +50,13 @@ type claim struct {
 	at         clock.Time
 }
 
+func newLink(number uint64) *link {
+	return &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never, busyAt: -clock.Never}
+}
+
 // LinkUp greets a new connection.
 func (g *Gateway) LinkUp(now clock.Time, number uint64) {
-	l := &link{number: number, calledAt: -clock.Never, contestedAt: -clock.Never, countedAt: -clock.Never, orderedAt: -clock.Never, busyAt: -clock.Never}
+	l := newLink(number)
 	if g.links[number] = l; g.serving {
 		g.send(now, l, g.status(now))
 	} else {
@@ -83,6 +87,10 @@ func (g *Gateway) LinkDown(number uint64) {
 // Receive takes a field process's message, which reached this machine at the given time.
 func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	l := g.links[number]
+	if l == nil && up.Ping && up.Partition != wire.SitePartition {
+		l = newLink(number) // Only the site's gateway is told of every link.
+		g.links[number] = l
+	}
 	if l == nil || up.Process == 0 || l.process != 0 && l.process != up.Process {
 		return
 	}
@@ -113,7 +121,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	passed.Frames = make([]wire.Frame, 0, len(up.Frames))
 	for i := range up.Frames {
 		f := &up.Frames[i]
-		if _, listed := g.store.Find(f.Station); f.Incarnation >= g.generation<<wire.GenerationShift+wire.MaxIncarnations {
+		if _, listed := g.store.Find(f.Station); g.implausible(f) {
 			continue // No server gave it that, and it would shut out every later start of the station.
 		} else if f.Hello || !listed {
 			g.hear(now, hello{station: f.Station, link: l, digest: f.Digest, floor: f.Incarnation, knocked: f.Hello, displaced: f.Displaced})

@@ -73,6 +73,10 @@ func (g *Gateway) SetAlone(alone bool) {
 // compareClocks takes the reading in a process's message.
 func (g *Gateway) compareClocks(now, arrived clock.Time, local bool, up *wire.Up) {
 	t := &g.time
+	if t.alone && g.follower {
+		t.Occupy()
+		return
+	}
 	if !t.alone || local && t.remote || up.Echo == 0 || up.Clock < -longestRun || up.Clock > longestRun {
 		return
 	}
@@ -98,13 +102,13 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, local bool, up *wire.Up
 // NeedsNoCheck reports whether a station's clock is this server's own, while the witnesses are elsewhere.
 func (g *Gateway) NeedsNoCheck(station int32) bool {
 	l := g.linkOf(g.store.Stations[station].Process)
-	return g.time.remote && l != nil && l.local
+	return g.RemoteWitness() && l != nil && l.local
 }
 
 // CheckClock sees to it that a lone server's witnesses will have checked its clock by a time. If no process can tell, it assumes the worst.
 func (g *Gateway) CheckClock(now, wanted clock.Time) {
 	t := &g.time
-	if !t.alone || t.Vacant() || t.Checked(now).At >= wanted {
+	if !t.alone || g.follower || t.Vacant() || t.Checked(now).At >= wanted {
 		return
 	}
 	// A request that leaves too soon for the latest query waits for the next tick, but only once.

@@ -57,6 +57,10 @@ func (g *Gateway) welcome(now, confirmed clock.Time) {
 func (g *Gateway) answer(now clock.Time, h *hello) {
 	station, listed := g.store.Find(h.station)
 	if !listed {
+		if home, elsewhere := g.homeOf(h.station); elsewhere {
+			g.outbox.add(h.link, wire.Order{Station: h.station, Unlisted: true, Redirected: true, Home: home})
+			return
+		}
 		if g.unlisted[h.station] != h.link && h.link.unlisted < maxUnlisted {
 			g.unlisted[h.station] = h.link
 			h.link.unlisted++
@@ -80,7 +84,7 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 	} else if s.Process != nil && s.Process.Key != h.link.process {
 		return // It has lost the station since, and will hear so when it next speaks.
 	}
-	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.generation<<wire.GenerationShift) + step}
+	order := wire.Order{Station: h.station, Incarnation: max(s.Incarnation, h.floor, g.firstIncarnation(h.station)) + step}
 	if h.digest != s.WantedDigest {
 		order.SensorList = g.store.SensorList(station)
 	}
@@ -98,18 +102,24 @@ func (g *Gateway) reportContest(now clock.Time, displaced *link, s *evidence.Sta
 
 // welcomeChanged gives their new sensors to the stations that an inventory has added, changed or removed.
 func (g *Gateway) welcomeChanged(now clock.Time) {
-	for _, name := range slices.Sorted(maps.Keys(g.unlisted)) {
-		if _, listed := g.store.Find(name); listed {
-			l := g.unlisted[name]
-			l.unlisted--
-			delete(g.unlisted, name)
-			g.hear(now, hello{station: name, link: l, knocked: true})
-		}
-	}
+	g.welcomeListed(now)
 	for _, c := range g.store.Cursors {
 		station, listed := g.store.Find(c.Name)
 		if l := g.linkOf(c.Process); l != nil && g.unlisted[c.Name] != l && (!listed || c.Digest != g.store.Stations[station].WantedDigest) {
 			g.hear(now, hello{station: c.Name, link: l, digest: c.Digest, floor: c.Incarnation})
+		}
+	}
+}
+
+// welcomeListed answers again the stations that no partition had when they asked.
+func (g *Gateway) welcomeListed(now clock.Time) {
+	for _, name := range slices.Sorted(maps.Keys(g.unlisted)) {
+		_, here := g.store.Find(name)
+		if _, anywhere := g.homeOf(name); here || anywhere {
+			l := g.unlisted[name]
+			l.unlisted--
+			delete(g.unlisted, name)
+			g.hear(now, hello{station: name, link: l, knocked: true})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/query"
 )
 
@@ -35,9 +36,12 @@ func newRig() *rig {
 			Servers: []cluster.Seated{{Server: 1, Votes: true, Start: start}}, Self: start,
 		}
 	}
+	table := new(placement.Table)
 	g.Host = New(Config{
 		Now: func() clock.Time { return g.now }, UnixMs: func() int64 { return 0 },
 		Applied: applied, Ledger: func() *breach.Ledger { return ledger },
+		Placement: func() *placement.Table { return table }, Place: func(next *placement.Table) { table = table.After(next) },
+		NewLoop: func() Loop { return &loop{rig: g} },
 	})
 	return g
 }
@@ -53,6 +57,8 @@ type loop struct {
 }
 
 func (l *loop) Feed(input Input)       { l.inbox = append(l.inbox, input) }
+func (l *loop) Start(r *Runner)        { l.Runner = r }
+func (l *loop) Offer(input Input) bool { l.Feed(input); return true }
 func (*loop) StatusChanged(clock.Time) {}
 func (l *loop) Using(*node.Grid)       { l.shown = l.Status().Catalog }
 
@@ -67,24 +73,30 @@ func newCatalog() *query.Catalog {
 	return query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(csv))))
 }
 
-func (g *rig) add(partition uint64) (l *loop, err error) {
+func (g *rig) add() (l *loop, err error) {
 	l = &loop{rig: g}
-	l.Runner, err = g.Add(partition, node.Config{Self: 1, Grid: node.Prepare(newCatalog(), 1, nil), Out: l}, l)
+	l.Runner, err = g.Add(0, node.Config{Self: 1, Grid: node.Prepare(newCatalog(), 1, nil), Out: l}, l)
 	return l, err
 }
 
 func TestInputReachesOnlyTheNodeOfItsPartitionAndWaitsForItsTurn(t *testing.T) {
 	g := newRig()
-	site, other := testtool.MustGet(g.add(0)), testtool.MustGet(g.add(7))
-	if _, err := g.add(7); err == nil {
+	site := testtool.MustGet(g.add())
+	if _, err := g.add(); err == nil {
 		t.Error("a partition got a second node")
 	}
+	split := testtool.MustGet(newCatalog().Site().Moved(map[string]uint64{"s": 1}))
+	g.Prepare(query.NewSiteCatalog(split, 2, nil))
+	g.Lead(1)
+	site.Turn() // It proposes the table,
+	site.Turn() // and then makes the node.
+	other := g.Runners()[1]
 	got := map[*node.Node][]uint64{}
-	for _, partition := range []uint64{7, 3, 0, 7} {
+	for _, partition := range []uint64{1, 3, 0, 1} {
 		g.Feed(partition, func(n *node.Node, _ clock.Time) { got[n] = append(got[n], partition) })
 	}
-	if other.Turn(); len(got) != 1 || !slices.Equal(got[other.Node], []uint64{7, 7}) {
-		t.Errorf("after partition 7's turn: %v", got)
+	if other.Turn(); len(got) != 1 || !slices.Equal(got[other.Node], []uint64{1, 1}) {
+		t.Errorf("after partition 1's turn: %v", got)
 	}
 	if site.Turn(); !slices.Equal(got[site.Node], []uint64{0}) {
 		t.Errorf("after both turns: %v", got)
@@ -93,8 +105,8 @@ func TestInputReachesOnlyTheNodeOfItsPartitionAndWaitsForItsTurn(t *testing.T) {
 
 func TestNewReplicaStartsFromTheInventoryThatCameWithItsMembers(t *testing.T) {
 	g := newRig()
-	l := testtool.MustGet(g.add(0))
-	grid, changed := l.Prepare(newCatalog(), 2), l.NextStatus()
+	l := testtool.MustGet(g.add())
+	grid, changed := g.Prepare(query.NewSiteCatalog(newCatalog().Site(), 2, nil)), l.NextStatus()
 	g.applying = func() { g.Feed(0, func(n *node.Node, now clock.Time) { n.Built(now, grid) }) }
 	if l.Turn(); l.Status().Catalog != grid.Catalog {
 		t.Error("the node has its members, and the old inventory")
@@ -111,7 +123,7 @@ func TestNewReplicaStartsFromTheInventoryThatCameWithItsMembers(t *testing.T) {
 
 func TestServerAnswersOnlyAfterItsVoteAndEveryHold(t *testing.T) {
 	g := newRig()
-	l := testtool.MustGet(g.add(0))
+	l := testtool.MustGet(g.add())
 	expect := func(when string, want bool) {
 		t.Helper()
 		for range 1000 {

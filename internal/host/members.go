@@ -1,7 +1,11 @@
 package host
 
 import (
+	"slices"
+
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/replica"
 )
 
@@ -28,4 +32,37 @@ func membersOf(self int, a cluster.Applied) replica.Members {
 		}
 	}
 	return m
+}
+
+// seatBits holds the revisions of a placement's table, of which a move takes two.
+const seatBits = 24
+
+// partitionMembers is the members of one partition, given the site's. A server that is seated there again has forgotten all,
+// just as one that restarts has. So its identity rises with either.
+func partitionMembers(site replica.Members, r *placement.Replicas) replica.Members {
+	m := replica.Members{
+		Cluster: site.Cluster, Group: node.EraOf(site), Generation: r.Generation,
+		Founders: replica.List{Index: r.Founded}, Voters: replica.List{Index: r.Changed, Servers: r.Servers()},
+	}
+	for _, f := range r.Founders {
+		m.Founders.Servers = append(m.Founders.Servers, f.Server)
+	}
+	for _, seat := range r.Seats {
+		start := startOf(site, seat.Server)
+		if start == 0 {
+			continue
+		}
+		id := replica.Identity{Server: seat.Server, Start: start<<seatBits + seat.Since}
+		if m.Starts = append(m.Starts, id); seat.Server == site.Self.Server {
+			m.Self, m.Founder = id, seat.Since <= r.Founded && slices.Contains(r.Founders, placement.Founder{Server: seat.Server, Start: start})
+		}
+	}
+	return m
+}
+
+func startOf(m replica.Members, server int) uint64 {
+	if i := slices.IndexFunc(m.Starts, func(id replica.Identity) bool { return id.Server == server }); i >= 0 {
+		return m.Starts[i].Start
+	}
+	return 0
 }

@@ -7,7 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/node"
-	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/placement"
 )
 
 const wallClockEvery = time.Second
@@ -17,45 +17,62 @@ type Input func(n *node.Node, now clock.Time)
 
 // Loop is what drives one node.
 type Loop interface {
-	// Feed queues an input. It may wait for room.
+	// Start has a loop from Config.NewLoop take the runner through its turns, until that is Dropped. It does not wait.
+	Start(*Runner)
+	// Feed queues an input. It may wait for room, but not once the runner has been dropped.
 	Feed(Input)
+	// Offer is Feed, but reports false in place of waiting.
+	Offer(Input) bool
 	// Take runs the inputs that are queued, each with a time no earlier than its arrival. It may leave some for the next turn.
 	Take(*node.Node)
-	// StatusChanged follows each turn.
+	// StatusChanged follows each turn of the site's node.
 	StatusChanged(now clock.Time)
 }
 
 // Runner takes one node through its turns, and tells the rest of the server how it stands.
 type Runner struct {
-	// Node may be used only by its loop.
+	Partition uint64
+	// Node may be used only by its loop. That of a partition is made in its first turn, since that is slow.
 	Node *node.Node
 	host *Host
 	loop Loop
-	// told is what the node last heard of the members.
-	told          cluster.Applied
-	nextWallClock clock.Time
-	newest        *node.Grid
-	published     atomic.Pointer[published]
+	// told and table are what the node last heard of the members.
+	told  cluster.Applied
+	table *placement.Table
+	// edition is the last that a partition's node was given, as grid.
+	edition *edition
+	grid    atomic.Pointer[node.Grid]
+
+	nextWallClock, nextWish clock.Time
+	published               atomic.Pointer[published]
+	// seatedAt is when the site's loop last found the partition to be placed here.
+	seatedAt clock.Time
+	dropped  atomic.Bool
 }
 
-func newRunner(h *Host, config node.Config, loop Loop) (r *Runner, err error) {
-	r = &Runner{host: h, loop: loop, newest: config.Grid}
-	config.Out = outputs{config.Out, r}
-	if r.Node, err = node.New(h.config.Now(), config); err != nil {
-		return nil, err
+func (r *Runner) makeNode(config node.Config) (err error) {
+	config.Partition, config.Out, config.FieldBytes = r.Partition, outputs{config.Out, r}, r.host.shareOfBytes()
+	if r.Node, err = node.New(r.host.config.Now(), config); err == nil {
+		r.publish(r.Node.Status(r.host.config.Now(), nil))
 	}
-	r.publish(r.Node.Status(h.config.Now(), nil))
-	return r, nil
+	return err
 }
+
+// Dropped reports whether the partition has left this server. Any goroutine may call it.
+func (r *Runner) Dropped() bool { return r.dropped.Load() }
 
 // Turn gives the node its inputs and the registry's news, ticks it, and publishes its status.
 // It is due as often as node.Tick is, and reports the same.
 func (r *Runner) Turn() (behind bool) {
-	c := &r.host.config
-	// The registry queues its inventory and has its ledger before it shows their index. So the index is read first,
+	h, c := r.host, &r.host.config
+	// The registry hands over its inventory and has its ledger before it shows their index or a later placement. So those are read first,
 	// and a new replica never starts from an inventory or a ledger that is older than its members.
-	applied := c.Applied()
+	site, applied := h.site.Status(), c.Applied()
+	table := c.Placement()
 	ledger := c.Ledger()
+	if r != h.site {
+		r.takeEditions()
+	}
 	r.loop.Take(r.Node)
 	r.Node.SetLedger(ledger)
 	now := c.Now()
@@ -63,22 +80,46 @@ func (r *Runner) Turn() (behind bool) {
 		r.Node.SetWallClock(now, c.UnixMs())
 		r.nextWallClock = now.Add(wallClockEvery)
 	}
-	if applied.Ballot != r.told.Ballot || applied.Index != r.told.Index {
-		r.told = applied
-		r.Node.SetMembers(now, membersOf(r.Node.Self, applied))
+	news := applied.Ballot != r.told.Ballot || applied.Index != r.told.Index || table != r.table
+	if news {
+		r.told, r.table = applied, table
+		r.tellMembers(now)
 		now = c.Now()
 	}
+	if r != h.site {
+		r.Node.Follow(now, site)
+		behind = r.Node.Tick(now)
+		r.publish(r.Node.Status(now, r.Status()))
+		r.wish(now)
+		return behind
+	}
+	r.Node.WantCheck(h.wantedCheck())
 	behind = r.Node.Tick(now)
+	h.tendPartitions(now, news)
+	// The status comes first, so that the front never has a barrier without the breaches that it brought.
 	r.publishTurn(now)
+	if h.wasSplit = h.wasSplit || r.Node.Grid.Site.Site().IsSplit(); h.wasSplit && h.front != nil {
+		h.front.SiteTurned(now, r.Node, r.Node.Grid.Site)
+	}
 	return behind
 }
 
-// Prepare does the slow part of taking on an inventory, away from the node's loop. The result is for an input that calls Node.Built.
-// Calls of Prepare and Newest must not overlap.
-func (r *Runner) Prepare(catalog *query.Catalog, version uint64) *node.Grid {
-	r.newest = node.Prepare(catalog, version, r.newest)
-	return r.newest
+func (r *Runner) tellMembers(now clock.Time) {
+	r.Node.SetHighest(r.table.Highest)
+	if site := membersOf(r.Node.Self, r.told); r == r.host.site {
+		r.Node.SetMembers(now, site)
+	} else if replicas := r.table.Of(node.EraOf(site), r.Partition); replicas != nil {
+		r.Node.SetMembers(now, partitionMembers(site, replicas))
+	}
 }
 
-// Newest is the last grid that was prepared. The node may not be using it yet.
-func (r *Runner) Newest() *node.Grid { return r.newest }
+// wantedCheck is the time by which the partitions that have no peers need the clock checked.
+func (h *Host) wantedCheck() clock.Time {
+	wanted := -clock.Never
+	for _, r := range h.Runners()[1:] {
+		if status := r.Status(); status.Alone {
+			wanted = max(wanted, status.WantedCheck)
+		}
+	}
+	return wanted
+}

@@ -30,7 +30,7 @@ func (r *Runner) publish(status *node.Status) {
 	}
 }
 
-// outputs lets a runner see its node change inventories.
+// outputs lets a runner see its node change inventories, and address its messages.
 type outputs struct {
 	node.Outputs
 	runner *Runner
@@ -39,7 +39,9 @@ type outputs struct {
 // Using does not wait for the turn's end to publish, since replies from that inventory may leave before then.
 func (o outputs) Using(grid *node.Grid) {
 	status := *o.runner.Status()
-	status.Catalog = grid.Catalog
+	status.Catalog = grid.Site
 	o.runner.publish(&status)
-	o.Outputs.Using(grid)
+	if o.runner == o.runner.host.site {
+		o.Outputs.Using(grid)
+	}
 }

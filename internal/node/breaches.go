@@ -77,7 +77,7 @@ func (n *Node) passOn(a *breach.Amendment) {
 
 // OwesTheLog reports whether this server may know of a breach, or of the end of one, that the log lacks.
 func (n *Node) OwesTheLog(now clock.Time) bool {
-	return len(n.Recalled) > 0 || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
+	return len(n.Recalled) > 0 || n.remote.recalled != nil || !n.Ready(now) || n.store.MayOweTheLog || n.store.OwesAnEnd()
 }
 
 // tendBreaches asks for the values that would end excursions, and for those that a broken rate can no longer stand in for.
@@ -107,6 +107,9 @@ type stretching struct {
 
 // Stretched is the sensors that are known to be out of range. It returns the same pointer until they change.
 func (n *Node) Stretched() *query.Stretched {
+	if x := n.Excursions(); x != nil {
+		return x.joined
+	}
 	if s, was := n.store, &n.stretching; s != nil && (was.store != s || was.inventory != s.Inventory || was.changes != s.Stretchings) {
 		*was = stretching{s.Stretched(), s, s.Inventory, s.Stretchings}
 	}

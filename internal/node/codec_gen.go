@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/replica"
 )
 
@@ -214,8 +215,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Beat == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -258,6 +259,16 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Amendment.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Amendment")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Partition)
+	if z.Wish == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Wish.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wish")
 			return
 		}
 	}
@@ -368,6 +379,33 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Partition, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Wish = nil
+		} else {
+			if z.Wish == nil {
+				z.Wish = new(placement.Wish)
+			}
+			bts, err = z.Wish.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wish")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -407,6 +445,12 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Amendment.Msgsize()
+	}
+	s += msgp.Uint64Size
+	if z.Wish == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Wish.Msgsize()
 	}
 	return
 }

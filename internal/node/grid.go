@@ -7,13 +7,15 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/wire"
 )
 
 // Grid is one version of the inventory, with what is slow to derive from it. It is safe for concurrent use.
 type Grid struct {
-	Catalog *query.Catalog
-	Version uint64
-	layout  *evidence.Layout
+	// Catalog is of the node's own slice of the Site. They are the same until that is split.
+	Catalog, Site *query.Catalog
+	Version       uint64
+	layout        *evidence.Layout
 	// marked says that it differs from the last only in which sensors are out of service.
 	marked bool
 	// spare is an empty store, since making one would hold up the node.
@@ -21,8 +23,14 @@ type Grid struct {
 }
 
 // Prepare does the slow part of taking on an inventory, and is safe to call on any goroutine. last may be nil.
-func Prepare(catalog *query.Catalog, version uint64, last *Grid) *Grid {
-	g, inv := &Grid{Catalog: catalog, Version: version}, catalog.Inventory()
+func Prepare(site *query.Catalog, version uint64, last *Grid) *Grid {
+	return PrepareSlice(site, wire.SitePartition, version, last)
+}
+
+// PrepareSlice is Prepare for any of the site's partitions.
+func PrepareSlice(site *query.Catalog, partition, version uint64, last *Grid) *Grid {
+	g := &Grid{Catalog: site.Slice(partition), Site: site, Version: version}
+	inv := g.Catalog.Inventory()
 	if g.marked = last != nil && inv.MarkedFrom(last.Catalog.Inventory()); g.marked {
 		g.layout = last.layout
 	} else {

@@ -140,7 +140,7 @@ func (n *Node) agreeOnLedger() {
 	if n.now.Sub(n.heardAt) < announcePatience {
 		announced = max(announced, n.heardRevision)
 	}
-	if latest := n.known[len(n.known)-1]; latest.Revision > announced && usable(latest) {
+	if latest := n.announceable(); latest.Revision > announced && usable(latest) {
 		n.ownRevision = latest.Revision
 		n.append(&evidence.Batch{Ledger: latest.Since(n.ledger)})
 	}

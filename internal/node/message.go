@@ -4,6 +4,7 @@ import (
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/replica"
 )
 
@@ -11,7 +12,7 @@ import (
 //msgp:vartuple Message CopyRequest Copy
 //msgp:replace clock.Time with:int64
 
-// Message is what one server sends another. One of its fields is set. It may be lost.
+// Message is what one server sends another. One of its pointers is set. It may be lost.
 type Message struct {
 	Beat        *replica.Beat
 	CopyRequest *CopyRequest
@@ -20,6 +21,10 @@ type Message struct {
 	Answered *CopyRequest
 	// Amendment is for whichever server leads the registry.
 	Amendment *breach.Amendment
+	// Partition is the one whose node it is for.
+	Partition uint64
+	// Wish is for the host of the registry's leader.
+	Wish *placement.Wish
 }
 
 // OfCopy reports whether the message belongs on the connection for copies, which keeps their order.

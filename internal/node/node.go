@@ -1,4 +1,4 @@
-// Package node is one server with no I/O and no clock: a replica of all the evidence, a gateway for its share of the
+// Package node is one server's part in one partition, with no I/O and no clock: a replica of the evidence, a gateway for its share of the
 // field, and a planner for the queries that reach it. No server has a role that the others lack.
 //
 // The invariant: the store holds exactly what this replica has applied or copied, so a new replica gets an empty one.
@@ -56,6 +56,8 @@ type Outputs interface {
 // Config describes a Node. Servers are numbered from 1.
 type Config struct {
 	Self int
+	// Partition is the one that it is a replica of. Any but the site's must be told to Follow before each tick.
+	Partition uint64
 	// Machine is clock.Machine, or zero for a machine that no field process shares.
 	Machine uint64
 	// Policy is empty for the default.
@@ -92,8 +94,10 @@ type Node struct {
 
 	witnesses *clock.Witnesses
 	lostTime  time.Duration // as in Status
-	gateway   *gateway.Gateway
-	planner   *planner.Planner
+	// checkForOthers is the time by which this server's other nodes want the clock checked.
+	checkForOthers clock.Time
+	gateway        *gateway.Gateway
+	planner        *planner.Planner
 	// requests is this server's since its last batch.
 	requests evidence.Requests
 	// toldBytes is how many of FieldBytes its batches have told of.
@@ -105,6 +109,9 @@ type Node struct {
 	ledgers
 	amending   amending
 	stretching stretching
+	following
+	remote remoteBreaches
+	era    uint64
 	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
 	visits int
 	behind bool
@@ -132,7 +139,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
-	n.witnesses = clock.NewWitnesses()
+	n.witnesses, n.checkForOthers = clock.NewWitnesses(), -clock.Never
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
@@ -160,7 +167,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 		n.Out.Using(n.Grid)
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
-	n.leaving, n.fieldDue, n.tickedAt = false, now.Add(fieldWait), now
+	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
 	}
@@ -180,6 +187,7 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)
+	n.gateway.SetSite(n.now, n.Grid.Site.Site())
 	n.gateway.SetAlone(n.replica.Alone())
 	n.planner.Use(n.now, n.Grid.Catalog, store)
 }
@@ -206,6 +214,12 @@ func (n *Node) LinkDown(_ clock.Time, link uint64) { n.gateway.LinkDown(link) }
 func (n *Node) FromField(now, arrived clock.Time, link uint64, up *wire.Up) {
 	n.now = now
 	n.gateway.Receive(now, arrived, link, up)
+}
+
+// Overhear takes a message to another partition, for the time that it tells.
+func (n *Node) Overhear(now, arrived clock.Time, link uint64, up *wire.Up) {
+	n.now = now
+	n.gateway.Overhear(now, arrived, link, up)
 }
 
 // FromPeer takes another server's message.
@@ -244,7 +258,7 @@ func (n *Node) Pending() int { return n.planner.Pending() }
 // are queries in hand, and otherwise at least every replica.BeatEvery. If it reports true, call it again at once.
 func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.now = now
-	n.gateway.CheckClock(now, n.wantedCheck())
+	n.gateway.CheckClock(now, max(n.wantedCheck(), n.checkForOthers))
 	n.allowForLostTime()
 	r := n.replica
 	if r == nil {
@@ -262,6 +276,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		r.Advance(now)
 	}
 	n.agreeOnLedger()
+	n.tendRemoteBreaches()
 	n.amend()
 	for _, e := range n.peerRequests {
 		n.actOnPeers(e.Sealed, e.Batch.Requests)

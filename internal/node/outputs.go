@@ -48,7 +48,7 @@ func (n outputs) Frame(now clock.Time, from *evidence.Process, station int32, f 
 
 // allowForLostTime applies what the witnesses have found.
 func (n *Node) allowForLostTime() {
-	if loss, found := n.witnesses.Settle(n.now); found && n.store != nil {
+	if loss, found := n.settleClock(); found && n.store != nil {
 		if loss.Proven {
 			n.lostTime += min(loss.Most, time.Hour)
 		}

@@ -14,14 +14,10 @@ func (n *Node) watchPeers() {
 	if n.tickedAt = now; r.InTouch(now, replica.SuspectAfter) {
 		n.touchedAt = now
 	}
-	if now.Sub(max(n.touchedAt, n.renewedAt)) > renewAfter {
-		n.renewedAt = now
-		n.Out.Renew(r.Generation())
-	}
-	// It takes one election to pass the field's generation, and the next leader must be asked again.
-	if n.fieldGeneration > r.Generation() && now < n.fieldDue && now.Sub(n.renewedAt) > cleanupEvery {
-		n.renewedAt = now
-		n.Out.Renew(n.fieldGeneration)
+	if n.isSite() {
+		n.renew()
+	} else if !r.CouldRenew(now) {
+		n.lackedMajorityAt = now
 	}
 	n.settle(now.Sub(before) > longestTick)
 	n.gateway.SetState(now, n.Ready(now), n.Ready(now) && !n.leaving && r.WantsLinks())
@@ -38,6 +34,23 @@ func (n *Node) watchPeers() {
 	}
 	confirmed := r.Confirmed()
 	n.gateway.Call(now, confirmed, serving)
+}
+
+// renew asks for a new generation of the whole site, if that needs one.
+func (n *Node) renew() {
+	if n.now.Sub(max(n.touchedAt, n.renewedAt)) > renewAfter {
+		n.renewedAt = n.now
+		n.Out.Renew(n.replica.Generation())
+	}
+	// It takes one election to pass the field's generation, and the next leader must be asked again.
+	if n.fieldIsAhead() && n.now.Sub(n.renewedAt) > cleanupEvery {
+		n.renewedAt = n.now
+		n.Out.Renew(n.fieldGeneration)
+	}
+}
+
+func (n *Node) fieldIsAhead() bool {
+	return n.fieldGeneration > n.replica.Generation() && n.now < n.fieldDue
 }
 
 // settle finds when a server that was away has worked off its backlog: a later barrier has passed, and a tick has left nothing waiting.

@@ -34,9 +34,6 @@ func (n *Node) FromFront(now, arrived clock.Time, m *deal.Message, budgets *Budg
 	}
 }
 
-// Era changes whenever versions of the inventory may begin to repeat.
-func (n *Node) Era() uint64 { return n.stamp().Version }
-
 // unready is false of a node that is only working off a backlog. The other replicas may well have one too, and asking them all would treble it.
 func (n *Node) unready() bool {
 	return !n.Answering(n.now) && (n.awayAt == clock.Never || !n.Ready(n.now) || !n.replica.InTouch(n.now, replica.SuspectAfter))

@@ -13,6 +13,8 @@ type Status struct {
 	// Catalog is of the inventory that queries are answered from, and Stretched is its sensors that are out of range.
 	Catalog   *query.Catalog
 	Stretched *query.Stretched
+	// Excursions has the same by slice, if the site is split.
+	Excursions *Excursions
 	// These are what the node's methods of the same names gave.
 	Ready, Answering, ConfirmsInventory, Removed bool
 	BarrierAt                                    clock.Time
@@ -20,13 +22,18 @@ type Status struct {
 	MajorityAt clock.Time
 	// Lost adds up the proven stops of this server's clock, each as an hour at most.
 	Lost time.Duration
+	// Alone says that the node passes barriers by itself. WantedCheck is when it then needs the clock checked.
+	Alone       bool
+	WantedCheck clock.Time
+	lead        lead
 }
 
 // Status is to be called after each tick. last is the one before, or nil.
 func (n *Node) Status(now clock.Time, last *Status) *Status {
 	s := &Status{
-		At: now, Catalog: n.Grid.Catalog, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
+		At: now, Catalog: n.Grid.Site, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
 		ConfirmsInventory: n.ConfirmsInventory(now), Removed: n.Removed(), BarrierAt: n.BarrierAt(), MajorityAt: -clock.Never, Lost: n.lostTime,
+		Alone: n.replica != nil && n.replica.Alone(), WantedCheck: n.wantedCheck(), Excursions: n.Excursions(), lead: n.lead(),
 	}
 	if n.replica != nil && n.replica.InTouch(now, outOfTouch) {
 		s.MajorityAt = now

@@ -21,6 +21,9 @@ type inventories struct {
 	built, wanted, using uint64
 	// followAt is when to want a version that a peer does, although another has not built it.
 	builtAt, followAt clock.Time
+	// A partition's replica is led: it wants a version once the site has that inForce.
+	led     bool
+	inForce uint64
 }
 
 func wantedIn(b *Beat) uint64 { return b.Wanted }
@@ -51,7 +54,14 @@ func (r *Replica) awaitsBuild(now clock.Time, version uint64) bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.live() && p.heardWithin(now, giveUpAfter) && p.latest.Built < version })
 }
 
+// InForce says which version the site has agreed on. A replica that is told this waits for nobody to build one.
+func (r *Replica) InForce(version uint64) { r.led, r.inForce = true, version }
+
 func (r *Replica) agreeOnInventory(now clock.Time) {
+	if r.led {
+		r.want(max(r.inForce, r.Agreed()))
+		return
+	}
 	wanted := r.wanted
 	for _, p := range r.peers {
 		if p.live() {
@@ -68,7 +78,11 @@ func (r *Replica) agreeOnInventory(now clock.Time) {
 			wanted = max(wanted, min(r.built, r.agreed(r.lists, r.built, func(b *Beat) uint64 { return b.Built })))
 		}
 	}
-	if wanted > r.wanted {
-		r.wanted, r.followAt, r.news = wanted, clock.Never, r.news+1
+	r.want(wanted)
+}
+
+func (r *Replica) want(version uint64) {
+	if version > r.wanted {
+		r.wanted, r.followAt, r.news = version, clock.Never, r.news+1
 	}
 }

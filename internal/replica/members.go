@@ -117,6 +117,11 @@ func (r *Replica) Removed() bool {
 	return r.wasListed && !r.listed(r.self.Server) && !addedAgain
 }
 
+// Settled reports whether the registry's latest list is the only one that counts.
+func (r *Replica) Settled() bool {
+	return len(r.lists) == 1 && slices.Equal(r.lists[0].Servers, r.voters.Servers)
+}
+
 // Servers is the newest list.
 func (r *Replica) Servers() []int { return r.lists[len(r.lists)-1].Servers }
 

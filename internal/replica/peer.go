@@ -56,6 +56,16 @@ func (r *Replica) InTouch(now clock.Time, within time.Duration) bool {
 	return !r.outdated && r.majority(r.live, func(p *peer) bool { return p.live() && p.answeredAt >= now.Add(-within) })
 }
 
+// CouldRenew reports whether a majority of the registry's list answers, live or not, so that a new generation would work.
+func (r *Replica) CouldRenew(now clock.Time) bool {
+	return r.outdated || byMajority([]List{r.voters}, func(server int) uint64 {
+		if p := r.peer(server); server == r.self.Server || p != nil && p.answeredAt >= now.Add(-giveUpAfter) {
+			return 1
+		}
+		return 0
+	}) == 1
+}
+
 // Silence is how long ago a server was last heard. It is zero for this one.
 func (r *Replica) Silence(now clock.Time, server int) time.Duration {
 	if p := r.peer(server); p != nil {

@@ -55,7 +55,7 @@ func newEngine(ctx context.Context, self int, h *host.Host) *engine {
 func (e *engine) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for !e.Dropped() {
 		select {
 		case <-e.ctx.Done():
 			return
@@ -104,6 +104,21 @@ func (e *engine) Feed(next host.Input) {
 	case e.inputs <- next:
 	case <-e.ctx.Done():
 	}
+}
+
+// Offer reports false if there is no room.
+func (e *engine) Offer(next host.Input) bool {
+	select {
+	case e.inputs <- next:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *engine) Start(r *host.Runner) {
+	e.Runner = r
+	go e.run()
 }
 
 func (e *engine) StatusChanged(now clock.Time) { e.queries.StatusChanged(now) }

@@ -19,9 +19,9 @@ const agreeWithin = 6 * time.Second
 // adopt waits until the node answers from this inventory, unless the node is not ready: it may need the log to go on first.
 // So the registry can be ahead of the node, and whoever acknowledges a change must look at the Status too.
 func (e *engine) adopt(site *inventory.Site, version uint64) {
-	catalog := query.NewSiteCatalog(site, version, e.Newest().Catalog)
-	first := e.Newest().Catalog.Site().Size() == 0
-	grid := e.Prepare(catalog, version)
+	catalog := query.NewSiteCatalog(site, version, e.host.Newest().Site)
+	first := e.host.Newest().Site.Site().Size() == 0
+	grid := e.host.Prepare(catalog)
 	if grid.HasOwnStore() {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
 	}

@@ -27,7 +27,7 @@ func (l Levels) String() string {
 	return fmt.Sprintf("levels %d to %d", l.Lowest, l.Highest)
 }
 
-// SitePartition holds every station. Both links name it, so that this build cannot mistake another's traffic for its own.
+// SitePartition is on every server, and holds every station until the site is split. Both links begin by naming it.
 const SitePartition = 0
 
 // InForce is a site's level, as one end of a link knows it. The zero value is the lowest that this build supports.

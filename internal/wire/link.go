@@ -119,6 +119,9 @@ func (c *Codec) head(at clock.Time, unusual bool) (clock.Time, bool) {
 
 func (c *Codec) codeUp(up Up) Up {
 	last := &c.up
+	if !c.reading {
+		up.Partition ^= last.Partition
+	}
 	changed := up.Generation != last.Generation || up.Process != last.Process || up.Move != last.Move || up.Machine != last.Machine
 	devices, added := up.Devices != Traffic{}, upAdditions.anyIn(&up)
 	var unusual bool
@@ -137,10 +140,15 @@ func (c *Codec) codeUp(up Up) Up {
 	left := c.clock + held + c.delta(ticks(up.Clock)-c.clock-held, &c.ahead)
 	up.Clock, up.Frames = clock.Time(left)*clock.Time(Tick), c.frames(up.Frames, left)
 	upAdditions.code(&c.coder, unusual && added, &up)
+	last.Partition ^= up.Partition
+	up.Partition = last.Partition
 	return up
 }
 
 func (c *Codec) codeDown(down Down) Down {
+	if !c.reading {
+		down.Partition ^= c.down.Partition
+	}
 	last, added := &c.down, downAdditions.anyIn(&down)
 	unusual := added || down.Call || down.AskClock || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
@@ -154,6 +162,8 @@ func (c *Codec) codeDown(down Down) Down {
 	down.Stations = int(c.gamma(uint64(down.Stations)))
 	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	downAdditions.code(&c.coder, unusual && added, &down)
+	last.Partition ^= down.Partition
+	down.Partition = last.Partition
 	return down
 }
 

@@ -33,6 +33,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 		h.readAfresh(index, sampling)
 	}
 	s.incarnation, s.welcomed, s.displaced, s.snapshotDue = o.Incarnation, true, false, true
+	s.redirections = 0
 }
 
 // readAfresh is for a station whose sensors another process may have spoken for. Each process takes its own samples of

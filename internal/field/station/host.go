@@ -54,7 +54,7 @@ type Config struct {
 // lastReport is far enough below 2^31 that twice a report's number still fits a promise's.
 const lastReport = 1 << 30
 
-// Host runs the stations of one field process over shared links. It has one to each server, and uses one at a time.
+// Host runs the stations of one field process over shared links. It has one to each server, and uses one at a time for each partition.
 type Host struct {
 	Config
 	stations []station
@@ -62,8 +62,10 @@ type Host struct {
 	// due is when each station is next looked at, and spokeAt when it last sent a frame, on the caller's clock.
 	due, spokeAt []clock.Time
 	random       *rand.Rand
-	route
-	traffic trafficNews
+	key          uint64
+	// routes begins with the site's. Each station speaks on one of them at a time.
+	routes, routeOf []*route
+	traffic         trafficNews
 }
 
 // NewHost returns a host whose stations have no sensors until a server sends their sensor lists.
@@ -71,11 +73,11 @@ func NewHost(config Config) *Host {
 	h := &Host{
 		Config: config, byName: make(map[string]int, len(config.Stations)), random: rand.New(rand.NewPCG(config.Seed, 0)),
 	}
-	h.route = newRoute(h.random.Uint64()|1, config.Servers)
-	h.generation, h.recalled = config.Generation, config.Generation != 0
+	site := newRoute(h, wire.SitePartition, config.Generation)
+	h.key, h.routes = h.random.Uint64()|1, []*route{site}
 	for i, name := range config.Stations {
 		h.stations, h.due, h.spokeAt = append(h.stations, newStation(name)), append(h.due, clock.Never), append(h.spokeAt, -clock.Never)
-		h.byName[name] = i
+		h.byName[name], h.routeOf, site.riders = i, append(h.routeOf, site), append(site.riders, i)
 		h.stations[i].recallExcursions(config.Excursions[name])
 	}
 	return h
@@ -107,7 +109,7 @@ func (h *Host) Report(now clock.Time, station int, r *wire.Report) {
 		return
 	case r.Seq >= lastReport:
 		s.spent = true
-	case s.putInRow(m, r, h.waits.patience() > slowLink):
+	case s.putInRow(m, r, h.routeOf[station].waits.patience() > slowLink):
 		if m.heard = max(m.heard, r.Sample); r.Pushed {
 			m.signal(wire.Signal{Sample: r.Sample}, sampling)
 		}
@@ -134,7 +136,11 @@ func (h *Host) member(now clock.Time, station int, sensor uint16) (*station, *me
 }
 
 // Connected says how long the two round trips of a new link's handshake took, which is the first sign of a thin one.
-func (h *Host) Connected(took time.Duration) { h.waits.slowest = max(h.waits.slowest, took/2) }
+func (h *Host) Connected(took time.Duration) {
+	for _, r := range h.routes {
+		r.waits.slowest = max(r.waits.slowest, took/2)
+	}
+}
 
 // Receive takes a message from a server, or nil if the link has closed.
 // Orders count from any link, since one that was left may still bring some.
@@ -142,29 +148,36 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 	if down == nil {
 		h.forget(link)
 		return
+	}
+	r := h.routeTo(down.Partition)
+	if r == nil {
+		return
 	} else if down.AskClock {
-		h.tellTheTime(now, link, down)
+		r.tellTheTime(now, link, down)
 		return
 	}
-	h.compareClocks(now, &h.links[link].stops, down)
-	h.hear(now, link, down)
-	for i := 0; i < len(down.Orders) && down.Generation == h.generation; i++ {
-		if index, ok := h.byName[down.Orders[i].Station]; ok {
+	r.compareClocks(now, &r.links[link].stops, down)
+	r.hear(now, link, down)
+	h.introduce(now, link)
+	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {
+		if index, ok := r.find(down.Orders[i].Station); ok {
 			h.due[index] = now
-			h.order(index, &down.Orders[i], h.Driver.Sampling(index, now))
+			h.order(now, index, &down.Orders[i], h.Driver.Sampling(index, now))
 		}
 	}
-	if link == h.inUse && down.Generation == h.generation && len(down.Orders) > 0 && down.Stations > 0 {
-		h.checkStations(now, down.Stations)
+	if link == r.inUse && down.Generation == r.generation && len(down.Orders) > 0 && down.Stations > 0 {
+		r.checkStations(now, down.Stations)
 	}
 }
 
-func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
+func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Time) {
 	s := &h.stations[index]
 	switch {
 	case o.Unlisted:
 		h.Driver.Enrol(index, nil, s.enrol(&wire.SensorList{}, sampling, false))
-		s.welcomed, s.knockAt = false, sampling.Add(unlistedKnock)
+		if s.welcomed, s.knockAt = false, sampling.Add(unlistedKnock); o.Redirected {
+			h.redirect(now, index, o.Home, sampling)
+		}
 	case o.Displaced:
 		if !s.displaced {
 			h.contested(s.name, true)
@@ -175,10 +188,11 @@ func (h *Host) order(index int, o *wire.Order, sampling clock.Time) {
 	case o.Incarnation != 0:
 		h.welcome(index, o, sampling)
 	default:
+		patience := h.routeOf[index].waits.patience()
 		if o.VouchNow {
-			s.recent = min(s.recent, sampling.Add(-h.waits.patience())) // A probe may be waiting for an older sample.
+			s.recent = min(s.recent, sampling.Add(-patience)) // A probe may be waiting for an older sample.
 		}
-		if s.local && h.waits.patience() > slowLink {
+		if s.local && patience > slowLink {
 			s.carry(true)
 		}
 		if !o.Resync && !o.Resend {
@@ -197,13 +211,17 @@ func (h *Host) contested(station string, displaced bool) {
 
 // checkStations has every station speak if the servers hear fewer than they have acknowledged.
 // So one that is idle learns that another process has taken its name.
-func (h *Host) checkStations(now clock.Time, heard int) {
-	for i := range h.stations {
+func (r *route) checkStations(now clock.Time, heard int) {
+	h := r.host
+	for _, i := range r.riders {
 		if h.stations[i].settled() {
 			heard--
 		}
 	}
-	for i := 0; i < len(h.stations) && heard < 0; i++ {
+	if heard >= 0 {
+		return
+	}
+	for _, i := range r.riders {
 		if s := &h.stations[i]; s.settled() {
 			s.knockAt, h.due[i] = -clock.Never, now
 		}
@@ -211,15 +229,16 @@ func (h *Host) checkStations(now clock.Time, heard int) {
 }
 
 // moved has every station send again what the last link may have lost. afresh says that the servers have lost all.
-func (h *Host) moved(now clock.Time, afresh bool) {
-	for i := range h.stations {
+func (r *route) moved(now clock.Time, afresh bool) {
+	h := r.host
+	for _, i := range r.riders {
 		s := &h.stations[i]
 		switch h.due[i], h.spokeAt[i] = now, -clock.Never; {
 		case !s.welcomed:
 			s.knockAt = -clock.Never
 		case afresh:
 			// The servers no longer know of any second copy that displaced it, so it must rank above all that they took then.
-			s.snapshotDue, s.incarnation = true, max(s.incarnation, h.generation<<wire.GenerationShift)
+			s.snapshotDue, s.incarnation = true, max(s.incarnation, wire.FirstIncarnation(r.generation, s.roster))
 			h.readAfresh(i, h.Driver.Sampling(i, now))
 		default:
 			s.resend(h.Driver.Sampling(i, now))
@@ -230,12 +249,27 @@ func (h *Host) moved(now clock.Time, afresh bool) {
 // Tick sends what is due, and returns the latest time at which to call it again.
 func (h *Host) Tick(now clock.Time) (next clock.Time) {
 	h.keepExcursions()
-	h.chooseLink(now)
+	next = clock.Never
+	for _, r := range h.routes {
+		if r.partition == wire.SitePartition || !r.unused() {
+			next = min(next, r.tick(now))
+		}
+	}
+	return next
+}
+
+func (r *route) tick(now clock.Time) (next clock.Time) {
+	h := r.host
+	if r.leaveIfGone(now) {
+		return now
+	}
+	r.chooseLink(now)
 	next = clock.Never
 	// One message leaves in a Tick. The time that a frame waits after its clock was read becomes doubt about that clock.
 	var frames []wire.Frame
-	entries, sendAt := 0, h.sendAt()
-	for i := 0; i < len(h.due) && h.inUse != none; i++ {
+	entries, sendAt := 0, r.sendAt()
+	for k := 0; k < len(r.riders) && r.inUse != none; k++ {
+		i := r.riders[k]
 		for max(h.due[i], sendAt) <= now && entries < wire.BatchEntries {
 			if frame := h.look(now, i); frame != nil {
 				frames, entries, h.spokeAt[i] = append(frames, *frame), entries+frame.Entries(), now
@@ -244,20 +278,20 @@ func (h *Host) Tick(now clock.Time) (next clock.Time) {
 		next = min(next, max(h.due[i], sendAt))
 	}
 	if len(frames) > 0 {
-		if h.send(now, h.inUse, frames); entries < wire.BatchEntries {
-			h.sentAt = now
+		if r.send(now, r.inUse, frames); entries < wire.BatchEntries {
+			r.sentAt = now
 		}
 	}
-	return min(next, h.checkLinks(now))
+	return min(next, r.checkLinks(now))
 }
 
 func (h *Host) look(now clock.Time, index int) *wire.Frame {
 	if h.stations[index].spent {
 		h.Restart(now, index)
 	}
-	s, sampling := &h.stations[index], h.Driver.Sampling(index, now)
+	s, r, sampling := &h.stations[index], h.routeOf[index], h.Driver.Sampling(index, now)
 	h.noteTurns(index, sampling)
-	frame, wake := s.next(sampling, h.answeredAt >= h.spokeAt[index] && now.Add(-2*h.waits.patience()) >= h.spokeAt[index])
+	frame, wake := s.next(sampling, r.answeredAt >= h.spokeAt[index] && now.Add(-2*r.waits.patience()) >= h.spokeAt[index])
 	switch {
 	case s.resendDue > 0 && s.welcomed:
 	case wake == clock.Never:

@@ -12,6 +12,8 @@ import (
 // yard is a host with three servers and one station, whose two sensors sample on the second and have promised.
 type yard struct {
 	*Host
+	// route is the site's.
+	*route
 	now clock.Time
 	// sent[i] left on link sentOn[i].
 	sent     []*wire.Up
@@ -31,9 +33,14 @@ func (y *yard) Send(link int, up *wire.Up) {
 
 const firstGeneration, firstIncarnation, firstPromise = 5, 5<<wire.GenerationShift + 1, 2
 
+func (y *yard) start(config Config) {
+	y.Host = NewHost(config)
+	y.route = y.routes[0]
+}
+
 func newYard() *yard {
 	y := &yard{}
-	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
+	y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
 	for range 2 { // The greeting, and the answer to the ping that follows it.
 		for link := range y.links {
 			y.Receive(0, link, status(link))

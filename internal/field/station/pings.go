@@ -21,56 +21,66 @@ const (
 
 // checkLinks sends the pings that are due, and returns when the next are.
 // A host that has had no answer asks its own server, and if that brings none, all of them.
-func (h *Host) checkLinks(now clock.Time) clock.Time {
-	if h.inUse == none {
-		h.pings, h.pingAt = max(h.pings, 1), min(h.pingAt, now.Add(searchEvery))
+func (r *route) checkLinks(now clock.Time) clock.Time {
+	if r.inUse == none {
+		r.pings, r.pingAt = max(r.pings, 1), min(r.pingAt, now.Add(searchEvery))
 	}
-	for i := range h.links {
-		if now.Sub(h.links[i].pingedAt) >= redialAfter {
-			h.redial(i)
+	for i := range r.links {
+		switch {
+		case now.Sub(r.links[i].pingedAt) < redialAfter:
+		case r.othersHeard(i, now.Add(-wire.IdlePing-time.Second)):
+			r.forget(i)
+			r.send(now, i, nil)
+		default:
+			r.host.redial(i)
 		}
 	}
-	h.lookElsewhere(now)
-	switch idleAt := h.answeredAt.Add(wire.IdlePing); {
-	case h.pingAt == clock.Never && now >= idleAt:
-		h.send(now, h.inUse, nil)
-	case now >= h.pingAt && h.pings == 0:
-		h.pings, h.pingAt = 1, now.Add(h.waits.forPing())
-		h.send(now, h.inUse, nil)
-	case now >= h.pingAt:
+	if r.partition == wire.SitePartition {
+		r.lookElsewhere(now)
+	}
+	if r.pingAt == clock.Never && r.unused() {
+		return clock.Never
+	}
+	switch idleAt := r.answeredAt.Add(wire.IdlePing); {
+	case r.pingAt == clock.Never && now >= idleAt:
+		r.send(now, r.inUse, nil)
+	case now >= r.pingAt && r.pings == 0:
+		r.pings, r.pingAt = 1, now.Add(r.waits.forPing())
+		r.send(now, r.inUse, nil)
+	case now >= r.pingAt:
 		// Jitter keeps the hosts that lost a server together from asking together.
-		h.pings, h.pingAt = h.pings+1, now.Add(searchEvery+time.Duration(h.random.Int64N(int64(searchEvery/2))))
-		h.search(now)
+		r.pings, r.pingAt = r.pings+1, now.Add(searchEvery+time.Duration(r.host.random.Int64N(int64(searchEvery/2))))
+		r.search(now)
 	}
-	if h.inUse == none {
-		return min(h.pingAt, max(h.chooseAt, now.Add(time.Millisecond)))
+	if r.inUse == none {
+		return min(r.pingAt, max(r.chooseAt, now.Add(time.Millisecond)))
 	}
-	if now >= h.homeAt {
-		h.tryHome(now)
+	if now >= r.homeAt {
+		r.tryHome(now)
 	}
-	if h.pingAt == clock.Never {
-		return min(h.homeAt, h.answeredAt.Add(wire.IdlePing))
+	if r.pingAt == clock.Never {
+		return min(r.homeAt, r.answeredAt.Add(wire.IdlePing))
 	}
-	return min(h.homeAt, h.pingAt)
+	return min(r.homeAt, r.pingAt)
 }
 
 // lookElsewhere dials afresh when servers answer but none serves. An address may be a balancer's, or a name for all
 // the servers, and so lead to a better one next time.
-func (h *Host) lookElsewhere(now clock.Time) {
+func (r *route) lookElsewhere(now clock.Time) {
 	switch {
-	case h.best(h.usable) != none:
-		h.elsewhereGap = 0
-	case h.mayReach() >= enoughServers || h.best(func(l *link) bool { return l.last.Server != 0 }) == none:
+	case r.best(r.usable) != none:
+		r.elsewhereGap = 0
+	case r.mayReach() >= enoughServers || r.best(func(l *link) bool { return l.last.Server != 0 }) == none:
 		// There is nothing better to find, or nothing to leave. A server that comes back needs time to begin serving.
-		h.elsewhereAt = max(h.elsewhereAt, now.Add(firstElsewhere))
-	case h.elsewhereGap == 0:
-		h.elsewhereGap, h.elsewhereAt = firstElsewhere, now.Add(firstElsewhere)
-	case now >= h.elsewhereAt:
-		h.elsewhereGap = min(2*h.elsewhereGap, lastElsewhere)
-		h.elsewhereAt = now.Add(h.elsewhereGap)
-		for i := range h.links {
-			if h.links[i].last.Server != 0 {
-				h.redial(i)
+		r.elsewhereAt = max(r.elsewhereAt, now.Add(firstElsewhere))
+	case r.elsewhereGap == 0:
+		r.elsewhereGap, r.elsewhereAt = firstElsewhere, now.Add(firstElsewhere)
+	case now >= r.elsewhereAt:
+		r.elsewhereGap = min(2*r.elsewhereGap, lastElsewhere)
+		r.elsewhereAt = now.Add(r.elsewhereGap)
+		for i := range r.links {
+			if r.links[i].last.Server != 0 {
+				r.host.redial(i)
 			}
 		}
 	}
@@ -87,37 +97,32 @@ func (r *route) mayReach() (servers int) {
 	return servers
 }
 
-func (h *Host) redial(index int) {
-	h.forget(index)
-	h.Uplink.Redial(index)
-}
-
 // search pings every link, or only one in turn if the last search found no server. A server that was away says when it is back.
-func (h *Host) search(now clock.Time) {
-	for i := range h.links {
-		if !h.noneServes || i == h.pings%len(h.links) {
-			h.send(now, i, nil)
+func (r *route) search(now clock.Time) {
+	for i := range r.links {
+		if !r.noneServes || i == r.pings%len(r.links) {
+			r.send(now, i, nil)
 		}
 	}
-	h.noneServes = true
+	r.noneServes = true
 }
 
 // pingSilent looks for the other servers once one has been found.
-func (h *Host) pingSilent(now clock.Time) {
-	for i := range h.links {
-		if l := &h.links[i]; l.last.Server == 0 || now.Sub(l.pingedAt) >= searchEvery {
-			h.send(now, i, nil)
+func (r *route) pingSilent(now clock.Time) {
+	for i := range r.links {
+		if l := &r.links[i]; l.last.Server == 0 || now.Sub(l.pingedAt) >= searchEvery {
+			r.send(now, i, nil)
 		}
 	}
 }
 
 // tryHome pings a better choice than the link in use. A link that is down cannot be ranked, so the host keeps looking.
-func (h *Host) tryHome(now clock.Time) {
-	if home := h.best(h.usable); home != none && home != h.inUse {
-		h.send(now, home, nil)
-		h.homeBy, h.homeGap = now.Add(h.waits.patience()), min(2*h.homeGap, lastReturn)
+func (r *route) tryHome(now clock.Time) {
+	if home := r.best(r.usable); home != none && home != r.inUse {
+		r.send(now, home, nil)
+		r.homeBy, r.homeGap = now.Add(r.waits.patience()), min(2*r.homeGap, lastReturn)
 	} else {
-		h.homeGap = max(h.homeGap/2, firstReturn)
+		r.homeGap = max(r.homeGap/2, firstReturn)
 	}
-	h.homeAt = now.Add(h.homeGap + time.Duration(h.random.Int64N(int64(h.homeGap))))
+	r.homeAt = now.Add(r.homeGap + time.Duration(r.host.random.Int64N(int64(r.homeGap))))
 }

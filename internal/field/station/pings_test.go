@@ -8,7 +8,7 @@ import (
 // redialsBeside has each link lead to one of these servers for two minutes. They answer every ping.
 func redialsBeside(serving bool, servers ...int) int {
 	y := &yard{}
-	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: len(servers), Driver: y, Uplink: y})
+	y.start(Config{Stations: []string{"s"}, Servers: len(servers), Driver: y, Uplink: y})
 	for range 1200 {
 		for link, server := range servers {
 			answer := status(server)

@@ -101,10 +101,11 @@ func (s *station) doubt(r *rate, doubted bool, sampling clock.Time) {
 }
 
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.
-func (h *Host) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Down) {
-	for i := 0; i < len(down.Orders) && down.Generation == h.generation; i++ {
+func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Down) {
+	h := r.host
+	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {
 		o := &down.Orders[i]
-		index, ok := h.byName[o.Station]
+		index, ok := r.find(o.Station)
 		if !ok || o.Ack == 0 || o.Ack > h.stations[index].sent {
 			continue
 		}

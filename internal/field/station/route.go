@@ -28,13 +28,18 @@ type link struct {
 	stops    clock.Stops
 }
 
-// route is a host's choice of link. A wrong move costs a resend, and nothing else.
+// route is a host's choice of link for one partition. A wrong move costs a resend, and nothing else.
 type route struct {
-	key, generation uint64
-	links           []link
-	inUse           int
-	moves           uint64
-	// recalled says that only an earlier start was served in the generation.
+	host      *Host
+	partition uint64
+	// riders is the stations that speak to this partition.
+	riders []int
+
+	generation uint64
+	links      []link
+	inUse      int
+	moves      uint64
+	// recalled says that only an earlier start, or another route, was served in the generation.
 	recalled bool
 	// chooseAt is when to take a link into use although not all have been heard.
 	chooseAt clock.Time
@@ -57,9 +62,10 @@ type route struct {
 	settledAt clock.Time
 }
 
-func newRoute(key uint64, servers int) route {
-	return route{
-		key: key, links: slices.Repeat([]link{{pingedAt: clock.Never}}, servers), inUse: none, chooseAt: clock.Never,
+func newRoute(h *Host, partition, generation uint64) *route {
+	return &route{
+		host: h, partition: partition, generation: generation, recalled: generation != 0,
+		links: slices.Repeat([]link{{pingedAt: clock.Never}}, h.Servers), inUse: none, chooseAt: clock.Never,
 		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
 }
@@ -81,7 +87,7 @@ func (r *route) prefers(server, other *wire.Down) bool {
 	if server.Distant != other.Distant {
 		return other.Distant
 	}
-	return wire.Rank(r.key, server.Server) > wire.Rank(r.key, other.Server)
+	return wire.Rank(r.host.key, server.Server) > wire.Rank(r.host.key, other.Server)
 }
 
 // sendAt is when frames may next leave. A server that wants a gap must also have answered, since a longer gap may be in the answer.
@@ -98,43 +104,43 @@ func (r *route) sendAt() clock.Time {
 
 func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never} }
 
-func (h *Host) hear(now clock.Time, index int, down *wire.Down) {
-	l, bare := &h.links[index], len(down.Orders) == 0
-	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, h.usable(l)
+func (r *route) hear(now clock.Time, index int, down *wire.Down) {
+	l, bare := &r.links[index], len(down.Orders) == 0
+	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, r.usable(l)
 	took := now.Sub(l.pingedAt)
-	if index == h.inUse && down.Distant && !l.last.Distant {
-		h.homeAt = now
+	if index == r.inUse && down.Distant && !l.last.Distant {
+		r.homeAt = now
 	}
 	l.last, l.heardAt = *down, now
 	if l.last.Orders = nil; bare {
 		l.pingedAt = clock.Never
 	}
-	if down.Serving && (down.Generation > h.generation || down.Generation == h.generation && h.recalled) {
-		h.generation, h.inUse, h.chooseAt, h.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
-		h.settledAt, h.recalled = now.Add(firstReturn), false
+	if down.Serving && (down.Generation > r.generation || down.Generation == r.generation && r.recalled) {
+		r.generation, r.inUse, r.chooseAt, r.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
+		r.settledAt, r.recalled = now.Add(firstReturn), false
 	}
-	if h.noneServes && h.usable(l) {
-		h.noneServes = false
-		defer h.pingSilent(now)
+	if r.noneServes && r.usable(l) {
+		r.noneServes = false
+		defer r.pingSilent(now)
 	}
 	switch {
-	case index == h.inUse && h.usable(l) && !wasUsable:
-		h.move(now, index) // The server has dropped what came while it did not serve, or the connection is new.
-	case index == h.inUse:
+	case index == r.inUse && r.usable(l) && !wasUsable:
+		r.move(now, index) // The server has dropped what came while it did not serve, or the connection is new.
+	case index == r.inUse:
 		// Probes may still come when nothing gets back.
-		if h.usable(l) && (bare || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Incarnation != 0 || o.Unlisted })) {
-			h.answeredAt, h.pingAt, h.pings, l.pingedAt = now, clock.Never, 0, clock.Never
-			h.waits.end(now, !bare)
+		if r.usable(l) && (bare || slices.ContainsFunc(down.Orders, func(o wire.Order) bool { return o.Ack != 0 || o.Incarnation != 0 || o.Unlisted })) {
+			r.answeredAt, r.pingAt, r.pings, l.pingedAt = now, clock.Never, 0, clock.Never
+			r.waits.end(now, !bare)
 		}
-		if h.usable(l) && bare && wasPinged && !down.Call {
-			h.checkStations(now, down.Stations)
+		if r.usable(l) && bare && wasPinged && !down.Call {
+			r.checkStations(now, down.Stations)
 		}
-	case h.inUse != none && h.usable(l) && (down.Call || bare && wasPinged && (h.pings > 1 && 2*took < h.waited(now) || now <= h.homeBy && h.prefers(down, &h.links[h.inUse].last))):
-		h.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
-	case h.inUse != none && now < h.settledAt && !wasUsable && index == h.best(h.usable):
-		h.move(now, index)
-	case greets || down.Generation < h.generation && down.Serving && !wasPinged:
-		h.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
+	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && (r.pings > 1 && 2*took < r.waited(now) || now <= r.homeBy && r.prefers(down, &r.links[r.inUse].last))):
+		r.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
+	case r.inUse != none && now < r.settledAt && !wasUsable && index == r.best(r.usable):
+		r.move(now, index)
+	case greets || down.Generation < r.generation && down.Serving && !wasPinged:
+		r.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
 	}
 }
 
@@ -144,58 +150,58 @@ func (r *route) waited(now clock.Time) time.Duration {
 }
 
 // chooseLink leaves a link that no longer serves, if another does.
-func (h *Host) chooseLink(now clock.Time) {
-	if h.inUse != none && h.usable(&h.links[h.inUse]) {
+func (r *route) chooseLink(now clock.Time) {
+	if r.inUse != none && r.usable(&r.links[r.inUse]) {
 		return
 	}
-	if h.inUse == none && now < h.chooseAt && h.best(func(l *link) bool { return !h.usable(l) }) != none {
+	if r.inUse == none && now < r.chooseAt && r.best(func(l *link) bool { return !r.usable(l) && l.last.Absent == 0 }) != none {
 		return
 	}
-	if best := h.best(h.usable); best != none {
-		h.move(now, best)
+	if best := r.best(r.usable); best != none {
+		r.move(now, best)
 	}
 }
 
-func (h *Host) move(now clock.Time, index int) {
-	afresh := h.inUse == none
-	h.inUse, h.moves, h.chooseAt, h.pings, h.homeBy = index, h.moves+1, clock.Never, 0, -clock.Never
-	h.answeredAt, h.pingAt = now, clock.Never
-	h.homeAt = now.Add(h.homeGap + time.Duration(h.random.Int64N(int64(h.homeGap))))
-	h.waits.end(now, false)
-	h.send(now, index, nil)
-	h.moved(now, afresh)
+func (r *route) move(now clock.Time, index int) {
+	afresh := r.inUse == none
+	r.inUse, r.moves, r.chooseAt, r.pings, r.homeBy = index, r.moves+1, clock.Never, 0, -clock.Never
+	r.answeredAt, r.pingAt = now, clock.Never
+	r.homeAt = now.Add(r.homeGap + time.Duration(r.host.random.Int64N(int64(r.homeGap))))
+	r.waits.end(now, false)
+	r.send(now, index, nil)
+	r.moved(now, afresh)
 }
 
 // message begins one for a link.
-func (h *Host) message(now clock.Time, index int) *wire.Up {
-	l, up := &h.links[index], &wire.Up{Generation: h.generation, Process: h.key, Machine: h.Machine, Clock: now}
+func (r *route) message(now clock.Time, index int) *wire.Up {
+	l, up := &r.links[index], &wire.Up{Partition: r.partition, Generation: r.generation, Process: r.host.key, Machine: r.host.Machine, Clock: now}
 	if l.last.Server != 0 {
 		up.Echo, up.Held = l.last.Sent, now.Sub(l.heardAt)
 	}
-	if index == h.inUse && l.last.Server != 0 {
-		up.Move, up.Devices = h.moves, h.trafficNews(now)
+	if index == r.inUse && l.last.Server != 0 {
+		up.Move, up.Devices = r.moves, r.trafficNews(now)
 	}
 	return up
 }
 
 // tellTheTime answers a lone server that is checking its clock.
-func (h *Host) tellTheTime(now clock.Time, index int, ask *wire.Down) {
-	if l := &h.links[index]; l.last.Server != 0 {
+func (r *route) tellTheTime(now clock.Time, index int, ask *wire.Down) {
+	if l := &r.links[index]; l.last.Server != 0 {
 		l.last.Sent, l.heardAt = ask.Sent, now
-		h.Uplink.Send(index, h.message(now, index))
+		r.host.Uplink.Send(index, r.message(now, index))
 	}
 }
 
 // send sends frames, or a ping if there are none.
-func (h *Host) send(now clock.Time, index int, frames []wire.Frame) {
-	l, up := &h.links[index], h.message(now, index)
+func (r *route) send(now clock.Time, index int, frames []wire.Frame) {
+	l, up := &r.links[index], r.message(now, index)
 	if up.Ping, up.Frames = frames == nil, frames; up.Ping {
 		l.pingedAt = min(l.pingedAt, now)
 	} else {
-		h.waits.begin(now)
+		r.waits.begin(now)
 	}
-	if index == h.inUse && h.pingAt == clock.Never {
-		h.pingAt = now.Add(h.waits.patience())
+	if index == r.inUse && r.pingAt == clock.Never {
+		r.pingAt = now.Add(r.waits.patience())
 	}
-	h.Uplink.Send(index, up)
+	r.host.Uplink.Send(index, up)
 }

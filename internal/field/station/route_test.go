@@ -29,7 +29,7 @@ func (y *yard) answerPings(lasting time.Duration) {
 
 func TestHostStartsOnItsFirstChoiceAlthoughAnotherGreetsSooner(t *testing.T) {
 	home, y := newYard().inUse, &yard{}
-	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
+	y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
 	for i := range 3 {
 		link := (home + 1 + i) % 3
 		y.Receive(y.now, link, status(link))
@@ -42,7 +42,7 @@ func TestHostStartsOnItsFirstChoiceAlthoughAnotherGreetsSooner(t *testing.T) {
 
 func TestHostThatNobodyGreetsKeepsAskingAndThenDialsAgain(t *testing.T) {
 	y := &yard{}
-	y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
+	y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})
 	if y.pass(redialAfter + time.Second); !slices.Equal(y.redialed, []int{0, 1, 2}) {
 		t.Errorf("it dialled %v again", y.redialed)
 	}
@@ -132,7 +132,7 @@ func TestManyStationsSayHelloInSeveralMessagesAndAgainAfterAMove(t *testing.T) {
 	for i := range wire.BatchEntries + 1 {
 		names = append(names, strconv.Itoa(i))
 	}
-	y.Host = NewHost(Config{Stations: names, Servers: 2, Driver: y, Uplink: y})
+	y.start(Config{Stations: names, Servers: 2, Driver: y, Uplink: y})
 	for link := range 2 {
 		y.Receive(y.now, link, status(link))
 	}
@@ -227,7 +227,7 @@ func TestHostGoesHomeAtOnceIfThatServerWasOnlyLateToAGeneration(t *testing.T) {
 func TestRestartedHostUsesNoGenerationBelowTheOneThatItRemembers(t *testing.T) {
 	for ahead := range uint64(2) {
 		y := &yard{}
-		y.Host = NewHost(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y, Generation: status(0).Generation + ahead})
+		y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y, Generation: status(0).Generation + ahead})
 		y.Receive(y.now, 0, status(0))
 		if y.pass(2 * gatherFor); (y.inUse == 0) != (ahead == 0) {
 			t.Errorf("%d generations ahead, it uses link %d", ahead, y.inUse)

@@ -54,6 +54,8 @@ type station struct {
 	speakBy, knockAt, reportBy clock.Time
 	// watchAt is when to look for sensors that have been silent for long.
 	watchAt clock.Time
+	// redirections counts those since it was last welcomed.
+	redirections int
 }
 
 func newStation(name string) station {

@@ -16,8 +16,10 @@ type trafficNews struct {
 	at   clock.Time
 }
 
-func (h *Host) trafficNews(now clock.Time) wire.Traffic {
-	if h.Traffic == nil {
+// trafficNews goes to the first station's partition alone, since a site adds up those of all.
+func (r *route) trafficNews(now clock.Time) wire.Traffic {
+	h := r.host
+	if h.Traffic == nil || len(h.routeOf) > 0 && h.routeOf[0] != r {
 		return wire.Traffic{}
 	}
 	traffic, since := h.Traffic(), now.Sub(h.traffic.at)

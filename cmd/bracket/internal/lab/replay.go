@@ -19,6 +19,7 @@ type replayCommand struct {
 	Check        bool          `help:"Judge every reply, and exit with status 1 unless the run is valid." default:"true" negatable:""`
 	Servers      int           `help:"Number of servers. A lone one is spared the workload's faults of servers." default:"1"`
 	Processes    int           `help:"Number of field processes. The default is 1 for a lone server, and otherwise 20." placeholder:"N"`
+	Partitions   int           `help:"About how many partitions to divide the sensors into." default:"1" placeholder:"N"`
 	Centres      []string      `help:"Control centre of each server, in order, such as north,north,south,south,west." placeholder:"NAME"`
 	RoundTrip    time.Duration `help:"Round trip that is added between any two centres, such as 10ms."`
 	LoseCentre   string        `help:"Centre to cut off silently from the other centres, the field and the callers." placeholder:"NAME"`
@@ -48,7 +49,7 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 	}
 	options := replay.Options{
 		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
-		Servers: c.Servers, Processes: c.Processes, SpareServers: !c.ServerFaults, Plain: c.Plain,
+		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain,
 		Centres: replay.Centres{OfServer: c.Centres, RoundTrip: c.RoundTrip, Lost: c.LoseCentre, LostAt: c.LoseAt, LostFor: c.LoseFor},
 	}
 	if c.Trace {

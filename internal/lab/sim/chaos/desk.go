@@ -96,7 +96,11 @@ func (deskHost) Lag() time.Duration     { return 0 }
 func (deskHost) Withdrawn() bool { return false }
 
 func (l deskHost) Ask(ticket uint64, ask node.Ask) bool {
-	l.unanswered[ticket] = true
-	l.take(func(n *node.Node, now clock.Time) { n.Ask(now, ticket, ask) })
+	if l.unanswered[ticket] = true; !l.Status().Catalog.Site().IsSplit() {
+		l.take(func(n *node.Node, now clock.Time) { n.Ask(now, ticket, ask) })
+	} else if !l.front.Ask(ticket, ask) {
+		delete(l.unanswered, ticket)
+		return false
+	}
 	return true
 }

@@ -135,7 +135,7 @@ func (e *editions) hasMoved(id string) bool { return e != nil && e.moved[id] }
 
 // traceEdit lists the rows that the next version adds or changes.
 func (w *World) traceEdit(next *inventory.Inventory) {
-	last := w.catalog.Inventory()
+	last := w.whole
 	for i := int32(0); w.Trace != nil && int(i) < len(next.Sensors); i++ {
 		if was, listed := last.Find(next.Sensors[i].ID); !listed || !next.SameRow(i, last, was) {
 			w.tracef("inventory %d has %+v in zone %q", w.version+1, next.Sensors[i], next.Label(i, "zone"))

@@ -25,7 +25,7 @@ func (s scene) editAt(servers []*server, change func(*inventory.Sensor)) {
 	s.catalog, s.version = query.NewCatalog(testtool.MustGet(inventory.New(sensors, nil))), s.version+1
 	s.catalog.Version = s.version
 	for _, server := range servers {
-		server.life.build(s.catalog, s.version)
+		server.life.build(s.catalog)
 	}
 }
 
@@ -89,7 +89,7 @@ func TestServerThatWasAwayAcrossAnEditLearnsOfAReadingOutsideTheLimits(t *testin
 				s.RunUntil(6 * time.Second)
 				s.strike(100, workload.Fault{Kind: KillField})
 				s.wait(back - 6)
-				s.after(time.Duration(buildsAfter*float64(time.Second)), func() { s.servers[0].life.build(s.catalog, s.version) })
+				s.after(time.Duration(buildsAfter*float64(time.Second)), func() { s.servers[0].life.build(s.catalog) })
 				var tickets []uint64
 				for range 300 {
 					tickets = append(tickets, s.Send(1, api.Request{Query: "max(load)", Accuracy: api.Within(1000), DeadlineMs: 1000}))
@@ -152,7 +152,7 @@ func TestServerThatIsOutOfStepWithAStationTakesItsReadingOutsideTheLimits(t *tes
 	s.RunUntil(5400 * time.Millisecond)
 	s.sever([]route{{1, -1}, {2, -1}, {3, -1}})
 	s.RunUntil(6 * time.Second)
-	s.servers[0].life.build(s.catalog, s.version)
+	s.servers[0].life.build(s.catalog)
 	s.RunUntil(8 * time.Second)
 	for _, server := range s.servers {
 		if known := server.life.Node.Stretched().Excursions(); len(known) != 1 {

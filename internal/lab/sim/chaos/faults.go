@@ -80,9 +80,9 @@ func (w *World) server(number int) *server {
 		if !s.running() {
 			continue
 		}
-		if report := s.life.Node.Report(s.now()); report != nil {
+		if stationsAt := s.life.stationsAt(); stationsAt != nil {
 			for _, other := range w.servers {
-				if report.StationsAt[other.number] > report.StationsAt[found.number] {
+				if stationsAt[other.number] > stationsAt[found.number] {
 					found = other
 				}
 			}
@@ -138,6 +138,10 @@ func (w *World) strike(f workload.Fault, s *server) (mend func()) {
 		w.reload(nil, 0)
 	case SlowBuild:
 		w.reload(s, f.For)
+	case Regroup:
+		w.regroup()
+	case Stall:
+		return s.stall()
 	case WallStep:
 		s.setWallClock(time.Duration(2*w.random.IntN(2)-1) * time.Hour)
 		return func() { s.setWallClock(0) }
@@ -178,9 +182,19 @@ func (w *World) reload(slow *server, extra time.Duration) {
 		return
 	}
 	w.traceEdit(edited)
-	w.catalog, w.version = query.NewCatalog(edited), w.version+1
-	catalog, version := w.catalog, w.version
-	catalog.Version = version
+	site := inventory.SiteOf(edited)
+	if last := w.catalog.Site(); last.IsSplit() {
+		site = mustCode(last.Replaced(edited))
+	}
+	w.whole = edited
+	w.publish(site, slow, extra)
+}
+
+// publish makes a site the next version.
+func (w *World) publish(site *inventory.Site, slow *server, extra time.Duration) {
+	w.version++
+	w.catalog = query.NewSiteCatalog(site, w.version, w.catalog)
+	catalog := w.catalog
 	for _, s := range w.servers {
 		building := w.upTo(time.Second / 2)
 		if s == slow {
@@ -188,7 +202,7 @@ func (w *World) reload(slow *server, extra time.Duration) {
 		}
 		w.after(building, func() {
 			if s.life != nil {
-				s.life.build(catalog, version)
+				s.life.build(catalog)
 			}
 		})
 	}

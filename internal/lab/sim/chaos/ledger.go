@@ -11,13 +11,27 @@ import (
 	"halden.example/bracket/internal/gobs"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/placement"
 )
 
-// ledgerState is a server's state machine. The world holds the inventory, so the log has only breaches, and what edits do to them.
-type ledgerState struct{ ledger **breach.Ledger }
+// ledgerState is a server's state machine. The world holds the inventory, so the log has only breaches, what edits do to them, and the placement.
+type ledgerState struct {
+	ledger *breach.Ledger
+	table  *placement.Table
+}
+
+func newLedgerState() *ledgerState { return &ledgerState{&breach.Ledger{}, &placement.Table{}} }
+
+type ledgerSnapshot struct {
+	Ledger breach.Ledger
+	Table  placement.Table
+}
 
 // editEntry begins an entry that has a version and an inventory. No amendment begins with that byte.
 const editEntry = 0xc1
+
+// tableEntry begins one that has a placement's table.
+const tableEntry = 0xc2
 
 // logEdit has the leader's log tell the ledger of the latest inventory.
 func (w *World) logEdit() {
@@ -25,25 +39,33 @@ func (w *World) logEdit() {
 	w.server(workload.RaftLeader).life.member.ProposeAside(append(entry, mustCode(w.catalog.Inventory().MarshalBinary())...))
 }
 
-func (s ledgerState) Apply(data []byte) {
+func (s *ledgerState) Apply(data []byte) {
+	if data[0] == tableEntry {
+		proposed := new(placement.Table)
+		s.table = s.table.After(mustCode(proposed, gobs.Decode(data[1:], proposed)))
+		return
+	}
 	if data[0] == editEntry {
-		*s.ledger = (*s.ledger).Under(mustCode(inventory.Unmarshal(data[9:])), binary.BigEndian.Uint64(data[1:]))
+		s.ledger = s.ledger.Under(mustCode(inventory.Unmarshal(data[9:])), binary.BigEndian.Uint64(data[1:]))
 		return
 	}
 	var a breach.Amendment
 	mustCode(a.UnmarshalMsg(data))
-	*s.ledger = (*s.ledger).Amended(&a)
+	s.ledger = s.ledger.Amended(&a)
 }
 
-func (s ledgerState) Snapshot() []byte { return mustCode(gobs.Encode(0, *s.ledger, 0)) }
+func (s *ledgerState) Snapshot() []byte {
+	return mustCode(gobs.Encode(0, ledgerSnapshot{*s.ledger, *s.table}, 0))
+}
 
-func (s ledgerState) Restore(data []byte) {
-	if *s.ledger = new(breach.Ledger); len(data) > 0 {
-		mustCode(data, gobs.Decode(data[1:], *s.ledger))
+func (s *ledgerState) Restore(data []byte) {
+	var restored ledgerSnapshot
+	if s.ledger, s.table = &restored.Ledger, &restored.Table; len(data) > 0 {
+		mustCode(data, gobs.Decode(data[1:], &restored))
 	}
 }
 
-func (ledgerState) Scratch() cluster.StateMachine { return ledgerState{new(&breach.Ledger{})} }
+func (*ledgerState) Scratch() cluster.StateMachine { return newLedgerState() }
 
 func mustCode[T any](data T, err error) T {
 	if err != nil {
@@ -62,9 +84,9 @@ func (l nodeOutputs) Amend(a *breach.Amendment) (leads bool) {
 
 // recall and tendRecalled stand for the real server's, which keep a file.
 func (l *life) recall() {
-	logged := &breach.Ledger{}
-	disk.Replay(l.disk.Stored.Clone(), ledgerState{&logged})
-	l.recalled = logged.Merged(cmp.Or(l.recalled, &breach.Ledger{}))
+	logged := newLedgerState()
+	disk.Replay(l.disk.Stored.Clone(), logged)
+	l.recalled = logged.ledger.Merged(cmp.Or(l.recalled, &breach.Ledger{}))
 	l.Node.Recalled = []*breach.Ledger{l.recalled}
 }
 

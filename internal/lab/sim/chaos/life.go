@@ -8,23 +8,26 @@ import (
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/host"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/planner"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/desk"
 	"halden.example/bracket/internal/wire"
 )
 
+// whenRead is given as the time at which a message arrived, so that it counts as arriving when its node reads it.
+const whenRead = clock.Never
+
 // life is one start of a server's process. As in a real server, a host joins its node to the cluster member.
 type life struct {
 	*server
 	*host.Runner
 	host        *host.Host
+	front       *host.Front
 	member      *cluster.Member
 	connections map[uint64]*connection
 	// mail waits for the member's loop. Nothing orders that against the node's.
 	mail []func(now clock.Time)
-	// using is the version that it answers from.
-	using uint64
 	// The desk is to be looked at by wakeAt. unread is the queries that came while the process was paused.
 	desk   *desk.Desk
 	wakeAt clock.Time
@@ -33,35 +36,42 @@ type life struct {
 	unanswered map[uint64]bool
 	fallbacks  map[uint64]*api.Reply
 	draining   bool
-	// ledger is the state that its log has built.
-	ledger *breach.Ledger
+	// ledgerState is what its log has built.
+	*ledgerState
+	// loops is those of the partitions, apart from the site's.
+	loops []*nodeLoop
 	// wasLed says that the registry had a leader at the last turn.
 	wasLed bool
 }
 
 func newLife(s *server) (*life, error) {
 	w := s.world
-	l := &life{server: s, connections: map[uint64]*connection{}, unanswered: map[uint64]bool{}, fallbacks: map[uint64]*api.Reply{}, using: w.version}
+	l := &life{server: s, connections: map[uint64]*connection{}, unanswered: map[uint64]bool{}, fallbacks: map[uint64]*api.Reply{}}
 	var err error
-	l.ledger = &breach.Ledger{}
+	l.ledgerState = newLedgerState()
 	grid := node.Prepare(w.catalog, w.version, nil)
 	w.editions.takenOn(w.Now(), w.version)
 	config := node.Config{Self: s.number, Machine: uint64(s.number), Policy: w.Policy, Grid: grid, Out: nodeOutputs{l}}
 	if !w.Quick {
 		config.Stopwatch = newStopwatch(w.random.Uint64())
 		config.Witness = func(store *evidence.Store) planner.Witness {
-			return &basis{life: l, store: store, inventory: l.using, terms: map[int32]term{}}
+			return &basis{life: l, store: store, inventory: store.InventoryVersion, terms: map[int32]term{}}
 		}
 	}
 	l.host = host.New(host.Config{
 		Now: s.now, UnixMs: s.unixMs,
-		Applied: func() cluster.Applied { return l.member.Applied() },
-		Ledger:  func() *breach.Ledger { return l.ledger },
+		Applied:   func() cluster.Applied { return l.member.Applied() },
+		Ledger:    func() *breach.Ledger { return l.ledger },
+		Placement: func() *placement.Table { return l.table },
+		Place:     l.place,
+		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
+		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },
 	})
 	if l.Runner, err = l.host.Add(wire.SitePartition, config, &nodeLoop{life: l}); err != nil {
 		return nil, err
 	}
 	l.recall()
+	l.openFront()
 	l.desk = l.newDesk()
 	servers := map[int]string{s.number: ""}
 	for n := 1; n <= w.Servers; n++ {
@@ -69,7 +79,7 @@ func newLife(s *server) (*life, error) {
 	}
 	shell := memberShell{l}
 	l.member, err = cluster.NewMember(s.now(), cluster.Config{
-		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: ledgerState{&l.ledger}, UnixMs: s.unixMs,
+		Self: s.number, Servers: servers, Seed: w.random.Uint64(), Disk: s.disk, Network: shell, Events: shell, State: l.ledgerState, UnixMs: s.unixMs,
 	})
 	if err != nil {
 		return nil, err
@@ -77,9 +87,9 @@ func newLife(s *server) (*life, error) {
 	return l, nil
 }
 
-func (l *life) build(catalog *query.Catalog, version uint64) {
-	if l.Newest().Version < version {
-		grid := l.Prepare(catalog, version)
+func (l *life) build(catalog *query.Catalog) {
+	if l.host.Newest().Version < catalog.Version {
+		grid := l.host.Prepare(catalog)
 		l.take(func(n *node.Node, now clock.Time) { n.Built(now, grid) })
 	}
 }
@@ -97,11 +107,11 @@ func (l *life) tickNode(now clock.Time) {
 	drain(&l.unread, now)
 	l.look(now)
 	l.Turn()
+	l.tickPartitions(now)
+	l.front.Turn(0)
 	l.tendRecalled(now)
 	l.look(now)
-	if !l.world.Quick {
-		l.Node.EachClock(now, l.checkClock)
-	}
+	l.checkClocks(now, l.Node)
 }
 
 func (l *life) tickMember(now clock.Time) {
@@ -121,6 +131,9 @@ func drain(queue *[]func(clock.Time), now clock.Time) {
 type nodeLoop struct {
 	*life
 	inbox []host.Input
+	// runner is nil for the site's loop. stalled counts the faults that keep it from its turns.
+	runner  *host.Runner
+	stalled int
 }
 
 func (l *nodeLoop) Feed(input host.Input)        { l.inbox = append(l.inbox, input) }
@@ -143,7 +156,6 @@ func (l nodeOutputs) Reply(ticket uint64, r *api.Reply) {
 }
 
 func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {
-	delete(l.world.bases, l.fallbacks[ticket])
 	l.fallbacks[ticket] = r
 	l.desk.Fallback(ticket, r)
 }
@@ -151,7 +163,7 @@ func (l nodeOutputs) Fallback(ticket uint64, r *api.Reply) {
 func (l nodeOutputs) ToPeer(to int, m *node.Message) {
 	send(l.world, route{l.number, to}, m, func(m *node.Message) {
 		if peer := l.world.servers[to-1].life; peer != nil {
-			peer.take(func(n *node.Node, now clock.Time) { n.FromPeer(now, now, l.number, m) })
+			peer.host.FromPeer(whenRead, l.number, m)
 		}
 	})
 }
@@ -172,7 +184,6 @@ func (l nodeOutputs) Resolve(grid *node.Grid, text string, skipOutOfService bool
 }
 
 func (l nodeOutputs) Using(grid *node.Grid) {
-	l.using = grid.Version
 	l.world.editions.takenOn(l.world.Now(), grid.Version)
 	l.world.tracef("server %d uses inventory %d", l.number, grid.Version)
 }
@@ -196,7 +207,7 @@ func (l memberShell) Send(to int, msg []byte, _ bool) {
 
 func (l memberShell) Lead(epoch uint64) {
 	w := l.world
-	l.host.SetLeader(l.number)
+	l.host.Lead(epoch)
 	w.tracef("server %d leads epoch %d", l.number, epoch)
 	if earlier, ok := w.leaders[epoch]; ok {
 		w.breachf("server %d leads epoch %d, which server %d has led", l.number, epoch, earlier)

@@ -31,6 +31,8 @@ type connection struct {
 	link    uint64
 	process *process
 	life    *life
+	// closed says that the server has noticed its end.
+	closed bool
 }
 
 func (m *machine) startProcess() *process {
@@ -106,7 +108,7 @@ func (p *process) dial() {
 		w.links++
 		c := &connection{link: w.links, process: p, life: s.life}
 		p.connections[i], c.life.connections[c.link] = c, c
-		c.life.take(func(n *node.Node, now clock.Time) { n.LinkUp(now, c.link) })
+		c.life.host.LinkUp(c.link)
 	}
 	w.after(redialAfter/2+w.upTo(redialAfter), p.dial)
 }
@@ -120,10 +122,9 @@ func (p *process) hangUp(server int, noticedAfter time.Duration) {
 	p.connections[server] = nil
 	p.receive(server, nil)
 	p.world.after(noticedAfter, func() {
-		c.life.take(func(n *node.Node, now clock.Time) {
-			delete(c.life.connections, c.link)
-			n.LinkDown(now, c.link)
-		})
+		c.closed = true
+		c.life.take(func(*node.Node, clock.Time) { delete(c.life.connections, c.link) })
+		c.life.host.LinkDown(c.link)
 	})
 }
 
@@ -145,11 +146,9 @@ func (p *process) Send(server int, up *wire.Up) {
 }
 
 func (c *connection) deliver(up *wire.Up) {
-	c.life.take(func(n *node.Node, now clock.Time) {
-		if c.life.connections[c.link] != nil {
-			n.FromField(now, now, c.link, up)
-		}
-	})
+	if !c.closed {
+		c.life.host.FromField(whenRead, c.link, up)
+	}
 }
 
 func (c *connection) sendDown(down *wire.Down) {

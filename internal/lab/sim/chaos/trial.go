@@ -33,11 +33,15 @@ const (
 	AnyStopSeeds = 9_000_000_000
 	// EditSeeds may be added to any of those. Every column of the inventory is then edited while queries wait.
 	EditSeeds = 500_000_000
+	// PartitionSeeds may be added to all of those. The same trial then has several partitions, and their faults too.
+	PartitionSeeds = 100_000_000_000
 )
 
 // Trial runs the site that a seed decides through random faults, and checks every reply against the
 // five promises. Then it heals everything and demands answers, because refusing all would keep the promises too.
 func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
+	divided := seed >= PartitionSeeds
+	seed %= PartitionSeeds
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	healed := d.between(4*time.Second, 16*time.Second)
 	exam := healed + recovery
@@ -64,7 +68,7 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if edited {
 		site.editEveryColumn(seed, healed, lasts)
 	}
-	w := NewWorld(site)
+	w := newTrialWorld(site, divided, healed)
 	w.Weather = d.weather()
 	w.tracef("%d servers and %d spares, policy %s, %d sensors, weather %+v, healed at %v", w.Servers, w.Spares, w.Policy, len(w.Truth), w.Weather, healed)
 	for _, f := range d.faults(&site, healed) {

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/node"
 )
 
 // report names one of a sensor's reports. Two processes can be given the same incarnation, and their keys then decide.
@@ -50,6 +53,7 @@ type term struct {
 }
 
 // basis is what a round's bounds were computed from. A reply's own explanation will not do, since that is read afresh.
+// A reply has one for each partition that it spans. That of a partition which stood at its limits is zero.
 type basis struct {
 	life      *life
 	store     *evidence.Store
@@ -73,13 +77,17 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 	}
 }
 
-func (b *basis) Replied(reply *api.Reply) {
-	b.life.world.bases[reply] = basis{life: b.life, inventory: b.inventory, rows: b.store.Inventory.Sensors, terms: maps.Clone(b.terms)}
+func (b *basis) Replied(reply *api.Reply) { b.life.world.bases[reply] = []basis{b.asOfNow()} }
+
+func (b *basis) Reported(report *deal.Report) { b.life.world.reportBases[report] = b.asOfNow() }
+
+func (b *basis) asOfNow() basis {
+	return basis{life: b.life, inventory: b.inventory, rows: b.store.Inventory.Sensors, terms: maps.Clone(b.terms)}
 }
 
 // checkBasis holds a reply's basis to promises 1, 3 and 4. That finds faults which the values happen to hide.
 func (w *World) checkBasis(c *call, reply *api.Reply) {
-	b, found := w.bases[reply]
+	parts, found := w.bases[reply]
 	if !found {
 		if reply.Status == api.Answer && !w.Quick {
 			w.breachf("unfounded: %s was answered from no evidence", c.request.Query)
@@ -90,28 +98,50 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 		return
 	}
 	delete(w.bases, reply)
+	var servers []int
+	read, whole, terms := map[string]bool{}, true, 0
+	for _, b := range parts {
+		if whole = whole && b.life != nil; b.life != nil {
+			servers, terms = append(servers, b.life.number), terms+len(b.terms)
+		}
+		for index := range b.terms {
+			read[b.rows[index].ID] = true
+		}
+	}
 	breachf := func(format string, args ...any) {
-		w.breachf(format+" (server %d, %s, sent at %v)", append(args, b.life.number, c.request.Query, c.sent)...)
+		w.breachf(format+" (servers %v, %s, sent at %v)", append(args, servers, c.request.Query, c.sent)...)
 	}
-	if len(b.terms) != reply.Sensors {
-		breachf("unfounded: %d of %d sensors were read", len(b.terms), reply.Sensors)
+	if len(read) != terms || terms > reply.Sensors || whole != (terms == reply.Sensors) {
+		breachf("unfounded: %d of %d sensors were read, in %d terms", len(read), reply.Sensors, terms)
 	}
-	if b.inventory < c.floor.inventory {
-		breachf("old inventory: version %d was used after %d", b.inventory, c.floor.inventory)
+	if reply.InventoryVersion < c.floor.inventory {
+		breachf("old inventory: version %d was used after %d", reply.InventoryVersion, c.floor.inventory)
 	}
-	if reply.InventoryVersion != b.inventory {
-		breachf("wrong inventory: version %d was named, and %d used", reply.InventoryVersion, b.inventory)
-	}
-	w.floor.inventory = max(w.floor.inventory, b.inventory)
-	w.editions.shown(w.Now(), b.inventory)
+	w.floor.inventory = max(w.floor.inventory, reply.InventoryVersion)
+	w.editions.shown(w.Now(), reply.InventoryVersion)
 	from, until := c.sent, w.Now()
+	for _, b := range parts {
+		if b.life != nil && reply.InventoryVersion != b.inventory {
+			breachf("wrong inventory: version %d was named, and %d used", reply.InventoryVersion, b.inventory)
+		}
+		earliest, latest := w.checkTerms(c, &b, breachf)
+		from, until = max(from, earliest), min(until, latest)
+	}
+	if from > until {
+		breachf("no instant: one term is of %v or later, and another of %v or earlier", from, until)
+	}
+}
+
+// checkTerms holds each to promises 3 and 4, and returns the times between which all were current.
+func (w *World) checkTerms(c *call, b *basis, breachf func(format string, args ...any)) (from, until time.Duration) {
+	from, until = c.sent, w.Now()
 	for _, index := range slices.Sorted(maps.Keys(b.terms)) {
 		t, id := b.terms[index], b.rows[index].ID
 		if t.report == (report{}) {
 			continue
 		}
-		if !w.editions.inService(reply.InventoryVersion, id) {
-			breachf("wrong inventory: %s was used, and is not in service in version %d", id, reply.InventoryVersion)
+		if !w.editions.inService(b.inventory, id) {
+			breachf("wrong inventory: %s was used, and is not in service in version %d", id, b.inventory)
 		}
 		sensor, _ := w.Inventory.Find(id)
 		ordered := !w.editions.hasMoved(id) // Each station numbers its reports by itself.
@@ -130,17 +160,24 @@ func (w *World) checkBasis(c *call, reply *api.Reply) {
 		takenAt := w.sampleTimes(&b.rows[index])
 		from, until = max(from, takenAt(t.first)), min(until, takenAt(t.last+1))
 	}
-	if from > until {
-		breachf("no instant: one term is of %v or later, and another of %v or earlier", from, until)
+	return from, until
+}
+
+func (l *life) checkClocks(now clock.Time, n *node.Node) {
+	if l.world.Quick {
+		return
 	}
+	n.EachClock(now, func(station int32, earliest, latest clock.Time) {
+		if v := n.Grid.Catalog.Inventory(); v != l.world.Inventory {
+			station, _ = l.world.Inventory.Station(v.Stations[station].Name)
+		}
+		l.checkClock(station, earliest, latest)
+	})
 }
 
 // checkClock holds a server's bounds on a station's clock to the truth. Lost time is allowed for only at a barrier.
 func (l *life) checkClock(station int32, earliest, latest clock.Time) {
 	w := l.world
-	if w.editions != nil {
-		station, _ = w.Inventory.Station(l.Node.Grid.Catalog.Inventory().Stations[station].Name)
-	}
 	sampling := w.machineOf(int(station)).now().Add(-w.Truth[w.Inventory.Stations[station].First].Phase)
 	if miss := max(earliest.Sub(sampling), sampling.Sub(latest)); miss > 0 && w.timeLost == 0 {
 		w.breachf("clock: server %d's bounds on the clock of station %d miss it by %v", l.number, station, miss)

@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/cluster/disk"
+	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim"
@@ -31,6 +33,8 @@ type Site struct {
 	Spares    int
 	Policy    string
 	Inventory *inventory.Inventory
+	// Split, unless it is nil, is that inventory in several partitions.
+	Split *inventory.Site
 	// Readings is what the sensors read. Truth differs from it only under a bad reading.
 	Readings, Truth []workload.Series
 	// Reads is nil unless stations read some sensors themselves. The clocks must then be Drifting.
@@ -74,9 +78,11 @@ type World struct {
 	// Unanswered counts the times that a node let a query run out of time.
 	Unanswered int
 
-	now       clock.Time
-	random    *rand.Rand
-	dueQueue  *sim.Wheel[func()]
+	now      clock.Time
+	random   *rand.Rand
+	dueQueue *sim.Wheel[func()]
+	// whole is the sensors of the latest catalog, as one inventory.
+	whole     *inventory.Inventory
 	catalog   *query.Catalog
 	version   uint64
 	servers   []*server
@@ -85,8 +91,8 @@ type World struct {
 	// severed counts the faults that stop messages from one machine to another.
 	severed map[route]int
 	// detours is added to every message on a route.
-	detours map[route]time.Duration
-	links   uint64
+	detours       map[route]time.Duration
+	links, starts uint64
 
 	// races is the queries that may yet go to another server, and turn the index of the one that had the last.
 	races   []*race
@@ -95,9 +101,10 @@ type World struct {
 
 	fieldFaults []workload.Fault
 	// timeLost is the most by which any clock has stood still.
-	timeLost time.Duration
-	floor    floor
-	bases    map[*api.Reply]basis
+	timeLost    time.Duration
+	floor       floor
+	bases       map[*api.Reply][]basis
+	reportBases map[*deal.Report]basis
 	// leaders holds the server that led each epoch.
 	leaders  map[uint64]int
 	breaches []string
@@ -108,7 +115,8 @@ func NewWorld(site Site) *World {
 	start := clock.Time(site.Start)
 	w := &World{
 		Site: site, now: start, random: rand.New(rand.NewPCG(site.Seed, 1)), dueQueue: sim.NewWheel[func()](start),
-		catalog: query.NewCatalog(site.Inventory), severed: map[route]int{}, leaders: map[uint64]int{}, bases: map[*api.Reply]basis{},
+		whole: site.Inventory, catalog: query.NewSiteCatalog(cmp.Or(site.Split, inventory.SiteOf(site.Inventory)), 0, nil),
+		severed: map[route]int{}, leaders: map[uint64]int{}, bases: map[*api.Reply][]basis{}, reportBases: map[*deal.Report]basis{},
 	}
 	if !site.Quick {
 		w.Weather, w.floor = Calm, floor{acknowledged: make([]report, len(site.Truth)), used: make([]report, len(site.Truth))}

@@ -228,7 +228,7 @@ var bugs = []bug{
 	},
 	{
 		"a station goes back to a lower generation",
-		[]edit{{"field/station/route.go", "down.Serving && (down.Generation > h.generation", "down.Serving && (down.Generation != h.generation"}},
+		[]edit{{"field/station/route.go", "down.Serving && (down.Generation > r.generation", "down.Serving && (down.Generation != r.generation"}},
 		test("field/station", "TestNewGenerationGetsEveryPromiseAndAnOlderOneIsIgnored"),
 	},
 	{

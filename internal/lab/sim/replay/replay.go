@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/demand"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/sim/chaos"
 	"halden.example/bracket/internal/lab/workload"
@@ -41,7 +42,9 @@ type Options struct {
 	Servers int
 	// Processes is the number of field processes. Zero means one for a lone server, and otherwise 20.
 	Processes int
-	Centres   Centres
+	// Partitions is about how many the site is split into. Below two, it is not split.
+	Partitions int
+	Centres    Centres
 	// Plain makes the callers scripts with no client library.
 	Plain bool
 	// Faults come on top of the workload's.
@@ -79,6 +82,9 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	}
 	if err := o.Centres.check(site.Servers, queries[len(queries)-1].At); err != nil {
 		return nil, err
+	}
+	if o.Partitions > 1 {
+		site.Split = inventory.SiteOf(w.Inventory).Split(len(w.Inventory.Sensors) / o.Partitions)
 	}
 	site.Centres = o.Centres.numbered()
 	site.Processes = min(site.Processes, len(w.Inventory.Stations))
