@@ -35,6 +35,8 @@ type Config struct {
 	Place     func(*placement.Table)
 	// Resign ends this server's leadership, if it still has that epoch.
 	Resign func(epoch uint64)
+	// Centre names a server's control centre. It is empty where that is not known.
+	Centre func(server int) string
 	// NewLoop is called for each partition that is placed here.
 	NewLoop func() Loop
 }

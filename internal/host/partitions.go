@@ -104,7 +104,7 @@ func (h *Host) place(now clock.Time, members node.Members, table *placement.Tabl
 	p.wishes = nil
 	site := placement.Site{
 		Era: node.EraOf(members), Generation: members.Generation, Epoch: h.epoch.Load(),
-		Partitions: len(h.Newest().Site.Site().Slices()), Voters: members.Voters.Servers,
+		Partitions: len(h.Newest().Site.Site().Slices()), Voters: members.Voters.Servers, Centre: h.config.Centre,
 		Start:   func(server int) uint64 { return startOf(members, server) },
 		Serving: func(server int) bool { return h.site.Node.Serving(now, server) },
 	}

@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// copies is how many servers hold each partition, if the site has that many.
-const copies = 3
-
 // Site is the cluster as the registry's leader sees it.
 type Site struct {
 	Era, Generation uint64
@@ -21,11 +18,13 @@ type Site struct {
 	Start func(server int) uint64
 	// Serving reports whether a server is running and has caught up.
 	Serving func(server int) bool
+	// Centre is empty where it is not known. It may be nil.
+	Centre func(server int) string
 }
 
 // Next returns the table to propose, or nil. needsEpoch says that only a leader with a higher epoch can do what is due.
 func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
-	next = &Table{Revision: t.Revision + 1, Era: site.Era, Highest: t.Highest}
+	next = &Table{Revision: t.Revision + 1, Era: site.Era, Highest: t.Highest, Centres: t.centresOf(site)}
 	wishes = slices.DeleteFunc(slices.Clone(wishes), func(w Wish) bool { return !t.Heeds(site.Era, w) })
 	switch {
 	case t.Era != site.Era && site.Partitions <= 1:
@@ -42,7 +41,7 @@ func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
 	}
 	for len(next.Partitions)+1 < site.Partitions {
 		var seats []Seat
-		for _, server := range home(uint64(len(next.Partitions)+1), site.Voters) {
+		for _, server := range next.home(uint64(len(next.Partitions)+1), site.Voters) {
 			seats = append(seats, Seat{server, next.Revision})
 		}
 		next.Partitions = append(next.Partitions, next.found(site, seats))
@@ -53,10 +52,10 @@ func (t *Table) Next(site Site, wishes []Wish) (next *Table, needsEpoch bool) {
 		if wished(true) {
 			next.Partitions[i] = next.found(site, r.Seats)
 		} else if r.Changed != next.Revision && t.MayMove(partition, site.Voters) {
-			next.Partitions[i] = r.step(site, partition, next.Revision, wished(false))
+			next.Partitions[i] = r.step(site, t.home(partition, site.Voters), next.Revision, wished(false))
 		}
 	}
-	if !slices.ContainsFunc(next.Partitions, func(r Replicas) bool { return r.Changed == next.Revision }) {
+	if slices.Equal(next.Centres, t.Centres) && !slices.ContainsFunc(next.Partitions, func(r Replicas) bool { return r.Changed == next.Revision }) {
 		return nil, false
 	}
 	return next, false
@@ -70,23 +69,13 @@ func (t *Table) found(site Site, seats []Seat) Replicas {
 	return r
 }
 
-// home is where a partition belongs. The replicas are dealt to the voters in turn, which spreads them evenly.
-// If the servers are numbered through three centres in turn, each centre gets one replica of every partition.
-func home(partition uint64, voters []int) (servers []int) {
-	for i := range min(copies, len(voters)) {
-		servers = append(servers, voters[(int(partition-1)*copies+i)%len(voters)])
-	}
-	slices.Sort(servers)
-	return servers
-}
-
 // MayMove reports whether a partition is away from its home, and has its turn. One that is on a removed server does not wait.
 func (t *Table) MayMove(partition uint64, voters []int) bool {
 	if r := &t.Partitions[partition-1]; r.voting(voters) < len(r.Seats) {
 		return true
 	}
 	for p := uint64(1); p <= partition; p++ {
-		if !slices.Equal(t.Partitions[p-1].Servers(), home(p, voters)) {
+		if !slices.Equal(t.Partitions[p-1].Servers(), t.home(p, voters)) {
 			return p == partition
 		}
 	}
@@ -94,8 +83,7 @@ func (t *Table) MayMove(partition uint64, voters []int) bool {
 }
 
 // step adds one seat or takes one away, once the last step has settled.
-func (r Replicas) step(site Site, partition, revision uint64, settled bool) Replicas {
-	wanted := home(partition, site.Voters)
+func (r Replicas) step(site Site, wanted []int, revision uint64, settled bool) Replicas {
 	without := func(leaves func(Seat) bool) bool {
 		i := slices.IndexFunc(r.Seats, leaves)
 		if i >= 0 {

@@ -101,3 +101,15 @@ func settle(t *testing.T, table *Table, site Site) *Table {
 	t.Fatal("the moves never end")
 	return nil
 }
+
+func TestEachOfThreeCentresGetsOneReplicaOfEveryPartition(t *testing.T) {
+	site := newSite(6, 1, 2, 3, 4, 5, 6)
+	site.Centre = func(server int) string { return " aabbcc"[server : server+1] }
+	table, _ := new(Table).Next(site, nil)
+	site.Centre = nil // The next leader has met nobody.
+	for i, r := range settle(t, table, site).Partitions {
+		if want := [][]int{{1, 3, 5}, {2, 4, 6}}[i%2]; !slices.Equal(r.Servers(), want) {
+			t.Errorf("partition %d is on %v, not %v", i+1, r.Servers(), want)
+		}
+	}
+}

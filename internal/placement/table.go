@@ -15,6 +15,8 @@ type Table struct {
 	Era uint64
 	// Highest is the highest generation that any partition has had.
 	Highest uint64
+	// Centres is by server number. It is kept here so that all servers agree, also about one that is down.
+	Centres []string
 	// Partitions begins with partition 1, since partition 0 is on every server.
 	Partitions []Replicas
 }

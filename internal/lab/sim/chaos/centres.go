@@ -3,6 +3,7 @@ package chaos
 import (
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"time"
 
 	"halden.example/bracket/internal/lab/workload"
@@ -27,6 +28,13 @@ func (c Centres) ofMachine(number int) int {
 		return c.OfServer[number-1]
 	}
 	return (-1 - number) % c.count()
+}
+
+func (c Centres) name(server int) string {
+	if c.OfServer == nil {
+		return ""
+	}
+	return strconv.Itoa(c.ofMachine(server))
 }
 
 // along is what distance adds to one message.

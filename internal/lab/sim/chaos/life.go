@@ -63,6 +63,7 @@ func newLife(s *server) (*life, error) {
 		Applied:   func() cluster.Applied { return l.member.Applied() },
 		Ledger:    func() *breach.Ledger { return l.ledger },
 		Placement: func() *placement.Table { return l.table },
+		Centre:    w.Centres.name,
 		Place:     l.place,
 		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
 		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },

@@ -54,8 +54,9 @@ func (site *Site) divide(healed time.Duration) (faults []workload.Fault) {
 	} else {
 		site.Split = d.regrouped(inventory.SiteOf(site.Inventory))
 	}
+	centres := oneOf(d, 3, site.Servers+site.Spares)
 	for server := range site.Servers + site.Spares {
-		site.Centres.OfServer = append(site.Centres.OfServer, server%3)
+		site.Centres.OfServer = append(site.Centres.OfServer, server%centres)
 	}
 	site.Centres.RoundTrip = oneOf(d, 0, 0, 10*time.Millisecond)
 	for range d.IntN(6) {

@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+)
+
+// copies is how many servers hold each partition, if the site has that many.
+const copies = 3
+
+// home is where a partition belongs. The replicas are dealt to the centres in turn, and within each centre to its servers in turn.
+// With fewer than three centres no placement could survive the loss of each, so every server then counts as a centre.
+func (t *Table) home(partition uint64, voters []int) (servers []int) {
+	byName := map[string][]int{}
+	for _, server := range voters {
+		byName[t.centre(server)] = append(byName[t.centre(server)], server)
+	}
+	centres := slices.SortedFunc(maps.Values(byName), slices.Compare)
+	if len(centres) < copies {
+		centres = slices.Collect(slices.Chunk(voters, 1))
+	}
+	for i := range min(copies, len(voters)) {
+		turn := int(partition-1)*copies + i
+		centre := centres[turn%len(centres)]
+		servers = append(servers, centre[turn/len(centres)%len(centre)])
+	}
+	slices.Sort(servers)
+	return servers
+}
+
+func (t *Table) centre(server int) string {
+	if server < len(t.Centres) {
+		return t.Centres[server]
+	}
+	return ""
+}
+
+// centresOf adds what the leader knows to what the table has.
+func (t *Table) centresOf(site Site) []string {
+	centres := slices.Clone(t.Centres)
+	for i := 0; site.Centre != nil && i < len(site.Voters); i++ {
+		server := site.Voters[i]
+		if name := site.Centre(server); name != "" {
+			centres = append(centres, make([]string, max(0, server+1-len(centres)))...)
+			centres[server] = name
+		}
+	}
+	return centres
+}
