@@ -157,6 +157,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [Files that were cut short, shifted or scaled still applied](bug-cut-and-shifted-files.md)
 - [A "no" was shown, and then forgotten](bug-no-shown-and-forgotten.md)
 - [Standing decisions through new members, stopped clocks and overload](standing-through-members-and-stops.md)
+- [A standing result has an age only while a witness spans it](standing-results-need-a-witness.md)
 - [`estimate` ignored columns without a word](bug-estimate-ignores-columns.md)
 - [A decision held between two scrapes, and no alert fired](bug-decision-between-scrapes.md)
 - [An unedited export did not read back](bug-19-export-does-not-read-back.md)

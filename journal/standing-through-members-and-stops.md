@@ -88,3 +88,5 @@ The last run had 5,000 new seeds of each of the six searches, and one failed: se
 A lone server gained four others and lost one within 2.4 s, and an alarm went to `unknown`. It has not been traced.
 
 The code of the attempt to withhold old results, with its direct test, is commit 4acfe18. The next commit takes it back.
+
+[A later entry](standing-results-need-a-witness.md) traces these three seeds, and has the rule that was kept.

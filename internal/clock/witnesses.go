@@ -73,7 +73,8 @@ func NewWitnesses() *Witnesses {
 }
 
 // Hear takes a round trip with a witness. Only one that was asked moves Checked, so that a slow link's chance remark does not widen it.
-func (w *Witnesses) Hear(k *Witness, t Trip, asked bool) {
+// It reports whether the witness's word counts: it spans all facts, and no long loss is left to settle later.
+func (w *Witnesses) Hear(k *Witness, t Trip, asked bool) (counts bool) {
 	if !k.Known() {
 		k.out, k.back = marks{{t.Sent, t.Heard}}, marks{{t.Spoke, t.Back}}
 		k.base, k.allowed, k.slowSince, k.owingSince = k.lead(t.Back).plus(-2*AnyLoss), w.allowed, Never, Never
@@ -95,12 +96,13 @@ func (w *Witnesses) Hear(k *Witness, t Trip, asked bool) {
 			w.due.Most, w.due.Proven = max(w.due.Most, owed), w.due.Proven || proven
 		}
 	}
-	if owed < AnyLoss && owed <= max(mostOwed, w.due.Most) {
+	if counts = owed < AnyLoss && owed <= max(mostOwed, w.due.Most); counts {
 		word := Instant{t.Sent, max(0, t.Heard.Sub(t.Sent)-k.lead(t.Back).likely+owed)}
 		if w.covered.improve(word); asked {
 			w.checked.improve(word)
 		}
 	}
+	return counts
 }
 
 func (i *Instant) improve(next Instant) {

@@ -218,6 +218,9 @@ func (m *Member) setMemberList(r disk.MemberList, conf *raftpb.ConfState) {
 	s.memberList, s.conf = r, conf
 	clear(m.met)
 	s.newcomer = s.newcomer || r[m.config.Self].Learner == s.id && r[m.config.Self].Voter == 0
+	if slices.Equal(r.Voters(), []int{m.config.Self}) {
+		s.timesAlone++
+	}
 	if !s.promoted && !s.joint() && r[m.config.Self].Voter == s.id {
 		s.promoted = true
 		m.afterApplying(func() { s.caughtUp, m.outranked = true, m.outranked && m.seat != s })

@@ -40,6 +40,7 @@ type seat struct {
 	parts      disk.Assembly
 	sawCommit  bool      // it has applied more than its group was founded on
 	newcomer   bool      // its server had no vote before it
+	timesAlone int       // counts the member lists in which only its server had one
 	promoted   bool      // it holds its server's vote
 	caughtUp   bool      // and the state machine has got that far
 	owed       milestone // what the leader had committed, and it has yet to apply

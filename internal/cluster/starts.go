@@ -28,7 +28,7 @@ type Seated struct {
 }
 
 // Applied is the cluster as of the last entry that the state machine has been given.
-// Apart from Self and Newcomer, it is the same on every server that has the same Ballot and Index. It is never changed in place.
+// Apart from Self, Newcomer and TimesAlone, it is the same on every server that has the same Ballot and Index. It is never changed in place.
 type Applied struct {
 	Cluster string // its identity. Ballots of two clusters cannot be compared
 	Group   uint64 // drawn at its founding. Old disks can repeat a ballot or an epoch, but not this
@@ -40,6 +40,8 @@ type Applied struct {
 	Self Start
 	// Newcomer says that no earlier start of this server has had a vote.
 	Newcomer bool
+	// TimesAlone counts the member lists, of those that it has applied, in which only this server had one.
+	TimesAlone int
 }
 
 // Applied returns the zero value until this process has been admitted to a group.
@@ -48,7 +50,7 @@ func (m *Member) Applied() Applied { return m.applied }
 // noteApplied publishes the seat's position once the state machine has got there.
 func (m *Member) noteApplied(identity string) {
 	s := m.seat
-	applied := Applied{Cluster: identity, Group: s.group, Ballot: s.ballot, Index: s.applied, Renewal: s.renewal, Newcomer: s.newcomer}
+	applied := Applied{Cluster: identity, Group: s.group, Ballot: s.ballot, Index: s.applied, Renewal: s.renewal, Newcomer: s.newcomer, TimesAlone: s.timesAlone}
 	for _, server := range s.memberList.Servers() {
 		p := s.memberList[server]
 		if p.Latest() == 0 {

@@ -60,6 +60,6 @@ func (s *server) condition() standing.Condition {
 			c.Others = append(c.Others, member.Server)
 		}
 	}
-	c.Newcomer = applied.Newcomer
+	c.Newcomer, c.TimesAlone = applied.Newcomer, applied.TimesAlone
 	return c
 }

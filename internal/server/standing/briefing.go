@@ -19,12 +19,12 @@ type briefing struct {
 	// Those in movedWith are intact, and each is given with its own among.
 	briefedBy []int
 	movedWith map[int][]int
-	// beganAt is when this briefing did.
-	beganAt, neededSince clock.Time
+	// A majority of the present members has waited for this server since neededSince.
+	neededSince clock.Time
 }
 
 func newBriefing() briefing {
-	return briefing{movedWith: map[int][]int{}, beganAt: clock.Never, neededSince: clock.Never}
+	return briefing{movedWith: map[int][]int{}, neededSince: clock.Never}
 }
 
 // noteMembers withdraws every vote when the members change, since majorities of two lists need not share a server.
@@ -35,7 +35,7 @@ func (b *Scheduler) noteMembers(c Condition) {
 	}
 	next := newBriefing()
 	if b.servers == nil {
-		next.intact, next.beganAt = c.Newcomer, b.beganAt
+		next.intact = c.Newcomer
 	} else {
 		next.intact, next.among, next.sawChange = b.intact, b.among, true
 	}
@@ -73,7 +73,7 @@ func (b *Scheduler) knowsEveryNo() bool {
 }
 
 func (b *Scheduler) checkBriefing(now clock.Time, c Condition) {
-	if b.beganAt = min(b.beganAt, now); b.briefed {
+	if b.briefed {
 		return
 	}
 	if b.neededSince = min(b.neededSince, now); !b.isNeeded(now, c) {
@@ -109,11 +109,11 @@ func (b *Scheduler) isNeeded(now clock.Time, c Condition) bool {
 	return c.Ready && (b.isMajority(inReach) || c.Sure && len(b.entries) == 0)
 }
 
-// assumeANo ends every run where the briefing began.
+// assumeANo ends every run where the wait for this server began. Until then, earlier members may have agreed on a no.
 func (b *Scheduler) assumeANo() {
 	for _, e := range b.entries {
 		if e.isDecision() {
-			blank := b.blank(b.beganAt)
+			blank := b.blank(b.neededSince)
 			blank.Uncleared = e.latest.lastSaidYes()
 			b.take(e, blank, b.self)
 		}

@@ -29,3 +29,21 @@ func TestRunDoesNotCountFromAnAssumedNo(t *testing.T) {
 		t.Errorf("the first yes has a run of %v", next.Runs[""])
 	}
 }
+
+func TestAssumedNoIsLaterThanAnyThatEarlierMembersAgreedOn(t *testing.T) {
+	const began = clock.Time(time.Minute)
+	b, moved := NewScheduler(1, 1), began.Add(2*time.Second)
+	b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
+	for now := began; !b.briefed; now = now.Add(TickEvery) {
+		at := int64(now)
+		post := Update{Serial: 1, Sent: at, Heard: at, YourStart: b.start, YourClock: at, YourSent: at, Hears: []int{1}, Servers: []int{1, 2}}
+		if now < moved {
+			post.Servers = []int{1, 2, 3}
+		}
+		b.Receive(now, 2, &post)
+		b.Tick(now, Condition{Ready: true, Others: []int{2}})
+	}
+	if assumed := b.entries[0].latest; assumed.asked < moved {
+		t.Errorf("the no is assumed %v before the earlier members' last chance to agree", moved.Sub(assumed.asked))
+	}
+}

@@ -362,10 +362,99 @@ func (z *Result) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Trip) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt(o, z.Server)
+	o = msgp.AppendUint64(o, z.Start)
+	o = msgp.AppendInt64(o, z.Sent)
+	o = msgp.AppendInt64(o, z.Heard)
+	o = msgp.AppendInt64(o, z.Spoke)
+	o = msgp.AppendInt64(o, z.Back)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Trip) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Server, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Server")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sent, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Heard, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spoke, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spoke")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Back, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Back")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Trip) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendUint64(o, z.Edition)
@@ -403,6 +492,16 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Intact)
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendInt64(o, z.YourSent)
+	o = msgp.AppendInt64(o, z.Heard)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Trips)))
+	for za0006 := range z.Trips {
+		o, err = z.Trips[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Trips", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -624,6 +723,43 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.YourSent, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "YourSent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Heard, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trips")
+			return
+		}
+		if cap(z.Trips) >= int(zb0007) {
+			z.Trips = (z.Trips)[:zb0007]
+		} else {
+			z.Trips = make([]Trip, zb0007)
+		}
+		for za0006 := range z.Trips {
+			bts, err = z.Trips[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Trips", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -642,6 +778,9 @@ func (z *Update) Msgsize() (s int) {
 	for za0003 := range z.Results {
 		s += z.Results[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Among) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Servers) * (msgp.IntSize)) + msgp.ArrayHeaderSize + (len(z.Among) * (msgp.IntSize)) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.Trips {
+		s += z.Trips[za0006].Msgsize()
+	}
 	return
 }

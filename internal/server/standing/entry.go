@@ -24,6 +24,8 @@ type entry struct {
 	// latest is what this server has held since takenAt, and shown the last result that it knows enough servers to hold.
 	latest, shown *result
 	takenAt       clock.Time
+	// askedAt is when latest was asked, with no allowance for lost time. A small loss must not make every question due again.
+	askedAt clock.Time
 	// passedOver is results that it could neither hold nor show. A majority may yet agree on one, and word of that has no reply.
 	passedOver []*result
 	// newestAt is when shown was last known to be the newest result on any server.
@@ -65,6 +67,11 @@ func (e *entry) fresh(now clock.Time, r *result) bool {
 	return r != nil && now.Sub(r.asked) <= milliseconds(max(q.EveryMs, q.DeadlineMs)+q.DeadlineMs)+grace
 }
 
+// showsAsNewAs allows for two rounds that were asked at once. Servers that cannot order them may each show a different one.
+func (e *entry) showsAsNewAs(r *result) bool {
+	return r.sameRound(e.shown) || !r.isAfter(e.shown) && r.askedBy.Sub(e.shown.asked) <= pausedAfter
+}
+
 // isFollowedAt reports whether a round is soon enough to count on from the latest. A blank may be dated later than any reply.
 func (e *entry) isFollowedAt(asked clock.Time) bool {
 	return e.fresh(asked, e.latest) && (!e.latest.isBlank() || e.fresh(asked, e.shown))
@@ -80,5 +87,5 @@ func (e *entry) awaitsHolders(now clock.Time, asking []int) bool {
 func (e *entry) due(now clock.Time) bool {
 	every := milliseconds(e.question.EveryMs)
 	phase := time.Duration(e.hash % uint64(every))
-	return e.latest == nil || e.latest.isAfter(e.shown) || now.Add(phase).Sample(every) > e.latest.asked.Add(phase).Sample(every)
+	return e.latest == nil || e.latest.isAfter(e.shown) || now.Add(phase).Sample(every) > e.askedAt.Add(phase).Sample(every)
 }

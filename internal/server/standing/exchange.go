@@ -11,9 +11,6 @@ import (
 // its sender says what the receiver's own clock had reached, which it knows from the receiver's posts.
 // A receiver whose clock has not got that far so learns that it has stood still.
 
-// ignoredStop is the longest stop of a clock that is not worth starting afresh for.
-const ignoredStop = TickEvery
-
 // All results are sent in portions, since one long post would silence its link, and silence is a reason to send them all again.
 // A portion is counted in groups, and each question is as much work as questionWeight of those.
 const portion, questionWeight = 4000, 10
@@ -25,6 +22,11 @@ type peer struct {
 	heardAt clock.Time
 	// Its clock had reached that time by reachedAt on this server's.
 	reached, reachedAt clock.Time
+	// isWitness says that it could tell of any stop of this server's clock that has not been allowed for.
+	witness   clock.Witness
+	isWitness bool
+	// trips is the last round trips to it.
+	trips []clock.Trip
 	// dated says that its latest post is known to be recent, so that the results could be taken.
 	dated bool
 	// posts counts those sent to it, and gaps the times that some of its own were missed.
@@ -106,8 +108,9 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 		post := posts[server]
 		if post != nil {
 			post.YourStart, post.YourClock = p.last.Start, int64(p.clock(now))
+			post.YourSent, post.Heard, post.Trips = p.last.Sent, int64(p.heardAt), b.tripsFor(now, p)
 		}
-		if post != nil && !p.isSilent(now) {
+		if post != nil && p.isWitness && !p.isSilent(now) {
 			p.posts++
 			post.Serial, post.Edition, post.YourEdition = p.posts, b.edition+p.gaps, p.last.Edition
 			post.Results, p.behind = b.resultsFor(now, server, p), false
@@ -155,11 +158,11 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 	if post.YourStart == b.start && clock.Time(post.YourClock).Sub(now) > ignoredStop {
 		b.startAfresh()
 	}
-	p := b.hear(now, from, post)
+	p, sent := b.hear(now, from, post)
 	if !p.dated {
 		return
 	}
-	sent, sameMembers := min(now, clock.Time(post.YourClock)), slices.Equal(post.Servers, b.servers)
+	sameMembers := slices.Equal(post.Servers, b.servers)
 	for _, r := range post.Results {
 		e, told := b.byDigest[r.Question], &result{r.Outcome, sent.Add(-r.MaxAge), now.Add(-r.MinAge)}
 		if e == nil {
@@ -174,8 +177,8 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 		if told.sameRound(e.shown) {
 			told = e.shown.with(told)
 		}
-		if b.take(e, told, from); r.Newest && told.sameRound(e.shown) {
-			e.newestAt = max(e.newestAt, sent)
+		if b.take(e, told, from); r.Newest && e.showsAsNewAs(told) {
+			e.newestAt = max(e.newestAt, sent, clock.Time(post.YourSent)) // This orders events, which lost time cannot change.
 		}
 	}
 	if !b.briefed && sameMembers && !post.More && post.List == b.list && post.YourEdition == b.edition+p.gaps {
@@ -183,8 +186,9 @@ func (b *Scheduler) Receive(now clock.Time, from int, post *Update) {
 	}
 }
 
-func (b *Scheduler) hear(now clock.Time, from int, post *Update) *peer {
-	p := b.peers[from]
+// hear also returns the earliest that the post can have been sent.
+func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.Time) {
+	p, sent := b.peers[from], -clock.Never
 	if p == nil || p.last.Start != post.Start {
 		p = &peer{heardAt: -clock.Never, reached: clock.Time(post.Sent), reachedAt: now, owed: map[*entry]detail{}}
 		b.peers[from] = p
@@ -197,8 +201,12 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) *peer {
 		p.behind = p.behind || gain > lostAfter // What it was last sent looked older than it was.
 		p.reached, p.reachedAt = clock.Time(post.Sent), now
 	}
+	// A removed server must not be the first witness, since it gets no posts and so could cover no other.
+	if post.YourStart == b.start && (!b.witnesses.Vacant() || slices.Contains(b.servers, from) || b.servers == nil) {
+		sent = b.hearWitness(now, p, post)
+	}
 	// The time that a post took is doubt about its results, which would be taken off every run.
-	dated := post.Serial > 0 && post.YourStart == b.start && now.Sub(clock.Time(post.YourClock)) <= grace
+	dated := post.Serial > 0 && p.isWitness && now.Sub(sent) <= grace
 	if dated && (!p.dated || post.Serial != p.last.Serial+1) {
 		p.gaps++
 		b.postSoon()
@@ -206,5 +214,5 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) *peer {
 	p.behind = p.behind || p.last.Edition != post.Edition || !slices.Equal(p.last.Hears, post.Hears)
 	p.last, p.heardAt, p.dated = *post, now, dated
 	p.last.Results = nil
-	return p
+	return p, sent
 }

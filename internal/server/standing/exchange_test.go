@@ -73,11 +73,11 @@ func TestResultThatCouldNotBeHeldIsShownOnceOthersAgreeOnIt(t *testing.T) {
 	const now = clock.Time(time.Minute)
 	b := NewScheduler(1, 1)
 	b.Use(func() []api.Standing { return []api.Standing{{Name: "q"}} })
-	b.Tick(now, Condition{Ready: true, Others: []int{2, 3, 4}})
+	b.Tick(now.Add(-TickEvery), Condition{Ready: true, Others: []int{2, 3, 4}})
 	b.briefed = true
 	tell := func(o Outcome) {
 		told := Result{Question: b.list, Outcome: o, Bare: o.Reply == nil, Newest: o.Agreed}
-		b.Receive(now, o.Server, &Update{Serial: 1, YourStart: b.start, YourClock: int64(now), Results: []Result{told}})
+		b.Receive(now, o.Server, &Update{Serial: 1, YourStart: b.start, YourClock: int64(now), YourSent: int64(now), Results: []Result{told}})
 	}
 	tell(Outcome{Server: 2, Reply: yes})
 	tell(Outcome{Server: 3, Reply: no})
@@ -107,5 +107,34 @@ func TestReturningServerCatchesUpInPortionsBeforeItAsks(t *testing.T) {
 		return false
 	}
 	r.run(6*time.Second, r.never(api.StatePending), func() { r.want(api.StateHolds, 1, 2) })
+	r.want(api.StateHolds, 3)
+}
+
+func TestServerWhoseClockStoodGivesANewOneNoOldResultAsNew(t *testing.T) {
+	for _, restarted := range [][]int{{3}, {2, 3}} {
+		r := newRoom(t, 10)
+		r.run(8 * time.Second)
+		stood := r.schedulers[1]
+		delete(r.schedulers, 1)
+		r.reply = no
+		r.run(10 * time.Second)
+		for _, server := range restarted {
+			r.start(server)
+		}
+		r.schedulers[1], r.lost[1] = stood, 10*time.Second
+		r.cut = func(from, to int) bool { return len(restarted) == 1 && (from == 2 || to == 2) }
+		r.run(settleFor, func() { r.want(api.StateUnknown, 3) })
+		r.run(3 * time.Second)
+		r.want(api.StateNo, 1, 3)
+	}
+}
+
+func TestRestartedServerCarriesTheWordOfAWitnessRoundACutLink(t *testing.T) {
+	r := newRoom(t, 10)
+	r.run(time.Second)
+	r.cut = func(from, to int) bool { return from != 3 && to != 3 }
+	r.run(8 * time.Second)
+	r.start(3)
+	r.run(5*time.Second, func() { r.want(api.StateHolds, 1, 2) })
 	r.want(api.StateHolds, 3)
 }

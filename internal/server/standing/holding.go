@@ -39,10 +39,10 @@ func (b *Scheduler) hold(e *entry, r *result) {
 	r.Agreed = r.Agreed || b.isMajority(r.Holders)
 	r.Recorded = r.Recorded || r.Server == b.self && e.mayShow(r)
 	if !r.sameRound(e.latest) {
-		e.takenAt = b.tickedAt
+		e.takenAt, e.askedAt = b.tickedAt, r.asked
 	}
 	b.groups += r.groups() - e.latest.groups()
-	e.latest = r
+	e.latest, e.askedAt = r, max(e.askedAt, r.asked)
 }
 
 func (b *Scheduler) show(e *entry, r *result) {

@@ -76,7 +76,7 @@ func (r *result) aged(by time.Duration) *result {
 	if r == nil {
 		return nil
 	}
-	return &result{r.Outcome, r.asked.Add(-by), r.askedBy}
+	return &result{r.Outcome, max(r.asked.Add(-by), r.askedBy.Add(-clock.AnyLoss)), r.askedBy}
 }
 
 // countOn gives a new result its runs. A run ends at any other verdict, and unless the result follows on from the one before.

@@ -60,6 +60,8 @@ type Condition struct {
 	Others []int
 	// Newcomer says that no earlier start of this server has had one.
 	Newcomer bool
+	// TimesAlone counts the lists of members in which only this server had one. Such a list may not last until a tick.
+	TimesAlone int
 }
 
 // Work is what a tick leaves to its caller.
@@ -94,8 +96,11 @@ type Scheduler struct {
 	readyAt, backAt, resumedAt clock.Time
 	// sharedAt is when it last had a share of the questions.
 	sharedAt clock.Time
-	// lost is the total that NoteLoss was last given.
-	lost time.Duration
+	// losses is the time that its clock may have lost, and lost the total that NoteLoss was last given.
+	witnesses  *clock.Witnesses
+	losses     clock.Losses
+	lost       time.Duration
+	timesAlone int
 	// groups is the number in all entries' latest results.
 	groups  int
 	records []func()
@@ -104,7 +109,7 @@ type Scheduler struct {
 // NewScheduler takes a random number.
 func NewScheduler(self int, start uint64) *Scheduler {
 	return &Scheduler{
-		self: self, portion: portion, start: start, peers: map[int]*peer{}, briefing: newBriefing(),
+		self: self, portion: portion, start: start, peers: map[int]*peer{}, briefing: newBriefing(), witnesses: clock.NewWitnesses(),
 		readySince: clock.Never, readyAt: -clock.Never, postedAt: -clock.Never, sharedAt: -clock.Never,
 	}
 }
@@ -145,6 +150,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 		b.readySince = clock.Never
 	}
 	if c.Ready || c.Sure { // The others may need a new server's vote before it can answer queries.
+		b.noteAlone(now, c)
 		b.noteMembers(c)
 	}
 	if c.Ready {
@@ -176,31 +182,6 @@ func (b *Scheduler) noteReady(now clock.Time) {
 	b.readyAt = now
 }
 
-// startAfresh is for a server whose clock has stood still. It cannot tell how old anything that it holds is, so it does as after a restart.
-func (b *Scheduler) startAfresh() {
-	b.start, b.briefing, b.groups = b.start+1, newBriefing(), 0
-	b.readySince, b.readyAt, b.sharedAt = clock.Never, -clock.Never, -clock.Never
-	clear(b.peers)
-	for _, e := range b.entries {
-		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
-	}
-}
-
-// NoteLoss takes all the time that this server's clock is proven to have lost. A lone server has nobody to tell it of a stop, or
-// to learn its results from again. It takes the stop for a pause of that length, so that only a long one ends a run.
-func (b *Scheduler) NoteLoss(total time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	stop := total - b.lost
-	if b.lost = max(b.lost, total); stop <= 0 || len(b.servers) != 1 {
-		return
-	}
-	b.readyAt = b.readyAt.Add(-stop)
-	for _, e := range b.entries {
-		e.latest, e.shown = e.latest.aged(stop), e.shown.aged(stop)
-	}
-}
-
 // current reports whether an entry's result may be shown.
 func (b *Scheduler) current(now clock.Time, e *entry) bool {
 	return e.fresh(now, e.shown) && now.Sub(b.readyAt) <= lostAfter && e.newestAt >= b.backAt
@@ -213,7 +194,7 @@ func (b *Scheduler) Finish(r Round, reply *api.Reply, record func(), problem err
 	defer b.mu.Unlock()
 	e := r.entry
 	e.begun = false
-	made := &result{Outcome{Server: b.self, Start: b.start, Asked: int64(r.asked), Reply: reply}, r.asked, r.asked}
+	made := &result{Outcome{Server: b.self, Start: b.start, Asked: int64(r.asked), Reply: reply}, r.asked.Add(-b.losses.Since(r.asked)), r.asked}
 	if reply != nil && !made.saysNo() {
 		b.records = append(b.records, record)
 	}

@@ -24,6 +24,7 @@ type room struct {
 	starts     uint64
 	reply      *api.Reply
 	rounds     map[int]int
+	lost       [4]time.Duration
 	// cut, unless it is nil, picks the links whose posts wait in delayed until it no longer does.
 	cut     func(from, to int) bool
 	delayed map[[2]int][]*Update
@@ -52,7 +53,9 @@ func (r *room) start(server int) {
 	r.schedulers[server] = NewScheduler(server, r.starts)
 }
 
-func (r *room) clock(server int) clock.Time { return r.now.Add(time.Duration(server) * time.Hour) }
+func (r *room) clock(server int) clock.Time {
+	return r.now.Add(time.Duration(server)*time.Hour - r.lost[server])
+}
 
 // run calls each of the checks after every tick.
 func (r *room) run(d time.Duration, checks ...func()) {

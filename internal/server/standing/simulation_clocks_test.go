@@ -31,6 +31,33 @@ func (w *world) stopClock(m *machine, until time.Duration) {
 	}
 }
 
+// meetStrangers has a server wake among others that have restarted, and cut off from the rest.
+func (w *world) meetStrangers(m *machine) {
+	for _, id := range m.others {
+		until := m.stoppedUntil + w.upTo(6*time.Second)
+		if w.IntN(2) == 0 {
+			w.restart(w.machines[id-1])
+			until = m.stoppedUntil
+		}
+		for _, l := range []*link{&w.links[m.id][id], &w.links[id][m.id]} {
+			l.cutUntil, l.loses = until, w.IntN(2) == 0
+		}
+	}
+}
+
+// checkAges fails a server that shows a result past its time, although its own clock has never stood still.
+func (w *world) checkAges(m *machine) {
+	for _, s := range m.Statuses(w.clock(m)) {
+		if s.Reply == nil || m.lost > 0 {
+			continue
+		}
+		most := milliseconds(max(s.EveryMs, s.DeadlineMs)+s.DeadlineMs) + grace + w.unseen
+		if age := w.now - w.roundOf(s.Reply).at; age-time.Duration(maxDrift*float64(age)) > most {
+			w.fail("at %v server %d shows a result of %s that is %v old", w.now, m.id, s.Name, age)
+		}
+	}
+}
+
 // pause cannot end a clock's stop early, which would set that clock back.
 func (w *world) pause(m *machine, until time.Duration) {
 	if m != w.stood {
@@ -89,8 +116,27 @@ func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 	}
 }
 
+func TestRoundThatLayThroughAStopIsOld(t *testing.T) {
+	r := newRoom(t, 1)
+	b := r.schedulers[1]
+	b.Use(func() []api.Standing { return r.questions })
+	var rounds []Round
+	for ; rounds == nil; r.now = r.now.Add(TickEvery) {
+		rounds = b.Tick(r.clock(1), Condition{Ready: true}).Rounds
+	}
+	b.NoteLoss(time.Minute)
+	b.Finish(rounds[0], yes, func() {}, nil)
+	if e := b.entries[0]; e.fresh(r.clock(1), e.latest) {
+		t.Error("a round from before the stop passes for a new one")
+	}
+}
+
 func TestNoRunSpansANoWhileClocksDriftAndStop(t *testing.T) {
 	playSeeds(t, troubles{harsh: true, members: true, clocks: true})
+}
+
+func TestNoOldResultLooksNewToServersThatMissedAStop(t *testing.T) {
+	playSeeds(t, troubles{harsh: true, members: true, clocks: true, strangers: true})
 }
 
 func TestNoAlarmDropsWhileClocksDriftAndStop(t *testing.T) { playSeeds(t, troubles{clocks: true}) }

@@ -35,7 +35,10 @@ func (w *world) addNewcomer() {
 }
 
 func (w *world) learn(m *machine, list int) {
-	if m.list, m.others = list, without(w.lists[list], m.id); len(m.others) == len(w.lists[list]) && w.stood == nil && w.IntN(2) == 0 {
+	if slices.Equal(w.lists[list], []int{m.id}) {
+		m.timesAlone++
+	}
+	if m.list, m.others = list, without(w.lists[list], m.id); len(m.others) == len(w.lists[list]) && w.IntN(2) == 0 {
 		m.stoppedUntil = time.Hour
 	}
 }
@@ -52,7 +55,7 @@ func (w *world) changeMembers() {
 		}
 	}
 	leader, before := pick(w, w.machines...), w.newestList()
-	if w.now < w.nextChangeAt || w.now > faultsEnd || leader.list < len(w.lists)-1 || w.stood != nil {
+	if w.now < w.nextChangeAt || w.now > faultsEnd || leader.list < len(w.lists)-1 {
 		return
 	}
 	newcomer := len(w.machines) + 1
@@ -73,6 +76,9 @@ func (w *world) changeMembers() {
 	if !w.harsh && len(after) < len(before) && w.now < max(w.changedAt, leader.readyFrom)+time.Second {
 		return // Servers can join together, but those who leave must have had time to hand on what they hold.
 	}
+	if w.stood == leader && len(after) == 1 {
+		return // A known issue: no witness spans the moment when the field takes over from the last peer.
+	}
 	w.lists, w.changedAt = append(w.lists, after), w.now
 	if w.learn(leader, leader.list+1); len(after) > len(before) {
 		w.addNewcomer()
@@ -90,3 +96,27 @@ func TestNoRunSpansANoWhileMembersChange(t *testing.T) {
 }
 
 func TestNoAlarmDropsWhileMembersChange(t *testing.T) { playSeeds(t, troubles{members: true}) }
+
+// Nothing is asked from one change until the servers have met and briefed each other, so over slow links these waits add up.
+func TestNoAlarmDropsWhenEachChangeCutsTheLastBriefingShort(t *testing.T) {
+	changes := map[time.Duration][]int{10_000: {1, 2}, 10_730: {1, 2, 3}, 10_755: {1, 2, 3, 4}, 10_770: {1, 2, 3, 4, 5}, 11_815: {1, 2, 3, 4}}
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed, troubles{members: true})
+		w.trip, w.nextChangeAt, w.nextFaultAt = 12*step, time.Hour, time.Hour
+		w.machines, w.lists = nil, [][]int{{1}}
+		for w.addMachine(); w.now < 16*time.Second; w.step() {
+			if after := changes[w.now/time.Millisecond]; after != nil {
+				w.lists = append(w.lists, after)
+				if w.learn(w.machines[0], len(w.lists)-1); len(after) > len(w.machines) {
+					w.addNewcomer()
+				}
+			}
+			if w.now > 9*time.Second {
+				w.wantAlarms()
+			}
+		}
+		if w.mistake != nil {
+			t.Errorf("-run %s -seed %d -seeds 1: %v", t.Name(), seed, w.mistake)
+		}
+	}
+}

@@ -56,6 +56,8 @@ type troubles struct {
 	harsh bool
 	// members come and go, and clocks drift and stop.
 	members, clocks bool
+	// strangers has most stops followed by meetStrangers.
+	strangers bool
 }
 
 type machine struct {
@@ -66,8 +68,9 @@ type machine struct {
 	stoppedUntil, readyFrom, soundFrom time.Duration
 	running                            []running
 	// list is an index of world.lists.
-	list     int
-	newcomer bool
+	list       int
+	newcomer   bool
+	timesAlone int
 	// Its clock gains this fraction.
 	drift float64
 	// lost is what it has lost in stops, the last of which ends at wakesAt if it is alone.
@@ -122,9 +125,6 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 func (w *world) restart(m *machine) {
-	if w.stood != nil { // A stopped clock is assumed to have a witness.
-		return
-	}
 	m.newcomer = false
 	m.Scheduler, m.running, m.offset, m.phase = NewScheduler(m.id, w.Uint64()), nil, w.upTo(time.Hour), w.upTo(TickEvery-step)
 	if m.lost, m.noticed = 0, 0; w.members || w.clocks {
@@ -181,7 +181,10 @@ func (w *world) strike(m *machine) {
 		w.pause(m, until)
 		w.restart(m)
 	case 7:
-		w.stopClock(m, until)
+		earlier := w.stood
+		if w.stopClock(m, until); w.strangers && w.stood != earlier && w.IntN(4) > 0 {
+			w.meetStrangers(m)
+		}
 	}
 	if w.nextFaultAt = until + 3*time.Second; w.harsh {
 		w.nextFaultAt = w.now + pick(w, 0, w.upTo(time.Second), w.upTo(8*time.Second))
@@ -212,6 +215,9 @@ func (w *world) step() {
 			w.tick(m)
 		}
 		events := w.deliver(m) + w.finishRounds(m)
+		if w.clocks && events > 0 {
+			w.checkAges(m)
+		}
 		// Most faults come just as a no is first shown, which is when it can be lost.
 		if (ticks || events > 0) && w.see(w.now, m.Scheduler, m.Statuses(w.clock(m))) && w.IntN(2) == 0 || w.IntN(1000) == 0 {
 			w.strike(m)
@@ -225,7 +231,7 @@ func (w *world) tick(m *machine) {
 	m.Use(func() []api.Standing { return w.questions })
 	m.NoteLoss(m.lost)
 	listed := slices.Contains(w.lists[m.list], m.id)
-	work := m.Tick(w.clock(m), Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer})
+	work := m.Tick(w.clock(m), Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone})
 	for _, record := range work.Records {
 		record()
 	}

@@ -8,12 +8,12 @@ import (
 )
 
 //go:generate go tool msgp -file update.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Update Result Outcome
+//msgp:vartuple Update Trip Result Outcome
 //msgp:shim api.Reply as:string using:toJSON/fromJSON[api.Reply] mode:convert
 
 // Update is what one server posts to another. It may be lost.
 type Update struct {
-	// Serial counts the posts to this receiver, which can so tell that it has missed one. It is 0 while the sender does not hear it.
+	// Serial counts the posts to this receiver, which can so tell that it has missed one. It is 0 unless the sender hears it as a witness.
 	Start, Serial uint64
 	// Edition changes whenever the sender may lack results, and so asks for all of them. YourEdition is the last that it has so answered.
 	Edition, YourEdition uint64
@@ -34,6 +34,17 @@ type Update struct {
 	Intact bool
 	// More says that the sender is part way through sending all its results.
 	More bool
+	// YourSent is the Sent of the receiver's last post, which came when the sender's clock read Heard.
+	YourSent, Heard int64
+	// Trips is with the servers that the sender hears and the receiver does not, so that they can still be the receiver's witnesses.
+	Trips []Trip
+}
+
+// Trip is the latest round trip to one start of a server. Heard and Spoke are on that server's clock.
+type Trip struct {
+	Server                   int
+	Start                    uint64
+	Sent, Heard, Spoke, Back int64
 }
 
 // Result is an outcome on its way to another server, whose clock is not the sender's.
