@@ -37,18 +37,19 @@ import (
 
 // Config holds the flags of `bracket server`.
 type Config struct {
-	ID          int
-	HTTP, Field string
-	Peers       map[int]string
-	PeerListen  string
-	Centre      string
-	Data        string
-	Inventory   string
-	Policy      string
-	Credentials string
-	RecordMiB   uint32
-	StopNotice  time.Duration
-	Sandbox     *url.URL
+	ID            int
+	HTTP, Field   string
+	Peers         map[int]string
+	PeerListen    string
+	Centre        string
+	Data          string
+	Inventory     string
+	PartitionSize uint32
+	Policy        string
+	Credentials   string
+	RecordMiB     uint32
+	StopNotice    time.Duration
+	Sandbox       *url.URL
 	// Hurry is closed to cut StopNotice short.
 	Hurry <-chan struct{}
 }

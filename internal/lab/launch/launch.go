@@ -34,6 +34,10 @@ type Config struct {
 	WorkloadFlags []string
 	Faults        []workload.Fault
 	Servers       int
+	// Centres is empty, or has one name for each server.
+	Centres []string
+	// Partitions is about how many the sensors are divided into. With zero, the servers choose.
+	Partitions int
 	// FieldProcesses share the stations. There are never more of them than stations.
 	FieldProcesses int
 	Port           int
@@ -88,6 +92,12 @@ func (c *Config) validate() error {
 	if c.Servers < 1 || c.Servers > cluster.MaxServers {
 		return fmt.Errorf("--servers must be from 1 to %d, not %d", cluster.MaxServers, c.Servers)
 	}
+	if len(c.Centres) != 0 && len(c.Centres) != c.Servers {
+		return fmt.Errorf("--centres must have one name for each of the %d servers, not %d", c.Servers, len(c.Centres))
+	}
+	if c.Partitions < 0 || c.Partitions > inventory.MaxPartitions {
+		return fmt.Errorf("--partitions must be from 1 to %d, not %d", inventory.MaxPartitions, c.Partitions)
+	}
 	if c.FieldProcesses < 1 {
 		return fmt.Errorf("--field-processes must be at least 1, not %d", c.FieldProcesses)
 	}
@@ -123,6 +133,9 @@ func (s *System) start(ctx context.Context) error {
 		if err := s.replaceInventory(ctx, replaced); err != nil {
 			return fmt.Errorf("replace the inventory of an earlier run in %s: %w", s.config.Data, err)
 		}
+	}
+	if err := s.await(ctx, "the partitions", s.partitionsReady); err != nil {
+		return err
 	}
 	if err := s.await(ctx, "the field", func(context.Context) bool { return s.field.loaded.Load() }); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/server/census"
 	"halden.example/bracket/internal/server/httpapi"
 )
 
@@ -59,6 +61,12 @@ func (v *server) start() (err error) {
 	}
 	if s.config.Policy != "" {
 		args = append(args, "--policy", s.config.Policy)
+	}
+	if s.config.Partitions > 0 {
+		args = append(args, "--partition-size", strconv.Itoa(max(1, len(s.config.Inventory.Sensors)/s.config.Partitions)))
+	}
+	if len(s.config.Centres) > 0 {
+		args = append(args, "--centre", s.config.Centres[v.number-1])
 	}
 	v.process, err = s.exits.spawn(s.config.Data, v.name(), mostThreads, exec.Command(s.config.Program, args...))
 	return err
@@ -134,6 +142,11 @@ func decodeStatus(body []byte, err error) (status httpapi.Status, _ error) {
 		err = json.Unmarshal(body, &status)
 	}
 	return status, err
+}
+
+func (s *System) partitionsReady(ctx context.Context) bool {
+	status, err := decodeStatus(s.servers[0].call(ctx, http.MethodGet, "/v1/status"))
+	return err == nil && status.Field != nil && !slices.ContainsFunc(status.Field.Partitions, func(p census.Partition) bool { return !p.Whole() })
 }
 
 func (s *System) serversReady(ctx context.Context) bool {

@@ -30,6 +30,9 @@ type Partition struct {
 	Ready   []int `json:"ready"`
 }
 
+// Whole reports whether it has been placed, and all its replicas are ready.
+func (p *Partition) Whole() bool { return len(p.Ready) >= max(1, len(p.Servers)) }
+
 // Field is the whole field. Partitions leaves out those with no sensors.
 type Field struct {
 	node.Report

@@ -141,7 +141,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	var lost, short float64
 	for _, p := range field.Partitions {
 		lost += oneIf(len(p.Ready) == 0)
-		short += oneIf(len(p.Ready) < len(p.Servers))
+		short += oneIf(!p.Whole())
 	}
 	gauge("partitions", "Partitions that the sensors are divided into.", float64(max(1, len(field.Partitions))))
 	gauge("partitions_degraded", "Partitions of which some replica is not ready.", short)

@@ -82,7 +82,7 @@ func printStatus(s *httpapi.Status) {
 		state := "ready"
 		if len(p.Ready) == 0 {
 			state = "LOST: its sensors stand at their limits"
-		} else if len(p.Ready) < len(p.Servers) {
+		} else if !p.Whole() {
 			state = "READY ONLY on " + numbers(p.Ready)
 		}
 		return []any{p.Partition, p.Sensors, p.Stations, numbers(p.Servers), state}

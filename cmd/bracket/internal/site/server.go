@@ -11,20 +11,21 @@ import (
 )
 
 type serverCommand struct {
-	ID          int             `default:"1" help:"This server's number in --peers."`
-	HTTP        string          `name:"http" default:"127.0.0.1:7400" help:"Where to listen for clients."`
-	Field       string          `default:"127.0.0.1:7420" help:"Where to listen for field processes."`
-	Peers       map[int]string  `default:"1=127.0.0.1:7440" mapsep:"," placeholder:"N=HOST:PORT,..." help:"Where the servers reach each other, this one included. The default is a cluster of one, at 127.0.0.1:7440."`
-	PeerListen  string          `placeholder:"HOST:PORT" help:"Where to listen for other servers, if not at this server's address in --peers."`
-	Centre      string          `placeholder:"NAME" help:"The control centre that this server stands in. Each partition's servers are chosen from different centres."`
-	Data        string          `required:"" placeholder:"DIR" help:"This server's own folder. It is made if need be."`
-	Inventory   string          `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
-	Policy      string          `placeholder:"NAME" help:"How promises are shaped. Leave it out for the default."`
-	Credentials string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
-	RecordMiB   uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
-	StopNotice  time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`
-	Sandbox     *url.URL        `placeholder:"URL" help:"The fault controls of 'bracket up', which sets this."`
-	Hurry       <-chan struct{} `kong:"-"`
+	ID            int             `default:"1" help:"This server's number in --peers."`
+	HTTP          string          `name:"http" default:"127.0.0.1:7400" help:"Where to listen for clients."`
+	Field         string          `default:"127.0.0.1:7420" help:"Where to listen for field processes."`
+	Peers         map[int]string  `default:"1=127.0.0.1:7440" mapsep:"," placeholder:"N=HOST:PORT,..." help:"Where the servers reach each other, this one included. The default is a cluster of one, at 127.0.0.1:7440."`
+	PeerListen    string          `placeholder:"HOST:PORT" help:"Where to listen for other servers, if not at this server's address in --peers."`
+	Centre        string          `placeholder:"NAME" help:"The control centre that this server stands in. Each partition's servers are chosen from different centres."`
+	Data          string          `required:"" placeholder:"DIR" help:"This server's own folder. It is made if need be."`
+	Inventory     string          `placeholder:"FILE" help:"Sensors for a new cluster. Once the cluster has an inventory, the file is not read."`
+	PartitionSize uint32          `placeholder:"SENSORS" help:"Divide a site of twice this many sensors, or more, into partitions of about this size. Give every server the same. By default a site is not divided."`
+	Policy        string          `placeholder:"NAME" help:"How promises are shaped. Leave it out for the default."`
+	Credentials   string          `placeholder:"DIR" help:"This server's folder from 'bracket credentials'. Needed on any address but loopback."`
+	RecordMiB     uint32          `name:"record-mib" default:"2048" env:"BRACKET_RECORD_MIB" help:"The most disk that the record of replies takes. With 0 nothing is recorded."`
+	StopNotice    time.Duration   `default:"5s" help:"How long to go on answering after SIGTERM with /readyz failing, so that a load balancer can notice. Ctrl-C skips it."`
+	Sandbox       *url.URL        `placeholder:"URL" help:"The fault controls of 'bracket up', which sets this."`
+	Hurry         <-chan struct{} `kong:"-"`
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
