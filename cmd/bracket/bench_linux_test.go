@@ -71,12 +71,22 @@ func requireAudited(t *testing.T, workloadDir, data string, queries int) {
 
 func TestBenchKeepsThePromisesThroughEveryServerFault(t *testing.T) {
 	t.Parallel()
+	benchThroughEveryServerFault(t)
+}
+
+func TestPartitionsKeepThePromisesThroughEveryServerFault(t *testing.T) {
+	t.Parallel()
+	benchThroughEveryServerFault(t, "--servers", "4", "--partitions", "3")
+}
+
+func benchThroughEveryServerFault(t *testing.T, flags ...string) {
+	t.Helper()
 	var faults []workload.Fault
 	for i, kind := range []workload.Kind{workload.Kill, workload.Pause, workload.Isolate, workload.Wipe, workload.Rewind, workload.Blackout} {
 		faults = append(faults, workload.Fault{Kind: kind, At: time.Duration(2+2*i) * time.Second, For: 700 * time.Millisecond, Server: []int{workload.Leader, workload.RaftLeader}[i%2]})
 	}
 	dir, data := tinyWorkload(t, 15*time.Second, faults...), t.TempDir()
-	report, fields := reported(t, "bench", "--workload", dir, "--port", fmt.Sprint(testtool.Ports(t)), "--data", data, "--save", data+"/replies.gz")
+	report, fields := reported(t, append([]string{"bench", "--workload", dir, "--port", fmt.Sprint(testtool.Ports(t)), "--data", data, "--save", data + "/replies.gz"}, flags...)...)
 	requireTruth(t, report)
 	requireAudited(t, dir, data, report.Queries)
 	if len(report.Faults) != len(faults) || report.Acknowledged == 0 || report.SensorCost == 0 || report.RSSMB == 0 {
