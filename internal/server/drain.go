@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/wire"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *server) drain(ctx context.Context, c *Config) {
 	go func() { _ = s.web.Shutdown(ctx) }()
 
 	for lastBusy := time.Now(); time.Since(lastBusy) < quietPeriod; time.Sleep(quietPeriod / 15) {
-		busy, err := inspect(ctx, s.engine, func(n *node.Node, _ clock.Time) bool { return n.Pending() > 0 })
+		busy, err := inspect(ctx, s.host, wire.SitePartition, func(n *node.Node, _ clock.Time) bool { return n.Pending() > 0 })
 		if err != nil {
 			slog.Warn("stopping with requests in hand", "cause", err)
 			return

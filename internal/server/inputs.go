@@ -42,25 +42,11 @@ func (e *engine) adopt(site *inventory.Site, version uint64) {
 
 // Lead and Follow implement cluster.Events.
 
-func (e *engine) Lead(uint64) { e.Follow(e.self) }
+func (e *engine) Lead(epoch uint64) { e.host.Lead(epoch) }
 
 func (e *engine) Follow(leader int) { e.host.SetLeader(leader) }
 
-// fieldLinks is the fieldlink.Handler for the links that name one partition.
-type fieldLinks struct {
-	host      *host.Host
-	partition uint64
-}
+// fieldLinks is the fieldlink.Handler.
+type fieldLinks struct{ *host.Host }
 
-func (f fieldLinks) LinkUp(link uint64) {
-	f.host.Feed(f.partition, func(n *node.Node, now clock.Time) { n.LinkUp(now, link) })
-}
-
-func (f fieldLinks) LinkDown(link uint64) {
-	f.host.Feed(f.partition, func(n *node.Node, now clock.Time) { n.LinkDown(now, link) })
-}
-
-func (f fieldLinks) FromField(link uint64, up *wire.Up) {
-	arrived := clock.Now()
-	f.host.Feed(f.partition, func(n *node.Node, now clock.Time) { n.FromField(now, arrived, link, up) })
-}
+func (f fieldLinks) FromField(link uint64, up *wire.Up) { f.Host.FromField(clock.Now(), link, up) }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"sync"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/host"
@@ -11,16 +12,15 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-const (
-	nodeStream = "node"
-	peerQueue  = 4096
-)
+const peerQueue = 4096
 
-// peers carries the node's messages between servers, and keeps their encoding off its goroutine.
-type peers struct {
+// peers carries the nodes' messages between servers. Every reply waits for the site's beats,
+// so those do not queue behind the frames of other partitions, and no beat queues behind a copy of the evidence.
+type peers struct{ site, partitions, copies *carrier }
+
+// carrier has one stream, and keeps the encoding of its messages off the nodes' goroutines.
+type carrier struct {
 	stream *peer.Stream
-	// copies of the evidence would hold up the beats behind them on a thin link.
-	copies *peer.Stream
 	queue  chan outgoing
 }
 
@@ -37,31 +37,42 @@ func newPeers(mesh *peer.Mesh, h *host.Host) *peers {
 			slog.Warn("dropped a malformed message", "server", from, "cause", err)
 			return
 		}
-		h.Feed(wire.SitePartition, func(n *node.Node, now clock.Time) { n.FromPeer(now, arrived, from, m) })
+		h.FromPeer(arrived, from, m)
 	}
-	return &peers{queue: make(chan outgoing, peerQueue), stream: mesh.Stream(nodeStream, receive), copies: mesh.Stream(nodeStream+"-copy", receive)}
+	open := func(name string) *carrier {
+		return &carrier{mesh.Stream(name, receive), make(chan outgoing, peerQueue)}
+	}
+	return &peers{site: open("node"), partitions: open("partitions"), copies: open("node-copy")}
 }
 
 // send loses the message if the queue is full.
 func (p *peers) send(server int, m *node.Message) {
+	c := p.site
+	if m.OfCopy() {
+		c = p.copies
+	} else if m.Partition != wire.SitePartition {
+		c = p.partitions
+	}
 	select {
-	case p.queue <- outgoing{server, m}:
+	case c.queue <- outgoing{server, m}:
 	default:
 	}
 }
 
-func (p *peers) run(ctx context.Context) {
+func (p *peers) start(ctx context.Context, running *sync.WaitGroup) {
+	for _, c := range []*carrier{p.site, p.partitions, p.copies} {
+		running.Go(func() { c.run(ctx) })
+	}
+}
+
+func (c *carrier) run(ctx context.Context) {
 	var encoder messageEncoder
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case out := <-p.queue:
-			stream := p.stream
-			if out.message.OfCopy() {
-				stream = p.copies
-			}
-			stream.Send(out.server, encoder.encode(out.message))
+		case out := <-c.queue:
+			c.stream.Send(out.server, encoder.encode(out.message))
 		}
 	}
 }

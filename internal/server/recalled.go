@@ -20,6 +20,7 @@ import (
 	"halden.example/bracket/internal/gobs"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/wire"
 )
 
 // The log on this server's disk may have breaches that the cluster has lost, and joining the cluster replaces that log.
@@ -54,7 +55,7 @@ func (s *server) tendRecalled(ctx context.Context, c *Config) {
 			saveRecalled(c.recalledFile(), s.registry.State().Breaches.Merged(cmp.Or(earlier, &breach.Ledger{})))
 			copied = true
 		case led && copied:
-			if owes, err := inspect(ctx, s.engine, (*node.Node).OwesTheLog); err == nil && !owes {
+			if owes, err := inspect(ctx, s.host, wire.SitePartition, (*node.Node).OwesTheLog); err == nil && !owes {
 				dropRecalled(c.recalledFile())
 				dropRecalled(c.oldReadingsFile())
 				copied = false

@@ -9,6 +9,8 @@ import (
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/costs"
+	"halden.example/bracket/internal/server/record"
+	"halden.example/bracket/internal/wire"
 )
 
 // keepRecord writes the record of replies, each with its part of the pushes and vouches.
@@ -20,13 +22,33 @@ func (s *server) keepRecord(ctx context.Context) {
 			tell(server, &uses)
 		}
 	}
-	accountant.Spent = func() (costs.Spending, error) {
-		patience, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		return inspect(patience, s.engine, func(n *node.Node, _ clock.Time) costs.Spending {
-			shared := n.TakeSharedCost()
-			return costs.Spending{Catalog: n.Grid.Catalog, Pushes: shared.Pushes, Stations: shared.Stations}
-		})
+	accountant.Self = s.engine.self
+	tellDivision := peer.Typed(s.mesh, "divisions", func(_ int, d *costs.Division) { accountant.HearDivision(d) })
+	accountant.TellDivision = func(d *costs.Division) {
+		for _, server := range s.others() {
+			tellDivision(server, d)
+		}
 	}
+	accountant.Spent = func() (costs.Spending, error) { return s.takeSpending(ctx) }
 	s.record.Run(ctx, accountant)
+}
+
+func (s *server) takeSpending(ctx context.Context) (costs.Spending, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	take := func(n *node.Node, _ clock.Time) costs.Spending {
+		shared := n.TakeSharedCost()
+		return costs.Spending{Catalog: n.Grid.Catalog, Pushes: shared.Pushes, Stations: shared.Stations}
+	}
+	spent := costs.Spending{Catalog: s.engine.Status().Catalog, Stretch: record.Stretch(time.Now())}
+	if !spent.Catalog.Site().IsSplit() {
+		return inspect(ctx, s.host, wire.SitePartition, take)
+	}
+	spent.Parts = inspectAll(ctx, s.host, func(n *node.Node, now clock.Time) *costs.PartSpending {
+		if part := take(n, now); n.Ready(now) && len(part.Pushes) > 0 {
+			return &costs.PartSpending{Partition: n.Partition, Spending: part}
+		}
+		return nil
+	})
+	return spent, nil
 }

@@ -25,6 +25,7 @@ import (
 	"halden.example/bracket/internal/host"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
+	"halden.example/bracket/internal/placement"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/server/admin"
 	"halden.example/bracket/internal/server/httpapi"
@@ -72,6 +73,7 @@ type server struct {
 	handler  *httpapi.Handler
 	web      *http.Server
 	alarms   chan alarm
+	running  sync.WaitGroup
 
 	httpListener, fieldListener net.Listener
 }
@@ -124,8 +126,13 @@ func newServer(ctx context.Context, self int) *server {
 		UnixMs:  func() int64 { return time.Now().UnixMilli() },
 		Applied: func() cluster.Applied { return s.cluster.Applied() },
 		Ledger:  func() *breach.Ledger { return s.registry.State().Breaches },
+
+		Placement: func() *placement.Table { return s.registry.State().Placement },
+		Place:     func(t *placement.Table) { go s.cluster.ProposeAside(registry.EncodePlacement(t)) },
+		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
+		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running) },
 	})
-	s.engine = newEngine(ctx, self, s.host)
+	s.engine = newEngine(newLoop(ctx, &s.running), self, s.host)
 	return s
 }
 
@@ -179,7 +186,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	if e.Runner, err = s.host.Add(wire.SitePartition, config, e); err != nil {
 		return err
 	}
-	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host, wire.SitePartition}, guards.field), newPeers(s.mesh, s.host)
+	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
 	preview := func(replay func(cluster.LogReader)) error {
 		replay(registry.RevocationReader(guards.revoke))
 		return s.recall(c, replay)
@@ -208,14 +215,14 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		web.Sandbox = &httpapi.Sandbox{Controls: c.Sandbox, Isolate: s.mesh.Isolate}
 	}
 	s.handler = httpapi.New(web)
-	e.queries = s.handler.Queries
+	e.queries, e.surveyor = s.handler.Queries, newSurveyor(s.host, s.handler.Admin.Peers, s.handler.Queries.Pending)
 	calls.open(s.mesh, s.handler.Admin.Peers.Perform)
 	s.web = s.handler.Server()
 	return nil
 }
 
 func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.WaitGroup {
-	parts := new(sync.WaitGroup)
+	parts := &s.running
 	vital := func(run func() error) {
 		parts.Go(func() {
 			if err := run(); err != nil && !errors.Is(err, http.ErrServerClosed) {
@@ -225,7 +232,7 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 	}
 	parts.Go(s.engine.run)
 	parts.Go(func() { s.logAlarms(ctx) })
-	parts.Go(func() { s.peers.run(ctx) })
+	s.peers.start(ctx, parts)
 	parts.Go(s.engine.resolveForPeers)
 	parts.Go(func() { s.tendRecalled(ctx, c) })
 	parts.Go(func() { s.keepRecord(ctx) })

@@ -34,6 +34,9 @@ func (qs *Queries) Reply(ticket uint64, reply *api.Reply) { qs.desk.Reply(ticket
 // Fallback takes the refusal to send if the engine's reply does not come in time. It never waits.
 func (qs *Queries) Fallback(ticket uint64, refusal *api.Reply) { qs.desk.Fallback(ticket, refusal) }
 
+// Pending is the number of queries that wait for their replies.
+func (qs *Queries) Pending() int { return qs.desk.Unsettled() }
+
 // StatusChanged is to follow each change of the engine's Status. It never waits.
 func (qs *Queries) StatusChanged(now clock.Time) { qs.desk.StatusChanged(now) }
 

@@ -1,0 +1,149 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/host"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/replica"
+)
+
+const (
+	// Inputs are gathered for tickEvery, which costs far less than a tick and a beat for each.
+	tickEvery = 2 * time.Millisecond
+	// askQueue is full only if the engine is more than 100 ms behind at 30,000 queries a second.
+	askQueue = 4096
+	// A full inputQueue only stops reading from a socket.
+	inputQueue = 4096
+	// takeFor is the longest that inputs keep a tick waiting. The other servers must not find this one silent.
+	takeFor = replica.BeatEvery
+)
+
+// loop is the host.Loop of one node: the one goroutine that runs it. Whatever can be done elsewhere is: decoding, encoding,
+// TLS, resolving query text and preparing an inventory.
+type loop struct {
+	*host.Runner
+	// ctx ends with the server, or when the node's partition has left it.
+	ctx     context.Context
+	end     context.CancelFunc
+	running *sync.WaitGroup
+
+	asks, inputs chan host.Input
+	// first is the input that woke the goroutine, until it is taken.
+	first host.Input
+	// askWait is how long the latest query stood in the queue.
+	askWait atomic.Int64
+}
+
+func newLoop(ctx context.Context, running *sync.WaitGroup) *loop {
+	l := &loop{running: running, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
+	l.ctx, l.end = context.WithCancel(ctx)
+	return l
+}
+
+func (l *loop) Start(r *host.Runner) {
+	l.Runner = r
+	l.running.Go(l.run)
+}
+
+func (l *loop) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	defer l.end()
+	for !l.Dropped() {
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-timer.C:
+		case l.first = <-l.inputs:
+		case l.first = <-l.asks:
+		}
+		began := clock.Now()
+		behind := l.Turn()
+		if !behind {
+			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
+		}
+		if behind || l.Node.Pending() > 0 {
+			timer.Reset(0)
+		} else {
+			timer.Reset(replica.BeatEvery / 2)
+		}
+	}
+}
+
+// Take empties both queues, frames first. It reads the clock for each input, because the node relies on
+// now being no earlier than the input's arrival.
+func (l *loop) Take(n *node.Node) {
+	now := clock.Now()
+	if l.first != nil {
+		l.first(n, now)
+		l.first = nil
+	}
+	for until := now.Add(takeFor); now < until && len(l.inputs)+len(l.asks) > 0; {
+		queue := l.inputs
+		if len(queue) == 0 {
+			queue = l.asks
+		}
+		next := <-queue
+		now = clock.Now()
+		next(n, now)
+	}
+	if len(l.asks) == 0 {
+		l.askWait.Store(0)
+	}
+}
+
+// Feed queues an input, and waits if there is no room.
+func (l *loop) Feed(next host.Input) {
+	select {
+	case l.inputs <- next:
+	case <-l.ctx.Done():
+	}
+}
+
+// Offer reports false if there is no room.
+func (l *loop) Offer(next host.Input) bool {
+	select {
+	case l.inputs <- next:
+		return true
+	default:
+		return false
+	}
+}
+
+// StatusChanged matters only for the site's node, whose loop is the engine.
+func (*loop) StatusChanged(clock.Time) {}
+
+// inspect runs read on the goroutine of a partition's node and returns its result.
+func inspect[T any](ctx context.Context, h *host.Host, partition uint64, read func(*node.Node, clock.Time) T) (result T, err error) {
+	done := make(chan T, 1)
+	for !h.Offer(partition, func(n *node.Node, now clock.Time) { done <- read(n, now) }) && clock.Sleep(ctx, tickEvery) {
+	}
+	select {
+	case result = <-done:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+// inspectAll runs read on every node here at once. It leaves out nil results, and those that have not come when ctx ends.
+func inspectAll[T any](ctx context.Context, h *host.Host, read func(*node.Node, clock.Time) *T) (results []T) {
+	var all sync.WaitGroup
+	var adding sync.Mutex
+	for _, r := range h.Runners() {
+		all.Go(func() {
+			if result, _ := inspect(ctx, h, r.Partition, read); result != nil {
+				adding.Lock()
+				defer adding.Unlock()
+				results = append(results, *result)
+			}
+		})
+	}
+	all.Wait()
+	return results
+}
