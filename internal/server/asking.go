@@ -24,6 +24,10 @@ func (e *engine) Ask(ticket uint64, ask node.Ask) bool {
 
 func (e *engine) queue(ticket uint64, ask node.Ask, catalog *query.Catalog, queued clock.Time) bool {
 	_, _ = ask.Resolve(catalog) // If the inventory has just changed, the node finds that out again.
+	if catalog.Site().IsSplit() {
+		ask.Left -= clock.Now().Sub(queued)
+		return e.front.Ask(ticket, ask)
+	}
 	select {
 	case e.asks <- func(n *node.Node, now clock.Time) {
 		ask.Waited = now.Sub(queued)
@@ -37,16 +41,27 @@ func (e *engine) queue(ticket uint64, ask node.Ask, catalog *query.Catalog, queu
 	}
 }
 
-// Strain is how long the engine keeps its inputs waiting.
+// Strain is how long the busiest node keeps its inputs waiting.
 func (e *engine) Strain() time.Duration {
-	return max(time.Duration(e.askWait.Load()), clock.Now().Sub(e.Status().At))
+	strain := time.Duration(e.askWait.Load())
+	for _, r := range e.host.Runners() {
+		strain = max(strain, clock.Now().Sub(r.Status().At))
+	}
+	return strain
 }
 
 // wantedQuestion is one that another server was asked.
 type wantedQuestion struct {
-	grid             *node.Grid
+	catalog          *query.Catalog
 	query            string
 	skipOutOfService bool
+}
+
+func (e *engine) resolveLater(catalog *query.Catalog, text string, skipOutOfService bool) {
+	select {
+	case e.wanted <- wantedQuestion{catalog, text, skipOutOfService}:
+	default:
+	}
 }
 
 // resolveForPeers finds their sensors, one at a time, so that this server's promises can suit them too.
@@ -56,7 +71,7 @@ func (e *engine) resolveForPeers() {
 		case <-e.ctx.Done():
 			return
 		case w := <-e.wanted:
-			_, _ = w.grid.Catalog.Resolve(w.query, w.skipOutOfService)
+			_, _ = w.catalog.Resolve(w.query, w.skipOutOfService)
 		}
 	}
 }

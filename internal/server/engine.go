@@ -14,8 +14,9 @@ import (
 type engine struct {
 	*loop
 	*surveyor
-	host *host.Host
-	self int
+	host  *host.Host
+	front *host.Front
+	self  int
 
 	wanted   chan wantedQuestion
 	resolver *resolver.Resolver

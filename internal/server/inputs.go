@@ -21,14 +21,15 @@ const agreeWithin = 6 * time.Second
 func (e *engine) adopt(site *inventory.Site, version uint64) {
 	catalog := query.NewSiteCatalog(site, version, e.host.Newest().Site)
 	first := e.host.Newest().Site.Site().Size() == 0
+	e.resolver.Limiter.SetPartitions(len(site.Slices()))
 	grid := e.host.Prepare(catalog)
-	if grid.HasOwnStore() {
+	if grid.HasOwnStore() || first {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
 	}
 	if first {
 		populateHeap() // Later the heap holds two inventories for a moment, and would keep room for them.
 	}
-	_, _ = inspect(e.ctx, e, func(n *node.Node, now clock.Time) bool { n.Built(now, grid); return true })
+	_, _ = inspect(e.ctx, e.host, wire.SitePartition, func(n *node.Node, now clock.Time) bool { n.Built(now, grid); return true })
 	ctx, cancel := context.WithTimeout(e.ctx, agreeWithin)
 	defer cancel()
 	for next, latest := e.NextStatus(), e.Status(); latest.Ready && latest.Catalog != catalog; next, latest = e.NextStatus(), e.Status() {

@@ -12,7 +12,7 @@ import (
 	"halden.example/bracket/internal/wire"
 )
 
-// The methods of node.Outputs run on the engine's goroutine, so none of them waits or encodes.
+// The methods of node.Outputs run on the nodes' goroutines, so none of them waits or encodes.
 
 func (s *server) Reply(ticket uint64, r *api.Reply) {
 	s.handler.Queries.Reply(ticket, s.unlessOutranked(r))
@@ -39,10 +39,7 @@ func (s *server) Amend(a *breach.Amendment) (leads bool) {
 }
 
 func (s *server) Resolve(grid *node.Grid, query string, skipOutOfService bool) {
-	select {
-	case s.engine.wanted <- wantedQuestion{grid, query, skipOutOfService}:
-	default:
-	}
+	s.engine.resolveLater(grid.Catalog, query, skipOutOfService)
 }
 
 // Alarm counts every alarm, but in a flood the log misses some.

@@ -73,7 +73,9 @@ type server struct {
 	handler  *httpapi.Handler
 	web      *http.Server
 	alarms   chan alarm
-	running  sync.WaitGroup
+	// coordinators are the loops of the front.
+	coordinators []func()
+	running      sync.WaitGroup
 
 	httpListener, fieldListener net.Listener
 }
@@ -130,6 +132,7 @@ func newServer(ctx context.Context, self int) *server {
 		Placement: func() *placement.Table { return s.registry.State().Placement },
 		Place:     func(t *placement.Table) { go s.cluster.ProposeAside(registry.EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
+		Centre:    func(server int) string { return s.mesh.Centre(server) },
 		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running) },
 	})
 	s.engine = newEngine(newLoop(ctx, &s.running), self, s.host)
@@ -187,6 +190,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 		return err
 	}
 	s.hub, s.peers = fieldlink.NewHub(fieldLinks{s.host}, guards.field), newPeers(s.mesh, s.host)
+	s.coordinators = s.openFront(ctx)
 	preview := func(replay func(cluster.LogReader)) error {
 		replay(registry.RevocationReader(guards.revoke))
 		return s.recall(c, replay)
@@ -207,7 +211,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	calls := newCalls(ctx)
 	web := httpapi.Config{
-		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels},
+		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, PartitionSize: int(c.PartitionSize)},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}
@@ -231,6 +235,9 @@ func (s *server) start(ctx context.Context, c *Config, fail func(error)) *sync.W
 		})
 	}
 	parts.Go(s.engine.run)
+	for _, coordinator := range s.coordinators {
+		parts.Go(coordinator)
+	}
 	parts.Go(func() { s.logAlarms(ctx) })
 	s.peers.start(ctx, parts)
 	parts.Go(s.engine.resolveForPeers)

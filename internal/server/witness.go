@@ -103,7 +103,7 @@ func checksum(statement []byte) []byte { return new(sha256.Sum256(statement))[:]
 
 // unlessOutranked withholds a reply whose query was let in before the inventory turned out to be old.
 func (s *server) unlessOutranked(r *api.Reply) *api.Reply {
-	if !s.cluster.Outranked() {
+	if r == nil || !s.cluster.Outranked() {
 		return r
 	}
 	refusal := r.WithoutBounds()

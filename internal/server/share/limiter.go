@@ -83,9 +83,21 @@ type Limiter struct {
 	paidAt clock.Time
 }
 
-// ForThisMachine leaves two fifths of the cores for the field and the other servers. More than three
-// would not help, since one goroutine plans. A unit of memory is about what one small query holds.
-func ForThisMachine() *Limiter { return NewLimiter(min(0.6*float64(runtime.GOMAXPROCS(0)), 3), 1<<16) }
+// ForThisMachine leaves two fifths of the cores for the field and the other servers.
+// A unit of memory is about what one small query holds.
+func ForThisMachine() *Limiter { return NewLimiter(coresFor(1), 1<<16) }
+
+// coresFor gives each partition three at most. More would not help, since one goroutine plans for it.
+func coresFor(partitions int) float64 {
+	return min(0.6*float64(runtime.GOMAXPROCS(0)), 3*float64(partitions))
+}
+
+// SetPartitions is for a limiter from ForThisMachine.
+func (l *Limiter) SetPartitions(count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cores = coresFor(count)
+}
 
 // NewLimiter shares out that many cores, and that much memory.
 func NewLimiter(cores float64, memory int) *Limiter {
@@ -113,6 +125,8 @@ func (l *Limiter) Admit(now clock.Time, w *Work, patience time.Duration) (wait t
 
 // LengthyWorkIn is how much lengthy work one goroutine may do in that time, if nobody else wants any.
 func (l *Limiter) LengthyWorkIn(d time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	return min(d, time.Duration(float64(d)*l.cores/lengthyFactor))
 }
 

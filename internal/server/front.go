@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/host"
+	"halden.example/bracket/internal/peer"
+)
+
+// coordinateEvery is shorter than a node's tick, since a round passes its coordinator several times.
+const coordinateEvery = time.Millisecond
+
+// openFront makes the way for the queries of a split site, and returns the loops of its coordinators.
+func (s *server) openFront(ctx context.Context) (loops []func()) {
+	e := s.engine
+	woken := make([]chan struct{}, min(1+runtime.GOMAXPROCS(0)/4, 8))
+	for i := range woken {
+		woken[i] = make(chan struct{}, 1)
+		loops = append(loops, func() { coordinate(ctx, woken[i], func() bool { return e.front.Turn(i) }) })
+	}
+	// A message can arrive before Typed has returned the means to answer it.
+	opened := make(chan struct{})
+	defer close(opened)
+	e.front = s.host.OpenFront(host.FrontConfig{
+		Start: rand.Uint64(), Coordinators: len(woken), Reply: s.Reply, Fallback: s.Fallback, Resolve: e.resolveLater,
+		Send: peer.Typed(s.mesh, "rounds", func(from int, m *deal.Message) {
+			<-opened
+			e.front.FromPeer(clock.Now(), from, m)
+		}),
+		Wake: func(coordinator int) {
+			select {
+			case woken[coordinator] <- struct{}{}:
+			default:
+			}
+		},
+	})
+	return loops
+}
+
+func coordinate(ctx context.Context, woken <-chan struct{}, turn func() (busy bool)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-woken:
+		}
+		for busy := true; busy && ctx.Err() == nil; {
+			began := time.Now()
+			busy = turn()
+			time.Sleep(coordinateEvery - time.Since(began))
+		}
+	}
+}
