@@ -42,7 +42,7 @@ So `TestNoOldResultLooksNewToServersThatMissedAStop` follows most stops by resta
 The earlier code fails 56 of 300 seeds of the new search.
 
 A first run of 5,000 seeds found two more. In 603294, a restarted server took the lone lists in its log for news, and forgot its witnesses. In 603375, two rounds were asked at once and servers showed different ones, so nobody confirmed a newcomer's. Word of a round that was asked within 0.3 s now confirms it.
-The final code passes 5,004 new seeds, from 700001, of each search.
+The final code passes 5,004 new seeds, from 700001, of each of the seven random searches.
 
 ## The cost
 
@@ -60,5 +60,5 @@ The cure is to go on hearing the field until a peer has been covered, and to hea
 
 **Quick changes of members.** Seed 403771 has been traced. Each change withdraws every vote, and nothing is asked until a majority has been briefed again, which took 0.7 s over links of up to 60 ms.
 Five changes each cut the last briefing short, so one question was not asked for 2.4 s, and its result ran out. `TestNoAlarmDropsWhenEachChangeCutsTheLastBriefingShort` plays those changes.
-The earlier code fails 1 of its first 1,000 seeds (450) in that way. With posts each tick while servers meet, none of 5,004 does.
-That shortens the waits, but they still add up. Seed 502176 of `TestNoAlarmDropsWhileMembersChange` fails, because an alarm comes late after several quick changes.
+The earlier code fails 1 of its first 1,000 seeds (450) in that way. With posts each tick while servers meet, 1 of 5,004 fails (704554, not traced).
+The waits are shorter, but they still add up. Seed 502176 of `TestNoAlarmDropsWhileMembersChange` fails, because an alarm comes late after several quick changes.
