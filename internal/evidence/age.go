@@ -51,6 +51,11 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 // EarliestMeasurement is when a sample began, less the age that its device's values have had.
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	began := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
-	began = v.store.Stations[v.sampleGroup.Station].firstRead(clock.StartOf(sample, v.sampleGroup.SampleLength), began)
-	return began.Add(-v.store.Sensors[sensor].timing.lateness.Early)
+	state, station, start := &v.store.Sensors[sensor], &v.store.Stations[v.sampleGroup.Station], clock.StartOf(sample, v.sampleGroup.SampleLength)
+	if state.fed == nil {
+		return station.firstRead(start, began).Add(-state.timing.lateness.Early)
+	}
+	// A value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
+	measured := state.measuredFrom(v.sampleGroup, sample)
+	return began.Add(measured.Sub(start) - station.leads.stoodSince(measured))
 }

@@ -88,10 +88,11 @@ func (s *Store) takeWord(index int32, v float64, sample int64) {
 
 // excursionTo goes on with the sensor's excursion, or begins another if that may have ended.
 func (s *Store) excursionTo(index int32, v float64) *breach.Stretch {
+	truth := s.Sensors[index].around(v)
 	if last := s.breaches[index].seen.Stretch; last != nil && s.Sensors[index].side >= outside {
-		return &breach.Stretch{Low: v, High: v, At: last.At}
+		return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: last.At}
 	}
-	return &breach.Stretch{Low: v, High: v, At: s.place(index)}
+	return &breach.Stretch{Low: truth.Lo, High: truth.Hi, At: s.place(index)}
 }
 
 // breakRate takes a sensor's word that it has changed faster than it declares.

@@ -201,6 +201,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	if !before.Known() {
 		state.first, state.firstAt, s.RelatedAt, at, wasLeast, wasMost = heard, now, now, now, least, most
 	}
+	s.noteLead(station, Lead{From: sampling, Ahead: most.Sub(now)})
 	if most < wasMost {
 		state.ceilings.keep(ceiling{wasMost.Sub(now), at, heard, true})
 		s.ageReads(station, wasMost.Sub(most))

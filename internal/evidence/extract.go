@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/breach"
@@ -10,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file extract.go -o extract_gen.go -io=false -tests=false
-//msgp:vartuple Extract ProcessExtract SensorExtract
+//msgp:vartuple Lead Extract ProcessExtract SensorExtract
 //msgp:replace clock.Time with:int64
 
 // Extract is what a store knew of one station at some time. It holds no reading of the store's own clock.
@@ -27,6 +28,13 @@ type Extract struct {
 	// The sampling clock was between Earliest and Latest, if Timed.
 	Timed            bool
 	Earliest, Latest clock.Time
+	Leads            []Lead
+}
+
+// Lead says that a station's sampling clock was at most so far Ahead of a server's, from when it read From.
+type Lead struct {
+	From  clock.Time
+	Ahead time.Duration
 }
 
 // ProcessExtract is a Process. Its Key is zero if there is none.
@@ -58,6 +66,10 @@ type SensorExtract struct {
 	Lateness         wire.Lateness
 	RateDoubted      bool
 	JumpExcused      bool
+	// A fed sensor's samples from MeasuredSample on were measured no earlier than MeasuredAt, if Measured is set.
+	Measured       bool
+	MeasuredSample int64
+	MeasuredAt     clock.Time
 }
 
 // Export returns one of the Cursors as of an instant by which this server's clock has been checked.
@@ -73,6 +85,7 @@ func (s *Store) Export(checked Instant, c *Cursor) Extract {
 	if c.Synced && len(c.waiting) == 0 {
 		s.extract(at, c.station, &x)
 		x.Earliest, x.Latest, x.Timed = s.SamplingClock(c.station, checked)
+		x.Leads = slices.Clone(c.leads.all)
 	}
 	return x
 }
@@ -94,6 +107,9 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 		}
 		if b := s.breaches[i]; b != nil {
 			one.Stretch, one.RateBroken = b.unended(), b.rateIsBroken()
+		}
+		if f := sensor.fed; f != nil {
+			one.Measured, one.MeasuredSample, one.MeasuredAt = true, f.measured.Sample, f.measured.At
 		}
 		x.Sensors = append(x.Sensors, one)
 	}
@@ -139,6 +155,7 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 	state.Synced, state.Vouched, state.SpokeAt = true, x.Vouched, at.Latest.Add(-x.QuietFor)
 	if x.Timed {
 		s.observe(now, station, dating{left: Moment{clock.After(at.Earliest, x.Earliest.Sub(x.Latest)), at.Latest}, echo: echo}, x.Earliest)
+		state.leads.adopt(x.Leads)
 	}
 	for i := range x.Sensors {
 		from, index := &x.Sensors[i], first+int32(i)
@@ -149,6 +166,9 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
 		sensor.silenceInherited, sensor.timing.lateness = from.SilenceInherited, from.Lateness
+		if f := sensor.fed; f != nil && from.Measured {
+			f.measured = wire.Measured{Sample: from.MeasuredSample, At: from.MeasuredAt}
+		}
 		switch {
 		case from.Mark == 0:
 		case sensor.OutOfRange && from.Bad: // The other server may have had another revision of the ledger.

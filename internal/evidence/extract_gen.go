@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Incarnation)
 	o = msgp.AppendUint64(o, z.Seq)
@@ -36,6 +36,13 @@ func (z *Extract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Timed)
 	o = msgp.AppendInt64(o, int64(z.Earliest))
 	o = msgp.AppendInt64(o, int64(z.Latest))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leads)))
+	for za0002 := range z.Leads {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, int64(z.Leads[za0002].From))
+		o = msgp.AppendDuration(o, z.Leads[za0002].Ahead)
+	}
 	return
 }
 
@@ -169,6 +176,57 @@ func (z *Extract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leads")
+			return
+		}
+		if cap(z.Leads) >= int(zb0006) {
+			z.Leads = (z.Leads)[:zb0006]
+		} else {
+			z.Leads = make([]Lead, zb0006)
+		}
+		for za0002 := range z.Leads {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leads", za0002)
+				return
+			}
+			for zb0007 > 0 {
+				{
+					var zb0008 int64
+					zb0008, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Leads", za0002, "From")
+						return
+					}
+					z.Leads[za0002].From = clock.Time(zb0008)
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Leads[za0002].Ahead, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leads", za0002, "Ahead")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -187,7 +245,64 @@ func (z *Extract) Msgsize() (s int) {
 	for za0001 := range z.Sensors {
 		s += z.Sensors[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Leads) * (12 + msgp.Int64Size + msgp.DurationSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Lead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, int64(z.From))
+	o = msgp.AppendDuration(o, z.Ahead)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "From")
+				return
+			}
+			z.From = clock.Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ahead, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lead) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.DurationSize
 	return
 }
 
@@ -274,8 +389,8 @@ func (z *ProcessExtract) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint32(o, z.Seq)
 	o, err = z.Promise.MarshalMsg(o)
 	if err != nil {
@@ -316,6 +431,9 @@ func (z *SensorExtract) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.RateDoubted)
 	o = msgp.AppendBool(o, z.JumpExcused)
+	o = msgp.AppendBool(o, z.Measured)
+	o = msgp.AppendInt64(o, z.MeasuredSample)
+	o = msgp.AppendInt64(o, int64(z.MeasuredAt))
 	return
 }
 
@@ -499,6 +617,34 @@ func (z *SensorExtract) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Measured, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measured")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MeasuredSample, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MeasuredSample")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MeasuredAt")
+				return
+			}
+			z.MeasuredAt = clock.Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -519,6 +665,6 @@ func (z *SensorExtract) Msgsize() (s int) {
 	} else {
 		s += z.Stretch.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.Uint8Size + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + z.Lateness.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }

@@ -49,6 +49,10 @@ func (s *Store) fits(station int32, f *wire.Frame) bool {
 		check(u.Sensor, 0)
 		ok = ok && isReading(u.Until)
 	}
+	for _, m := range f.Measured {
+		check(m.Sensor, m.Sample)
+		ok = ok && isReading(m.At)
+	}
 	for _, sensor := range f.Resent {
 		check(sensor, 0)
 	}

@@ -32,10 +32,10 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	declared := s.Inventory.Sensors[index].Limits
 	var value interval.Interval
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
-		value = sensor.Limits.Stretch(reading)
+		value = sensor.stretchedTo(reading)
 	} else {
-		reach := sensor.declaredStep * float64(max(middle-from, until-middle)+1)
-		value = declared.Meet(interval.Interval{Lo: reading - reach, Hi: reading + reach})
+		read, reach := sensor.around(reading), sensor.declaredStep*float64(max(middle-from, until-middle)+1)
+		value = declared.Meet(interval.Interval{Lo: read.Lo - reach, Hi: read.Hi + reach})
 	}
 	sensor.ReadAt = from
 	s.record(index, middle, value, 2*r.Seq)
@@ -43,6 +43,9 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	// The period by which a device may be late is in true time, and no clock measured it.
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	asked := clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period)
+	if sensor.fed != nil && sensor.fed.measured.Sample == r.Sample {
+		asked = sensor.fed.measured.At // Nor did the station's measure the age that a feeder gave.
+	}
 	s.ageRead(index, s.Stations[sampleGroup.Station].stoodSince(arrived, asked))
 }
 
@@ -87,7 +90,7 @@ func (s *Store) WidthAfterRead(index int32, instant, asked, answered clock.Time)
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	switch {
 	case sampleGroup.Kind == wire.Live:
-		return 2 * sensor.declaredStep * float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant))) / float64(sampleGroup.SampleLength)
+		return 2*sensor.Deadband(sampleGroup) + 2*sensor.declaredStep*float64(max(instant.Sub(asked)+sampleGroup.Period, answered.Sub(instant)))/float64(sampleGroup.SampleLength)
 	case math.IsInf(sensor.Step, 1):
 		return 0
 	default:

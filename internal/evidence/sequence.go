@@ -27,6 +27,8 @@ type Cursor struct {
 	// station is -1 unless the inventory names it.
 	station int32
 	waiting []received
+	// leads is empty unless the station has fed sensors.
+	leads leads
 }
 
 type received struct {

@@ -38,3 +38,23 @@ func (a Interval) Stretch(reading float64) Interval {
 	}
 	return a
 }
+
+// Widen moves each end outward by a distance. Floats stand for their shortest decimals, so 0.1 widened by 0.2 ends
+// exactly at 0.3. Numbers with too many digits for that are rounded outward.
+func (a Interval) Widen(by float64) Interval {
+	if by == 0 {
+		return a
+	}
+	return Interval{0 - addUp(-a.Lo, by), addUp(a.Hi, by)} // Negation would give -0.
+}
+
+func addUp(v, by float64) float64 {
+	size := math.Abs(v) + by
+	// No two decimals of up to 15 digits share a float.
+	for scale := 1.0; scale <= 1e22 && size*scale < 1e15; scale *= 10 {
+		if x, y := math.Round(v*scale), math.Round(by*scale); x/scale == v && y/scale == by {
+			return (x + y) / scale
+		}
+	}
+	return v + by + size*0x1p-51
+}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -75,7 +76,7 @@ func (ch *chooser) reset() {
 func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float64) (partial bool) {
 	left, a, gain := r.replyBy.Sub(now), r.lane.Arithmetic, 0.0
 	ch.reader.eachUnsettled(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		switch state, width := &ch.store.Sensors[sensor], expectedTerm(a, sensor, term, o).Width(); {
+		switch state, width := &ch.store.Sensors[sensor], gainOfProbe(s, a, sensor, expectedTerm(a, sensor, term, o)); {
 		case !s.CanProbe(sensor, o):
 		case s.WidensOn():
 			ch.offers.Consider(s, a, sensor, term)
@@ -93,6 +94,23 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 	})
 	ch.candidates = ondemand.AppendBest(ch.candidates, ch.usableOffers(now, r, g, need-gain), left, need)
 	return partial
+}
+
+// gainOfProbe is how much narrower a probe would make the term that is expected of a sensor.
+func gainOfProbe(s *prospect.Setting, a tally.Arithmetic, sensor int32, term interval.Interval) float64 {
+	state := &s.Store.Sensors[sensor]
+	left := 2 * state.Deadband(s.SampleGroup)
+	if left == 0 {
+		return term.Width()
+	}
+	if have, _, _ := s.At(sensor); have.Width() <= left && (have.Lo == state.Limits.Lo || have.Hi == state.Limits.Hi) {
+		left /= 2 // A limit may cut off one side.
+	}
+	const rounding = 1e-9
+	if gain := term.Width() - a.Read(sensor, term, left).Width(); gain > rounding*term.Width() {
+		return gain
+	}
+	return 0
 }
 
 func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float64) (chosen plan) {
@@ -131,8 +149,10 @@ func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left 
 func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float64) (chosen plan) {
 	left, a := r.replyBy.Sub(now), r.lane.Arithmetic
 	ceiling, scouting := g.total.Expected.Hi, prospect.Scaled(left, scoutShare)
-	// A blocker that is narrow enough, or has just been read on demand, may hold the ceiling.
-	if g.onDemand || g.total.Blocked.Width() <= target {
+	// A blocker that is narrow enough, has just been read on demand or has a deadband, may hold the ceiling.
+	// A decision's target is the way from the others' ceiling to its limit, so a lower one would leave out some that may be beyond that.
+	decides := slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.question.Decision != nil })
+	if !decides && (g.onDemand || g.fed || g.total.Blocked.Width() <= target) {
 		ceiling = min(ceiling, g.total.Blocked.Hi)
 	}
 	if r.instant.At > now || r.hurried() {
@@ -157,7 +177,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 		case s.WidensOn():
 			ch.offers.Consider(s, a, sensor, term)
 		default:
-			if term = expectedTerm(a, sensor, term, o); term.Lo < min(term.Hi, ceiling) {
+			if term = expectedTerm(a, sensor, term, o); term.Lo < min(term.Hi, ceiling) && !outdone(g, term, ceiling, state.Deadband(s.SampleGroup)) {
 				offer(sensor, term, state.Cost, s.RoundTrip(state))
 			}
 		}
@@ -177,6 +197,11 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 	}
 	chosen.probes, chosen.partial = ch.candidates, putOff
 	return chosen
+}
+
+// outdone reports whether a sensor's deadband keeps a probe from moving either end of a min. One that has told all it can holds the floor.
+func outdone(g *group, term interval.Interval, ceiling, deadband float64) bool {
+	return term.Lo >= g.total.Straddled.Lo && term.Lo+2*deadband >= ceiling
 }
 
 // guess is where in its term a sensor most likely is, give or take the doubt.

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/tally"
 )
@@ -31,8 +32,9 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 				o = prospect.Status{}
 			}
 		}
-		// Nothing is wrong with a sensor that has told both of the samples that may be current.
-		exact := have.Width() == 0 || o.Prospect == prospect.Spent && s.View.First != s.View.Last
+		// Nothing is wrong with a sensor that has told both of the samples that may be current, or all that its deadband allows.
+		told := basis == evidence.Read && p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0
+		exact := have.Width() == 0 || o.Prospect == prospect.Spent && (told || s.View.First != s.View.Last)
 		switch {
 		case o.Blocks() && !exact:
 			x.Why = o.Why

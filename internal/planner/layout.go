@@ -19,9 +19,9 @@ type layout struct {
 	slowest       time.Duration
 	streamingCost float64
 	used          clock.Time
-	// periodic and onDemand say that some member is.
-	periodic, onDemand bool
-	memories           map[string]*memory
+	// periodic, onDemand and fed say that some member is.
+	periodic, onDemand, fed bool
+	memories                map[string]*memory
 }
 
 // part is members[first:end].
@@ -64,6 +64,7 @@ func (rd *reader) layOut(members []int32) *layout {
 		sampleGroup := &rd.store.SampleGroups[l.parts[i].sampleGroup]
 		l.parts[i].station, l.parts[i].period = sampleGroup.Station, sampleGroup.Period
 		l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
+		l.fed = l.fed || sampleGroup.Fed
 	}
 	for len(rd.indexes) < len(l.parts) {
 		rd.indexes = append(rd.indexes, int32(len(rd.indexes)))

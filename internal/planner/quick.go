@@ -54,14 +54,14 @@ func (rd *reader) isCurrent(summary *sampleGroupSummary, r *round, part *part) b
 	return summary.revision == rd.store.Revisions[part.station] && summary.holds(r)
 }
 
-// summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is read on demand.
+// summaryOf is nil if more than one of the sample group's samples may be current at the round's instant, or it is fed or read on demand.
 func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSummary {
 	summary, at := &rd.sampleGroups[part.sampleGroup], r.instant.At
 	if rd.isCurrent(summary, r, part) {
 		return summary
 	}
 	var s prospect.Setting
-	if s.Set(rd.store, now, r.outlook(), part.sampleGroup); !s.View.Known || s.View.First != s.View.Last || s.SampleGroup.Kind != wire.Periodic {
+	if s.Set(rd.store, now, r.outlook(), part.sampleGroup); !s.View.Known || s.View.First != s.View.Last || s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Fed {
 		return nil
 	}
 	*summary = sampleGroupSummary{

@@ -30,6 +30,20 @@ func (s *Setting) belowFloor(sensor int32) bool {
 	return s.Floored && s.View.MeasuredFrom(sensor) < s.Floor
 }
 
+// OldestMeasurement is View.TakenAt for sensors that may be fed, whose values can be far older than their samples.
+func (s *Setting) OldestMeasurement(sensors []int32) clock.Time {
+	oldest := clock.Never
+	for _, sensor := range sensors {
+		if at := s.View.MeasuredFrom(sensor); !s.Floored || at >= s.Floor {
+			oldest = min(oldest, at)
+		}
+	}
+	if s.SampleGroup.Kind == wire.Live && oldest != clock.Never {
+		return oldest.Add(s.SampleGroup.Period) // That a device may show a value late is no part of a read's age.
+	}
+	return oldest
+}
+
 // PastOldSample is the round's own instant, unless only a later one can give the sensor a measurement above the floor.
 func (s *Setting) PastOldSample(sensor int32) clock.Time {
 	view, period := &s.View, s.SampleGroup.Period

@@ -7,7 +7,7 @@ const BatchEntries = 2048
 
 // Entries is about how many sensors the frame speaks of.
 func (f *Frame) Entries() int {
-	entries := 1 + len(f.Reports) + len(f.Promises) + len(f.Health) + len(f.Timings) + len(f.Unread)
+	entries := 1 + len(f.Reports) + len(f.Promises) + len(f.Health) + len(f.Timings) + len(f.Unread) + len(f.Measured)
 	for _, row := range f.Rows {
 		entries += len(row.Readings)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 //msgp:vartuple Lateness
-//msgp:ignore Timing Unread
+//msgp:ignore Timing Unread Measured
 //msgp:replace clock.Time with:int64
 
 // A real device is read some way into each period, and until then its latest sample is the one before.
@@ -49,6 +49,27 @@ type Timing struct {
 type Unread struct {
 	Sensor uint16
 	Until  clock.Time
+}
+
+// Measured says that a fed sensor's samples from Sample on were measured no earlier than At. It holds until the next snapshot.
+// Values that come seldom have ages from none to Lateness.Early, so that alone would make a new one seem old.
+// For a Live sensor it says instead that the read whose report has this Sample was asked for at At.
+type Measured struct {
+	Sensor uint16
+	Sample int64
+	At     clock.Time
+}
+
+var measuredTimes = addition[Frame]{
+	isIn: func(f Frame) bool { return len(f.Measured) > 0 },
+	code: func(c *coder, f Frame) Frame {
+		next, sample, at := uint16(0), int64(0), clock.Time(0)
+		f.Measured = list(c, true, f.Measured, func(m *Measured) {
+			m.Sensor, m.Sample, m.At = c.after(m.Sensor, &next), sample+c.int(m.Sample-sample), c.moment(m.At, at)
+			sample, at = m.Sample, m.At
+		})
+		return f
+	},
 }
 
 // timings takes a bit for each sensor that shares the last one's, as those of one request do.

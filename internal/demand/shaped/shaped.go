@@ -117,6 +117,9 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 		terms.Beat, terms.OnBeat = beat, wire.Fine(share*summed/price)
 	}
 	terms.Marks, terms.Price = marks, wire.Fine(price)
+	if deadband := state.Deadband(&p.store.SampleGroups[state.SampleGroup]); deadband > 0 {
+		allowForDeadband(&terms, state.Reading, deadband)
+	}
 
 	// A lapse costs nothing unless a question follows, and then a probe, so pushing buys only time. That is nearly
 	// free while most samples are asked about, and is needed where a lapse and a probe would not fit a deadline.

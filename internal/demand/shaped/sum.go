@@ -50,6 +50,8 @@ type price struct {
 
 // sumSurvey adds up what the members would show the sum at each of several worths, of which the first is zero.
 type sumSurvey struct {
+	// fixed is the width of the deadbands of the sensors that are known.
+	fixed         float64
 	worths, shown [trials + 1]float64
 	// tried is how many of the worths this survey tries.
 	tried, surveys int
@@ -176,10 +178,13 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 			a.drawnAt, a.widths, visits = state.ReadAt, shape.Tabulate(&state.Profile, span), visits+curveVisits
 		}
 		m := p.member(i, state, a)
+		// No price and no probe removes a deadband.
+		fixed := min(2*state.Deadband(&p.store.SampleGroups[state.SampleGroup]), span)
+		v.fixed += m.scale * fixed
 		for t, worth := range v.worths[:v.tried] {
 			v.shown[t] += m.shown(worth)
 		}
-		held := state.Latest.Width()
+		held := max(0, state.Latest.Width()-fixed)
 		if state.LatestSample != v.asked {
 			held = heldAt(state, v.asked)
 		}
@@ -195,7 +200,7 @@ func (p *Policy) solve() bool {
 	if v.known == 0 {
 		return true
 	}
-	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride), tiny), c.excess, c.bias
+	budget, excess, bias := max(fill*s.width*v.known/(v.known+v.unknown)/float64(s.stride)-fill*v.fixed, tiny), c.excess, c.bias
 	// Only the first pass of an episode sees what was held before its probes.
 	if s.episodes > 1 && s.surveyed < s.began {
 		excess = min(max(math.Log(v.held/budget), -mostExcess), mostExcess)

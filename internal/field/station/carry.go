@@ -60,8 +60,13 @@ func (h *Host) Reading(now clock.Time, station int, sensor uint16, sample int64,
 		m.unansweredSince = clock.Never
 	}
 	m.timeRead(sample, asked, sampling, !math.IsNaN(value))
-	m.timeMeasurement(clock.StartOf(sample, m.period).Sub(asked)+age, sampling)
-	s.checkRate(m, read{value, sample, asked}, sample, sampling)
+	if m.heartbeat == 0 {
+		m.timeMeasurement(clock.StartOf(sample, m.period).Sub(asked)+age, sampling)
+	} else if !math.IsNaN(value) {
+		asked = asked.Add(-age) // A stop of the clock since it was measured could explain a jump.
+		m.timeFedValue(sample, asked, sampling)
+	}
+	s.checkRate(m, read{value: value, sample: sample, asked: asked}, sample, sampling)
 	switch follows := m.run.Live() && sample == m.readThrough+1; {
 	case !m.limits.Contains(value):
 		m.readings = readings{}

@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -71,6 +72,7 @@ func newMember(spec wire.Spec, sampling clock.Time) member {
 		demand:          demand{kind: spec.Kind, askedAt: clock.Never},
 		unansweredSince: clock.Never,
 		rate:            newRate(spec),
+		timing:          timing{heartbeat: source.FeedingOf(spec).Heartbeat},
 		period:          spec.SampleLength(), limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
 		heard: sampling.Sample(spec.Period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64,
 	}
@@ -84,6 +86,9 @@ func (m *member) learnLag(k int64, sampling clock.Time) {
 	taken := clock.StartOf(k, m.period)
 	if m.reads > 0 {
 		taken = max(taken, m.lastAsked) // The wait for its turn on the line delays no probe.
+	}
+	if m.heartbeat > 0 {
+		taken = min(taken, sampling.Add(-time.Millisecond)) // A fed sample takes no time, and servers take a lag of zero for a sensor never heard.
 	}
 	m.noteLag(max(0, sampling.Sub(taken)))
 }

@@ -27,7 +27,8 @@ func (h *Host) Read(now clock.Time, station int, r *wire.Report, took time.Durat
 		m.noteLag(max(took/2, time.Millisecond))
 		if m.askedAt = clock.Never; m.kind == wire.Live {
 			m.heard = sampling.Sample(m.period)
-			s.checkRate(m, read{r.Values[len(r.Values)-1], r.Sample, sampling.Add(-took)}, m.heard+1, sampling)
+			m.measured, m.measuredChanged = wire.Measured{Sample: r.Sample, At: wire.WholeMillisecond(sampling.Add(time.Millisecond - took))}, m.heartbeat > 0
+			s.checkRate(m, read{value: r.Values[len(r.Values)-1], sample: r.Sample, asked: sampling.Add(-took)}, m.heard+1, sampling)
 		}
 	}
 	h.Report(now, station, r)

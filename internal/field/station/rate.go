@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -16,11 +17,11 @@ import (
 
 // rate checks a real device's values against its max_rate.
 type rate struct {
-	of       breach.Key
-	declared breach.Rate
-	step     float64
-	live     bool
-	last     read
+	of             breach.Key
+	declared       breach.Rate
+	step, deadband float64
+	live           bool
+	last           read
 	// excess is the time that the jumps since the last verdict would have needed, beyond what this clock has counted.
 	// The first began at since, and frame tells of it.
 	excess time.Duration
@@ -36,12 +37,15 @@ type read struct {
 	value  float64
 	sample int64
 	asked  clock.Time
+	// The truth was at most so far below the value, and above it. Earlier reads can make that less than a deadband.
+	below, above float64
 }
 
 func newRate(spec wire.Spec) rate {
+	feeding := source.FeedingOf(spec)
 	return rate{
 		of: pointOf(spec), declared: breach.Rate{MaxRate: spec.MaxRate, Period: spec.Period},
-		step: spec.MaxStep(), live: spec.Kind == wire.Live, last: read{value: math.NaN()},
+		step: feeding.MaxStep(spec), deadband: feeding.Deadband, live: spec.Kind == wire.Live, last: read{value: math.NaN()},
 	}
 }
 
@@ -80,9 +84,8 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 	if r.broken || !m.limits.Contains(next.value) {
 		return
 	}
-	r.last = next
 	samples := through - min(next.sample, last.sample)
-	if over := math.Abs(next.value-last.value) - r.step*float64(samples); over > 0 && (r.live || samples > 0) {
+	if over := r.moveTo(next, r.step*float64(samples)); over > 0 && (r.live || samples > 0) {
 		needed, first := time.Duration(min(over/r.declared.MaxRate, clock.AnyLoss.Seconds())*float64(time.Second)), r.excess == 0
 		if r.excess = min(r.excess+needed+1, clock.AnyLoss); first {
 			r.since, r.frame = last.asked, s.sent+1
@@ -91,6 +94,18 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 	} else if r.doubted && r.excess == 0 && sampling >= r.clearAt {
 		s.doubt(r, false, sampling)
 	}
+}
+
+// moveTo returns how much further than reach the truth must have moved. Allowing two deadbands each time would hide a steady climb.
+func (r *rate) moveTo(next read, reach float64) (over float64) {
+	rise := next.value - r.last.value
+	below, above := rise+r.last.below+reach, r.last.above+reach-rise
+	if next.below, next.above, over = r.deadband, r.deadband, -min(below, above)-r.deadband; over <= 0 && min(below, above) < r.deadband {
+		// It now rests on the last read too, so a stop since then could explain a jump.
+		next.below, next.above, next.asked = min(below, r.deadband), min(above, r.deadband), r.last.asked
+	}
+	r.last = next
+	return over
 }
 
 // doubt has the next frame tell the state of a rate.

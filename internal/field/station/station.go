@@ -281,6 +281,7 @@ func (s *station) snapshot(sampling clock.Time) *wire.Frame {
 		}
 		m.told, m.probedThrough, m.oldestUseful, m.listed = m.promise.Start-1, math.MinInt64, m.seq, false
 		m.latenessChanged = m.lateness != wire.Lateness{}
+		m.measuredChanged = m.dated
 	}
 	s.reports = slices.DeleteFunc(s.reports, func(r wire.Report) bool { return r.Seq < s.members[r.Sensor].oldestUseful })
 	frame := s.frame(sampling)

@@ -13,6 +13,8 @@ const (
 	steadyReads = 8
 	// leastLateness is room for the scheduling of a quick line, so that its bound is seldom told again.
 	leastLateness = 2 * time.Millisecond
+	// A fed sensor's sample that is later than fedLateness has waited for a value, which says nothing of the next.
+	fedLateness = 100 * time.Millisecond
 	// latenessMemory is how far back a bound speaks. It is well beyond any instant that a server asks about.
 	latenessMemory = 10 * time.Second
 )
@@ -38,6 +40,10 @@ type timing struct {
 	// earliest is the most that a sample was early, of those since earliestSince.
 	earliest      time.Duration
 	earliestSince clock.Time
+	// heartbeat is zero unless the sensor is fed. measured then dates its samples where lateness is far off, if dated is set.
+	heartbeat              time.Duration
+	measured               wire.Measured
+	dated, measuredChanged bool
 }
 
 // pastBound is a bound that was needed until a time.
@@ -73,11 +79,31 @@ func (m *member) timeMeasurement(early time.Duration, now clock.Time) {
 	}
 }
 
+// timeFedValue is timeMeasurement for a fed sensor, whose samples are never measured earlier than the ones before.
+// A value grows older until the next comes. So the bound doubles when it must rise, and is seldom told. It falls after a heartbeat.
+func (m *member) timeFedValue(k int64, measured, now clock.Time) {
+	start := clock.StartOf(k, m.period)
+	early := max(0, start.Sub(measured))
+	if early > m.lateness.Early {
+		m.lateness.Early, m.latenessChanged = m.withRoom(early+max(0, early-m.period)), true
+	}
+	if m.earliest = max(m.earliest, early); now.Sub(m.earliestSince) > m.heartbeat {
+		m.timeMeasurement(early, now)
+	}
+	known := start.Add(-m.lateness.Early)
+	if m.dated {
+		known = max(known, m.measured.At)
+	}
+	if measured.Sub(known) > min(m.period/4, time.Second) {
+		m.measured, m.dated, m.measuredChanged = wire.Measured{Sample: k, At: wire.WholeMillisecond(measured)}, true, true
+	}
+}
+
 func (m *member) bound(late time.Duration, now clock.Time) {
 	if m.worst = max(m.worst, min(late, m.period)); late >= m.lateness.Late {
 		// One late read says nothing of the next, and nor does one that comes after a gap.
 		usual := m.lateness.Late
-		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.period {
+		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.period && (m.heartbeat == 0 || again < fedLateness) {
 			usual = max(usual, m.withRoom(again))
 		}
 		m.boundFrom(now, usual, m.withRoom(late))
@@ -129,9 +155,13 @@ func (h *Host) noteTurns(index int, sampling clock.Time) {
 
 // tellTimings adds the bounds that the server lacks. A sensor that has never reported has no evidence to date.
 func (s *station) tellTimings(frame *wire.Frame) {
-	for i := 0; i < len(s.members) && s.local; i++ {
+	for i := 0; i < len(s.members) && (s.local || s.onDemand); i++ {
 		if m := &s.members[i]; m.seq > 0 && m.latenessChanged {
 			frame.Timings, m.latenessChanged = append(frame.Timings, wire.Timing{Sensor: uint16(i), Lateness: m.lateness}), false
+		}
+		if m := &s.members[i]; m.seq > 0 && m.measuredChanged {
+			m.measured.Sensor = uint16(i)
+			frame.Measured, m.measuredChanged = append(frame.Measured, m.measured), false
 		}
 	}
 }

@@ -70,6 +70,9 @@ var (
 // conversionConstant is a SCADA's heading for a factor or an offset. Exports with no endMark have it as a plain label.
 var conversionConstant = whole(`kconv[12]?`)
 
+// feedingTerm is a heading for what a fed source declares. Exports from before there were any have it as a plain label.
+var feedingTerm = whole(`.*deadband.*|heartbeatms`)
+
 var sourceOptions = []sourceOption{
 	{"scale", whole(`kconv1?`), nil},
 	{"offset", whole(`kconv2`), nil},
@@ -83,6 +86,8 @@ var sourceOptions = []sourceOption{
 	{"order", whole(`order`), regexp.MustCompile(`(?i)^([a-d]{4}|big|little|[lm]s[bw])`)},
 	{"type", whole(`(data|register|value|number)?(type|format)`), regexp.MustCompile(`(?i)^(u?int|float|[usif])(16|32|64)`)},
 	{"bit", whole(`bit(no|nr|number|index|position|offset)?`), smallNumber},
+	{"deadband", whole(`.*deadband.*`), nil},
+	{"heartbeat_ms", whole(`heartbeatms`), nil},
 	{"nodata", whole(`(nodata|nan|sentinel|notimplemented)(value)?|(invalid|missing|error|null|fill)value`), nil},
 }
 

@@ -39,11 +39,12 @@ func read(r io.Reader, stored *inventory.Site) (*inventory.Inventory, error) {
 
 // keepExportedLabels lets an earlier release's export keep a label that it had no reason to mark. One that is new is judged.
 func (t *table) keepExportedLabels() {
-	if t.stamp < 0 || t.ended {
+	if t.stamp < 0 {
 		return
 	}
 	for i, c := range t.columns {
-		if conversionConstant.MatchString(squash(c.name)) && (t.stored == nil || t.stored.Size() == 0 || t.stored.Column(c.name) != nil) {
+		wasPlain := feedingTerm.MatchString(squash(c.name)) || !t.ended && conversionConstant.MatchString(squash(c.name))
+		if wasPlain && (t.stored == nil || t.stored.Size() == 0 || t.stored.Column(c.name) != nil) {
 			t.columns[i].marked = true
 		}
 	}

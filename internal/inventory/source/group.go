@@ -12,7 +12,7 @@ import (
 // nodesPerRequest keeps a reply small enough for one message of a small server.
 const nodesPerRequest = 100
 
-// Line is what one connection reaches: a Gateway, an Endpoint or an Outstation. It is comparable.
+// Line is what one connection reaches: a Gateway, an Endpoint, an Outstation or a KeyName. It is comparable.
 type Line any
 
 type batch struct {

@@ -7,16 +7,21 @@ import (
 	"strings"
 )
 
-// Origin is one register, object or node, spelt in one way. Two sensors that share one would count it twice.
+// Origin is one register, object, node or key, spelt in one way. Two sensors that share one would count it twice.
 type Origin struct {
 	// Device is HOST:PORT. Path and Node are of an OPC UA server.
 	Device, Path, Node string
+	// Key is set, and nothing else, for a value of the feed.
+	Key KeyName
 
 	table               Table
 	unit, register, bit int
 }
 
 func (o Origin) String() string {
+	if o.Key != "" {
+		return fmt.Sprintf("key %s of the feed", o.Key)
+	}
 	if o.Node != "" {
 		return fmt.Sprintf("node %s at opc.tcp://%s%s", o.Node, o.Device, o.Path)
 	}
@@ -36,6 +41,8 @@ func Origins(s Source) (origins []Origin) {
 		}
 	case Object:
 		origins = []Origin{{Device: PlainAddress(s.Outstation.Address), unit: s.Common, register: s.Address, bit: s.Bit}}
+	case Key:
+		origins = []Origin{{Key: s.Name}}
 	case Node:
 		host, path, _ := strings.Cut(strings.TrimPrefix(s.Endpoint.URL, "opc.tcp://"), "/")
 		origins = []Origin{{Device: PlainAddress(host), Path: strings.TrimRight("/"+path, "/"), Node: s.plainID()}}

@@ -14,7 +14,7 @@ import (
 	"strings"
 )
 
-// Source is a Register, a Node or an Object.
+// Source is a Register, a Node, an Object or a Key.
 type Source interface {
 	// batch is equal for sources that one request may read together.
 	batch() batch
@@ -25,9 +25,16 @@ var parsers = map[string]func(*url.URL, options) (Source, error){"modbus": parse
 // Parse reads a source, such as modbus://meter/holding/100?type=float32. Its errors say what to write instead.
 func Parse(text string) (Source, error) {
 	location, rest, _ := strings.Cut(text, "?")
+	if scheme, place, found := strings.Cut(location, "://"); found && fedParsers[strings.ToLower(scheme)] != nil {
+		o, err := parseOptions(rest)
+		if err != nil {
+			return nil, err
+		}
+		return fedParsers[strings.ToLower(scheme)](place, o)
+	}
 	u, err := url.Parse(location)
 	if err != nil || parsers[u.Scheme] == nil || u.Hostname() == "" || u.Fragment != "" {
-		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE or iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS")
+		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE, iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS or feed://KEY")
 	}
 	if u.User != nil {
 		return nil, errors.New("a source cannot hold a login before its host, since the inventory is no secret")

@@ -31,6 +31,8 @@ type track struct {
 	term func(place int, v span) span
 	// spoiled is the places of the sensors that ever read badly or out of range.
 	spoiled []int32
+	// deadbands has those of the sensors that declare one.
+	deadbands []deadband
 }
 
 // cohort is a run of a track's sensors that sample at the same instants.
@@ -49,6 +51,7 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 	for _, g := range groups {
 		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
 		cohorts := j.cohorts(t)
+		t.deadbands = j.deadbandsOf(g.sensors)
 		if t.term = termOf(q, g); q.aggregate == "count" && t.term == nil {
 			t.gauge = newCounter(q.test.operator, limits)
 		} else {

@@ -186,7 +186,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		for _, b := range h.knownSpoiled(in, t) {
 			unknown = with(unknown, b)
 		}
-		if unknown == nil {
+		if unknown == nil && t.deadbands == nil {
 			continue
 		}
 		least := t.withUnknown(unknown, test)
@@ -215,7 +215,7 @@ func (h hearing) convict(in *instantSearch) {
 	case nothingHolds:
 		h.offences.add(in.trial, wrong, "true at no instant of its window; at %v %s was %.10g", in.bestAt, f.about, f.span.low)
 	case holdsTruth:
-		h.offences.add(in.trial, dropped, "with its unreachable and out-of-range sensors at their limits, %s is at least %v", f.about, f.span)
+		h.offences.add(in.trial, dropped, "with its unreachable and out-of-range sensors at their limits, and any deadbands, %s is at least %v", f.about, f.span)
 	case holdsSilent:
 		h.offences.add(in.trial, badRefusal, "the yardstick for %s is %v, of width %.6g", f.about, f.span, f.span.width())
 	case holdsAll:

@@ -1,0 +1,78 @@
+package evidence
+
+import (
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
+)
+
+// A fed sensor's readings and promises are of the values that its station was told, and the truth may be a deadband away.
+// They are widened as they become evidence. So all evidence is about the truth, and whatever reads it needs no special case.
+
+// fed is what only such a sensor has.
+type fed struct {
+	source.Feeding
+	measured wire.Measured
+}
+
+var notMeasured = wire.Measured{Sample: NoSample}
+
+// Deadband is zero unless the sensor declares one. It spares other sensors a visit to state that is seldom in the cache.
+func (sensor *Sensor) Deadband(sampleGroup *SampleGroup) float64 {
+	if !sampleGroup.Fed || sensor.fed == nil {
+		return 0
+	}
+	return sensor.fed.Deadband
+}
+
+// stretchedTo is the limits, stretched to hold all that a reading outside them may stand for.
+func (sensor *Sensor) stretchedTo(reading float64) interval.Interval {
+	if !isValue(sensor.Limits, reading) {
+		return sensor.Limits
+	}
+	return sensor.Limits.Hull(sensor.around(reading))
+}
+
+// around is all that a value may stand for, whatever the limits.
+func (sensor *Sensor) around(v float64) interval.Interval {
+	if sensor.fed == nil {
+		return interval.Point(v)
+	}
+	return interval.Point(v).Widen(sensor.fed.Deadband).Meet(interval.Interval{Lo: -open, Hi: open})
+}
+
+func (s *Store) eachFed(station int32, visit func(sampleGroup *SampleGroup, index int32, f *fed)) {
+	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
+		sampleGroup := &s.SampleGroups[b]
+		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Fed; i++ {
+			if f := s.Sensors[i].fed; f != nil {
+				visit(sampleGroup, i, f)
+			}
+		}
+	}
+}
+
+// takeMeasured must come before the evidence of the same frame.
+func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
+	if frame.Snapshot {
+		s.eachFed(station, func(_ *SampleGroup, _ int32, f *fed) { f.measured = notMeasured })
+	}
+	for _, m := range frame.Measured {
+		if f := s.Sensors[s.Inventory.Stations[station].First+int32(m.Sensor)].fed; f != nil {
+			f.measured = m
+		}
+	}
+	if len(frame.Measured) > 0 {
+		s.revise(station)
+	}
+}
+
+// measuredFrom is the earliest that a fed sensor's sample was measured, on its station's clock.
+func (sensor *Sensor) measuredFrom(sampleGroup *SampleGroup, k int64) clock.Time {
+	at := clock.StartOf(k, sampleGroup.SampleLength).Add(-sensor.timing.lateness.Early)
+	if k >= sensor.fed.measured.Sample {
+		return max(at, sensor.fed.measured.At)
+	}
+	return at
+}
