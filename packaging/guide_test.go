@@ -14,9 +14,11 @@ import (
 )
 
 // guideBlocks returns the commands of the site guide. The first block installs.
-func guideBlocks(t *testing.T) (blocks []string) {
+func guideBlocks(t *testing.T) []string { return blocksOf(t, "site-guide.md") }
+
+func blocksOf(t *testing.T, name string) (blocks []string) {
 	t.Helper()
-	page, err := os.ReadFile("../docs/site-guide.md")
+	page, err := os.ReadFile("../docs/" + name)
 	testtool.Must(t, err)
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
 		blocks = append(blocks, match[1])

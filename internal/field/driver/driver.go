@@ -3,6 +3,7 @@
 // It samples each device over the local network and keeps the sensor's promise on its behalf,
 // so the costly uplink carries only what it would for a sensor that could do so itself.
 // A sensor that is read on demand is not sampled: each probe is one request to its device.
+// Sensors whose values are pushed to the station are left to a feed.Sampler.
 package driver
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
+	"halden.example/bracket/internal/field/feedsocket"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/inventory/source"
@@ -39,6 +41,8 @@ type Config struct {
 	Dir string
 	// Devices also counts the traffic to them.
 	Devices *device.Network
+	// Feed is nil if no program may feed values in. Run closes it.
+	Feed *feedsocket.Socket
 }
 
 type reply struct {
@@ -49,8 +53,10 @@ type reply struct {
 // driver belongs to the goroutine of Run. Pollers reach it only through samples.
 type driver struct {
 	Config
-	ctx      context.Context
-	host     *station.Host
+	ctx  context.Context
+	host *station.Host
+	fed  *fedSensors
+	// channels is nil for each sensor that is fed.
 	channels [][]*channel
 	pollers  [][]*poller
 	running  sync.WaitGroup
@@ -65,11 +71,15 @@ func Run(ctx context.Context, config Config) {
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
 	excursions := newExcursionFiles(config.Dir)
 	d.running.Go(func() { excursions.run(ctx) })
+	if d.fed = newFedSensors(n, config.Feed, config.Devices.Options.Wait); config.Feed != nil {
+		d.running.Go(func() { config.Feed.Run(ctx) })
+	}
 	d.host = station.NewHost(station.Config{
 		Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
-		Machine: clock.Machine(), Contested: logContest, Traffic: config.Devices.Traffic, Generation: config.Generation,
+		Machine: clock.Machine(), Contested: d.contested, Traffic: config.Devices.Traffic, Generation: config.Generation,
 		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep,
 	})
+	d.fed.Host = d.host
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -83,6 +93,8 @@ func Run(ctx context.Context, config Config) {
 			for range len(d.samples) {
 				d.take(<-d.samples)
 			}
+		case e := <-d.fed.events:
+			d.fed.programs.Take(clock.Now(), e)
 		case in := <-config.Links.Inbox():
 			// Orders that came together get one frame.
 			d.receive(in)
@@ -90,7 +102,8 @@ func Run(ctx context.Context, config Config) {
 				d.receive(<-config.Links.Inbox())
 			}
 		}
-		timer.Reset(d.host.Tick(clock.Now()).Sub(clock.Now()))
+		nextSample := d.fed.tick(clock.Now())
+		timer.Reset(min(nextSample, d.host.Tick(clock.Now())).Sub(clock.Now()))
 	}
 }
 
@@ -142,8 +155,9 @@ func (d *driver) take(s sample) {
 	}
 }
 
-func logContest(station string, displaced bool) {
+func (d *driver) contested(station string, displaced bool) {
 	if displaced {
+		d.fed.Displaced(slices.Index(d.Stations, station))
 		slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
 	} else {
 		slog.Warn("another process is running with this station's name; this one has it, since it started last", "station", station)
@@ -155,16 +169,23 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	d.replies = slices.DeleteFunc(d.replies, func(r reply) bool { return r.station == station })
 	old := d.channels[station]
 	channels := make([]*channel, len(sensorList))
+	d.fed.Enrol(clock.Now(), station, sensorList, kept)
 	for i, spec := range sensorList {
-		if kept[i] >= 0 {
+		switch {
+		case source.FedOf(spec.Source) != nil:
+			continue
+		case kept[i] >= 0:
 			channels[i] = old[kept[i]]
-		} else {
+		default:
 			channels[i] = newChannel(station, spec)
 		}
 		channels[i].index = uint16(i)
 		if spec.Kind == wire.Periodic {
 			channels[i].Renumber(uint16(i))
 		}
+	}
+	if i := slices.Index(channels, nil); i >= 0 && d.Feed == nil {
+		slog.Warn("sensors are fed, but this process was started without --feed", "station", d.Stations[station], "first", sensorList[i].ID)
 	}
 	d.channels[station] = channels
 	d.replacePollers(station, sensorList)
@@ -175,6 +196,9 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 	old := d.pollers[station]
 	d.pollers[station] = nil
 	for _, request := range source.Group(sensorList) {
+		if d.channels[station][request.Sensors[0]] == nil {
+			continue
+		}
 		p := &poller{period: request.Period, onDemand: request.Kind != wire.Periodic, done: make(chan struct{})}
 		for _, i := range request.Sensors {
 			p.channels = append(p.channels, d.channels[station][i])
@@ -208,9 +232,16 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 
 // Command implements station.Driver.
 func (d *driver) Command(station int, c *wire.Command) {
-	if channel := d.channels[station][c.Sensor]; channel.onDemand != nil {
+	var report *wire.Report
+	switch channel := d.channels[station][c.Sensor]; {
+	case channel == nil:
+		report = d.fed.Command(clock.Now(), station, c)
+	case channel.onDemand != nil:
 		d.read(channel.poller)
-	} else if report := channel.Obey(c); report != nil {
+	default:
+		report = channel.Obey(c)
+	}
+	if report != nil {
 		d.replies = append(d.replies, reply{station, report})
 	}
 }
@@ -218,6 +249,9 @@ func (d *driver) Command(station int, c *wire.Command) {
 // LastTurn implements station.Driver.
 func (d *driver) LastTurn(station int, sensor uint16) clock.Time {
 	c := d.channels[station][sensor]
+	if c == nil {
+		return d.fed.LastTurn(station, sensor)
+	}
 	turn := c.poller.reader.LastTurn()
 	for _, p := range c.former {
 		turn = max(turn, p.reader.LastTurn())

@@ -69,7 +69,9 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 	byLine := map[source.Line][]source.Request{}
 	for _, request := range source.Group(specs) {
-		byLine[request.Line] = append(byLine[request.Line], request)
+		if source.FedOf(specs[request.Sensors[0]].Source) == nil {
+			byLine[request.Line] = append(byLine[request.Line], request)
+		}
 	}
 	for _, address := range c.FirstConnection {
 		if byLine[source.Outstation{Address: address}] == nil {
@@ -93,6 +95,8 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 		spec := specs[i]
 		text := fmt.Sprint(r.Value, " ", spec.Unit)
 		switch {
+		case source.FedOf(spec.Source) != nil:
+			text = "not read: its values are fed to its station"
 		case r.Err != nil:
 			text = fmt.Sprintf("UNKNOWN: %v", r.Err)
 			failed++

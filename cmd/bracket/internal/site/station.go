@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
+	"halden.example/bracket/internal/field/feedsocket"
 )
 
 // deviceFlags is embedded by the commands that read real devices.
@@ -33,6 +34,7 @@ func (f *deviceFlags) network(o device.Options) (*device.Network, error) {
 type stationCommand struct {
 	cli.UplinkFlags
 	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
+	Feed    string   `placeholder:"SOCKET" env:"BRACKET_FEED" help:"Make this Unix socket, to which programs write the values of the sensors whose source is feed://KEY."`
 	deviceFlags
 }
 
@@ -50,6 +52,12 @@ func (c *stationCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		var feed *feedsocket.Socket
+		if c.Feed != "" {
+			if feed, err = feedsocket.Listen(c.Feed); err != nil {
+				return fmt.Errorf("--feed %s: %w", c.Feed, err)
+			}
+		}
 		slog.Info("station process started", "stations", len(stations), "servers", c.Server)
 		witness := driver.NewWitnessFile(c.DeviceDir, stations[0])
 		kept := witness.Load()
@@ -62,6 +70,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			Links:      c.DialAsWitness(ctx, identity, kept, witness.Keep),
 			Generation: kept.Generation,
 			Devices:    devices,
+			Feed:       feed,
 			Dir:        c.DeviceDir,
 		})
 		return nil

@@ -1,0 +1,29 @@
+// Package feed turns values that are pushed to a station into its sensors' samples. It does no I/O, and is told the time.
+//
+// A Sampler knows no protocol. It is given dated values by address, and is the station's driver for fed sensors.
+// Programs is the protocol of JSON lines in front of it. Another protocol, such as a broker's, needs only a source.Fed,
+// and to call the Sampler as Programs does.
+//
+// # What a feeder may do
+//
+// Replies stay true if a feeder does any of these, at any time:
+//
+//   - It connects, leaves, dies in the middle of a line, stays silent, or is one of several that write the same key.
+//   - It writes at any pace and in pieces of any size, also while the station is paused.
+//   - It writes a value late, again or out of order, if age_ms says how old it is by then.
+//   - It answers a read late, twice, out of order, after a restart of either end, or never.
+//   - It writes anything else at all, or never reads what the station writes. That harms no sensor.
+//
+// These are taken on trust, since nothing can check them:
+//
+//   - A value is within its deadband of the truth, and was measured age_ms before it was written. So a feeder that is
+//     paused between the two, or keeps its own queue for over a second after a stall, makes a value seem newer than it is.
+//   - Two values of a key that were measured within Prompt of each other may count in either order, unless they come
+//     over one connection and the second is no older by its age_ms.
+//   - While two processes host one station, both are given every value.
+package feed
+
+import "time"
+
+// Prompt is the longest that a value may wait for its station and still count as having come at once.
+const Prompt = 100 * time.Millisecond

@@ -1,0 +1,285 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/sensor"
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
+)
+
+// Host is the part of a station.Host that takes what sensors say.
+type Host interface {
+	Reading(now clock.Time, station int, sensor uint16, sample int64, asked clock.Time, age time.Duration, value float64)
+	Signal(now clock.Time, station int, sensor uint16, signal wire.Signal)
+	Report(now clock.Time, station int, r *wire.Report)
+	Read(now clock.Time, station int, r *wire.Report, took time.Duration)
+}
+
+// Asker asks feeders for a value. The answer must repeat the number.
+type Asker func(from source.Fed, number uint64)
+
+// Config describes a Sampler.
+type Config struct {
+	Stations int
+	Host     Host
+	Ask      Asker
+	// Wait is how long a read is awaited before it may be made again.
+	Wait time.Duration
+	// Seed must differ at every start, so that an answer to the last start's read is not taken for one to this start's.
+	Seed uint64
+	// Changed, unless it is nil, is told why a sensor has no value, and an empty cause when it has one again.
+	Changed func(id, cause string)
+}
+
+const (
+	causeNone    = "no value has come"
+	causeOld     = "its newest value is older than its heartbeat_ms"
+	causeInDoubt = "two of its values were held up together, and either may be the newer"
+)
+
+// Sampler does for the fed sensors of a process's stations what a station.Driver does. Its clock is their sampling clock.
+//
+// The invariant: a sample is the newest value that had come when its turn began, and is taken only while that stands.
+// Otherwise there is no sample, which is how a station and its servers know a silent sensor.
+type Sampler struct {
+	Config
+	points   points
+	stations []fedStation
+	// due is the channels whose turn has begun, earliest first.
+	due      []*channel
+	nextTurn clock.Time
+	lastRead uint64
+	enrolled bool
+}
+
+type fedStation struct {
+	// channels is nil for each sensor that is not fed.
+	channels []*channel
+	nextTurn clock.Time
+	// No value that was measured before notBefore is sampled.
+	notBefore clock.Time
+	displaced bool
+}
+
+// channel is one fed sensor.
+type channel struct {
+	// One of periodic and onDemand is nil.
+	periodic *sensor.Sensor
+	onDemand *sensor.OnDemand
+	source   source.Fed
+	point    *point
+
+	id                string
+	station           int
+	index             uint16
+	period, heartbeat time.Duration
+	// turn is when a sample was last due, and taken the last that it gave.
+	born, turn clock.Time
+	taken      int64
+	// A resting channel only keeps its point's value, until the station has a sensor list again.
+	due, resting bool
+	cause        string
+}
+
+// NewSampler returns one whose stations have no sensors.
+func NewSampler(config Config) *Sampler {
+	// A billion reads later, the numbers still fit the smallest integer that a feeder may have.
+	s := &Sampler{Config: config, points: newPoints(), stations: make([]fedStation, config.Stations), nextTurn: clock.Never, lastRead: config.Seed % (1 << 30)}
+	for i := range s.stations {
+		s.stations[i] = fedStation{nextTurn: clock.Never, notBefore: -clock.Never}
+	}
+	return s
+}
+
+// Enrol takes a station's whole sensor list, as station.Driver does. An empty one often comes between two that are the same, so it forgets no value.
+func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []int) {
+	own := &s.stations[station]
+	old := own.channels
+	for _, c := range old {
+		if c != nil {
+			c.resting = true
+		}
+	}
+	if len(sensorList) == 0 {
+		return
+	}
+	own.channels, own.nextTurn, s.nextTurn, s.enrolled = make([]*channel, len(sensorList)), now, now, true
+	if own.displaced {
+		own.displaced, own.notBefore = false, now
+	}
+	for i, spec := range sensorList {
+		var c *channel
+		if kept[i] >= 0 {
+			c = old[kept[i]]
+		} else if c = newChannel(now, station, spec); c != nil {
+			s.points.join(c)
+		}
+		if own.channels[i] = c; c != nil {
+			c.renumber(uint16(i))
+		}
+	}
+	for _, c := range old {
+		if c != nil && c.resting {
+			s.points.leave(c)
+		}
+	}
+}
+
+// newChannel is nil unless the sensor is fed.
+func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
+	from := source.FedOf(spec.Source)
+	if from == nil {
+		return nil
+	}
+	c := &channel{
+		source: from, id: spec.ID, station: station, period: spec.Period, heartbeat: source.FeedingOf(spec).Heartbeat,
+		born: now, turn: -clock.Never, taken: math.MinInt64,
+	}
+	if spec.Kind != wire.Periodic {
+		c.onDemand = sensor.NewOnDemand(spec)
+		return c
+	}
+	spec.MaxRate = math.Inf(1) // The station checks that, since it takes a second clock.
+	c.periodic = sensor.New(0, spec)
+	return c
+}
+
+func (c *channel) renumber(index uint16) {
+	if c.index, c.resting = index, false; c.periodic != nil {
+		c.periodic.Renumber(index)
+	}
+}
+
+// Displaced says that another process has a station. That may be given newer values, so only later ones count once the station is back.
+func (s *Sampler) Displaced(station int) { s.stations[station].displaced = true }
+
+// Command returns the reply to a probe, unless that must wait. The caller gives it to the host.
+func (s *Sampler) Command(now clock.Time, station int, command *wire.Command) *wire.Report {
+	c := s.stations[station].channels[command.Sensor]
+	if c.periodic != nil {
+		return c.periodic.Obey(command)
+	}
+	s.read(now, c)
+	return nil
+}
+
+// LastTurn is station.Driver's.
+func (s *Sampler) LastTurn(station int, sensor uint16) clock.Time {
+	return s.stations[station].channels[sensor].turn
+}
+
+// Use is what a process does with the values of an address.
+type Use uint8
+
+// The uses. All addresses count as Sampled until the first sensor list has come.
+const (
+	Sampled Use = iota
+	ReadOnDemand
+	Unused
+)
+
+// Put takes a value that nobody asked for.
+func (s *Sampler) Put(now clock.Time, address string, v *Value) Use {
+	if !s.enrolled {
+		s.points.take(address, v)
+		return Sampled
+	}
+	use := Unused
+	for _, c := range s.points.take(address, v).channels {
+		if c.periodic == nil {
+			use = min(use, ReadOnDemand)
+			continue
+		}
+		// A silent sensor need not wait for the next period.
+		if use = Sampled; !c.due && c.taken < now.Sample(c.period) {
+			s.beginTurn(now, c)
+		}
+	}
+	return use
+}
+
+func (s *Sampler) beginTurn(now clock.Time, c *channel) {
+	if c.turn = now; !c.due {
+		c.due, s.due = true, append(s.due, c)
+	}
+}
+
+// Tick takes the samples that are due, and returns when the next are. All that was sent to the process before heard must have been Put.
+// A sample waits for that to catch up, so Tick must also be called whenever it rises.
+func (s *Sampler) Tick(now, heard clock.Time) (next clock.Time) {
+	if now >= s.nextTurn {
+		s.nextTurn = clock.Never
+		for i := range s.stations {
+			if own := &s.stations[i]; now >= own.nextTurn {
+				s.beginTurns(now, own)
+			}
+			s.nextTurn = min(s.nextTurn, s.stations[i].nextTurn)
+		}
+	}
+	for ; len(s.due) > 0 && heard >= s.due[0].turn.Add(-Prompt); s.due = s.due[1:] {
+		if s.due[0].due = false; !s.due[0].resting {
+			s.sample(now, s.due[0])
+		}
+	}
+	return s.nextTurn
+}
+
+func (s *Sampler) beginTurns(now clock.Time, own *fedStation) {
+	own.nextTurn = clock.Never
+	for _, c := range own.channels {
+		if c == nil || c.periodic == nil || c.resting {
+			continue
+		}
+		start := clock.StartOf(now.Sample(c.period), c.period)
+		if c.turn < start {
+			s.beginTurn(now, c)
+		}
+		own.nextTurn = min(own.nextTurn, start.Add(c.period))
+	}
+}
+
+func (s *Sampler) sample(now clock.Time, c *channel) {
+	switch v := &c.point.newest; {
+	case !v.exists || v.earliest < s.stations[c.station].notBefore:
+		if now.Sub(c.born) > c.heartbeat {
+			s.note(c, causeNone)
+		}
+	case now.Sub(v.earliest) > c.heartbeat:
+		s.note(c, causeOld)
+	case v.inDoubt:
+		s.note(c, causeInDoubt)
+	default:
+		c.taken = c.turn.Sample(c.period)
+		reading := s.reading(c, v.number, v.bad)
+		s.Host.Reading(now, c.station, c.index, c.taken, c.turn, c.turn.Sub(v.earliest), reading)
+		if signal, report := c.periodic.Sample(c.taken, reading); report != nil {
+			s.Host.Report(now, c.station, report)
+		} else {
+			s.Host.Signal(now, c.station, c.index, signal)
+		}
+	}
+}
+
+// reading is a value in the sensor's unit, or NaN.
+func (s *Sampler) reading(c *channel, number float64, bad string) float64 {
+	if bad == "" {
+		var err error
+		if number, err = c.source.Convert(number); err != nil {
+			bad = err.Error()
+		}
+	}
+	if s.note(c, bad); bad != "" {
+		return math.NaN()
+	}
+	return number
+}
+
+func (s *Sampler) note(c *channel, cause string) {
+	if cause != c.cause && s.Changed != nil {
+		s.Changed(c.id, cause)
+	}
+	c.cause = cause
+}

@@ -1,0 +1,88 @@
+package feedsocket
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+)
+
+// lastWords is how long a program that has ended its input has to read its errors.
+const lastWords = time.Second
+
+// program is one connection.
+type program struct {
+	id   uint64
+	conn *net.UnixConn
+	wake chan struct{}
+
+	mutex sync.Mutex
+	queue []byte
+	// writing is the bytes that have left the queue, and have yet to be written.
+	writing int
+	closing bool
+}
+
+// read tells of all that the program writes. It reads the clock before each look at the pipe and after each read,
+// so a pause at any point can only make a value seem older.
+func (p *program) read(tell func(feed.EventKind, clock.Time, []byte)) {
+	buffer, open := make([]byte, chunkBytes), true
+	readSome := func() int {
+		_ = p.conn.SetReadDeadline(time.Now().Add(feed.LookEvery))
+		n, err := p.conn.Read(buffer)
+		if open = err == nil || errors.Is(err, os.ErrDeadlineExceeded); n > 0 {
+			tell(feed.Wrote, clock.Now(), slices.Clone(buffer[:n]))
+		}
+		return n
+	}
+	for open {
+		at := clock.Now()
+		switch left, err := waitingBytes(p.conn); {
+		case err != nil:
+			open = false
+		case left == 0:
+			tell(feed.Empty, at, nil)
+			readSome()
+		default:
+			for left > 0 && open {
+				left -= readSome()
+			}
+			tell(feed.Drained, at, nil)
+		}
+	}
+	tell(feed.Closed, clock.Now(), nil)
+}
+
+// write ends at a failure, and leaves the connection to read. What the program wrote before it left still counts.
+func (p *program) write(ctx context.Context) {
+	for closing := false; !closing; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wake:
+		}
+		var lines []byte
+		p.mutex.Lock()
+		lines, p.queue, p.writing, closing = p.queue, nil, len(p.queue), p.closing
+		p.mutex.Unlock()
+		if _, err := p.conn.Write(lines); err != nil {
+			return
+		}
+		p.mutex.Lock()
+		p.writing = 0
+		p.mutex.Unlock()
+	}
+}
+
+func (p *program) wakeWriter() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}

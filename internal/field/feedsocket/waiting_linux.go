@@ -1,0 +1,5 @@
+package feedsocket
+
+import "golang.org/x/sys/unix"
+
+const askWaitingBytes = unix.SIOCINQ

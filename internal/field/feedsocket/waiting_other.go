@@ -1,0 +1,14 @@
+//go:build !unix
+
+package feedsocket
+
+import (
+	"errors"
+	"net"
+	"time"
+)
+
+var errUnsupported = errors.New("a feed needs Linux or another Unix")
+
+func waitingBytes(*net.UnixConn) (int, error)           { return 0, errUnsupported }
+func awaitCaller(*net.UnixListener, time.Duration) bool { return false }

@@ -1,0 +1,79 @@
+package feeding
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+)
+
+const rounding = 1e-9
+
+// checkSample holds a sample to its definition, as far as the station's own clock can tell.
+func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, value float64) {
+	measured, told := q.told[value]
+	w.tracef("%s is sampled as %v, of %v, with an age of %v", q.id, value, measured.Sub(0), age)
+	if q.samples = append(q.samples, sample{measured, w.now, math.IsNaN(value)}); math.IsNaN(value) {
+		return
+	}
+	m := &w.machine
+	// A stop of the clock puts ages out by its length.
+	stood := w.now.Sub(measured) - m.now().Sub(m.reading(measured))
+	newer := func(d delivery) bool {
+		return m.reading(d.at) < turn.Add(-feed.Prompt) && d.measured > measured.Add(feed.Prompt+stood)
+	}
+	switch {
+	case !told:
+		w.failf("%s was sampled as %v, which no feeder gave", q.id, value)
+	case m.now().Sub(m.reading(measured)) > q.heartbeat+feed.Prompt:
+		w.failf("%s was sampled from %v, beyond its heartbeat", q.id, measured.Sub(0))
+	case turn.Add(-age) > m.reading(measured).Add(feed.Prompt):
+		w.failf("%s was measured at %v, and dated %v later", q.id, measured.Sub(0), turn.Add(-age).Sub(m.reading(measured)))
+	case slices.ContainsFunc(q.come, newer):
+		w.failf("%s was sampled from %v, although a newer value had come", q.id, measured.Sub(0))
+	}
+}
+
+func (w *world) checkReply(a *asking) {
+	if took := w.now.Sub(a.sent); took > time.Duration(a.DeadlineMs)*ms {
+		w.failf("%s took %v", a.Query, took)
+	}
+	for _, x := range a.reply.Explain {
+		q := w.quantity(x.Sensor)
+		switch instant := clock.Time(a.reply.InstantMs) * clock.Time(ms); {
+		case x.Low <= 0 && x.High >= top:
+		case !q.onDemand:
+			w.checkSampled(a, q, x)
+		case !holds(x, q.at(instant)):
+			w.failf("%s is %v, and not in [%v, %v]", q.id, q.at(instant), x.Low, x.High)
+		}
+	}
+}
+
+func holds(x api.Explanation, truth float64) bool {
+	return x.Low-rounding <= truth && truth <= x.High+rounding
+}
+
+// checkSampled wants the truth behind a sample that stood in the query's window, or else the live value, to which a rate widens.
+func (w *world) checkSampled(a *asking, q *quantity, x api.Explanation) {
+	proven, newest := q.rated && holds(x, q.at(a.sent)), -clock.Never
+	for i, s := range q.samples {
+		if s.bad {
+			continue
+		}
+		// The last sample of a value lasts out its period, and a paused station may not have begun the next.
+		stood := a.sent.Sub(s.measured) <= q.heartbeat+2*q.period+feed.Prompt && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent)
+		proven, newest = proven || stood && holds(x, q.at(s.measured)), max(newest, s.measured)
+	}
+	switch {
+	case !proven:
+		w.failf("%s was said to be in [%v, %v] from %v on; its last samples are %v", q.id, x.Low, x.High, a.sent.Sub(0), q.samples[max(0, len(q.samples)-3):])
+	case a.SampledAfter == "now" && newest < a.sent.Add(-feed.Prompt):
+		w.failf("%s was last measured at %v, and used for sampled_after %v", q.id, newest.Sub(0), a.sent.Sub(0))
+	case time.Duration(a.reply.SampleAgeMs)*ms < a.sent.Sub(newest)-feed.Prompt:
+		w.failf("%s was last measured at %v, and is said to be %d ms old", q.id, newest.Sub(0), a.reply.SampleAgeMs)
+	}
+}

@@ -1,0 +1,116 @@
+package feeding
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 150, "how many seeds to run; with 1, the run is traced")
+)
+
+func TestFedSensorsStayTrueWhateverFeedersAndStationsDo(t *testing.T) {
+	answers, replies := 0, 0
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		w := newWorld(seed)
+		if *seeds == 1 {
+			w.trace = t.Output()
+		}
+		w.suffer(30 * time.Second)
+		if w.examine(); len(w.faults) > 0 {
+			t.Errorf("seed %d: %s", seed, w.faults[0])
+		}
+		for _, a := range w.asked {
+			// A node leaves some refusals to the desk, which is not run here.
+			if replies++; a.reply != nil && a.reply.Status == api.Answer {
+				answers++
+			}
+		}
+	}
+	t.Logf("%d of %d replies were answers; to replay one seed, add -seed N -seeds 1", answers, replies)
+}
+
+func (w *world) suffer(d time.Duration) {
+	var questions []api.Request
+	for range 4 {
+		limit := 100 + w.IntN(60)
+		text := oneOf(w, "sum(level)", "avg(level)", "min(level)", "max(level)", fmt.Sprintf("count(level > %d)", limit))
+		questions = append(questions, oneOf(w, api.Request{Query: text, Accuracy: api.Within(oneOf(w, 0.0, 10, 80))}, api.Request{Query: fmt.Sprint("max(level) > ", limit)}))
+	}
+	for end, gap := w.now.Add(d), w.between(50*ms, time.Second); w.now < end; w.pass(w.between(gap/10, 2*gap)) {
+		request := oneOf(w, questions...)
+		request.DeadlineMs, request.SampledAfter = oneOf(w, 100, 500, 3000), oneOf(w, "", "", "", "now")
+		if w.ask(request); w.Float64() < gap.Seconds()/3 {
+			w.strike(w.now.Add(w.between(20*ms, 10*time.Second)))
+		}
+	}
+}
+
+func (w *world) strike(until clock.Time) {
+	kind := w.IntN(7)
+	w.tracef("%s, until %v", [...]string{"restart", "a feeder dies", "silence", "stopped clock", "edit", "pause", "pause"}[kind], until.Sub(0))
+	switch kind {
+	case 0:
+		w.startProcess()
+	case 1:
+		oneOf(w, w.feeders...).die()
+	case 2:
+		for _, f := range w.feeders[w.IntN(2):] {
+			f.silentUntil = until.Add(w.between(20*ms, 10*time.Second))
+		}
+	case 3:
+		w.machine.stoppedUntil = until
+	case 4:
+		q := oneOf(w, w.quantities[1:]...)
+		q.listed = !q.listed
+		w.node.Built(w.now, w.nextGrid())
+	default:
+		w.process.pausedUntil = until
+	}
+}
+
+// examine demands answers once all is well, since refusing everything would be true too.
+func (w *world) examine() {
+	w.healed, w.machine.stoppedUntil, w.process.pausedUntil = true, 0, 0
+	for _, f := range w.feeders {
+		f.silentUntil, f.waiting = 0, nil
+	}
+	// A read on demand that was lost is made again only after about twice the time that the last one took.
+	for seconds, sound := 0, 0; seconds < 60 && sound < 5; seconds++ {
+		a := w.ask(api.Request{Query: "sum(level)", Accuracy: api.Within(0), DeadlineMs: 1000})
+		w.pass(time.Second)
+		unheard := func(x api.Explanation) bool { return x.Why == api.WhySilent || x.High-x.Low > 25 }
+		if sound++; a.reply == nil || slices.ContainsFunc(a.reply.Explain, unheard) {
+			sound = 0
+		}
+	}
+	total, widest := rounding*top, 0.0
+	for _, q := range w.quantities {
+		width := 2 * q.deadband
+		if q.onDemand {
+			width += 2 * q.rate * (q.period + 100*ms).Seconds()
+		}
+		if q.listed {
+			total, widest = total+width, max(widest, width+rounding)
+		}
+	}
+	for _, request := range []api.Request{
+		{Query: "sum(level)", Accuracy: api.Within(total)},
+		{Query: "min(level)", Accuracy: api.Within(widest)},
+		{Query: "max(level)", Accuracy: api.Within(widest)},
+		{Query: "count(level > 90)", Accuracy: api.Within(0), SampledAfter: "now"},
+	} {
+		request.DeadlineMs = 4000
+		a := w.ask(request)
+		if w.pass(4300 * ms); a.reply == nil || a.reply.Status != api.Answer {
+			w.failf("the healed site did not answer %s within %v: %+v", a.Query, a.Accuracy, a.reply)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+// Package feeding simulates feeders, a station and a server from a seed. The feeders do all that package feed allows them.
+package feeding
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/breach"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/replica"
+	"halden.example/bracket/internal/wire"
+)
+
+const (
+	ms        = time.Millisecond
+	step      = 2 * ms
+	linkDelay = 6 * ms
+	// Every sensor's limits are 0 and top.
+	top = 1000
+)
+
+// quantity is what one key measures. It rises and falls at exactly its rate, whether or not that is declared.
+type quantity struct {
+	id                string
+	period, heartbeat time.Duration
+	deadband, rate    float64
+	level             float64
+	rated, onDemand   bool
+	listed            bool
+	// told is its measurements, by the numbers that feeders gave for them.
+	told map[float64]clock.Time
+	// come is the lines that the station's present process has been given since it listed the key.
+	come    []delivery
+	samples []sample
+}
+
+type delivery struct{ measured, at clock.Time }
+
+type sample struct {
+	measured, taken clock.Time
+	bad             bool
+}
+
+func (q *quantity) at(t clock.Time) float64 {
+	return q.level + q.rate*math.Abs(math.Mod(t.Sub(0).Seconds()+400, 40)-20)
+}
+
+// world has one server. Its clock tells the true time.
+type world struct {
+	*rand.Rand
+	now        clock.Time
+	events     []event
+	quantities []*quantity
+	feeders    []*feeder
+	machine    machine
+	process    *process
+	healed     bool
+	faults     []string
+	trace      io.Writer
+
+	node    *node.Node
+	link    uint64
+	grid    *node.Grid
+	version uint64
+	ledger  *breach.Ledger
+	asked   []*asking
+}
+
+type event struct {
+	at clock.Time
+	do func()
+}
+
+type asking struct {
+	api.Request
+	sent  clock.Time
+	reply *api.Reply
+}
+
+func oneOf[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+// between draws evenly on a log scale.
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return time.Duration(float64(lo) * math.Pow(float64(hi)/float64(lo), w.Float64()))
+}
+
+func (w *world) failf(format string, args ...any) {
+	w.tracef("FAULT: "+format, args...)
+	w.faults = append(w.faults, fmt.Sprintf("at %v: ", w.now.Sub(0))+fmt.Sprintf(format, args...))
+}
+
+func (w *world) tracef(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%v: %s\n", w.now.Sub(0), fmt.Sprintf(format, args...))
+	}
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), ledger: &breach.Ledger{}}
+	for i := range 2 + w.IntN(6) {
+		q := &quantity{
+			id: fmt.Sprint("k", i), period: oneOf(w, 200*ms, 1000*ms), heartbeat: oneOf(w, 1500*ms, 3000*ms, 8000*ms),
+			deadband: oneOf(w, 0, 0.3, 4), rate: oneOf(w, 0.1, 5), level: 100 + 10*float64(w.IntN(3)), rated: w.IntN(2) == 0, listed: true,
+			told: map[float64]clock.Time{},
+		}
+		q.onDemand = q.rated && w.IntN(2) == 0
+		w.quantities = append(w.quantities, q)
+	}
+	w.node = testtool.MustGet(node.New(0, node.Config{Self: 1, Grid: w.nextGrid(), Out: w}))
+	self, list := replica.Identity{Server: 1, Start: 1}, replica.List{Index: 1, Servers: []int{1}}
+	w.node.SetMembers(0, node.Members{Generation: 1, Founders: list, Voters: list, Starts: []replica.Identity{self}, Self: self, Founder: true})
+	w.startProcess()
+	for range 1 + w.IntN(3) {
+		w.feeders = append(w.feeders, &feeder{world: w, gap: w.between(10*ms, 500*ms)})
+	}
+	return w
+}
+
+func (w *world) nextGrid() *node.Grid {
+	var csv strings.Builder
+	csv.WriteString("id,quantity,min,max,period_ms,max_rate,read,source\n")
+	for _, q := range w.quantities {
+		rate, read, heartbeat := "", "on_demand", ""
+		if q.rated {
+			rate = fmt.Sprint(q.rate)
+		}
+		if !q.onDemand {
+			read, heartbeat = "", fmt.Sprint("&heartbeat_ms=", q.heartbeat.Milliseconds())
+		}
+		if q.listed {
+			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
+		}
+	}
+	w.version++
+	w.grid = node.Prepare(query.NewCatalog(testtool.MustGet(sheet.Read(strings.NewReader(csv.String())))), w.version, w.grid)
+	return w.grid
+}
+
+func (w *world) quantity(id string) *quantity {
+	return w.quantities[slices.IndexFunc(w.quantities, func(q *quantity) bool { return q.id == id })]
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	at := w.now.Add(d)
+	i, _ := slices.BinarySearchFunc(w.events, at+1, func(e event, at clock.Time) int { return cmp.Compare(e.at, at) })
+	w.events = slices.Insert(w.events, i, event{at, do})
+}
+
+func (w *world) pass(d time.Duration) {
+	for end := w.now.Add(d); w.now < end; {
+		w.now = w.now.Add(step)
+		for len(w.events) > 0 && w.events[0].at <= w.now {
+			e := w.events[0]
+			w.events = w.events[1:]
+			e.do()
+		}
+		if w.machine.runs(w.now) {
+			for _, f := range w.feeders {
+				f.turn()
+			}
+			w.process.turn()
+		}
+		w.node.Tick(w.now)
+	}
+}
+
+func (w *world) ask(request api.Request) *asking {
+	request.Explain = true
+	w.asked = append(w.asked, &asking{Request: request, sent: w.now})
+	a := w.asked[len(w.asked)-1]
+	w.node.Ask(w.now, uint64(len(w.asked)), node.Ask{Request: request, Left: time.Duration(request.DeadlineMs) * ms * 9 / 10})
+	return a
+}
+
+func (w *world) Reply(ticket uint64, reply *api.Reply) {
+	w.asked[ticket-1].reply = reply
+	w.checkReply(w.asked[ticket-1])
+}
+
+func (w *world) ToField(link uint64, down *wire.Down) {
+	if p := w.process; link == p.link {
+		w.after(linkDelay, func() { p.inbox = append(p.inbox, down) })
+	}
+}
+
+func (w *world) Amend(a *breach.Amendment) bool {
+	w.failf("a sensor that keeps to its rate and its limits was found not to: %+v", a.Breaches)
+	w.ledger = w.ledger.Amended(a)
+	w.node.SetLedger(w.ledger)
+	return true
+}
+
+func (*world) ToPeer(int, *node.Message)   {}
+func (*world) Renew(uint64)                {}
+func (*world) Using(*node.Grid)            {}
+func (*world) Alarm(_, _ string)           {}
+func (*world) Fallback(uint64, *api.Reply) {}
+func (*world) LinksChanged(_, _ []string)  {}
+
+func (*world) Resolve(grid *node.Grid, text string, skip bool) {
+	_, _ = grid.Catalog.Resolve(text, skip)
+}
