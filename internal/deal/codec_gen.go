@@ -546,8 +546,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -592,6 +592,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendFloat64(o, z.NamedBelow)
 	return
 }
 
@@ -741,6 +742,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NamedBelow, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamedBelow")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -775,6 +784,7 @@ func (z *Group) Msgsize() (s int) {
 	for za0005 := range z.Contenders {
 		s += z.Contenders[za0005].Msgsize()
 	}
+	s += msgp.Float64Size
 	return
 }
 
@@ -1958,14 +1968,15 @@ func (z Round) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendFloat64(o, z.Ceiling)
 	o = msgp.AppendBool(o, z.Blocked)
 	o = msgp.AppendBool(o, z.Offers)
 	o = msgp.AppendBool(o, z.Blockers)
 	o = msgp.AppendBool(o, z.Decimals)
+	o = msgp.AppendFloat64(o, z.Proven)
 	return
 }
 
@@ -2026,6 +2037,14 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Proven, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proven")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2040,6 +2059,6 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size
 	return
 }

@@ -136,6 +136,8 @@ type Group struct {
 	Decimals   []string
 	Explained  []Explanation
 	Contenders []tally.Contender
+	// Blockers has every sensor that held the group up with a term that begins below NamedBelow.
+	NamedBelow float64
 }
 
 // Offer is the width that probes of about one price could remove.
@@ -178,11 +180,13 @@ type Target struct {
 	Blocked bool
 	// These ask for the lists of the same names in the group's reports.
 	Offers, Blockers, Decimals bool
+	// A min's blockers matter only below Proven, which some partition has shown it not to exceed.
+	Proven float64
 }
 
 // FirstTarget is what a group has until the first Aim. A report that lists sensors is too dear to ask for again, so it has its blockers.
 func (o *Open) FirstTarget() Target {
-	return Target{Width: math.Inf(1), Ceiling: math.Inf(1), Offers: o.Offers, Blockers: o.Explain || o.List}
+	return Target{Width: math.Inf(1), Ceiling: math.Inf(1), Proven: math.Inf(1), Offers: o.Offers, Blockers: o.Explain || o.List}
 }
 
 // Close ends a round early. Wanted is as in an Aim, of which there may have been none.

@@ -22,9 +22,8 @@ type Vantage struct {
 	Since     clock.Time
 	// InTouch says that a majority of the servers has answered lately. CutOff is set sooner, while it may yet be a brief stall.
 	InTouch, CutOff bool
-	// Peers has those that have been heard since Began.
+	// Peers has those that the present replica has heard.
 	Peers []Peer
-	Began clock.Time
 	// The server itself last stood idle from PausedAt until WokeAt.
 	PausedAt, WokeAt clock.Time
 }
@@ -42,10 +41,10 @@ const longestGap = 20 * time.Millisecond
 
 // Succeed gives a vantage its catalog, and what follows from the last one, which may be nil.
 func (v *Vantage) Succeed(last *Vantage, catalog *query.Catalog) {
-	if v.Catalog, v.EditedAt, v.Began, v.PausedAt, v.WokeAt = catalog, v.At, v.At, v.At, v.At; last == nil {
+	if v.Catalog, v.EditedAt, v.PausedAt, v.WokeAt = catalog, v.At, v.At, v.At; last == nil {
 		return
 	}
-	if v.Began, v.PausedAt = last.Began, last.At; v.At.Sub(last.At) <= longestGap {
+	if v.PausedAt = last.At; v.At.Sub(last.At) <= longestGap {
 		v.PausedAt, v.WokeAt = last.PausedAt, last.WokeAt
 	}
 	if catalog == last.Catalog {

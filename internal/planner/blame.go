@@ -49,7 +49,7 @@ func (p *replier) blameGroup(g *group, ceiling float64) bool {
 func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 	a, blame := p.round.lane.Arithmetic, p.blame
 	visit := func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
-		if g.total.Matters(a, term.Lo) && term.Lo <= ceiling {
+		if g.total.Matters(a, term.Lo) && term.Lo < ceiling {
 			p.blameSensor(s, sensor, term, o)
 			return blame.HasRoom()
 		}

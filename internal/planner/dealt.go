@@ -27,6 +27,8 @@ type dealt struct {
 	// proposed is where the round would have moved by itself. stale says that its floor needs that.
 	proposed            clock.Time
 	stale, idle, closed bool
+	// reread says that a report has changed the tallies since they were acted on.
+	reread bool
 
 	send func(*deal.Message)
 	last *deal.Report
@@ -151,11 +153,14 @@ func (p *Planner) beginDealt(now clock.Time, l *lane, w *waiter) {
 	p.begin(now, l, []*waiter{w}, at.Earliest, width)
 }
 
-// takeAim reports whether a round has new targets.
-func (p *Planner) takeAim(now clock.Time, r *round) bool {
+// takeAim reports whether a coordinator's round has new targets, or anything else to act on.
+func (p *Planner) takeAim(now clock.Time, r *round) (changed bool) {
 	d := r.dealt
-	if d == nil || d.nextAim == nil || len(d.nextAim.Targets) != len(r.groups) {
+	if d == nil {
 		return false
+	}
+	if changed, d.reread = d.reread, false; d.nextAim == nil || len(d.nextAim.Targets) != len(r.groups) {
+		return changed
 	}
 	before := *d
 	d.aim, d.nextAim = d.nextAim, nil
@@ -168,8 +173,7 @@ func (p *Planner) takeAim(now clock.Time, r *round) bool {
 				g.holdUntil = r.instant.At
 			}
 		}
-		// Blockers are asked for when a refusal is near, and that must be the tightest.
-		if reread := is.Blockers && !was.Blockers && p.reader.readLoose(now, r, g); !reread && is != was {
+		if is != was {
 			p.reader.sum(now, r, g)
 		}
 	}

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/prospect"
@@ -23,6 +25,10 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 	if w.outdated = false; w.detailed() {
 		replier.readCopy()
 		w.nextFallback = now.Add(min(workWeight*listingWork*r.lane.openingTime, w.replyBy.Sub(now)/2, w.deadline()/8))
+	}
+	// A report with blockers may go into a refusal. That must be the tightest, and the sensors that it names must be those that it counts.
+	for i := 0; i < len(r.groups) && !w.detailed(); i++ {
+		d.reread = d.target(&r.groups[i]).Blockers && p.reader.readLoose(now, r, &r.groups[i]) || d.reread
 	}
 	trouble := replier.troubled()
 	report := &deal.Report{
@@ -51,8 +57,10 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	if target.Offers {
 		report.Offers = p.tightener.chooser.offersOf(p.now, r, g)
 	}
-	if target.Blockers {
-		report.Blockers, report.Unprobed = p.blockersOf(g, target.Ceiling)
+	if report.NamedBelow = math.Inf(-1); target.Blockers {
+		if report.Blockers, report.Unprobed = p.blockersOf(g, target.Proven); p.blame.HasRoom() {
+			report.NamedBelow = target.Proven
+		}
 	}
 	if g.decimals != nil {
 		report.Decimals = g.decimals.Ends()

@@ -2,6 +2,7 @@ package span
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,9 @@ type script struct {
 	catalog  *query.Catalog
 	sent     []*deal.Message
 	answered int
+	last     *api.Reply
+	// unplaced leaves the partitions with no replicas.
+	unplaced bool
 }
 
 func newScript(partitions int) *script {
@@ -66,16 +70,22 @@ func (s *script) Send(_ int, m *deal.Message) bool {
 }
 
 func (s *script) Reply(_ *Query, r *api.Reply, _ clock.Time) {
-	if r != nil && r.Status == api.Answer {
+	if s.last = r; r != nil && r.Status == api.Answer {
 		s.answered++
 	}
+}
+
+func (s *script) Servers(uint64) []int {
+	if s.unplaced {
+		return nil
+	}
+	return []int{1}
 }
 
 func (*script) Confirm(clock.Time)                      {}
 func (*script) Fallback(*Query, *api.Reply, clock.Time) {}
 func (*script) Find(*Query) bool                        { return true }
 func (*script) Coordinate(*Query)                       {}
-func (*script) Servers(uint64) []int                    { return []int{1} }
 func (*script) Stretched(uint64) *query.Stretched       { return nil }
 func (*script) Affords(deal.Caller, float64) bool       { return true }
 
@@ -96,6 +106,42 @@ func TestBoundariesTakeTheirWidthBeforeTheRestIsDealt(t *testing.T) {
 	}
 	if !slices.Equal(widths, []float64{0, 6}) {
 		t.Errorf("boundaries took 4 of 10, and the partitions were dealt %v", widths)
+	}
+}
+
+func TestRefusalHasAReachablePartOnlyIfAllItsBlockersAreNamed(t *testing.T) {
+	for _, text := range []string{"sum(load)", "min(load)"} {
+		for _, unnamed := range []int{0, 1} {
+			s := newScript(2)
+			a := s.ask(text, 10)
+			for i, open := range s.step() {
+				g := deal.Group{Total: blocking(a, interval.Interval{Hi: 100}, 100, 1), NamedBelow: math.Inf(-1)}
+				if g.Total.Sensors, g.Total.Proven, g.Total.Expected = 2, interval.Point(50), interval.Point(50); i >= unnamed {
+					g.Blockers, g.NamedBelow = []tally.Blocker{{Sensor: fmt.Sprint("m", i)}}, math.Inf(1)
+				}
+				s.report(open, &deal.Report{Number: 1, Aim: 9, InventoryVersion: 1, Idle: true, Groups: []deal.Group{g}})
+			}
+			for s.last == nil {
+				s.step()
+			}
+			if len(s.last.Blockers) != 2-unnamed || (s.last.Reachable != nil) != (unnamed == 0) {
+				t.Errorf("%s, with %d unnamed: %+v", text, unnamed, s.last)
+			}
+		}
+	}
+}
+
+func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
+	s := newScript(2)
+	s.unplaced = true
+	s.ask("sum(load)", 10)
+	opens := 0
+	for i := range 30 {
+		s.unplaced = i < 20
+		opens += len(s.step())
+	}
+	if opens != 2 {
+		t.Errorf("%d partitions were asked", opens)
 	}
 }
 

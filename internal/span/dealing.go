@@ -57,7 +57,9 @@ func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
 		blocked := slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.goal().MetBy(q.Question.Trim(hoped, q.Request.Accuracy)) })
 		r.eachLive(i, func(report *deal.Group, own *deal.Target) {
 			inTheWay := blocked && report.Total.Blockers > report.Total.Spent
-			own.Blocked, own.Blockers = inTheWay && r.open.Caller.Budget == 0, own.Blockers || inTheWay
+			if own.Blocked = inTheWay && r.open.Caller.Budget == 0; inTheWay {
+				r.wantBlockers(t, own)
+			}
 		})
 	}
 	if g.plans > 0 && now < g.holdUntil && (t.Coming > 0 || r.any((*share).behind)) {
@@ -148,11 +150,18 @@ func (r *round) askForBlockers(now clock.Time) {
 			t := &r.groups[i].total
 			r.eachLive(i, func(report *deal.Group, own *deal.Target) {
 				if known := report.Total.Known(r.Arithmetic); known.Width() > 0 && t.Matters(r.Arithmetic, known.Lo) {
-					own.Blockers = true
+					r.wantBlockers(t, own)
 				}
 			})
 		}
 	}
+}
+
+func (r *round) wantBlockers(t *tally.Total, own *deal.Target) {
+	if r.Extreme && (!own.Blockers || own.Proven < t.Proven.Hi) {
+		own.Proven = t.Proven.Hi
+	}
+	own.Blockers = true
 }
 
 // shareDemand gives each partition its share of the standing demand: a sum's accuracy in proportion to its sensors, or an extreme's whole accuracy.

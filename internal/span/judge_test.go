@@ -162,6 +162,17 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 		if !groupIsRight(c, q, g, truth) || g.Sensors != len(ids) {
 			return fmt.Sprintf("group %d was %v", i, truth)
 		}
+		if part := r.Reachable; part != nil {
+			var others []float64
+			for k, id := range ids {
+				if !slices.Contains(r.Blockers, id) {
+					others = append(others, values[k])
+				}
+			}
+			if len(others) != part.Sensors || q.Of(others) < part.Low-1e-9 || q.Of(others) > part.High+1e-9 {
+				return "its reachable part is not that of the sensors which it does not name"
+			}
+		}
 		for k, id := range ids {
 			holds := values[k] == truth
 			if q.Aggregate == query.Count {

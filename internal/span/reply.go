@@ -1,6 +1,8 @@
 package span
 
 import (
+	"slices"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
@@ -116,8 +118,25 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 				c.blameShare(now, r, p, unprobed, blame)
 			}
 		})
+		if blame.HasRoom() && slices.ContainsFunc(r.lane.places[i], func(p place) bool { return !c.hasNamedAll(r, p) }) {
+			blame.Incomplete()
+		}
 	}
 	return blame
+}
+
+// hasNamedAll reports whether the blockers of a share are all that matter. They may not have been asked for in time, or have been too many.
+func (c *Coordinator) hasNamedAll(r *round, p place) bool {
+	s := &r.shares[p.part]
+	own, t := s.group(p.group), &r.groups[s.Groups[p.group]].total
+	switch heldUp := int(own.Total.Blockers + own.Total.AwaitedSensors); {
+	case !s.live():
+		return len(s.limitsOf(c.server).blockers(p.group)) == own.Total.Sensors
+	case r.Extreme:
+		return !t.Matters(r.Arithmetic, max(own.NamedBelow, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)))
+	default:
+		return heldUp == 0 || !own.Unprobed && heldUp == len(own.Blockers)
+	}
 }
 
 // blameShare names all the sensors of an absent partition, whatever it said before.

@@ -60,7 +60,7 @@ func (ro *roster) beatAt(server int) clock.Time {
 	} else if p := ro.site.Peer(server); p != nil {
 		return p.Arrived
 	}
-	return ro.site.Began
+	return ro.site.Since
 }
 
 func (ro *roster) silent(server int) bool {

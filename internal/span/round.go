@@ -147,7 +147,7 @@ func (r *round) any(is func(*share) bool) bool {
 // join brings the groups up to date, and reports whether they may have changed. The first time, it waits for every partition that may yet speak.
 func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 	for i := range r.shares {
-		r.changed = r.shares[i].watch(now, r, ro) || r.changed
+		r.changed = r.shares[i].watch(now, r, ro, server) || r.changed
 	}
 	if r.joined && !r.changed || !r.joined && now < r.replyBy && r.any((*share).behind) {
 		return false
@@ -225,7 +225,7 @@ func (r *round) exhausted() bool {
 	return r.unsampled || r.gathered() && !r.any(func(s *share) bool { return s.absent && !s.lost })
 }
 
-func (r *round) disowned() bool { return r.any((*share).disowned) }
+func (r *round) disowned() bool { return r.any(func(s *share) bool { return s.disowned }) }
 
 // nextInstant is where all partitions should move, if this instant is in the way. gathered says that it can get no tighter.
 func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, moves bool) {

@@ -32,6 +32,8 @@ type share struct {
 	// hopeless says that no replica can speak just now. It is lost once it has also been silent for unreachableAfter.
 	hopeless, lost bool
 	silentSince    clock.Time
+	// disowned says that it is hopeless, but might speak of another instant.
+	disowned bool
 }
 
 type replica struct {
@@ -62,11 +64,10 @@ func (s *share) begin(now clock.Time, ro *roster, servers []int, first deal.Targ
 
 // take reports whether a message has replaced the partition's report.
 func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
-	i := slices.IndexFunc(s.replicas, func(r replica) bool { return r.server == server })
-	if i < 0 {
+	from, report := s.replicaOn(server), m.Report
+	if from == nil {
 		return false
 	}
-	from, report := &s.replicas[i], m.Report
 	if from.knows, from.failed = true, m.Unready; m.Unready {
 		from.shun(now)
 	} else if from == s.present {
@@ -100,25 +101,36 @@ func (s *share) owes() bool {
 // live reports whether the partition can be dealt a target.
 func (s *share) live() bool { return s.report != nil && !s.absent }
 
-// disowned reports whether the partition is at work, but no replica will speak of the round's instant.
-func (s *share) disowned() bool {
-	return s.hopeless && slices.ContainsFunc(s.replicas, func(r replica) bool { return r.void && !r.failed })
+// couldSpeakLater reports whether some replica is at work, or has been placed or started since the round began.
+func (s *share) couldSpeakLater(r *round, ro *roster, servers []int) bool {
+	return slices.ContainsFunc(servers, func(server int) bool {
+		own, then, now := s.replicaOn(server), r.dating.Peer(server), ro.site.Peer(server)
+		return own == nil || own.void && !own.failed || now != nil && (then == nil || then.Origin != now.Origin)
+	})
+}
+
+func (s *share) replicaOn(server int) *replica {
+	if i := slices.IndexFunc(s.replicas, func(r replica) bool { return r.server == server }); i >= 0 {
+		return &s.replicas[i]
+	}
+	return nil
 }
 
 // watch reports whether the partition has become absent, hopeless or lost, or has returned.
 // The others may have to probe much to make up for it, so a long deadline waits longer.
-func (s *share) watch(now clock.Time, r *round, ro *roster) (changed bool) {
-	was := [...]bool{s.absent, s.hopeless, s.lost}
+func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (changed bool) {
+	was := [...]bool{s.absent, s.hopeless, s.lost, s.disowned}
 	if !s.owes() {
-		s.waitingSince, s.absent, s.hopeless, s.lost = clock.Never, false, false, false
+		s.waitingSince, s.absent, s.hopeless, s.lost, s.disowned = clock.Never, false, false, false, false
 		return was[0]
 	}
 	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
 	if s.absent = s.hopeless || now.Sub(s.waitingSince) >= max(silentAfter+2*repeatAfter, r.open.Deadline/4); s.hopeless {
 		s.silentSince = ro.lostSince(s.waitingSince, s.Partition, s.replicas)
 	}
-	s.lost = s.hopeless && now.Sub(s.silentSince) >= unreachableAfter
-	return was != [...]bool{s.absent, s.hopeless, s.lost}
+	s.disowned = s.hopeless && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
+	s.lost = s.hopeless && !s.disowned && now.Sub(s.silentSince) >= unreachableAfter
+	return was != [...]bool{s.absent, s.hopeless, s.lost, s.disowned}
 }
 
 // turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.

@@ -72,3 +72,6 @@ func (b *Blame) AddSet(a Arithmetic, t *Total, add func(unprobed bool)) (heldUp 
 	}
 	return true
 }
+
+// Incomplete is for a blame that has room, but lacks some blockers. Nobody could tell which sensors a reachable part was of.
+func (b *Blame) Incomplete() { b.reachable = nil }
