@@ -13,10 +13,13 @@ import (
 // fed is what only such a sensor has.
 type fed struct {
 	source.Feeding
-	measured wire.Measured
+	// earlier is the one that measured replaced, which a slow round may still need.
+	measured, earlier wire.Measured
 }
 
 var notMeasured = wire.Measured{Sample: NoSample}
+
+func newFed(feeding source.Feeding) *fed { return &fed{feeding, notMeasured, notMeasured} }
 
 // Deadband is zero unless the sensor declares one. It spares other sensors a visit to state that is seldom in the cache.
 func (sensor *Sensor) Deadband(sampleGroup *SampleGroup) float64 {
@@ -56,11 +59,11 @@ func (s *Store) eachFed(station int32, visit func(sampleGroup *SampleGroup, inde
 // takeMeasured must come before the evidence of the same frame.
 func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
 	if frame.Snapshot {
-		s.eachFed(station, func(_ *SampleGroup, _ int32, f *fed) { f.measured = notMeasured })
+		s.eachFed(station, func(_ *SampleGroup, _ int32, f *fed) { f.measured, f.earlier = notMeasured, notMeasured })
 	}
 	for _, m := range frame.Measured {
 		if f := s.Sensors[s.Inventory.Stations[station].First+int32(m.Sensor)].fed; f != nil {
-			f.measured = m
+			f.measured, f.earlier = m, f.measured
 		}
 	}
 	if len(frame.Measured) > 0 {
@@ -71,8 +74,11 @@ func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
 // measuredFrom is the earliest that a fed sensor's sample was measured, on its station's clock.
 func (sensor *Sensor) measuredFrom(sampleGroup *SampleGroup, k int64) clock.Time {
 	at := clock.StartOf(k, sampleGroup.SampleLength).Add(-sensor.timing.lateness.Early)
-	if k >= sensor.fed.measured.Sample {
-		return max(at, sensor.fed.measured.At)
+	for _, m := range [...]wire.Measured{sensor.fed.measured, sensor.fed.earlier} {
+		// A live sensor's say only when it was asked.
+		if k >= m.Sample && sampleGroup.Kind == wire.Periodic {
+			at = max(at, m.At)
+		}
 	}
 	return at
 }

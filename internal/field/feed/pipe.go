@@ -9,7 +9,7 @@ import (
 
 const (
 	// LookEvery is how often an idle pipe must be looked at. A value is dated up to so much too early.
-	LookEvery = 20 * time.Millisecond
+	LookEvery = 40 * time.Millisecond
 	// longestCatchUp is how long a program that never rests is given to write what a stall has held up.
 	longestCatchUp = time.Second
 )

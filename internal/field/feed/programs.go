@@ -35,9 +35,11 @@ type Event struct {
 	Data    []byte
 }
 
-// What may wait to be written to one program is bounded, so that one which never reads does no harm. Errors leave room for reads.
+// What may wait to be written to one program is bounded, so that one which never reads does no harm. Errors leave room for reads,
+// of which one question may need as many as there are keys.
 const (
 	maxQueuedBytes      = 1 << 20
+	queuedBytesPerKey   = 64
 	maxQueuedErrorBytes = 64 << 10
 )
 
@@ -118,7 +120,7 @@ func (all *Programs) ask(programs []program, from source.Fed, number uint64) {
 	}
 	line := encode(readLine{key.Name, number})
 	for _, p := range programs {
-		if all.out.Queued(p.id)+len(line) <= maxQueuedBytes {
+		if all.out.Queued(p.id)+len(line) <= maxQueuedBytes+queuedBytesPerKey*len(all.sampler.points.listed) {
 			all.out.Send(p.id, line)
 		}
 	}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -34,6 +35,9 @@ type Config struct {
 	Changed func(id, cause string)
 }
 
+// listsTake is how long after the first sensor list the other stations of a process may get theirs.
+const listsTake = 30 * time.Second
+
 const (
 	causeNone    = "no value has come"
 	causeOld     = "its newest value is older than its heartbeat_ms"
@@ -52,7 +56,8 @@ type Sampler struct {
 	due      []*channel
 	nextTurn clock.Time
 	lastRead uint64
-	enrolled bool
+	// listsBy is when every station has had a sensor list, or should have.
+	listsBy clock.Time
 }
 
 type fedStation struct {
@@ -87,7 +92,7 @@ type channel struct {
 // NewSampler returns one whose stations have no sensors.
 func NewSampler(config Config) *Sampler {
 	// A billion reads later, the numbers still fit the smallest integer that a feeder may have.
-	s := &Sampler{Config: config, points: newPoints(), stations: make([]fedStation, config.Stations), nextTurn: clock.Never, lastRead: config.Seed % (1 << 30)}
+	s := &Sampler{Config: config, points: newPoints(), stations: make([]fedStation, config.Stations), nextTurn: clock.Never, listsBy: clock.Never, lastRead: config.Seed % (1 << 30)}
 	for i := range s.stations {
 		s.stations[i] = fedStation{nextTurn: clock.Never, notBefore: -clock.Never}
 	}
@@ -106,7 +111,10 @@ func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kep
 	if len(sensorList) == 0 {
 		return
 	}
-	own.channels, own.nextTurn, s.nextTurn, s.enrolled = make([]*channel, len(sensorList)), now, now, true
+	own.channels, own.nextTurn, s.nextTurn = make([]*channel, len(sensorList)), now, now
+	if s.listsBy = min(s.listsBy, now.Add(listsTake)); !slices.ContainsFunc(s.stations, func(f fedStation) bool { return f.channels == nil }) {
+		s.listsBy = min(s.listsBy, now)
+	}
 	if own.displaced {
 		own.displaced, own.notBefore = false, now
 	}
@@ -174,7 +182,7 @@ func (s *Sampler) LastTurn(station int, sensor uint16) clock.Time {
 // Use is what a process does with the values of an address.
 type Use uint8
 
-// The uses. All addresses count as Sampled until the first sensor list has come.
+// The uses. All addresses count as Sampled until the sensor lists have come.
 const (
 	Sampled Use = iota
 	ReadOnDemand
@@ -183,11 +191,10 @@ const (
 
 // Put takes a value that nobody asked for.
 func (s *Sampler) Put(now clock.Time, address string, v *Value) Use {
-	if !s.enrolled {
-		s.points.take(address, v)
-		return Sampled
-	}
 	use := Unused
+	if now < s.listsBy {
+		use = Sampled
+	}
 	for _, c := range s.points.take(address, v).channels {
 		if c.periodic == nil {
 			use = min(use, ReadOnDemand)

@@ -39,7 +39,7 @@ func TestAgesOfFedValuesAreBoundedCloselyAndSeldomTold(t *testing.T) {
 				t.Fatalf("with a value each %d s, sample %d is dated %v early", gap, k, off)
 			}
 		}
-		if told > 600/gap+6 || gap == 1 && told > 1 {
+		if told > 600/gap+9 || gap == 1 && told > 1 {
 			t.Errorf("with a value each %d s, ages were told %d times", gap, told)
 		}
 	}

@@ -80,12 +80,12 @@ func (m *member) timeMeasurement(early time.Duration, now clock.Time) {
 }
 
 // timeFedValue is timeMeasurement for a fed sensor, whose samples are never measured earlier than the ones before.
-// A value grows older until the next comes. So the bound doubles when it must rise, and is seldom told. It falls after a heartbeat.
+// A value grows older until the next comes. So beyond a few periods the bound doubles when it must rise, and is seldom told. It falls after a heartbeat.
 func (m *member) timeFedValue(k int64, measured, now clock.Time) {
 	start := clock.StartOf(k, m.period)
 	early := max(0, start.Sub(measured))
 	if early > m.lateness.Early {
-		m.lateness.Early, m.latenessChanged = m.withRoom(early+max(0, early-m.period)), true
+		m.lateness.Early, m.latenessChanged = m.withRoom(max(early, min(2*early-3*m.period, m.heartbeat))), true
 	}
 	if m.earliest = max(m.earliest, early); now.Sub(m.earliestSince) > m.heartbeat {
 		m.timeMeasurement(early, now)

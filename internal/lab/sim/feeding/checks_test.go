@@ -45,11 +45,13 @@ func (w *world) checkReply(a *asking) {
 		q := w.quantity(x.Sensor)
 		switch instant := clock.Time(a.reply.InstantMs) * clock.Time(ms); {
 		case x.Low <= 0 && x.High >= top:
+			continue
 		case !q.onDemand:
 			w.checkSampled(a, q, x)
 		case !holds(x, q.at(instant)):
 			w.failf("%s is %v, and not in [%v, %v]", q.id, q.at(instant), x.Low, x.High)
 		}
+		w.checkAge(a, q)
 	}
 }
 
@@ -59,18 +61,28 @@ func holds(x api.Explanation, truth float64) bool {
 
 // checkSampled wants the truth behind a sample that stood in the query's window, or else the live value, to which a rate widens.
 func (w *world) checkSampled(a *asking, q *quantity, x api.Explanation) {
-	proven, newest := q.rated && holds(x, q.at(a.sent)), -clock.Never
+	proven := q.rated && holds(x, q.at(a.sent))
 	for i, s := range q.samples {
 		if s.bad {
 			continue
 		}
 		// The last sample of a value lasts out its period, and a paused station may not have begun the next.
 		stood := a.sent.Sub(s.measured) <= q.heartbeat+2*q.period+feed.Prompt && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent)
-		proven, newest = proven || stood && holds(x, q.at(s.measured)), max(newest, s.measured)
+		proven = proven || stood && holds(x, q.at(s.measured))
+	}
+	if !proven {
+		w.failf("%s was said to be in [%v, %v] from %v on; its last samples are %v", q.id, x.Low, x.High, a.sent.Sub(0), q.samples[max(0, len(q.samples)-3):])
+	}
+}
+
+func (w *world) checkAge(a *asking, q *quantity) {
+	newest := -clock.Never
+	for _, s := range q.samples {
+		if !s.bad {
+			newest = max(newest, s.measured)
+		}
 	}
 	switch {
-	case !proven:
-		w.failf("%s was said to be in [%v, %v] from %v on; its last samples are %v", q.id, x.Low, x.High, a.sent.Sub(0), q.samples[max(0, len(q.samples)-3):])
 	case a.SampledAfter == "now" && newest < a.sent.Add(-feed.Prompt):
 		w.failf("%s was last measured at %v, and used for sampled_after %v", q.id, newest.Sub(0), a.sent.Sub(0))
 	case time.Duration(a.reply.SampleAgeMs)*ms < a.sent.Sub(newest)-feed.Prompt:

@@ -177,3 +177,10 @@ func (t tap) Reading(now clock.Time, station int, sensor uint16, k int64, asked 
 	t.process.checkSample(t.process.quantity(t.process.sensors[sensor].ID), asked, age, value)
 	t.Host.Reading(now, station, sensor, k, asked, age, value)
 }
+
+func (t tap) Read(now clock.Time, station int, r *wire.Report, took time.Duration) {
+	q := t.process.quantity(t.process.sensors[r.Sensor].ID)
+	measured, told := q.told[r.Values[0]]
+	q.samples = append(q.samples, sample{measured, t.process.now, !told})
+	t.Host.Read(now, station, r, took)
+}
