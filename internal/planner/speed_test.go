@@ -1,0 +1,71 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// BenchmarkNewQuestion measures all the planner's time for a question that it has never seen, from its arrival to its reply.
+// Frames keep coming meanwhile, and one sensor in 4,000 is silent.
+func BenchmarkNewQuestion(b *testing.B) {
+	// Each leaves out another sensor, so that no two have the same set.
+	over := func(aggregate string, i int) string {
+		return fmt.Sprintf(`%s(temperature{id!="t%07d"})`, aggregate, i/12%4000*25+i%12)
+	}
+	kinds := []struct {
+		name string
+		// gap is the time between two questions over 48,000 sensors.
+		gap time.Duration
+		ask func(random *rand.Rand, i int, sensors float64) api.Request
+	}{
+		{"count", ms, func(random *rand.Rand, _ int, sensors float64) api.Request {
+			return request(fmt.Sprintf("count(temperature > %.6f)", 60+50*random.Float64()), sensors/500, 500)
+		}},
+		{"sum", 10 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request { return request(over("sum", i), sensors, 1000) }},
+		{"probed-sum", 50 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request {
+			return request(over("sum", i), 0.38*sensors, 1000)
+		}},
+		{"max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request { return request(over("max", i), 0.1, 1000) }},
+	}
+	for _, sensors := range []int{48_000, 480_000} {
+		for _, kind := range kinds {
+			b.Run(fmt.Sprintf("%s/%d", kind.name, sensors), func(b *testing.B) {
+				random := rand.New(rand.NewPCG(1, 1))
+				p := newPlant(random, utility(random, sensors), Config{})
+				// A silent sensor would leave a max no answer.
+				for sensor := int32(7); int(sensor) < len(p.sensors) && kind.name != "max"; sensor += 4001 {
+					p.silence(sensor, true)
+				}
+				p.run(6 * time.Second)
+				asked, gap := 0, kind.gap*time.Duration(sensors/48_000)
+				askNext := func() {
+					p.ask(kind.ask(random, asked, float64(sensors)))
+					p.run(gap)
+					asked++
+				}
+				for range 2 * time.Second / gap {
+					askNext()
+				}
+				p.replies, p.probes, p.planning, p.applying = nil, 0, 0, 0
+				began := p.now
+				for b.Loop() {
+					askNext()
+				}
+				answers := 0
+				for _, reply := range p.replies {
+					if reply.Status == api.Answer {
+						answers++
+					}
+				}
+				b.ReportMetric(float64(p.planning)/float64(b.N), "ns/op")
+				b.ReportMetric(float64(p.probes)/float64(b.N), "probes/op")
+				b.ReportMetric(100*float64(answers)/float64(len(p.replies)), "%answered")
+				b.ReportMetric(1000*p.applying.Seconds()/p.now.Sub(began).Seconds(), "frames-ms/s")
+			})
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package planner
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/prospect"
+	"halden.example/bracket/internal/tally"
+	"halden.example/bracket/internal/wire"
+)
+
+var twinSeeds = flag.Uint64("twins", 8, "how many fields the reader is compared with its slow twin on")
+
+// slowRead is the reader's twin. It asks the store about each sensor in turn, and keeps nothing.
+func slowRead(store *evidence.Store, now clock.Time, r *round, members []int32) (total partTally, unsettled []int32) {
+	a := r.lane.Arithmetic
+	total.Tally = a.Empty()
+	for _, sensor := range members {
+		var s prospect.Setting
+		s.Set(store, now, r.outlook(), store.Sensors[sensor].SampleGroup)
+		have, basis, sample := s.Dated(sensor)
+		if s.SampleGroup.Fed {
+			total.SampledAt = min(total.SampledAt, s.OldestMeasurement([]int32{sensor}))
+		} else {
+			total.SampledAt = min(total.SampledAt, s.View.TakenAt(sample))
+		}
+		term, status := a.Term(sensor, have), prospect.Status{}
+		if term.Lo != term.Hi {
+			status, unsettled = s.Status(sensor, have, basis), append(unsettled, sensor)
+		}
+		total.include(a, now, sensor, term, &status)
+	}
+	return total, unsettled
+}
+
+// motley has stations of all sizes, with several periods, and sensors with and without rates and deadbands.
+func motley(random *rand.Rand, stations int) (rows []inventory.Sensor) {
+	for station := range stations {
+		period, fed := []time.Duration{time.Second, time.Second, time.Second / 2, 3 * time.Second}[random.IntN(4)], random.IntN(8) == 0
+		for range 1 + random.IntN(1<<random.IntN(7)) {
+			row := inventory.Sensor{
+				ID: fmt.Sprintf("t%07d", len(rows)), Station: fmt.Sprintf("s%05d", station), Quantity: "temperature", Limits: interval.Interval{Lo: -40, Hi: 180},
+				Period: period, MaxRate: []float64{0.5, 0.5, 0.3, 0.1}[random.IntN(4)], Cost: float64(1 + random.IntN(9)), Latency: time.Duration(4+2*random.IntN(40)) * ms,
+			}
+			switch random.IntN(40) {
+			case 0:
+				row.MaxRate = math.Inf(1)
+			case 1:
+				row.Latency = 400 * ms
+			case 2, 3, 4, 5:
+				row.Quantity = "load"
+			}
+			if fed {
+				row.Source = fmt.Sprintf("feed://%s?deadband=0.2", row.ID)
+			}
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// disturb does one of the things that can change what is known of a sensor, or of a clock.
+func (p *plant) disturb() {
+	sensor := p.random.Int32N(int32(len(p.sensors)))
+	station, lasts := p.store.StationOf(sensor), time.Duration(p.random.IntN(7000))*ms
+	s, health := &p.stations[station], p.health(sensor)
+	read := func(value float64) {
+		p.sensors[sensor].value = value
+		p.hear(station, wire.Frame{Reports: []wire.Report{p.reportOf(sensor, p.sample(sensor), true)}})
+	}
+	usual := hundredths(70 + 12*p.random.NormFloat64())
+	switch p.random.IntN(14) {
+	case 0:
+		p.silence(sensor, true)
+		p.after(lasts, func() { p.silence(sensor, false) })
+	case 1:
+		s.cut = true
+		p.after(lasts, func() { s.cut = false })
+	case 2:
+		read([]float64{math.NaN(), 500}[p.random.IntN(2)])
+		p.after(lasts, func() { read(usual) })
+	case 3: // A jump, which is excused in the end.
+		health.RateDoubted = true
+		p.hear(station, wire.Frame{Health: []wire.Health{health}})
+		read(usual)
+		health.JumpExcused = true
+		p.after(lasts/4, func() { p.hear(station, wire.Frame{Health: []wire.Health{health}}) })
+		p.after(lasts, func() { p.silence(sensor, false) })
+	case 4:
+		p.start(station)
+	case 5: // The station's clock has stood still.
+		s.ahead -= lasts / 10
+	case 6: // The server's may have.
+		p.store.ClockLost(clock.Loss{At: p.now, Most: lasts / 200})
+	case 7:
+		late := time.Duration(p.random.IntN(200)) * ms
+		p.hear(station, wire.Frame{Timings: []wire.Timing{{Sensor: health.Sensor, Lateness: wire.Lateness{Late: late, Before: late}}}})
+	case 8:
+		health.Lag = lasts.Truncate(20*ms) / 20
+		p.hear(station, wire.Frame{Health: []wire.Health{health}})
+	case 9, 10, 11:
+		p.vouchEvery(station, 1+p.random.Int64N(evidence.MaxStride+1))
+	default:
+		p.Prober.probe(p.now, p.now, sensor)
+	}
+}
+
+// someQuestion often has its threshold at the very end of a band, or a whole number of steps from it.
+func (p *plant) someQuestion() string {
+	s := &p.sensors[p.random.IntN(len(p.sensors))]
+	cut := []float64{s.value, s.value + s.halfBand, s.value - s.halfBand, s.value + s.halfBand + 0.5, 70, 200*p.random.Float64() - 30}[p.random.IntN(6)]
+	if cut = hundredths(cut); math.IsNaN(cut) {
+		cut = 95
+	}
+	switch kind := p.random.IntN(10); kind {
+	case 0, 1, 2:
+		return []string{"sum", "min", "max"}[kind] + "(temperature)"
+	case 3:
+		return fmt.Sprintf("count(temperature < %g or > %g)", cut-10, cut)
+	default:
+		return fmt.Sprintf("count(temperature %s %g)", []string{">", ">=", "<", "<="}[p.random.IntN(4)], cut)
+	}
+}
+
+// someRound has been read, and has no query.
+func (p *plant) someRound(text string) (*round, *group) {
+	q := testtool.MustGet(p.catalog.Resolve(text, false))
+	l, set := &lane{Arithmetic: tally.ArithmeticOf(q), deadline: 100 * ms << p.random.IntN(5)}, p.reader.layoutOf(q.Sets[0])
+	r := &round{
+		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: set.memoryOf(p.now, q)}},
+		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(50)) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
+	}
+	set.used = p.now
+	p.reader.readAll(p.now, r, &r.groups[0])
+	return r, &r.groups[0]
+}
+
+func TestReaderAgreesWithItsSlowTwin(t *testing.T) {
+	for seed := range *twinSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 7))
+			p, told := newPlant(random, motley(random, 20), Config{}), toldNeeds{}
+			p.ticked = func() { told.add(p.Requests) }
+			// Where questions are rare, few stations are asked to vouch for every sample.
+			gap := 2 << (seed % 4 * 2)
+			for range 1500 {
+				if p.run(time.Duration(random.IntN(gap)) * ms); random.IntN(15) == 0 {
+					p.disturb()
+				}
+				if random.IntN(150) == 0 {
+					p.ask(request(p.someQuestion(), float64(random.IntN(100)), 1000))
+				}
+				compareWithTwin(t, p, told, p.someQuestion())
+			}
+		})
+	}
+}
+
+func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
+	r, g := p.someRound(text)
+	want, wantUnsettled := slowRead(p.store, p.now, r, g.members)
+	var unsettled []int32
+	for _, some := range unsettledParts(nil, g) {
+		for i, sensor := range g.members[g.parts[some.part].first:g.parts[some.part].end] {
+			if some.members>>i&1 == 1 {
+				unsettled = append(unsettled, sensor)
+			}
+		}
+	}
+	if slices.Sort(unsettled); !sameTally(g.total.Tally, want.Tally) || !slices.Equal(unsettled, wantUnsettled) {
+		t.Fatalf("%s at %+v:\n got %+v with %v unsettled,\nwant %+v with %v", text, r.instant, g.total.Tally, unsettled, want.Tally, wantUnsettled)
+	}
+	told.add(p.Requests)
+	noted := slices.Clone(p.reader.needs)
+	clear(p.reader.needs)
+	for part := range int32(len(g.parts)) {
+		p.reader.tallyPart(p.now, r, g, part, new(partTally))
+	}
+	if copy(p.reader.needs, noted); told.add(p.Requests) {
+		t.Fatalf("%s at %+v: the gateways were not told of a vouch that it needs", text, r.instant)
+	}
+}
+
+// sameTally allows for the order of additions, and for times that come from different round trips.
+func sameTally(got, want tally.Tally) bool {
+	near := func(x, y float64) bool { return x == y || math.Abs(x-y) <= 1e-12*max(1e3, got.Magnitude) }
+	same := near(got.Hoped, want.Hoped) && got.SampledAt.Sub(want.SampledAt).Abs() < 100*ms
+	for _, pair := range [][2]*interval.Interval{
+		{&got.Proven, &want.Proven}, {&got.Blocked, &want.Blocked}, {&got.Awaited, &want.Awaited}, {&got.Expected, &want.Expected}, {&got.Straddled, &want.Straddled},
+	} {
+		same, *pair[0] = same && near(pair[0].Lo, pair[1].Lo) && near(pair[0].Hi, pair[1].Hi), *pair[1]
+	}
+	got.Hoped, got.SampledAt, got.Magnitude = want.Hoped, want.SampledAt, want.Magnitude
+	return same && got == want
+}
+
+// toldNeeds is the most that the gateways have been told is needed of each sample group and sample.
+type toldNeeds map[[2]int64]evidence.Need
+
+func (told toldNeeds) add(requests *evidence.Requests) (news bool) {
+	for _, need := range requests.Needs {
+		key := [2]int64{int64(need.SampleGroup), need.Sample}
+		if last, found := told[key]; found {
+			need.Stride, need.Deadline = min(need.Stride, last.Stride), min(need.Deadline, last.Deadline)
+		}
+		news, told[key] = news || need != told[key], need
+	}
+	requests.Needs = nil
+	return news
+}
