@@ -31,6 +31,7 @@ type loop struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	running *sync.WaitGroup
+	steps   *steps
 
 	asks, inputs chan host.Input
 	// first is the input that woke the goroutine, until it is taken.
@@ -39,8 +40,8 @@ type loop struct {
 	askWait atomic.Int64
 }
 
-func newLoop(ctx context.Context, running *sync.WaitGroup) *loop {
-	l := &loop{running: running, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
+func newLoop(ctx context.Context, running *sync.WaitGroup, steps *steps) *loop {
+	l := &loop{running: running, steps: steps, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
 	l.ctx, l.end = context.WithCancel(ctx)
 	return l
 }
@@ -63,7 +64,7 @@ func (l *loop) run() {
 		case l.first = <-l.asks:
 		}
 		began := clock.Now()
-		behind := l.Turn()
+		behind := l.steps.time(l.Turn)
 		if !behind {
 			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
 		}

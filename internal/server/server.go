@@ -76,6 +76,7 @@ type server struct {
 	// coordinators are the loops of the front.
 	coordinators []func()
 	running      sync.WaitGroup
+	steps        steps
 
 	httpListener, fieldListener net.Listener
 }
@@ -133,9 +134,9 @@ func newServer(ctx context.Context, self int) *server {
 		Place:     func(t *placement.Table) { go s.cluster.ProposeAside(registry.EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
 		Centre:    func(server int) string { return s.mesh.Centre(server) },
-		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running) },
+		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps) },
 	})
-	s.engine = newEngine(newLoop(ctx, &s.running), self, s.host)
+	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps), self, s.host)
 	return s
 }
 

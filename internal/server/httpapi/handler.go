@@ -35,6 +35,8 @@ type Engine interface {
 	WantBarrier()
 	// Strain is how long the engine has kept its inputs waiting.
 	Strain() time.Duration
+	// LongestStep is the longest that it has lately gone without sending its beats, and the most CPU time that such a step took.
+	LongestStep() (elapsed, cpu time.Duration)
 	// Leader is the server that changes the registry, or 0.
 	Leader() int
 	// Field is nil unless the engine is ready.

@@ -126,6 +126,9 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("admitted_weight", "Weight of the queries and watches in hand.", float64(c.h.Resolver.Limiter.Held()))
 	gauge("scheduling_lag_seconds", "How long a goroutine waits for a core, while queries are in hand.", c.h.Queries.lag.estimate().Seconds())
 	gauge("engine_strain_seconds", "How long the engine keeps its inputs waiting.", c.h.Engine.Strain().Seconds())
+	step, stepCPU := c.h.Engine.LongestStep()
+	gauge("engine_longest_step_seconds", "The longest step of the engine in the last 15 to 30 s.", step.Seconds())
+	gauge("engine_longest_step_cpu_seconds", "The most CPU time that one step took in that time.", stepCPU.Seconds())
 	if status.Leader == c.h.Self {
 		var missing, lag float64
 		for _, member := range status.Servers {

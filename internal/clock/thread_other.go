@@ -1,0 +1,8 @@
+//go:build !linux
+
+package clock
+
+import "time"
+
+// ThreadTime needs Linux, which is what sites run.
+func ThreadTime() (thread int, used time.Duration) { return 0, 0 }

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// stepWindow is the usual gap between scrapes, so that every step is seen by one.
+const stepWindow = 15 * time.Second
+
+// steps keeps the longest turn of any of a server's nodes, in this window and the last. It is safe for concurrent use.
+type steps struct {
+	mutex   sync.Mutex
+	windows [2]longestStep
+}
+
+type longestStep struct {
+	window       int64
+	elapsed, cpu time.Duration
+}
+
+// time runs a turn. If its goroutine changes threads meanwhile, all of it counts as CPU time.
+func (s *steps) time(turn func() bool) bool {
+	began := clock.Now()
+	thread, used := clock.ThreadTime()
+	behind := turn()
+	now := clock.Now()
+	cpu := now.Sub(began)
+	if lastThread, lastUsed := clock.ThreadTime(); lastThread == thread && thread != 0 {
+		cpu = min(cpu, lastUsed-used)
+	}
+	s.note(now, now.Sub(began), cpu)
+	return behind
+}
+
+func (s *steps) note(now clock.Time, elapsed, cpu time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	latest := &s.windows[0]
+	if window := now.Sample(stepWindow); window > latest.window {
+		s.windows = [2]longestStep{{window: window}, *latest}
+	}
+	latest.elapsed, latest.cpu = max(latest.elapsed, elapsed), max(latest.cpu, cpu)
+}
+
+func (s *steps) longest(now clock.Time) (elapsed, cpu time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, one := range s.windows {
+		if one.window+1 >= now.Sample(stepWindow) {
+			elapsed, cpu = max(elapsed, one.elapsed), max(cpu, one.cpu)
+		}
+	}
+	return elapsed, cpu
+}
+
+// LongestStep implements httpapi.Engine.
+func (e *engine) LongestStep() (elapsed, cpu time.Duration) { return e.steps.longest(clock.Now()) }
