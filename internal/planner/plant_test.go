@@ -254,9 +254,3 @@ func (p *plant) tick() (behind bool) {
 	*p.Requests = evidence.Requests{}
 	return behind
 }
-
-func (p *plant) finish() {
-	for p.Pending() > 0 {
-		p.run(10 * ms)
-	}
-}
