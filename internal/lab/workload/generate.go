@@ -34,6 +34,7 @@ const (
 	partTraffic
 	partFaults
 	partSite
+	partHard
 )
 
 // Names lists the workloads that Generate makes. The first is the built-in grid.

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,5 +56,34 @@ func TestEventStrikesOneAreaForAWhile(t *testing.T) {
 	inside, during := e.from+eventReach/2, e.at+eventLength/2
 	if eventStrength(1, inside, during) != 1 || eventStrength(1, inside+eventReach, during) != 0 || eventStrength(1, inside, e.at+eventLength) != 0 {
 		t.Errorf("the event %+v is not at full strength just where and while it should be", e)
+	}
+}
+
+func TestHardSiteLosesAFewSensorsAndLeavesTheOtherStruckOnesJustPrompt(t *testing.T) {
+	w, err := Generate(siteName, 3, Options{Scale: 0.05, QPS: 20, Duration: 5 * time.Minute, Faults: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	queries, _ := w.Queries()
+	faults, err := Hard(w, 3).Faults()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if lost := faults[0]; lost.Kind != Cut || len(lost.Sensors) != 1+3*len(w.Inventory.Sensors)/1000 || lost.At+lost.For < End(queries) {
+		t.Errorf("the first fault is a %s of %d sensors for %v", lost.Kind, len(lost.Sensors), lost.For)
+	}
+	slowed := 0
+	for _, f := range faults[1:] {
+		justPrompt := func(q Query) bool {
+			return span(0.97, 0.98).Contains(1.25 * toMs(f.Latency) / float64(q.DeadlineMs-50))
+		}
+		if f.Kind == Cut || f.Kind == Slow && !slices.ContainsFunc(queries, justPrompt) {
+			t.Errorf("a %s with a round trip of %v", f.Kind, f.Latency)
+		} else if f.Kind == Slow {
+			slowed++
+		}
+	}
+	if slowed == 0 {
+		t.Error("no link slows")
 	}
 }

@@ -16,6 +16,7 @@ type generateCommand struct {
 	From      string        `help:"Start from this workload folder instead of a case." xor:"source" required:"" type:"existingdir" placeholder:"DIR"`
 	Decisions bool          `help:"Make the scripts ask decisions, with limits 10 to 30% from the truth."`
 	Faults    bool          `help:"Add random faults of the field and of servers to the case."`
+	Hard      bool          `help:"Cut off a few sensors for good, and turn the other cuts and slow spells into links that are only just prompt."`
 	Seed      uint64        `help:"Seed of everything random." default:"1"`
 	Scale     float64       `help:"Size of the case's grid; 1 is 100,000 sensors." default:"1"`
 	Duration  time.Duration `help:"Length of the case." default:"2m"`
@@ -32,6 +33,9 @@ func (c *generateCommand) Run(ctx context.Context) error {
 	}
 	if c.Decisions {
 		w = decisions.Of(w, c.Seed)
+	}
+	if c.Hard {
+		w = workload.Hard(w, c.Seed)
 	}
 	written := make(chan error, 1)
 	go func() { written <- w.Write(c.Out) }()
