@@ -34,6 +34,7 @@ type Links interface {
 type Config struct {
 	Stations []string
 	Servers  int
+	Near     []int
 	Links    Links
 	// Generation is that of the witness that an earlier start kept.
 	Generation uint64
@@ -75,7 +76,7 @@ func Run(ctx context.Context, config Config) {
 		d.running.Go(func() { config.Feed.Run(ctx) })
 	}
 	d.host = station.NewHost(station.Config{
-		Stations: config.Stations, Servers: config.Servers, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
+		Stations: config.Stations, Servers: config.Servers, Near: config.Near, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
 		Machine: clock.Machine(), Contested: d.contested, Traffic: config.Devices.Traffic, Generation: config.Generation,
 		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep,
 	})

@@ -33,8 +33,10 @@ type Uplink interface {
 type Config struct {
 	Stations []string
 	Servers  int
-	Driver   Driver
-	Uplink   Uplink
+	// Near lists the links to servers in the nearest centre, which are chosen before the others.
+	Near   []int
+	Driver Driver
+	Uplink Uplink
 	// Seed must be secret, and differ at every start.
 	Seed uint64
 	// Generation is the highest that an earlier start was served in. No lower one is accepted.

@@ -76,16 +76,20 @@ func (r *route) usable(l *link) bool { return l.last.Serving && l.last.Generatio
 func (r *route) best(test func(*link) bool) int {
 	best := none
 	for i := range r.links {
-		if l := &r.links[i]; test(l) && (best == none || r.prefers(&l.last, &r.links[best].last)) {
+		if l := &r.links[i]; test(l) && (best == none || r.prefers(i, best)) {
 			best = i
 		}
 	}
 	return best
 }
 
-func (r *route) prefers(server, other *wire.Down) bool {
+func (r *route) prefers(index, otherIndex int) bool {
+	server, other := &r.links[index].last, &r.links[otherIndex].last
 	if server.Distant != other.Distant {
 		return other.Distant
+	}
+	if near := slices.Contains(r.host.Near, index); near != slices.Contains(r.host.Near, otherIndex) {
+		return near
 	}
 	return wire.Rank(r.host.key, server.Server) > wire.Rank(r.host.key, other.Server)
 }
@@ -135,7 +139,7 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 		if r.usable(l) && bare && wasPinged && !down.Call {
 			r.checkStations(now, down.Stations)
 		}
-	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && (r.pings > 1 && 2*took < r.waited(now) || now <= r.homeBy && r.prefers(down, &r.links[r.inUse].last))):
+	case r.inUse != none && r.usable(l) && (down.Call || bare && wasPinged && (r.pings > 1 && 2*took < r.waited(now) || now <= r.homeBy && r.prefers(index, r.inUse))):
 		r.move(now, index) // A spare that is hardly quicker shares a slow way out with the link in use.
 	case r.inUse != none && now < r.settledAt && !wasUsable && index == r.best(r.usable):
 		r.move(now, index)

@@ -40,6 +40,25 @@ func TestHostStartsOnItsFirstChoiceAlthoughAnotherGreetsSooner(t *testing.T) {
 	}
 }
 
+func TestHostUsesANearServerForAsLongAsThatServes(t *testing.T) {
+	for near := range 3 {
+		y := &yard{}
+		y.start(Config{Stations: []string{"s"}, Servers: 3, Near: []int{near}, Driver: y, Uplink: y})
+		for link := range 3 {
+			y.Receive(y.now, link, status(link))
+		}
+		y.pass(time.Millisecond)
+		first := y.inUse
+		y.Receive(y.now, near, nil)
+		y.pass(time.Millisecond)
+		away := y.inUse
+		y.Receive(y.now, near, status(near))
+		if y.answerPings(3 * firstReturn); first != near || away == near || y.inUse != near {
+			t.Errorf("link %d is near, and it used %d, %d and %d", near, first, away, y.inUse)
+		}
+	}
+}
+
 func TestHostThatNobodyGreetsKeepsAskingAndThenDialsAgain(t *testing.T) {
 	y := &yard{}
 	y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y})

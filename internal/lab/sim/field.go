@@ -37,6 +37,7 @@ type Config struct {
 	// Hosts picks this process's stations from the inventory. Nil picks all.
 	Hosts   func(station int) bool
 	Servers int
+	Near    []int
 	Uplink  station.Uplink
 	Seed    uint64
 	// Machine is zero unless a server may share the process's clock.
@@ -93,7 +94,7 @@ func NewField(now clock.Time, c Config) *Field {
 	}
 	f.meter = newMeter(len(names))
 	f.meter.unsized = c.Unsized
-	f.bare = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed, Machine: c.Machine})
+	f.bare = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Near: c.Near, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed, Machine: c.Machine})
 	if f.host = f.bare; c.Intercept != nil {
 		f.host = c.Intercept(f.host)
 	}

@@ -109,7 +109,7 @@ func (c *simulateCommand) load() ([]sim.Config, error) {
 		share := part{c.Part.index + i*c.Part.of, c.Processes * c.Part.of}
 		configs[i] = sim.Config{
 			Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: share.hosts,
-			Servers: len(c.Server), Seed: c.Seed<<32 + uint64(share.index),
+			Servers: len(c.Server), Near: c.NearLinks(), Seed: c.Seed<<32 + uint64(share.index),
 		}
 	}
 	return configs, errors.Join(errTruth, errFaults)

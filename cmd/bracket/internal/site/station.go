@@ -67,6 +67,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 		driver.Run(ctx, driver.Config{
 			Stations:   stations,
 			Servers:    len(c.Server),
+			Near:       c.NearLinks(),
 			Links:      c.DialAsWitness(ctx, identity, kept, witness.Keep),
 			Generation: kept.Generation,
 			Devices:    devices,
