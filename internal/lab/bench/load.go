@@ -45,8 +45,8 @@ type Load struct {
 	Zero time.Time
 	// FieldParts are the HOST:PORT addresses at which the simulated field serves its totals.
 	FieldParts []string
-	// Usage is nil if the servers run on other machines.
-	Usage func() []launch.Usage
+	// Usage and LabUsage are nil if the servers run on other machines.
+	Usage, LabUsage func() []launch.Usage
 	// Program is the bracket binary, to run as a witness of freezes.
 	Program string
 	// Whole keeps the parts of replies that only the audit reads.
@@ -65,6 +65,8 @@ type Recording struct {
 	Servers int           `json:"servers"`
 	// Usage has a reading of each server for each second, from time zero.
 	Usage [][]launch.Usage `json:"usage"`
+	// LabUsage is the same for the simulated field and the sender.
+	LabUsage [][]launch.Usage `json:"lab_usage,omitempty"`
 	// Freezes are known only if the run was Witnessed.
 	Witnessed bool           `json:"witnessed"`
 	Freezes   []check.Freeze `json:"freezes"`
@@ -96,7 +98,7 @@ func (l *Load) Run(ctx context.Context) (*Recording, error) {
 	var onlookers, tasks sync.WaitGroup
 	replied := make(chan struct{})
 	onlookers.Go(func() { r.Field = l.meter(ctx, r.Length, replied) })
-	onlookers.Go(func() { r.Usage = l.watch(ctx, r.Length, &count) })
+	onlookers.Go(func() { r.Usage, r.LabUsage = l.watch(ctx, r.Length, &count) })
 	send := func(i int) {
 		time.Sleep(l.Queries[i].At - time.Since(l.Zero))
 		r.Records[i] = l.ask(ctx, l.Queries[i].Request)
@@ -199,18 +201,18 @@ func (t *tally) add(r *check.Record) {
 	}
 }
 
-// watch prints the progress, and returns the servers' usage at each second.
-func (l *Load) watch(ctx context.Context, length time.Duration, count *tally) (usage [][]launch.Usage) {
+// watch prints the progress, and returns the usage at each second.
+func (l *Load) watch(ctx context.Context, length time.Duration, count *tally) (usage, lab [][]launch.Usage) {
 	for now := time.Duration(0); now <= length && l.sleepUntil(ctx, now); now += time.Second {
 		if l.Usage != nil {
-			usage = append(usage, l.Usage())
+			usage, lab = append(usage, l.Usage()), append(lab, l.LabUsage())
 		}
 		if now > 0 && now%progressEvery == 0 {
 			fmt.Fprintf(l.Progress, "%6.1f s  of %.0f: %d answers, %d refusals, %d late, %d errors\n",
 				now.Seconds(), length.Seconds(), count.answers.Load(), count.refusals.Load(), count.late.Load(), count.errors.Load())
 		}
 	}
-	return usage
+	return usage, lab
 }
 
 // sleepUntil reports false if ctx has ended.

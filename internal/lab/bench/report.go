@@ -40,6 +40,8 @@ type Report struct {
 	LongestFreezeMs *float64 `json:"longest_freeze_ms,omitempty"`
 	Costs
 	ServerLoad
+	// Lab is what the simulated field and the sender used, in that order, if they share a machine with the servers.
+	Lab    []ServerUse   `json:"lab"`
 	Faults []FaultEffect `json:"server_faults"`
 }
 
@@ -83,6 +85,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 		FieldLag:     field.lags(from, r.Length),
 		Costs:        costs(field, from, r.Length),
 		ServerLoad:   serverLoad(r.Usage, from),
+		Lab:          serverLoad(r.LabUsage, from).Servers,
 	}
 	report.StreamBytes = math.Round(run.Inventory.StreamBytes())
 	report.Faults = faultEffects(r.Records, run.Faults, &report.Costs, from)

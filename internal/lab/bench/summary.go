@@ -37,6 +37,9 @@ func (r *Report) String() string {
 	for n, s := range r.Servers {
 		line(fmt.Sprintf("server %d", n+1), "%.2f cores, at most %.0f MB", s.CPUCores, s.RSSMB)
 	}
+	for i, use := range r.Lab {
+		line([]string{"field", "sender"}[i%2], "%.2f cores, at most %.0f MB", use.CPUCores, use.RSSMB)
+	}
 	for _, f := range r.Faults {
 		line(string(f.Kind), "at %.1f s: %d refusals, %d of them extra, the longest run %.0f ms; cost %.2f times the mean at the loss, at most %.2f",
 			f.AtS, f.Refusals, f.ExtraRefusals, f.LongestRunMs, f.LossCost, f.WorstCost)

@@ -1,12 +1,13 @@
 package launch
 
 import (
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// Usage is what one server has used, as the kernel counts it.
+// Usage is what one process has used, as the kernel counts it.
 type Usage struct {
 	// CPU covers all the server's lives.
 	CPU           time.Duration
@@ -25,13 +26,23 @@ func (s *System) Usage() []Usage {
 func (v *server) usage() Usage {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	u := Usage{CPU: v.pastCPU}
-	if v.process == nil {
-		return u
+	var u Usage
+	if v.process != nil {
+		u = usageOf(v.process.cmd.Process.Pid)
 	}
-	if proc, err := procfs.NewProc(v.process.cmd.Process.Pid); err == nil {
+	u.CPU += v.pastCPU
+	return u
+}
+
+// LabUsage reads that of the simulated field, and then of this program.
+func (s *System) LabUsage() []Usage {
+	return []Usage{usageOf(s.field.cmd.Process.Pid), usageOf(os.Getpid())}
+}
+
+func usageOf(pid int) (u Usage) {
+	if proc, err := procfs.NewProc(pid); err == nil {
 		if stat, err := proc.Stat(); err == nil {
-			u.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
+			u.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
 			u.ResidentBytes = stat.ResidentMemory()
 		}
 	}

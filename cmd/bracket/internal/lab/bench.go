@@ -38,7 +38,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 		}
 	}()
-	load := bench.Load{Queries: queries, Zero: system.Zero(), FieldParts: []string{system.FieldAddress()}, Usage: system.Usage}
+	load := bench.Load{Queries: queries, Zero: system.Zero(), FieldParts: []string{system.FieldAddress()}, Usage: system.Usage, LabUsage: system.LabUsage}
 	recording, err := c.send(ctx, client.Config{Servers: system.URLs(), NoStream: c.NoStream}, load, part{1, 1})
 	if err != nil {
 		return err
