@@ -44,6 +44,7 @@ Three changes outdated many entries, which are marked:
 - [Founding is an act, and stations witness the registry](stations-as-witnesses.md)
 - [Splitting the cluster package](splitting-the-cluster.md)
 - [Changing the inventory and the tokens](changing-the-registry.md)
+- [A site in slices](a-site-in-slices.md)
 - [Changing sensors under load](changing-sensors-under-load.md)
 
 ## Field cost and planning

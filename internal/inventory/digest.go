@@ -15,9 +15,9 @@ type Digest uint64
 // summary is what takes a pass over all of an inventory's cells, and so is worked out once, when it is first needed.
 // It leaves out the marks, so that copies which differ only in those can share it.
 type summary struct {
-	once, sumOnce, textOnce sync.Once
+	once, sumOnce, bulkOnce sync.Once
 	digest, sum             Digest
-	textBytes               int
+	bulk                    Bulk
 }
 
 // Digest covers every cell that is not empty.

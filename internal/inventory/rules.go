@@ -15,11 +15,12 @@ import (
 const MaxStationSensors = 1000
 
 const (
-	// MaxSensors is the largest site that has been run.
-	MaxSensors   = 1_000_000
-	maxLabels    = 64
-	maxNameBytes = 200
-	maxNoteBytes = 1000
+	// MaxSensors is the most that a site may have, and MaxPartitionSensors the most that one partition has been run with.
+	MaxSensors          = 10_000_000
+	MaxPartitionSensors = 1_000_000
+	maxLabels           = 64
+	maxNameBytes        = 200
+	maxNoteBytes        = 1000
 	// maxMagnitude is about where a float64 stops holding every whole number. No sum of such limits can overflow.
 	maxMagnitude = 1e15
 	maxCost      = 1e9

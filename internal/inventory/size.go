@@ -1,30 +1,88 @@
 package inventory
 
-// TextBytes is the size of all the cells that are not numbers, each with its separator and with no quotes.
-func (s *Site) TextBytes() int {
-	size := len(s.labels) * s.Size()
-	for _, v := range s.slices {
-		v.unmarked.textOnce.Do(func() { v.unmarked.textBytes = v.textWithoutMarks() })
-		size += v.unmarked.textBytes
-	}
-	for sensor := range s.OutOfService() {
-		size += len(sensor.OutOfService)
-	}
-	return size
+import (
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Bulk is how much room sensors take when they are written out.
+type Bulk struct {
+	// Text is the size of all the cells that are not numbers, each with its separator and with no quotes.
+	Text int
+	// File is at least the size of their rows in an export, and in a backup.
+	File int
 }
 
-// textWithoutMarks also leaves out the labels' separators, since other slices may have more labels.
-func (v *Inventory) textWithoutMarks() (size int) {
+// Bulk reads each slice only the first time.
+func (s *Site) Bulk() Bulk {
+	separators := len(s.labels) * s.Size()
+	total := Bulk{separators, separators}
+	for _, v := range s.slices {
+		v.unmarked.bulkOnce.Do(func() { v.unmarked.bulk = v.bulkWithoutMarks() })
+		total.add(v.unmarked.bulk, 1)
+	}
+	for sensor := range s.OutOfService() {
+		total.add(bulkOf(sensor.OutOfService), 1)
+	}
+	return total
+}
+
+func (b *Bulk) add(more Bulk, times int) {
+	b.Text, b.File = b.Text+times*more.Text, b.File+times*more.File
+}
+
+// noteBytes is what an export adds to a row for each cell that must be read as it stands.
+const noteBytes = len(" 0123abcd")
+
+// bulkWithoutMarks also leaves out the labels' separators, since other slices may have more labels.
+func (v *Inventory) bulkWithoutMarks() (b Bulk) {
+	const rowEnd = len("as_is end\n") + 2*noteBytes // An id and a mark can need a note however plain they are.
 	for i := range v.Sensors {
 		for _, f := range Fields {
-			if f.Text != nil {
-				size += len(*f.Text(&v.Sensors[i])) + 1
+			switch s := &v.Sensors[i]; {
+			case f.Text == nil:
+				b.File += numberBytes(f.Value(s))
+			case f.Name != FieldOutOfService:
+				b.add(bulkOf(*f.Text(s)), 1)
+				fallthrough
+			default:
+				b.Text++
 			}
 		}
-		for _, c := range v.labels {
-			size += len(c.Of(int32(i)))
-		}
-		size -= len(v.Sensors[i].OutOfService)
+		b.File += len(Fields) + rowEnd
 	}
-	return size
+	for _, c := range v.labels {
+		for code, value := range c.values {
+			b.add(bulkOf(value), len(c.Sensors(int32(code))))
+		}
+	}
+	return b
+}
+
+// bulkOf allows for a guarding apostrophe, for quotes, and for the escapes of JSON.
+func bulkOf(cell string) Bulk {
+	const quotes, escape = len(`\"\"`), len(`\u0026`) - 1
+	b, plain := Bulk{len(cell), len(cell) + min(len(cell), 1)}, true
+	for _, c := range []byte(cell) {
+		switch {
+		case c < ' ' || strings.IndexByte(`"\<>&`, c) >= 0:
+			b.File, plain = b.File+escape, false
+		case c == ' ' || c == ',' || c > '~':
+			b.File, plain = b.File+1, false
+		}
+	}
+	if !plain {
+		b.File += quotes + noteBytes
+	}
+	return b
+}
+
+func numberBytes(v float64) int {
+	const longest = 42 // A file has smaller numbers with an exponent.
+	var room [longest]byte
+	if v == math.Trunc(v) && math.Abs(v) <= maxMagnitude {
+		return len(strconv.AppendInt(room[:0], int64(v), 10)) + 1
+	}
+	return min(len(strconv.AppendFloat(room[:0], v, 'f', -1, 64))+1, longest)
 }

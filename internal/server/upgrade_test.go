@@ -73,3 +73,22 @@ func TestFormat1BackupIsRestored(t *testing.T) {
 	s.do(1, "PUT /v1/backup", string(format1("backup.json")), &restored)
 	s.expectFormat1Content(1, "", restored.NewSecrets["scada"])
 }
+
+func TestEarlierReleasesDisksAreSplitWhole(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3, false, func(c *Config) { c.PartitionSize = 2 })
+	s.putDisks("format-1")
+	for range 2 {
+		for n := range s.configs {
+			s.start(n)
+		}
+		s.awaitReady(1)
+		testtool.Eventually(t, "the site is split", func() bool {
+			var status struct{ Field struct{ Partitions []any } }
+			s.do(1, "GET /v1/status", "", &status)
+			return len(status.Field.Partitions) == 2
+		})
+		s.expectFormat1Content(1, "")
+		s.stopAll()
+	}
+}

@@ -95,7 +95,7 @@ func (e *endlessRows) Read(p []byte) (int, error) {
 
 func TestTooManyRowsAreRefusedBeforeAnyIsJudged(t *testing.T) {
 	_, err := Read(io.MultiReader(strings.NewReader("id,quantity,min,max\n"), new(endlessRows)))
-	if !strings.Contains(fmt.Sprint(err), "more than 1000000 sensors") {
+	if !strings.Contains(fmt.Sprint(err), "more than 10000000 sensors") {
 		t.Errorf("got %v", err)
 	}
 }

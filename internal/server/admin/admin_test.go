@@ -42,7 +42,7 @@ func (*stubHost) Secured() bool { return false }
 // Catalog is never behind.
 func (*stubHost) Catalog() *query.Catalog { return &query.Catalog{Version: math.MaxUint64} }
 
-func newAdmin(t *testing.T) (*Admin, *stubHost) {
+func newAdmin(t testing.TB) (*Admin, *stubHost) {
 	t.Helper()
 	host, state := new(stubHost), testtool.MustGet(registry.New(func(*inventory.Site, uint64) {}, func(err error) { t.Error(err) }))
 	host.leader.Store(1)

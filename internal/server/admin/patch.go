@@ -62,7 +62,7 @@ func (a *Admin) patch(ctx context.Context, call *rpc.Call, read func(*inventory.
 		if err := cmp.Or(checkMayChange(call, state, next, r.Changes), r.checkPartOfExport(state, patch, a.Cluster.Status().Cluster, call.Caller)); err != nil {
 			return nil, err
 		}
-		if err := state.CheckGrowth(next); err != nil {
+		if err := cmp.Or(state.CheckGrowth(next), state.CheckSize(next)); err != nil {
 			return nil, rpc.Mistake("bad_inventory", "%v", err)
 		}
 		change := &registry.Change{Edit: state.NewEdit(call.Caller, r.Changes.Cells())}

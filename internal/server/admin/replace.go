@@ -52,14 +52,21 @@ func (r *replacement) compare(old, next *inventory.Site) {
 func (r *replacement) toInventory(state *registry.State, file *inventory.Inventory, partitionSize int, by string) (*registry.Change, error) {
 	r.compare(state.Site, inventory.SiteOf(file))
 	change := &registry.Change{Edit: state.NewEdit(by, r.Changes.Cells()), PartitionSize: partitionSize}
-	if r.DryRun || r.Changes.Empty() && state.InventoryVersion > 0 {
+	if r.Changes.Empty() && state.InventoryVersion > 0 {
 		return change, nil
 	}
 	next, err := state.Site.Replaced(file)
 	if err != nil {
 		return nil, err
 	}
-	return change, change.SetSite(state.Site, next.Split(cmp.Or(partitionSize, state.PartitionSizeInForce())))
+	next = next.Split(cmp.Or(partitionSize, state.PartitionSizeInForce()))
+	if err := state.CheckSize(next); err != nil {
+		return nil, rpc.Mistake("bad_inventory", "%v", err)
+	}
+	if r.DryRun {
+		return change, nil
+	}
+	return change, change.SetSite(state.Site, next)
 }
 
 // refuseLoss allows one only to a caller who names the present version, and so has seen all that led to it.

@@ -26,7 +26,7 @@ func tenToAStation(sensors int) string {
 	return file
 }
 
-func mustPerform(t *testing.T, a *Admin, operation, parameters, body string) *registry.State {
+func mustPerform(t testing.TB, a *Admin, operation, parameters, body string) *registry.State {
 	t.Helper()
 	if outcome := a.Peers.Perform(t.Context(), &rpc.Call{Operation: operation, Parameters: parameters, Body: []byte(body)}); outcome.Status != http.StatusOK {
 		t.Fatalf("%s got %d %s", operation, outcome.Status, outcome.Body)

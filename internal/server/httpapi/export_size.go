@@ -10,10 +10,10 @@ import (
 	"halden.example/bracket/internal/server/registry"
 )
 
-// maxExportBytes holds any export: quotes and notes make text at most five times as long, and a row's numbers take under 200 bytes.
+// maxExportBytes holds any export, since the registry takes no inventory that could have a larger one.
 const maxExportBytes = registry.MaxBackup
 
-// inventoryLimit returns the limit for a body that is an inventory file. It looks at the start of one that may need an export's.
+// inventoryLimit returns the limit for a body that is a patch. It looks at the start of one that may need an export's.
 func inventoryLimit(w http.ResponseWriter, r *http.Request) int64 {
 	patience := 2 * time.Second // Unless it shows a stamp, the body is refused, and that should be quick.
 	switch {

@@ -118,7 +118,7 @@ func New(c Config) *Handler {
 	h.route("GET /debug/pprof/profile", registry.Admin, plain(http.HandlerFunc(pprof.Profile)))
 	h.route("GET /debug/pprof/trace", registry.Admin, plain(http.HandlerFunc(pprof.Trace)))
 
-	h.routeToLeader(admin.ApplyInventory, registry.Admin, maxInventoryBytes)
+	h.routeToLeader(admin.ApplyInventory, registry.Admin, maxExportBytes)
 	h.routeToLeader(admin.PatchInventory, registry.Operator, maxInventoryBytes)
 	h.routeToLeader(admin.SetCells, registry.Operator, maxBodyBytes)
 	h.routeToLeader(admin.Restore, registry.Admin, registry.MaxBackup)

@@ -30,7 +30,7 @@ func TestBackupMayBeLargerThanAnInventoryFile(t *testing.T) {
 	}
 }
 
-func TestExportMayBeLargerThanOtherInventoryFiles(t *testing.T) {
+func TestExportMayBeLargerThanOtherPatches(t *testing.T) {
 	h, _ := newHandler(t, nil)
 	var export strings.Builder
 	testtool.Must(t, sheet.Export(&export, h.Registry.State().Site, 0))
@@ -43,7 +43,7 @@ func TestExportMayBeLargerThanOtherInventoryFiles(t *testing.T) {
 			{export.String(), -1, `"sensors"`},
 			{export.String(), maxInventoryBytes + 1, "bad_body"}, // It is read, and ends early.
 			{export.String(), maxExportBytes + 1, "body_too_large"},
-			{"id,quantity,min,max\n", maxInventoryBytes + 1, "body_too_large"},
+			{"id,quantity,min,max\n", maxInventoryBytes + 1, map[string]string{http.MethodPut: "bad_body", http.MethodPatch: "body_too_large"}[method]},
 		} {
 			request, response := httptest.NewRequestWithContext(t.Context(), method, "http://localhost/v1/inventory", strings.NewReader(c.start)), patientRecorder{httptest.NewRecorder()}
 			request.ContentLength = c.size
@@ -52,7 +52,7 @@ func TestExportMayBeLargerThanOtherInventoryFiles(t *testing.T) {
 			}
 		}
 	}
-	if maxExportBytes < 5*registry.MaxText+200*1_000_000 {
+	if maxExportBytes <= registry.MaxRows {
 		t.Error("an export may be too large to apply")
 	}
 }

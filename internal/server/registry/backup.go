@@ -13,27 +13,11 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/cluster"
-	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 )
 
 // backupFormat 1 has no checksum and no revocations, 2 names no cluster, 3 has no edits, and 4 no breaches.
 const backupFormat = 5
-
-const (
-	// MaxText is how far patches may grow an inventory's TextBytes.
-	MaxText = 256 << 20
-	// MaxBackup is the largest that is restored. JSON may take six bytes for each of MaxText, and numbers, tokens and edits less than one more.
-	MaxBackup = 7 * MaxText
-)
-
-// CheckGrowth refuses an inventory whose backup might be too large to restore, unless it is no larger than the present one.
-func (s *State) CheckGrowth(next *inventory.Site) error {
-	if size := next.TextBytes(); size > MaxText && size > s.Site.TextBytes() {
-		return fmt.Errorf("the inventory would hold %d MiB of text, and may grow to only %d", size>>20+1, MaxText>>20)
-	}
-	return nil
-}
 
 // Backup is all that a cluster cannot get back from the field. A field that is added must be left out when empty,
 // or the checksums of earlier backups would no longer match.
@@ -54,9 +38,8 @@ type Backup struct {
 
 // Backup returns the content of a backup file.
 func (s *State) Backup(clusters []string) ([]byte, error) {
-	const usualNumbers = 64 // bytes in a row
 	var csv strings.Builder
-	csv.Grow(s.Site.TextBytes() + usualNumbers*s.Site.Size())
+	csv.Grow(s.Site.Bulk().File)
 	err := sheet.WriteSite(&csv, s.Site)
 	if err != nil {
 		return nil, err
