@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/host"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/memory"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
@@ -27,7 +28,7 @@ func (e *engine) adopt(site *inventory.Site, version uint64) {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.
 	}
 	if first {
-		populateHeap() // Later the heap holds two inventories for a moment, and would keep room for them.
+		memory.PopulateHeap() // Later the heap holds two inventories for a moment, and would keep room for them.
 	}
 	_, _ = inspect(e.ctx, e.host, wire.SitePartition, func(n *node.Node, now clock.Time) bool { n.Built(now, grid); return true })
 	ctx, cancel := context.WithTimeout(e.ctx, agreeWithin)

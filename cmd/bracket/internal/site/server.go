@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"time"
 
+	"halden.example/bracket/internal/memory"
 	"halden.example/bracket/internal/server"
 )
 
@@ -29,7 +30,7 @@ type serverCommand struct {
 }
 
 func (c *serverCommand) Run(ctx context.Context) error {
-	server.UseHugePages()
+	memory.UseHugePages()
 	interrupted, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
 	defer stop()
 	c.Hurry = interrupted.Done()

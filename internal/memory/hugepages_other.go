@@ -1,8 +1,9 @@
 //go:build !linux
 
-package server
+package memory
 
 // UseHugePages needs Linux.
 func UseHugePages() {}
 
-func populateHeap() {}
+// PopulateHeap needs Linux too.
+func PopulateHeap() {}

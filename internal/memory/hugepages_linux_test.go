@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"bytes"
@@ -59,7 +59,7 @@ func TestPopulatedHeapIsResidentAndKeepsItsContents(t *testing.T) {
 	}
 	live := bytes.Repeat([]byte{7}, 40<<20)
 	runtime.GC()
-	populateHeap()
+	PopulateHeap()
 	var size, resident int
 	testtool.MustGet(fmt.Sscan(string(testtool.MustGet(os.ReadFile("/proc/self/statm"))), &size, &resident))
 	if resident *= os.Getpagesize(); resident < 2*len(live) || bytes.Count(live, []byte{7}) != len(live) {

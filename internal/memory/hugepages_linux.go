@@ -1,4 +1,4 @@
-package server
+package memory
 
 import (
 	"runtime"
@@ -38,9 +38,9 @@ func UseHugePages() {
 	debug.FreeOSMemory()
 }
 
-// populateHeap takes now the memory that the heap will fill before its next collection. On a virtual machine a fresh
+// PopulateHeap takes now the memory that the heap will fill before its next collection. On a virtual machine a fresh
 // huge page takes 2 ms, and a cold start would otherwise meet a hundred of them just when it has no time to spare.
-func populateHeap() {
+func PopulateHeap() {
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(goal)
 	for _, piece := range heapPieces[:min(len(heapPieces), int(goal[0].Value.Uint64()/pieceBytes))] {
