@@ -27,6 +27,8 @@ type plant struct {
 	events   map[clock.Time][]func()
 	// ticked, unless it is nil, is called after each tick.
 	ticked func()
+	// timer times the ticks.
+	timer func() time.Duration
 
 	replies []*api.Reply
 	probes  int
@@ -73,7 +75,7 @@ func utility(random *rand.Rand, temperatures int) (rows []inventory.Sensor) {
 func newPlant(random *rand.Rand, rows []inventory.Sensor, config Config) *plant {
 	inv := testtool.MustGet(inventory.New(rows, nil))
 	p := &plant{
-		random: random, now: clock.Time(time.Minute), events: map[clock.Time][]func(){},
+		random: random, now: clock.Time(time.Minute), events: map[clock.Time][]func(){}, timer: func() time.Duration { return time.Duration(clock.Now()) },
 		stations: make([]plantStation, len(inv.Stations)), sensors: make([]plantSensor, len(inv.Sensors)),
 	}
 	store, catalog := evidence.NewStore(inv, evidence.LayoutOf(inv)), query.NewCatalog(inv)
@@ -233,9 +235,9 @@ func (p *plant) run(d time.Duration) {
 }
 
 func (p *plant) tick() (behind bool) {
-	began := time.Now()
+	began := p.timer()
 	behind = p.Tick(p.now, evidence.Instant{At: p.now}, p.now)
-	took := time.Since(began)
+	took := p.timer() - began
 	p.planning, p.longestTick = p.planning+took, max(p.longestTick, took)
 	for _, probe := range p.Requests.Probes {
 		if p.probes++; !p.sensors[probe.Sensor].silent {

@@ -3,10 +3,12 @@ package planner
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 // BenchmarkNewQuestion measures all the planner's time for a question that it has never seen, from its arrival to its reply.
@@ -67,5 +69,32 @@ func BenchmarkNewQuestion(b *testing.B) {
 				b.ReportMetric(1000*p.applying.Seconds()/p.now.Sub(began).Seconds(), "frames-ms/s")
 			})
 		}
+	}
+}
+
+// BenchmarkLongestTick asks the dearest questions of a million sensors, and reports the longest that the planner kept frames waiting.
+func BenchmarkLongestTick(b *testing.B) {
+	listed, explained := request("count(temperature > 70)", 100_000, 20_000), request("sum(temperature)", 1e6, 20_000)
+	listed.List, explained.Explain = true, true
+	for name, r := range map[string]api.Request{
+		"count": request("count(temperature > 70)", 0, 5000), "sum": request("sum(temperature)", 50_000, 5000), "max": request("max(temperature)", 0, 5000),
+		"by-station": request("sum(temperature) by (station)", 4, 5000), "list": listed, "explain": explained,
+	} {
+		b.Run(name, func(b *testing.B) {
+			random := rand.New(rand.NewPCG(1, 1))
+			p := newPlant(random, utility(random, 480_000), Config{Stopwatch: clock.Now})
+			// Time in which other programs had the core does not count.
+			runtime.GC()
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			p.timer = func() time.Duration { _, used := clock.ThreadTime(); return used }
+			for b.Loop() {
+				for p.ask(r); p.Pending() > 0; {
+					p.run(10 * ms)
+				}
+			}
+			b.ReportMetric(float64(p.planning)/float64(b.N), "ns/op")
+			b.ReportMetric(1000*p.longestTick.Seconds(), "longest-ms")
+		})
 	}
 }
