@@ -15,13 +15,9 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 	if g.index == 0 {
 		slices.Sort(r.probed)
 	}
-	p.reader.eachSensor(p.now, r, g, func(s *prospect.Setting, sensor int32) {
-		have, basis, seq := s.At(sensor)
-		row := &p.store.Inventory.Sensors[sensor]
-		x := deal.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Seq: seq, Why: api.WhyTightEnough}
-		if seq != 0 {
-			x.Incarnation = p.store.Stations[s.SampleGroup.Station].Incarnation
-		}
+	p.reader.eachListed(p.now, r, g, func(s *prospect.Setting, sensor int32, one listed) {
+		have, basis, row := one.have, one.basis, &p.store.Inventory.Sensors[sensor]
+		x := deal.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Incarnation: one.incarnation, Seq: one.seq, Why: api.WhyTightEnough}
 		_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
 		var o prospect.Status
 		if r.lane.Term(sensor, have).Width() > 0 {
@@ -51,9 +47,8 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 func (p *replier) contenders(g *group) (all []tally.Contender) {
 	a := p.round.lane.Arithmetic
 	whole := g.total.Known(a)
-	p.reader.eachSensor(p.now, p.round, g, func(s *prospect.Setting, sensor int32) {
-		have, _, _ := s.At(sensor)
-		if term := a.Term(sensor, have); a.Contends(term, whole) {
+	p.reader.eachListed(p.now, p.round, g, func(_ *prospect.Setting, sensor int32, one listed) {
+		if term := a.Term(sensor, one.have); a.Contends(term, whole) {
 			all = append(all, tally.Contender{Sensor: p.store.Inventory.Sensors[sensor].ID, Term: term})
 		}
 	})

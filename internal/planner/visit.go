@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/prospect"
 )
@@ -17,6 +18,36 @@ func (rd *reader) eachSensor(now clock.Time, r *round, g *group, visit func(s *p
 			visit(&s, sensor)
 		}
 	}
+}
+
+// listed is the evidence about one sensor as it was tallied. A reply's lists come from these, so that they add up to its
+// bounds whatever frames have come since.
+type listed struct {
+	have        interval.Interval
+	incarnation uint64
+	seq         uint32
+	basis       evidence.Basis
+}
+
+func (rd *reader) list(now clock.Time, r *round, g *group, part *part) {
+	var s prospect.Setting
+	s.Set(rd.store, now, r.outlook(), part.sampleGroup)
+	for i := part.first; i < part.end; i++ {
+		var one listed
+		if one.have, one.basis, one.seq = s.At(g.members[i]); one.seq != 0 {
+			one.incarnation = s.Station.Incarnation
+		}
+		g.listed[i] = one
+	}
+}
+
+// eachListed is eachSensor for a detailed lane.
+func (rd *reader) eachListed(now clock.Time, r *round, g *group, visit func(s *prospect.Setting, sensor int32, one listed)) {
+	rest := g.listed
+	rd.eachSensor(now, r, g, func(s *prospect.Setting, sensor int32) {
+		visit(s, sensor, rest[0])
+		rest = rest[1:]
+	})
 }
 
 // visitor is given a sensor whose term is not exact, and returns false to be given no more.
