@@ -78,7 +78,7 @@ func BenchmarkLongestTick(b *testing.B) {
 	listed.List, explained.Explain = true, true
 	for name, r := range map[string]api.Request{
 		"count": request("count(temperature > 70)", 0, 5000), "sum": request("sum(temperature)", 50_000, 5000), "max": request("max(temperature)", 0, 5000),
-		"by-station": request("sum(temperature) by (station)", 4, 5000), "list": listed, "explain": explained,
+		"by-station": request(`sum(temperature{station=~"s0.*"}) by (station)`, 4, 5000), "list": listed, "explain": explained,
 	} {
 		b.Run(name, func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))
