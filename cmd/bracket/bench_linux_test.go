@@ -106,8 +106,8 @@ func benchThroughEveryServerFault(t *testing.T, flags ...string) {
 func TestRealProcessesKeepMarksOfServiceAndSampledAfter(t *testing.T) {
 	t.Parallel()
 	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: tinyScale, QPS: 50, Duration: 10 * time.Second}))
-	for i := 0; i < len(w.Inventory.Sensors); i += 37 {
-		w.Inventory = testtool.MustGet(w.Inventory.WithOutOfService(w.Inventory.Sensors[i].ID, "repair"))
+	for i := 0; i < w.Inventory.Len(); i += 37 {
+		w.Inventory = testtool.MustGet(w.Inventory.WithOutOfService(w.Inventory.List()[i].ID, "repair"))
 	}
 	queries := testtool.MustGet(w.Queries())
 	for i := range queries {

@@ -69,14 +69,14 @@ func TestUpAnswersTakesFaultsAndCleansUp(t *testing.T) {
 	c, err := client.New(client.Config{Servers: []string{address(0), address(1), address(2)}})
 	testtool.Must(t, err)
 	defer c.Close()
-	sensor := w.Inventory.Sensors[0]
+	sensor := w.Inventory.List()[0]
 	replies := func(status api.Status, reason api.Reason) func() bool {
 		return func() bool {
 			reply, err := c.Ask(t.Context(), api.Request{Query: "sum(" + sensor.Quantity + ")", Accuracy: api.Within(sensor.Limits.Width() / 2), DeadlineMs: 2000})
 			return err == nil && reply.Status == status && reply.Reason == reason
 		}
 	}
-	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.Probes < uint64(len(w.Inventory.Sensors)) {
+	if totals, err := launch.ReadTotals(t.Context(), address(99)); err != nil || totals.Probes < uint64(w.Inventory.Len()) {
 		t.Errorf("up was ready before every sensor had been met: %+v, %v", totals, err)
 	}
 	if !replies(api.Answer, "")() {

@@ -38,7 +38,7 @@ func (k Key) Compare(other Key) int {
 // In finds the sensor in an inventory.
 func (k Key) In(v *inventory.Inventory) (sensor int32, found bool) {
 	sensor, found = v.Find(k.ID)
-	return sensor, found && v.Sensors[sensor].Source == k.Source
+	return sensor, found && v.At(sensor).Source == k.Source
 }
 
 // Breach is what one sensor has broken. Either part may be nil, and neither is ever changed in place.

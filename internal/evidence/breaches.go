@@ -47,7 +47,7 @@ type breaches struct {
 // breachesOf makes a sensor's if it has none.
 func (s *Store) breachesOf(index int32) *breaches {
 	if s.breaches[index] == nil {
-		none := breach.Breach{Key: breach.KeyOf(&s.Inventory.Sensors[index])}
+		none := breach.Breach{Key: breach.KeyOf(new(s.Inventory.At(index)))}
 		s.breaches[index], s.breached = &breaches{seen: none, logged: none}, append(s.breached, index)
 	}
 	return s.breaches[index]
@@ -98,7 +98,7 @@ func (s *Store) excursionTo(index int32, v float64) *breach.Stretch {
 // breakRate takes a sensor's word that it has changed faster than it declares.
 func (s *Store) breakRate(index int32) {
 	if s.hasRate(index) {
-		s.breachesOf(index).seen.Rate = new(breach.RateOf(&s.Inventory.Sensors[index]))
+		s.breachesOf(index).seen.Rate = new(breach.RateOf(new(s.Inventory.At(index))))
 		s.restate(index)
 	}
 }
@@ -186,7 +186,7 @@ func (s *Store) closeSamples(index int32) {
 
 // judge makes every change of a sensor's limits and of the trust in its rate. It reports whether the limits have changed.
 func (s *Store) judge(index int32) (changed bool) {
-	b, sensor, declared := s.breaches[index], &s.Sensors[index], s.Inventory.Sensors[index].Limits
+	b, sensor, declared := s.breaches[index], &s.Sensors[index], s.Inventory.Numbers(index).Limits
 	if b.rateIsBroken() && !math.IsInf(sensor.Step, 1) {
 		sensor.Step = math.Inf(1)
 		s.upset(s.StationOf(index))

@@ -32,11 +32,11 @@ func (s *Store) setAside(last *Store, old *Station) {
 	kept, own := &beforeEdit{process: old.Process, clock: old.stationClock}, &s.Inventory.Stations[old.station]
 	for _, sampleGroup := range last.SampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			was, row := &last.Sensors[i], &last.Inventory.Sensors[i]
+			was, row := &last.Sensors[i], last.Inventory.At(i)
 			if was.latestSeq == 0 || was.Bad || was.OutOfRange {
 				continue
 			}
-			if index, found := s.Inventory.Find(row.ID); found && own.First <= index && index < own.End && s.Inventory.Sensors[index].Spec() == row.Spec() {
+			if index, found := s.Inventory.Find(row.ID); found && own.First <= index && index < own.End && s.Inventory.At(index).Spec() == row.Spec() {
 				k := was.LatestSample
 				cells := [2]cell{last.row(&sampleGroup, k-1)[i-sampleGroup.First], last.row(&sampleGroup, k)[i-sampleGroup.First]}
 				kept.sensors = append(kept.sensors, keptSensor{index, was.Seq, was.Profile, was.Reading, was.ReadAt, k, cells})
@@ -75,11 +75,11 @@ func (s *Store) inheritSilence(last *Store, old *Station, since clock.Time) {
 	var sampleGroups []int32
 	for _, sampleGroup := range last.SampleGroups[old.FirstSampleGroup:old.EndSampleGroup] {
 		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Troubled; i++ {
-			was, row := &last.Sensors[i], &last.Inventory.Sensors[i]
+			was, row := &last.Sensors[i], last.Inventory.At(i)
 			if was.SilentSince == clock.Never {
 				continue
 			}
-			if index, found := s.Inventory.Find(row.ID); found && s.Inventory.Sensors[index].Source == row.Source {
+			if index, found := s.Inventory.Find(row.ID); found && s.Inventory.At(index).Source == row.Source {
 				sensor := &s.Sensors[index]
 				sensor.SilentSince, sensor.silenceInherited = was.SilentSince, true
 				sampleGroups = append(sampleGroups, sensor.SampleGroup)

@@ -29,7 +29,7 @@ func LayoutOf(inv *inventory.Inventory) *Layout {
 	for n, station := range inv.Stations {
 		specs, rest = specs[:0], append(rest[:0], station.Name...)
 		for i := station.First; i < station.End; i++ {
-			sensor := &inv.Sensors[i]
+			sensor := inv.At(i)
 			specs = appendDigested(specs, sensor.Spec())
 			rest = binary.AppendVarint(binary.BigEndian.AppendUint64(rest, math.Float64bits(sensor.Cost)), int64(sensor.Latency))
 			l.StreamingCost += sensor.StreamingCost()
@@ -56,7 +56,7 @@ func appendDigested(to []byte, s wire.Spec) []byte {
 func (s *Store) SensorList(station int32) *wire.SensorList {
 	sensorList := &wire.SensorList{Digest: s.Stations[station].WantedDigest, Roster: s.Inventory.Rosters()[s.Inventory.Stations[station].Name]}
 	for i := s.Inventory.Stations[station].First; i < s.Inventory.Stations[station].End; i++ {
-		sensorList.Sensors = append(sensorList.Sensors, s.Inventory.Sensors[i].Spec())
+		sensorList.Sensors = append(sensorList.Sensors, s.Inventory.At(i).Spec())
 	}
 	return sensorList
 }

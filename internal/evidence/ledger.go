@@ -19,7 +19,7 @@ func (s *Store) TakeLogged(now clock.Time, changed []breach.Breach) (brokenRates
 		if !found {
 			continue
 		}
-		row, b := &s.Inventory.Sensors[index], s.breachesOf(index)
+		row, b := new(s.Inventory.At(index)), s.breachesOf(index)
 		logged = logged.Under(row)
 		if is := logged.Stretch.Over(row.Limits); b.logged.Stretch.Over(is) != is {
 			b.ended, b.endedUntil = b.ended.Join(b.logged.Stretch), now.Add(Memory)
@@ -61,7 +61,7 @@ func (s *Store) RecallEnds(ends []breach.End) {
 
 func (s *Store) recall(index int32, seen breach.Breach) {
 	b := s.breachesOf(index)
-	if seen = seenUnder(seen, &s.Inventory.Sensors[index]); seen.Rate != nil {
+	if seen = seenUnder(seen, new(s.Inventory.At(index))); seen.Rate != nil {
 		b.seen.Rate = seen.Rate
 	}
 	if seen.Stretch != nil && s.Sensors[index].side != inside {
@@ -104,7 +104,7 @@ func (s *Store) InheritBreaches(last *Store) {
 	for _, was := range last.breached {
 		b := *last.breaches[was]
 		if index, found := b.seen.In(s.Inventory); found {
-			row := &s.Inventory.Sensors[index]
+			row := new(s.Inventory.At(index))
 			b.seen, b.logged = seenUnder(b.seen, row), b.logged.Under(row)
 			if !s.Sensors[index].JumpWithheld {
 				b.aside = nil // The rest of its evidence was not inherited either.
@@ -125,7 +125,7 @@ func (s *Store) leftOutByNewLimits(last *Store) (all []breach.Breach) {
 			continue
 		}
 		for i := last.Inventory.Stations[n].First; i < last.Inventory.Stations[n].End; i++ {
-			was, key := &last.Sensors[i], breach.KeyOf(&last.Inventory.Sensors[i])
+			was, key := &last.Sensors[i], breach.KeyOf(new(last.Inventory.At(i)))
 			if was.latestSeq == 0 || was.OutOfRange {
 				continue
 			}
@@ -133,7 +133,7 @@ func (s *Store) leftOutByNewLimits(last *Store) (all []breach.Breach) {
 				at := last.place(i)
 				at.Inventory = s.InventoryVersion
 				all = append(all, breach.Breach{Key: key, Stretch: &breach.Stretch{Low: was.Latest.Lo, High: was.Latest.Hi, At: at}})
-				if station := s.Inventory.Sensors[index].Station; station != at.Station {
+				if station := s.Inventory.At(index).Station; station != at.Station {
 					all[len(all)-1].Stretch.At = breach.Place{Station: station, Inventory: s.InventoryVersion}
 				}
 			}
@@ -206,7 +206,7 @@ func (s *Store) Amendment(room int, withEnds bool) *breach.Amendment {
 		b := s.breaches[index]
 		added := breach.Breach{Key: b.seen.Key}
 		if b.withheld != nil {
-			added.Stretch = withHeadroom(b.seen.Stretch, b.kept(), s.Inventory.Sensors[index].Limits)
+			added.Stretch = withHeadroom(b.seen.Stretch, b.kept(), s.Inventory.Numbers(index).Limits)
 		}
 		if b.rateIsUnlogged() {
 			added.Rate = b.seen.Rate

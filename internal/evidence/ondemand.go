@@ -29,7 +29,7 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	if sensor.latestSeq != 0 {
 		middle = max(middle, sensor.LatestSample) // The later read must replace the earlier, whatever its age.
 	}
-	declared := s.Inventory.Sensors[index].Limits
+	declared := s.Inventory.Numbers(index).Limits
 	var value interval.Interval
 	if sensor.Seq, sensor.Heard, sensor.Bad = r.Seq, true, !declared.Contains(reading); sensor.Bad {
 		value = sensor.stretchedTo(reading)

@@ -23,15 +23,15 @@ func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) 
 	var specs []wire.Spec
 	var indexes []int32
 	for i := station.First; i < station.End; i++ {
-		if inv.Sensors[i].Kind() == wire.Live {
-			specs, indexes = append(specs, inv.Sensors[i].Spec()), append(indexes, i)
+		if inv.At(i).Kind() == wire.Live {
+			specs, indexes = append(specs, inv.At(i).Spec()), append(indexes, i)
 		}
 	}
 	if len(specs) == 0 {
 		return
 	}
 	if l.requestOf == nil {
-		l.requestOf = make([]*DeviceRequest, len(inv.Sensors))
+		l.requestOf = make([]*DeviceRequest, inv.Len())
 	}
 	lines := map[source.Line]*Line{}
 	for _, group := range source.Group(specs) {
@@ -42,7 +42,7 @@ func (l *Layout) groupLive(inv *inventory.Inventory, station inventory.Station) 
 		request.Line.Requests = append(request.Line.Requests, request)
 		for _, i := range group.Sensors {
 			sensor := indexes[i]
-			request.Sensors, request.Cost = append(request.Sensors, sensor), max(request.Cost, inv.Sensors[sensor].Cost)
+			request.Sensors, request.Cost = append(request.Sensors, sensor), max(request.Cost, inv.Numbers(sensor).Cost)
 			l.requestOf[sensor] = request
 		}
 	}

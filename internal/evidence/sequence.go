@@ -199,7 +199,7 @@ func (s *Store) advance(now clock.Time, c *Cursor, r *received, to Listener) {
 		c.Synced = true
 		s.takeBack(c.station, r)
 		s.observe(now, c.station, r.dating, r.Sampling)
-		vouchCost := s.apply(r.left, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.Sensors[sensor].ID, text) })
+		vouchCost := s.apply(r.left, c.station, r.Frame, func(sensor int32, text string) { to.Alarm(s.Inventory.ID(sensor), text) })
 		s.answered(now, c.station, r.Frame)
 		s.count(c.station, r.Frame, vouchCost)
 	}

@@ -78,7 +78,7 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 		copy(s.row(to, k), last.row(from, k))
 	}
 	for i := to.First; i < to.End; i++ {
-		s.Sensors[i].SampleGroup, s.Sensors[i].Cost = index, s.Inventory.Sensors[i].Cost
+		s.Sensors[i].SampleGroup, s.Sensors[i].Cost = index, s.Inventory.Numbers(i).Cost
 		// A request names a sensor by its place in a layout, so one that has yet to reach its gateway is lost, and must be made again.
 		if p := &s.Probes[i]; p.InFlight && now.Sub(p.SentAt) < Slack {
 			*p = Probe{}
@@ -91,7 +91,7 @@ func (s *Store) Remark(inv *inventory.Inventory) {
 	s.Inventory = inv
 	for i := range s.Sensors {
 		sensor := &s.Sensors[i]
-		if out := inv.Sensors[i].OutOfService != ""; out != sensor.OutOfService {
+		if out := inv.IsOutOfService(int32(i)); out != sensor.OutOfService {
 			sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 			// Its station may have vouched for this sample already. With no promise to wait on, the sensor gets a probe.
 			sensor.OutOfService, sensor.Promise = out, wire.Promise{}

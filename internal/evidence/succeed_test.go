@@ -10,7 +10,7 @@ import (
 
 // edit moves to an inventory in which the rated sensor is changed.
 func (b *bench) edit(change func(*inventory.Sensor)) {
-	sensors := slices.Clone(b.Inventory.Sensors)
+	sensors := slices.Clone(b.Inventory.List())
 	change(&sensors[rated])
 	inv := testtool.MustGet(inventory.New(sensors, nil))
 	next := NewStore(inv, LayoutOf(inv))

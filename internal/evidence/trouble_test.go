@@ -111,7 +111,7 @@ func TestNewsOfASilenceThatWasHeldUpDoesNotRestartIt(t *testing.T) {
 func TestEditsAndCopiesDoNotRestartAStationsSilence(t *testing.T) {
 	steps := map[rune]func(*bench, clock.Time){
 		'e': func(b *bench, now clock.Time) {
-			rows := slices.Clone(b.Inventory.Sensors)
+			rows := slices.Clone(b.Inventory.List())
 			rows[unrated].Limits.Hi++
 			inv := testtool.MustGet(inventory.New(rows, nil))
 			next := NewStore(inv, LayoutOf(inv))

@@ -12,7 +12,7 @@ type Excursion struct {
 }
 
 // Excursions returns those that stretched the sensor's limits to these, one for each end.
-func (s *Sensor) Excursions(stretched interval.Interval) (all []Excursion) {
+func (s Sensor) Excursions(stretched interval.Interval) (all []Excursion) {
 	for _, end := range [...]float64{stretched.Lo, stretched.Hi} {
 		if !s.Limits.Contains(end) {
 			all = append(all, Excursion{ID: s.ID, Source: s.Source, Reading: end})

@@ -11,7 +11,7 @@ import (
 const OnDemand = "on_demand"
 
 // Kind is how the field and the servers treat the sensor.
-func (s *Sensor) Kind() wire.Kind {
+func (s Sensor) Kind() wire.Kind {
 	switch {
 	case s.Read != OnDemand:
 		return wire.Periodic

@@ -39,7 +39,7 @@ type Station struct {
 func (s *Sensor) StreamingCost() float64 { return s.Cost / s.Period.Seconds() }
 
 // Spec returns the part of the sensor that the field needs to know.
-func (s *Sensor) Spec() wire.Spec {
+func (s Sensor) Spec() wire.Spec {
 	return wire.Spec{
 		ID: s.ID, Unit: s.Unit, Min: s.Limits.Lo, Max: s.Limits.Hi, Period: s.Period, MaxRate: s.MaxRate, Source: s.Source, Kind: s.Kind(),
 	}

@@ -27,12 +27,12 @@ func TestSplitKeepsSubstationsTogether(t *testing.T) {
 		t.Error("a site that fits was split")
 	}
 	site, partitionOf := whole.Split(250), map[string]int{}
-	if all := site.Slices(); len(all) != 9 || len(all[0].Sensors) != 0 {
-		t.Fatalf("%d partitions, and %d sensors are left in the first", len(all), len(all[0].Sensors))
+	if all := site.Slices(); len(all) != 9 || all[0].Len() != 0 {
+		t.Fatalf("%d partitions, and %d sensors are left in the first", len(all), all[0].Len())
 	}
 	for partition, v := range site.Slices()[1:] {
-		if len(v.Sensors) < 210 || len(v.Sensors) > 290 {
-			t.Errorf("a partition has %d sensors", len(v.Sensors))
+		if v.Len() < 210 || v.Len() > 290 {
+			t.Errorf("a partition has %d sensors", v.Len())
 		}
 		for _, substation := range v.Column("substation").Values() {
 			if _, seen := partitionOf[substation]; seen {
@@ -53,8 +53,8 @@ func randomPatch(r *rand.Rand, v *inventory.Inventory) *inventory.Patch {
 		p.Fields = append(p.Fields, inventory.FieldNamed(name))
 	}
 	label := fmt.Sprint("label", r.IntN(3))
-	for _, i := range r.Perm(len(v.Sensors))[:1+r.IntN(4)] {
-		s := v.Sensors[i]
+	for _, i := range r.Perm(v.Len())[:1+r.IntN(4)] {
+		s := v.List()[i]
 		s.Limits.Hi, s.Station, s.OutOfService = float64(r.IntN(9)), fmt.Sprint("st", r.IntN(50)), []string{"", "stolen"}[r.IntN(2)]
 		s.Quantity, s.Unit = []string{"heat", "Heat"}[r.IntN(2)], []string{"C", "F"}[r.IntN(2)]
 		if p.Sensors = append(p.Sensors, s); len(columns) != 1 {
@@ -105,13 +105,13 @@ func checkSite(t *testing.T, seed uint64, site *inventory.Site, whole *inventory
 	t.Helper()
 	row := int32(0)
 	for v, i := range site.Rows() {
-		if partition, _ := site.PartitionOf(v.Sensors[i].Station); !whole.SameRow(row, v, i) || site.Slices()[partition] != v {
-			t.Fatalf("seed %d: row %d is %+v, and should be %+v in partition %d", seed, row, v.Sensors[i], whole.Sensors[row], partition)
+		if partition, _ := site.PartitionOf(v.List()[i].Station); !whole.SameRow(row, v, i) || site.Slices()[partition] != v {
+			t.Fatalf("seed %d: row %d is %+v, and should be %+v in partition %d", seed, row, v.List()[i], whole.List()[row], partition)
 		}
 		row++
 	}
-	if int(row) != len(whole.Sensors) || !whole.HasDigest(site.Digest()) {
-		t.Fatalf("seed %d: %d of %d rows, or another digest", seed, row, len(whole.Sensors))
+	if int(row) != whole.Len() || !whole.HasDigest(site.Digest()) {
+		t.Fatalf("seed %d: %d of %d rows, or another digest", seed, row, whole.Len())
 	}
 }
 
@@ -123,7 +123,7 @@ func checkRosters(t *testing.T, seed uint64, before, after *inventory.Site) {
 			return site.Rosters()[station], ""
 		}
 		v := site.Slices()[partition]
-		for _, s := range slices.DeleteFunc(slices.Clone(v.Sensors), func(s inventory.Sensor) bool { return s.Station != station }) {
+		for _, s := range slices.DeleteFunc(slices.Clone(v.List()), func(s inventory.Sensor) bool { return s.Station != station }) {
 			text += fmt.Sprint(partition, s.ID)
 		}
 		return v.Rosters()[station], text

@@ -56,7 +56,7 @@ func TestServerThatTheLogDoesNotReachLearnsTheLedgerFromTheOthers(t *testing.T) 
 
 func TestSensorThatHasBrokenItsRateIsReadEachPeriodUnasked(t *testing.T) {
 	m := newMeters(t, meterCount, 20*ms)
-	row := &m.catalog.Inventory().Sensors[0]
+	row := &m.catalog.Inventory().List()[0]
 	m.Amend(&breach.Amendment{Breaches: []breach.Breach{{Key: breach.KeyOf(row), Rate: new(breach.RateOf(row))}}})
 	before := m.reads
 	if m.pass(60 * row.Period); m.reads-before < 54 || m.reads-before > 61 {

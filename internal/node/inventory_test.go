@@ -14,7 +14,7 @@ import (
 
 // retire gives the meters' server an inventory in which their station has lost the last point, and returns when it has taken that on.
 func (m *meters) retire() clock.Time {
-	sensors := m.catalog.Inventory().Sensors
+	sensors := m.catalog.Inventory().List()
 	catalog := query.NewCatalog(testtool.MustGet(inventory.New(sensors[:len(sensors)-1:len(sensors)-1], nil)))
 	catalog.Version = 2
 	m.node.Built(m.now, Prepare(catalog, 2, m.node.Grid))

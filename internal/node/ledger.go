@@ -120,7 +120,7 @@ func (n *Node) agreeOnLedger() {
 	stable := n.find(n.stableRevision)
 	if n.stableRevision > n.ledger.Revision && usable(stable) {
 		for _, sensor := range n.store.TakeLogged(n.now, stable.Since(n.ledger).Changed) {
-			n.Out.Alarm(n.store.Inventory.Sensors[sensor].ID, "changed faster than its max_rate, which is no longer trusted")
+			n.Out.Alarm(n.store.Inventory.ID(sensor), "changed faster than its max_rate, which is no longer trusted")
 		}
 		n.ledger = stable
 		n.gateway.AcknowledgeLogged(n.now)

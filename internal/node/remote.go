@@ -58,8 +58,8 @@ type remoteStretch struct {
 func (s *remoteStretch) place(site *inventory.Site, key breach.Key) {
 	var found bool
 	s.row = nil
-	if s.partition, s.sensor, found = site.Find(key.ID); found && site.Slices()[s.partition].Sensors[s.sensor].Source == key.Source {
-		s.row = &site.Slices()[s.partition].Sensors[s.sensor]
+	if s.partition, s.sensor, found = site.Find(key.ID); found && site.Slices()[s.partition].At(s.sensor).Source == key.Source {
+		s.row = new(site.Slices()[s.partition].At(s.sensor))
 	}
 }
 

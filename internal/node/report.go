@@ -52,13 +52,13 @@ func (n *Node) Report(now clock.Time) *Report {
 	}
 	for _, sensor := range s.BrokenRates() {
 		if r.BrokenRates++; len(r.BrokenRateSensors) < maxListed {
-			r.BrokenRateSensors = append(r.BrokenRateSensors, s.Inventory.Sensors[sensor].ID)
+			r.BrokenRateSensors = append(r.BrokenRateSensors, s.Inventory.ID(sensor))
 		}
 	}
 	for i, trouble := range s.Trouble(now).Sensors {
 		if trouble.OutOfRange {
 			if r.OutOfRange++; len(r.OutOfRangeSensors) < maxListed {
-				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.Sensors[i].ID)
+				r.OutOfRangeSensors = append(r.OutOfRangeSensors, s.Inventory.ID(int32(i)))
 			}
 		}
 		if trouble.Unreachable {
@@ -70,7 +70,7 @@ func (n *Node) Report(now clock.Time) *Report {
 				continue // It is only out of service.
 			}
 			if r.Unreachable++; len(r.Silent) < maxListed {
-				r.Silent = append(r.Silent, SilentSensor{s.Inventory.Sensors[i].ID, s.Inventory.Sensors[i].Station, now.Sub(since).Milliseconds()})
+				r.Silent = append(r.Silent, SilentSensor{s.Inventory.ID(int32(i)), s.Inventory.At(int32(i)).Station, now.Sub(since).Milliseconds()})
 			}
 		}
 	}

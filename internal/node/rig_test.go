@@ -73,7 +73,7 @@ func rigReading(t testing.TB, stations int, value float64, adjust ...func(*rig))
 	for _, n := range founders.Servers {
 		g.members.Starts = append(g.members.Starts, replica.Identity{Server: n, Start: 1})
 	}
-	truth := slices.Repeat([]workload.Series{{Values: []float64{value}}}, len(v.Sensors))
+	truth := slices.Repeat([]workload.Series{{Values: []float64{value}}}, v.Len())
 	g.field = sim.NewField(g.now, sim.Config{Inventory: v, Truth: truth, Servers: 3, Uplink: g, Seed: 1})
 	for _, n := range founders.Servers {
 		g.run(n)

@@ -67,7 +67,7 @@ func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 }
 
 func (p *replier) blameSensor(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) {
-	row := &p.store.Inventory.Sensors[sensor]
+	row := p.store.Inventory.At(sensor)
 	// A silent sensor is only late until it counts as unreachable.
 	b := tally.Blocker{Sensor: row.ID, Station: row.Station, Lowest: term.Lo, Unreachable: o.Why == api.WhyBadReading || o.Unreachable(s.Now)}
 	if o.Blocks() {
@@ -96,7 +96,7 @@ func (p *replier) troubled() *api.Reply {
 					listed++
 				}
 				if t.Sensors[sensor].OutOfRange && len(p.trouble.OutOfRange) < api.MaxBlockers {
-					p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.Sensors[sensor].ID)
+					p.trouble.OutOfRange = append(p.trouble.OutOfRange, p.store.Inventory.ID(sensor))
 				}
 			}
 		}

@@ -42,10 +42,10 @@ func (s *Setting) mayReplyInTime(state *evidence.Sensor, probedAt clock.Time) bo
 func (s *Setting) HasSlowed(sensor int32) bool {
 	state := &s.Store.Sensors[sensor]
 	return (s.SampleGroup.Kind != wire.Periodic || s.SampleGroup.Period > rareSignals) &&
-		!s.mayFit(state) && state.Lag > s.Store.Inventory.Sensors[sensor].Latency
+		!s.mayFit(state) && state.Lag > s.Store.Inventory.Numbers(sensor).Latency
 }
 
 // recoveredBy is when its latest read will be back if it is as quick as declared again.
 func (s *Setting) recoveredBy(sensor int32) clock.Time {
-	return s.Store.Probes[sensor].SentAt.Add(BatchTime(s.Store.Inventory.Sensors[sensor].Latency + s.LinkTrip))
+	return s.Store.Probes[sensor].SentAt.Add(BatchTime(s.Store.Inventory.Numbers(sensor).Latency + s.LinkTrip))
 }

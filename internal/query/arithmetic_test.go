@@ -66,7 +66,7 @@ func TestLimitsMatchAPassOverTheSensors(t *testing.T) {
 	}
 	for _, text := range texts {
 		q := mustResolve(t, c, text)
-		sensors := c.Inventory().Sensors
+		sensors := c.Inventory().List()
 		want := q.Term(sensors[0].Limits)
 		for _, s := range sensors[1:] {
 			switch term := q.Term(s.Limits); q.Aggregate {

@@ -36,9 +36,9 @@ func NewSiteCatalog(site *inventory.Site, version uint64, last *Catalog) *Catalo
 		if last != nil && site.Shares(last.site, c.partition) {
 			c.sensorColumns = last.Slice(c.partition).sensorColumns
 		} else {
-			c.sensorColumns = newSensorColumns(v.Sensors)
+			c.sensorColumns = newSensorColumns(v)
 		}
-		c.cache, all[partition] = newCache(baseBytes/min(len(all), 4)+bytesPerSensor*len(v.Sensors)), c
+		c.cache, all[partition] = newCache(baseBytes/min(len(all), 4)+bytesPerSensor*v.Len()), c
 	}
 	if !site.IsSplit() {
 		return all[0]
@@ -234,10 +234,9 @@ func (q *Question) TimeToSample() (longest time.Duration) {
 	for _, part := range q.Parts {
 		longest = max(longest, part.Question.TimeToSample())
 	}
-	sensors := q.inventory.Sensors
 	for _, set := range q.Sets {
 		for _, sensor := range set.Members {
-			longest = max(longest, sensors[sensor].Period)
+			longest = max(longest, q.inventory.Numbers(sensor).Period)
 		}
 	}
 	return longest

@@ -63,7 +63,7 @@ func members(c *Catalog, q *Question) string {
 	sets := make([]string, len(q.Sets))
 	for i, set := range q.Sets {
 		for _, sensor := range set.Members {
-			sets[i] += c.Inventory().Sensors[sensor].ID
+			sets[i] += c.Inventory().List()[sensor].ID
 		}
 	}
 	return strings.Join(sets, "|")

@@ -25,7 +25,7 @@ func TestEachSensorOfACombinationHasOneWeight(t *testing.T) {
 		q, got := mustResolve(t, c, text), ""
 		for i, set := range q.Sets {
 			for _, sensor := range set.Members {
-				got += fmt.Sprintf("%s=%v ", c.Inventory().Sensors[sensor].ID, q.Weights.Of(sensor))
+				got += fmt.Sprintf("%s=%v ", c.Inventory().List()[sensor].ID, q.Weights.Of(sensor))
 			}
 			got += fmt.Sprintf("%v..%v ", math.Round(q.Limits[i].Lo*1e6)/1e6+0, math.Round(q.Limits[i].Hi*1e6)/1e6)
 		}

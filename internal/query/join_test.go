@@ -60,7 +60,7 @@ func weightsOf(q *Question) map[string]float64 {
 				i = int(part.Groups[i])
 			}
 			for _, sensor := range set.Members {
-				weights[q.Sets[i].Value+" "+part.Question.inventory.Sensors[sensor].ID] += part.Question.Weights.Of(sensor)
+				weights[q.Sets[i].Value+" "+part.Question.inventory.List()[sensor].ID] += part.Question.Weights.Of(sensor)
 			}
 		}
 	}

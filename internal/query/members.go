@@ -18,7 +18,7 @@ func (q *Question) MembersAtLimits(set int, stretched *Stretched) iter.Seq[Membe
 	return func(yield func(Member) bool) {
 		some := stretched.in(q.site, q.inventory).among(q.Sets[set].Members)
 		for _, sensor := range q.Sets[set].Members {
-			row := &q.inventory.Sensors[sensor]
+			row := q.inventory.At(sensor)
 			m := Member{sensor, row.ID, row.Station, row.Limits}
 			if len(some) > 0 && some[0].Sensor == sensor {
 				m.Limits, some = some[0].Limits, some[1:]

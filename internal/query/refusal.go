@@ -88,7 +88,7 @@ func (s *Stretched) Excursions() (all []inventory.Excursion) {
 		all = append(all, s.slices[i].Excursions()...)
 	}
 	for i := 0; s != nil && i < len(s.all); i++ {
-		for _, x := range s.inventory.Sensors[s.all[i].Sensor].Excursions(s.all[i].Limits) {
+		for _, x := range s.inventory.At(s.all[i].Sensor).Excursions(s.all[i].Limits) {
 			x.Unnamed = !s.all[i].Named
 			all = append(all, x)
 		}
@@ -158,7 +158,7 @@ func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interva
 		limits[group] = own.stretch(q.Limits[group], limits[group], q.Sets[group].Size(), some)
 		for _, x := range some {
 			if x.Named && len(r.OutOfRange) < api.MaxBlockers {
-				r.OutOfRange = append(r.OutOfRange, own.inventory.Sensors[x.Sensor].ID)
+				r.OutOfRange = append(r.OutOfRange, own.inventory.ID(x.Sensor))
 			}
 		}
 	}
@@ -169,7 +169,7 @@ func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interva
 func (q *Question) stretch(declared, widened interval.Interval, members int, some []Stretch) interval.Interval {
 	for _, x := range some {
 		sensor := x.Sensor
-		was, is := q.Term(q.inventory.Sensors[sensor].Limits), q.Term(x.Limits)
+		was, is := q.Term(q.inventory.Numbers(sensor).Limits), q.Term(x.Limits)
 		if q.Weights != nil {
 			was, is = q.Weights.Apply(sensor, was), q.Weights.Apply(sensor, is)
 		}

@@ -63,14 +63,14 @@ func (s Scope) IDs(site *inventory.Site) (ids []string, _ error) {
 	var sensors []int32
 	for partition, v := range site.Slices() {
 		sensors = sensors[:0]
-		for i := range v.Sensors {
+		for i := range v.Len() {
 			sensors = append(sensors, int32(i))
 		}
 		if sensors, err = bound.Keep(uint64(partition), sensors); err != nil {
 			return nil, err
 		}
 		for _, i := range sensors {
-			ids = append(ids, v.Sensors[i].ID)
+			ids = append(ids, v.ID(i))
 		}
 	}
 	if ids == nil {

@@ -58,13 +58,12 @@ func (s *sliceSelector) selection(f *sensorColumns, m *meter) (*selection, error
 	if err != nil {
 		return nil, err
 	}
-	sensors := s.inventory.Sensors
 	sel := &selection{grouped: s.by != nil}
 	if s.skip && f.outOfService != nil {
 		members = slices.DeleteFunc(slices.Clone(members), func(i int32) bool {
 			out := f.outOfService.has(uint32(i))
 			if out {
-				sel.skipped, sel.skippedIDs = append(sel.skipped, i), append(sel.skippedIDs, sensors[i].ID)
+				sel.skipped, sel.skippedIDs = append(sel.skipped, i), append(sel.skippedIDs, s.inventory.ID(i))
 			}
 			return out
 		})

@@ -22,14 +22,14 @@ type ranking struct {
 	ranks  []int32
 }
 
-func newSensorColumns(sensors []inventory.Sensor) *sensorColumns {
+func newSensorColumns(v *inventory.Inventory) *sensorColumns {
 	f := new(sensorColumns)
-	lows, highs := make([]float64, len(sensors)), make([]float64, len(sensors))
-	for i := range sensors {
-		lows[i], highs[i] = sensors[i].Limits.Lo, sensors[i].Limits.Hi
-		if sensors[i].OutOfService != "" {
+	lows, highs := make([]float64, v.Len()), make([]float64, v.Len())
+	for i := range int32(v.Len()) {
+		lows[i], highs[i] = v.Numbers(i).Limits.Lo, v.Numbers(i).Limits.Hi
+		if v.IsOutOfService(i) {
 			if f.outOfService == nil {
-				f.outOfService = newBitSet(len(sensors))
+				f.outOfService = newBitSet(v.Len())
 			}
 			f.outOfService.add(uint32(i))
 		}

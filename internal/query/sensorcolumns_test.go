@@ -19,7 +19,7 @@ func TestLimitsOfASelectionAreThoseOfItsSensors(t *testing.T) {
 				q := mustResolve(t, c, fmt.Sprintf(form, matchers))
 				var lows, highs []float64
 				for _, i := range q.Sets[0].Members {
-					limits := c.Inventory().Sensors[i].Limits
+					limits := c.Inventory().List()[i].Limits
 					lows, highs = append(lows, limits.Lo), append(highs, limits.Hi)
 				}
 				if want := interval.Point(q.Of(lows)).Hull(interval.Point(q.Of(highs))); q.Limits[0] != want {

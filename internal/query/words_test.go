@@ -20,7 +20,7 @@ func TestWordClassesKnowEveryScriptWhereverTheyStand(t *testing.T) {
 		got := ""
 		if q, err := c.Resolve("sum(load{site=~"+pattern+"})", false); err == nil {
 			for _, sensor := range q.Sets[0].Members {
-				got += c.Inventory().Sensors[sensor].ID
+				got += c.Inventory().List()[sensor].ID
 			}
 		}
 		if got != want {

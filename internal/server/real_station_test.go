@@ -55,7 +55,7 @@ func gridPoints(n int) (quantities []string, read func(point int) float64) {
 	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.02}))
 	truth, began := testtool.MustGet(w.Truth(nil)), time.Now()
 	for point := range n {
-		quantities = append(quantities, w.Inventory.Sensors[point*len(truth)/n].Quantity)
+		quantities = append(quantities, w.Inventory.List()[point*len(truth)/n].Quantity)
 	}
 	return quantities, func(point int) float64 { return truth[point*len(truth)/n].At(int64(time.Since(began) / time.Second)) }
 }

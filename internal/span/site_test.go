@@ -137,8 +137,8 @@ func (s *site) gridOf(p uint64) *node.Grid {
 func (s *site) newPartition(number uint64) *partition {
 	p, list, slice := &partition{site: s}, replica.List{Index: 1, Servers: s.serversOf(number)}, s.catalog.Site().Slices()[number]
 	var truth []workload.Series
-	for i := range slice.Sensors {
-		truth = append(truth, s.truth[slice.Sensors[i].ID])
+	for i := range slice.Len() {
+		truth = append(truth, s.truth[slice.List()[i].ID])
 	}
 	p.field = sim.NewField(s.now, sim.Config{Inventory: slice, Truth: truth, Servers: len(list.Servers), Uplink: p, Seed: 1})
 	members := node.Members{Generation: 1, Founders: list, Voters: list, Founder: true}

@@ -71,7 +71,7 @@ func (f *filters) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	}
 	m.shrink(now, f.shrinkRate)
 	m.contacted = now
-	return wire.Terms{Rule: wire.Centred, Width: m.width, Shrink: f.shrinkRate * f.store.Inventory.Sensors[sensor].Period.Seconds()}
+	return wire.Terms{Rule: wire.Centred, Width: m.width, Shrink: f.shrinkRate * f.store.Inventory.Numbers(sensor).Period.Seconds()}
 }
 
 func (m *member) shrink(now clock.Time, rate float64) {
@@ -151,7 +151,7 @@ func (f *filters) weigh(standing []*standingSum, covered []int32) {
 	for _, i := range covered {
 		m := &f.members[i]
 		floor := f.least * f.store.Sensors[i].Limits.Width()
-		m.excess = f.store.Inventory.Sensors[i].Cost * float64(m.pushes) / max(m.width, floor, math.SmallestNonzeroFloat32)
+		m.excess = f.store.Inventory.Numbers(i).Cost * float64(m.pushes) / max(m.width, floor, math.SmallestNonzeroFloat32)
 		m.pushes = 0
 	}
 	for range sweeps {

@@ -35,7 +35,7 @@ func TestStampSurvivesASpreadsheet(t *testing.T) {
 }
 
 func TestStampStoredAsALabelIsNotExportedAgain(t *testing.T) {
-	v, err := inventory.New(mustRead(t, clean).Sensors[:1], map[string][]string{stampPrefix + "0123456789abcdef": {""}})
+	v, err := inventory.New(mustRead(t, clean).List()[:1], map[string][]string{stampPrefix + "0123456789abcdef": {""}})
 	testtool.Must(t, err)
 	if got := exported(t, v); strings.Contains(got, stampPrefix) {
 		t.Errorf("got %s", got)

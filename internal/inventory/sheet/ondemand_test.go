@@ -17,7 +17,7 @@ func TestReadColumnGivesEachSensorItsKind(t *testing.T) {
 		id   string
 		kind wire.Kind
 	}{{"c", wire.Periodic}, {"d", wire.Periodic}, {"b", wire.Stepped}, {"a", wire.Live}} {
-		if s := &v.Sensors[i]; s.ID != want.id || s.Spec().Kind != want.kind {
+		if s := &v.List()[i]; s.ID != want.id || s.Spec().Kind != want.kind {
 			t.Errorf("sensor %d is %s of kind %d, want %v", i, s.ID, s.Kind(), want)
 		}
 	}
@@ -43,8 +43,8 @@ func TestLabelNamedReadStaysALabel(t *testing.T) {
 	sensor.ID, sensor.Quantity, sensor.MaxRate = "a", "load", 1
 	labelled := testtool.MustGet(inventory.New([]inventory.Sensor{sensor}, map[string][]string{"read": {inventory.OnDemand}}))
 	checkRoundTrips(t, labelled)
-	if again := mustRead(t, exported(t, labelled)); again.Label(0, "read") != inventory.OnDemand || again.Sensors[0].Kind() != wire.Periodic {
-		t.Errorf("the label became %+v", again.Sensors[0])
+	if again := mustRead(t, exported(t, labelled)); again.Label(0, "read") != inventory.OnDemand || again.List()[0].Kind() != wire.Periodic {
+		t.Errorf("the label became %+v", again.List()[0])
 	}
 	sensor.Read = inventory.OnDemand
 	if testtool.MustGet(inventory.New([]inventory.Sensor{sensor}, nil)).Digest() == labelled.Digest() {

@@ -46,7 +46,7 @@ func TestPatchSetsAndClearsMarks(t *testing.T) {
 	old := testtool.MustGet(testtool.MustGet(mustRead(t, clean).WithOutOfService("l1", "flooded")).WithOutOfService("t1", "burnt"))
 	_, next, err := readPatch(old, strings.NewReader("id,Out of service\nl1,\nl2,meter swap\n"))
 	testtool.Must(t, err)
-	if got := [...]string{next.Sensors[0].OutOfService, next.Sensors[1].OutOfService, next.Sensors[2].OutOfService}; got != [...]string{"meter swap", "", "burnt"} {
+	if got := [...]string{next.List()[0].OutOfService, next.List()[1].OutOfService, next.List()[2].OutOfService}; got != [...]string{"meter swap", "", "burnt"} {
 		t.Errorf("got %q", got)
 	}
 }

@@ -42,8 +42,8 @@ func TestReadSortsAndIndexes(t *testing.T) {
 		ID: "t1", Station: "mill", Quantity: "temperature", Unit: "°C", Limits: interval.Interval{Lo: -40, Hi: 180.5},
 		Period: time.Second, MaxRate: 0.125, Cost: 3, Latency: 52 * time.Millisecond,
 	}
-	if i, ok := v.Find("t1"); !ok || i != 2 || v.Sensors[i] != want {
-		t.Errorf("t1 is sensor %d: %+v", i, v.Sensors[i])
+	if i, ok := v.Find("t1"); !ok || i != 2 || v.List()[i] != want {
+		t.Errorf("t1 is sensor %d: %+v", i, v.List()[i])
 	}
 	if want := []inventory.Station{{Name: "dock", First: 0, End: 1}, {Name: "mill", First: 1, End: 3}}; !reflect.DeepEqual(v.Stations, want) {
 		t.Errorf("stations = %v", v.Stations)
@@ -61,7 +61,7 @@ func TestReadSortsAndIndexes(t *testing.T) {
 }
 
 func TestOnlyFourColumnsAreRequired(t *testing.T) {
-	got := mustRead(t, "max,min,quantity,id\n9,1,flow,a").Sensors[0]
+	got := mustRead(t, "max,min,quantity,id\n9,1,flow,a").List()[0]
 	want := inventory.Sensor{
 		ID: "a", Station: "default", Quantity: "flow", Limits: interval.Interval{Lo: 1, Hi: 9},
 		Period: time.Second, MaxRate: math.Inf(1), Cost: 1, Latency: 50 * time.Millisecond,
@@ -119,7 +119,7 @@ func TestDoubtfulNumberFollowsTheRestOfTheFile(t *testing.T) {
 		"id;quantity;min;max\na;q;0;1,234\nb;q;0;2,5",
 		"id;quantity;min;max\na;q;0;1.234\nb;q;0;2.5",
 	} {
-		if got := mustRead(t, text).Sensors[0].Limits.Hi; got != 1.234 {
+		if got := mustRead(t, text).List()[0].Limits.Hi; got != 1.234 {
 			t.Errorf("%q gave %v", text, got)
 		}
 	}

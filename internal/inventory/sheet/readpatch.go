@@ -109,8 +109,8 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading
 	}
 	if slices.ContainsFunc(p.Sensors, func(s inventory.Sensor) bool { return changed(next.Sensor(s.ID)) }) {
 		for _, v := range next.ChangedSince(old) { // Sources can clash only within a station.
-			for i := range v.Sensors {
-				if s := &v.Sensors[i]; !changed(s) {
+			for i := range v.Len() {
+				if s := new(v.At(int32(i))); !changed(s) {
 					r.keep(s)
 				}
 			}
@@ -185,7 +185,7 @@ func checkSpellings(p *inventory.Patch, old, next *inventory.Site, before, after
 		for code, value := range c.Values() {
 			folded := inventory.Fold(value)
 			if known, wanted := spellings[folded]; wanted {
-				spellings[folded] = append(known, spelling{c, int32(code), next.Slices()[partition].Sensors[c.Sensors(int32(code))[0]].ID})
+				spellings[folded] = append(known, spelling{c, int32(code), next.Slices()[partition].ID(c.Sensors(int32(code))[0])})
 			}
 		}
 	}

@@ -94,7 +94,7 @@ func TestNoUnderOutOfServiceLeavesASensorIn(t *testing.T) {
 	for cell, want := range map[string]string{
 		"no": "", "N": "", "FALSE": "", "0": "", "0.0": "", "-": "", "n/a": "", "In service": "", "yes": "yes", "1": "1", "no power": "no power",
 	} {
-		if got := mustRead(t, "id,quantity,min,max,Out of service\na,q,0,1,"+cell).Sensors[0].OutOfService; got != want {
+		if got := mustRead(t, "id,quantity,min,max,Out of service\na,q,0,1,"+cell).List()[0].OutOfService; got != want {
 			t.Errorf("%q gave the reason %q", cell, got)
 		}
 	}
@@ -200,7 +200,7 @@ func TestExportReadsBackWhateverIsStored(t *testing.T) {
 	} {
 		_, next, err := readPatch(v, strings.NewReader(patch))
 		testtool.Must(t, err)
-		if got := [2]string{next.Sensors[0].OutOfService, next.Sensors[1].OutOfService}; got != want {
+		if got := [2]string{next.List()[0].OutOfService, next.List()[1].OutOfService}; got != want {
 			t.Errorf("%q left the reasons %q", patch, got)
 		}
 	}
@@ -240,7 +240,7 @@ func TestStoredLabelOutlivesANewColumnOfItsName(t *testing.T) {
 	stored, backup := testtool.MustGet(old.MarshalBinary()), exported(t, old)
 	inventory.Fields = known
 	for _, v := range []*inventory.Inventory{testtool.MustGet(inventory.Unmarshal(stored)), testtool.MustGet(ReadSaved(strings.NewReader(backup)))} {
-		if v.Sensors[0] != old.Sensors[0] || v.Label(0, inventory.FieldCost) != "dear" {
+		if v.List()[0] != old.List()[0] || v.Label(0, inventory.FieldCost) != "dear" {
 			t.Errorf("got\n%s", exported(t, v))
 		}
 		checkRoundTrips(t, v)
@@ -260,7 +260,7 @@ func TestExportWithNoNotesReadsBack(t *testing.T) {
 			t.Errorf("on an empty cluster, the export with %q became\n%s", text, exported(t, back))
 		}
 		edited := testtool.MustGet(readNext(v, strings.NewReader(strings.Replace(old, ",1000,", ",2000,", 1))))
-		if s.Period *= 2; edited.Sensors[0] != s || edited.Label(0, "note") != text {
+		if s.Period *= 2; edited.List()[0] != s || edited.Label(0, "note") != text {
 			t.Errorf("with a new period, the export with %q became\n%s", text, exported(t, edited))
 		}
 	}

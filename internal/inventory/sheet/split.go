@@ -107,7 +107,7 @@ func (t *table) inPlaceFrom(cells []string, column int) bool {
 		if t.storedPairs[i] == nil {
 			t.storedPairs[i] = map[numberPair]bool{}
 			for v, j := range t.stored.Rows() {
-				s := &v.Sensors[j]
+				s := new(v.At(j))
 				t.storedPairs[i][numberPair{s.Quantity, f.Value(s), g.Value(s)}] = true
 			}
 		}

@@ -35,7 +35,7 @@ func TestExportThatIsCutInAColumnAfterItsStampIsRefused(t *testing.T) {
 	v := mustRead(t, "id,quantity,min,max\na,load,0,100\n")
 	export := strings.NewReplacer(endedFormat+"\n", endedFormat+",zone\n", endMark+"\n", endMark+",175\n").Replace(stamped(t, v))
 	for size := range len(export) + 1 {
-		if next, err := readNext(v, strings.NewReader(export[:size])); (err == nil && len(next.Sensors) > 0) != (size == len(export)) {
+		if next, err := readNext(v, strings.NewReader(export[:size])); (err == nil && next.Len() > 0) != (size == len(export)) {
 			t.Errorf("%q gave %v", export[:size], err)
 		}
 	}

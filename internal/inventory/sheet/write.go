@@ -34,10 +34,11 @@ func write(w io.Writer, site *inventory.Site, stamp ...string) error {
 	if err := out.Write(append(row, stamp...)); err != nil {
 		return err
 	}
+	var sensor inventory.Sensor
 	for v, i := range site.Rows() {
-		row = row[:0]
+		row, sensor = row[:0], v.At(i)
 		for _, f := range inventory.Fields {
-			row = append(row, formatField(f, &v.Sensors[i]))
+			row = append(row, formatField(f, &sensor))
 		}
 		for _, name := range labels {
 			row = append(row, guard(v.Label(i, name)))

@@ -17,7 +17,7 @@ func checkRoundTrips(t *testing.T, v *inventory.Inventory) {
 	restored, err := inventory.Unmarshal(data)
 	testtool.Must(t, err)
 	for form, back := range map[string]*inventory.Inventory{"binary": restored, "export": mustRead(t, stamped(t, v)), "earlier export": mustRead(t, unended(stamped(t, v))), "backup": testtool.MustGet(ReadSaved(strings.NewReader(exported(t, v))))} {
-		if !slices.Equal(v.Sensors, back.Sensors) || !slices.Equal(v.LabelNames(), back.LabelNames()) || !inventory.Diff(v, back).Empty() {
+		if !slices.Equal(v.List(), back.List()) || !slices.Equal(v.LabelNames(), back.LabelNames()) || !inventory.Diff(v, back).Empty() {
 			t.Errorf("the %s form changed\n%s to\n%s", form, exported(t, v), exported(t, back))
 		}
 	}
@@ -41,7 +41,7 @@ func TestExportKeepsTextAsText(t *testing.T) {
 		"=1+1": "'=1+1", "+x": "'+x", "-x": "'-x", "@x": "'@x", "'=x": "''=x", "007": "'007", "3-4": "'3-4", "1.10": "'1.10",
 		"123456789012": "'123456789012", "17": "17", "'tis": "'tis", "a,\"b\"\nc": "\"a,\"\"b\"\"\nc\"", "a;=b": "a;=b",
 	} {
-		v, err := inventory.New(mustRead(t, clean).Sensors[:1], map[string][]string{"note": {text}})
+		v, err := inventory.New(mustRead(t, clean).List()[:1], map[string][]string{"note": {text}})
 		testtool.Must(t, err)
 		if v, err = v.WithOutOfService("l2", text); err != nil {
 			t.Fatal(err)
@@ -70,13 +70,13 @@ func TestUnmarshalRefusesNewerAndDamagedData(t *testing.T) {
 func TestMarksOutliveAFileThatDoesNotMentionThem(t *testing.T) {
 	plain := mustRead(t, clean)
 	marked, err := plain.WithOutOfService("l2", "flooded")
-	if err != nil || plain.Sensors[0].OutOfService != "" {
-		t.Fatalf("error %v, original %+v", err, plain.Sensors[0])
+	if err != nil || plain.List()[0].OutOfService != "" {
+		t.Fatalf("error %v, original %+v", err, plain.List()[0])
 	}
-	if got := mustRead(t, clean).WithMarksOf(inventory.SiteOf(marked)).Sensors[0].OutOfService; got != "flooded" {
+	if got := mustRead(t, clean).WithMarksOf(inventory.SiteOf(marked)).List()[0].OutOfService; got != "flooded" {
 		t.Errorf("a file with no column for marks left %q", got)
 	}
-	if got := mustRead(t, exported(t, plain)).WithMarksOf(inventory.SiteOf(marked)).Sensors[0].OutOfService; got != "flooded" {
+	if got := mustRead(t, exported(t, plain)).WithMarksOf(inventory.SiteOf(marked)).List()[0].OutOfService; got != "flooded" {
 		t.Errorf("an empty cell left %q", got)
 	}
 	if _, err := plain.WithOutOfService("nobody", "x"); err == nil {

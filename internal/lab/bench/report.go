@@ -77,7 +77,7 @@ func NewReport(r *Recording, j Judgement) (*Report, error) {
 	report := &Report{
 		Result:       check.Judge(run),
 		Flaws:        []string{},
-		Sensors:      len(run.Inventory.Sensors),
+		Sensors:      run.Inventory.Len(),
 		MeasuredS:    (r.Length - from).Seconds(),
 		Acknowledged: len(run.Acks),
 		Seconds:      bySecond(r.Records),

@@ -16,7 +16,7 @@ type deadband struct {
 
 func (j *judge) deadbandsOf(sensors []int32) (all []deadband) {
 	for place, sensor := range sensors {
-		if size := source.FeedingOf(j.Inventory.Sensors[sensor].Spec()).Deadband; size > 0 {
+		if size := source.FeedingOf(j.Inventory.List()[sensor].Spec()).Deadband; size > 0 {
 			all = append(all, deadband{int32(place), size})
 		}
 	}

@@ -9,7 +9,7 @@ func TestReplyMustAllowForADeadband(t *testing.T) {
 		offends   bool
 	}{{89, 93, false}, {91, 91, true}, {89, 92.9, true}} {
 		run := smallRun(t, asked(20100, "sum(load)", 4, c.low, c.high))
-		run.Inventory.Sensors[2].Source, run.Truth[2].Values = "feed://c?deadband=2", []float64{30}
+		run.Inventory.List()[2].Source, run.Truth[2].Values = "feed://c?deadband=2", []float64{30}
 		if r := Judge(run); len(r.Offences) > 0 != c.offends {
 			t.Errorf("%+v: got %v", c, r)
 		}

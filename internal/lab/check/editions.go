@@ -57,9 +57,9 @@ func (j *judge) inForce(q *question, skipOutOfService bool, groups []group) peri
 		other := j.Editions[number].Inventory
 		return slices.EqualFunc(groups, newIndex(other).groups(q, skipOutOfService), func(a, b group) bool {
 			return a.value == b.value && slices.Equal(a.weights, b.weights) && slices.EqualFunc(a.sensors, b.sensors, func(x, y int32) bool {
-				row := j.Inventory.Sensors[x]
-				row.Cost, row.Latency = other.Sensors[y].Cost, other.Sensors[y].Latency // These have no bearing on the truth.
-				return row == other.Sensors[y]
+				row := j.Inventory.List()[x]
+				row.Cost, row.Latency = other.List()[y].Cost, other.List()[y].Latency // These have no bearing on the truth.
+				return row == other.List()[y]
 			})
 		})
 	}

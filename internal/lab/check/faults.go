@@ -55,7 +55,7 @@ type circumstances struct {
 }
 
 func newFaults(run *Run) *faults {
-	fs := &faults{sensors: run.Inventory.Sensors, clockError: run.ClockError}
+	fs := &faults{sensors: run.Inventory.List(), clockError: run.ClockError}
 	for _, f := range run.Faults {
 		switch f.Kind {
 		case workload.Clock:
@@ -92,13 +92,13 @@ func newFieldFault(f workload.Fault, v *inventory.Inventory) fieldFault {
 	ff := fieldFault{period: period{f.At, f.At + f.For}, silences: f.Kind != workload.Slow, latency: f.Latency, struck: map[int32]bool{}, unnoticed: map[int32]bool{}}
 	strike := func(sensor int32) {
 		ff.struck[sensor] = true
-		s := &v.Sensors[sensor]
+		s := &v.List()[sensor]
 		ff.unreachableFrom = max(ff.unreachableFrom, f.At+s.Period+s.Latency+overdueAfter+unreachableAfter)
 	}
 	for _, id := range f.Sensors {
 		if sensor, known := v.Find(id); known {
 			strike(sensor)
-			ff.unnoticed[sensor] = v.Sensors[sensor].Read == inventory.OnDemand && !slices.Contains(f.Stations, v.Sensors[sensor].Station)
+			ff.unnoticed[sensor] = v.List()[sensor].Read == inventory.OnDemand && !slices.Contains(f.Stations, v.List()[sensor].Station)
 		}
 	}
 	for _, name := range f.Stations {

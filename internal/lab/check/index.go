@@ -28,13 +28,13 @@ type group struct {
 
 func newIndex(v *inventory.Inventory) *index {
 	x := &index{inventory: v}
-	x.byQuantity = x.sortBy(func(sensor int32) string { return v.Sensors[sensor].Quantity })
+	x.byQuantity = x.sortBy(func(sensor int32) string { return v.List()[sensor].Quantity })
 	return x
 }
 
 func (x *index) sortBy(key func(sensor int32) string) map[string][]int32 {
 	lists := map[string][]int32{}
-	for sensor := range int32(len(x.inventory.Sensors)) {
+	for sensor := range int32(x.inventory.Len()) {
 		value := key(sensor)
 		lists[value] = append(lists[value], sensor)
 	}
@@ -59,7 +59,7 @@ func (x *index) matching(o *operand, skipOutOfService bool) []int32 {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(candidates), func(sensor int32) bool {
-		s := &x.inventory.Sensors[sensor]
+		s := &x.inventory.List()[sensor]
 		rejects := func(m matcher) bool { return !m.accepts(x.inventory.Label(sensor, m.label)) }
 		return s.Quantity != o.quantity || skipOutOfService && s.OutOfService != "" || slices.ContainsFunc(o.matchers, rejects)
 	})

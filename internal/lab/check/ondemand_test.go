@@ -28,7 +28,7 @@ func TestOnDemandSensorNeedNotShowWhatNobodyRead(t *testing.T) {
 	} {
 		for read, want := range map[string]string{"": c.periodic, inventory.OnDemand: c.onDemand} {
 			run := smallRun(t, asked(20100, "sum(load)", 100, 71, 161))
-			run.Inventory.Sensors[2].Read, run.Faults = read, c.faults
+			run.Inventory.List()[2].Read, run.Faults = read, c.faults
 			run.Truth[2].Values = append(slices.Repeat([]float64{30}, 10), c.reading)
 			if r := Judge(run); len(r.Offences) > 0 != (want != "") || want != "" && r.Offences[0].Kind != want {
 				t.Errorf("%s, read %q: want %q, got %v", c.name, read, want, r)

@@ -99,7 +99,7 @@ func (n newestReports) note(sensor int32, r report) {
 func (j *judge) judgeReadings(v view) {
 	acks := slices.Clone(j.Acks)
 	slices.SortFunc(acks, func(a, b Ack) int { return cmp.Compare(a.At, b.At) })
-	acknowledged, seen := make(newestReports, len(j.Inventory.Sensors)), make(newestReports, len(j.Inventory.Sensors))
+	acknowledged, seen := make(newestReports, j.Inventory.Len()), make(newestReports, j.Inventory.Len())
 	j.replay(v, func(t *trial) bool { return len(t.Reply.Explain) > 0 },
 		func(t *trial) { j.eachReport(t, seen.note) },
 		func(t *trial) {
@@ -115,7 +115,7 @@ func (j *judge) compareReports(t *trial, newest newestReports, c charge, how str
 	j.eachReport(t, func(sensor int32, used report) {
 		if n := newest[sensor]; used.olderThan(n) {
 			j.offences.add(t, c, "it used report %d.%d of %s, but %d.%d had been %s at %v",
-				used.incarnation, used.seq, j.Inventory.Sensors[sensor].ID, n.incarnation, n.seq, how, n.at)
+				used.incarnation, used.seq, j.Inventory.List()[sensor].ID, n.incarnation, n.seq, how, n.at)
 		}
 	})
 }
@@ -128,7 +128,7 @@ func (j *judge) eachReport(t *trial, visit func(sensor int32, r report)) {
 		if !known {
 			continue
 		}
-		if limits := j.Inventory.Sensors[sensor].Limits; e.Low > limits.Lo || e.High < limits.Hi {
+		if limits := j.Inventory.List()[sensor].Limits; e.Low > limits.Lo || e.High < limits.Hi {
 			visit(sensor, report{e.Incarnation, e.Seq, t.Received})
 		}
 	}

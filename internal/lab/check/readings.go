@@ -35,7 +35,7 @@ func (j *judge) findSpells() {
 }
 
 func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
-	spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
+	spec, truth := &j.Inventory.List()[sensor], &j.Truth[sensor]
 	limits := span{spec.Limits.Lo, spec.Limits.Hi}
 	for k := range truth.SampleAt(end, spec.Period) + 1 {
 		v := truth.At(k)
@@ -73,13 +73,13 @@ func (j *judge) spellsOf(sensor int, end time.Duration) (spells []spell) {
 
 // wasTold reports whether a spell ended with time enough, and no fault in the way, for the servers to know of it.
 func (j *judge) wasTold(sensor int32, spell period) bool {
-	end := j.faults.widened(spell.until-j.Inventory.Sensors[sensor].Latency-recovery, spell.until)
+	end := j.faults.widened(spell.until-j.Inventory.List()[sensor].Latency-recovery, spell.until)
 	return spell.from <= end.from && !j.faults.excuses(end.from, end.until) && !j.struck(sensor, end)
 }
 
 func (j *judge) struck(sensor int32, during period) bool {
 	return slices.ContainsFunc(j.faults.field, func(f fieldFault) bool {
-		return f.struck[sensor] && (period{f.from, f.until + j.Inventory.Sensors[sensor].Period}).touches(during)
+		return f.struck[sensor] && (period{f.from, f.until + j.Inventory.List()[sensor].Period}).touches(during)
 	})
 }
 
@@ -87,7 +87,7 @@ func (j *judge) struck(sensor int32, during period) bool {
 func (j *judge) holdUnread() {
 	j.Truth = slices.Clone(j.Truth)
 	for i := range j.Truth {
-		if j.Inventory.Sensors[i].Read != inventory.OnDemand || j.spells[i] == nil {
+		if j.Inventory.List()[i].Read != inventory.OnDemand || j.spells[i] == nil {
 			continue
 		}
 		values := slices.Clone(j.Truth[i].Values)
@@ -121,15 +121,15 @@ func (h hearing) knownSpoiled(in *instantSearch, t *track) (known []bound) {
 	}
 	for _, place := range t.spoiled {
 		sensor := t.sensors[place]
-		lately := h.faults.widened(in.Sent-h.Inventory.Sensors[sensor].Latency-recovery, in.Received)
+		lately := h.faults.widened(in.Sent-h.Inventory.List()[sensor].Latency-recovery, in.Received)
 		for _, s := range h.spells[sensor] {
 			told := lately
-			if !s.outside && !math.IsInf(h.Inventory.Sensors[sensor].MaxRate, 1) {
+			if !s.outside && !math.IsInf(h.Inventory.List()[sensor].MaxRate, 1) {
 				told.from -= rateTrusted // A sensor that holds no promise tells nobody, and its rate stands in meanwhile.
 			}
 			// A stretch that the servers have heard of stands throughout the bad readings that follow, whatever is cut.
 			stands := !s.outside && s.least != t.limits[place] && s.covers(h.faults.widened(in.Sent, in.Received))
-			if h.Inventory.Sensors[sensor].Read != inventory.OnDemand && (stands || s.covers(told) && !h.struck(sensor, lately)) {
+			if h.Inventory.List()[sensor].Read != inventory.OnDemand && (stands || s.covers(told) && !h.struck(sensor, lately)) {
 				known = append(known, bound{place, s.least})
 			}
 		}
@@ -141,7 +141,7 @@ func (h hearing) knownSpoiled(in *instantSearch, t *track) (known []bound) {
 func (h hearing) judgeNaming(in *instantSearch) {
 	for _, t := range h.tracks {
 		for _, b := range h.knownSpoiled(in, t) {
-			if id := h.Inventory.Sensors[t.sensors[b.place]].ID; b.span != t.limits[b.place] && len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {
+			if id := h.Inventory.List()[t.sensors[b.place]].ID; b.span != t.limits[b.place] && len(in.Reply.OutOfRange) < api.MaxBlockers && !slices.Contains(in.Reply.OutOfRange, id) {
 				h.offences.add(in.trial, dropped, "%s reads outside its limits, and is not named", id)
 			}
 		}

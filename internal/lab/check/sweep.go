@@ -97,7 +97,7 @@ func (j *judge) cohorts(t *track) []*cohort {
 	var cohorts []*cohort
 	var c *cohort
 	for i, sensor := range t.sensors {
-		spec, truth := &j.Inventory.Sensors[sensor], &j.Truth[sensor]
+		spec, truth := &j.Inventory.List()[sensor], &j.Truth[sensor]
 		t.limits[i] = span{spec.Limits.Lo, spec.Limits.Hi}
 		if j.spells != nil && j.spells[sensor] != nil {
 			t.spoiled = append(t.spoiled, int32(i))

@@ -24,7 +24,7 @@ func builtinRun(tb testing.TB, o workload.Options) (Run, *workload.Workload) {
 // naive computes a question's truth at one instant from every sensor.
 func naive(run *Run, q *question, now time.Duration) (truth float64, sensors int) {
 	var values []float64
-	for i, s := range run.Inventory.Sensors {
+	for i, s := range run.Inventory.List() {
 		if s.Quantity != q.operands[0].quantity {
 			continue
 		}

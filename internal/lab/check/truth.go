@@ -166,7 +166,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		}
 	}
 	for i, sensor := range in.explained {
-		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.Sensors[sensor], &h.Truth[sensor]
+		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.List()[sensor], &h.Truth[sensor]
 		at := func(t time.Duration) span {
 			v := span{spec.Limits.Lo, spec.Limits.Hi}.clamp(truth.At(truth.SampleAt(t, spec.Period)))
 			return span{v, v}

@@ -60,10 +60,10 @@ func Run(ctx context.Context, all *inventory.Inventory, export *Export, question
 	if err != nil {
 		return nil, err
 	}
-	r := &Result{Sensors: len(v.Sensors), Stations: len(v.Stations)}
-	for i := range v.Sensors {
-		r.Streaming.Contacts += 1 / v.Sensors[i].Period.Seconds()
-		r.Streaming.Cost += v.Sensors[i].StreamingCost()
+	r := &Result{Sensors: v.Len(), Stations: len(v.Stations)}
+	for i := range v.Len() {
+		r.Streaming.Contacts += 1 / v.List()[i].Period.Seconds()
+		r.Streaming.Cost += v.List()[i].StreamingCost()
 	}
 	r.Streaming.Bytes = v.StreamBytes()
 	if r.Length, err = o.length(export, r.Streaming.Contacts); err != nil {
@@ -73,11 +73,11 @@ func Run(ctx context.Context, all *inventory.Inventory, export *Export, question
 	if err != nil {
 		return nil, err
 	}
-	truth, gaps, random := make([]workload.Series, len(v.Sensors)), []float64{}, rand.New(rand.NewPCG(1, 1))
+	truth, gaps, random := make([]workload.Series, v.Len()), []float64{}, rand.New(rand.NewPCG(1, 1))
 	for _, station := range v.Stations {
-		phase := time.Duration(random.Int64N(int64(v.Sensors[station.First].Period)))
+		phase := time.Duration(random.Int64N(int64(v.List()[station.First].Period)))
 		for i := station.First; i < station.End; i++ {
-			sensor := &v.Sensors[i]
+			sensor := &v.List()[i]
 			original, _ := all.Find(sensor.ID)
 			readings := export.readings[original]
 			truth[i] = workload.Series{Phase: phase, Values: samples(readings, export.Lead+o.Skip, r.Length, sensor.Period)}
@@ -122,7 +122,7 @@ func recorded(all *inventory.Inventory, export *Export) (*inventory.Inventory, e
 	labels, names := map[string][]string{}, all.LabelNames()
 	for i, readings := range export.readings {
 		if len(readings) > 0 {
-			sensors = append(sensors, all.Sensors[i])
+			sensors = append(sensors, all.List()[i])
 			for _, name := range names {
 				labels[name] = append(labels[name], all.Label(int32(i), name))
 			}

@@ -63,7 +63,7 @@ type exportReader struct {
 // ReadExport reads CSV that is long, with a row for each reading, or wide, with a column for each sensor.
 func ReadExport(file io.Reader, v *inventory.Inventory) (*Export, error) {
 	r := &exportReader{sensors: indexOf(v), strangers: map[string]bool{}}
-	r.readings = make([][]reading, len(v.Sensors))
+	r.readings = make([][]reading, v.Len())
 	in := sheet.Text(file)
 	skipped, err := r.findHeader(in)
 	if err != nil {

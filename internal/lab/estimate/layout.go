@@ -138,11 +138,11 @@ type sensorIndex map[string]int
 
 func indexOf(v *inventory.Inventory) sensorIndex {
 	index := sensorIndex{}
-	for i := range v.Sensors {
-		index[strings.ToLower(v.Sensors[i].ID)] = i
+	for i := range v.Len() {
+		index[strings.ToLower(v.List()[i].ID)] = i
 	}
-	for i := range v.Sensors {
-		index[v.Sensors[i].ID] = i
+	for i := range v.Len() {
+		index[v.List()[i].ID] = i
 	}
 	return index
 }

@@ -67,7 +67,7 @@ func (s *System) FieldAddress() string { return s.ports.simulator() }
 // sooner would have to probe them all within its deadline. Under a fault or another policy the probes may stop short, which also ends the wait.
 func (s *System) AwaitFirstContacts(ctx context.Context) {
 	probes, roseAt := uint64(0), time.Now()
-	for probes < uint64(len(s.config.Inventory.Sensors)) && time.Since(roseAt) < probesStopped && clock.Sleep(ctx, probesStopped/10) {
+	for probes < uint64(s.config.Inventory.Len()) && time.Since(roseAt) < probesStopped && clock.Sleep(ctx, probesStopped/10) {
 		if totals := s.totals(ctx); totals != nil && totals.Probes > probes {
 			probes, roseAt = totals.Probes, time.Now()
 		}

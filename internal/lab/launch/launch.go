@@ -140,7 +140,7 @@ func (s *System) start(ctx context.Context) error {
 	if err := s.await(ctx, "the field", func(context.Context) bool { return s.field.loaded.Load() }); err != nil {
 		return err
 	}
-	unixMs := time.Now().Add(lead + time.Duration(len(s.config.Inventory.Sensors))*leadPerSensor).UnixMilli()
+	unixMs := time.Now().Add(lead + time.Duration(s.config.Inventory.Len())*leadPerSensor).UnixMilli()
 	if !s.config.Zero.IsZero() {
 		unixMs = s.config.Zero.UnixMilli()
 	}

@@ -63,7 +63,7 @@ func (v *server) start() (err error) {
 		args = append(args, "--policy", s.config.Policy)
 	}
 	if s.config.Partitions > 0 {
-		args = append(args, "--partition-size", strconv.Itoa(max(1, len(s.config.Inventory.Sensors)/s.config.Partitions)))
+		args = append(args, "--partition-size", strconv.Itoa(max(1, s.config.Inventory.Len()/s.config.Partitions)))
 	}
 	if len(s.config.Centres) > 0 {
 		args = append(args, "--centre", s.config.Centres[v.number-1])

@@ -92,7 +92,7 @@ func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 			*d, accounts[i] = f.newDevice(s, uint16(i), spec), sensorAccount{cost: bareCost, period: spec.Period}
 		}
 		if d.series != nil {
-			declared := &f.config.Inventory.Sensors[d.id]
+			declared := &f.config.Inventory.List()[d.id]
 			accounts[i].cost, accounts[i].quantity = declared.Cost, declared.Quantity
 		}
 		// A new sensor has a value from the start. Its signal would be long overdue, so it sends none.
@@ -114,7 +114,7 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 		d.series, d.reads = f.config.Wired(s.Name, spec)
 		f.afflict(&d)
 	case s.First <= id && id < s.End:
-		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.Sensors[id].Period
+		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.List()[id].Period
 		if f.afflict(&d); f.config.Reads != nil {
 			d.reads = f.config.Reads[id]
 		}

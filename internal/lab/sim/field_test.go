@@ -50,7 +50,7 @@ func (s *streamer) answer(now clock.Time, frame *wire.Frame) wire.Order {
 	}
 	index, _ := s.inventory.Station(frame.Station)
 	station, sensorList := s.inventory.Stations[index], &wire.SensorList{Digest: 1}
-	for i, sensor := range s.inventory.Sensors[station.First:station.End] {
+	for i, sensor := range s.inventory.List()[station.First:station.End] {
 		sensorList.Sensors = append(sensorList.Sensors, wire.Spec{
 			ID: sensor.ID, Min: sensor.Limits.Lo, Max: sensor.Limits.Hi, Period: sensor.Period, MaxRate: sensor.MaxRate,
 		})

@@ -92,16 +92,16 @@ func (g *grid) family(quantity string) *family {
 
 func (g *grid) truth(keep func(station int) bool) []Series {
 	v := g.inventory
-	truth := make([]Series, len(v.Sensors))
+	truth := make([]Series, v.Len())
 	for s, station := range v.Stations {
 		if keep != nil && !keep(s) {
 			continue
 		}
-		longest := v.Sensors[station.End-1].Period
+		longest := v.List()[station.End-1].Period
 		phase := time.Duration(mix(mix(g.seed)+uint64(s)) % uint64(longest)).Truncate(time.Millisecond)
 		for i := station.First; i < station.End; i++ {
-			f := g.family(v.Sensors[i].Quantity)
-			n, _ := strconv.Atoi(v.Sensors[i].ID[len(f.quantity)+1:])
+			f := g.family(v.List()[i].Quantity)
+			n, _ := strconv.Atoi(v.List()[i].ID[len(f.quantity)+1:])
 			truth[i] = Series{Phase: phase, family: f, seed: mix(mix(^g.seed) + uint64(i)), gridSeed: g.seed, place: float64(n) / float64(g.count(f))}
 		}
 	}

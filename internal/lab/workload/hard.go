@@ -23,7 +23,7 @@ func Hard(w *Workload, seed uint64) *Workload {
 		if err := errors.Join(errFaults, errQueries); err != nil || len(queries) == 0 {
 			return faults, err
 		}
-		random, sensors := rand.New(rand.NewPCG(seed, partHard)), w.Inventory.Sensors
+		random, sensors := rand.New(rand.NewPCG(seed, partHard)), w.Inventory.List()
 		lost := Fault{Kind: Cut, At: WarmUp, For: End(queries)}
 		for _, i := range random.Perm(len(sensors))[:1+int(lostShare*float64(len(sensors)))] {
 			lost.Sensors = append(lost.Sensors, sensors[i].ID)

@@ -49,8 +49,8 @@ func fieldFault(v *inventory.Inventory, random *rand.Rand) Fault {
 		f.Step, f.DriftPPM = time.Duration(random.IntN(7201)-3600)*time.Second, float64(random.IntN(2*MaxDriftPPM+1)-MaxDriftPPM)
 	}
 	if (f.Kind == Slow || f.Kind == Cut) && random.IntN(2) == 0 {
-		for _, i := range someOf(len(v.Sensors), random) {
-			f.Sensors = append(f.Sensors, v.Sensors[i].ID)
+		for _, i := range someOf(v.Len(), random) {
+			f.Sensors = append(f.Sensors, v.List()[i].ID)
 		}
 		return f
 	}

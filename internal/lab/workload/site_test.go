@@ -27,7 +27,7 @@ func TestEachSeedIsAnotherSoundSite(t *testing.T) {
 			}
 		}
 		for i, series := range testtool.MustGet(w.Truth(nil)) {
-			sensor := w.Inventory.Sensors[i]
+			sensor := w.Inventory.List()[i]
 			for k := range int64(100) {
 				if a, b := series.At(k), series.At(k+1); !sensor.Limits.Contains(a) || math.Abs(b-a) > sensor.MaxRate*sensor.Period.Seconds() {
 					t.Fatalf("site %d: %s goes from %g to %g", seed, sensor.ID, a, b)
@@ -46,7 +46,7 @@ func TestFaultsChangeNothingElseOfASite(t *testing.T) {
 	if len(testtool.MustGet(calm.Faults())) > 0 || len(testtool.MustGet(struck.Faults())) == 0 {
 		t.Error("only the site with faults should have them")
 	}
-	if !reflect.DeepEqual(testtool.MustGet(calm.Queries()), testtool.MustGet(struck.Queries())) || !reflect.DeepEqual(calm.Inventory.Sensors, struck.Inventory.Sensors) {
+	if !reflect.DeepEqual(testtool.MustGet(calm.Queries()), testtool.MustGet(struck.Queries())) || !reflect.DeepEqual(calm.Inventory.List(), struck.Inventory.List()) {
 		t.Error("the queries or the sensors differ")
 	}
 }
@@ -69,7 +69,7 @@ func TestHardSiteLosesAFewSensorsAndLeavesTheOtherStruckOnesJustPrompt(t *testin
 	if err != nil {
 		t.Fatal(err)
 	}
-	if lost := faults[0]; lost.Kind != Cut || len(lost.Sensors) != 1+3*len(w.Inventory.Sensors)/1000 || lost.At+lost.For < End(queries) {
+	if lost := faults[0]; lost.Kind != Cut || len(lost.Sensors) != 1+3*w.Inventory.Len()/1000 || lost.At+lost.For < End(queries) {
 		t.Errorf("the first fault is a %s of %d sensors for %v", lost.Kind, len(lost.Sensors), lost.For)
 	}
 	slowed := 0

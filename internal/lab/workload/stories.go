@@ -26,7 +26,7 @@ func storyTraffic(g *grid, o Options, random *rand.Rand) []Query {
 func (g *grid) struckStations(nth int) (names []string) {
 	v, from := g.inventory, incidentOf(g.seed).from
 	for s, station := range v.Stations {
-		first, end := float64(station.First)/float64(len(v.Sensors)), float64(station.End)/float64(len(v.Sensors))
+		first, end := float64(station.First)/float64(v.Len()), float64(station.End)/float64(v.Len())
 		if end > from && first < from+eventReach && s%nth == 0 {
 			names = append(names, station.Name)
 		}

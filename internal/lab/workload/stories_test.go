@@ -13,7 +13,7 @@ func TestStoriesKeepToLimitsAndRatesThroughTheIncident(t *testing.T) {
 	for name, kinds := range map[string][]Kind{"railway": nil, "heating": {Restart}, "sewer": {Slow, Cut}} {
 		w := testtool.MustGet(Generate(name, 3, Options{Scale: 0.05, QPS: 300}))
 		for i, series := range testtool.MustGet(w.Truth(nil)) {
-			sensor := w.Inventory.Sensors[i]
+			sensor := w.Inventory.List()[i]
 			for k := range int64(3 * time.Minute / sensor.Period) {
 				if a, b := series.At(k), series.At(k+1); !math.IsNaN(a) && !sensor.Limits.Contains(a) || math.Abs(b-a) > sensor.MaxRate*sensor.Period.Seconds() {
 					t.Fatalf("%s: %s goes from %g to %g at sample %d", name, sensor.ID, a, b, k)
@@ -47,7 +47,7 @@ func TestIncidentMovesOnlyItsArea(t *testing.T) {
 		w := testtool.MustGet(Generate(c.name, seed, Options{Scale: 0.2}))
 		before, after := map[bool]float64{}, map[bool]float64{}
 		for i, s := range testtool.MustGet(w.Truth(nil)) {
-			if sensor := w.Inventory.Sensors[i]; sensor.Quantity == c.quantity {
+			if sensor := w.Inventory.List()[i]; sensor.Quantity == c.quantity {
 				struck := span(e.from, e.from+eventReach).Contains(s.place)
 				before[struck] += s.At(s.SampleAt(e.at, sensor.Period))
 				after[struck] += s.At(s.SampleAt(e.at+c.after, sensor.Period))

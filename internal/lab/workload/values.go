@@ -22,17 +22,17 @@ func readValues(path string, v *inventory.Inventory, kept []bool) ([]Series, err
 	if err != nil {
 		return nil, err
 	}
-	truth := make([]Series, len(v.Sensors))
+	truth := make([]Series, v.Len())
 	for _, row := range rows {
 		if truth[row.sensor].Values != nil {
-			return nil, fmt.Errorf("%s: sensor %q has two rows", path, v.Sensors[row.sensor].ID)
+			return nil, fmt.Errorf("%s: sensor %q has two rows", path, v.List()[row.sensor].ID)
 		}
 		truth[row.sensor] = row.series
 	}
 	for _, station := range v.Stations {
 		for i := station.First; i < station.End && kept[i]; i++ {
 			if truth[i].Values == nil {
-				return nil, fmt.Errorf("%s: sensor %q has no row", path, v.Sensors[i].ID)
+				return nil, fmt.Errorf("%s: sensor %q has no row", path, v.List()[i].ID)
 			}
 			if truth[i].Phase != truth[station.First].Phase {
 				return nil, fmt.Errorf("%s: the sensors of station %q differ in phase", path, station.Name)
@@ -88,7 +88,7 @@ func cutID(line []byte) (id string, cells []byte, err error) {
 
 // keptSensors turns a choice of stations into a flag for each sensor.
 func keptSensors(v *inventory.Inventory, keep func(station int) bool) []bool {
-	kept := make([]bool, len(v.Sensors))
+	kept := make([]bool, v.Len())
 	for i, station := range v.Stations {
 		if keep == nil || keep(i) {
 			for s := station.First; s < station.End; s++ {

@@ -16,14 +16,14 @@ import (
 func TestBuiltinGridHasTheAdvertisedSizes(t *testing.T) {
 	v := testtool.MustGet(Builtin(1, Options{})).Inventory
 	count := map[string]int{}
-	for i, s := range v.Sensors {
+	for i, s := range v.List() {
 		count[s.Quantity]++
 		count["feeder "+v.Label(int32(i), "feeder")]++
 		count["line "+v.Label(int32(i), "line")]++
 	}
-	if len(v.Sensors) != 100_000 || count["temperature"] != 48_000 || count["feeder 17"] != 300 || count["line 3"] != 300 {
+	if v.Len() != 100_000 || count["temperature"] != 48_000 || count["feeder 17"] != 300 || count["line 3"] != 300 {
 		t.Errorf("%d sensors, %d transformers, %d on feeder 17, %d on line 3",
-			len(v.Sensors), count["temperature"], count["feeder 17"], count["line 3"])
+			v.Len(), count["temperature"], count["feeder 17"], count["line 3"])
 	}
 }
 
@@ -32,7 +32,7 @@ func TestGeneratedValuesKeepMovingWithinLimitsAndRates(t *testing.T) {
 	for _, name := range Names() {
 		w := testtool.MustGet(Generate(name, 2, Options{Scale: 0.005}))
 		for i, series := range testtool.MustGet(w.Truth(nil)) {
-			sensor := w.Inventory.Sensors[i]
+			sensor := w.Inventory.List()[i]
 			moved := false
 			for k := int64(year); k < year+2000; k++ {
 				a, b := series.At(k), series.At(k+1)

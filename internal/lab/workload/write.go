@@ -43,7 +43,7 @@ func (w *Workload) writeValues(out io.Writer, truth []Series, end time.Duration)
 	rows := csv.NewWriter(out)
 	var row []string
 	for i := range truth {
-		series, sensor := &truth[i], &w.Inventory.Sensors[i]
+		series, sensor := &truth[i], &w.Inventory.List()[i]
 		samples := int64(len(series.Values))
 		if samples == 0 {
 			samples = int64(end/sensor.Period) + 1

@@ -93,7 +93,7 @@ func TestUndoingWaitsForAnInterruptedChange(t *testing.T) {
 		defer cancel()
 		interrupted, undoing := a.Peers.Perform(ctx, takingOut()), a.Peers.Perform(t.Context(), puttingBack())
 		time.Sleep(time.Minute)
-		if reason := a.Registry.State().Site.Slices()[0].Sensors[0].OutOfService; interrupted.Status != http.StatusGatewayTimeout || undoing.Status != http.StatusOK || reason != "" {
+		if reason := a.Registry.State().Site.Slices()[0].List()[0].OutOfService; interrupted.Status != http.StatusGatewayTimeout || undoing.Status != http.StatusOK || reason != "" {
 			t.Errorf("got %d and then %d, and the mark is %q", interrupted.Status, undoing.Status, reason)
 		}
 	})

@@ -15,7 +15,7 @@ import (
 func TestPatchCannotGrowTheInventoryPastItsLimit(t *testing.T) {
 	a, _ := newAdmin(t)
 	const labels, cell = 60, 1000
-	sensor, note := a.Registry.State().Site.Slices()[0].Sensors[0], strings.Repeat("x", cell)
+	sensor, note := a.Registry.State().Site.Slices()[0].List()[0], strings.Repeat("x", cell)
 	var sensors []inventory.Sensor
 	notes := map[string][]string{}
 	for i := range registry.MaxText/labels/cell + 1 {
@@ -59,7 +59,7 @@ func TestSetChangesTheSensorsThatASelectorFinds(t *testing.T) {
 		t.Fatal("a mistake or a dry run changed something")
 	}
 	for v, i := range mustPerform(t, a, SetCells, "", switching).Site.Rows() {
-		s := v.Sensors[i]
+		s := v.List()[i]
 		if chosen := s.Station == "st1" || s.Station == "st6"; chosen != (v.Label(i, "feeder") == "9") || chosen != (s.Limits.Hi == 12.5) {
 			t.Errorf("%+v has feeder %s", s, v.Label(i, "feeder"))
 		}

@@ -94,7 +94,7 @@ func (a *Admin) replaceInventory(ctx context.Context, call *rpc.Call, r *replace
 	if err != nil {
 		return nil, rpc.Mistake("bad_inventory", "%v", err)
 	}
-	r.Sensors = len(file.Sensors)
+	r.Sensors = file.Len()
 	return a.changeInventory(ctx, call, r, func(state *registry.State) (*registry.Change, error) {
 		if r.Sensors == 0 && state.Site.Size() > 0 {
 			return nil, rpc.Mistake("bad_inventory", "the file has a header and no sensors, and would retire all %d", state.Site.Size())

@@ -78,7 +78,7 @@ func findOutside(text string, site *inventory.Site, outside string, ids []string
 		}
 		for i, sensor := range sensors {
 			if i == len(inside) || inside[i] != sensor {
-				return fmt.Errorf("%q %s one of them", site.Slices()[partition].Sensors[sensor].ID, outside)
+				return fmt.Errorf("%q %s one of them", site.Slices()[partition].ID(sensor), outside)
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func (c *Census) Join(now clock.Time, inventories []*inventory.Inventory, server
 	}
 	for i, v := range inventories {
 		h := &c.partitions[i]
-		p := Partition{Partition: uint64(i), Sensors: len(v.Sensors), Stations: len(v.Stations), Ready: []int{}}
+		p := Partition{Partition: uint64(i), Sensors: v.Len(), Stations: len(v.Stations), Ready: []int{}}
 		var source *Replica
 		for j := range told {
 			if r := &told[j]; r.Partition == p.Partition {
@@ -119,11 +119,11 @@ func fell(before, now evidence.Totals) bool {
 // lost stands in for the report of a partition that nobody answers for. None of its sensors can be reached.
 func (h *history) lost(now clock.Time, v *inventory.Inventory) *node.Report {
 	r := &node.Report{
-		Stations: len(v.Stations), Unreachable: len(v.Sensors),
+		Stations: len(v.Stations), Unreachable: v.Len(),
 		StreamingCost: h.last.Report.StreamingCost, StreamBytes: h.last.Report.StreamBytes,
 	}
-	for i := range min(len(v.Sensors), maxListed) {
-		r.Silent = append(r.Silent, node.SilentSensor{Sensor: v.Sensors[i].ID, Station: v.Sensors[i].Station, SilentMs: now.Sub(h.lostAt).Milliseconds()})
+	for i := range min(v.Len(), maxListed) {
+		r.Silent = append(r.Silent, node.SilentSensor{Sensor: v.ID(int32(i)), Station: v.At(int32(i)).Station, SilentMs: now.Sub(h.lostAt).Milliseconds()})
 	}
 	return r
 }

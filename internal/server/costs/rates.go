@@ -14,7 +14,7 @@ type rates struct {
 
 func newRates(catalog *query.Catalog) *rates {
 	v := catalog.Inventory()
-	r := &rates{catalog, make([]int32, len(v.Sensors)), make([]float32, len(v.Sensors)), make([]float32, len(v.Stations))}
+	r := &rates{catalog, make([]int32, v.Len()), make([]float32, v.Len()), make([]float32, len(v.Stations))}
 	for i, station := range v.Stations {
 		for sensor := station.First; sensor < station.End; sensor++ {
 			r.stationOf[sensor] = int32(i)

@@ -67,7 +67,7 @@ func quantityOf(site *inventory.Site, name string) Quantity {
 		sensors := v.Quantities().Sensors(code)
 		q.Sensors += len(sensors)
 		for _, i := range sensors {
-			q.Min, q.Max = min(q.Min, v.Sensors[i].Limits.Lo), max(q.Max, v.Sensors[i].Limits.Hi)
+			q.Min, q.Max = min(q.Min, v.Numbers(i).Limits.Lo), max(q.Max, v.Numbers(i).Limits.Hi)
 		}
 		for _, column := range v.Labels() {
 			valuesOf[column.Name()] = append(valuesOf[column.Name()], valuesAmong(column, sensors)...)

@@ -58,7 +58,7 @@ func TestRetiringSensorsNeedsTheirNumber(t *testing.T) {
 	} {
 		var got api.Error
 		status := exchange(t, h, "PUT /v1/inventory?"+step.parameters, meters(step.rows), &got)
-		left := len(h.Registry.State().Site.Slices()[0].Sensors)
+		left := h.Registry.State().Site.Slices()[0].Len()
 		if left != step.left || (status == http.StatusConflict) != (step.refusal != "") || !strings.Contains(got.Message, step.refusal) {
 			t.Errorf("%+v left %d sensors, with status %d: %s", step, left, status, got.Message)
 		}

@@ -38,14 +38,14 @@ func TestSnapshotKeepsEverything(t *testing.T) {
 	copied := open(t, fail)
 	copied.Restore(r.Snapshot())
 	s := copied.State()
-	if s.Revision != 3 || s.InventoryVersion != 2 || s.Site.Slices()[0].Sensors[0].OutOfService != "flooded" {
+	if s.Revision != 3 || s.InventoryVersion != 2 || s.Site.Slices()[0].List()[0].OutOfService != "flooded" {
 		t.Errorf("restored %+v", s)
 	}
 	if token, ok := s.Authenticate(secret); !ok || token.Name != "scada" {
 		t.Errorf("the secret gave %v", token)
 	}
 	copied.Restore(nil)
-	if _, ok := copied.State().Authenticate(secret); ok || len(copied.State().Site.Slices()[0].Sensors) > 0 {
+	if _, ok := copied.State().Authenticate(secret); ok || copied.State().Site.Slices()[0].Len() > 0 {
 		t.Error("an empty snapshot left something behind")
 	}
 }

@@ -29,7 +29,7 @@ func (s *State) CheckSize(next *inventory.Site) error {
 
 func largestSlice(site *inventory.Site) (sensors int) {
 	for _, v := range site.Slices() {
-		sensors = max(sensors, len(v.Sensors))
+		sensors = max(sensors, v.Len())
 	}
 	return sensors
 }

@@ -67,7 +67,7 @@ func (c *estimateCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	fmt.Printf("Replayed %v of the export's %v, for %d sensors at %d stations.\n", result.Length, export.Length, result.Sensors, result.Stations)
-	printCaveats(len(sensors.Sensors), export, result)
+	printCaveats(sensors.Len(), export, result)
 	c.printRates(result)
 	return nil
 }

@@ -37,6 +37,6 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 	if f.StartAt != 0 {
 		config.Zero = time.UnixMilli(f.StartAt)
 	}
-	fmt.Fprintf(os.Stderr, "Starting %d servers, and %d sensors in %d stations.\n", f.Servers, len(w.Inventory.Sensors), len(w.Inventory.Stations))
+	fmt.Fprintf(os.Stderr, "Starting %d servers, and %d sensors in %d stations.\n", f.Servers, w.Inventory.Len(), len(w.Inventory.Stations))
 	return launch.Start(ctx, config)
 }

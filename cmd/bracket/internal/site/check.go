@@ -130,7 +130,7 @@ func (c *checkCommand) sensors() ([]wire.Spec, error) {
 		}
 	}
 	var specs []wire.Spec
-	for _, s := range all.Sensors {
+	for _, s := range all.List() {
 		if len(c.Station) == 0 || slices.Contains(c.Station, s.Station) {
 			specs = append(specs, s.Spec())
 		}

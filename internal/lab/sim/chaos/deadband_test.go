@@ -113,7 +113,7 @@ func TestPromisesHoldWithDeadbands(t *testing.T) {
 		}
 		d.readLate(&site, healed)
 		for i := range site.Reads {
-			if s := &site.Inventory.Sensors[i]; site.Reads[i] != nil {
+			if s := &site.Inventory.List()[i]; site.Reads[i] != nil {
 				s.Source = fmt.Sprintf("feed://%s?deadband=%v", s.ID, oneOf(d, 0, 0.1, 1, 7))
 			}
 		}

@@ -45,7 +45,7 @@ func (site *Site) editEveryColumn(seed uint64, healed, end time.Duration) {
 	}
 	e.reset()
 	e.add(site.Inventory)
-	for i, row := range site.Inventory.Sensors {
+	for i, row := range site.Inventory.List() {
 		e.devices[wiring{row.Station, row.Spec()}] = site.firstDevice(int32(i))
 	}
 	site.editions, site.Readings = e, site.Truth
@@ -80,7 +80,7 @@ func (e *editions) device(station string, spec wire.Spec) *device {
 	if spec.Kind == wire.Periodic && e.site.readsDevices(station) {
 		d.reads = e.readsUntilRest(spec.Period, e.healed, d.Values, d.Values)
 	}
-	if sensor, _ := e.site.Inventory.Find(spec.ID); e.site.Inventory.Sensors[sensor].Station != station {
+	if sensor, _ := e.site.Inventory.Find(spec.ID); e.site.Inventory.List()[sensor].Station != station {
 		e.moved[spec.ID] = true
 	}
 	e.devices[wiring{station, spec}] = d
@@ -127,7 +127,7 @@ func (e *editions) inService(version uint64, id string) bool {
 	}
 	v := e.all[version].Inventory
 	i, listed := v.Find(id)
-	return listed && v.Sensors[i].OutOfService == ""
+	return listed && v.List()[i].OutOfService == ""
 }
 
 // hasMoved reports whether a sensor has been read by a station other than its first.
@@ -136,17 +136,17 @@ func (e *editions) hasMoved(id string) bool { return e != nil && e.moved[id] }
 // traceEdit lists the rows that the next version adds or changes.
 func (w *World) traceEdit(next *inventory.Inventory) {
 	last := w.whole
-	for i := int32(0); w.Trace != nil && int(i) < len(next.Sensors); i++ {
-		if was, listed := last.Find(next.Sensors[i].ID); !listed || !next.SameRow(i, last, was) {
-			w.tracef("inventory %d has %+v in zone %q", w.version+1, next.Sensors[i], next.Label(i, "zone"))
+	for i := int32(0); w.Trace != nil && int(i) < next.Len(); i++ {
+		if was, listed := last.Find(next.List()[i].ID); !listed || !next.SameRow(i, last, was) {
+			w.tracef("inventory %d has %+v in zone %q", w.version+1, next.List()[i], next.Label(i, "zone"))
 		}
 	}
 }
 
 // truthAsSampled is the truth of an inventory's sensors, in true time.
 func (w *World) truthAsSampled(v *inventory.Inventory) (truth []workload.Series) {
-	for i := range v.Sensors {
-		series, takenAt := w.deviceOf(&v.Sensors[i]).Series, w.sampleTimes(&v.Sensors[i])
+	for i := range v.Len() {
+		series, takenAt := w.deviceOf(&v.List()[i]).Series, w.sampleTimes(&v.List()[i])
 		for k := range series.Values {
 			series.Times = append(series.Times, takenAt(int64(k)))
 		}

@@ -118,18 +118,18 @@ func (e *editor) edit(now time.Duration, last *inventory.Inventory) (*inventory.
 // reset undoes every edit.
 func (e *editor) reset() {
 	e.rows = e.rows[:0]
-	for i, sensor := range e.site.Inventory.Sensors {
+	for i, sensor := range e.site.Inventory.List() {
 		e.rows = append(e.rows, row{Sensor: sensor, zone: e.site.Inventory.Label(int32(i), "zone")})
 	}
 }
 
 // toggleService puts a sensor back in service, or else takes one out. Servers have a short cut for that.
 func (e *editor) toggleService(last *inventory.Inventory) (*inventory.Inventory, error) {
-	i, reason := slices.IndexFunc(last.Sensors, func(s inventory.Sensor) bool { return s.OutOfService != "" }), ""
+	i, reason := slices.IndexFunc(last.List(), func(s inventory.Sensor) bool { return s.OutOfService != "" }), ""
 	if i < 0 {
-		i, reason = e.IntN(len(last.Sensors)), "repair"
+		i, reason = e.IntN(last.Len()), "repair"
 	}
-	original, _ := e.site.Inventory.Find(last.Sensors[i].ID)
+	original, _ := e.site.Inventory.Find(last.List()[i].ID)
 	e.rows[original].OutOfService = reason
-	return last.WithOutOfService(last.Sensors[i].ID, reason)
+	return last.WithOutOfService(last.List()[i].ID, reason)
 }

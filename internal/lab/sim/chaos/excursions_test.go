@@ -18,7 +18,7 @@ func (s scene) edit(change func(*inventory.Sensor)) { s.editAt(s.servers, change
 
 // editAt leaves it to the test when the other servers build the new inventory.
 func (s scene) editAt(servers []*server, change func(*inventory.Sensor)) {
-	sensors := slices.Clone(s.catalog.Inventory().Sensors)
+	sensors := slices.Clone(s.catalog.Inventory().List())
 	for i := range sensors {
 		change(&sensors[i])
 	}

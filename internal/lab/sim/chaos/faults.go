@@ -214,7 +214,7 @@ func (w *World) editedInventory() (*inventory.Inventory, error) {
 	if w.editions != nil {
 		return w.editions.next(w.Now())
 	}
-	sensors := slices.Clone(w.Inventory.Sensors)
+	sensors := slices.Clone(w.Inventory.List())
 	for range w.random.IntN(3) {
 		edited := &sensors[w.random.IntN(len(sensors))]
 		edited.Cost++

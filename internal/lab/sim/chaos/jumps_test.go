@@ -113,7 +113,7 @@ func newJumpTrial(seed uint64, trace io.Writer) *jumpTrial {
 	site.Truth, site.Readings = []workload.Series{{Values: values}}, []workload.Series{{Values: values}}
 	j.World = NewWorld(site)
 	j.RunUntil(3 * time.Second)
-	j.jumpAt = j.sampleTimes(&j.Inventory.Sensors[0])(first)
+	j.jumpAt = j.sampleTimes(&j.Inventory.List()[0])(first)
 	return j
 }
 

@@ -67,7 +67,7 @@ func (d dice) fieldFault(v *inventory.Inventory) workload.Fault {
 	bySensor := (f.Kind == workload.Slow || f.Kind == workload.Cut) && d.IntN(2) == 0
 	for range 1 + d.IntN(2) {
 		if bySensor {
-			f.Sensors = append(f.Sensors, oneOf(d, v.Sensors...).ID)
+			f.Sensors = append(f.Sensors, oneOf(d, v.List()...).ID)
 		} else {
 			f.Stations = append(f.Stations, oneOf(d, v.Stations...).Name)
 		}

@@ -9,8 +9,8 @@ import (
 
 // question draws any kind of query. Its accuracy can always be met if every sensor can be reached.
 func (d dice) question(v *inventory.Inventory) api.Request {
-	sample := d.IntN(len(v.Sensors))
-	sensor := &v.Sensors[sample]
+	sample := d.IntN(v.Len())
+	sensor := &v.List()[sample]
 	selector := sensor.Quantity + oneOf(d, "", "",
 		fmt.Sprintf(`{zone="%s"}`, v.Label(int32(sample), "zone")), fmt.Sprintf(`{zone=~"%s|1"}`, v.Label(int32(sample), "zone")))
 	comparison := func(limit float64) string { return fmt.Sprint(" ", oneOf(d, ">", ">=", "<", "<="), " ", limit) }
@@ -27,7 +27,7 @@ func (d dice) question(v *inventory.Inventory) api.Request {
 	}
 	request.Query = aggregate + "(" + selector + ")"
 	if aggregate == "sum" && sample%2 == 0 {
-		request.Query += " - 0.3 * sum(" + v.Sensors[len(v.Sensors)-1].Quantity + ")"
+		request.Query += " - 0.3 * sum(" + v.List()[v.Len()-1].Quantity + ")"
 	}
 	request.Query += oneOf(d, "", "", "", []string{" by (zone)", " by (station, zone)"}[sample%3/2])
 	request.List = aggregate != "sum" && aggregate != "avg" && d.IntN(8) == 0

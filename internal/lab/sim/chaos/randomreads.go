@@ -17,7 +17,7 @@ func (d dice) readLate(site *Site, healthy time.Duration) {
 			continue
 		}
 		for i := station.First; i < station.End; i++ {
-			sensor, truth := &site.Inventory.Sensors[i], site.Truth[i].Values
+			sensor, truth := &site.Inventory.List()[i], site.Truth[i].Values
 			if sensor.Read == inventory.OnDemand {
 				continue
 			}

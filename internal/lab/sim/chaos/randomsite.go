@@ -60,7 +60,7 @@ func (d dice) site(healthy, end time.Duration, onDemand bool) (Site, error) {
 	for _, station := range v.Stations {
 		phase := time.Duration(d.Int64N(int64(time.Second)))
 		for i := station.First; i < station.End; i++ {
-			sensor := &v.Sensors[i]
+			sensor := &v.List()[i]
 			truth := d.values(sensor, int(end/sensor.Period)+1)
 			readings := d.spoil(sensor, truth, int(healthy/sensor.Period)-1)
 			site.Truth = append(site.Truth, workload.Series{Phase: phase, Values: truth})

@@ -67,7 +67,7 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 	for _, sensor := range sensors {
 		have, restsOn, seq := view.At(sensor)
 		t, station := term{}, &b.store.Stations[b.store.StationOf(sensor)]
-		if limits := b.store.Inventory.Sensors[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
+		if limits := b.store.Inventory.List()[sensor].Limits; have.Lo > limits.Lo || have.Hi < limits.Hi {
 			t = term{report{station.Incarnation, station.Process.Key, seq}, restsOn != evidence.Missing, view.Of(sensor).First, view.Of(sensor).Last, 0, 0}
 			// A lower bound means nothing beyond the station's last word, since the clock may have stood still from then on.
 			t.earliest, t.latest = view.Clock()
@@ -82,7 +82,7 @@ func (b *basis) Replied(reply *api.Reply) { b.life.world.bases[reply] = []basis{
 func (b *basis) Reported(report *deal.Report) { b.life.world.reportBases[report] = b.asOfNow() }
 
 func (b *basis) asOfNow() basis {
-	return basis{life: b.life, inventory: b.inventory, rows: b.store.Inventory.Sensors, terms: maps.Clone(b.terms)}
+	return basis{life: b.life, inventory: b.inventory, rows: b.store.Inventory.List(), terms: maps.Clone(b.terms)}
 }
 
 // checkBasis holds a reply's basis to promises 1, 3 and 4. That finds faults which the values happen to hide.

@@ -84,7 +84,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 		return nil, err
 	}
 	if o.Partitions > 1 {
-		site.Split = inventory.SiteOf(w.Inventory).Split(len(w.Inventory.Sensors) / o.Partitions)
+		site.Split = inventory.SiteOf(w.Inventory).Split(w.Inventory.Len() / o.Partitions)
 	}
 	site.Centres = o.Centres.numbered()
 	site.Processes = min(site.Processes, len(w.Inventory.Stations))

@@ -68,7 +68,7 @@ func rewrite(w *workload.Workload, random *rand.Rand) ([]workload.Query, error) 
 func aggregate(w *workload.Workload, truth []workload.Series, q *query.Question, at time.Duration) float64 {
 	var values []float64
 	for _, id := range q.Sets[0].Members {
-		sensor := &w.Inventory.Sensors[id]
+		sensor := &w.Inventory.List()[id]
 		if value := truth[id].At(clock.Time(at - truth[id].Phase).Sample(sensor.Period)); sensor.Limits.Contains(value) {
 			values = append(values, value)
 		}
