@@ -11,8 +11,12 @@ import (
 // A station whose clock has stood still takes its fed values for newer than they are, and goes on sampling them beyond their heartbeats.
 // Only a second clock can tell. A value may be days old, and a stationClock remembers only seconds, and nothing across a long silence.
 
-// maxLeads bounds what is kept of one station's clock.
-const maxLeads = 32
+const (
+	// maxLeads bounds what is kept of one station's clock.
+	maxLeads = 32
+	// A busy server's bound on a clock moves by up to leadNoise with no stop. Fed values are not dated more closely than that.
+	leadNoise = 100 * time.Millisecond
+)
 
 // leads is how far at most one process's sampling clock has been ahead of this server's, oldest first. A lead that falls shows a stop.
 type leads struct {
@@ -20,14 +24,14 @@ type leads struct {
 	all     []Lead
 }
 
-// note reports whether the lead has fallen. It ignores a change of up to Slack.
+// note reports whether the lead has fallen. It ignores a change of up to leadNoise.
 func (l *leads) note(process uint64, next Lead) (fallen bool) {
 	if l.process != process || len(l.all) == 0 {
 		*l = leads{process, []Lead{next}}
 		return false
 	}
 	last := l.all[len(l.all)-1]
-	if (next.Ahead - last.Ahead).Abs() <= Slack {
+	if (next.Ahead - last.Ahead).Abs() <= leadNoise {
 		return false
 	}
 	if l.all = append(l.all, next); len(l.all) > maxLeads {
