@@ -1,0 +1,65 @@
+# Feeding values in
+
+A protocol with no driver had no way in. Bridging Sparkplug into a pretended Modbus server gave wrong answers: with a deadband of 2 C and a true 95.9,
+`max(oil) > 95` said `no: 94 C`, and it went on saying so after the device had frozen. So a pushed value needs a width, a date and an end.
+The comment of `internal/field/feed` lists what a feeder may do.
+
+## Where the deadband goes
+
+We considered three places, and built only the last.
+
+- In every report, as an interval. That changes the contact's coding, the sensor's history and the learning of its shape.
+- In the planner's terms. Every reader of evidence would have to remember it: sketches, decimal sums, explanations and lists.
+- Where a reading or a promise becomes evidence. All evidence is then about the truth, and a rate widens the right thing.
+
+The ends are added in decimal, so 94.1 give or take 0.2 is surely not above 94.3. Truth needed no more than that, but cost did, since the planner took every probe to leave no width.
+These are field costs over 71 s for 60 wandering sensors, from `TestDeadbandCostsLittleMoreThanNone`:
+
+| question | no deadband | deadband 2, at first | now | what changed |
+| --- | --- | --- | --- | --- |
+| max, accuracy 0 | 359 | 750 | 354 | A sensor is not probed if that can move neither end. |
+| sum, with the same room to spare | 398 | 521 | 414 | Deadbands come off the budget before bands are priced. |
+| max, with the same room | 297 | 297 | 297 | |
+| count | 216 | 216 | 216 | |
+
+Thresholds and floors are moved by the deadband before a sensor is told them. That was there from the start, and its gain was not measured by itself.
+
+A rate is checked against the interval in which the truth must lie, which each value narrows. Allowing two deadbands between any two samples would never notice a steady climb.
+
+## Dating a line
+
+The simulation was run on 50 seeds with each rule taken out in turn.
+
+| rule | seeds that fail without it |
+| --- | --- |
+| A line is dated from when its pipe was last seen empty, and not from when it is read. | 37 |
+| A sample waits until the pipes have been drained. After a pause, the timer is ready as soon as the socket is. | 30 |
+| The server adds stops of the station's clock to the ages of values. | 27 |
+| After a stall, a pipe counts as empty only once it has stayed so. Its writer may have been waiting with old lines. | 6 |
+
+With all four, 500 seeds pass. The price is a look at each pipe every 40 ms.
+
+One bound on age for each sensor, as OPC UA has, would make a value that comes once a minute seem a minute old even when it is new. So a frame can also say when a sample was measured.
+A steady feeder needs that never, and a slow one once for each value.
+
+## Wrong guesses
+
+- **The server's relation to a station's clock would show a stop.** A lone server discards that relation when its field is silent for a second, which is just what a stop causes.
+  About a third of seeds failed. A short history of the clock's lead now outlasts the relation, and goes with copies of the evidence.
+- **Any fall of that lead is a stop.** A busy server's moved by 25 to 42 ms, and a max over 100,000 sensors was refused in 5 of 8 tries. With falls of up to 100 ms ignored, it was refused in none of 6.
+- **A sample may take no time.** Servers take a lag of zero for a sensor that has never been heard, so one that had been silent stayed so for good.
+- **A sample in mid-period is harmless.** Two of those raised the sensor's usual lateness, and exact questions then found no clear instant.
+- **Checking an answer's interval is enough.** The time of asking stood in for the time of measuring, so a cached answer passed `sampled_after`. A timed run showed an age of 0. The simulation now checks that too, and failed 19 of 30 seeds before the fix.
+- **A megabyte of queued reads is plenty.** A max over 100,000 keys lost a third of its reads. The bound now grows with the keys, and that question takes 1.1 s.
+
+## Speed
+
+A line takes 0.8 µs from bytes to sample among 10 sensors, and 1.5 µs among 60,000 (`BenchmarkLineToSample`). On two cores of a busy machine, shared with the server and a feeder in Python,
+a station that is fed every sensor each second used 0.04 cores and 32 MB for 1,000 sensors, and 0.17 to 0.23 cores and about 500 MB for 100,000.
+
+## Left
+
+- A max over 100,000 fed sensors often takes 2.5 s of a 5 s deadline, with or without a deadband. That is when a round first reads everything again. The cause has not been found.
+- A missing sample widens a sensor by its rate over a heartbeat and two periods. Only the first such sample needs the heartbeat, but the station could then no longer notice every jump that makes the server wrong.
+- A value does not widen by its rate while it stands. If it did, declaring a rate would make a sensor with a long heartbeat useless. Use `on_demand` for a live value.
+- For MQTT, add a `source.Fed` and its parser to `fedParsers`, call `Sampler.Put`, and join the connection's own time of hearing to that of the programs. Sparkplug renews a heartbeat by putting a node's values again.
