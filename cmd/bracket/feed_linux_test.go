@@ -89,6 +89,7 @@ func TestValueThatWaitedForAPausedStationIsNotNew(t *testing.T) {
 	s.write(`{"key": "m", "value": 10}`)
 	s.await("the value shows", 0, between(10, 10))
 	for value, write := range map[float64]func(string){20: s.write, 30: func(text string) { testtool.MustGet(fmt.Fprintln(conn, text)) }} {
+		time.Sleep(time.Second) // The next value must surely be newer than the last.
 		testtool.Must(t, s.station.Process.Signal(syscall.SIGSTOP))
 		s.await("the station is silent", 0, between(0, 100))
 		write(fmt.Sprintf(`{"key": "m", "value": %v}`, value))

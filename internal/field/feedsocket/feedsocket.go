@@ -91,14 +91,14 @@ func (s *Socket) Run(ctx context.Context) {
 		// No more than the system's queue holds can have been waiting, so programs that keep connecting hold up no samples.
 		const longestQueue = 4096
 		at := clock.Now()
-		for n := 0; n < longestQueue && ctx.Err() == nil && awaitCaller(s.listener, 0); n++ {
+		for n := 0; n < longestQueue && ctx.Err() == nil && awaitInput(s.listener, 0); n++ {
 			if p := s.accept(ctx, id); p != nil {
 				id++
 				serving.Go(func() { s.serve(ctx, p) })
 			}
 		}
 		s.tell(ctx, feed.Event{Kind: feed.Listened, At: at})
-		awaitCaller(s.listener, feed.LookEvery)
+		awaitInput(s.listener, feed.LookEvery)
 	}
 }
 

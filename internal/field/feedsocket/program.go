@@ -43,20 +43,32 @@ func (p *program) read(tell func(feed.EventKind, clock.Time, []byte)) {
 	}
 	for open {
 		at := clock.Now()
-		switch left, err := waitingBytes(p.conn); {
-		case err != nil:
+		held, err := waitingBytes(p.conn)
+		for left := held; left > 0 && open; {
+			left -= readSome()
+		}
+		switch {
+		case err != nil || !open:
 			open = false
-		case left == 0:
+		case p.hasEnded():
+			readSome() // The end completes a last line that has no newline, so no sample may be taken before it.
+		case held > 0:
+			tell(feed.Drained, at, nil)
+		default:
 			tell(feed.Empty, at, nil)
 			readSome()
-		default:
-			for left > 0 && open {
-				left -= readSome()
-			}
-			tell(feed.Drained, at, nil)
 		}
 	}
 	tell(feed.Closed, clock.Now(), nil)
+}
+
+// hasEnded reports whether a read would return at once, and with nothing.
+func (p *program) hasEnded() bool {
+	if !awaitInput(p.conn, 0) {
+		return false
+	}
+	held, _ := waitingBytes(p.conn)
+	return held == 0
 }
 
 // write ends at a failure, and leaves the connection to read. What the program wrote before it left still counts.

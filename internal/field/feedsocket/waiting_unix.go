@@ -5,6 +5,7 @@ package feedsocket
 import (
 	"cmp"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,10 @@ func waitingBytes(conn *net.UnixConn) (n int, err error) {
 	return n, cmp.Or(closed, err)
 }
 
-// awaitCaller reports false only if no connection was waiting to be accepted, and none came for that long.
-func awaitCaller(listener *net.UnixListener, wait time.Duration) (mayWait bool) {
+// awaitInput reports false only if nothing was waiting to be accepted or read, and nothing came for that long.
+func awaitInput(socket syscall.Conn, wait time.Duration) (mayWait bool) {
 	mayWait = true
-	if raw, err := listener.SyscallConn(); err == nil {
+	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(wait.Milliseconds()))
 			mayWait = n > 0 || err != nil
