@@ -70,6 +70,7 @@ Three changes outdated many entries, which are marked:
 
 ## The field
 
+- [Feeding values in](feeding-values-in.md)
 - [Bytes on the field link](bytes-on-the-field-link.md)
 - [Links that can grow](links-that-can-grow.md)
 - [Moving between links without snapshots](moving-between-links.md). Stands in part: **leader**, **link**.
