@@ -14,8 +14,8 @@ import (
 const (
 	// MaxAside is the length of the longest.
 	MaxAside = disk.PartBytes
-	// maxAsides may wait at once. With one, a busy leader's own would crowd out those of the others.
-	maxAsides = 2
+	// maxAsides may wait at once. Each partition proposes its own, and with too few they crowd each other out.
+	maxAsides = 64
 	// asideLife is how long one waits for room on the disks. It is out of date by then.
 	asideLife = 2 * time.Second
 	// maxAsidesReplayed is maxReplayed for them. They come far more often, and are quick to apply.

@@ -50,10 +50,11 @@ type Host struct {
 	// runners is in the order of their partitions. It is replaced and never changed, by the site's loop alone.
 	runners atomic.Pointer[[]*Runner]
 	// placed is the table, if that is of the site node's era.
-	placed atomic.Pointer[placement.Table]
-	newest atomic.Pointer[edition]
-	links  links
-	placer placer
+	placed  atomic.Pointer[placement.Table]
+	newest  atomic.Pointer[edition]
+	links   links
+	placer  placer
+	startup startup
 	// front is told of the site's turns once that wasSplit.
 	front    *Front
 	wasSplit bool

@@ -65,7 +65,7 @@ func (h *Host) seat(now clock.Time, era uint64, table *placement.Table) {
 	}
 	made := slices.DeleteFunc(slices.Clone(all), func(r *Runner) bool { return h.runner(r.Partition) == r })
 	for _, r := range made {
-		r.publish(&node.Status{At: now, Catalog: site, BarrierAt: -clock.Never, MajorityAt: -clock.Never})
+		r.publish(&node.Status{At: now, Catalog: site, BarrierAt: -clock.Never, MajorityAt: now})
 	}
 	slices.SortFunc(all, func(a, b *Runner) int { return cmp.Compare(a.Partition, b.Partition) })
 	h.runners.Store(&all)

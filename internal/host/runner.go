@@ -52,10 +52,15 @@ type Runner struct {
 
 func (r *Runner) makeNode(config node.Config) (err error) {
 	config.Partition, config.Out, config.FieldBytes = r.Partition, outputs{config.Out, r}, r.host.shareOfBytes()
-	if r.Node, err = node.New(r.host.config.Now(), config); err == nil {
-		r.publish(r.Node.Status(r.host.config.Now(), nil))
+	if r.Node, err = node.New(r.host.config.Now(), config); err != nil {
+		return err
 	}
-	return err
+	status := r.Node.Status(r.host.config.Now(), nil)
+	if r != r.host.site {
+		status.MajorityAt = status.At // The wait for one begins now.
+	}
+	r.publish(status)
+	return nil
 }
 
 // Dropped reports whether the partition has left this server. Any goroutine may call it.

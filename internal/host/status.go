@@ -1,6 +1,9 @@
 package host
 
 import (
+	"cmp"
+	"slices"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/node"
 )
@@ -19,9 +22,32 @@ func (r *Runner) NextStatus() <-chan struct{} { return r.published.Load().replac
 
 func (r *Runner) publishTurn(now clock.Time) {
 	status := r.Node.Status(now, r.Status())
-	status.Answering = status.Answering && r.host.holds.Load() == 0
+	status.Answering = status.Answering && r.host.hasCaughtUp(now) && r.host.holds.Load() == 0
 	r.publish(status)
 	r.loop.StatusChanged(now)
+}
+
+// startup belongs to the site's loop.
+type startup struct {
+	// placedBy is when a table that has not come is no longer waited for. It is zero until the site's node first answers.
+	placedBy clock.Time
+	done     bool
+}
+
+// hasCaughtUp reports whether this start's replicas have all joined, as they must before an operator restarts the next server.
+// One that no majority answers is waited for only briefly, since the rest of the site must not share its loss.
+func (h *Host) hasCaughtUp(now clock.Time) bool {
+	s := &h.startup
+	if s.done {
+		return true
+	}
+	s.placedBy = cmp.Or(s.placedBy, now.Add(lingerFor))
+	unplaced := h.Newest().Site.Site().IsSplit() && h.placed.Load() == nil && now < s.placedBy
+	s.done = !unplaced && !slices.ContainsFunc(h.Runners()[1:], func(r *Runner) bool {
+		status := r.Status()
+		return !status.Ready && status.At < status.MajorityAt.Add(lingerFor)
+	})
+	return s.done
 }
 
 func (r *Runner) publish(status *node.Status) {

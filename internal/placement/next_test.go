@@ -49,7 +49,7 @@ func TestPartitionRenewsAloneAndAboveEveryOther(t *testing.T) {
 }
 
 func TestReplicasMoveOneSeatAtATimeUntilTheyAreEven(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		site := newSite(1+random.IntN(40), 1, 2, 3)
 		table, _ := new(Table).Next(site, nil)

@@ -28,11 +28,18 @@ import (
 // so a reply's bounds tell which sample it showed.
 
 func TestBreachThatWasShownIsNeverForgotten(t *testing.T) {
-	count := max(1, *seeds/5)
+	runBreachTrials(t, *firstSeed, max(1, *seeds/5))
+}
+
+func TestPartitionsForgetNoBreach(t *testing.T) {
+	runBreachTrials(t, PartitionSeeds+*firstSeed, max(1, *seeds/15))
+}
+
+func runBreachTrials(t *testing.T, first, count uint64) {
 	var trials errgroup.Group
 	var bound atomic.Int64
 	trials.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+	for seed := first; seed < first+count; seed++ {
 		trials.Go(func() error {
 			trace := io.Discard
 			if *seeds == 1 {
@@ -69,6 +76,8 @@ var breachLimits = interval.Interval{Hi: 100}
 
 func newBreachTrial(seed uint64, trace io.Writer) *breachTrial {
 	const ms = time.Millisecond
+	divided := seed >= PartitionSeeds
+	seed %= PartitionSeeds
 	d := dice{rand.New(rand.NewPCG(seed, 43))}
 	b := &breachTrial{dice: d, trace: trace, healed: d.between(8*time.Second, 24*time.Second), alarmedAt: map[string]time.Duration{}}
 	var sensors []inventory.Sensor
@@ -90,7 +99,7 @@ func newBreachTrial(seed uint64, trace io.Writer) *breachTrial {
 		b.jumps = append(b.jumps, jumps)
 		site.Truth, site.Readings = append(site.Truth, workload.Series{Values: truth}), append(site.Readings, workload.Series{Values: readings})
 	}
-	b.World = NewWorld(site)
+	b.World = newTrialWorld(site, divided, b.healed)
 	b.Weather = d.weather()
 	for _, s := range b.servers {
 		s.stoodStill = true // As in a real server, a query that is shed then gets bounds only after a barrier.

@@ -16,7 +16,15 @@ import (
 // These trials restart the servers again and again, under wall clocks that are far ahead or behind, and on any mix of current, old and empty disks.
 // Something always remembers the last generation: the stations' witnesses in odd seeds, and in even ones only a minority of the disks.
 func TestGenerationsRiseWhateverTheWallClocksSay(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/15); seed++ {
+	runGenerationTrials(t, max(1, *seeds/15))
+}
+
+func TestGenerationsOfPartitionsRiseToo(t *testing.T) {
+	runGenerationTrials(t, max(1, *seeds/50), stationsApart)
+}
+
+func runGenerationTrials(t *testing.T, count uint64, changes ...func(*Site)) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			d := dice{rand.New(rand.NewPCG(seed, 45))}
@@ -25,7 +33,7 @@ func TestGenerationsRiseWhateverTheWallClocksSay(t *testing.T) {
 			if g.witnessed {
 				servers = oneOf(d, 1, 2, 3, 3, 5)
 			}
-			g.scene = sceneWith(t, seed, servers, 2, loneMeters(2, time.Second, jumping(100)))
+			g.scene = sceneWith(t, seed, servers, 2, loneMeters(2, time.Second, jumping(100)), changes...)
 			g.demandService()
 			for range 5 {
 				g.restart()

@@ -36,7 +36,7 @@ const tableEntry = 0xc2
 // logEdit has the leader's log tell the ledger of the latest inventory.
 func (w *World) logEdit() {
 	entry := binary.BigEndian.AppendUint64([]byte{editEntry}, w.version)
-	w.server(workload.RaftLeader).life.member.ProposeAside(append(entry, mustCode(w.catalog.Inventory().MarshalBinary())...))
+	w.server(workload.RaftLeader).life.member.ProposeAside(append(entry, mustCode(w.whole.MarshalBinary())...))
 }
 
 func (s *ledgerState) Apply(data []byte) {

@@ -38,7 +38,9 @@ type life struct {
 	draining   bool
 	// ledgerState is what its log has built.
 	*ledgerState
-	// loops is those of the partitions, apart from the site's.
+	siteLoop           *nodeLoop
+	coordinatorStalled int
+	// loops is those of the other partitions.
 	loops []*nodeLoop
 	// wasLed says that the registry had a leader at the last turn.
 	wasLed bool
@@ -68,7 +70,8 @@ func newLife(s *server) (*life, error) {
 		Resign:    func(epoch uint64) { l.member.Resign(epoch) },
 		NewLoop:   func() host.Loop { return &nodeLoop{life: l} },
 	})
-	if l.Runner, err = l.host.Add(wire.SitePartition, config, &nodeLoop{life: l}); err != nil {
+	l.siteLoop = &nodeLoop{life: l}
+	if l.Runner, err = l.host.Add(wire.SitePartition, config, l.siteLoop); err != nil {
 		return nil, err
 	}
 	l.recall()
@@ -107,9 +110,12 @@ func (l *life) tick(now clock.Time) {
 func (l *life) tickNode(now clock.Time) {
 	drain(&l.unread, now)
 	l.look(now)
-	l.Turn()
-	l.tickPartitions(now)
-	l.front.Turn(0)
+	if l.siteLoop.stalled == 0 {
+		l.Turn()
+	}
+	if l.tickPartitions(now); l.coordinatorStalled == 0 {
+		l.front.Turn(0)
+	}
 	l.tendRecalled(now)
 	l.look(now)
 	l.checkClocks(now, l.Node)

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,7 +17,7 @@ import (
 const (
 	// Regroup moves some stations to other partitions, or splits a site that has only one.
 	Regroup workload.Kind = "regroup"
-	// Stall keeps one of a server's partitions from its turns, while the rest of the server runs.
+	// Stall keeps one of a server's nodes, or its coordinator, from its turns, while the rest of the server runs.
 	Stall workload.Kind = "stall"
 )
 
@@ -100,13 +101,20 @@ func (w *World) traceHomes() {
 }
 
 func (s *server) stall() (mend func()) {
-	if s.life == nil || len(s.life.loops) == 0 {
+	l := s.life
+	if l == nil {
 		return func() {}
 	}
-	loop := oneOf(dice{s.world.random}, s.life.loops...)
-	s.world.tracef("partition %d stalls", loop.runner.Partition)
-	loop.stalled++
-	return func() { loop.stalled-- }
+	stalled, name := &l.siteLoop.stalled, "the site's node"
+	switch i := s.world.random.IntN(len(l.loops) + 2); {
+	case i < len(l.loops):
+		stalled, name = &l.loops[i].stalled, fmt.Sprint("partition ", l.loops[i].runner.Partition)
+	case i == len(l.loops):
+		stalled, name = &l.coordinatorStalled, "the coordinator"
+	}
+	s.world.tracef("%s stalls", name)
+	*stalled++
+	return func() { *stalled-- }
 }
 
 func (l *nodeLoop) Start(r *host.Runner) { l.runner, l.loops = r, append(l.loops, l) }
@@ -134,6 +142,22 @@ func (l *life) tickPartitions(now clock.Time) {
 func (l *life) place(table *placement.Table) {
 	l.world.tracef("server %d proposes %+v", l.number, *table)
 	l.member.ProposeAside(mustCode(gobs.Encode(tableEntry, table, 0)))
+}
+
+// demandPlacement is for a healed site, whose replicas must all have finished moving to its present servers.
+func (w *World) demandPlacement() error {
+	members := w.Members()
+	for partition := uint64(1); partition < uint64(len(w.catalog.Site().Slices())); partition++ {
+		ready := slices.DeleteFunc(slices.Clone(members), func(server int) bool {
+			h := w.servers[server-1].life.host
+			return !slices.Contains(h.Servers(partition), server) ||
+				!slices.ContainsFunc(h.Runners(), func(r *host.Runner) bool { return r.Partition == partition && r.Status().Ready })
+		})
+		if len(ready) != min(3, len(members)) {
+			return fmt.Errorf("the healed site has partition %d ready on servers %v of %v", partition, ready, members)
+		}
+	}
+	return nil
 }
 
 // stationsAt is how many stations of this server's partitions talk through each server. It is nil unless the server is ready.

@@ -85,7 +85,7 @@ func loneScene(t *testing.T, mostProcesses int, meters ...meter) scene {
 	return sceneWith(t, *firstSeed, 1, mostProcesses, meters)
 }
 
-func sceneWith(t *testing.T, seed uint64, servers, mostProcesses int, meters []meter) scene {
+func sceneWith(t *testing.T, seed uint64, servers, mostProcesses int, meters []meter, changes ...func(*Site)) scene {
 	var sensors []inventory.Sensor
 	for _, m := range meters {
 		sensors = append(sensors, inventory.Sensor{
@@ -114,6 +114,9 @@ func sceneWith(t *testing.T, seed uint64, servers, mostProcesses int, meters []m
 			site.Readings[i].Values = append(site.Readings[i].Values, m.reads(second))
 			site.Truth[i].Values = append(site.Truth[i].Values, m.truth(second))
 		}
+	}
+	for _, change := range changes {
+		change(&site)
 	}
 	s := scene{NewWorld(site), t}
 	t.Cleanup(func() {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -149,7 +150,7 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if err != nil {
 		return result, err
 	}
-	return result, w.demandAnswers(demands)
+	return result, cmp.Or(w.demandAnswers(demands), w.demandPlacement())
 }
 
 func (w *World) demandAnswers(tickets []uint64) error {

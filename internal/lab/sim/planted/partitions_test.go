@@ -1,0 +1,83 @@
+package planted
+
+func partitioned(says string) catcher { return catcher{"lab/sim/chaos", "AcrossPartitions", says} }
+func scenario(name string) catcher    { return test("lab/sim/chaos", name) }
+
+// hostBugs are the traps of a site with several partitions, apart from those of its rounds.
+var hostBugs = []bug{
+	{
+		"a partition takes an edit before the site",
+		[]edit{{"replica/inventory.go", "if r.led {", "if false {"}},
+		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
+	},
+	{
+		"a partition shows a breach before the site",
+		[]edit{{"node/following.go", "n.search(n.site.stableRevision + 1)", "len(n.known), false"}},
+		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
+	},
+	{
+		"a lost partition forgets its readings outside the limits",
+		[]edit{{"node/status.go", "Excursions: n.Excursions(),", ""}},
+		scenario("TestLostPartitionKeepsItsReadingOutsideTheLimits"),
+	},
+	{
+		"only a partition's own servers give back its lost breaches",
+		[]edit{{"node/node.go", "n.tendRemoteBreaches()", "if n.Grid.Site.Site().IsSplit() {\nn.Recalled = nil\n}"}},
+		scenario("TestPartitionsForgetNoBreach"),
+	},
+	{
+		"a moved station ranks by its new partition's generation",
+		[]edit{{"gateway/partitions.go", "max(g.generation, g.highest)", "g.generation"}},
+		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
+	},
+	{
+		"a move does not raise a station's incarnation",
+		[]edit{{"wire/field.go", "(generation + roster)", "(generation + 0*roster)"}},
+		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
+	},
+	{
+		"a station obeys the partition that it has left",
+		[]edit{{"field/station/partitions.go", "known && r.host.routeOf[index] == r", "known"}},
+		test("field/station", "TestStationSpeaksToOnePartitionAtATime"),
+	},
+	{
+		"a restarted server takes itself for a partition's founder",
+		[]edit{{"host/members.go", "slices.Contains(r.Founders, placement.Founder{Server: seat.Server, Start: start})", "true"}},
+		partitioned("stale|backwards|did not answer"),
+	},
+	{
+		"a server that is seated again keeps its identity",
+		[]edit{{"host/members.go", "start<<seatBits + seat.Since", "start << seatBits"}},
+		test("host", "TestIdentityRisesWithEachStartAndEachSeat"),
+	},
+	{
+		"a replica that is cut off renews its partition",
+		[]edit{{"node/following.go", " && now.Sub(n.lackedMajorityAt) > regainFor", ""}},
+		scenario("TestReplicaThatIsCutOffRenewsNothing"),
+	},
+	{
+		"a partition renews without a higher generation",
+		[]edit{{"placement/next.go", "site.Epoch <= t.Highest", "site.Epoch < t.Highest"}},
+		test("placement", "TestPartitionRenewsAloneAndAboveEveryOther"),
+	},
+	{
+		"a move goes on before its last step has settled",
+		[]edit{{"placement/next.go", "case !settled:", "case false:"}},
+		test("placement", "TestReplicasMoveOneSeatAtATimeUntilTheyAreEven"),
+	},
+	{
+		"a partition ignores a higher generation in the field",
+		[]edit{{"host/partitions.go", "if w.Above != 0 && ", "if false && "}},
+		scenario("TestPartitionPassesAGenerationThatOnlyTheFieldRemembers"),
+	},
+	{
+		"a lone server's partitions ignore its stops",
+		[]edit{{"node/following.go", "n.witnesses.Follow(n.now, last, n.testimony)", "n.witnesses.Follow(n.now, []clock.Testimony{last, n.testimony}[1], n.testimony)"}},
+		partitioned("no instant|wrong:"),
+	},
+	{
+		"a restarted server is ready before its replicas",
+		[]edit{{"host/status.go", " && r.host.hasCaughtUp(now)", ""}},
+		scenario("TestRestartedServerIsReadyOnlyOnceItsReplicasAre"),
+	},
+}
