@@ -66,6 +66,7 @@ Three changes outdated many entries, which are marked:
 - [Refusals in `tail`](refusals-in-tail.md). A run with one **leader**.
 - [Readings outside the limits, and verdicts on the limit](limits-and-rounding.md)
 - [The planner's leaves](the-planners-leaves.md)
+- [Hosting many partitions](hosting-many-partitions.md)
 - [Rounds across partitions](rounds-across-partitions.md)
 
 ## The field

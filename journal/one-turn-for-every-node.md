@@ -19,4 +19,4 @@ The copies had drifted, so the simulation was not running four of the server's r
 So the simulation still takes frames and queries in the order of their arrival. Its callers also still judge a server's health from the node, and not from the published status.
 The rule for when breaches are copied aside is still written on both sides, because the server's is bound up with its file.
 
-The set of nodes is fixed at the start, and a node's messages to peers always name partition 0. Both must change before a server has a second node.
+At this point a server still had one node. [The others came later](hosting-many-partitions.md).

@@ -1,0 +1,78 @@
+# Hosting many partitions
+
+## The problem
+
+A million sensors overloaded the one goroutine that each server had for them, while most of its cores stood idle. The plan was to split the stations into partitions,
+and run today's node for each on three servers. Only the plan's economics had been measured. Its protocol was argued, and building it showed six places where it was wrong or silent.
+[Rounds across partitions](rounds-across-partitions.md) covers the queries. This entry covers all else. Unless a number is given, the options were weighed by reasoning.
+
+## 1. The field's links
+
+The plan gave a field process one `station.Host` for each partition, with three links of its own.
+
+| option | for | against |
+| --- | --- | --- |
+| Links for each partition | A stalled node holds up only its own sockets. | The process must learn which address is which server, although an address may be a balancer's. A moved station must be handed between two hosts, with its driver and its stored readings. |
+| **One link to each server, shared** | Sockets, credentials, witnesses, drivers and flags stay as they are. All the new logic is free of I/O, so the simulation runs it. | A stalled node must lose its messages, or it would block the others. A process must list every server. |
+
+A message names its partition only when that changes, so a process whose stations are in one partition pays nothing. The simulated field is the worst case, since it deals neighbouring stations to different processes.
+In a replay of `day` with 5,000 sensors on five servers, four partitions carried 8,649 bytes a second once warm, against 6,669 for one. Field cost was 418 against 432. Those are single runs.
+
+A route that has no stations sends no idle pings. Otherwise every process would have paid for one to partition 0 every 3 s, for ever.
+
+## 2. Placement is not part of the directory
+
+The plan kept each partition's servers beside each station's partition, in the inventory. But a replica needs to know the list with which its generation began, and which starts of those servers were its founders.
+And a move may take its second step only when the replicas say that the first has settled. None of that belongs in a version of the inventory, or in a backup.
+
+So the placement is one small value in the log. The leader's host proposes the whole of the next one, which counts only if it follows the present one. Replicas send the leader *wishes*, which name the state that they are about, and so can be lost or repeated.
+
+A server that loses a partition and later gets it back has forgotten everything, although it never restarted. Its identity in that partition therefore rises with each seat as well as with each start.
+
+A partition's home is a pure function of the voters and their centres. A greedy rule would move fewer replicas when a server is added. We chose the function, since every server can then tell whose turn it is, and a move costs the field nothing.
+
+## 3. Renewing one partition
+
+"A partition renews alone" needed two rules that the plan lacked.
+
+- **Who may ask.** The site asks for a renewal after 2 s without a majority. That is harmless, because only the registry's leader is heeded, and it has one. A partition's replica may be the only one that is cut off,
+  and would wipe a healthy partition every 2 s. It now asks only while a majority of the partition answers it, and has done so for 0.3 s without being live.
+- **Which number.** Incarnations are generations shifted by 17 bits, and no bit is spare. So a partition's generation is an epoch of the registry too, above that of every other partition.
+  The leader resigns to get one. That costs an election, on which no query waits.
+
+Renewing the whole site in such a case would have needed neither. But two restarts among nine servers would then cost a cold start of every sensor.
+
+We also thought of placing a lost partition on other servers at once. That is unsafe without a fence, since the old replicas may be alive and still be asked. It is left to the operator, who removes the dead servers.
+
+## 4. A moved station's incarnation
+
+The plan had a moved station keep its incarnation as a floor. That fails if it restarts during the move: its new partition has never heard of it, and may have a lower generation.
+Its reports then rank below its earlier ones, and no value of its could end a logged reading outside the limits.
+
+A station's roster already counted the changes of its sensors, and now counts its moves. Its first incarnation is that of the highest generation of any partition, plus its roster. Each half of that rule has a planted bug.
+
+## 5. Breaches
+
+The plan said that the site's replica "carries" them. Each partition still has to agree on the ledger for its own barrier, so both do, in order: a partition may announce only a revision that is stable at the site.
+Otherwise it could show a reading, lose its majority, and leave coordinators to give limits that exclude it.
+
+A server with the only current disk may hold no replica of the sensor whose breach the others have lost. So the site's node gives those back to the log by itself.
+
+The leader kept room for two amendments. When sixteen partitions each saw a reading outside the limits in the same sample, they pushed each other out, and 150 ms later the maximum was still unbounded. It now keeps 64.
+
+## 6. A lone server's clock
+
+If each partition asked its own field processes for the time, the cost would grow with the partitions. Worse, one whose only process shares the server's machine would have no witness, although another partition has.
+So the site's node overhears the time in every message, and alone asks for it. The others take its findings as a `clock.Testimony`.
+
+## Readiness
+
+A restarted server called itself ready once the site's node had joined, which has nothing to copy. An operator would then restart the next server while the partitions were still copying, and lose them.
+We found that by reading, and not by the search, whose faults do not wait for readiness.
+
+## What a split site does less well
+
+- A station that moves loses its promises and its evidence. The first split moves every station, so it costs one cold start, and queries that are under way then are refused. The plan's paced split is not built.
+- If a silent sensor moves to another partition, its 5 s until it is called unreachable begin again. It stands at its limits all the while.
+- One edit may both move a sensor to another partition and narrow its limits past its last reading. The new partition learns of that reading only from the sensor.
+- Every partition announces every revision of the ledger, so a storm of breaches crosses the servers' links once for each partition.
