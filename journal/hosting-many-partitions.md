@@ -70,6 +70,12 @@ So the site's node overhears the time in every message, and alone asks for it. T
 A restarted server called itself ready once the site's node had joined, which has nothing to copy. An operator would then restart the next server while the partitions were still copying, and lose them.
 We found that by reading, and not by the search, whose faults do not wait for readiness.
 
+## What the searches found
+
+- **A station left behind.** A second copy of a process took an idle station, and died. The station then moved. Its first process was busy with other stations, so it never pinged, and no partition missed the station enough to tell it.
+  A partition now also counts a process's stations aloud when the last process of one that has left is silent.
+- **No call after a kill.** A process that had been told "not here" did not introduce itself when that server later made the node, so the server could not call it. A replay of `failover` with eight partitions had 8 refusals after the kill, and now has none.
+
 ## What a split site does less well
 
 - A station that moves loses its promises and its evidence. The first split moves every station, so it costs one cold start, and queries that are under way then are refused. The plan's paced split is not built.

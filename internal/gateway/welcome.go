@@ -130,6 +130,9 @@ func (g *Gateway) mendStations(now clock.Time) {
 	if asking {
 		g.askedAt = now
 	}
+	if g.mayHaveLeftOneBehind(now) {
+		g.missedAt = now
+	}
 	for i := range int32(len(g.store.Stations)) {
 		g.store.GiveUpOnLost(now, i)
 		switch s := &g.store.Stations[i]; {

@@ -62,3 +62,12 @@ func TestOnlyPartitionsWithStationsArePinged(t *testing.T) {
 		t.Errorf("it dialled %v again", y.redialed)
 	}
 }
+
+// Otherwise that server could not call the process when its gateway is lost.
+func TestServerThatComesToHoldAPartitionLearnsWhoseLinkItIs(t *testing.T) {
+	y := redirectedYard()
+	y.sent, y.sentOn = nil, nil
+	if y.from(7, 2); len(y.sent) != 1 || y.sentOn[0] != 2 || y.sent[0].Partition != 7 {
+		t.Errorf("it sent %+v on links %v", y.sent, y.sentOn)
+	}
+}

@@ -110,7 +110,8 @@ func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never}
 
 func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	l, bare := &r.links[index], len(down.Orders) == 0
-	greets, wasPinged, wasUsable := l.last.Server == 0, l.pingedAt != clock.Never, r.usable(l)
+	greets := (l.last.Server == 0 || l.last.Absent != 0) && down.Absent == 0
+	wasPinged, wasUsable := l.pingedAt != clock.Never, r.usable(l)
 	took := now.Sub(l.pingedAt)
 	if index == r.inUse && down.Distant && !l.last.Distant {
 		r.homeAt = now

@@ -283,3 +283,18 @@ func TestPartitionPassesAGenerationThatOnlyTheFieldRemembers(t *testing.T) {
 	s.wait(5)
 	s.keepAsking("sum(load)", 0, 8, api.Answer)
 }
+
+func TestIdleStationFollowsAMoveThatOnlyItsSecondCopyHeardOf(t *testing.T) {
+	s := splitScene(t, 3, func(i, second int) float64 { return float64((1 - i) * second % 100) })
+	s.move("s1", 1)
+	s.wait(2)
+	s.strike(1, workload.Fault{Kind: SecondCopy})
+	s.wait(1)
+	s.strike(0.1, workload.Fault{Kind: workload.Restart, Stations: []string{"s0"}}) // So this one is not missed.
+	s.move("s1", 2)
+	for range 100 { // The process is never idle, and so sends no ping.
+		s.ask(inFirst, 0)
+		s.wait(0.1)
+	}
+	s.keepAsking("sum(load)", 0, s.Now().Seconds()+1, api.Answer)
+}
