@@ -22,6 +22,7 @@ type replayCommand struct {
 	Partitions   int           `help:"About how many partitions to divide the sensors into." default:"1" placeholder:"N"`
 	Centres      []string      `help:"Control centre of each server, in order, such as north,north,south,south,west." placeholder:"NAME"`
 	RoundTrip    time.Duration `help:"Round trip that is added between any two centres, such as 10ms."`
+	Near         bool          `help:"Have field processes and client libraries prefer the servers of their own centre."`
 	LoseCentre   string        `help:"Centre to cut off silently from the other centres, the field and the callers." placeholder:"NAME"`
 	LoseAt       time.Duration `help:"When that centre is cut off." default:"40s"`
 	LoseFor      time.Duration `help:"How long that centre stays cut off." default:"15s"`
@@ -50,7 +51,7 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 	options := replay.Options{
 		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
 		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain,
-		Centres: replay.Centres{OfServer: c.Centres, RoundTrip: c.RoundTrip, Lost: c.LoseCentre, LostAt: c.LoseAt, LostFor: c.LoseFor},
+		Centres: replay.Centres{OfServer: c.Centres, RoundTrip: c.RoundTrip, Near: c.Near, Lost: c.LoseCentre, LostAt: c.LoseAt, LostFor: c.LoseFor},
 	}
 	if c.Trace {
 		options.Trace = os.Stderr

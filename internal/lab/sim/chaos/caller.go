@@ -65,7 +65,7 @@ func (w *World) advance(r *race) {
 		case r.running[i] == s.life:
 			holder = min(holder, s.health)
 		case s.health != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
-		case choice == nil || s.health < choice.health:
+		case choice == nil || s.health < choice.health || s.health == choice.health && w.Centres.prefers(r.client.Name, s.number, choice.number):
 			choice = s
 		}
 	}

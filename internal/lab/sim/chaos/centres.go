@@ -19,6 +19,8 @@ type Centres struct {
 	OfServer []int
 	// RoundTrip is added between any two centres, and so between a centre and whatever is near another.
 	RoundTrip time.Duration
+	// Near has field processes and client libraries prefer the servers of their own centre.
+	Near bool
 }
 
 func (c Centres) count() int { return slices.Max(c.OfServer) + 1 }
@@ -28,6 +30,24 @@ func (c Centres) ofMachine(number int) int {
 		return c.OfServer[number-1]
 	}
 	return (-1 - number) % c.count()
+}
+
+func (c Centres) ofCaller(name string) int {
+	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(c.count()))
+}
+
+// nearLinks is what a field machine has been told of its servers.
+func (c Centres) nearLinks(machine int) (links []int) {
+	for link, centre := range c.OfServer {
+		if c.Near && centre == c.ofMachine(machine) {
+			links = append(links, link)
+		}
+	}
+	return links
+}
+
+func (c Centres) prefers(caller string, server, other int) bool {
+	return c.Near && c.ofMachine(server) == c.ofCaller(caller) && c.ofMachine(other) != c.ofCaller(caller)
 }
 
 func (c Centres) name(server int) string {
@@ -47,7 +67,7 @@ func (c Centres) along(r route) time.Duration {
 
 // fromCaller is what distance adds to a query, and again to its reply.
 func (c Centres) fromCaller(name string, server int) time.Duration {
-	if c.OfServer == nil || int(crc32.ChecksumIEEE([]byte(name))%uint32(c.count())) == c.ofMachine(server) {
+	if c.OfServer == nil || c.ofCaller(name) == c.ofMachine(server) {
 		return 0
 	}
 	return c.RoundTrip / 2

@@ -16,6 +16,8 @@ type Centres struct {
 	OfServer []string
 	// RoundTrip is added between any two centres.
 	RoundTrip time.Duration
+	// Near has field processes and client libraries prefer the servers of their own centre.
+	Near bool
 	// Lost, unless it is empty, names a centre that is cut off from everything at LostAt, for LostFor.
 	Lost            string
 	LostAt, LostFor time.Duration
@@ -41,7 +43,7 @@ func (c Centres) check(servers int, last time.Duration) error {
 
 // numbered counts the centres in the order in which they are first named.
 func (c Centres) numbered() chaos.Centres {
-	centres, names := chaos.Centres{RoundTrip: c.RoundTrip}, []string(nil)
+	centres, names := chaos.Centres{RoundTrip: c.RoundTrip, Near: c.Near && c.OfServer != nil}, []string(nil)
 	for _, name := range c.OfServer {
 		if !slices.Contains(names, name) {
 			names = append(names, name)
