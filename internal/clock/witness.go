@@ -19,6 +19,18 @@ const (
 // Trip is a round trip to another machine. Sent and Back are on our clock, and Heard and Spoke on its.
 type Trip struct{ Sent, Heard, Spoke, Back Time }
 
+// LostSince is the most that our clock lost from the end of an earlier trip to the same witness until this one began.
+// It is negative only if the witness's own clock stood still.
+func (t Trip) LostSince(earlier Trip) time.Duration {
+	return NoLater(earlier.Back, t.Heard.Sub(earlier.Spoke)).Sub(t.Sent)
+}
+
+// Reading is a round trip with one start of a field process.
+type Reading struct {
+	Process uint64
+	Trip
+}
+
 // mark is one message. Its sender's clock read sent before its receiver's read heard, whichever of them has stood still.
 type mark struct{ sent, heard Time }
 

@@ -96,6 +96,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	}
 	g.route(l, up)
 	l.local = up.Machine != 0 && up.Machine == g.machine
+	g.readings.noteMachine(l)
 	reports := 0
 	for i := range up.Frames {
 		reports += len(up.Frames[i].Reports)
@@ -111,7 +112,7 @@ func (g *Gateway) Receive(now, arrived clock.Time, number uint64, up *wire.Up) {
 	}
 	timely := up.Held >= 0 && up.Held < longestHold && arrived.Add(-longestHold) < up.Echo && up.Echo <= arrived
 	if timely {
-		g.compareClocks(now, arrived, l.local, up)
+		g.compareClocks(now, arrived, l, up)
 	}
 
 	if up.Generation != g.generation || up.Move == 0 || !g.accepting || !timely {

@@ -71,16 +71,20 @@ func (g *Gateway) SetAlone(alone bool) {
 }
 
 // compareClocks takes the reading in a process's message.
-func (g *Gateway) compareClocks(now, arrived clock.Time, local bool, up *wire.Up) {
+func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
+	reading, told := tripOf(up, arrived)
+	if told {
+		g.readings.keep(l, reading)
+	}
 	t := &g.time
 	if t.alone && g.follower {
 		t.Occupy()
 		return
 	}
-	if !t.alone || local && t.remote || up.Echo == 0 || up.Clock < -longestRun || up.Clock > longestRun {
+	if !t.alone || l.local && t.remote || !told {
 		return
 	}
-	if !local && !t.remote {
+	if !l.local && !t.remote {
 		*t = newTimekeepers(t.Witnesses, true)
 		t.remote = true
 	}
@@ -93,7 +97,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, local bool, up *wire.Up
 		t.byKey[up.Process], t.keepers = k, append(t.keepers, k)
 	}
 	asked := len(k.owed) > 0 && up.Echo >= k.owed[0]
-	t.Hear(&k.Witness, clock.Trip{Sent: up.Echo, Heard: up.Clock.Add(wire.Tick - up.Held), Spoke: up.Clock, Back: arrived}, asked)
+	t.Hear(&k.Witness, reading, asked)
 	if k.heardAt, k.trip = arrived, evidence.UsualTrip(k.trip, trip); asked {
 		t.asked, k.owed = 0, slices.DeleteFunc(k.owed, func(left clock.Time) bool { return left <= up.Echo })
 	}
@@ -148,9 +152,7 @@ func (g *Gateway) askTheTime(now, wanted clock.Time) (hope bool) {
 		t.asked = max(1, 2*t.asked)
 	}
 	for _, k := range chosen[:min(len(chosen), t.asked)] {
-		ask := g.status(now)
-		ask.AskClock = true
-		g.send(now, g.byProcess[k.process], ask)
+		g.askClock(now, g.byProcess[k.process])
 		t.askedAt, k.owed = now, append(k.owed, wire.AsSent(now))
 	}
 	return len(punctual)+len(late) > 0

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
 )
 
 var stopSeeds = flag.Uint64("seeds", 60, "how many seeds to run with a field clock that stands still")
@@ -62,6 +64,28 @@ func TestFirstQueryAfterAllClocksWereGivenUpIsAnsweredOnDemand(t *testing.T) {
 	m.node.witnesses.GiveUp()
 	if reply := m.ask(average, 0.3, time.Second); reply.Status != api.Answer {
 		t.Errorf("got %s, %s", reply.Status, reply.Reason)
+	}
+}
+
+func TestEveryServerCanReadTheFieldsClockButAsksOnlyWhenTold(t *testing.T) {
+	g, asks := newRig(t, 1), 0
+	g.tapDown = func(d *wire.Down) {
+		if d.AskClock {
+			asks++
+		}
+	}
+	g.pass(12 * time.Second)
+	if g.mustAnswer(1); asks > 0 {
+		t.Errorf("the field was asked the time %d times in steady running", asks)
+	}
+	for _, s := range g.servers {
+		asked := g.now
+		s.RenewReadings(asked)
+		g.pass(10 * ms)
+		readings := s.Status(g.now, nil).Readings
+		if !slices.ContainsFunc(readings[:], func(r clock.Reading) bool { return r.Sent == wire.AsSent(asked) }) {
+			t.Errorf("server %d asked at %v, and has %+v", s.Self, asked, readings)
+		}
 	}
 }
 

@@ -94,10 +94,10 @@ type Node struct {
 
 	witnesses *clock.Witnesses
 	lostTime  time.Duration // as in Status
-	// checkForOthers is the time by which this server's other nodes want the clock checked.
-	checkForOthers clock.Time
-	gateway        *gateway.Gateway
-	planner        *planner.Planner
+	// checkForOthers is the time by which this server's other nodes want the clock checked, and checkForCaller that of CheckClockBy.
+	checkForOthers, checkForCaller clock.Time
+	gateway                        *gateway.Gateway
+	planner                        *planner.Planner
 	// requests is this server's since its last batch.
 	requests evidence.Requests
 	// toldBytes is how many of FieldBytes its batches have told of.
@@ -139,7 +139,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
-	n.witnesses, n.checkForOthers = clock.NewWitnesses(), -clock.Never
+	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
@@ -222,6 +222,15 @@ func (n *Node) Overhear(now, arrived clock.Time, link uint64, up *wire.Up) {
 	n.gateway.Overhear(now, arrived, link, up)
 }
 
+// CheckClockBy has a lone server check its clock, as for a query that came at that time.
+func (n *Node) CheckClockBy(t clock.Time) { n.checkForCaller = max(n.checkForCaller, t) }
+
+// RenewReadings asks the processes in Status.Readings for their time.
+func (n *Node) RenewReadings(now clock.Time) {
+	n.now = now
+	n.gateway.RenewReadings(now)
+}
+
 // FromPeer takes another server's message.
 func (n *Node) FromPeer(now, arrived clock.Time, from int, m *Message) {
 	switch n.now = now; {
@@ -258,7 +267,7 @@ func (n *Node) Pending() int { return n.planner.Pending() }
 // are queries in hand, and otherwise at least every replica.BeatEvery. If it reports true, call it again at once.
 func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.now = now
-	n.gateway.CheckClock(now, max(n.wantedCheck(), n.checkForOthers))
+	n.gateway.CheckClock(now, max(n.wantedCheck(), n.checkForOthers, n.checkForCaller))
 	n.allowForLostTime()
 	r := n.replica
 	if r == nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/gateway"
 	"halden.example/bracket/internal/query"
 )
 
@@ -22,6 +23,9 @@ type Status struct {
 	MajorityAt clock.Time
 	// Lost adds up the proven stops of this server's clock, each as an hour at most.
 	Lost time.Duration
+	// Watch is what the node's witnesses say of this server's clock. Readings can span a change of those.
+	Watch    clock.Watch
+	Readings gateway.Readings
 	// Alone says that the node passes barriers by itself. WantedCheck is when it then needs the clock checked.
 	Alone       bool
 	WantedCheck clock.Time
@@ -33,6 +37,7 @@ func (n *Node) Status(now clock.Time, last *Status) *Status {
 	s := &Status{
 		At: now, Catalog: n.Grid.Site, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
 		ConfirmsInventory: n.ConfirmsInventory(now), Removed: n.Removed(), BarrierAt: n.BarrierAt(), MajorityAt: -clock.Never, Lost: n.lostTime,
+		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(),
 		Alone: n.replica != nil && n.replica.Alone(), WantedCheck: n.wantedCheck(), Excursions: n.Excursions(), lead: n.lead(),
 	}
 	if n.replica != nil && n.replica.InTouch(now, outOfTouch) {

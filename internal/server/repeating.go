@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/peer"
 	"halden.example/bracket/internal/server/standing"
 )
@@ -25,15 +27,19 @@ func (s *server) repeatQuestions(ctx context.Context) {
 		case <-ticks.C:
 		}
 		s.standing.Use(func() []api.Standing { return s.registry.State().Questions })
-		s.standing.NoteLoss(s.engine.Status().Lost)
-		work := s.standing.Tick(clock.Now(), s.condition())
+		s.standing.NoteClocks(s.clocks)
+		began := clock.Now()
+		work := s.standing.Tick(began, s.condition())
+		if work.AskField {
+			s.engine.Offer((*node.Node).RenewReadings)
+		}
 		for _, record := range work.Records {
 			record()
 		}
 		for _, round := range work.Rounds {
 			asking.Go(func() {
 				reply, record, err := s.handler.Queries.AskStanding(ctx, &round.Question)
-				s.standing.NoteLoss(s.engine.Status().Lost) // The round itself may have found it.
+				s.awaitCheck(ctx, began, round, reply)
 				s.standing.Finish(round, reply, record, err)
 			})
 		}
@@ -41,6 +47,37 @@ func (s *server) repeatQuestions(ctx context.Context) {
 			post(server, update)
 		}
 	}
+}
+
+// beforeRemoval hears the field's clocks while the last peer is still a witness. The whole field may be using that peer.
+func (s *server) beforeRemoval(ctx context.Context, leaving int) {
+	if !slices.Equal(s.condition().Others, []int{leaving}) {
+		return
+	}
+	const tries, askEvery = 10, 100 * time.Millisecond
+	for try := 0; try < tries && s.standing.NeedsField(); try++ {
+		s.engine.Offer((*node.Node).RenewReadings)
+		if !clock.Sleep(ctx, askEvery) {
+			return
+		}
+	}
+}
+
+// awaitCheck gives the scheduler what a round has found of the clock, which the node publishes only after it has replied.
+// The node asks nobody if the round has had its check.
+func (s *server) awaitCheck(ctx context.Context, asked clock.Time, round standing.Round, reply *api.Reply) {
+	until := clock.Now().Add(time.Second)
+	for s.standing.NoteClocks(s.clocks); s.standing.NeedsCheck(round, reply) && clock.Now() < until; s.standing.NoteClocks(s.clocks) {
+		s.engine.Offer(func(n *node.Node, _ clock.Time) { n.CheckClockBy(asked) })
+		if !clock.Sleep(ctx, standing.TickEvery) {
+			return
+		}
+	}
+}
+
+func (s *server) clocks() (clock.Time, standing.Clocks) {
+	status := s.engine.Status()
+	return clock.Now(), standing.Clocks{Watch: status.Watch, Field: status.Readings[:]}
 }
 
 func (s *server) others() (servers []int) {

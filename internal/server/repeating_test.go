@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -51,6 +52,49 @@ func TestAStandingQuestionOutlivesTheServerThatAsksIt(t *testing.T) {
 	}
 	s.awaitReady(1)
 	s.awaitMetric(1, `bracket_question_high{group="2",question="busy"} 10`)
+}
+
+// keepsItsRun fails unless a run that began before a change goes on after it, at one server.
+func (s *site) keepsItsRun(n int, change func()) {
+	s.t.Helper()
+	s.startField()
+	s.do(n, "PUT /v1/questions/busy", `{"query": "sum(load) > 2", "every_ms": 500, "deadline_ms": 2000, "for_ms": 1000}`, nil)
+	s.awaitMetric(n, `bracket_question_holds{question="busy"} 1`)
+	change()
+	var status api.StandingStatus
+	rounds := map[string]bool{}
+	testtool.Eventually(s.t, "three rounds are shown", func() bool {
+		status = api.StandingStatus{}
+		if s.do(n, "GET /v1/questions/busy", "", &status); status.Reply != nil {
+			rounds[status.Reply.ID] = true
+		}
+		return len(rounds) == 3
+	})
+	if part := status.Parts[0]; part.State != api.StateHolds || part.TimesHeld != 1 {
+		s.t.Errorf("the run began again: %+v", part)
+	}
+}
+
+func TestARunOutlivesTheRemovalOfTheOnlyOtherServer(t *testing.T) {
+	for stays, leaves := range map[int]int{1: 2, 2: 1} { // The field uses only one of them.
+		s := newSite(t, 2, false)
+		s.keepsItsRun(stays, func() {
+			s.do(stays, fmt.Sprint("DELETE /v1/servers/", leaves), "", nil)
+			s.stops[leaves]()
+		})
+	}
+}
+
+func TestARunOutlivesTheArrivalOfASecondServer(t *testing.T) {
+	s, free := newSite(t, 1, false), freeAddresses(t, 3)
+	s.keepsItsRun(1, func() {
+		peers := map[int]string{1: s.configs[1].Peers[1], 2: free[2]}
+		s.configs[2] = Config{ID: 2, HTTP: free[0], Field: free[1], Peers: peers, Data: filepath.Join(s.dir, "server-2")}
+		s.do(1, "PUT /v1/servers/2", `{"address":"`+free[2]+`"}`, nil)
+		s.start(2)
+		s.admin = s.connect("")
+		s.awaitReady(2)
+	})
 }
 
 func TestAScrapeAsksNothing(t *testing.T) {

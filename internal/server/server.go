@@ -212,7 +212,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	calls := newCalls(ctx)
 	web := httpapi.Config{
-		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, PartitionSize: int(c.PartitionSize)},
+		Parts:  admin.Parts{Self: c.ID, Cluster: s.cluster, Registry: s.registry, CallPeer: calls.call, OwnLevels: s.ownLevels, BeforeRemoval: s.beforeRemoval, PartitionSize: int(c.PartitionSize)},
 		Policy: c.Policy, Engine: e, Record: s.record, Standing: s.standing, Centre: s.mesh.Centre,
 		Resolver: e.resolver, IsSiteAdmin: guards.isSiteAdmin, IsRevoked: guards.isRevoked, ExpectInventory: c.Inventory != "",
 	}

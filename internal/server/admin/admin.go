@@ -35,6 +35,8 @@ type Parts struct {
 	CallPeer func(ctx context.Context, server int, call *rpc.Call) (*rpc.Outcome, error)
 	// OwnLevels tells of this server and its field links.
 	OwnLevels func(context.Context) (*ServerLevels, error)
+	// BeforeRemoval, unless it is nil, is called before this server removes one.
+	BeforeRemoval func(ctx context.Context, server int)
 	// PartitionSize, unless zero, is the number of sensors in a partition that this server was told. It goes into the log when the server leads.
 	PartitionSize int
 }

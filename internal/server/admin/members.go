@@ -49,6 +49,9 @@ func (a *Admin) removeServer(ctx context.Context, call *rpc.Call) (any, error) {
 		}); err != nil {
 			return err
 		}
+		if a.BeforeRemoval != nil {
+			a.BeforeRemoval(ctx, n)
+		}
 		return a.Cluster.RemoveServer(ctx, n)
 	})
 }

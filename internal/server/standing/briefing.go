@@ -73,7 +73,7 @@ func (b *Scheduler) knowsEveryNo() bool {
 }
 
 func (b *Scheduler) checkBriefing(now clock.Time, c Condition) {
-	if b.briefed {
+	if b.briefed || b.gap != nil { // Alone, its vote would show at once a result that no witness has spanned.
 		return
 	}
 	if b.neededSince = min(b.neededSince, now); !b.isNeeded(now, c) {

@@ -110,7 +110,7 @@ func (b *Scheduler) updates(now clock.Time, c Condition) map[int]*Update {
 			post.YourStart, post.YourClock = p.last.Start, int64(p.clock(now))
 			post.YourSent, post.Heard, post.Trips = p.last.Sent, int64(p.heardAt), b.tripsFor(now, p)
 		}
-		if post != nil && p.isWitness && !p.isSilent(now) {
+		if post != nil && b.tradesWith(p) && !p.isSilent(now) {
 			p.posts++
 			post.Serial, post.Edition, post.YourEdition = p.posts, b.edition+p.gaps, p.last.Edition
 			post.Results, p.behind = b.resultsFor(now, server, p), false
@@ -206,7 +206,7 @@ func (b *Scheduler) hear(now clock.Time, from int, post *Update) (*peer, clock.T
 		sent = b.hearWitness(now, p, post)
 	}
 	// The time that a post took is doubt about its results, which would be taken off every run.
-	dated := post.Serial > 0 && p.isWitness && now.Sub(sent) <= grace
+	dated := post.Serial > 0 && b.tradesWith(p) && now.Sub(sent) <= grace
 	if dated && (!p.dated || post.Serial != p.last.Serial+1) {
 		p.gaps++
 		b.postSoon()

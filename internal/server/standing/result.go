@@ -108,8 +108,10 @@ func (r *result) lastSaidYes() []string {
 	return union(r.Uncleared, slices.Collect(maps.Keys(r.Runs)))
 }
 
-func (r *result) saysNo() bool {
-	return slices.ContainsFunc(Groups(r.Reply), func(group api.Group) bool { return group.Verdict == api.No })
+func (r *result) saysNo() bool { return says(r.Reply, api.No) }
+
+func says(reply *api.Reply, verdict api.Verdict) bool {
+	return slices.ContainsFunc(Groups(reply), func(group api.Group) bool { return group.Verdict == verdict })
 }
 
 // groups is how many of the site's groups a result holds.

@@ -71,6 +71,8 @@ type Work struct {
 	Posts map[int]*Update
 	// Records were given to Finish, and are to be called now.
 	Records []func()
+	// AskField says to ask the processes in Clocks.Field for their time.
+	AskField bool
 }
 
 // Scheduler is one server's view of the standing questions. It is told the time, and is safe for concurrent use.
@@ -96,11 +98,11 @@ type Scheduler struct {
 	readyAt, backAt, resumedAt clock.Time
 	// sharedAt is when it last had a share of the questions.
 	sharedAt clock.Time
-	// losses is the time that its clock may have lost, and lost the total that NoteLoss was last given.
+	// losses is the time that its clock may have lost.
 	witnesses  *clock.Witnesses
 	losses     clock.Losses
-	lost       time.Duration
 	timesAlone int
+	handover
 	// groups is the number in all entries' latest results.
 	groups  int
 	records []func()
@@ -111,6 +113,7 @@ func NewScheduler(self int, start uint64) *Scheduler {
 	return &Scheduler{
 		self: self, portion: portion, start: start, peers: map[int]*peer{}, briefing: newBriefing(), witnesses: clock.NewWitnesses(),
 		readySince: clock.Never, readyAt: -clock.Never, postedAt: -clock.Never, sharedAt: -clock.Never,
+		handover: handover{covered: clock.Instant{At: -clock.Never}, watch: clock.Watch{Vacant: true}, field: map[uint64]*fieldClock{}},
 	}
 }
 
@@ -167,7 +170,7 @@ func (b *Scheduler) Tick(now clock.Time, c Condition) (work Work) {
 	if len(b.entries) > 0 && now.Sub(b.postedAt) >= postEvery {
 		b.postedAt, work.Posts = now, b.updates(now, c)
 	}
-	work.Records, b.records = b.records, nil
+	work.Records, b.records, work.AskField = b.records, nil, b.asksField(now)
 	return work
 }
 
@@ -192,6 +195,14 @@ func (b *Scheduler) current(now clock.Time, e *entry) bool {
 func (b *Scheduler) Finish(r Round, reply *api.Reply, record func(), problem error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.finish(r, reply, record, problem)
+}
+
+func (b *Scheduler) finish(r Round, reply *api.Reply, record func(), problem error) {
+	if b.mustWait(r, reply) {
+		b.gap.finished = append(b.gap.finished, func() { b.finish(r, reply, record, problem) })
+		return
+	}
 	e := r.entry
 	e.begun = false
 	made := &result{Outcome{Server: b.self, Start: b.start, Asked: int64(r.asked), Reply: reply}, r.asked.Add(-b.losses.Since(r.asked)), r.asked}

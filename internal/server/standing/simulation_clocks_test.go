@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
 )
 
 const maxDrift = 0.001
@@ -96,6 +97,12 @@ func (j *judge) checkGaps(now time.Duration, r *asking, run time.Duration, q *ap
 	}
 }
 
+func (r *room) noteLoss(server int, lost time.Duration) {
+	r.schedulers[server].NoteClocks(func() (clock.Time, Clocks) {
+		return r.clock(server), Clocks{Watch: clock.Watch{Since: -clock.Never, Until: clock.Instant{At: clock.Never}, Lost: lost}}
+	})
+}
+
 func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 	for stop, want := range map[time.Duration]api.State{time.Second: api.StateHolds, 3 * time.Second: api.StatePending} {
 		r := newRoom(t, 1)
@@ -109,7 +116,7 @@ func TestLoneServerEndsARunOnlyAtALongStopOfItsClock(t *testing.T) {
 			}
 		}
 		run(8 * time.Second)
-		b.NoteLoss(stop)
+		r.noteLoss(1, stop)
 		r.want(api.StateUnknown, 1)
 		run(time.Second)
 		r.want(want, 1)
@@ -124,7 +131,7 @@ func TestRoundThatLayThroughAStopIsOld(t *testing.T) {
 	for ; rounds == nil; r.now = r.now.Add(TickEvery) {
 		rounds = b.Tick(r.clock(1), Condition{Ready: true}).Rounds
 	}
-	b.NoteLoss(time.Minute)
+	r.noteLoss(1, time.Minute)
 	b.Finish(rounds[0], yes, func() {}, nil)
 	if e := b.entries[0]; e.fresh(r.clock(1), e.latest) {
 		t.Error("a round from before the stop passes for a new one")

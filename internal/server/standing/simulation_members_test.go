@@ -55,6 +55,9 @@ func (w *world) changeMembers() {
 		}
 	}
 	leader, before := pick(w, w.machines...), w.newestList()
+	if w.handovers && w.nextChangeAt-w.now == 10*step {
+		w.stopAround(leader)
+	}
 	if w.now < w.nextChangeAt || w.now > faultsEnd || leader.list < len(w.lists)-1 {
 		return
 	}
@@ -70,19 +73,17 @@ func (w *world) changeMembers() {
 		})
 		return 2*len(missing) < len(list) && slices.Contains(list, leader.id)
 	}
-	if !agrees(before) || !agrees(after) || len(after) > 5 || slices.Contains(after, maxServer+1) {
+	if !agrees(before) || !agrees(after) || len(after) > 5 || w.handovers && len(after) > 2 || slices.Contains(after, maxServer+1) {
 		return
 	}
 	if !w.harsh && len(after) < len(before) && w.now < max(w.changedAt, leader.readyFrom)+time.Second {
 		return // Servers can join together, but those who leave must have had time to hand on what they hold.
 	}
-	if w.stood == leader && len(after) == 1 {
-		return // A known issue: no witness spans the moment when the field takes over from the last peer.
-	}
 	w.lists, w.changedAt = append(w.lists, after), w.now
 	if w.learn(leader, leader.list+1); len(after) > len(before) {
 		w.addNewcomer()
 	}
+	w.stopAround(leader)
 	if w.nextChangeAt = w.now + w.upTo(pick(w, 4*step, time.Second, 8*time.Second, 8*time.Second)); !w.harsh {
 		w.nextFaultAt = max(w.nextFaultAt, max(w.now, w.machines[len(w.machines)-1].readyFrom)+3*time.Second)
 	}

@@ -48,6 +48,8 @@ type world struct {
 	changedAt, nextChangeAt time.Duration
 	// stood, unless it is nil, has had its clock stopped, and has heard from no witness since.
 	stood *machine
+	// fieldRandom is apart from Rand, so that the field does not change the faults that a seed draws.
+	fieldRandom *rand.Rand
 }
 
 // troubles is what a world has beside cuts, pauses and restarts.
@@ -58,6 +60,8 @@ type troubles struct {
 	members, clocks bool
 	// strangers has most stops followed by meetStrangers.
 	strangers bool
+	// handovers keeps to one server or two, stops clocks around each change, and has the field fail then too.
+	handovers bool
 }
 
 type machine struct {
@@ -77,6 +81,9 @@ type machine struct {
 	lost, noticed, wakesAt time.Duration
 	// heard is when it last had a prompt post from each start of a server.
 	heard map[uint64]time.Duration
+	node
+	// stopsAt is when its clock is to stop, in a world with handovers.
+	stopsAt time.Duration
 }
 
 type running struct {
@@ -99,6 +106,7 @@ type inFlight struct {
 
 func newWorld(seed uint64, with troubles) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), judge: newJudge(), troubles: with, nextChangeAt: 10 * time.Second, nextFaultAt: 10 * time.Second}
+	w.fieldRandom = rand.New(rand.NewPCG(seed, 1))
 	w.trip, w.noOdds, w.unsure = pick(w, step, 4*step, 12*step), pick(w, 3, 10, 40), w.IntN(4) == 0
 	for i := range 3 {
 		request := api.Request{Query: fmt.Sprint("sum(load) by (feeder) > ", w.Int()), DeadlineMs: 200}
@@ -107,6 +115,9 @@ func newWorld(seed uint64, with troubles) *world {
 	servers := pick(w, 3, 3, 3, 4, 5)
 	if w.harsh || w.members {
 		servers = pick(w, 1, 2, 3, 3, 3, 4, 5)
+	}
+	if w.handovers {
+		servers = pick(w, 1, 2)
 	}
 	w.lists = [][]int{[]int{1, 2, 3, 4, 5}[:servers]}
 	for range servers {
@@ -125,7 +136,7 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 func (w *world) restart(m *machine) {
-	m.newcomer = false
+	m.newcomer, m.node = false, node{process: 1, watch: clock.Watch{Vacant: true}}
 	m.Scheduler, m.running, m.offset, m.phase = NewScheduler(m.id, w.Uint64()), nil, w.upTo(time.Hour), w.upTo(TickEvery-step)
 	if m.lost, m.noticed = 0, 0; w.members || w.clocks {
 		m.portion = pick(w, 1, portion)
@@ -207,9 +218,13 @@ func (w *world) step() {
 		w.changeMembers()
 	}
 	for _, m := range w.machines {
+		if w.now == m.stopsAt {
+			w.stopAtHandover(m)
+		}
 		if w.now < m.stoppedUntil {
 			continue
 		}
+		w.hearField(m)
 		ticks := w.now%TickEvery == m.phase
 		if ticks {
 			w.tick(m)
@@ -229,9 +244,12 @@ func (w *world) step() {
 // tick lets a server that is cut off go on answering, which is worse than the truth.
 func (w *world) tick(m *machine) {
 	m.Use(func() []api.Standing { return w.questions })
-	m.NoteLoss(m.lost)
+	w.noteClocks(m)
 	listed := slices.Contains(w.lists[m.list], m.id)
 	work := m.Tick(w.clock(m), Condition{Ready: listed && w.now >= m.readyFrom, Sure: listed && !w.unsure, Others: m.others, Newcomer: m.newcomer, TimesAlone: m.timesAlone})
+	if work.AskField {
+		w.askField(m)
+	}
 	for _, record := range work.Records {
 		record()
 	}
@@ -263,6 +281,7 @@ func (w *world) deliver(m *machine) (posts int) {
 func (w *world) finishRounds(m *machine) (rounds int) {
 	m.running = slices.DeleteFunc(m.running, func(r running) bool {
 		if w.now >= r.endsAt {
+			w.checkClock(m, r.Round)
 			m.Finish(r.Round, r.reply, func() { w.record(w.now, r.reply) }, nil)
 			rounds++
 		}

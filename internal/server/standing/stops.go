@@ -2,7 +2,6 @@ package standing
 
 import (
 	"slices"
-	"time"
 
 	"halden.example/bracket/internal/clock"
 )
@@ -23,7 +22,7 @@ func (b *Scheduler) hearWitness(now clock.Time, p *peer, post *Update) (sent clo
 	if (!p.isWitness || post.Serial == 0) && now.Sub(trip.Sent) < lostAfter {
 		b.postSoon() // One of the two is waiting for round trips.
 	}
-	// Before its first witness, a server holds nothing, or is alone and has the field for one.
+	// Before its first witness, a server holds nothing, or has been alone.
 	first := b.witnesses.Vacant()
 	if !first && b.servers != nil && !b.hasWitness(now) {
 		b.witnesses.GiveUp()
@@ -34,13 +33,23 @@ func (b *Scheduler) hearWitness(now clock.Time, p *peer, post *Update) (sent clo
 			b.witnesses.Hear(&b.peers[onward.Server].witness, whole, true)
 		}
 	}
-	p.isWitness = b.witnesses.Hear(&p.witness, trip, true) || p.isWitness || first
+	counts := b.witnesses.Hear(&p.witness, trip, true)
+	p.isWitness = counts || p.isWitness || first
 	if loss, _ := b.witnesses.Settle(now); loss.Most > ignoredStop && !first {
 		b.allowFor(loss)
+	}
+	if first {
+		b.beginWatch(trip.Sent) // What the post brings is dated from then.
+		b.widenGap(now)
+	} else if checked := b.witnesses.Checked(now); counts && checked.At == trip.Sent {
+		b.cover(checked)
 	}
 	ours, held, _ := p.witness.Since(trip.Spoke)
 	return min(now, clock.Time(post.YourClock), clock.After(ours, held).Add(-b.losses.Since(ours)))
 }
+
+// tradesWith reports whether results may pass to and from a peer.
+func (b *Scheduler) tradesWith(p *peer) bool { return p.isWitness && b.gap == nil }
 
 // hasWitness reports whether any member could still cover a new peer.
 func (b *Scheduler) hasWitness(now clock.Time) bool {
@@ -82,17 +91,7 @@ func (b *Scheduler) allowFor(loss clock.Loss) {
 	}
 }
 
-// NoteLoss takes all the time that this server's clock is proven to have lost. That is news only while no peer is a witness.
-func (b *Scheduler) NoteLoss(total time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if total > b.lost && b.witnesses.Vacant() {
-		b.allowFor(clock.Loss{At: b.tickedAt + 1, Most: total - b.lost}) // That is later than every round under way.
-	}
-	b.lost = max(b.lost, total)
-}
-
-// noteAlone hands the watch over the clock to the field. That cannot settle a doubt which a new peer has raised.
+// noteAlone hands the watch over the clock to the node's witnesses.
 func (b *Scheduler) noteAlone(now clock.Time, c Condition) {
 	if b.servers == nil && len(c.Others) > 0 {
 		b.timesAlone = c.TimesAlone // Those lists were read from the log.
@@ -100,10 +99,10 @@ func (b *Scheduler) noteAlone(now clock.Time, c Condition) {
 	if c.TimesAlone == b.timesAlone {
 		return
 	}
-	if slices.ContainsFunc(b.servers, func(server int) bool { return b.peers[server] != nil && !b.peers[server].isWitness }) {
-		b.allowFor(clock.Loss{At: now, Most: clock.AnyLoss})
-	}
 	b.timesAlone = c.TimesAlone
+	if !b.witnesses.Vacant() {
+		b.beginWatch(now)
+	}
 	b.forgetPeers()
 }
 
@@ -120,4 +119,5 @@ func (b *Scheduler) startAfresh() {
 	for _, e := range b.entries {
 		e.latest, e.shown, e.passedOver, e.newestAt = nil, nil, nil, -clock.Never
 	}
+	b.endGap(b.tickedAt)
 }
