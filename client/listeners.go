@@ -16,12 +16,18 @@ type listeners struct {
 	untold atomic.Int64
 }
 
-func (a *listeners) join(s signal) {
+// listener is one race. While the server that has its query is ready, no other's health matters to it.
+type listener struct {
+	signal
+	holder atomic.Pointer[server]
+}
+
+func (a *listeners) join(s *listener) {
 	a.size.Add(1)
 	a.members.Store(s, nil)
 }
 
-func (a *listeners) leave(s signal) {
+func (a *listeners) leave(s *listener) {
 	a.members.Delete(s)
 	a.size.Add(-1)
 }
@@ -46,9 +52,12 @@ func (a *listeners) tell() {
 		for changes := int64(1); changes > 0; changes = a.untold.Add(-changes) {
 			changes = a.untold.Load()
 			var woken crowd
-			for s := range a.members.Range {
-				s.(signal).raise()
-				woken.add()
+			for member := range a.members.Range {
+				l := member.(*listener)
+				if holder := l.holder.Load(); holder == nil || holder.health() != ready {
+					l.raise()
+					woken.add()
+				}
 			}
 		}
 	}()

@@ -53,15 +53,19 @@ func newRace(p *pool, request api.Request, deadline time.Time) *race {
 
 // run returns neither a reply nor an error if no server replied.
 func (r *race) run(ctx context.Context) (*api.Reply, error) {
-	changed := newSignal()
+	changed := &listener{signal: newSignal()}
 	r.pool.races.join(changed)
 	defer r.pool.races.leave(changed)
 	defer context.AfterFunc(ctx, changed.raise)()
 	closing := time.NewTimer(r.allowed)
 	defer closing.Stop()
 	for ctx.Err() == nil {
+		changed.holder.Store(nil)
 		r.hasten()
 		holder := r.advance()
+		if holder == ready {
+			changed.holder.Store(r.readyHolder())
+		}
 		if !slices.Contains(r.standing, running) && slices.Contains(r.standing, overloaded) {
 			return r.best, nil
 		}
@@ -72,7 +76,7 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			if r.settles(o) {
 				return o.reply, o.err
 			}
-		case <-changed:
+		case <-changed.signal:
 		case <-closing.C:
 			if overdue <= margin || r.interim.Load() != nil {
 				return r.lastLook()
@@ -84,6 +88,15 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 		return r.lastLook()
 	}
 	return nil, ctx.Err()
+}
+
+func (r *race) readyHolder() *server {
+	for i, s := range r.pool.servers {
+		if r.standing[i] == running && s.health() == ready {
+			return s
+		}
+	}
+	return nil
 }
 
 // hasten brings the deadline forward once, if there is an outage. Servers that are asked later are told of it as time spent.
