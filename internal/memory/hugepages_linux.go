@@ -7,10 +7,11 @@ import (
 	"slices"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-const pieceBytes, hugePageBytes = 16 << 20, 2 << 20
+const pieceBytes, hugePageBytes, leastReserved = 16 << 20, 2 << 20, 1 << 30
 
 // heapPieces is the addresses that UseHugePages marked, ascending. Go fills the lowest first.
 var heapPieces []uintptr
@@ -19,23 +20,33 @@ var heapPieces []uintptr
 // The engine mostly waits for memory, so that saves about a tenth of a busy server's CPU. Call it once, early.
 //
 // Go has no setting for it. So this marks allocations that are never touched, and frees them for the heap to use again.
-func UseHugePages() {
+func UseHugePages() { heapPieces = mark(1 << 30) }
+
+// Reserve is for a heap that is about to grow by gigabytes, at a moment when there will be no time to spare.
+// It has that much put on huge pages and handed over now. Small amounts are not worth it, and it takes at most a quarter of the machine.
+func Reserve(bytes uint64) {
+	if bytes >= leastReserved {
+		populate(mark(bytes))
+	}
+}
+
+func mark(bytes uint64) (addresses []uintptr) {
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) != nil {
-		return
+		return nil
 	}
-	size := min(1<<30, uint64(machine.Totalram)*uint64(machine.Unit)/4) //nolint:unconvert // The types differ between architectures.
+	size := min(bytes, uint64(machine.Totalram)*uint64(machine.Unit)/4) //nolint:unconvert // The types differ between architectures.
 	// Go clears all of an allocation that begins in used memory, which for the whole gigabyte takes seconds.
 	pieces := make([][]byte, size/pieceBytes)
-	heapPieces = nil
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // It fails if the kernel has none.
-		heapPieces = append(heapPieces, uintptr(unsafe.Pointer(&pieces[i][0])))
+		addresses = append(addresses, uintptr(unsafe.Pointer(&pieces[i][0])))
 	}
-	slices.Sort(heapPieces)
+	slices.Sort(addresses)
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
+	return addresses
 }
 
 // PopulateHeap takes now the memory that the heap will fill before its next collection. On a virtual machine a fresh
@@ -43,9 +54,19 @@ func UseHugePages() {
 func PopulateHeap() {
 	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 	metrics.Read(goal)
-	for _, piece := range heapPieces[:min(len(heapPieces), int(goal[0].Value.Uint64()/pieceBytes))] {
-		for page := piece; page < piece+pieceBytes; page += hugePageBytes {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_POPULATE_WRITE) // It changes no contents. Old kernels refuse.
-		}
+	populate(heapPieces[:min(len(heapPieces), int(goal[0].Value.Uint64()/pieceBytes))])
+}
+
+func populate(pieces []uintptr) {
+	var work errgroup.Group
+	work.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for _, piece := range pieces {
+		work.Go(func() error {
+			for page := piece; page < piece+pieceBytes; page += hugePageBytes {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_POPULATE_WRITE) // It changes no contents. Old kernels refuse.
+			}
+			return nil
+		})
 	}
+	_ = work.Wait()
 }

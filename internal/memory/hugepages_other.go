@@ -7,3 +7,6 @@ func UseHugePages() {}
 
 // PopulateHeap needs Linux too.
 func PopulateHeap() {}
+
+// Reserve needs Linux too.
+func Reserve(uint64) {}

@@ -17,12 +17,18 @@ import (
 // agreeWithin is longer than the servers wait for one that is slow to build an inventory.
 const agreeWithin = 6 * time.Second
 
+// reservedPerSensor is about what the heap grows by, garbage included, if this server holds half of the sensors.
+const reservedPerSensor = 2000
+
 // adopt waits until the node answers from this inventory, unless the node is not ready: it may need the log to go on first.
 // So the registry can be ahead of the node, and whoever acknowledges a change must look at the Status too.
 func (e *engine) adopt(site *inventory.Site, version uint64) {
 	catalog := query.NewSiteCatalog(site, version, e.host.Newest().Site)
 	first := e.host.Newest().Site.Site().Size() == 0
 	e.resolver.Limiter.SetPartitions(len(site.Slices()))
+	if first {
+		memory.Reserve(uint64(site.Size()) * reservedPerSensor)
+	}
 	grid := e.host.Prepare(catalog)
 	if grid.HasOwnStore() || first {
 		runtime.GC() // Making the store has brought on a collection, which would slow the change itself.

@@ -17,6 +17,7 @@ import (
 	"halden.example/bracket/internal/lab/check"
 	"halden.example/bracket/internal/lab/launch"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/memory"
 )
 
 const (
@@ -26,8 +27,8 @@ const (
 	// Queries go to their goroutines ahead of time. One goroutine can wake only 40,000 others a second,
 	// and scripts in lockstep ask five times as fast.
 	handOutAhead, handOutEvery = 600 * time.Millisecond, 10 * time.Millisecond
-	// garbageBytes is enough for about three million queries.
-	garbageBytes = 4 << 30
+	// A query leaves about queryBytes behind, its record included. Collection is put off for that much, within these bounds.
+	queryBytes, leastGarbage, mostGarbage = 2500, 4 << 30, 12 << 30
 )
 
 // Caller is the Go client, or a Plain.
@@ -77,7 +78,7 @@ type tally struct{ answers, refusals, errors, late atomic.Int64 }
 
 // Run sends each query at its time, whether or not earlier ones have returned.
 func (l *Load) Run(ctx context.Context) (*Recording, error) {
-	defer debug.SetGCPercent(putOffCollection())
+	defer debug.SetGCPercent(putOffCollection(len(l.Queries)))
 	l.connect(ctx)
 	if err := l.skipMissed(); err != nil {
 		return nil, err
@@ -142,12 +143,17 @@ func growStack() byte {
 
 // putOffCollection returns the collector's former setting. When thousands of queries wait, as at a cold start,
 // each of their goroutines is made to help with a collection, and that stalls the sender for up to 100 ms.
-func putOffCollection() int {
+func putOffCollection(queries int) int {
 	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	return debug.SetGCPercent(int(max(100, 100*garbageBytes/memory.HeapAlloc)))
+	var heap runtime.MemStats
+	runtime.ReadMemStats(&heap)
+	return debug.SetGCPercent(int(max(100, 100*max(garbageOf(queries), leastGarbage)/heap.HeapAlloc)))
 }
+
+func garbageOf(queries int) uint64 { return min(uint64(queries)*queryBytes, mostGarbage) }
+
+// MakeRoom takes the memory for a run ahead of time. On a virtual machine, fresh pages would take half of a busy sender's time.
+func MakeRoom(queries int) { memory.Reserve(garbageOf(queries)) }
 
 // connect reaches each server ahead of the load, so that the first queries do not all dial at once.
 func (l *Load) connect(ctx context.Context) {

@@ -18,7 +18,11 @@ import (
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/live"
+	"halden.example/bracket/internal/memory"
 )
+
+// simulatedSensorBytes is what a sensor adds to the heap once its station has its list, with the garbage of its first contacts.
+const simulatedSensorBytes = 4500
 
 type simulateCommand struct {
 	gridFlags
@@ -42,6 +46,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	debug.FreeOSMemory() // Loading leaves much garbage, and many parts may share a machine.
+	memory.Reserve(uint64(configs[0].Inventory.Len()/c.Part.of) * simulatedSensorBytes)
 	fmt.Println("ready")
 	start, err := c.timeZero(ctx)
 	if err != nil {
