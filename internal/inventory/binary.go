@@ -31,14 +31,7 @@ type storedColumn struct {
 
 // MarshalBinary gives the compact, versioned form that servers replicate.
 func (v *Inventory) MarshalBinary() ([]byte, error) {
-	s := stored{Sensors: len(v.Sensors)}
-	for _, f := range Fields {
-		if f.Name == FieldID {
-			s.Fields = append(s.Fields, storeText(v.ids))
-		} else {
-			s.Fields = append(s.Fields, storeField(f, v.Sensors))
-		}
-	}
+	s := storeFields(Fields, v.Len(), v.At)
 	for _, c := range v.labels {
 		s.Labels = append(s.Labels, storeText(c))
 	}
@@ -47,14 +40,10 @@ func (v *Inventory) MarshalBinary() ([]byte, error) {
 
 // MarshalBinary gives the form that servers replicate. Its size depends only on the patch.
 func (p *Patch) MarshalBinary() ([]byte, error) {
-	s := stored{Sensors: len(p.Sensors)}
-	for _, f := range Fields {
-		if slices.Contains(p.Fields, f) {
-			s.Fields = append(s.Fields, storeField(f, p.Sensors))
-		}
-	}
+	fields := slices.DeleteFunc(slices.Clone(Fields), func(f *Field) bool { return !slices.Contains(p.Fields, f) })
+	s := storeFields(fields, len(p.Sensors), func(i int32) Sensor { return p.Sensors[i] })
 	for _, name := range slices.Sorted(maps.Keys(p.Labels)) {
-		s.Labels = append(s.Labels, storeText(columnOf(name, p.Labels[name])))
+		s.Labels = append(s.Labels, storeText(columnOf(name, len(p.Sensors), func(i int32) string { return p.Labels[name][i] })))
 	}
 	return s.encode()
 }
@@ -71,100 +60,123 @@ func (s *stored) encode() ([]byte, error) {
 }
 
 func storeText(c *Column) storedColumn {
-	return storedColumn{Name: c.name, Values: c.values, Codes: c.codes}
+	values := make([]string, c.Distinct())
+	for code, value := range c.Values() {
+		values[code] = value
+	}
+	return storedColumn{Name: c.name, Values: values, Codes: c.codes}
 }
 
-func storeField(f *Field, sensors []Sensor) storedColumn {
-	if f.Text != nil {
-		c := newColumn(f.Name)
-		for i := range sensors {
-			c.add(*f.Text(&sensors[i]))
-		}
-		return storeText(c)
-	}
-	numbers := make([]float64, len(sensors))
-	for i := range sensors {
-		if f.number != nil {
-			numbers[i] = *f.number(&sensors[i])
+func storeFields(fields []*Field, count int, sensor func(int32) Sensor) *stored {
+	all, texts, s := &stored{Sensors: count, Fields: make([]storedColumn, len(fields))}, make([]*Column, len(fields)), new(Sensor)
+	for j, f := range fields {
+		if f.Text != nil {
+			texts[j] = &Column{name: f.Name, codes: make([]int32, 0, count)}
 		} else {
-			numbers[i] = float64(*f.duration(&sensors[i]))
+			all.Fields[j] = storedColumn{Name: f.Name, Numbers: make([]float64, count)}
 		}
 	}
-	return storedColumn{Name: f.Name, Numbers: numbers}
+	for i := range int32(count) {
+		*s = sensor(i)
+		for j, f := range fields {
+			switch {
+			case f.Text != nil:
+				texts[j].add(*f.Text(s))
+			case f.number != nil:
+				all.Fields[j].Numbers[i] = *f.number(s)
+			default:
+				all.Fields[j].Numbers[i] = float64(*f.duration(s))
+			}
+		}
+	}
+	for j, c := range texts {
+		if c != nil {
+			all.Fields[j] = storeText(c)
+		}
+	}
+	return all
 }
 
 // Unmarshal reads what MarshalBinary wrote, in this release or an earlier one.
 func Unmarshal(data []byte) (*Inventory, error) {
-	all, err := UnmarshalPatch(data)
+	s, fields, err := decode(data)
 	if err != nil {
 		return nil, err
 	}
-	return New(all.Sensors, all.Labels)
+	var names []string
+	var labels []func(int32) string
+	for i := range s.Labels {
+		names, labels = append(names, s.Labels[i].Name), append(labels, s.Labels[i].text)
+	}
+	return build(s.Sensors, s.sensors(fields), names, labels)
 }
 
 // UnmarshalPatch reads what Patch.MarshalBinary wrote.
 func UnmarshalPatch(data []byte) (*Patch, error) {
-	if len(data) == 0 {
-		return nil, errDamaged
+	s, fields, err := decode(data)
+	if err != nil {
+		return nil, err
 	}
-	if data[0] != binaryVersion {
-		return nil, fmt.Errorf("the stored inventory has format version %d, but this program reads version %d; upgrade it", data[0], binaryVersion)
-	}
-	var s stored
-	if err := gobs.Decode(data[1:], &s); err != nil {
-		return nil, fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	if len(s.Fields) == 0 || len(s.Fields[0].Codes) != s.Sensors {
-		return nil, errDamaged
-	}
-	p := &Patch{Sensors: copySensors(s.Sensors, func(int) *Sensor { return &Defaults }), Labels: map[string][]string{}}
-	for _, c := range s.Fields {
-		f := FieldNamed(c.Name)
-		if f == nil {
-			return nil, fmt.Errorf("the stored inventory has a column %.40q that this program does not know; upgrade it", c.Name)
-		}
-		if !c.restore(f, p.Sensors) {
-			return nil, errDamaged
-		}
-		p.Fields = append(p.Fields, f)
+	p, sensor := &Patch{Fields: fields, Sensors: make([]Sensor, s.Sensors), Labels: map[string][]string{}}, s.sensors(fields)
+	for i := range p.Sensors {
+		p.Sensors[i] = sensor(int32(i))
 	}
 	for _, c := range s.Labels {
-		values := make([]string, s.Sensors)
-		if !c.eachText(len(values), func(i int, text string) { values[i] = text }) {
-			return nil, errDamaged
+		cells := make([]string, s.Sensors)
+		for i := range cells {
+			cells[i] = c.text(int32(i))
 		}
-		p.Labels[c.Name] = values
+		p.Labels[c.Name] = cells
 	}
 	return p, nil
 }
 
-func (c *storedColumn) restore(f *Field, sensors []Sensor) bool {
-	if f.Text != nil {
-		return c.eachText(len(sensors), func(i int, text string) { *f.Text(&sensors[i]) = text })
+// decode checks that every column is whole. It also returns what each of the stored Fields is.
+func decode(data []byte) (s *stored, fields []*Field, _ error) {
+	if len(data) == 0 {
+		return nil, nil, errDamaged
 	}
-	if len(c.Numbers) != len(sensors) {
-		return false
+	if data[0] != binaryVersion {
+		return nil, nil, fmt.Errorf("the stored inventory has format version %d, but this program reads version %d; upgrade it", data[0], binaryVersion)
 	}
-	for i, number := range c.Numbers {
-		if f.number != nil {
-			*f.number(&sensors[i]) = number
-		} else {
-			*f.duration(&sensors[i]) = time.Duration(number)
+	s = new(stored)
+	if err := gobs.Decode(data[1:], s); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	whole := len(s.Fields) > 0 && len(s.Fields[0].Codes) == s.Sensors
+	for _, c := range s.Fields {
+		f := FieldNamed(c.Name)
+		if f == nil {
+			return nil, nil, fmt.Errorf("the stored inventory has a column %.40q that this program does not know; upgrade it", c.Name)
 		}
+		fields, whole = append(fields, f), whole && (f.Text != nil && c.hasText(s.Sensors) || f.Text == nil && len(c.Numbers) == s.Sensors)
 	}
-	return true
+	if !whole || slices.ContainsFunc(s.Labels, func(c storedColumn) bool { return !c.hasText(s.Sensors) }) {
+		return nil, nil, errDamaged
+	}
+	return s, fields, nil
 }
 
-// eachText visits each sensor's value, and reports whether the column is whole.
-func (c *storedColumn) eachText(sensors int, visit func(sensor int, text string)) bool {
-	if len(c.Codes) != sensors {
-		return false
-	}
-	for i, code := range c.Codes {
-		if code < 0 || int(code) >= len(c.Values) {
-			return false
+// sensors returns a function that puts each together.
+func (s *stored) sensors(fields []*Field) func(int32) Sensor {
+	sensor := new(Defaults)
+	return func(i int32) Sensor {
+		for j, f := range fields {
+			switch c := &s.Fields[j]; {
+			case f.Text != nil:
+				*f.Text(sensor) = c.text(i)
+			case f.number != nil:
+				*f.number(sensor) = c.Numbers[i]
+			default:
+				*f.duration(sensor) = time.Duration(c.Numbers[i])
+			}
 		}
-		visit(i, c.Values[code])
+		return *sensor
 	}
-	return true
 }
+
+func (c *storedColumn) hasText(sensors int) bool {
+	return len(c.Codes) == sensors && !slices.ContainsFunc(c.Codes, func(code int32) bool { return code < 0 || int(code) >= len(c.Values) })
+}
+
+func (c *storedColumn) text(sensor int32) string { return c.Values[c.Codes[sensor]] }

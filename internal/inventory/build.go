@@ -4,45 +4,54 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
+
+	"halden.example/bracket/internal/wire"
 )
 
 // New validates and sorts sensors. labels[name][i] belongs to sensors[i]; "" means that the sensor lacks the label.
 func New(sensors []Sensor, labels map[string][]string) (*Inventory, error) {
 	names := slices.Sorted(maps.Keys(labels))
-	b, err := NewBuilder(names)
+	columns := make([]func(int32) string, len(names))
+	for j, name := range names {
+		cells := labels[name]
+		if len(cells) != len(sensors) {
+			return nil, fmt.Errorf("label %s has %d values for %d sensors", name, len(cells), len(sensors))
+		}
+		columns[j] = func(i int32) string { return cells[i] }
+	}
+	return build(len(sensors), func(i int32) Sensor { return sensors[i] }, names, columns)
+}
+
+// build is New for sensors that are not in a list.
+func build(count int, sensor func(int32) Sensor, labelNames []string, labels []func(int32) string) (*Inventory, error) {
+	b, err := NewBuilder(labelNames)
 	if err != nil {
 		return nil, err
 	}
-	columns := make([][]string, len(names))
-	for j, name := range names {
-		if columns[j] = labels[name]; len(columns[j]) != len(sensors) {
-			return nil, fmt.Errorf("label %s has %d values for %d sensors", name, len(columns[j]), len(sensors))
+	b.Expect(count)
+	row := make([]string, len(labels))
+	for i := range int32(count) {
+		for j, label := range labels {
+			row[j] = label(i)
 		}
-	}
-	row := make([]string, len(names))
-	for i := range sensors {
-		for j := range row {
-			row[j] = columns[j][i]
-		}
-		if err := b.Add(0, sensors[i], row); err != nil {
-			return nil, fmt.Errorf("sensor %.200q: %w", sensors[i].ID, err)
+		if err := b.Add(0, sensor(i), row); err != nil {
+			return nil, fmt.Errorf("sensor %.200q: %w", sensor(i).ID, err)
 		}
 	}
 	return b.Finish(Stamp{}), nil
 }
-
-const blockSize = 256
 
 // Builder takes sensors one at a time and enforces the rules that span several of them.
 type Builder struct {
 	// lines has the line of the file that each sensor came from, or 0.
 	lines []int32
 
-	// blocks holds the sensors in the order given. One growing slice would spend longer on copying than on parsing.
-	blocks                    []*[blockSize]Sensor
+	// All of these are in the order given.
+	numbers                   []Numbers
+	sources, reads, marks     texts
+	units                     []string
 	ids, stations, quantities *Column
 	labels                    []*Column
 	stationSizes              []int
@@ -61,16 +70,23 @@ func NewBuilder(labelNames []string) (*Builder, error) {
 	return b, CheckLabelNames(names)
 }
 
+// Expect makes room for so many sensors, before any is added. That saves copying them as they come.
+func (b *Builder) Expect(sensors int) {
+	b.lines, b.numbers, b.ids.values.ends = make([]int32, 0, sensors), make([]Numbers, 0, sensors), make([]uint32, 0, sensors)
+	b.ids.codeOf.resize(sensors)
+	for _, c := range append([]*Column{b.ids, b.stations, b.quantities}, b.labels...) {
+		c.codes = make([]int32, 0, sensors)
+	}
+}
+
 // Add takes one sensor. After an error the builder is of no further use.
 func (b *Builder) Add(line int, s Sensor, labels []string) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	id, first := b.ids.add(s.ID)
-	if !first {
-		return fmt.Errorf("duplicate id %q: %s has it too", s.ID, b.Place(id))
+	if other, first := b.ids.add(s.ID); !first {
+		return fmt.Errorf("duplicate id %q: %s has it too", s.ID, b.Place(other))
 	}
-	s.ID, s.Source, s.OutOfService = b.ids.values[id], strings.Clone(s.Source), strings.Clone(s.OutOfService)
 	if err := cmp.Or(b.joinStation(&s), b.joinQuantity(&s)); err != nil {
 		return err
 	}
@@ -81,20 +97,17 @@ func (b *Builder) Add(line int, s Sensor, labels []string) error {
 			}
 		}
 	}
-	if id%blockSize == 0 {
-		b.blocks = append(b.blocks, new([blockSize]Sensor))
-	}
-	*b.sensor(id) = s
-	b.lines = append(b.lines, int32(line))
+	b.sources.add(s.Source)
+	b.reads.add(s.Read)
+	b.marks.add(s.OutOfService)
+	b.numbers, b.lines = append(b.numbers, s.numbers()), append(b.lines, int32(line))
 	return nil
 }
-
-func (b *Builder) sensor(i int32) *Sensor { return &b.blocks[i/blockSize][i%blockSize] }
 
 // Place says where a sensor came from, for a message.
 func (b *Builder) Place(sensor int32) string {
 	if b.lines[sensor] == 0 {
-		return fmt.Sprintf("sensor %q", b.sensor(sensor).ID)
+		return fmt.Sprintf("sensor %q", b.ids.Of(sensor))
 	}
 	return fmt.Sprintf("line %d", b.lines[sensor])
 }
@@ -108,29 +121,23 @@ func (b *Builder) joinStation(s *Sensor) error {
 		return fmt.Errorf("station %q has more than %d sensors; use the station column to spread them over several",
 			s.Station, MaxStationSensors)
 	}
-	s.Station = b.stations.values[code]
 	return nil
 }
 
 func (b *Builder) joinQuantity(s *Sensor) error {
-	code, _ := b.quantities.add(s.Quantity)
-	s.Quantity = b.quantities.values[code]
-	folded := strings.ToLower(s.Quantity)
+	code, first := b.quantities.add(s.Quantity)
+	if first {
+		b.units = append(b.units, strings.Clone(s.Unit)) // or it would keep its whole line of the file alive
+	} else if s.Unit == b.units[code] {
+		return nil
+	}
+	folded := strings.ToLower(b.quantities.Value(code))
 	i, seen := b.firstOfQuantity[folded]
 	if !seen {
 		b.firstOfQuantity[folded] = int32(len(b.lines))
 		return nil
 	}
-	model := b.sensor(i)
-	if !s.measuresLike(model) {
-		return s.unlike(model, b.Place(i))
-	}
-	s.Unit = model.Unit
-	return nil
-}
-
-func (s *Sensor) measuresLike(model *Sensor) bool {
-	return s.Quantity == model.Quantity && s.Unit == model.Unit
+	return s.unlike(&Sensor{Quantity: b.quantities.Of(i), Unit: b.units[b.quantities.Code(i)]}, b.Place(i))
 }
 
 // unlike says how a sensor differs from an earlier one of its quantity, which is at place.
@@ -143,41 +150,56 @@ func (s *Sensor) unlike(model *Sensor, place string) error {
 
 // Finish takes the stamp of the file that the sensors came from, if it had one.
 func (b *Builder) Finish(from Stamp) *Inventory {
-	v := &Inventory{ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, unmarked: new(summary), exportedFrom: from}
-	v.blank = blankColumn(len(b.lines))
-	b.stations.index()
-	order := make([]int32, 0, len(b.lines))
-	for _, name := range slices.Sorted(slices.Values(b.stations.values)) {
-		first := len(order)
-		order = append(order, b.stations.Sensors(b.stations.codeOf[name])...)
-		slices.SortFunc(order[first:], b.compareWithinStation)
-		v.Stations = append(v.Stations, Station{Name: name, First: int32(first), End: int32(len(order))})
+	count := len(b.lines)
+	v := &Inventory{
+		ids: b.ids, stations: b.stations, quantities: b.quantities, labels: b.labels, blank: blankColumn(count),
+		numbers: make([]Numbers, count), unmarked: new(summary), forms: new(forms), exportedFrom: from,
 	}
-	v.Sensors = copySensors(len(order), func(i int) *Sensor { return b.sensor(order[i]) })
-	v.marked = findMarks(v.Sensors)
-	for _, c := range append([]*Column{v.ids, v.stations, v.quantities}, v.labels...) {
-		c.reorder(order)
+	order, counting := b.order(), make([]int32, count+1)
+	for i, from := range order {
+		v.numbers[i], counting[i+1] = b.numbers[from], int32(i+1)
+	}
+	reordered := func(t *texts) texts { return textsOf(count, func(i int32) string { return t.at(order[i]) }) }
+	v.sources, v.reads, v.marks = reordered(&b.sources), reordered(&b.reads), reordered(&b.marks)
+	for _, c := range append([]*Column{v.ids, v.stations}, v.labels...) {
+		c.reorder(order, counting)
+	}
+	for _, old := range v.quantities.reorder(order, counting) {
+		v.units = append(v.units, b.units[old])
+	}
+	for code, name := range v.stations.Values() {
+		v.Stations = append(v.Stations, Station{Name: name, First: v.stations.starts[code], End: v.stations.starts[code+1]})
 	}
 	slices.SortFunc(v.labels, func(a, b *Column) int { return strings.Compare(a.name, b.name) })
 	return v
 }
 
-// copySensors pauses now and then. The runtime cannot interrupt a copy, so a garbage collection
-// would stall a server, heartbeats included, until the end of a long one.
-func copySensors(count int, from func(i int) *Sensor) []Sensor {
-	sensors := make([]Sensor, count)
-	for i := range sensors {
-		sensors[i] = *from(i)
-		if i%blockSize == 0 {
-			runtime.Gosched()
-		}
+// order lists the sensors as an inventory has them.
+func (b *Builder) order() []int32 {
+	b.stations.index(nil)
+	var stations []int32
+	for code := range b.stations.Values() {
+		stations = append(stations, code)
 	}
-	return sensors
+	slices.SortFunc(stations, func(x, y int32) int { return strings.Compare(b.stations.Value(x), b.stations.Value(y)) })
+	order := make([]int32, 0, len(b.lines))
+	for _, code := range stations {
+		first := len(order)
+		order = append(order, b.stations.Sensors(code)...)
+		slices.SortFunc(order[first:], b.compareWithinStation)
+	}
+	return order
 }
 
 func (b *Builder) compareWithinStation(i, j int32) int {
-	x, y := b.sensor(i), b.sensor(j)
-	return cmp.Or(cmp.Compare(x.Period, y.Period), cmp.Compare(x.Kind(), y.Kind()), strings.Compare(x.Quantity, y.Quantity), strings.Compare(x.ID, y.ID))
+	kind := func(i int32) wire.Kind { return kindOf(b.reads.at(i), b.sources.at(i)) }
+	if order := cmp.Or(cmp.Compare(b.numbers[i].Period, b.numbers[j].Period), cmp.Compare(kind(i), kind(j))); order != 0 {
+		return order
+	}
+	if b.quantities.Code(i) != b.quantities.Code(j) {
+		return strings.Compare(b.quantities.Of(i), b.quantities.Of(j))
+	}
+	return strings.Compare(b.ids.Value(i), b.ids.Value(j))
 }
 
 // IDs holds the ids of the sensors added so far.

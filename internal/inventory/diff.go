@@ -96,13 +96,13 @@ func (s *Site) ChangesTo(next *Site) (changes Changes) {
 	labels := labelNamesOf(slices.Concat(s.slices, next.slices))
 	kept := map[*Inventory][]bool{}
 	for _, v := range s.ChangedSince(next) {
-		kept[v] = make([]bool, len(v.Sensors))
+		kept[v] = make([]bool, v.Len())
 	}
 	for _, v := range next.ChangedSince(s) {
 		var before Row
-		for i := range v.Sensors {
-			after := Row{&v.Sensors[i], v, int32(i)}
-			if before = s.rowAfter(before, after.ID); before.Sensor == nil {
+		for i := range int32(v.Len()) {
+			after := Row{v.At(i), v, i}
+			if before = s.rowAfter(before, after.ID); before.In == nil {
 				changes.Added = append(changes.Added, after.ID)
 				continue
 			}
@@ -113,7 +113,7 @@ func (s *Site) ChangesTo(next *Site) (changes Changes) {
 	for _, v := range s.ChangedSince(next) {
 		for i, isKept := range kept[v] {
 			if !isKept {
-				changes.Retired = append(changes.Retired, v.Sensors[i].ID)
+				changes.Retired = append(changes.Retired, v.ID(int32(i)))
 			}
 		}
 	}
@@ -122,8 +122,8 @@ func (s *Site) ChangesTo(next *Site) (changes Changes) {
 
 // rowAfter is Row, but needs no search if the sensor comes just after last.
 func (s *Site) rowAfter(last Row, id string) Row {
-	if i := last.Index + 1; last.Sensor != nil && int(i) < len(last.In.Sensors) && last.In.Sensors[i].ID == id {
-		return Row{&last.In.Sensors[i], last.In, i}
+	if i := last.Index + 1; last.In != nil && int(i) < last.In.Len() && last.In.ID(i) == id {
+		return Row{last.In.At(i), last.In, i}
 	}
 	return s.Row(id)
 }
@@ -132,7 +132,10 @@ func (c *Changes) compare(before, after Row, labels []string) {
 	if before.Station != after.Station {
 		c.Moved = append(c.Moved, Move{ID: after.ID, From: before.Station, To: after.Station})
 	}
-	columns := editedFields(before.Sensor, after.Sensor)
+	var columns []string
+	if before.Sensor != after.Sensor {
+		columns = editedFields(new(before.Sensor), new(after.Sensor))
+	}
 	for _, name := range labels {
 		if before.In.labelOrBlank(name).Of(before.Index) != after.In.labelOrBlank(name).Of(after.Index) {
 			columns = append(columns, name)
@@ -144,9 +147,6 @@ func (c *Changes) compare(before, after Row, labels []string) {
 }
 
 func editedFields(before, after *Sensor) []string {
-	if *before == *after {
-		return nil
-	}
 	var names []string
 	for _, f := range Fields {
 		if f.Name != FieldStation && f.differs(before, after) {

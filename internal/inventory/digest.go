@@ -22,11 +22,12 @@ type summary struct {
 
 // Digest covers every cell that is not empty.
 func (v *Inventory) Digest() Digest {
-	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks(0, int32(len(v.Sensors))) })
+	v.unmarked.once.Do(func() { v.unmarked.digest = v.digestWithoutMarks(0, int32(v.Len())) })
 	d := digester{sum: sha256.New()}
 	d.number(uint64(v.unmarked.digest))
-	for _, i := range v.marked() {
-		d.mark(&v.Sensors[i])
+	for id, reason := range v.marked() {
+		d.text(id)
+		d.text(reason)
 	}
 	return d.digest()
 }
@@ -54,9 +55,10 @@ func (v *Inventory) summedDigest() Digest {
 		}
 	})
 	sum := v.unmarked.sum
-	for _, i := range v.marked() {
+	for id, reason := range v.marked() {
 		d := digester{sum: sha256.New()}
-		d.mark(&v.Sensors[i])
+		d.text(id)
+		d.text(reason)
 		sum += d.digest()
 	}
 	return sum
@@ -64,9 +66,11 @@ func (v *Inventory) summedDigest() Digest {
 
 func (v *Inventory) digestWithoutMarks(first, end int32) Digest {
 	d := digester{sum: sha256.New()}
+	s := new(Sensor)
 	for i := first; i < end; i++ {
+		*s = v.At(i)
 		for _, f := range Fields {
-			switch s := &v.Sensors[i]; {
+			switch {
 			case f.Name == FieldOutOfService, f.Name == FieldRead && s.Read == "":
 			case f.Name == FieldRead:
 				d.text(":" + s.Read) // No label's name begins so.
@@ -102,11 +106,6 @@ func (d *digester) number(n uint64) { d.pending = binary.AppendUvarint(d.pending
 func (d *digester) text(s string) {
 	d.number(uint64(len(s)))
 	d.pending = append(d.pending, s...)
-}
-
-func (d *digester) mark(s *Sensor) {
-	d.text(s.ID)
-	d.text(s.OutOfService)
 }
 
 func (d *digester) flush() {

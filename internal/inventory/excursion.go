@@ -28,7 +28,7 @@ func (x Excursion) In(v *Inventory) (sensor int32, limits interval.Interval, app
 	if !found {
 		return 0, limits, false
 	}
-	row := &v.Sensors[sensor]
+	row := v.At(sensor)
 	limits = row.Limits.Stretch(x.Reading)
 	return sensor, limits, row.Source == x.Source && limits != row.Limits
 }

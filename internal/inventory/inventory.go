@@ -2,55 +2,53 @@ package inventory
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"sync"
 )
 
-// Inventory is an immutable, valid list of sensors. Everything else names a sensor by its index in Sensors.
+// Inventory is an immutable, valid list of sensors. Everything else names a sensor by its index.
+// They are sorted by station, then period, then kind, then quantity, then ID.
+//
+// Every server holds every sensor of its site. So they are kept by column, with no pointer for any one of them.
 type Inventory struct {
-	// Sensors is sorted by station, then period, then kind, then quantity, then ID.
-	Sensors  []Sensor
 	Stations []Station
 
+	numbers []Numbers
+	// A sensor's code in ids is its index, and that in stations is its station's.
 	ids, stations, quantities *Column
+	// units has one for each quantity, by its code.
+	units                 []string
+	sources, reads, marks texts
 	// labels is sorted by name.
 	labels []*Column
 	// blank stands in for a label that only other slices of the site have.
 	blank func() *Column
 
-	// marked lists the sensors that are out of service. It looks for them when it is first called.
-	marked       func() []int32
 	unmarked     *summary
+	forms        *forms
 	exportedFrom Stamp
 	rosters      Rosters
 }
 
-// Find returns the index of the sensor with this ID.
-func (v *Inventory) Find(id string) (int32, bool) {
-	code, ok := v.ids.Lookup(id)
-	if !ok {
-		return 0, false
-	}
-	return v.ids.Sensors(code)[0], true
+// forms is all of an inventory in other forms, each made when it is first needed.
+type forms struct {
+	listOnce sync.Once
+	list     []Sensor
 }
 
-// Sensor returns nil if none has this id. Callers must not change it.
+// Find returns the index of the sensor with this ID.
+func (v *Inventory) Find(id string) (int32, bool) { return v.ids.Lookup(id) }
+
+// Sensor returns nil if none has this id.
 func (v *Inventory) Sensor(id string) *Sensor {
 	i, found := v.Find(id)
 	if !found {
 		return nil
 	}
-	return &v.Sensors[i]
+	return new(v.At(i))
 }
 
 // Station returns the index in Stations of the station with this name.
-func (v *Inventory) Station(name string) (int32, bool) {
-	i, ok := slices.BinarySearchFunc(v.Stations, name, func(s Station, name string) int {
-		return strings.Compare(s.Name, name)
-	})
-	return int32(i), ok
-}
+func (v *Inventory) Station(name string) (int32, bool) { return v.stations.Lookup(name) }
 
 // Quantities indexes the sensors by what they measure.
 func (v *Inventory) Quantities() *Column { return v.quantities }
@@ -108,53 +106,38 @@ func (v *Inventory) WithOutOfService(id, reason string) (*Inventory, error) {
 	if err := checkNote("the reason", reason); err != nil {
 		return nil, err
 	}
-	next := v.clone()
-	next.Sensors[i].OutOfService = reason
-	return next, nil
+	return v.withMarks(map[int32]string{i: reason}), nil
+}
+
+// withMarks returns a copy that shares this one's columns, so none of those may be changed in place.
+func (v *Inventory) withMarks(changed map[int32]string) *Inventory {
+	next := *v
+	if next.forms = new(forms); len(changed) > 0 {
+		next.marks = textsOf(v.Len(), except(changed, v.marks.at))
+	}
+	return &next
 }
 
 // WithMarksOf carries old's out-of-service marks over to the sensors that have none.
 // Otherwise applying an ordinary sensor list, or an older export, would put every broken sensor back in service.
 func (v *Inventory) WithMarksOf(old *Site) *Inventory {
-	next := v
-	for s := range old.OutOfService() {
-		if i, ok := v.Find(s.ID); ok && v.Sensors[i].OutOfService == "" {
-			if next == v {
-				next = v.clone()
-			}
-			next.Sensors[i].OutOfService = s.OutOfService
+	carried := map[int32]string{}
+	for id, reason := range old.OutOfService() {
+		if i, ok := v.Find(id); ok && !v.IsOutOfService(i) {
+			carried[i] = reason
 		}
 	}
-	return next
+	return v.withMarks(carried)
 }
 
 // MarkedFrom reports whether v was made from old, or both from a third, by changing nothing but labels and
 // out-of-service marks. Each sensor then has the same index in both.
 func (v *Inventory) MarkedFrom(old *Inventory) bool { return v.ids == old.ids }
 
-// clone returns an inventory that shares this one's columns, so none of those may be changed in place.
-func (v *Inventory) clone() *Inventory {
-	next := *v
-	next.Sensors = copySensors(len(v.Sensors), func(i int) *Sensor { return &v.Sensors[i] })
-	next.marked = findMarks(next.Sensors)
-	return &next
-}
-
-func findMarks(sensors []Sensor) func() []int32 {
-	return sync.OnceValue(func() (marked []int32) {
-		for i := range sensors {
-			if sensors[i].OutOfService != "" {
-				marked = append(marked, int32(i))
-			}
-		}
-		return marked
-	})
-}
-
 // StreamBytes is what a plain stream of every sample, at 4 bytes each, carries in a second.
 func (v *Inventory) StreamBytes() (perSecond float64) {
-	for i := range v.Sensors {
-		perSecond += 4 / v.Sensors[i].Period.Seconds()
+	for i := range v.numbers {
+		perSecond += 4 / v.numbers[i].Period.Seconds()
 	}
 	return perSecond
 }

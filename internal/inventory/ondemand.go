@@ -11,11 +11,13 @@ import (
 const OnDemand = "on_demand"
 
 // Kind is how the field and the servers treat the sensor.
-func (s Sensor) Kind() wire.Kind {
+func (s Sensor) Kind() wire.Kind { return kindOf(s.Read, s.Source) }
+
+func kindOf(read, source string) wire.Kind {
 	switch {
-	case s.Read != OnDemand:
+	case read != OnDemand:
 		return wire.Periodic
-	case s.Source == "":
+	case source == "":
 		return wire.Stepped
 	default:
 		return wire.Live

@@ -21,35 +21,47 @@ type Patch struct {
 // Patched applies only the rules that stored inventories must pass, so a patch in the log outlives its release.
 // If it changes nothing but labels and marks, the result is MarkedFrom v.
 func (v *Inventory) Patched(p *Patch) (*Inventory, error) {
-	next, rows := v.clone(), make([]int32, len(p.Sensors))
+	rows, changed, marks := make([]int32, len(p.Sensors)), map[int32]*Sensor{}, map[int32]string{}
 	for row := range p.Sensors {
 		i, ok := v.Find(p.Sensors[row].ID)
 		if !ok {
 			return nil, fmt.Errorf("the inventory has no sensor %.80q", p.Sensors[row].ID)
 		}
+		s := v.At(i)
 		for _, f := range p.Fields {
-			f.copy(&next.Sensors[i], &p.Sensors[row])
+			f.copy(&s, &p.Sensors[row])
 		}
-		if err := next.Sensors[i].check(); err != nil {
-			return nil, fmt.Errorf("sensor %q: %w", p.Sensors[row].ID, err)
+		if err := s.check(); err != nil {
+			return nil, fmt.Errorf("sensor %q: %w", s.ID, err)
 		}
-		rows[row] = i
+		if rows[row] = i; !DiffersOnlyInMark(v.At(i), s) {
+			changed[i] = &s
+		}
+		if s.OutOfService != v.marks.at(i) {
+			marks[i] = s.OutOfService
+		}
 	}
+	next := v.withMarks(marks)
 	next.labels, next.unmarked = slices.Clone(v.labels), new(summary)
 	for _, name := range slices.Sorted(maps.Keys(p.Labels)) {
 		if err := next.relabel(name, rows, p.Labels[name]); err != nil {
 			return nil, err
 		}
 	}
-	if !slices.ContainsFunc(rows, func(i int32) bool { return !DiffersOnlyInMark(v.Sensors[i], next.Sensors[i]) }) {
+	if len(changed) == 0 {
 		return next, nil
 	}
 	// The sensors' order may change, and the rules that span several of them apply.
-	labels := map[string][]string{}
+	var labels []func(int32) string
 	for _, c := range next.labels {
-		labels[c.name] = c.cells()
+		labels = append(labels, c.Of)
 	}
-	return New(next.Sensors, labels)
+	return build(v.Len(), func(i int32) Sensor {
+		if s := changed[i]; s != nil {
+			return *s
+		}
+		return next.At(i)
+	}, next.LabelNames(), labels)
 }
 
 // DiffersOnlyInMark reports whether two rows are the same, but perhaps for being out of service.
@@ -65,15 +77,25 @@ func (v *Inventory) relabel(name string, sensors []int32, values []string) error
 		if err := CheckLabelNames(append(v.LabelNames(), name)); err != nil {
 			return err
 		}
-		v.labels = slices.Insert(v.labels, at, &Column{values: []string{""}, codes: make([]int32, len(v.Sensors))})
+		v.labels = slices.Insert(v.labels, at, v.blank())
 	}
-	cells := v.labels[at].cells()
+	changed, old := make(map[int32]string, len(sensors)), v.labels[at]
 	for row, i := range sensors {
 		if err := checkNote(name, values[row]); err != nil {
-			return fmt.Errorf("sensor %q: %w", v.Sensors[i].ID, err)
+			return fmt.Errorf("sensor %q: %w", v.ID(i), err)
 		}
-		cells[i] = values[row]
+		changed[i] = values[row]
 	}
-	v.labels[at] = columnOf(name, cells)
+	v.labels[at] = columnOf(name, v.Len(), except(changed, old.Of))
 	return nil
+}
+
+// except returns a column's cells, but for some.
+func except(changed map[int32]string, cell func(sensor int32) string) func(sensor int32) string {
+	return func(sensor int32) string {
+		if text, found := changed[sensor]; found {
+			return text
+		}
+		return cell(sensor)
+	}
 }

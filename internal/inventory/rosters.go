@@ -39,8 +39,8 @@ func (s *Site) rostersAfter(old *Site) Rosters {
 			stations = slices.Concat(stations, old.slices[partition].Stations)
 		}
 		for _, station := range stations {
-			was, before := old.sensorsOf(station.Name)
-			if is, after := s.sensorsOf(station.Name); is != was || !slices.EqualFunc(before, after, func(a, b Sensor) bool { return a.ID == b.ID }) {
+			was, before := old.runOf(station.Name)
+			if is, after := s.runOf(station.Name); is != was || !before.hasIDsOf(after) {
 				changed[station.Name] = old.rosters[station.Name] + 1
 			}
 		}
@@ -54,15 +54,20 @@ func (s *Site) rostersAfter(old *Site) Rosters {
 	return rosters
 }
 
-func (s *Site) sensorsOf(station string) (partition uint64, _ []Sensor) {
-	partition, _ = s.PartitionOf(station)
-	return partition, s.slices[partition].sensorsOf(station)
+// runOf gives an empty one for a station that the site lacks.
+func (s *Site) runOf(station string) (partition uint64, r run) {
+	partition, listed := s.PartitionOf(station)
+	if v := s.slices[partition]; listed {
+		i, _ := v.Station(station)
+		r = run{v.Stations[i], v}
+	}
+	return partition, r
 }
 
-func (v *Inventory) sensorsOf(station string) []Sensor {
-	i, listed := v.Station(station)
-	if !listed {
-		return nil
+func (r run) hasIDsOf(other run) bool {
+	same := r.size() == other.size()
+	for i := int32(0); same && int(i) < r.size(); i++ {
+		same = r.in.ID(r.First+i) == other.in.ID(other.First+i)
 	}
-	return v.Sensors[v.Stations[i].First:v.Stations[i].End]
+	return same
 }

@@ -1,22 +1,65 @@
 package inventory
 
-// Len counts the sensors.
-func (v *Inventory) Len() int { return len(v.Sensors) }
+import (
+	"iter"
+	"time"
 
-// At returns a sensor's row. ID and Numbers are quicker.
-func (v *Inventory) At(sensor int32) Sensor { return v.Sensors[sensor] }
+	"halden.example/bracket/internal/interval"
+)
+
+// Numbers is those of a Sensor's fields that are not text.
+type Numbers struct {
+	Limits          interval.Interval
+	Period, Latency time.Duration
+	MaxRate, Cost   float64
+}
+
+func (s *Sensor) numbers() Numbers { return Numbers{s.Limits, s.Period, s.Latency, s.MaxRate, s.Cost} }
+
+// Len counts the sensors.
+func (v *Inventory) Len() int { return len(v.numbers) }
+
+// At puts a sensor's row together. ID and Numbers are quicker.
+func (v *Inventory) At(sensor int32) Sensor {
+	n, quantity := &v.numbers[sensor], v.quantities.Code(sensor)
+	return Sensor{
+		ID: v.ID(sensor), Station: v.Stations[v.stations.Code(sensor)].Name, Quantity: v.quantities.Value(quantity), Unit: v.units[quantity],
+		Limits: n.Limits, Period: n.Period, MaxRate: n.MaxRate, Cost: n.Cost, Latency: n.Latency,
+		Source: v.sources.at(sensor), Read: v.reads.at(sensor), OutOfService: v.marks.at(sensor),
+	}
+}
 
 // ID returns a sensor's.
-func (v *Inventory) ID(sensor int32) string { return v.Sensors[sensor].ID }
+func (v *Inventory) ID(sensor int32) string { return v.ids.Value(sensor) }
 
-// Numbers returns the cells of a sensor that are not text. Callers must not change them.
-func (v *Inventory) Numbers(sensor int32) *Sensor { return &v.Sensors[sensor] }
+// Numbers returns a sensor's. Callers must not change them.
+func (v *Inventory) Numbers(sensor int32) *Numbers { return &v.numbers[sensor] }
 
-// List is At for every sensor. Callers must not change it.
-func (v *Inventory) List() []Sensor { return v.Sensors }
+// List is At for every sensor. It is kept from the first call on, and takes more memory than all the rest, so it is not for servers.
+// Callers must not change it.
+func (v *Inventory) List() []Sensor {
+	v.forms.listOnce.Do(func() {
+		v.forms.list = make([]Sensor, v.Len())
+		for i := range v.forms.list {
+			v.forms.list[i] = v.At(int32(i))
+		}
+	})
+	return v.forms.list
+}
 
 // IsOutOfService reports whether a sensor has such a mark.
-func (v *Inventory) IsOutOfService(sensor int32) bool { return v.Sensors[sensor].OutOfService != "" }
+func (v *Inventory) IsOutOfService(sensor int32) bool { return v.marks.at(sensor) != "" }
+
+// marked gives the id of each sensor that is out of service, and the reason.
+func (v *Inventory) marked() iter.Seq2[string, string] {
+	return func(yield func(id, reason string) bool) {
+		for i := range int32(len(v.marks.ends)) {
+			if reason := v.marks.at(i); reason != "" && !yield(v.ID(i), reason) {
+				return
+			}
+		}
+	}
+}
 
 // LeastCost is that of a station's cheapest sensor.
 func (v *Inventory) LeastCost(station Station) float64 {

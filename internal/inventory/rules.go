@@ -94,6 +94,8 @@ func checkText(what, text string, maxBytes int, allowedControls string) error {
 	switch {
 	case len(text) > maxBytes:
 		return fmt.Errorf("%s is %d bytes long; the most is %d", what, len(text), maxBytes)
+	case IsPlain(text):
+		return nil
 	case !utf8.ValidString(text):
 		return fmt.Errorf(`%s %q is not UTF-8; save the file as "CSV UTF-8"`, what, text)
 	case strings.TrimSpace(text) != text:

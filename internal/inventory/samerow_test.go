@@ -36,12 +36,12 @@ func TestRowsDifferByAnyLabel(t *testing.T) {
 	}
 }
 
-// A field of Sensor is compared without more ado. A new kind of column, which is kept beside Sensors, would not be.
+// A field of Sensor is compared without more ado. A new kind of column, which At leaves out, would not be.
 func TestSameRowKnowsWhereEveryColumnIsKept(t *testing.T) {
-	compared, indexes := []string{"Sensors", "labels"}, []string{"Stations", "ids", "stations", "quantities"}
+	compared, indexes := []string{"numbers", "units", "sources", "reads", "marks", "labels"}, []string{"Stations", "ids", "stations", "quantities"}
 	for field := range reflect.TypeFor[Inventory]().Fields() {
 		kind := field.Type.Kind()
-		if bySensor := kind == reflect.Slice || kind == reflect.Map || field.Type == reflect.TypeFor[*Column](); bySensor &&
+		if bySensor := kind == reflect.Slice || kind == reflect.Map || field.Type == reflect.TypeFor[*Column]() || field.Type == reflect.TypeFor[texts](); bySensor &&
 			field.Name != "rosters" && !slices.Contains(slices.Concat(compared, indexes), field.Name) {
 			t.Errorf("if Inventory.%s holds anything about single sensors, SameRow must compare it; then list it here", field.Name)
 		}

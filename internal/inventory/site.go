@@ -54,7 +54,7 @@ func (s *Site) IsSplit() bool { return len(s.slices) > 1 }
 // Size counts the sensors.
 func (s *Site) Size() (sensors int) {
 	for _, v := range s.slices {
-		sensors += len(v.Sensors)
+		sensors += v.Len()
 	}
 	return sensors
 }
@@ -86,9 +86,9 @@ func (s *Site) Find(id string) (partition uint64, sensor int32, found bool) {
 	return 0, 0, false
 }
 
-// Row is one sensor, with its place in an inventory. Callers must not change it.
+// Row is one sensor, with its place in an inventory.
 type Row struct {
-	*Sensor
+	Sensor
 	In    *Inventory
 	Index int32
 }
@@ -96,24 +96,27 @@ type Row struct {
 // Label is "" if the sensor lacks that label.
 func (r Row) Label(name string) string { return r.In.Label(r.Index, name) }
 
-// Row has a nil Sensor if none has this id.
+// Row is in no inventory if no sensor has this id.
 func (s *Site) Row(id string) Row {
 	partition, sensor, found := s.Find(id)
 	if !found {
 		return Row{}
 	}
-	return Row{&s.slices[partition].Sensors[sensor], s.slices[partition], sensor}
+	return Row{s.slices[partition].At(sensor), s.slices[partition], sensor}
 }
 
 // Sensor is as for an inventory.
-func (s *Site) Sensor(id string) *Sensor { return s.Row(id).Sensor }
+func (s *Site) Sensor(id string) *Sensor {
+	partition, _, _ := s.Find(id)
+	return s.slices[partition].Sensor(id)
+}
 
-// OutOfService gives the sensors that are. Callers must not change them.
-func (s *Site) OutOfService() iter.Seq[*Sensor] {
-	return func(yield func(*Sensor) bool) {
+// OutOfService gives the id of each sensor that is, and the reason.
+func (s *Site) OutOfService() iter.Seq2[string, string] {
+	return func(yield func(id, reason string) bool) {
 		for _, v := range s.slices {
-			for _, i := range v.marked() {
-				if !yield(&v.Sensors[i]) {
+			for id, reason := range v.marked() {
+				if !yield(id, reason) {
 					return
 				}
 			}
@@ -174,19 +177,22 @@ func rowsOf(runs []run) iter.Seq2[*Inventory, int32] {
 // gather makes an inventory of these sensors, with all the labels of the inventories that they come from.
 func gather(runs []run) (*Inventory, error) {
 	var sources []*Inventory
+	count := 0
 	for _, r := range runs {
+		count += r.size()
 		if !slices.Contains(sources, r.in) {
 			sources = append(sources, r.in)
 		}
 	}
 	names := labelNamesOf(sources)
 	b, err := NewBuilder(names)
+	b.Expect(count)
 	labels := make([]string, len(names))
 	for v, i := range rowsOf(runs) {
 		for j, name := range names {
 			labels[j] = v.labelOrBlank(name).Of(i)
 		}
-		if err = cmp.Or(err, b.Add(0, v.Sensors[i], labels)); err != nil {
+		if err = cmp.Or(err, b.Add(0, v.At(i), labels)); err != nil {
 			return nil, err
 		}
 	}

@@ -26,7 +26,7 @@ func (s *Site) Quantities() *SiteColumn { return s.quantities }
 func (s *Site) UnitOf(quantity string) string {
 	for _, v := range s.slices {
 		if code, found := v.quantities.Lookup(quantity); found {
-			return v.Sensors[v.quantities.Sensors(code)[0]].Unit
+			return v.units[code]
 		}
 	}
 	return ""
@@ -51,7 +51,7 @@ func (c *SiteColumn) Has(value string) bool {
 
 // Any reports whether some sensor's value passes a test.
 func (c *SiteColumn) Any(passes func(value string) bool) bool {
-	return slices.ContainsFunc(c.columns, func(column *Column) bool { return slices.ContainsFunc(column.values, passes) })
+	return slices.ContainsFunc(c.columns, func(column *Column) bool { return column.Any(passes) })
 }
 
 // LookAlike returns the value itself if any sensor has it, and otherwise as for Column.LookAlike.
@@ -62,7 +62,7 @@ func (c *SiteColumn) LookAlike(value string) (string, bool) {
 	folded := Fold(value)
 	for _, column := range c.columns {
 		if code, found := column.lookUpFolded(folded); found {
-			return column.values[code], true
+			return column.Value(code), true
 		}
 	}
 	return "", false
@@ -72,10 +72,10 @@ func (c *SiteColumn) LookAlike(value string) (string, bool) {
 func (c *SiteColumn) Values(most int) (values []string) {
 	seen := map[string]bool{}
 	for _, column := range c.columns {
-		if len(column.values) > most {
+		if column.Distinct() > most {
 			return nil
 		}
-		for _, value := range column.values {
+		for _, value := range column.Values() {
 			if !seen[value] {
 				seen[value], values = true, append(values, value)
 			}
@@ -89,7 +89,7 @@ func (c *SiteColumn) Values(most int) (values []string) {
 
 // blankColumn puts off making a column in which no sensor has a value, since few inventories ever need one.
 func blankColumn(sensors int) func() *Column {
-	return sync.OnceValue(func() *Column { return columnOf("", make([]string, sensors)) })
+	return sync.OnceValue(func() *Column { return columnOf("", sensors, func(int32) string { return "" }) })
 }
 
 func (v *Inventory) labelOrBlank(name string) *Column {

@@ -34,11 +34,11 @@ func (s *Site) Shares(other *Site, partition uint64) bool {
 func (s *Site) check() error {
 	models := map[string]*Sensor{}
 	for _, v := range s.slices {
-		for code, quantity := range v.quantities.values {
-			sensor, folded := &v.Sensors[v.quantities.Sensors(int32(code))[0]], strings.ToLower(quantity)
+		for code, quantity := range v.quantities.Values() {
+			sensor, folded := new(v.At(v.quantities.Sensors(code)[0])), strings.ToLower(quantity)
 			if model := models[folded]; model == nil {
 				models[folded] = sensor
-			} else if !sensor.measuresLike(model) {
+			} else if sensor.Quantity != model.Quantity || sensor.Unit != model.Unit {
 				return fmt.Errorf("sensor %q: %w", sensor.ID, sensor.unlike(model, fmt.Sprintf("sensor %q", model.ID)))
 			}
 		}
@@ -85,12 +85,12 @@ func (v *Inventory) consistsOf(runs []run) bool {
 	}
 	next := int32(0)
 	for from, i := range rowsOf(runs) {
-		if int(next) == len(v.Sensors) || !v.SameRow(next, from, i) {
+		if int(next) == v.Len() || !v.SameRow(next, from, i) {
 			return false
 		}
 		next++
 	}
-	return int(next) == len(v.Sensors)
+	return int(next) == v.Len()
 }
 
 // Patched is as for an inventory. A sensor that moves to another partition's station changes its partition.

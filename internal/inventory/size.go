@@ -22,8 +22,8 @@ func (s *Site) Bulk() Bulk {
 		v.unmarked.bulkOnce.Do(func() { v.unmarked.bulk = v.bulkWithoutMarks() })
 		total.add(v.unmarked.bulk, 1)
 	}
-	for sensor := range s.OutOfService() {
-		total.add(bulkOf(sensor.OutOfService), 1)
+	for _, reason := range s.OutOfService() {
+		total.add(bulkOf(reason), 1)
 	}
 	return total
 }
@@ -38,9 +38,11 @@ const noteBytes = len(" 0123abcd")
 // bulkWithoutMarks also leaves out the labels' separators, since other slices may have more labels.
 func (v *Inventory) bulkWithoutMarks() (b Bulk) {
 	const rowEnd = len("as_is end\n") + 2*noteBytes // An id and a mark can need a note however plain they are.
-	for i := range v.Sensors {
+	s := new(Sensor)
+	for i := range int32(v.Len()) {
+		*s = v.At(i)
 		for _, f := range Fields {
-			switch s := &v.Sensors[i]; {
+			switch {
 			case f.Text == nil:
 				b.File += numberBytes(f.Value(s))
 			case f.Name != FieldOutOfService:
@@ -53,8 +55,8 @@ func (v *Inventory) bulkWithoutMarks() (b Bulk) {
 		b.File += len(Fields) + rowEnd
 	}
 	for _, c := range v.labels {
-		for code, value := range c.values {
-			b.add(bulkOf(value), len(c.Sensors(int32(code))))
+		for code, value := range c.Values() {
+			b.add(bulkOf(value), len(c.Sensors(code)))
 		}
 	}
 	return b

@@ -19,7 +19,7 @@ func (s *Site) Split(size int) *Site {
 			continue
 		}
 		staying := min(partition, 1)
-		pieces := v.pieces(min(len(v.Sensors)/size, MaxPartitions+1-next+staying))
+		pieces := v.pieces(min(v.Len()/size, MaxPartitions+1-next+staying))
 		for i := staying; len(pieces) > 1 && i < len(pieces); i, next = i+1, next+1 {
 			for _, r := range pieces[i] {
 				moves[r.Name] = uint64(next)
@@ -37,7 +37,7 @@ func (s *Site) Split(size int) *Site {
 }
 
 // Outgrows reports whether v is too large for one partition of that size.
-func (v *Inventory) Outgrows(size int) bool { return size > 0 && len(v.Sensors)/2 >= size }
+func (v *Inventory) Outgrows(size int) bool { return size > 0 && v.Len()/2 >= size }
 
 // Moved returns the site in which some stations are in other partitions, which need not exist yet.
 func (s *Site) Moved(moves map[string]uint64) (*Site, error) {
@@ -51,7 +51,7 @@ func (s *Site) Moved(moves map[string]uint64) (*Site, error) {
 
 // pieces makes fewer than count if the stations are too few or too large.
 func (v *Inventory) pieces(count int) (pieces [][]run) {
-	rest, left := runsOf(v), len(v.Sensors)
+	rest, left := runsOf(v), v.Len()
 	slices.SortFunc(rest, func(a, b run) int { return compareNames(a.Name, b.Name) })
 	for ; count > 1 && len(rest) > 1; count-- {
 		stations, sensors := bestCut(rest, left/count)
@@ -84,7 +84,7 @@ func labelsChanged(a, b run) (count int) {
 		values := slices.Compact(slices.Sorted(slices.Values(c.codes[a.First:a.End])))
 		if !slices.ContainsFunc(c.codes[b.First:b.End], func(code int32) bool {
 			_, common := slices.BinarySearch(values, code)
-			return common && c.values[code] != ""
+			return common && c.Value(code) != ""
 		}) {
 			count++
 		}

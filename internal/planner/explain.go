@@ -16,7 +16,7 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 		slices.Sort(r.probed)
 	}
 	p.reader.eachListed(p.now, r, g, func(s *prospect.Setting, sensor int32, one listed) {
-		have, basis, row := one.have, one.basis, &p.store.Inventory.Sensors[sensor]
+		have, basis, row := one.have, one.basis, new(p.store.Inventory.At(sensor))
 		x := deal.Explanation{Sensor: row.ID, Station: row.Station, Low: have.Lo, High: have.Hi, Incarnation: one.incarnation, Seq: one.seq, Why: api.WhyTightEnough}
 		_, x.Probed = slices.BinarySearch(r.probed, p.store.Layout.ProbedAs(sensor))
 		var o prospect.Status
@@ -49,7 +49,7 @@ func (p *replier) contenders(g *group) (all []tally.Contender) {
 	whole := g.total.Known(a)
 	p.reader.eachListed(p.now, p.round, g, func(_ *prospect.Setting, sensor int32, one listed) {
 		if term := a.Term(sensor, one.have); a.Contends(term, whole) {
-			all = append(all, tally.Contender{Sensor: p.store.Inventory.Sensors[sensor].ID, Term: term})
+			all = append(all, tally.Contender{Sensor: p.store.Inventory.ID(sensor), Term: term})
 		}
 	})
 	return all

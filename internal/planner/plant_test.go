@@ -76,7 +76,7 @@ func newPlant(random *rand.Rand, rows []inventory.Sensor, config Config) *plant 
 	inv := testtool.MustGet(inventory.New(rows, nil))
 	p := &plant{
 		random: random, now: clock.Time(time.Minute), events: map[clock.Time][]func(){}, timer: func() time.Duration { return time.Duration(clock.Now()) },
-		stations: make([]plantStation, len(inv.Stations)), sensors: make([]plantSensor, len(inv.Sensors)),
+		stations: make([]plantStation, len(inv.Stations)), sensors: make([]plantSensor, inv.Len()),
 	}
 	store, catalog := evidence.NewStore(inv, evidence.LayoutOf(inv)), query.NewCatalog(inv)
 	store.Open(p.now)
@@ -151,7 +151,7 @@ func (p *plant) clockOf(station int32) clock.Time {
 }
 
 func (p *plant) sample(sensor int32) int64 {
-	return p.clockOf(p.store.StationOf(sensor)).Sample(p.store.Inventory.Sensors[sensor].Period)
+	return p.clockOf(p.store.StationOf(sensor)).Sample(p.store.Inventory.List()[sensor].Period)
 }
 
 func (p *plant) place(sensor int32) uint16 {
@@ -159,7 +159,7 @@ func (p *plant) place(sensor int32) uint16 {
 }
 
 func (p *plant) health(sensor int32) wire.Health {
-	return wire.Health{Sensor: p.place(sensor), Lag: p.store.Inventory.Sensors[sensor].Latency / 2}
+	return wire.Health{Sensor: p.place(sensor), Lag: p.store.Inventory.List()[sensor].Latency / 2}
 }
 
 func (p *plant) reportOf(sensor int32, from int64, pushed bool) wire.Report {
@@ -241,7 +241,7 @@ func (p *plant) tick() (behind bool) {
 	p.planning, p.longestTick = p.planning+took, max(p.longestTick, took)
 	for _, probe := range p.Requests.Probes {
 		if p.probes++; !p.sensors[probe.Sensor].silent {
-			p.after(probe.Wait+p.store.Inventory.Sensors[probe.Sensor].Latency, func() {
+			p.after(probe.Wait+p.store.Inventory.List()[probe.Sensor].Latency, func() {
 				p.hear(p.store.StationOf(probe.Sensor), wire.Frame{Reports: []wire.Report{p.reportOf(probe.Sensor, probe.From, false)}})
 			})
 		}

@@ -137,10 +137,10 @@ func (f *filter) checkVisible(characters []rune, m *meter) error {
 
 func (f *filter) anyHas(r rune, m *meter) (bool, error) {
 	for _, column := range f.column.Slices() {
-		if err := m.spend(len(column.Values())); err != nil {
+		if err := m.spend(column.Distinct()); err != nil {
 			return false, err
 		}
-		if slices.ContainsFunc(column.Values(), func(value string) bool { return strings.ContainsRune(value, r) }) {
+		if column.Any(func(value string) bool { return strings.ContainsRune(value, r) }) {
 			return true, nil
 		}
 	}

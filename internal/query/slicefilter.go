@@ -37,7 +37,7 @@ func (f *sliceFilter) keep(members []int32) ([]int32, error) {
 	if len(f.listed) == 0 && negated {
 		return members, nil
 	}
-	listed := newBitSet(len(f.column.Values()))
+	listed := newBitSet(f.column.Distinct())
 	for _, code := range f.listed {
 		listed.add(uint32(code))
 	}
@@ -52,12 +52,12 @@ func (f *sliceFilter) keep(members []int32) ([]int32, error) {
 
 // keepMatching runs the pattern once for each distinct value.
 func (f *sliceFilter) keepMatching(members []int32) ([]int32, error) {
-	tried, matched := newBitSet(len(f.column.Values())), newBitSet(len(f.column.Values()))
+	tried, matched := newBitSet(f.column.Distinct()), newBitSet(f.column.Distinct())
 	kept, negated := members[:0], f.negated()
 	for _, i := range members {
 		code := uint32(f.column.Code(i))
 		if tried.add(code) {
-			if ok, err := f.pattern.matches(f.column.Values()[code]); err != nil {
+			if ok, err := f.pattern.matches(f.column.Of(i)); err != nil {
 				return nil, err
 			} else if ok {
 				matched.add(code)

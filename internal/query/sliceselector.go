@@ -99,7 +99,7 @@ func (s *sliceSelector) stepsFor(count, filters int) int {
 		const stepsPerGroup = 256
 		groups := 1
 		for _, column := range s.by {
-			groups = min(count, groups*len(column.Values()), MaxGroups)
+			groups = min(count, groups*column.Distinct(), MaxGroups)
 		}
 		// With several labels, neighbours may seldom share them all.
 		steps += stepsPerGroup*groups + count*(len(s.by)-1)*stepsPerGroup/32

@@ -70,7 +70,7 @@ func (t *table) asStored(cells []string) (columns []int) {
 	}
 	id := t.idColumn()
 	row := t.storedRow(unguard(cells[id]))
-	if row.Sensor == nil {
+	if row.In == nil {
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
@@ -97,7 +97,7 @@ func (t *table) storedRow(id string) inventory.Row {
 // repeats reports whether a cell is what the stored row has in that column.
 func repeats(stored inventory.Row, c heading, cell string) bool {
 	if c.field != nil {
-		return cell == formatField(c.field, stored.Sensor)
+		return cell == formatField(c.field, new(stored.Sensor))
 	}
 	return unguard(cell) == stored.Label(c.name)
 }

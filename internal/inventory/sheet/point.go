@@ -32,10 +32,10 @@ func (t *table) checkPoints() error {
 		return nil
 	}
 	row := t.storedRow(t.sensor.ID)
-	if row.Sensor == nil {
+	if row.In == nil {
 		return nil
 	}
-	stored := row.Sensor
+	stored := new(row.Sensor)
 	newUnit := t.has(inventory.FieldNamed(inventory.FieldUnit)) && t.sensor.Unit != stored.Unit
 	for _, c := range t.columns {
 		f := c.field

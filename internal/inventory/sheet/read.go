@@ -90,6 +90,10 @@ func build(t *table, review func(*inventory.Builder, *inventory.Sensor, []string
 	if err != nil {
 		return nil, atLine(t.line, err)
 	}
+	if err := t.checkLength(); err != nil {
+		return nil, err
+	}
+	b.Expect(t.length)
 	err = t.scan(func(line int, s *inventory.Sensor, labels []string) error {
 		if err := review(b, s, labels); err != nil {
 			return err

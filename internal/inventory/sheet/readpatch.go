@@ -23,6 +23,9 @@ func ReadPatch(v *inventory.Site, r io.Reader) (*inventory.Patch, *inventory.Sit
 	if err != nil {
 		return nil, nil, atLine(t.line, err)
 	}
+	if err := t.checkLength(); err != nil {
+		return nil, nil, err
+	}
 	if err := t.scan(d.add); err != nil {
 		return nil, nil, err
 	}
@@ -109,9 +112,9 @@ func reviewPatch(p *inventory.Patch, old, next *inventory.Site, labels []heading
 	}
 	if slices.ContainsFunc(p.Sensors, func(s inventory.Sensor) bool { return changed(next.Sensor(s.ID)) }) {
 		for _, v := range next.ChangedSince(old) { // Sources can clash only within a station.
-			for i := range v.Len() {
-				if s := new(v.At(int32(i))); !changed(s) {
-					r.keep(s)
+			for i := range int32(v.Len()) {
+				if s := v.At(i); s.Source != "" && !changed(&s) {
+					r.keep(&s)
 				}
 			}
 		}
@@ -185,14 +188,14 @@ func checkSpellings(p *inventory.Patch, old, next *inventory.Site, before, after
 		for code, value := range c.Values() {
 			folded := inventory.Fold(value)
 			if known, wanted := spellings[folded]; wanted {
-				spellings[folded] = append(known, spelling{c, int32(code), next.Slices()[partition].ID(c.Sensors(int32(code))[0])})
+				spellings[folded] = append(known, spelling{c, code, next.Slices()[partition].ID(c.Sensors(code)[0])})
 			}
 		}
 	}
 	for _, id := range respelled {
 		value := valueOf(next, after, id)
 		for _, other := range spellings[inventory.Fold(value)] {
-			if other.column.Values()[other.code] != value {
+			if other.column.Value(other.code) != value {
 				return atLine(lines[id], errSpelling(other.column, value, other.code, fmt.Sprintf("sensor %q", other.sensor)))
 			}
 		}

@@ -68,7 +68,7 @@ func (t *table) isRespelledID(cell string) bool {
 			}
 		}
 	}
-	return savedValue.MatchString(cell) && !t.expectsValueIDs() || slices.ContainsFunc(before, func(id string) bool { return t.storedRow(id).Sensor != nil && isRespelled(id, cell) })
+	return savedValue.MatchString(cell) && !t.expectsValueIDs() || slices.ContainsFunc(before, func(id string) bool { return t.storedRow(id).In != nil && isRespelled(id, cell) })
 }
 
 // expectsValueIDs reports whether nothing stored speaks against an id in the form of a saved value, such as the pole 17-4-12.

@@ -49,7 +49,7 @@ func (r *review) row(b *inventory.Builder, s *inventory.Sensor, labels []string)
 // checkSpelling refuses a second spelling of a value, since a selector would find only some of its sensors.
 func checkSpelling(b *inventory.Builder, c *inventory.Column, value string) error {
 	code, ok := c.LookAlike(value)
-	if !ok || c.Values()[code] == value {
+	if !ok || c.Value(code) == value {
 		return nil
 	}
 	return errSpelling(c, value, code, b.Place(int32(slices.Index(c.Codes(), code))))
@@ -57,10 +57,10 @@ func checkSpelling(b *inventory.Builder, c *inventory.Column, value string) erro
 
 func errSpelling(c *inventory.Column, value string, other int32, place string) error {
 	form := "%s %+q differs only in invisible characters, spaces, dashes or how letters are stored from %+q (%s); spell them alike"
-	if strings.EqualFold(value, c.Values()[other]) {
+	if strings.EqualFold(value, c.Value(other)) {
 		form = "%s %q differs only in letter case from %q (%s); spell them alike"
 	}
-	return fmt.Errorf(form, c.Name(), value, c.Values()[other], place)
+	return fmt.Errorf(form, c.Name(), value, c.Value(other), place)
 }
 
 // options also judges a sensor with no source, since one that is added later would not be read with them either.

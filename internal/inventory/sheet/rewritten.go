@@ -32,7 +32,7 @@ func (t *table) checkRewrites(cells []string) error {
 	}
 	id := cells[t.idColumn()]
 	row := t.rowBeforeRewrite(id)
-	if row.Sensor == nil {
+	if row.In == nil {
 		if t.isRespelledID(id) {
 			return errRewritten(fmt.Sprintf("%s %.80q may be a stored one", inventory.FieldID, id), asDateOrTruth)
 		}
@@ -68,11 +68,11 @@ func errRewritten(what, how string) error {
 
 func (t *table) rowBeforeRewrite(id string) inventory.Row {
 	row := t.storedRow(unguard(id))
-	if row.Sensor == nil {
+	if row.In == nil {
 		row = t.storedRow(textOf(id))
 	}
 	for _, r := range rewrites {
-		if row.Sensor == nil {
+		if row.In == nil {
 			row = t.storedRow(r.undo(textOf(id)))
 		}
 	}
@@ -81,7 +81,7 @@ func (t *table) rowBeforeRewrite(id string) inventory.Row {
 
 func storedText(row inventory.Row, c heading) string {
 	if c.field != nil {
-		return *c.field.Text(row.Sensor)
+		return *c.field.Text(new(row.Sensor))
 	}
 	return row.Label(c.name)
 }

@@ -33,7 +33,7 @@ func (t *table) checkSplit(rows rowReader, cells []string) error {
 
 // isFamiliar reports whether the row is a stored sensor's, and has only labels that stored sensors have.
 func (t *table) isFamiliar(cells []string) bool {
-	return t.storedRow(textOf(cells[t.idColumn()])).Sensor != nil && t.likeness(cells).new == 0
+	return t.storedRow(textOf(cells[t.idColumn()])).In != nil && t.likeness(cells).new == 0
 }
 
 func textOf(cell string) string { return unguard(Tidy(unguardWord(cell))) }
@@ -125,7 +125,7 @@ func (t *table) quantityOf(cells []string) string {
 			return textOf(cells[i])
 		}
 	}
-	if row := t.storedRow(textOf(cells[t.idColumn()])); row.Sensor != nil {
+	if row := t.storedRow(textOf(cells[t.idColumn()])); row.In != nil {
 		return row.Quantity
 	}
 	return ""

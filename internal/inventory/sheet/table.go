@@ -19,6 +19,8 @@ type table struct {
 	// text is the whole body, once a scan of a file that is not saved has succeeded.
 	text    pieces
 	numbers numberReader
+	// length counts the rows that are not blank, or is zero if that is not known.
+	length int
 	// saved says that Write made the file, so its cells are taken as they stand.
 	saved bool
 	// stored is the inventory that the file changes, if that is known.
@@ -44,11 +46,8 @@ func openTable(r io.Reader, required ...*inventory.Field) (*table, error) {
 	return &table{header: h, body: in, numbers: numberReader{commaSeparated: h.separator == ','}, numbersOnly: map[*inventory.SiteColumn]bool{}, storedPairs: map[int]map[numberPair]bool{}}, err
 }
 
-// scan gives each row to take, which must not keep its arguments.
+// scan gives each row to take, which must not keep its arguments. Call checkLength first.
 func (t *table) scan(take func(line int, s *inventory.Sensor, labels []string) error) error {
-	if err := t.checkLength(); err != nil {
-		return err
-	}
 	rows := t.rows(t.body)
 	for {
 		cells, err := rows.Read()
@@ -93,7 +92,7 @@ func (t *table) checkLength() error {
 	for sensors := 0; sensors <= inventory.MaxSensors; {
 		cells, err := rows.Read()
 		if _, malformed := errors.AsType[*csv.ParseError](err); malformed || errors.Is(err, io.EOF) || errors.Is(err, errLongRow) {
-			t.text, t.body = counted, io.MultiReader(counted.reader(), t.body) // scan reports the mistake, or an earlier one.
+			t.length, t.text, t.body = sensors, counted, io.MultiReader(counted.reader(), t.body) // scan reports the mistake, or an earlier one.
 			return nil
 		}
 		if err != nil {

@@ -67,7 +67,7 @@ func (t *table) unguardWords(cells []string) {
 		return
 	}
 	id := t.idColumn()
-	if bare := unguardWord(cells[id]); bare != cells[id] && (t.storedRow(bare).Sensor != nil || t.storedRow(cells[id]).Sensor == nil) {
+	if bare := unguardWord(cells[id]); bare != cells[id] && (t.storedRow(bare).In != nil || t.storedRow(cells[id]).In == nil) {
 		cells[id], t.unguarded = bare, true
 	}
 	for i, c := range t.columns[:t.width()] {
@@ -75,7 +75,7 @@ func (t *table) unguardWords(cells []string) {
 		if i == id || bare == cells[i] || c.field != nil && c.field.Text == nil {
 			continue
 		}
-		if row := t.storedRow(unguard(cells[id])); row.Sensor == nil || !repeats(row, c, cells[i]) {
+		if row := t.storedRow(unguard(cells[id])); row.In == nil || !repeats(row, c, cells[i]) {
 			cells[i], t.unguarded = bare, true
 		}
 	}

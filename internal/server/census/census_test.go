@@ -8,11 +8,14 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/node"
 )
 
 func oneSensorAt(station string) *inventory.Inventory {
-	return &inventory.Inventory{Sensors: []inventory.Sensor{{ID: station + "-1", Station: station}}, Stations: []inventory.Station{{Name: station, End: 1}}}
+	s := inventory.Defaults
+	s.ID, s.Station, s.Quantity = station+"-1", station, "load"
+	return testtool.MustGet(inventory.New([]inventory.Sensor{s}, nil))
 }
 
 var inventories = []*inventory.Inventory{{}, oneSensorAt("north"), oneSensorAt("south")}

@@ -93,9 +93,9 @@ func newBreachTrial(seed uint64, trace io.Writer) *breachTrial {
 	}
 	v := testtool.MustGet(inventory.New(sensors, nil))
 	site := Site{Seed: seed, Trace: b, Drifting: true, Servers: oneOf(d, 1, 3, 3, 3, 5), Policy: d.policy(), Inventory: v, Processes: len(v.Stations)}
-	for i := range v.Sensors {
-		jumps := v.Sensors[i].MaxRate == 1 && d.IntN(2) == 0
-		truth, readings := b.series(&v.Sensors[i], jumps)
+	for i := range v.Len() {
+		jumps := v.List()[i].MaxRate == 1 && d.IntN(2) == 0
+		truth, readings := b.series(&v.List()[i], jumps)
 		b.jumps = append(b.jumps, jumps)
 		site.Truth, site.Readings = append(site.Truth, workload.Series{Values: truth}), append(site.Readings, workload.Series{Values: readings})
 	}
@@ -197,7 +197,7 @@ func (b *breachTrial) Write(line []byte) (int, error) {
 }
 
 func (b *breachTrial) question(sensor int) string {
-	return "max(" + b.Inventory.Sensors[sensor].Quantity + ")"
+	return "max(" + b.Inventory.List()[sensor].Quantity + ")"
 }
 
 func (b *breachTrial) askUntil(until, gap time.Duration) {
@@ -253,7 +253,7 @@ func (b *breachTrial) run() error {
 
 // widenLimitsForAWhile has the limits hold every reading, and then puts them back.
 func (b *breachTrial) widenLimitsForAWhile() {
-	rows := slices.Clone(b.Inventory.Sensors)
+	rows := slices.Clone(b.Inventory.List())
 	for i := range rows {
 		rows[i].Limits = interval.Interval{Lo: -1e6, Hi: 1e6}
 	}
@@ -320,7 +320,7 @@ func (b *breachTrial) examine(withField bool) error {
 // holdToWhatWasShown requires each reply to hold the reading that an earlier one showed, or a later reading, until one is in range.
 // It withholds from the judge the replies that a broken rate misled before anyone knew of it.
 func (b *breachTrial) holdToWhatWasShown(sensor int) error {
-	row, readings := &b.Inventory.Sensors[sensor], b.Readings[sensor].Values
+	row, readings := &b.Inventory.List()[sensor], b.Readings[sensor].Values
 	takenAt, shownAt := b.sampleTimes(row), map[int]time.Duration{}
 	var records []*check.Record
 	for i := range b.Records {
