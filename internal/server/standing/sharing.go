@@ -15,11 +15,12 @@ func (b *Scheduler) share(now clock.Time) {
 	for server, p := range b.inTouch(now) {
 		// After a long absence its own results may be too old to count on from.
 		awaitsResults = awaitsResults || p.last.More && now.Sub(b.sharedAt) > grace/2
-		// A server whose questions may be old, and are not this one's, might never ask some of them.
-		if p.last.Asking && (p.last.Sure || p.last.List == b.list) {
+		// A server whose questions may be old, and are not this one's, might never ask or hold some of them.
+		hasQuestions := p.last.Sure || p.last.List == b.list
+		if p.last.Asking && hasQuestions {
 			heardAsking = append(heardAsking, server)
 		}
-		if asking = append(asking, p.last.Askers...); p.last.Briefed && slices.Equal(p.last.Servers, b.servers) {
+		if asking = append(asking, p.last.Askers...); p.last.Briefed && hasQuestions && slices.Equal(p.last.Servers, b.servers) {
 			holders = append(holders, server)
 		}
 	}
