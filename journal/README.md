@@ -161,6 +161,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A "no" was shown, and then forgotten](bug-no-shown-and-forgotten.md)
 - [Standing decisions through new members, stopped clocks and overload](standing-through-members-and-stops.md)
 - [A standing result has an age only while a witness spans it](standing-results-need-a-witness.md)
+- [The field spans a change of witnesses](the-field-spans-a-change-of-witnesses.md)
 - [`estimate` ignored columns without a word](bug-estimate-ignores-columns.md)
 - [A decision held between two scrapes, and no alert fired](bug-decision-between-scrapes.md)
 - [An unedited export did not read back](bug-19-export-does-not-read-back.md)

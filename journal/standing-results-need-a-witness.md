@@ -56,7 +56,7 @@ The final code passes 5,004 new seeds, from 700001, of each of the seven random 
 **Between one server and two.** A lone server's witness is the field, and the node stops listening to the field's clocks once it has a peer. So no witness spans the handover, in either direction. Evidence is given up there, which costs only a probe.
 Giving up results would end every run at a planned change, which the manual promises not to do. So they are trusted, unless a new peer had already put them in doubt.
 Seed 263 of 1,200 showed the price: a server woke from 5.8 s, became alone at once, and a run spanned the stop. The search now makes no server the only one between its stop and the first post that it hears.
-The cure is to go on hearing the field until a peer has been covered, and to hear it before the last peer is removed.
+The cure is to go on hearing the field until a peer has been covered, and to hear it before the last peer is removed. [That has since been done](the-field-spans-a-change-of-witnesses.md).
 
 **Quick changes of members.** Seed 403771 has been traced. Each change withdraws every vote, and nothing is asked until a majority has been briefed again, which took 0.7 s over links of up to 60 ms.
 Five changes each cut the last briefing short, so one question was not asked for 2.4 s, and its result ran out. `TestNoAlarmDropsWhenEachChangeCutsTheLastBriefingShort` plays those changes.
