@@ -546,8 +546,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -563,6 +563,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.OffersFor)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blockers)))
 	for za0002 := range z.Blockers {
 		o, err = z.Blockers[za0002].MarshalMsg(o)
@@ -646,6 +647,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Offers", za0001)
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OffersFor, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OffersFor")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -768,7 +777,7 @@ func (z *Group) Msgsize() (s int) {
 	for za0001 := range z.Offers {
 		s += z.Offers[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize
+	s += msgp.IntSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Blockers {
 		s += z.Blockers[za0002].Msgsize()
 	}
@@ -1346,7 +1355,7 @@ func (z *Open) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Resent)
 	o = msgp.AppendBool(o, z.Explain)
 	o = msgp.AppendBool(o, z.List)
-	o = msgp.AppendBool(o, z.Offers)
+	o = msgp.AppendInt(o, z.OffersFor)
 	o = msgp.AppendBool(o, z.SettledByLimits)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.VerdictByLimits)))
 	for za0001 := range z.VerdictByLimits {
@@ -1476,9 +1485,9 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Offers, bts, err = msgp.ReadBoolBytes(bts)
+		z.OffersFor, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Offers")
+			err = msgp.WrapError(err, "OffersFor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1527,7 +1536,7 @@ func (z *Open) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Open) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize))
+	s = 3 + msgp.StringPrefixSize + len(z.Query) + msgp.BoolSize + msgp.Uint64Size + z.Caller.Msgsize() + z.Instant.Msgsize() + msgp.BoolSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.VerdictByLimits) * (msgp.BoolSize))
 	return
 }
 
@@ -1651,8 +1660,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendUint64(o, z.Aim)
 	o = msgp.AppendUint64(o, z.InventoryVersion)
@@ -1677,6 +1686,8 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.OutOfRange {
 		o = msgp.AppendString(o, z.OutOfRange[za0002])
 	}
+	o = msgp.AppendDuration(o, z.Strain)
+	o = msgp.AppendBool(o, z.Shed)
 	return
 }
 
@@ -1827,6 +1838,22 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Strain, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Strain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1841,7 +1868,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Groups {
 		s += z.Groups[za0001].Msgsize()
 	}
@@ -1849,6 +1876,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0002 := range z.OutOfRange {
 		s += msgp.StringPrefixSize + len(z.OutOfRange[za0002])
 	}
+	s += msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -1973,9 +2001,9 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendFloat64(o, z.Ceiling)
 	o = msgp.AppendBool(o, z.Blocked)
-	o = msgp.AppendBool(o, z.Offers)
 	o = msgp.AppendBool(o, z.Blockers)
 	o = msgp.AppendBool(o, z.Decimals)
+	o = msgp.AppendInt(o, z.OffersFor)
 	o = msgp.AppendFloat64(o, z.Proven)
 	return
 }
@@ -2013,14 +2041,6 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Offers, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Offers")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.Blockers, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Blockers")
@@ -2032,6 +2052,14 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Decimals, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Decimals")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OffersFor, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OffersFor")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2059,6 +2087,6 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Float64Size
+	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Float64Size
 	return
 }

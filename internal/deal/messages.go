@@ -73,8 +73,8 @@ type Open struct {
 	Deadline, Left, Overtime time.Duration
 	// Resent says that some query came with part of its deadline spent.
 	Hurry, Resent, Explain, List bool
-	// Offers is each group's Target.Offers until the first Aim.
-	Offers bool
+	// OffersFor is that of each group's Target until the first Aim.
+	OffersFor int
 	// SettledByLimits says that limits alone would answer some query, so sensors that were never heard must be tried first.
 	// VerdictByLimits, unless it is empty, says for each group whether that answer would be a verdict.
 	SettledByLimits bool
@@ -118,6 +118,11 @@ type Report struct {
 	Probed, Unreachable int
 	Cost                float64
 	OutOfRange          []string
+
+	// Strain is the time that the round has taken in steps so long that they held the replica up.
+	Strain time.Duration
+	// Shed says that the report is Void because the replica had no time. The other replicas are unlikely to have more.
+	Shed bool
 }
 
 // Group is a partition's share of one set. The lists are empty unless they were asked for.
@@ -128,7 +133,9 @@ type Group struct {
 	Batch time.Duration
 	// Unheard says that a station has yet to connect, so that no verdict may rest on limits alone.
 	Unheard bool
-	Offers  Offers
+	// Offers were made for the batch OffersFor. That is AnyBatch if they are so few that every report has them afresh.
+	Offers    Offers
+	OffersFor int
 	// Blockers held the group up. If it is Unprobed, none did, and they are the sensors that are not exact.
 	Blockers []tally.Blocker
 	Unprobed bool
@@ -139,6 +146,9 @@ type Group struct {
 	// Blockers has every sensor that held the group up with a term that begins below NamedBelow.
 	NamedBelow float64
 }
+
+// AnyBatch is later than every batch of probes.
+const AnyBatch = math.MaxInt32
 
 // Offer is the width that probes of about one price could remove.
 type Offer struct {
@@ -179,14 +189,16 @@ type Target struct {
 	// Blocked says that blockers are in the way of an answer, so those that may have recovered are worth a probe.
 	Blocked bool
 	// These ask for the lists of the same names in the group's reports.
-	Offers, Blockers, Decimals bool
+	Blockers, Decimals bool
+	// OffersFor asks for offers, however many there are, once each time that it rises. It counts batches of probes from 1.
+	OffersFor int
 	// A min's blockers matter only below Proven, which some partition has shown it not to exceed.
 	Proven float64
 }
 
 // FirstTarget is what a group has until the first Aim. A report that lists sensors is too dear to ask for again, so it has its blockers.
 func (o *Open) FirstTarget() Target {
-	return Target{Width: math.Inf(1), Ceiling: math.Inf(1), Proven: math.Inf(1), Offers: o.Offers, Blockers: o.Explain || o.List}
+	return Target{Width: math.Inf(1), Ceiling: math.Inf(1), Proven: math.Inf(1), OffersFor: o.OffersFor, Blockers: o.Explain || o.List}
 }
 
 // Close ends a round early. Wanted is as in an Aim, of which there may have been none.

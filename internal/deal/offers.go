@@ -50,3 +50,15 @@ func Widths(shares []*Group, target float64) (widths []float64, spend float64) {
 	}
 	return widths, spend
 }
+
+// Shares deals a target out in proportion to the shares' sensors.
+func Shares(shares []*Group, target float64) (widths []float64) {
+	sensors := 0
+	for _, g := range shares {
+		sensors += g.Total.Sensors
+	}
+	for _, g := range shares {
+		widths = append(widths, target*float64(g.Total.Sensors)/float64(sensors))
+	}
+	return widths
+}

@@ -29,7 +29,7 @@ type letter struct {
 
 func newCoordinator(f *Front, id uint64) *coordinator {
 	c := &coordinator{server: &frontServer{front: f}}
-	c.rounds = span.New(id, f.Self, c.server)
+	c.rounds = span.New(id, f.Self, c.server, &f.pacer)
 	c.rounds.Witness = f.Witness
 	return c
 }

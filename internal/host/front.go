@@ -48,6 +48,7 @@ type Front struct {
 	// site is nil until the site's node has had a turn.
 	site         atomic.Pointer[siteState]
 	coordinators []*coordinator
+	pacer        span.Pacer
 	replies      atomic.Uint64
 	// barrierAt is when a barrier was last asked for, or Never while the site's node has yet to hear of that.
 	barrierAt atomic.Int64

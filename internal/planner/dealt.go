@@ -29,6 +29,11 @@ type dealt struct {
 	stale, idle, closed bool
 	// reread says that a report has changed the tallies since they were acted on.
 	reread bool
+	// offered is the last offers of each group that has many.
+	offered map[int]offered
+	// strain and shed are as in a report.
+	strain time.Duration
+	shed   bool
 
 	send func(*deal.Message)
 	last *deal.Report
@@ -92,11 +97,13 @@ func (p *Planner) openDealt(now clock.Time, m Letter) {
 		request.SpentMs = 1
 	}
 	w := p.newWaiter(now, m.ask(now, request, open.Caller, open.Left, open.Overtime))
-	if w.dealt, w.notBefore = d, max(w.arrived, d.instant.Latest); open.Floored {
+	w.arrived = max(w.arrived, d.instant.Latest)
+	if w.dealt, w.notBefore = d, w.arrived; open.Floored {
 		w.floor = clock.NoLater(d.instant.Latest, -open.Floor)
 	}
 	p.opened[m.Round] = w
-	if p.pending++; p.pending > maxPending || w.outOfTime(now) || d.instant.Latest < d.instant.Earliest {
+	p.pending++
+	if d.shed = p.pending > maxPending; d.shed || w.outOfTime(now) || d.instant.Latest < d.instant.Earliest {
 		p.void(w)
 	} else {
 		p.admit(now, w)
@@ -117,6 +124,14 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 	}
 }
 
+// strainOf is zero for a step that fits a slice of the planner's time.
+func strainOf(step time.Duration) time.Duration {
+	if step < longestSlice {
+		return 0
+	}
+	return step
+}
+
 // outOfTime reports whether a coordinator's round must end. It goes into overtime first, for the coordinator's later queries.
 func (w *waiter) outOfTime(now clock.Time) bool {
 	if now >= w.replyBy {
@@ -132,7 +147,7 @@ func (p *Planner) void(w *waiter) {
 	if p.pending--; d.closed {
 		d.last, d.aim = nil, nil
 	} else {
-		d.report(&deal.Report{Void: true, InventoryVersion: p.catalog.Version})
+		d.report(&deal.Report{Void: true, Shed: d.shed, InventoryVersion: p.catalog.Version})
 	}
 }
 

@@ -59,7 +59,7 @@ func (m *mover) mustMove(now clock.Time, r *round, g *group) bool {
 
 // passSpent sets the next instant past the boundaries of a group's spent sensors. gathered says that the present one can get no tighter.
 func (m *mover) passSpent(now clock.Time, r *round, g *group, gathered bool) {
-	m.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
+	m.reader.eachBesideSpent(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
 		if view := s.View.Of(sensor); o.Prospect == prospect.Spent && s.Instant.At < s.Station.JumpedAt() {
 			r.moveTo(s.Station.JumpedAt())
 		} else if o.Prospect == prospect.Spent && view.First != view.Last && s.SettlesInTime(&view, gathered) {

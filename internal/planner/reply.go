@@ -74,6 +74,7 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 
 func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {
 	if w.dealt != nil {
+		w.dealt.shed = reply.Reason == api.Overloaded
 		p.void(w)
 		return
 	}

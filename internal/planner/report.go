@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"math/bits"
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
@@ -38,7 +39,7 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 	for i := range r.groups {
 		replier.reportGroup(w, &replier.round.groups[i], &report.Groups[i])
 	}
-	report.Later = d.proposed.Sub(r.instant.At)
+	report.Later, report.Strain = d.proposed.Sub(r.instant.At), d.strain+strainOf(p.Stopwatch().Sub(p.shares.charged))
 	if witness, ok := r.witness.(ReportWitness); ok {
 		witness.Reported(report)
 	}
@@ -54,9 +55,7 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	if g.total.Spent > 0 {
 		p.mover.passSpent(p.now, r, g, d.idle)
 	}
-	if target.Offers {
-		report.Offers = p.tightener.chooser.offersOf(p.now, r, g)
-	}
+	report.Offers, report.OffersFor = p.offers(g, target.OffersFor)
 	if report.NamedBelow = math.Inf(-1); target.Blockers {
 		if report.Blockers, report.Unprobed = p.blockersOf(g, target.Proven); p.blame.HasRoom() {
 			report.NamedBelow = target.Proven
@@ -72,6 +71,36 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 	if w.Request.List {
 		report.Contenders = p.contenders(g)
 	}
+}
+
+// offers takes a pass over a group's unsettled sensors. If those are many, it does that only once for each batch that they are asked for.
+func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
+	const few = 1000
+	unsettled := 0
+	for i := 0; i < len(g.idle) && unsettled <= few; i++ {
+		unsettled += bits.OnesCount32(g.idle[i].unsettled)
+	}
+	for _, tallies := range [...][]partTally{g.loose, g.open} {
+		for i := 0; i < len(tallies) && unsettled <= few; i++ {
+			unsettled += bits.OnesCount32(tallies[i].unsettled)
+		}
+	}
+	if unsettled <= few {
+		return p.tightener.chooser.offersOf(p.now, p.round, g), deal.AnyBatch
+	}
+	d := p.round.dealt
+	if batch > d.offered[g.index].batch {
+		if d.offered == nil {
+			d.offered = map[int]offered{}
+		}
+		d.offered[g.index] = offered{p.tightener.chooser.offersOf(p.now, p.round, g), batch}
+	}
+	return d.offered[g.index].Offers, d.offered[g.index].batch
+}
+
+type offered struct {
+	deal.Offers
+	batch int
 }
 
 // report numbers a report, and sends it.

@@ -76,6 +76,16 @@ func (rd *reader) eachHeldUp(now clock.Time, r *round, g *group, visit visitor) 
 	rd.visitParts(now, r, g, appendParts(rd.visited[:0], g, heldUp), visit)
 }
 
+// eachBesideSpent is eachHeldUp for only the parts that have a spent sensor.
+func (rd *reader) eachBesideSpent(now clock.Time, r *round, g *group, visit visitor) {
+	rd.visitParts(now, r, g, appendParts(rd.visited[:0], g, func(t *partTally) memberMask {
+		if t.Spent == 0 {
+			return 0
+		}
+		return t.heldUp
+	}), visit)
+}
+
 func heldUp(t *partTally) memberMask { return t.heldUp }
 
 func appendParts(parts []partMembers, g *group, wanted func(*partTally) memberMask) []partMembers {

@@ -18,6 +18,7 @@ type Coordinator struct {
 	Witness func(reply, repeats *api.Reply, reports []*deal.Report)
 
 	server Server
+	pacer  *Pacer
 	*roster
 	// last is the latest round that was opened.
 	last   deal.Round
@@ -31,9 +32,9 @@ type Coordinator struct {
 }
 
 // New returns a coordinator on server self. No other, nor an earlier start of this one, may have had its id.
-func New(id uint64, self int, server Server) *Coordinator {
+func New(id uint64, self int, server Server, pacer *Pacer) *Coordinator {
 	return &Coordinator{
-		server: server, roster: newRoster(self), last: deal.Round{Coordinator: id},
+		server: server, pacer: pacer, roster: newRoster(self), last: deal.Round{Coordinator: id},
 		lanes: map[laneKey]*lane{}, byName: map[deal.Round]*round{}, cleanup: -clock.Never,
 	}
 }
@@ -90,6 +91,7 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 			if c.rounds[i] = r; len(r.waiters) == 0 {
 				delete(c.byName, r.name)
 				r.close(c.server)
+				c.pacer.settle(now, r)
 			}
 			r = moved
 		}
@@ -105,14 +107,15 @@ func (c *Coordinator) Tick(now clock.Time, site *deal.Vantage) {
 func (c *Coordinator) openLane(now clock.Time, l *lane) {
 	var waiters []*Query
 	instant, dating := -clock.Never, c.site
+	admitted := c.pacer.admits(now, l)
 	l.waiters = slices.DeleteFunc(l.waiters, func(q *Query) bool {
 		switch confirmed := passed(now, c.site, c.server, q.Arrived); {
 		case q.Catalog != c.site.Catalog:
 			c.Ask(q)
-		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime):
+		case !c.site.InTouch || now >= q.ReplyBy.Add(q.Overtime) || !admitted && q.ReplyBy.Sub(now) < q.deadline()/2:
 			c.giveUp(q)
 		// Only a barrier shows how much of a query's age this clock may have missed.
-		case c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
+		case !admitted || c.site.Confirmed.At == -clock.Never || q.age() > 0 && !confirmed:
 			return false
 		default:
 			if waiters = append(waiters, q); c.instantFor(now, l, q) > instant {
@@ -122,7 +125,9 @@ func (c *Coordinator) openLane(now clock.Time, l *lane) {
 		return true
 	})
 	if waiters != nil {
-		c.rounds, l.nextRound = append(c.rounds, c.open(now, l, waiters, instant, dating)), now.Add(l.spacing)
+		r := c.open(now, l, waiters, instant, dating)
+		c.pacer.charge(now, r)
+		c.rounds, l.nextRound = append(c.rounds, r), now.Add(l.spacing)
 	}
 }
 
@@ -176,7 +181,11 @@ func (c *Coordinator) advance(now clock.Time, r *round) (moved *round) {
 	if !r.passed && passed(now, c.site, c.server, r.barrierFrom) {
 		r.passed, r.changed = true, true
 	}
+	wasJoined := r.joined
 	changed := r.join(now, c.roster, c.server)
+	if r.joined && !wasJoined {
+		c.pacer.settle(now, r)
+	}
 	if r.joined && r.passed && changed || now >= r.replyBy || !c.site.InTouch {
 		c.settle(now, r, !c.site.InTouch)
 	}

@@ -38,7 +38,7 @@ func newScript(partitions int) *script {
 	}
 	site := inventory.SiteOf(testtool.MustGet(sheet.Read(strings.NewReader(rows)))).Split(1)
 	s := &script{catalog: query.NewSiteCatalog(site, 1, nil)}
-	s.Coordinator = New(1, 1, s)
+	s.Coordinator = New(1, 1, s, new(Pacer))
 	return s
 }
 
@@ -96,7 +96,7 @@ func TestBoundariesTakeTheirWidthBeforeTheRestIsDealt(t *testing.T) {
 		total := tally.Total{Tally: a.Empty(), Sensors: 2}
 		total.Proven, total.Expected = interval.Interval{Hi: 20}, interval.Interval{Hi: 20}
 		total.Blocked, total.Straddled, total.Blockers, total.Spent = interval.Interval{Hi: 2}, interval.Interval{Hi: 2}, 1, 1
-		s.report(open, &deal.Report{Number: 1, InventoryVersion: 1, Idle: true, Later: time.Millisecond, Groups: []deal.Group{{Total: total, Offers: deal.Offers{}.With(20, 1, 1)}}})
+		s.report(open, &deal.Report{Number: 1, InventoryVersion: 1, Idle: true, Later: time.Millisecond, Groups: []deal.Group{{Total: total, OffersFor: 1, Offers: deal.Offers{}.With(20, 1, 1)}}})
 	}
 	var widths []float64
 	for _, m := range s.step() {
@@ -142,6 +142,30 @@ func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
 	}
 	if opens != 2 {
 		t.Errorf("%d partitions were asked", opens)
+	}
+}
+
+func TestRoundsThatStrainMostPartitionsAreSpacedOut(t *testing.T) {
+	s := newScript(3)
+	roundsIn2s := func(strained uint64) (rounds int) {
+		for range 2000 {
+			a := s.ask("sum(load)", 10)
+			for _, m := range s.step() {
+				if report := (&deal.Report{Number: 1, InventoryVersion: 1, Groups: []deal.Group{{Total: tally.Total{Tally: a.Empty()}}}}); m.Open != nil {
+					if rounds++; m.Partition <= strained {
+						report.Strain = 25 * time.Millisecond
+					}
+					s.report(m, report)
+				}
+			}
+			for _, l := range s.lanes {
+				l.sensors = 2 * fewSensors
+			}
+		}
+		return rounds / 3
+	}
+	if one, all, after := roundsIn2s(1), roundsIn2s(3), roundsIn2s(0); one != 2000 || all < 10 || all > 20 || after < 1700 {
+		t.Errorf("%d rounds beside one strained partition, %d when all were, and %d after that", one, all, after)
 	}
 }
 

@@ -10,6 +10,9 @@ import (
 	"halden.example/bracket/internal/tally"
 )
 
+// A width of nearlyAll times its target needs nearly every probe, so offers are not worth a pass over the sensors.
+const nearlyAll = 20
+
 // strictest returns the waiter that needs the narrowest width of a total, and that width.
 func (r *round) strictest(t *tally.Total, batches int) (strictest *Query, target float64) {
 	target = math.Inf(1)
@@ -95,24 +98,30 @@ func (r *round) dealCeiling(group int, target float64) (narrower bool) {
 }
 
 // dealWidths reports false if it must first ask for offers, or would deal what it has already.
-// The offers of a large sum take a pass over its sensors. So they stop at the first deal, and go on only if there has to be a second.
 func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt bool, spend float64) {
 	var reports []*deal.Group
-	offered := true
-	r.eachLive(group, func(report *deal.Group, own *deal.Target) {
-		reports, offered = append(reports, report), offered && (own.Offers || report.Total.Expected.Width() == 0)
+	g, offered := &r.groups[group], true
+	r.eachLive(group, func(report *deal.Group, _ *deal.Target) {
+		reports, offered = append(reports, report), offered && (report.OffersFor > g.plans || report.Total.Expected.Width() == 0)
 	})
-	widths, spend := deal.Widths(reports, target)
-	if len(reports) == 1 {
-		widths[0] = target
-	} else if r.lane.probedAt = now; !offered && (target > 0 || r.open.Caller.Budget > 0) {
-		r.eachLive(group, func(_ *deal.Group, own *deal.Target) { own.Offers = true })
+	var widths []float64
+	switch {
+	case offered:
+		widths, spend = deal.Widths(reports, target)
+		if slices.ContainsFunc(reports, func(report *deal.Group) bool { return report.OffersFor != deal.AnyBatch }) {
+			r.lane.probedAt = now
+		}
+	case r.open.Caller.Budget == 0 && (len(reports) == 1 || g.total.Expected.Width() > nearlyAll*target):
+		widths = deal.Shares(reports, target)
+	default:
+		if g.plans < 2*tally.MaxBatches {
+			r.eachLive(group, func(_ *deal.Group, own *deal.Target) { own.OffersFor = g.plans + 1 })
+		}
 		return false, 0
 	}
 	r.eachLive(group, func(_ *deal.Group, own *deal.Target) {
 		dealt = dealt || own.Width != widths[0]
 		own.Width, widths = widths[0], widths[1:]
-		own.Offers = own.Offers && (r.groups[group].plans > 0 || r.lane.cheapOffers())
 	})
 	return dealt, spend
 }

@@ -62,6 +62,9 @@ type lane struct {
 	nextRound, used clock.Time
 	// probedAt is when a round last needed offers.
 	probedAt clock.Time
+	// strain is that of its last round, once it has been tried.
+	strain time.Duration
+	tried  bool
 }
 
 type lanePart struct {
@@ -95,10 +98,4 @@ func newLane(now clock.Time, q *Query) *lane {
 // sampledAt is when every sensor will have taken a sample since a query's floor.
 func (l *lane) sampledAt(q *Query) clock.Time {
 	return clock.NoLater(q.Floor, l.timeToSample+floorDoubt)
-}
-
-// cheapOffers reports whether few sensors are unsettled, so that offers can come with every report.
-func (l *lane) cheapOffers() bool {
-	const fewSensors = 4000
-	return l.sensors <= fewSensors || l.Question.Aggregate == query.Count
 }

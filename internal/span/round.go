@@ -30,6 +30,8 @@ type round struct {
 	hidden time.Duration
 	// disownings counts the earlier instants that a partition would not speak of.
 	disownings int
+	// charged is the strain that the pacer has been charged for it.
+	charged time.Duration
 
 	shares []share
 	// open is what every partition is told alike.
@@ -73,7 +75,9 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 		Query: first.Request.Query, SkipOutOfService: first.Request.SkipOutOfService, InventoryVersion: r.Question.InventoryVersion,
 		Caller: first.Caller, Deadline: first.deadline(),
 		Explain: first.Request.Explain, List: first.Request.List, SettledByLimits: first.Question.SettledByLimits(first.Request.Accuracy),
-		Offers: !r.Extreme && len(l.parts) > 1 && (l.cheapOffers() || now < l.probedAt.Add(idleLife)),
+	}
+	if now < l.probedAt.Add(idleLife) {
+		r.open.OffersFor = 1
 	}
 	if first.Floor != clock.Never {
 		r.open.Floored, r.open.Floor, r.unsampled = true, r.instant.Sub(first.Floor), r.instant < l.sampledAt(first)

@@ -34,6 +34,8 @@ type share struct {
 	silentSince    clock.Time
 	// disowned says that it is hopeless, but might speak of another instant.
 	disowned bool
+	// shed says that a replica has had no time for the round, so that no other is asked.
+	shed bool
 }
 
 type replica struct {
@@ -77,7 +79,7 @@ func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
 		return false
 	}
 	if from.void = report.Void || report.InventoryVersion != s.Question.InventoryVersion || len(report.Groups) != len(s.Groups); from.void {
-		from.number = report.Number
+		from.number, s.shed = report.Number, s.shed || report.Shed && from == s.present
 		return false
 	}
 	if from.probed, from.cost = max(from.probed, report.Probed), max(from.cost, report.Cost); from != s.present && s.present == s.source && s.present.usable() {
@@ -87,7 +89,7 @@ func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
 		s.present, s.unsent = from, s.aim != nil
 	}
 	from.number, from.aim, from.failed = report.Number, report.Aim, false
-	s.report, s.source, s.owedSince = report, from, clock.Never
+	s.report, s.source, s.owedSince, s.shed = report, from, clock.Never, false
 	return true
 }
 
@@ -125,11 +127,11 @@ func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (chan
 		return was[0]
 	}
 	s.waitingSince, s.hopeless = min(s.waitingSince, now), !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.usable() })
-	if s.absent = s.hopeless || now.Sub(s.waitingSince) >= max(silentAfter+2*repeatAfter, r.open.Deadline/4); s.hopeless {
+	if s.absent = s.hopeless || s.shed || now.Sub(s.waitingSince) >= max(silentAfter+2*repeatAfter, r.open.Deadline/4); s.hopeless {
 		s.silentSince = ro.lostSince(s.waitingSince, s.Partition, s.replicas)
 	}
-	s.disowned = s.hopeless && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
-	s.lost = s.hopeless && !s.disowned && now.Sub(s.silentSince) >= unreachableAfter
+	s.disowned = s.hopeless && !s.shed && s.couldSpeakLater(r, ro, server.Servers(s.Partition))
+	s.lost = s.hopeless && !s.shed && !s.disowned && now.Sub(s.silentSince) >= unreachableAfter
 	return was != [...]bool{s.absent, s.hopeless, s.lost, s.disowned}
 }
 
@@ -161,7 +163,7 @@ func (s *share) speak(now clock.Time, r *round, c *Coordinator) {
 		}
 		s.aim, s.revised, s.unsent = aim, false, true
 	}
-	if s.present == nil || !s.owes() && s.report.Idle {
+	if s.present == nil || s.shed || !s.owes() && s.report.Idle {
 		return
 	}
 	if s.owedSince != clock.Never || !s.present.usable() {

@@ -1,0 +1,96 @@
+package span
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+const (
+	// One server's rounds may strain a partition for one part in strainShare of the time, and for strainBurst at once.
+	// With five servers and three replicas, that is about a fifth of each replica's time.
+	strainShare = 8
+	strainBurst = 150 * time.Millisecond
+	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.
+	fewSensors = 20_000
+)
+
+// Pacer spaces out the rounds that hold partitions up, as every wide one does while few sensors have promises.
+//
+// A lone planner that is behind merges a lane's queries by itself. A replica cannot, since each round has its own instant.
+// Nor can it choose rounds to drop, since the other partitions would choose differently, and no round would be whole.
+// All of a server's coordinators share one. The zero value is ready, and it is safe for concurrent use.
+type Pacer struct {
+	mutex sync.Mutex
+	// debt is the strain that had yet to be waited out at a time.
+	debt time.Duration
+	at   clock.Time
+	// untried is the strain of the last round of a new lane, which is the guess for the next one's.
+	untried time.Duration
+}
+
+func (p *Pacer) advance(now clock.Time) {
+	if p.debt == 0 || now > p.at {
+		p.debt, p.at = max(0, p.debt-max(0, now.Sub(p.at))/strainShare), now
+	}
+}
+
+func (l *lane) light() bool { return l.sensors <= fewSensors || l.tried && l.strain == 0 }
+
+// admits reports whether a lane may have a round now.
+func (p *Pacer) admits(now clock.Time, l *lane) bool {
+	if l.light() {
+		return true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.advance(now)
+	return p.debt <= strainBurst
+}
+
+// charge takes what a new round is likely to need. Many more would open before its reports told that.
+func (p *Pacer) charge(now clock.Time, r *round) {
+	if r.lane.light() {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if r.charged = r.lane.strain; !r.lane.tried {
+		r.charged = p.untried
+	}
+	p.advance(now)
+	p.debt += r.charged
+}
+
+// settle charges what a round has taken so far, in place of what it was charged before.
+func (p *Pacer) settle(now clock.Time, r *round) {
+	l := r.lane
+	strain, known := r.strain()
+	if !known || l.sensors <= fewSensors || l.light() && strain == 0 && r.charged == 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.advance(now); !l.tried {
+		p.untried = strain
+	}
+	p.debt = min(max(0, p.debt+strain-r.charged), 2*strainBurst)
+	l.strain, l.tried, r.charged = strain, true, strain
+}
+
+// strain is the median of the partitions' reports, so that one which is starved holds up no round. It is not known until most have reported.
+func (r *round) strain() (strain time.Duration, known bool) {
+	all := make([]time.Duration, 0, 64)
+	for i := range r.shares {
+		if report := r.shares[i].report; report != nil {
+			all = append(all, report.Strain)
+		}
+	}
+	if 2*len(all) < max(1, len(r.shares)) {
+		return 0, false
+	}
+	slices.Sort(all)
+	return all[(len(all)-1)/2], true
+}
