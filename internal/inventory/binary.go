@@ -6,12 +6,7 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"halden.example/bracket/internal/gobs"
 )
-
-// binaryVersion is the first byte of the stored form.
-const binaryVersion = 1
 
 var errDamaged = errors.New("the stored inventory is damaged")
 
@@ -20,6 +15,9 @@ type stored struct {
 	Sensors int
 	// Fields begins with id. One that was unknown when the inventory was stored is absent, and takes its default.
 	Fields, Labels []storedColumn
+	// Sum and Bulk, unless zero, are as in a summary. With them, a new leader's first edit need not read every slice.
+	Sum  Digest
+	Bulk Bulk
 }
 
 type storedColumn struct {
@@ -29,13 +27,23 @@ type storedColumn struct {
 	Numbers []float64
 }
 
-// MarshalBinary gives the compact, versioned form that servers replicate.
+// MarshalBinary gives the compact, versioned form that servers replicate. It is kept for the next snapshot, so callers must not change it.
 func (v *Inventory) MarshalBinary() ([]byte, error) {
+	if kept := v.forms.binary.Load(); kept != nil {
+		return *kept, nil
+	}
 	s := storeFields(Fields, v.Len(), v.At)
 	for _, c := range v.labels {
 		s.Labels = append(s.Labels, storeText(c))
 	}
-	return s.encode()
+	if v.Len() >= leastPacked {
+		s.Sum, s.Bulk = v.sumWithoutMarks(), v.bulkWithoutMarks()
+	}
+	data, err := s.encode()
+	if err == nil {
+		v.forms.binary.Store(&data)
+	}
+	return data, err
 }
 
 // MarshalBinary gives the form that servers replicate. Its size depends only on the patch.
@@ -46,17 +54,6 @@ func (p *Patch) MarshalBinary() ([]byte, error) {
 		s.Labels = append(s.Labels, storeText(columnOf(name, len(p.Sensors), func(i int32) string { return p.Labels[name][i] })))
 	}
 	return s.encode()
-}
-
-func (s *stored) encode() ([]byte, error) {
-	size := 0
-	for _, c := range slices.Concat(s.Fields, s.Labels) {
-		size += 4*len(c.Codes) + 8*len(c.Numbers)
-		for _, value := range c.Values {
-			size += len(value)
-		}
-	}
-	return gobs.Encode(binaryVersion, s, size)
 }
 
 func storeText(c *Column) storedColumn {
@@ -97,7 +94,7 @@ func storeFields(fields []*Field, count int, sensor func(int32) Sensor) *stored 
 	return all
 }
 
-// Unmarshal reads what MarshalBinary wrote, in this release or an earlier one.
+// Unmarshal reads what MarshalBinary wrote, in this release or an earlier one. It may keep the data.
 func Unmarshal(data []byte) (*Inventory, error) {
 	s, fields, err := decode(data)
 	if err != nil {
@@ -108,7 +105,13 @@ func Unmarshal(data []byte) (*Inventory, error) {
 	for i := range s.Labels {
 		names, labels = append(names, s.Labels[i].Name), append(labels, s.Labels[i].text)
 	}
-	return build(s.Sensors, s.sensors(fields), names, labels)
+	v, err := build(s.Sensors, s.sensors(fields), names, labels)
+	if err == nil && s.Sum != 0 {
+		v.unmarked.sumOnce.Do(func() { v.unmarked.sum = s.Sum })
+		v.unmarked.bulkOnce.Do(func() { v.unmarked.bulk = s.Bulk })
+		v.forms.binary.Store(&data)
+	}
+	return v, err
 }
 
 // UnmarshalPatch reads what Patch.MarshalBinary wrote.
@@ -133,15 +136,9 @@ func UnmarshalPatch(data []byte) (*Patch, error) {
 
 // decode checks that every column is whole. It also returns what each of the stored Fields is.
 func decode(data []byte) (s *stored, fields []*Field, _ error) {
-	if len(data) == 0 {
-		return nil, nil, errDamaged
-	}
-	if data[0] != binaryVersion {
-		return nil, nil, fmt.Errorf("the stored inventory has format version %d, but this program reads version %d; upgrade it", data[0], binaryVersion)
-	}
 	s = new(stored)
-	if err := gobs.Decode(data[1:], s); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errDamaged, err)
+	if err := s.decode(data); err != nil {
+		return nil, nil, err
 	}
 	whole := len(s.Fields) > 0 && len(s.Fields[0].Codes) == s.Sensors
 	for _, c := range s.Fields {

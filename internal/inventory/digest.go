@@ -48,13 +48,17 @@ func (s *Site) Digest() (sum Digest) {
 // HasDigest reports whether a site with this digest, split or not, has v's content.
 func (v *Inventory) HasDigest(d Digest) bool { return v.Digest() == d || v.summedDigest() == d }
 
-func (v *Inventory) summedDigest() Digest {
+func (v *Inventory) sumWithoutMarks() Digest {
 	v.unmarked.sumOnce.Do(func() {
 		for _, station := range v.Stations {
 			v.unmarked.sum += v.digestWithoutMarks(station.First, station.End)
 		}
 	})
-	sum := v.unmarked.sum
+	return v.unmarked.sum
+}
+
+func (v *Inventory) summedDigest() Digest {
+	sum := v.sumWithoutMarks()
 	for id, reason := range v.marked() {
 		d := digester{sum: sha256.New()}
 		d.text(id)

@@ -3,6 +3,7 @@ package inventory
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 )
 
 // Inventory is an immutable, valid list of sensors. Everything else names a sensor by its index.
@@ -33,6 +34,7 @@ type Inventory struct {
 type forms struct {
 	listOnce sync.Once
 	list     []Sensor
+	binary   atomic.Pointer[[]byte]
 }
 
 // Find returns the index of the sensor with this ID.

@@ -2,6 +2,7 @@ package inventory_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -154,6 +155,27 @@ func TestEditSharesTheSlicesThatItLeavesAlone(t *testing.T) {
 			if next.Shares(site, partition) != (partition < 4) {
 				t.Errorf("partition %d is shared: %v", partition, partition == 4)
 			}
+		}
+	}
+}
+
+func TestSnapshotsSliceIsDecodedOnlyIfItIsNew(t *testing.T) {
+	held := inventory.SiteOf(grid(6000)).Split(2000)
+	testtool.MustGet(held.MarshalSlices(nil))
+	sent := testtool.MustGet(held.WithOutOfService("s0", "stolen"))
+	encoded, rosters := testtool.MustGet(sent.MarshalSlices(nil)), maps.Clone(sent.Rosters())
+	rosters[sent.Sensor("s3000").Station] += 2
+	got := testtool.MustGet(inventory.UnmarshalSite(encoded, rosters, held))
+	if got.Shares(held, 1) || got.Shares(held, 2) || !got.Shares(held, 3) || got.Digest() != sent.Digest() || got.Bulk() != sent.Bulk() {
+		t.Error("the wrong slices were kept, or they have other content")
+	}
+	data := encoded[3]
+	if len(data) > 10*2000 {
+		t.Errorf("a slice takes %d bytes", len(data))
+	}
+	for end := range data {
+		if _, err := inventory.Unmarshal(data[:end]); err == nil {
+			t.Fatalf("accepted the first %d of %d bytes", end, len(data))
 		}
 	}
 }

@@ -1,5 +1,10 @@
 package inventory
 
+import (
+	"bytes"
+	"slices"
+)
+
 // MarshalSlices gives the binary form of each slice, but leaves empty those that s shares with known. That may be nil.
 func (s *Site) MarshalSlices(known *Site) ([][]byte, error) {
 	return buildEach(len(s.slices), func(partition int) ([]byte, error) {
@@ -12,32 +17,36 @@ func (s *Site) MarshalSlices(known *Site) ([][]byte, error) {
 
 // WithMarshalled is WithSlices for what MarshalSlices gave when s was known.
 func (s *Site) WithMarshalled(encoded [][]byte) (*Site, error) {
-	all, err := unmarshalSlices(encoded, s.slices)
+	all, err := unmarshalSlices(encoded, s, func(_ *Inventory, data []byte) bool { return len(data) == 0 })
 	if err != nil {
 		return nil, err
 	}
 	return s.WithSlices(all)
 }
 
-// UnmarshalSite takes all of a site's slices, and its rosters.
-func UnmarshalSite(encoded [][]byte, rosters Rosters) (*Site, error) {
-	all, err := unmarshalSlices(encoded, nil)
+// UnmarshalSite takes all of a site's slices, and its rosters. It does not decode those that held has in just that form.
+func UnmarshalSite(encoded [][]byte, rosters Rosters, held *Site) (*Site, error) {
+	all, err := unmarshalSlices(encoded, held, func(v *Inventory, data []byte) bool {
+		kept := v.forms.binary.Load()
+		return kept != nil && bytes.Equal(*kept, data) && !slices.ContainsFunc(v.Stations, func(s Station) bool { return v.rosters[s.Name] != rosters[s.Name] })
+	})
 	if err != nil {
 		return nil, err
 	}
-	for _, v := range all {
+	site := newSite(all, rosters)
+	for _, v := range site.ChangedSince(held) {
 		v.rosters = rosters
 	}
-	return newSite(all, rosters), nil
+	return site, nil
 }
 
-func unmarshalSlices(encoded [][]byte, known []*Inventory) ([]*Inventory, error) {
+func unmarshalSlices(encoded [][]byte, held *Site, standsFor func(v *Inventory, data []byte) bool) ([]*Inventory, error) {
 	if len(encoded) == 0 || len(encoded) > MaxPartitions+1 {
 		return nil, errDamaged
 	}
 	return buildEach(len(encoded), func(partition int) (*Inventory, error) {
-		if len(encoded[partition]) == 0 && partition < len(known) {
-			return known[partition], nil
+		if partition < len(held.slices) && standsFor(held.slices[partition], encoded[partition]) {
+			return held.slices[partition], nil
 		}
 		return Unmarshal(encoded[partition])
 	})

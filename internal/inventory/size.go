@@ -3,7 +3,6 @@ package inventory
 import (
 	"math"
 	"strconv"
-	"strings"
 )
 
 // Bulk is how much room sensors take when they are written out.
@@ -18,9 +17,9 @@ type Bulk struct {
 func (s *Site) Bulk() Bulk {
 	separators := len(s.labels) * s.Size()
 	total := Bulk{separators, separators}
-	for _, v := range s.slices {
-		v.unmarked.bulkOnce.Do(func() { v.unmarked.bulk = v.bulkWithoutMarks() })
-		total.add(v.unmarked.bulk, 1)
+	all, _ := buildEach(len(s.slices), func(partition int) (Bulk, error) { return s.slices[partition].bulkWithoutMarks(), nil })
+	for _, bulk := range all {
+		total.add(bulk, 1)
 	}
 	for _, reason := range s.OutOfService() {
 		total.add(bulkOf(reason), 1)
@@ -36,7 +35,12 @@ func (b *Bulk) add(more Bulk, times int) {
 const noteBytes = len(" 0123abcd")
 
 // bulkWithoutMarks also leaves out the labels' separators, since other slices may have more labels.
-func (v *Inventory) bulkWithoutMarks() (b Bulk) {
+func (v *Inventory) bulkWithoutMarks() Bulk {
+	v.unmarked.bulkOnce.Do(func() { v.unmarked.bulk = v.measure() })
+	return v.unmarked.bulk
+}
+
+func (v *Inventory) measure() (b Bulk) {
 	const rowEnd = len("as_is end\n") + 2*noteBytes // An id and a mark can need a note however plain they are.
 	s := new(Sensor)
 	for i := range int32(v.Len()) {
@@ -68,7 +72,7 @@ func bulkOf(cell string) Bulk {
 	b, plain := Bulk{len(cell), len(cell) + min(len(cell), 1)}, true
 	for _, c := range []byte(cell) {
 		switch {
-		case c < ' ' || strings.IndexByte(`"\<>&`, c) >= 0:
+		case c < ' ' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&':
 			b.File, plain = b.File+escape, false
 		case c == ' ' || c == ',' || c > '~':
 			b.File, plain = b.File+1, false

@@ -61,8 +61,8 @@ func TestUnmarshalRefusesNewerAndDamagedData(t *testing.T) {
 			t.Fatalf("accepted the first %d of %d bytes", end, len(data))
 		}
 	}
-	data[0]++
-	if _, err := inventory.Unmarshal(data); err == nil || !strings.Contains(err.Error(), "format version 2") {
+	data[0] = 3
+	if _, err := inventory.Unmarshal(data); err == nil || !strings.Contains(err.Error(), "format version 3") {
 		t.Errorf("got %v", err)
 	}
 }

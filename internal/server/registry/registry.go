@@ -210,7 +210,7 @@ func (r *Registry) Restore(data []byte) {
 		r.publish(*r.initial, nil)
 		return
 	}
-	r.publish(restore(data))
+	r.publish(restore(data, r.State().Site))
 	r.encoded = data
 }
 
@@ -308,7 +308,7 @@ func (s *State) after(data []byte) (State, error) {
 	return next, nil
 }
 
-func restore(data []byte) (State, error) {
+func restore(data []byte, held *inventory.Site) (State, error) {
 	var s snapshot
 	if err := decode(data, &s); err != nil {
 		return State{}, err
@@ -316,7 +316,7 @@ func restore(data []byte) (State, error) {
 	if s.Slices == nil {
 		s.Slices = [][]byte{s.Inventory}
 	}
-	site, err := inventory.UnmarshalSite(s.Slices, s.Rosters)
+	site, err := inventory.UnmarshalSite(s.Slices, s.Rosters, held)
 	return State{
 		Revision: s.Revision, InventoryVersion: s.InventoryVersion, LastChange: s.LastChange, Site: site, History: s.History,
 		Inherited: s.Inherited, Revoked: s.Revoked, Questions: s.Questions, Removals: s.Removals, EarlierChanges: s.EarlierChanges, Breaches: &s.Breaches,

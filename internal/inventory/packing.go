@@ -1,0 +1,61 @@
+package inventory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+
+	"halden.example/bracket/internal/gobs"
+)
+
+// The first byte of the stored form says whether gob follows, or gob in zstd.
+const (
+	plainVersion  = 1
+	packedVersion = 2
+)
+
+// leastPacked is the fewest sensors that are worth compressing.
+const leastPacked = 1000
+
+// Both fail only for a wrong option.
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
+)
+
+func (s *stored) encode() ([]byte, error) {
+	size := 0
+	for _, c := range slices.Concat(s.Fields, s.Labels) {
+		size += 4*len(c.Codes) + 8*len(c.Numbers)
+		for _, value := range c.Values {
+			size += len(value)
+		}
+	}
+	plain, err := gobs.Encode(plainVersion, s, size)
+	if err != nil || s.Sensors < leastPacked {
+		return plain, err
+	}
+	return bytes.Clone(packer.EncodeAll(plain[1:], []byte{packedVersion})), nil // at its own size, since it is kept
+}
+
+func (s *stored) decode(data []byte) (err error) {
+	switch {
+	case len(data) == 0:
+		return errDamaged
+	case data[0] == plainVersion:
+		data = data[1:]
+	case data[0] == packedVersion:
+		data, err = unpacker.DecodeAll(data[1:], nil)
+	default:
+		return fmt.Errorf("the stored inventory has format version %d, but this program reads up to version %d; upgrade it", data[0], packedVersion)
+	}
+	if err == nil {
+		err = gobs.Decode(data, s)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return nil
+}
