@@ -183,12 +183,12 @@ var bugs = []bug{
 	},
 	{
 		"a query keeps its instant although a sensor has a new source",
-		[]edit{{"inventory/samerow.go", "return v.Sensors[i] ==", "row := v.Sensors[i]\nrow.Source = other.Sensors[j].Source\nreturn row =="}},
+		[]edit{{"inventory/samerow.go", "return v.At(i) ==", "row := v.At(i)\nrow.Source = other.At(j).Source\nreturn row =="}},
 		test("query", "TestEditSparesOnlyTheQuestionsWhoseRowsAreUnchanged"),
 	},
 	{
 		"a query keeps its instant if its sensors keep their names",
-		[]edit{{"inventory/samerow.go", "v.Sensors[i] == other.Sensors[j]", "v.Sensors[i].ID == other.Sensors[j].ID"}},
+		[]edit{{"inventory/samerow.go", "v.At(i) == other.At(j)", "v.At(i).ID == other.At(j).ID"}},
 		edits("true at no instant"),
 	},
 	{
