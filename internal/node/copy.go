@@ -12,6 +12,8 @@ const (
 	copySensors = 4096
 	// askCopyAgain is how often a request is repeated until its part arrives.
 	askCopyAgain = 200 * time.Millisecond
+	// A request is for twice as many parts as the last, up to mostParts, if those came within askCopyAgain each. A thin link gets one at a time.
+	mostParts = 16
 )
 
 // copying is this server's copy of another's evidence, part by part, and the parts that others want of its own.
@@ -19,7 +21,10 @@ const (
 type copying struct {
 	asked   CopyRequest
 	askedAt clock.Time
-	wanted  []wantedCopy
+	// taken counts the stations that have come for that request. repeated says that some were slow to.
+	taken    int
+	repeated bool
+	wanted   []*wantedCopy
 	// answered has each server's last request. A thin link cannot afford a part that is sent again while it is on its way.
 	answered map[int]CopyRequest
 }
@@ -28,6 +33,8 @@ type wantedCopy struct {
 	CopyRequest
 	server int
 	at     clock.Time
+	// So many parts have been sent, with so many stations.
+	parts, stations int
 }
 
 // takeCopyRequest waits for a barrier, which brings in all that the asker has skipped, and for a check of the clock that the copy's times rest on.
@@ -37,8 +44,8 @@ func (n *Node) takeCopyRequest(from int, r *CopyRequest) {
 		return
 	}
 	// A repeat keeps its place, since repeats may come faster than a barrier passes.
-	if !slices.ContainsFunc(n.wanted, func(w wantedCopy) bool { return w.server == from && w.CopyRequest == *r }) {
-		n.wanted = append(slices.DeleteFunc(n.wanted, func(w wantedCopy) bool { return w.server == from }), wantedCopy{*r, from, n.now})
+	if !slices.ContainsFunc(n.wanted, func(w *wantedCopy) bool { return w.server == from && w.CopyRequest == *r }) {
+		n.wanted = append(slices.DeleteFunc(n.wanted, func(w *wantedCopy) bool { return w.server == from }), &wantedCopy{CopyRequest: *r, server: from, at: n.now})
 	}
 	n.replica.Confirm()
 }
@@ -55,9 +62,9 @@ func (n *Node) wantedCheck() clock.Time {
 func (n *Node) copy(checked clock.Instant) {
 	r := n.replica
 	confirmed := min(r.Confirmed(), checked.At)
-	n.wanted = slices.DeleteFunc(n.wanted, func(w wantedCopy) bool {
+	n.wanted = slices.DeleteFunc(n.wanted, func(w *wantedCopy) bool {
 		if w.at <= confirmed && w.Generation == r.Generation() && w.Start == r.Self().Start {
-			n.sendCopy(clock.Instant{At: confirmed, Hidden: checked.Hidden}, &w)
+			return !n.sendCopy(clock.Instant{At: confirmed, Hidden: checked.Hidden}, w)
 		}
 		return w.at <= confirmed
 	})
@@ -67,17 +74,18 @@ func (n *Node) copy(checked clock.Instant) {
 	}
 	if attempt != n.asked.Attempt {
 		n.asked = CopyRequest{Generation: r.Generation(), Start: r.Latest(source).Start, Asker: r.Self().Start, Attempt: attempt}
-		n.askedAt = -clock.Never
+		n.askedAt, n.taken = -clock.Never, 0
 	}
 	if n.askedAt.Add(askCopyAgain) <= n.now {
-		n.askedAt = n.now
+		n.askedAt, n.repeated = n.now, n.askedAt != -clock.Never
 		n.Out.ToPeer(source, &Message{CopyRequest: new(n.asked)})
 	}
 }
 
-func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) {
-	c := &Copy{Request: w.CopyRequest, At: at.At}
-	next := w.From
+// sendCopy sends one part, and reports whether another is due in the next tick.
+func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) (more bool) {
+	c := &Copy{Request: w.CopyRequest, At: at.At, Offset: w.stations}
+	next := w.From + w.stations
 	for sensors := 0; next < len(n.store.Cursors) && sensors < copySensors; next++ {
 		x := n.store.Export(at, n.store.Cursors[next])
 		c.Stations, sensors = append(c.Stations, x), sensors+1+len(x.Sensors)
@@ -86,28 +94,45 @@ func (n *Node) sendCopy(at clock.Instant, w *wantedCopy) {
 	if n.answered == nil {
 		n.answered = map[int]CopyRequest{}
 	}
-	n.answered[w.server] = w.CopyRequest
+	if c.More = !c.Last && w.parts < w.Extra; c.More {
+		w.parts, w.stations = w.parts+1, w.stations+len(c.Stations)
+		n.replica.Confirm() // A later barrier dates the next part more closely.
+	} else {
+		n.answered[w.server] = w.CopyRequest
+	}
 	n.Out.ToPeer(w.server, &Message{Copy: c})
+	return c.More
 }
 
 func (n *Node) takeAnswered(r *CopyRequest) {
 	if *r == n.asked {
-		n.asked.Losses, n.askedAt = n.asked.Losses+1, -clock.Never
+		n.asked.Losses++
+		n.askForTheRest()
 	}
+}
+
+func (c *copying) askForTheRest() {
+	if c.asked.Extra = min(2*c.asked.Extra+1, mostParts-1); c.repeated {
+		c.asked.Extra = 0
+	}
+	c.asked.From, c.taken, c.askedAt = c.asked.From+c.taken, 0, -clock.Never
 }
 
 func (n *Node) takeCopy(from int, c *Copy) {
 	source, attempt := n.replica.Source()
 	request := c.Request
 	request.Losses = n.asked.Losses // One that was taken for lost is as good.
-	if from != source || request != n.asked || attempt != n.asked.Attempt {
+	if from != source || request != n.asked || c.Offset != n.taken || attempt != n.asked.Attempt {
 		return
 	}
 	at, echo := n.replica.Date(n.now, from, c.At)
 	for i := range c.Stations {
 		n.store.Import(n.now, echo, at, &c.Stations[i], outputs{n})
 	}
-	if n.asked.From, n.askedAt = n.asked.From+len(c.Stations), -clock.Never; c.Last {
+	if n.taken, n.askedAt = n.taken+len(c.Stations), n.now; !c.More {
+		n.askForTheRest()
+	}
+	if c.Last {
 		n.stableRevision = max(n.stableRevision, c.Ledger)
 		n.replica.Copied()
 	}

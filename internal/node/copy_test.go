@@ -63,3 +63,23 @@ func TestPartIsSentAgainOnlyIfItWasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyOverALongLinkKeepsSeveralPartsOnTheirWay(t *testing.T) {
+	const parts = 30
+	for _, lost := range []int{0, 5, 7} {
+		g, sent := newRig(t, parts*copySensors/(perStation+1)), 0
+		g.delay = func(_, _ int, m *Message) time.Duration {
+			if m.Copy != nil {
+				if sent++; sent == lost {
+					return time.Hour
+				}
+			}
+			return 15 * time.Millisecond
+		}
+		began := g.now
+		g.mustRejoin(3, 10*time.Second)
+		if took := g.now.Sub(began); took > 1200*time.Millisecond || sent > parts+min(lost, 1)*mostParts {
+			t.Errorf("with part %d lost, it took %v and %d parts", lost, took, sent)
+		}
+	}
+}

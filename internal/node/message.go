@@ -38,6 +38,8 @@ type CopyRequest struct {
 	From           int
 	// Losses counts the answers that are known to have been lost. A request that is only repeated is not answered twice.
 	Losses int
+	// Extra is how many more parts may follow the first without another request.
+	Extra int
 }
 
 // Copy is the evidence of some stations, as of a time on the sender's clock.
@@ -48,4 +50,7 @@ type Copy struct {
 	Last     bool
 	// Ledger is the revision that is stable. The asker has skipped its announcement.
 	Ledger uint64
+	// Offset is how many stations earlier parts have given for this request. More says that another follows unasked.
+	Offset int
+	More   bool
 }

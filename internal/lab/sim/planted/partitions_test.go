@@ -1,7 +1,9 @@
 package planted
 
-func partitioned(says string) catcher { return catcher{"lab/sim/chaos", "AcrossPartitions", says} }
-func scenario(name string) catcher    { return test("lab/sim/chaos", name) }
+func lonePartitions(says string) catcher {
+	return catcher{"lab/sim/chaos", "AcrossPartitions/^5000000000$", says}
+}
+func scenario(name string) catcher { return test("lab/sim/chaos", name) }
 
 // hostBugs are the traps of a site with several partitions, apart from those of its rounds.
 var hostBugs = []bug{
@@ -43,7 +45,7 @@ var hostBugs = []bug{
 	{
 		"a restarted server takes itself for a partition's founder",
 		[]edit{{"host/members.go", "slices.Contains(r.Founders, placement.Founder{Server: seat.Server, Start: start})", "true"}},
-		partitioned("stale|backwards|did not answer"),
+		test("host", "TestIdentityRisesWithEachStartAndEachSeat"),
 	},
 	{
 		"a server that is seated again keeps its identity",
@@ -73,7 +75,7 @@ var hostBugs = []bug{
 	{
 		"a lone server's partitions ignore its stops",
 		[]edit{{"node/following.go", "n.witnesses.Follow(n.now, last, n.testimony)", "n.witnesses.Follow(n.now, []clock.Testimony{last, n.testimony}[1], n.testimony)"}},
-		partitioned("no instant|wrong:"),
+		lonePartitions("no instant|wrong:"),
 	},
 	{
 		"a restarted server is ready before its replicas",
