@@ -22,9 +22,9 @@ const maxNumbered = 1 << 16
 // so both ends must see the same messages in the same order. The zero Codec is that of a new connection.
 type Codec struct {
 	coder
-	// up and down are the last message, of which only the fields that seldom change are kept.
-	up   Up
-	down Down
+	// site is also used for a partition that has yet to be named.
+	site  partitionState
+	named []partitionState
 	// In ticks, clock is the server's clock in the last message, and ahead how far the process's was ahead of that.
 	// skew is what its stations' clocks have gained on the process's together.
 	clock, ahead, skew int64
@@ -118,10 +118,8 @@ func (c *Codec) head(at clock.Time, unusual bool) (clock.Time, bool) {
 }
 
 func (c *Codec) codeUp(up Up) Up {
-	last := &c.up
-	if !c.reading {
-		up.Partition ^= last.Partition
-	}
+	partition := c.partition(&up.Partition)
+	last := &partition.up
 	changed := up.Generation != last.Generation || up.Process != last.Process || up.Move != last.Move || up.Machine != last.Machine
 	devices, added := up.Devices != Traffic{}, upAdditions.anyIn(&up)
 	var unusual bool
@@ -140,16 +138,13 @@ func (c *Codec) codeUp(up Up) Up {
 	left := c.clock + held + c.delta(ticks(up.Clock)-c.clock-held, &c.ahead)
 	up.Clock, up.Frames = clock.Time(left)*clock.Time(Tick), c.frames(up.Frames, left)
 	upAdditions.code(&c.coder, unusual && added, &up)
-	last.Partition ^= up.Partition
-	up.Partition = last.Partition
+	up.Partition = c.name(partition, up.Partition)
 	return up
 }
 
 func (c *Codec) codeDown(down Down) Down {
-	if !c.reading {
-		down.Partition ^= c.down.Partition
-	}
-	last, added := &c.down, downAdditions.anyIn(&down)
+	partition := c.partition(&down.Partition)
+	last, added := &partition.down, downAdditions.anyIn(&down)
 	unusual := added || down.Call || down.AskClock || down.Generation != last.Generation || down.Server != last.Server || down.Serving != last.Serving || down.Distant != last.Distant || down.Gap != last.Gap
 	if down.Sent, unusual = c.head(down.Sent, unusual); unusual {
 		c.flags(&down.Serving, &down.AskClock, &down.Call, &down.Distant, &added)
@@ -162,8 +157,7 @@ func (c *Codec) codeDown(down Down) Down {
 	down.Stations = int(c.gamma(uint64(down.Stations)))
 	down.Orders = list(&c.coder, true, down.Orders, c.order)
 	downAdditions.code(&c.coder, unusual && added, &down)
-	last.Partition ^= down.Partition
-	down.Partition = last.Partition
+	down.Partition = c.name(partition, down.Partition)
 	return down
 }
 

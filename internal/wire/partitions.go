@@ -1,7 +1,45 @@
 package wire
 
-// All partitions share a process's link to a server. A message carries only the bits in which its Partition differs from the last one's,
-// so a process whose stations are in one partition pays nothing.
+import (
+	"math/bits"
+	"slices"
+)
+
+// All partitions share a process's link to a server. The first message of each spells it out, in an addition.
+// From then on every message begins with a few bits that choose among those named. A site that is not split pays nothing.
+
+// maxNamed bounds the partitions that a link remembers. Any more are spelled out each time.
+const maxNamed = 255
+
+// partitionState is the last message of one partition, of which only the fields that seldom change are kept.
+type partitionState struct {
+	number uint64
+	up     Up
+	down   Down
+}
+
+// partition leaves the number zero, unless it must be spelled out.
+func (c *Codec) partition(number *uint64) *partitionState {
+	place := uint64(1 + slices.IndexFunc(c.named, func(p partitionState) bool { return p.number == *number }))
+	if place = c.bits(place, bits.Len(uint(len(c.named)))); place > uint64(len(c.named)) {
+		c.fail()
+	} else if place > 0 {
+		*number = 0
+		return &c.named[place-1]
+	}
+	return &c.site
+}
+
+// name ends a message, and returns its partition.
+func (c *Codec) name(chosen *partitionState, spelled uint64) uint64 {
+	if spelled == 0 {
+		return chosen.number
+	}
+	if len(c.named) < maxNamed {
+		c.named = append(c.named, partitionState{number: spelled})
+	}
+	return spelled
+}
 
 var upPartition = addition[Up]{
 	isIn: func(up Up) bool { return up.Partition != 0 },
