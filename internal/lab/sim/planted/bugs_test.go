@@ -133,7 +133,7 @@ var bugs = []bug{
 	},
 	{
 		"a copy is made without a barrier",
-		[]edit{{"node/copy.go", "n.replica.Confirm()", "n.sendCopy(clock.Instant{At: n.now}, &n.wanted[len(n.wanted)-1])"}},
+		[]edit{{"node/copy.go", "n.replica.Confirm()\n}", "n.sendCopy(clock.Instant{At: n.now}, n.wanted[len(n.wanted)-1])\n}"}},
 		test("node", "TestCopyWaitsForABarrier"),
 	},
 	{
