@@ -50,12 +50,14 @@ func (p *process) run(ctx context.Context) {
 func (p *process) step(first *fieldlink.Incoming, due clock.Time) (next clock.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// The clock is read once. A process that is behind would otherwise catch up before each message, and send nothing until the last.
+	waiting, now := len(p.links.Inbox()), p.now()
 	if first != nil {
-		p.field.Receive(p.now(), first.Server, first.Down)
+		p.field.Receive(now, first.Server, first.Down)
 	}
-	for range len(p.links.Inbox()) {
+	for range waiting {
 		in := <-p.links.Inbox()
-		p.field.Receive(p.now(), in.Server, in.Down)
+		p.field.Receive(now, in.Server, in.Down)
 	}
 	next = p.field.Advance(p.now())
 	p.behind.Add(p.now().Sub(due))
