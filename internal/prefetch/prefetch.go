@@ -6,3 +6,8 @@ import "unsafe"
 
 // Of starts to fetch a value.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) } //nolint:gosec // The memory is not read or written.
+
+// Between starts to fetch one field of a value, a later one, and all between them.
+func Between[A, B any](first *A, last *B) {
+	lines(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))-uintptr(unsafe.Pointer(first))+unsafe.Sizeof(*last)) //nolint:gosec // As above.
+}

@@ -13,11 +13,11 @@ const historyLen = shape.History
 // history is the last readings. One that was bad, or was never taken, is NaN.
 type history struct {
 	limits interval.Interval
-	values [historyLen]float64
 	latest int64
 	count  int64
 	// skipped has bit i set if sample latest-i was never taken.
 	skipped uint64
+	values  [historyLen]float64
 }
 
 // add records sample k, and reports whether it follows the last with none missed.

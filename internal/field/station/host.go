@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/prefetch"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -100,6 +101,16 @@ func (h *Host) Signal(now clock.Time, station int, sensor uint16, signal wire.Si
 	if s, m, sampling := h.member(now, station, sensor); m != nil {
 		m.signal(signal, sampling)
 		s.heardFrom(m, sampling)
+	}
+}
+
+// PrefetchSignal asks for the memory that Signal will touch.
+func (h *Host) PrefetchSignal(station int, sensor uint16) {
+	if s := &h.stations[station]; int(sensor) < len(s.members) {
+		m := &s.members[sensor]
+		prefetch.Between(m, &m.toldSilent)
+		prefetch.Of(&m.reads)
+		prefetch.Of(&m.heartbeat)
 	}
 }
 

@@ -220,7 +220,7 @@ func (s *station) speak(sampling clock.Time) (frame *wire.Frame, wake clock.Time
 	due, wake := s.vouchDue(sampling)
 	if due {
 		// A lapse is news even when it leaves nothing to vouch for.
-		mustSpeak = mustSpeak || s.asked || slices.ContainsFunc(s.members, func(m member) bool { return m.lapsed() })
+		mustSpeak = mustSpeak || s.asked || s.any((*member).lapsed)
 		// A reply to VouchNow is owed until a beat reaches the newest sample.
 		s.asked = s.asked && s.beat < s.latestBoundary(sampling)
 		rows = s.rows((*member).carried)

@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/sensor"
 	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/prefetch"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -92,7 +93,7 @@ func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 			*d, accounts[i] = f.newDevice(s, uint16(i), spec), sensorAccount{cost: bareCost, period: spec.Period}
 		}
 		if d.series != nil {
-			declared := &f.config.Inventory.List()[d.id]
+			declared := f.config.Inventory.At(d.id)
 			accounts[i].cost, accounts[i].quantity = declared.Cost, declared.Quantity
 		}
 		// A new sensor has a value from the start. Its signal would be long overdue, so it sends none.
@@ -114,7 +115,7 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 		d.series, d.reads = f.config.Wired(s.Name, spec)
 		f.afflict(&d)
 	case s.First <= id && id < s.End:
-		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.List()[id].Period
+		d.id, d.series, d.truePeriod = id, &f.config.Truth[id], f.config.Inventory.Numbers(id).Period
 		if f.afflict(&d); f.config.Reads != nil {
 			d.reads = f.config.Reads[id]
 		}
@@ -176,6 +177,14 @@ func (f *Field) carry(station int, e event) {
 	f.wheel.Add(f.now+clock.Time(float64(d.latency)/2*math.Exp(delaySigma*f.random.NormFloat64())), e)
 }
 
+// prefetch asks for what a signal will touch. A large field is far larger than any cache.
+func (f *Field) prefetch(e *event) {
+	if e.kind == signalArrives {
+		prefetch.Of(&f.sites[e.station])
+		f.bare.PrefetchSignal(int(e.station), e.sensor)
+	}
+}
+
 func (f *Field) handle(now clock.Time, e *event) {
 	f.now = now
 	if e.kind == faultsChange {
@@ -226,7 +235,14 @@ func (s *site) renumber(e *event) bool {
 
 func (f *Field) sampleRun(station int, first uint16, k int64) {
 	devices := f.sites[station].devices
-	for i := first; int(i) < len(devices) && devices[i].period == devices[first].period; i++ {
+	end := first
+	for ; int(end) < len(devices) && devices[end].period == devices[first].period; end++ {
+		if d := &devices[end]; d.sensor != nil && d.series != nil {
+			d.sensor.PrefetchSample(k)
+			d.series.Prefetch(k)
+		}
+	}
+	for i := first; i < end; i++ {
 		if signal, ok := f.take(station, i, k); ok {
 			f.signal(station, i, signal)
 		}

@@ -90,7 +90,7 @@ func (f *Field) strike(fault *workload.Fault, effects []siteFaults) {
 func (f *Field) afflict(d *device) {
 	latency, slow := f.faults.slow[d.id]
 	if !slow {
-		latency = f.config.Inventory.List()[d.id].Latency
+		latency = f.config.Inventory.Numbers(d.id).Latency
 	}
 	d.cut, d.latency = f.faults.cut[d.id], latency
 }

@@ -92,6 +92,7 @@ func NewField(now clock.Time, c Config) *Field {
 			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase})
 		}
 	}
+	f.wheel.Ahead = f.prefetch
 	f.meter = newMeter(len(names))
 	f.meter.unsized = c.Unsized
 	f.bare = station.NewHost(station.Config{Stations: names, Servers: c.Servers, Near: c.Near, Driver: driver{f}, Uplink: uplink{f}, Seed: c.Seed, Machine: c.Machine})

@@ -15,6 +15,8 @@ const (
 // Wheel is a timing wheel: a queue of items by time, with constant cost for each. An item is never
 // due early, and at most one slot late. The items of one slot keep the order in which they were added.
 type Wheel[T any] struct {
+	// Ahead, if set, sees all of a slot's items before any is handled, so that their waits for memory can overlap.
+	Ahead func(item *T)
 	// done is the last slot that has been emptied, counted from time zero.
 	done     int64
 	slots    [slots][]timed[T]
@@ -68,6 +70,9 @@ func (w *Wheel[T]) Run(now clock.Time, handle func(at clock.Time, item *T)) {
 		batch := w.slots[i]
 		w.slots[i] = nil
 		w.occupied[i/64] &^= 1 << (i % 64)
+		for j := 0; j < len(batch) && w.Ahead != nil; j++ {
+			w.Ahead(&batch[j].item)
+		}
 		for j := range batch {
 			if batch[j].slot == w.done {
 				handle(at, &batch[j].item)

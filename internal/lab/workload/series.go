@@ -3,6 +3,8 @@ package workload
 import (
 	"slices"
 	"time"
+
+	"halden.example/bracket/internal/prefetch"
 )
 
 // Series is one sensor's true values. Sample k holds from Phase + k*period until the next.
@@ -36,6 +38,13 @@ func (s *Series) TakenAt(k int64, period time.Duration) time.Duration {
 		return s.Times[min(k, last)] + time.Duration(max(0, k-last))*period
 	}
 	return s.Phase + time.Duration(k)*period
+}
+
+// Prefetch asks for the memory that At will read.
+func (s *Series) Prefetch(k int64) {
+	if k >= 0 && k < int64(len(s.Values)) {
+		prefetch.Of(&s.Values[k])
+	}
 }
 
 // At returns sample k. Before its first value a series has the first, and after its last the last.
