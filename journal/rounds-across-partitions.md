@@ -29,7 +29,7 @@ that is about to read it, so scouts work unchanged. Blockers, lists, targets and
 | the design | what was built |
 | --- | --- |
 | An instant is never clamped. | A replica then needs a way to say no, so a report can be void. The coordinator asks the next replica, and then takes a new instant. A replica with no majority must not count as saying no, or the healthy partitions would start again for ever. So every message also says whether its sender is ready. |
-| The doubt about an instant joins `Hidden`. | That widens only towards later times. A lone round whose clock lost 2 ms simply speaks of an instant 2 ms later, but partitions on different machines would then speak of different ones. So a dealt round also widens towards earlier times. This was found by argument, and no test shows it. |
+| The doubt about an instant joins `Hidden`. | That widens only towards later times. A lone round whose clock lost 2 ms simply speaks of an instant 2 ms later, but partitions on different machines would then speak of different ones. So a dealt round also widens towards earlier times. This was found by argument, and no test shows it. At first every round widened so, which doubled the doubt and refused an exact sum in seed 100000000232. But the clock cannot have read less than at the beat that the instant is dated from, so a replica on the coordinator's server needs none of it. |
 | Another replica is asked after 40 ms of silence. | Reports leave only on a change, so a healthy replica is silent too. The coordinator repeats itself after 12 ms, unless that replica has spoken of any other round meanwhile. The answer is a few bytes, unless a report was lost. |
 | The width that boundaries take is removed before dealing. | That was not enough: 3 seeds in 300 refused a decision on a min or max. A round now also moves when all is gathered and only the instant blocks. |
 | A dead partition stands at its limits. | One that falls silent after reporting keeps what it proved, but all its sensors count as blockers. A verdict that limits alone settle waits until the partition has been lost for 5 s. |

@@ -160,8 +160,8 @@ func (p *Planner) beginDealt(now clock.Time, l *lane, w *waiter) {
 		p.void(w)
 		return
 	}
-	// If this clock has lost time unseen, it read less at the instant. A lone round would just speak of a later one, but this one must not.
-	at.Earliest = at.Earliest.Add(-p.likelyHidden())
+	// If this clock has lost time unseen since the echo, it read less at the instant. A lone round would just speak of a later one.
+	at.Earliest = max(steadyFrom, at.Earliest.Add(-p.likelyHidden()))
 	// To the evidence, an instant that may be later is the same as a clock that may have lost time.
 	width := clock.NoLater(at.Earliest, at.Latest.Sub(at.Earliest)).Sub(at.Earliest)
 	w.dealt.proposed = at.Earliest
