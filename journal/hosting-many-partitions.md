@@ -15,8 +15,16 @@ The plan gave a field process one `station.Host` for each partition, with three 
 | Links for each partition | A stalled node holds up only its own sockets. | The process must learn which address is which server, although an address may be a balancer's. A moved station must be handed between two hosts, with its driver and its stored readings. |
 | **One link to each server, shared** | Sockets, credentials, witnesses, drivers and flags stay as they are. All the new logic is free of I/O, so the simulation runs it. | A stalled node must lose its messages, or it would block the others. A process must list every server. |
 
-A message names its partition only when that changes, so a process whose stations are in one partition pays nothing. The simulated field is the worst case, since it deals neighbouring stations to different processes.
-In a replay of `day` with 5,000 sensors on five servers, four partitions carried 8,649 bytes a second once warm, against 6,669 for one. Field cost was 418 against 432. Those are single runs.
+Sharing a link costs bytes. The simulated field is the worst case, since each of its processes has stations in every partition.
+These are replays of `day` with 10,000 sensors on five servers, from 30 s to 50 s:
+
+| encoding | partitions | field bytes a second | field cost |
+| --- | --- | --- | --- |
+| | 1 | 12,758 | 839 |
+| A message names its partition when that changes. | 8 | 20,892 | 832 |
+| **A link numbers its partitions, and remembers each one's last header.** | 8 | 13,633 | 832 |
+
+We had thought that the first form would cost a byte or two. But each change of partition also repeated the generation, the process's key and its machine.
 
 A route that has no stations sends no idle pings. Otherwise every process would have paid for one to partition 0 every 3 s, for ever.
 
@@ -75,6 +83,34 @@ We found that by reading, and not by the search, whose faults do not wait for re
 - **A station left behind.** A second copy of a process took an idle station, and died. The station then moved. Its first process was busy with other stations, so it never pinged, and no partition missed the station enough to tell it.
   A partition now also counts a process's stations aloud when the last process of one that has left is silent.
 - **No call after a kill.** A process that had been told "not here" did not introduce itself when that server later made the node, so the server could not call it. A replay of `failover` with eight partitions had 8 refusals after the kill, and now has none.
+- **Two servers that never met.** A partition's founder died just as a third server was seated. The newcomer knew only the founder's list, and the second server had yet to list the newcomer.
+  Neither sent the other a beat, so neither could ask for a renewal. A partition's replicas now beat to every seat.
+
+## Copying with several parts on their way
+
+A restarted server asked for 4,096 sensors at a time, and each part waited for a round trip and a barrier. Larger parts would hold both nodes up for longer.
+Now a request asks for twice as many parts as the last, up to 16, and the source sends one in each tick. If a part takes over 200 ms, the next request is for one again, so thin links behave as before.
+
+| 30 parts over a round trip of 30 ms, in virtual time | before | after |
+| --- | --- | --- |
+| none lost | 1.95 s | 0.38 s |
+| one lost | 2.19 s | 0.80 s |
+
+A lost part now wastes the rest of its request's parts.
+
+## One write to each peer in each tick: not kept
+
+The plan was to gather all partitions' beats to a peer into one write. We tried it by having the sender sleep after each flush of that stream, which is one line.
+Three real servers held eight partitions of 10,000 sensors in all, at 600 queries a second. They shared four cores of a busy machine, and all five runs were valid.
+
+| sleep | cores of one server | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| **none** | 0.43, 0.55 | 51.8, 53.5 | 98.4, 101.4 |
+| 1 ms | 0.54 | 54.9 | 106.7 |
+| 2 ms | 0.54, 0.40 | 57.5, 55.7 | 106.9, 102.9 |
+
+The noise in CPU is larger than any gain. In one profile of each, reading and writing between servers took 0.13 cores without the sleep, and 0.08 with 2 ms.
+So it saves about a twentieth of a core, and adds 2 to 6 ms to every reply. The sender already joins whatever is queued, so writes combine by themselves once it is busy.
 
 ## What a split site does less well
 

@@ -298,3 +298,20 @@ func TestIdleStationFollowsAMoveThatOnlyItsSecondCopyHeardOf(t *testing.T) {
 	}
 	s.keepAsking("sum(load)", 0, s.Now().Seconds()+1, api.Answer)
 }
+
+// The newcomer knows only the list of the founder, and the other has yet to list the newcomer.
+func TestPartitionRenewsIfItsFounderDiesAsAThirdServerJoins(t *testing.T) {
+	s := splitScene(t, 1, twenty, func(site *Site) { site.Spares = 2 })
+	s.strike(0, workload.Fault{Kind: Add, Server: 2})
+	s.wait(4)
+	s.strike(0, workload.Fault{Kind: Add, Server: 3})
+	for len(s.servers[0].life.table.Partitions[0].Seats) < 3 {
+		s.Step(nil)
+	}
+	s.servers[0].kill()
+	s.wait(8)
+	ticket := s.Send(2, api.Request{Query: inFirst, Accuracy: api.Within(0), DeadlineMs: 500})
+	if s.wait(0.5); s.Record(ticket).Reply.Status != api.Answer {
+		t.Errorf("got %+v", s.Record(ticket).Reply)
+	}
+}
