@@ -46,6 +46,9 @@ A steady feeder needs that never, and a slow one once for each value.
 
 - **The server's relation to a station's clock would show a stop.** A lone server discards that relation when its field is silent for a second, which is just what a stop causes.
   About a third of seeds failed. A short history of the clock's lead now outlasts the relation, and goes with copies of the evidence.
+- **It is enough to admit that a stop goes unseen if every server restarts too.** That is a wrong answer, however rare. A value that came before the present servers heard the station's clock
+  is now never sampled, and its feeder is asked for it again. We put that rule in the station, because a server knows only when a value was measured, and would have refused every value with a long `age_ms`.
+  Adding restarts to the simulation then showed a second hole, in 3 of 150 seeds: a new server took no lead from a snapshot that it could not yet date, so a stop just after that was missed.
 - **Any fall of that lead is a stop.** A busy server's moved by 25 to 42 ms, and a max over 100,000 sensors was refused in 5 of 8 tries. With falls of up to 100 ms ignored, it was refused in none of 6.
 - **A sample may take no time.** Servers take a lag of zero for a sensor that has never been heard, so one that had been silent stayed so for good.
 - **A sample in mid-period is harmless.** Two of those raised the sensor's usual lateness, and exact questions then found no clear instant.
@@ -59,6 +62,7 @@ a station that is fed every sensor each second used 0.04 cores and 32 MB for 1,0
 
 ## Left
 
+- If a station's clock stops while its server restarts, nothing proves the stop, so the next read on demand can seem to break its rate. That refuses too much, and is never wrong.
 - A max over 100,000 fed sensors often takes 2.5 s of a 5 s deadline, with or without a deadband. That is when a round first reads everything again. The cause has not been found.
 - A missing sample widens a sensor by its rate over a heartbeat and two periods. Only the first such sample needs the heartbeat, but the station could then no longer notice every jump that makes the server wrong.
 - A value does not widen by its rate while it stands. If it did, declaring a rate would make a sensor with a long heartbeat useless. Use `on_demand` for a live value.

@@ -54,8 +54,20 @@ func (s *fedSite) write(text string) {
 	testtool.Must(s.t, conn.Close())
 }
 
-func TestFedValuesPassBadLinesAndOutlastAServer(t *testing.T) {
+// repeat writes a line until it shows, since one that comes before the server knows the station does not count.
+func (s *fedSite) repeat(line string, leastHigh float64, shows func(*api.Reply) bool) {
+	s.await("the value of "+line+" shows", leastHigh, func(r *api.Reply) bool {
+		if !shows(r) {
+			s.write(line)
+		}
+		return shows(r)
+	})
+	time.Sleep(time.Second / 4) // The next value must surely be newer than the last.
+}
+
+func TestFedValuesPassBadLinesAndAreAskedForAgainByANewServer(t *testing.T) {
 	s := newFedSite(t, ",,feed://m?deadband=2&heartbeat_ms=600000")
+	s.repeat(`{"key": "m", "value": 51}`, 52, between(49, 53))
 	conn := s.connect()
 	testtool.MustGet(fmt.Fprint(conn, `{"key": "m", "value": 5, "age": 1}`+"\n"+strings.Repeat("x", 1<<20)+"\n"+`{"key": "m", "value": 50}`+"\n"))
 	s.await("the value shows", 52, between(48, 52))
@@ -72,22 +84,26 @@ func TestFedValuesPassBadLinesAndOutlastAServer(t *testing.T) {
 	s.await("a last line needs no newline", 100, between(97, 100))
 
 	crash(s.servers...)
+	asked := bufio.NewReader(s.connect())
 	s.startServer(0)
-	s.await("the station has kept the value", 100, between(97, 100))
+	if got := testtool.MustGet(asked.ReadString('\n')); got != `{"resend":"m"}`+"\n" {
+		t.Errorf("the station wrote %s", got)
+	}
+	s.await("nothing bounds the age of the value that was held", 100, between(0, 100))
+	s.write(`{"key": "m", "value": 99}`)
+	s.await("the repeat shows", 100, between(97, 100))
 	if out, err := program(t, s.stationCommand()...).CombinedOutput(); err == nil || !strings.Contains(string(out), "another process is listening") {
 		t.Errorf("a second station on the socket said %s", out)
 	}
 	crash(s.station)
 	s.station = s.start(s.stationCommand()...)
-	s.write(`{"key": "m", "value": 148}`)
-	s.await("a value outside the limits shows with its deadband", 100, showsTheReading)
+	s.repeat(`{"key": "m", "value": 148}`, 100, showsTheReading)
 }
 
 func TestValueThatWaitedForAPausedStationIsNotNew(t *testing.T) {
 	s := newFedSite(t, ",,feed://m?heartbeat_ms=600000")
 	conn := s.connect()
-	s.write(`{"key": "m", "value": 10}`)
-	s.await("the value shows", 0, between(10, 10))
+	s.repeat(`{"key": "m", "value": 10}`, 0, between(10, 10))
 	for value, write := range map[float64]func(string){20: s.write, 30: func(text string) { testtool.MustGet(fmt.Fprintln(conn, text)) }} {
 		time.Sleep(time.Second) // The next value must surely be newer than the last.
 		testtool.Must(t, s.station.Process.Signal(syscall.SIGSTOP))

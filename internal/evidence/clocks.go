@@ -189,6 +189,8 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	state, left, lost := &s.Stations[station], dated.left, s.losses.Since(dated.echo)
 	before, at, heard := state.sampling, min(now, left.Latest), sampling.Add(-dated.held)
 	if left.Earliest = left.Earliest.Add(-lost); lost >= longLoss && !before.Known() {
+		// The station takes the answer to this frame for a sign that its clock is watched.
+		s.noteLead(station, Lead{From: sampling, Ahead: sampling.Sub(dated.left.Earliest)})
 		return
 	}
 	gained := state.sampling.Observe(left.Earliest, left.Latest, sampling)

@@ -41,7 +41,7 @@ func (l *leads) note(process uint64, next Lead) (fallen bool) {
 	return next.Ahead < last.Ahead
 }
 
-// stoodSince is how long the clock may have stood still since a reading. Nothing is known of stops before the first lead.
+// stoodSince is how long the clock may have stood still since a reading. A station samples no value that came before the first lead.
 func (l *leads) stoodSince(reading clock.Time) time.Duration {
 	for i, lead := range slices.Backward(l.all) {
 		if lead.From <= reading || i == 0 {
@@ -66,7 +66,7 @@ func (l *leads) adopt(theirs []Lead) {
 // noteLead takes the upper bound on a station's clock that a frame has left.
 func (s *Store) noteLead(station int32, lead Lead) {
 	state := &s.Stations[station]
-	if !state.fed || !state.leads.note(state.Process.Key, lead) {
+	if state.Process == nil || !state.leads.note(state.Process.Key, lead) || !state.fed {
 		return
 	}
 	s.upset(station)

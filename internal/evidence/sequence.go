@@ -27,7 +27,7 @@ type Cursor struct {
 	// station is -1 unless the inventory names it.
 	station int32
 	waiting []received
-	// leads is empty unless the station has fed sensors.
+	// leads is for fed sensors, which an edit may add after their values have come.
 	leads leads
 }
 

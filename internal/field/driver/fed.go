@@ -37,7 +37,7 @@ func newFedSensors(stations int, socket *feedsocket.Socket, wait time.Duration) 
 		f.programs.Refused = func(key source.KeyName, cause error) {
 			refused("a line of the feed was refused", "key", key, "cause", cause)
 		}
-		f.Ask = f.programs.Ask
+		f.Ask, f.AskAgain = f.programs.Ask, f.programs.AskAgain
 	}
 	return f
 }

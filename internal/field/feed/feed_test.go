@@ -159,18 +159,31 @@ func TestValuesThatWaitedTogetherAreInDoubtUntilANewerComes(t *testing.T) {
 }
 
 func TestValuesOutlastASensorListButNotARival(t *testing.T) {
-	y, list := newYard(nil), specs(wire.Periodic, "a?heartbeat_ms=60000")
+	y, list := newYard(specs(wire.Periodic, "b")), specs(wire.Periodic, "a?heartbeat_ms=60000")
 	y.write(`{"key":"a","value":1}`)
 	for i := range 2 {
 		y.enrol(list)
 		y.pass(100 * ms)
 		y.expect(t, i+1, 1)
-		y.enrol(nil)
 	}
 	y.sampler.Displaced(0)
 	y.enrol(list)
 	y.pass(2 * time.Second)
 	y.expect(t, 2, 0)
+}
+
+func TestValueFromBeforeTheServersKnewTheStationIsAskedForAgain(t *testing.T) {
+	y := newYard(nil)
+	y.sampler.AskAgain = y.AskAgain
+	y.write(`{"key":"a","value":1}`)
+	y.pass(time.Second)
+	y.enrol(specs(wire.Periodic, "a?heartbeat_ms=60000"))
+	y.pass(4 * time.Second)
+	if y.expect(t, 0, 0); !slices.Equal(y.written, []string{`{"resend":"a"}` + "\n"}) {
+		t.Errorf("the station wrote %q", y.written)
+	}
+	y.write(`{"key":"a","value":1,"age_ms":5010}`)
+	y.expect(t, 1, 1)
 }
 
 func TestAnswerCountsOnceAndOnlyForItsOwnRead(t *testing.T) {

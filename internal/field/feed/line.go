@@ -190,11 +190,14 @@ func skipSpace(text []byte) []byte {
 	return text
 }
 
-// readLine asks for a value, and errorLine tells why a line was not taken. Lines count from 1 on each connection.
+// readLine asks for a value, resendLine for the last one again, and errorLine tells why a line was not taken. Lines count from 1 on each connection.
 type (
 	readLine struct {
 		Read source.KeyName `json:"read"`
 		N    uint64         `json:"n"`
+	}
+	resendLine struct {
+		Resend source.KeyName `json:"resend"`
 	}
 	errorLine struct {
 		Error string         `json:"error"`
@@ -203,7 +206,7 @@ type (
 	}
 )
 
-func encode[T readLine | errorLine](line T) []byte {
+func encode[T readLine | resendLine | errorLine](line T) []byte {
 	text, _ := json.Marshal(line) //nolint:errchkjson // Strings and integers cannot fail.
 	return append(text, '\n')
 }

@@ -114,11 +114,19 @@ func (all *Programs) Heard() clock.Time {
 func (all *Programs) Ask(from source.Fed, number uint64) { all.ask(all.programs, from, number) }
 
 func (all *Programs) ask(programs []program, from source.Fed, number uint64) {
-	key, ok := from.(source.Key)
-	if !ok {
-		return
+	if key, ok := from.(source.Key); ok {
+		all.request(programs, encode(readLine{key.Name, number}))
 	}
-	line := encode(readLine{key.Name, number})
+}
+
+// AskAgain is for Config.AskAgain.
+func (all *Programs) AskAgain(from source.Fed) {
+	if key, ok := from.(source.Key); ok {
+		all.request(all.programs, encode(resendLine{key.Name}))
+	}
+}
+
+func (all *Programs) request(programs []program, line []byte) {
 	for _, p := range programs {
 		if all.out.Queued(p.id)+len(line) <= maxQueuedBytes+queuedBytesPerKey*len(all.sampler.points.listed) {
 			all.out.Send(p.id, line)

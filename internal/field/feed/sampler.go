@@ -27,6 +27,8 @@ type Config struct {
 	Stations int
 	Host     Host
 	Ask      Asker
+	// AskAgain, unless it is nil, asks feeders to repeat a value whose age nothing bounds.
+	AskAgain func(from source.Fed)
 	// Wait is how long a read is awaited before it may be made again.
 	Wait time.Duration
 	// Seed must differ at every start, so that an answer to the last start's read is not taken for one to this start's.
@@ -41,6 +43,7 @@ const listsTake = 30 * time.Second
 const (
 	causeNone    = "no value has come"
 	causeOld     = "its newest value is older than its heartbeat_ms"
+	causeUndated = "its newest value came before these servers knew the station, so nothing bounds its age"
 	causeInDoubt = "two of its values were held up together, and either may be the newer"
 )
 
@@ -67,6 +70,9 @@ type fedStation struct {
 	// No value that was measured before notBefore is sampled.
 	notBefore clock.Time
 	displaced bool
+	// Servers add stops of this clock to the ages of values, but know of none before watchedFrom. So no value that came earlier is sampled.
+	// A station that meets servers which do not remember it is given an empty list, and the next only once they have heard its clock.
+	watchedFrom clock.Time
 }
 
 // channel is one fed sensor.
@@ -94,7 +100,7 @@ func NewSampler(config Config) *Sampler {
 	// A billion reads later, the numbers still fit the smallest integer that a feeder may have.
 	s := &Sampler{Config: config, points: newPoints(), stations: make([]fedStation, config.Stations), nextTurn: clock.Never, listsBy: clock.Never, lastRead: config.Seed % (1 << 30)}
 	for i := range s.stations {
-		s.stations[i] = fedStation{nextTurn: clock.Never, notBefore: -clock.Never}
+		s.stations[i] = fedStation{nextTurn: clock.Never, notBefore: -clock.Never, watchedFrom: clock.Never}
 	}
 	return s
 }
@@ -109,8 +115,10 @@ func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kep
 		}
 	}
 	if len(sensorList) == 0 {
+		own.watchedFrom = clock.Never
 		return
 	}
+	own.watchedFrom = min(own.watchedFrom, now)
 	own.channels, own.nextTurn, s.nextTurn = make([]*channel, len(sensorList)), now, now
 	if s.listsBy = min(s.listsBy, now.Add(listsTake)); !slices.ContainsFunc(s.stations, func(f fedStation) bool { return f.channels == nil }) {
 		s.listsBy = min(s.listsBy, now)
@@ -249,13 +257,20 @@ func (s *Sampler) beginTurns(now clock.Time, own *fedStation) {
 }
 
 func (s *Sampler) sample(now clock.Time, c *channel) {
-	switch v := &c.point.newest; {
-	case !v.exists || v.earliest < s.stations[c.station].notBefore:
+	switch v, own := &c.point.newest, &s.stations[c.station]; {
+	case !v.exists || v.earliest < own.notBefore:
 		if now.Sub(c.born) > c.heartbeat {
 			s.note(c, causeNone)
 		}
 	case now.Sub(v.earliest) > c.heartbeat:
 		s.note(c, causeOld)
+	case v.came < own.watchedFrom:
+		// A line that came at once could not be told from one that had been waiting.
+		if c.cause != causeUndated && now.Sub(own.watchedFrom) > Prompt {
+			if s.note(c, causeUndated); s.AskAgain != nil {
+				s.AskAgain(c.source)
+			}
+		}
 	case v.inDoubt:
 		s.note(c, causeInDoubt)
 	default:

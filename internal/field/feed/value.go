@@ -29,6 +29,8 @@ type newest struct {
 	bad    string
 	// It was measured from earliest to latest.
 	earliest, latest clock.Time
+	// Only the station's clock has counted its age since came.
+	came clock.Time
 	// Whatever this sender sends next is newer, unless its age is greater than this.
 	sender uint64
 	age    time.Duration
@@ -37,10 +39,13 @@ type newest struct {
 }
 
 func (n *newest) take(v *Value) {
-	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), sender: v.Sender, age: v.Age, exists: true}
+	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), came: v.After, sender: v.Sender, age: v.Age, exists: true}
 	if !n.exists {
 		*n = next
 		return
+	}
+	if next.number == n.number && n.earliest.Sub(next.earliest) <= Prompt {
+		n.came = max(n.came, next.came) // A repeat has confirmed its age.
 	}
 	inOrder := v.Sender != 0 && v.Sender == n.sender
 	wellDated := max(next.latest.Sub(next.earliest), n.latest.Sub(n.earliest)) <= Prompt && !n.inDoubt

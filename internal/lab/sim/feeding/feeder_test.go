@@ -126,15 +126,17 @@ func (f *feeder) answerReads() {
 	for text := range bytes.Lines(f.pipe.down) {
 		f.tracef("the station wrote %s", bytes.TrimSpace(text))
 		var line struct {
-			Read, Error string
-			N           uint64
+			Read, Resend, Error string
+			N                   uint64
 		}
-		if err := json.Unmarshal(text, &line); err != nil || (line.Read == "") == (line.Error == "") {
+		if err := json.Unmarshal(text, &line); err != nil || (line.Read+line.Resend == "") == (line.Error == "") {
 			f.failf("the station wrote %q", text)
 		} else if line.Read != "" {
 			m := f.measure(f.quantity(line.Read), f.now.Add(-f.delay()))
 			m.read = line.N
 			f.queue(m)
+		} else if line.Resend != "" {
+			f.queue(f.measure(f.quantity(line.Resend), f.now.Add(-f.delay())))
 		}
 	}
 	f.pipe.down = nil

@@ -66,7 +66,7 @@ func (w *world) startProcess() {
 	p.host = station.NewHost(station.Config{Stations: []string{"default"}, Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
 	p.sampler = feed.NewSampler(feed.Config{Stations: 1, Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
 	p.programs = feed.NewPrograms(w.machine.now(), p.sampler, outlet{p})
-	p.sampler.Ask, w.process = p.programs.Ask, p
+	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
 	for _, q := range w.quantities {
 		q.come = nil
 	}
@@ -118,14 +118,15 @@ func (p *process) readPipes(now clock.Time) {
 }
 
 func (p *process) readOrders(now clock.Time) {
-	for _, down := range p.inbox {
+	for len(p.inbox) > 0 {
+		down := p.inbox[0]
+		p.inbox = p.inbox[1:]
 		p.host.Receive(now, 0, down)
 		for _, r := range p.replies {
 			p.host.Report(now, 0, r)
 		}
 		p.replies = nil
 	}
-	p.inbox = nil
 }
 
 func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
@@ -145,8 +146,12 @@ func (p *process) Command(station int, c *wire.Command) {
 }
 
 func (p *process) Send(_ int, up *wire.Up) {
+	link := p.link
+	if slices.Contains(p.inbox, nil) {
+		return // It has yet to notice that its connection has closed.
+	}
 	p.after(linkDelay, func() {
-		if p == p.process {
+		if p == p.process && link == p.link {
 			p.node.FromField(p.now, p.now, p.link, up)
 		}
 	})

@@ -16,7 +16,25 @@ var (
 	seeds     = flag.Uint64("seeds", 150, "how many seeds to run; with 1, the run is traced")
 )
 
-func TestFedSensorsStayTrueWhateverFeedersAndStationsDo(t *testing.T) {
+func TestFedSensorsStayTrueWhateverFeedersAndStationsDo(t *testing.T) { try(t, newWorld) }
+
+// A stop that no server can prove does not excuse a jump between two reads on demand, so these sites have none.
+func TestHeldValuesStayTrueWhenTheServerRestartsToo(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorld(seed)
+		for _, q := range w.quantities {
+			q.onDemand = false
+		}
+		w.nextGrid()
+		w.startServer()
+		w.serverRestarts = true
+		return w
+	})
+}
+
+func try(t *testing.T, newWorld func(seed uint64) *world) {
+	t.Helper()
+	t.Parallel()
 	answers, replies := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		w := newWorld(seed)
@@ -55,7 +73,10 @@ func (w *world) suffer(d time.Duration) {
 
 func (w *world) strike(until clock.Time) {
 	kind := w.IntN(7)
-	w.tracef("%s, until %v", [...]string{"restart", "a feeder dies", "silence", "stopped clock", "edit", "pause", "pause"}[kind], until.Sub(0))
+	if w.serverRestarts && w.IntN(3) == 0 {
+		kind = 7 + w.IntN(2)
+	}
+	w.tracef("%s, until %v", [...]string{"restart", "a feeder dies", "silence", "stopped clock", "edit", "pause", "pause", "the server restarts", "stopped clock, and the server restarts"}[kind], until.Sub(0))
 	switch kind {
 	case 0:
 		w.startProcess()
@@ -71,6 +92,11 @@ func (w *world) strike(until clock.Time) {
 		q := oneOf(w, w.quantities[1:]...)
 		q.listed = !q.listed
 		w.node.Built(w.now, w.nextGrid())
+	case 7:
+		w.startServer()
+	case 8:
+		w.machine.stoppedUntil = until
+		w.after(w.between(ms, until.Sub(w.now)), w.startServer)
 	default:
 		w.process.pausedUntil = until
 	}

@@ -69,7 +69,10 @@ type world struct {
 	faults     []string
 	trace      io.Writer
 
+	serverRestarts bool
+
 	node    *node.Node
+	starts  uint64
 	link    uint64
 	grid    *node.Grid
 	version uint64
@@ -117,14 +120,27 @@ func newWorld(seed uint64) *world {
 		q.onDemand = q.rated && w.IntN(2) == 0
 		w.quantities = append(w.quantities, q)
 	}
-	w.node = testtool.MustGet(node.New(0, node.Config{Self: 1, Grid: w.nextGrid(), Out: w}))
-	self, list := replica.Identity{Server: 1, Start: 1}, replica.List{Index: 1, Servers: []int{1}}
-	w.node.SetMembers(0, node.Members{Generation: 1, Founders: list, Voters: list, Starts: []replica.Identity{self}, Self: self, Founder: true})
+	w.nextGrid()
+	w.startServer()
 	w.startProcess()
 	for range 1 + w.IntN(3) {
 		w.feeders = append(w.feeders, &feeder{world: w, gap: w.between(10*ms, 500*ms)})
 	}
 	return w
+}
+
+// startServer begins a new generation, with no memory of the station's clock.
+func (w *world) startServer() {
+	w.starts++
+	w.grid = node.Prepare(w.grid.Catalog, w.version, nil)
+	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w}))
+	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
+	w.node.SetMembers(w.now, node.Members{Generation: w.starts, Founders: list, Voters: list, Starts: []replica.Identity{self}, Self: self, Founder: true})
+	if p := w.process; p != nil {
+		w.link++
+		p.link, p.inbox = w.link, append(p.inbox, nil)
+		w.node.LinkUp(w.now, w.link)
+	}
 }
 
 func (w *world) nextGrid() *node.Grid {
@@ -190,7 +206,11 @@ func (w *world) Reply(ticket uint64, reply *api.Reply) {
 
 func (w *world) ToField(link uint64, down *wire.Down) {
 	if p := w.process; link == p.link {
-		w.after(linkDelay, func() { p.inbox = append(p.inbox, down) })
+		w.after(linkDelay, func() {
+			if link == p.link {
+				p.inbox = append(p.inbox, down)
+			}
+		})
 	}
 }
 
