@@ -287,11 +287,15 @@ func (z *Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Close) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Wanted)))
 	for za0001 := range z.Wanted {
 		o = msgp.AppendFloat64(o, z.Wanted[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0002 := range z.Elsewhere {
+		o = msgp.AppendFloat64(o, z.Elsewhere[za0002])
 	}
 	return
 }
@@ -326,6 +330,27 @@ func (z *Close) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere")
+			return
+		}
+		if cap(z.Elsewhere) >= int(zb0003) {
+			z.Elsewhere = (z.Elsewhere)[:zb0003]
+		} else {
+			z.Elsewhere = make([]float64, zb0003)
+		}
+		for za0002 := range z.Elsewhere {
+			z.Elsewhere[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Elsewhere", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +365,7 @@ func (z *Close) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Close) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (msgp.Float64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (msgp.Float64Size))
 	return
 }
 
@@ -832,11 +857,10 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Close == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Close.Wanted)))
-		for za0001 := range z.Close.Wanted {
-			o = msgp.AppendFloat64(o, z.Close.Wanted[za0001])
+		o, err = z.Close.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Close")
+			return
 		}
 	}
 	if z.Report == nil {
@@ -872,8 +896,8 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		// array header, size 1
 		o = append(o, 0x91)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Roll.Numbers)))
-		for za0002 := range z.Roll.Numbers {
-			o = msgp.AppendUint64(o, z.Roll.Numbers[za0002])
+		for za0001 := range z.Roll.Numbers {
+			o = msgp.AppendUint64(o, z.Roll.Numbers[za0001])
 		}
 	}
 	return
@@ -1010,41 +1034,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Close == nil {
 				z.Close = new(Close)
 			}
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Close.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Close")
 				return
-			}
-			for zb0003 > 0 {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Close", "Wanted")
-					return
-				}
-				if cap(z.Close.Wanted) >= int(zb0004) {
-					z.Close.Wanted = (z.Close.Wanted)[:zb0004]
-				} else {
-					z.Close.Wanted = make([]float64, zb0004)
-				}
-				for za0001 := range z.Close.Wanted {
-					z.Close.Wanted[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Close", "Wanted", za0001)
-						return
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1117,35 +1110,35 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Roll == nil {
 				z.Roll = new(Roll)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Roll")
 				return
 			}
-			for zb0005 > 0 {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0003 > 0 {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Roll", "Numbers")
 					return
 				}
-				if cap(z.Roll.Numbers) >= int(zb0006) {
-					z.Roll.Numbers = (z.Roll.Numbers)[:zb0006]
+				if cap(z.Roll.Numbers) >= int(zb0004) {
+					z.Roll.Numbers = (z.Roll.Numbers)[:zb0004]
 				} else {
-					z.Roll.Numbers = make([]uint64, zb0006)
+					z.Roll.Numbers = make([]uint64, zb0004)
 				}
-				for za0002 := range z.Roll.Numbers {
-					z.Roll.Numbers[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				for za0001 := range z.Roll.Numbers {
+					z.Roll.Numbers[za0001], bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Roll", "Numbers", za0002)
+						err = msgp.WrapError(err, "Roll", "Numbers", za0001)
 						return
 					}
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0003--; zb0003 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1185,7 +1178,7 @@ func (z *Message) Msgsize() (s int) {
 	if z.Close == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize + (len(z.Close.Wanted) * (msgp.Float64Size))
+		s += z.Close.Msgsize()
 	}
 	if z.Report == nil {
 		s += msgp.NilSize

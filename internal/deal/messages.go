@@ -204,6 +204,9 @@ func (o *Open) FirstTarget() Target {
 // Close ends a round early. Wanted is as in an Aim, of which there may have been none.
 type Close struct {
 	Wanted []float64
+	// Elsewhere, unless it is empty, has for each group what the other partitions mean for its promises.
+	// For a min, that is their lowest upper end. For a count, it is the most that settling one sensor cost.
+	Elsewhere []float64
 }
 
 // Ask passes on a query whose sensors all lie in the partition. The times count from when it was sent.

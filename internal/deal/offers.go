@@ -20,8 +20,8 @@ func (o Offers) With(gain, cost, spend float64) Offers {
 
 // Widths deals the target of a count or a sum out to the shares of one set, by taking the cheapest offers.
 // A share of which nothing is taken is held to the width that it expects. The widths add up to no more than the target, if the offers allow that.
-// spend is about what the probes will cost.
-func Widths(shares []*Group, target float64) (widths []float64, spend float64) {
+// spend is about what the probes will cost, and dearest the most that a unit of width will.
+func Widths(shares []*Group, target float64) (widths []float64, spend, dearest float64) {
 	type bid struct {
 		Offer
 		share int
@@ -42,13 +42,14 @@ func Widths(shares []*Group, target float64) (widths []float64, spend float64) {
 	slices.SortStableFunc(bids, func(x, y bid) int { return cmp.Compare(x.Cost/x.Gain, y.Cost/y.Gain) })
 	for i := 0; i < len(bids) && need > 0; i++ {
 		b := &bids[i]
+		dearest = max(dearest, b.Spend/b.Gain)
 		spend += b.Spend * min(1, need/b.Gain)
 		widths[b.share], need = max(0, widths[b.share]-min(b.Gain, need)), need-b.Gain
 	}
 	if target == 0 {
 		clear(widths) // Taking every gain off would leave its rounding.
 	}
-	return widths, spend
+	return widths, spend, dearest
 }
 
 // Shares deals a target out in proportion to the shares' sensors.

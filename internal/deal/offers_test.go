@@ -14,7 +14,7 @@ func TestWidthsTakeTheCheapestOffersAndNoMore(t *testing.T) {
 		t.Errorf("the offers are %v, not %v", got, want)
 	}
 	for target, want := range map[float64][]float64{70: {20, 20, 20}, 56: {16, 20, 20}, 45: {10, 15, 20}, 4: {4, 0, 0}, 0: {0, 0, 0}} {
-		if got, _ := Widths(shares, target); !slices.Equal(got, want) {
+		if got, _, _ := Widths(shares, target); !slices.Equal(got, want) {
 			t.Errorf("%v was dealt as %v, not %v", target, got, want)
 		}
 	}

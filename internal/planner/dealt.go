@@ -20,8 +20,8 @@ type dealt struct {
 	instant evidence.Moment
 	// aim is nil until one has been acted on, and nextAim unless a later one waits for the next look.
 	aim, nextAim *deal.Aim
-	// wanted is nil until the coordinator has told it.
-	wanted []float64
+	// These are nil until the coordinator has told them.
+	wanted, lowestElsewhere []float64
 	// round is nil until it has begun, and once it has ended.
 	round *round
 	// proposed is where the round would have moved by itself. stale says that its floor needs that.
@@ -117,6 +117,9 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 	}
 	w.replyBy, w.Overtime, w.dealt.closed = now, 0, true
 	if r := w.dealt.round; r != nil {
+		if len(c.Elsewhere) == len(r.groups) {
+			p.takeElsewhere(w, r, c.Elsewhere)
+		}
 		p.takeWanted(r, c.Wanted)
 		r.dropWaiters(p.void)
 		r.nextLook = clock.Never
@@ -203,6 +206,18 @@ func (p *Planner) takeWanted(r *round, wanted []float64) {
 	r.dealt.wanted = wanted
 	for i := range r.groups {
 		p.notes.noteDemand(r, &r.groups[i])
+	}
+}
+
+func (p *Planner) takeElsewhere(w *waiter, r *round, told []float64) {
+	if r.lane.Extreme {
+		r.dealt.lowestElsewhere = told
+		return
+	}
+	for i, dearest := range told {
+		if g := &r.groups[i]; dearest > 0 && w.account == nil && g.periodic {
+			p.notes.note(w, g, evidence.Asked{Dearest: dearest})
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
@@ -107,7 +108,9 @@ func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt boo
 	var widths []float64
 	switch {
 	case offered:
-		widths, spend = deal.Widths(reports, target)
+		var dearest float64
+		widths, spend, dearest = deal.Widths(reports, target)
+		g.dearest = max(g.dearest, dearest)
 		if slices.ContainsFunc(reports, func(report *deal.Group) bool { return report.OffersFor != deal.AnyBatch }) {
 			r.lane.probedAt = now
 		}
@@ -205,4 +208,22 @@ func (r *round) shareDemand() {
 	for _, q := range r.waiters {
 		q.noted = true
 	}
+}
+
+// elsewhere is a partition's Close.Elsewhere. Without it, each would keep promises tight around a min of its own,
+// and one with only dear sensors would take a count's slack to be free.
+func (r *round) elsewhere(s *share) (told []float64) {
+	for _, group := range s.Groups {
+		if g := &r.groups[group]; r.Extreme {
+			told = append(told, g.total.Proven.Hi)
+		} else if r.Question.Aggregate == query.Count {
+			told = append(told, g.dearest)
+		}
+	}
+	for own := 0; own < len(told) && r.Extreme; own++ {
+		if told[own] >= s.report.Groups[own].Total.Proven.Hi {
+			told[own] = math.Inf(1) // It holds the min itself.
+		}
+	}
+	return told
 }

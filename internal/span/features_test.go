@@ -145,6 +145,30 @@ func TestSampledAfterWaitsForNewSamplesOrUsesNone(t *testing.T) {
 	}
 }
 
+func TestPartitionsLearnWhereAnothersMinStands(t *testing.T) {
+	s, told := newSite(1, 2), map[bool]bool{}
+	for _, text := range []string{"min(load) by (zone)", "max(load) by (zone)"} {
+		var elsewhere []float64
+		s.tap = func(m *deal.Message) {
+			if m.Close != nil {
+				elsewhere = m.Close.Elsewhere
+			}
+		}
+		c := s.ask(1, api.Request{Query: text, DeadlineMs: 1000}, 0)
+		r, part := s.await(t, c), testtool.MustGet(s.catalog.Resolve(text, false)).Parts[1]
+		for own, ids := range membersOf(part.Question) {
+			extreme := r.Groups[part.Groups[own]].Low
+			holds := slices.ContainsFunc(ids, func(id string) bool { return s.valueAt(id, c.sent) == extreme })
+			if told[holds] = true; holds != math.IsInf(elsewhere[own], 1) || !holds && math.Abs(elsewhere[own]) != extreme {
+				t.Errorf("%s: it was told %v of %v", text, elsewhere[own], extreme)
+			}
+		}
+	}
+	if len(told) < 2 {
+		t.Error("only one case was tried")
+	}
+}
+
 func TestEveryKindOfQueryMakesStandingDemandOnce(t *testing.T) {
 	s := newSite(1, 2)
 	s.await(t, s.ask(1, api.Request{Query: "sum(tenth)", DeadlineMs: 1000}, 0))

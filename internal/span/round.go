@@ -67,6 +67,8 @@ type group struct {
 	// plans counts its batches of probes. The next waits until holdUntil for what the last will read.
 	plans     int
 	holdUntil clock.Time
+	// dearest is the most that a unit of width has cost.
+	dearest float64
 }
 
 func (r *round) begin(now clock.Time, ro *roster, server Server) {
@@ -122,8 +124,8 @@ func (r *round) close(server Server) {
 		for k := range s.replicas {
 			if to := &s.replicas[k]; to.asked && !to.void {
 				c := new(deal.Close)
-				if to == s.source {
-					c.Wanted = s.wanted
+				if to == s.source && s.wanted != nil {
+					c.Wanted, c.Elsewhere = s.wanted, r.elsewhere(s)
 				}
 				server.Send(to.server, &deal.Message{Partition: s.Partition, Round: r.name, Close: c})
 			}

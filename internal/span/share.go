@@ -157,7 +157,10 @@ func (s *share) turn(now clock.Time, ro *roster) {
 // speak sends what the present replica may lack. Its answer to a repeat is also its sign of life.
 func (s *share) speak(now clock.Time, r *round, c *Coordinator) {
 	if s.revised {
-		aim := &deal.Aim{Number: 1, Targets: slices.Clone(s.targets), Wanted: s.wanted}
+		aim := &deal.Aim{Number: 1, Targets: slices.Clone(s.targets)}
+		if !r.Extreme { // A min's demand waits until it is known where that stands.
+			aim.Wanted = s.wanted
+		}
 		if s.aim != nil {
 			aim.Number += s.aim.Number
 		}

@@ -57,6 +57,9 @@ type demand struct {
 	price      price
 	cut        cut
 	thresholds *thresholds
+	// These are as in the latest Asked.
+	undercut bool
+	lowest   float64
 }
 
 // asked notes a question, and reports whether it begins an episode.

@@ -33,7 +33,8 @@ type lowestTwo struct {
 	first, second float64
 }
 
-const noSensor = -1
+// elsewhere stands for the sensors of other partitions.
+const noSensor, elsewhere = -1, -2
 
 func noCut() cut {
 	none := lowestTwo{noSensor, math.Inf(1), math.Inf(1)}
@@ -94,7 +95,10 @@ func (p *Policy) settleCut(now clock.Time) (moved bool) {
 	s, c := &p.pass, &p.pass.low
 	if lowest := c.guesses.sensor; lowest >= 0 {
 		c.volatility = shape.Volatility(&p.store.Sensors[lowest].Profile)
-		if c.ceilings.first > c.guesses.first+s.width && s.expected*s.period.Seconds() > appointShare && now.Sub(s.last) < s.period {
+		if s.undercut && s.lowest < c.guesses.first {
+			c.guesses.add(elsewhere, s.lowest)
+			c.ceilings.add(elsewhere, s.lowest+(1-cutShare)*s.width)
+		} else if c.ceilings.first > c.guesses.first+s.width && s.expected*s.period.Seconds() > appointShare && now.Sub(s.last) < s.period {
 			p.renewals = append(p.renewals, lowest)
 		}
 	}

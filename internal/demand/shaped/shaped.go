@@ -82,6 +82,7 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 	if d == nil {
 		return
 	}
+	d.undercut, d.lowest = asked.Undercut, asked.Lowest
 	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
 		d.price.spare = asked.Spare
 		p.hasten(now, d)

@@ -165,6 +165,17 @@ func TestLowestSensorBecomesTheWitnessAndSetsTheOthersCut(t *testing.T) {
 	}
 }
 
+func TestMinThatAnotherPartitionHoldsSetsTheCut(t *testing.T) {
+	s, q := newSite(t, 10), *least
+	q.Sets, s.store.Sensors[3].Reading = []*query.Set{set(0, 10)}, 40
+	s.pass(6, func() {
+		s.Policy.Asked(s.now, &evidence.Asked{Question: &q, Width: 2, Deadline: time.Second, Undercut: true, Lowest: 20})
+	})
+	if e := s.Terms(s.now, 3, false).Extremes[0]; e.Vacant || e.Cut < 18 || e.Cut > 20 {
+		t.Errorf("its own lowest sensor is told %+v", e)
+	}
+}
+
 func TestWorkKeepsToItsBudgetAndCarriesOn(t *testing.T) {
 	s, all := newSite(t, 20_000), set(0, 20_000)
 	s.Asked(0, sum, all, 20_000, time.Second)
