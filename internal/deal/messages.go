@@ -133,7 +133,7 @@ type Group struct {
 	Batch time.Duration
 	// Unheard says that a station has yet to connect, so that no verdict may rest on limits alone.
 	Unheard bool
-	// Offers were made for the batch OffersFor. That is AnyBatch if they are so few that every report has them afresh.
+	// Offers were made for the batch OffersFor. That is AnyBatch if they are so few that they are kept up to date.
 	Offers    Offers
 	OffersFor int
 	// Blockers held the group up. If it is Unprobed, none did, and they are the sensors that are not exact.

@@ -29,8 +29,6 @@ type dealt struct {
 	stale, idle, closed bool
 	// reread says that a report has changed the tallies since they were acted on.
 	reread bool
-	// offered is the last offers of each group that has many.
-	offered map[int]offered
 	// strain and shed are as in a report.
 	strain time.Duration
 	shed   bool

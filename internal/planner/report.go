@@ -74,7 +74,32 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 }
 
 // offers takes a pass over a group's unsettled sensors. If those are many, it does that only once for each batch that they are asked for.
+// Otherwise it does so whenever the expected width has changed. Most reports tell only of vouches, which were expected.
 func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
+	const sameShare = 0.01
+	last, width := &g.offered, g.total.Expected.Width()
+	switch {
+	case p.round.lane.Extreme || width == 0:
+		return nil, deal.AnyBatch
+	case last.batch == deal.AnyBatch && math.Abs(width-last.width) <= sameShare*width:
+	case g.hasFewUnsettled():
+		*last = offered{p.tightener.chooser.offersOf(p.now, p.round, g), deal.AnyBatch, width}
+	case batch > 0 && batch != last.batch:
+		*last = offered{p.tightener.chooser.offersOf(p.now, p.round, g), batch, width}
+	case last.batch == deal.AnyBatch:
+		*last = offered{}
+	}
+	return last.Offers, last.batch
+}
+
+// offered is the offers that were made for a batch, when a width was expected.
+type offered struct {
+	deal.Offers
+	batch int
+	width float64
+}
+
+func (g *group) hasFewUnsettled() bool {
 	const few = 1000
 	unsettled := 0
 	for i := 0; i < len(g.idle) && unsettled <= few; i++ {
@@ -85,22 +110,7 @@ func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
 			unsettled += bits.OnesCount32(tallies[i].unsettled)
 		}
 	}
-	if unsettled <= few {
-		return p.tightener.chooser.offersOf(p.now, p.round, g), deal.AnyBatch
-	}
-	d := p.round.dealt
-	if batch > d.offered[g.index].batch {
-		if d.offered == nil {
-			d.offered = map[int]offered{}
-		}
-		d.offered[g.index] = offered{p.tightener.chooser.offersOf(p.now, p.round, g), batch}
-	}
-	return d.offered[g.index].Offers, d.offered[g.index].batch
-}
-
-type offered struct {
-	deal.Offers
-	batch int
+	return unsettled <= few
 }
 
 // report numbers a report, and sends it.
