@@ -173,3 +173,16 @@ func TestPingIsNotSentAgainUntilSomethingHasComeBack(t *testing.T) {
 	links.Send(0, &wire.Up{Generation: 4, Move: 1, Ping: true})
 	events.expect(t, "generation 4 on 1")
 }
+
+func TestEachPartitionsPingIsSent(t *testing.T) {
+	hub, events, addr, _ := serve(t, "127.0.0.1:0")
+	links := Dial(t.Context(), []string{addr}, nil)
+	events.expect(t, "up 1")
+	roundTrip(t, hub, events, links, 1)
+	for generation, partition := range []uint64{1, 2, 1, 3} {
+		links.Send(0, &wire.Up{Generation: uint64(generation), Partition: partition, Ping: true})
+	}
+	events.expect(t, "generation 0 on 1")
+	events.expect(t, "generation 1 on 1")
+	events.expect(t, "generation 3 on 1")
+}

@@ -72,7 +72,7 @@ func DialAsWitness(ctx context.Context, addrs []string, tlsConfig func() *tls.Co
 func (l *Links) Send(server int, up *wire.Up) {
 	s := l.streams[server].Load()
 	// TCP is still trying to deliver the last ping, so another would only lengthen the queue of a thin link.
-	if s != nil && (!up.Ping || s.pinged.Swap(up.Move+1) != up.Move+1) {
+	if s != nil && (!up.Ping || s.notePing(ping{up.Partition, up.Move})) {
 		s.send(func(c *wire.Connection, to []byte) []byte { return c.Up.AppendUp(to, up) })
 	}
 }
@@ -152,7 +152,7 @@ func (l *Links) connect(ctx context.Context, dialer *socket.Dialer, server int, 
 		if err != nil {
 			return err
 		}
-		s.pinged.Store(0)
+		s.forgetPings()
 		return deliver(down)
 	}))
 	l.streams[server].Store(nil)

@@ -13,8 +13,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"halden.example/bracket/internal/socket"
@@ -58,13 +58,32 @@ type stream struct {
 	codecs *wire.Connection
 	// sentSigner is that of the last witness, and belongs to the writer.
 	sentSigner []byte
-	// pinged is one more than the Move of a ping that was sent since the last message came, or zero.
-	pinged atomic.Uint64
 
 	mu    sync.Mutex
 	queue []message
+	// pings is those that were sent since the last message came.
+	pings []ping
 	// scheduled is set from the first message queued until a writer finds no more.
 	scheduled bool
+}
+
+type ping struct{ partition, move uint64 }
+
+// notePing reports whether it says anything that those under way do not.
+func (s *stream) notePing(p ping) (isNew bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.Contains(s.pings, p) {
+		return false
+	}
+	s.pings = append(slices.DeleteFunc(s.pings, func(old ping) bool { return old.partition == p.partition }), p)
+	return true
+}
+
+func (s *stream) forgetPings() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pings = s.pings[:0]
 }
 
 func newStream(ctx context.Context, conn net.Conn, w *writers) *stream {
