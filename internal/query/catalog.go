@@ -21,24 +21,27 @@ type Catalog struct {
 	inventory     *inventory.Inventory
 	sensorColumns *sensorColumns
 	cache         *cache
+	// lasting holds a slice's selections for as long as edits leave the slice alone. It is nil unless the site is split.
+	lasting *cache
 }
 
 // NewCatalog is that of a site with one partition.
 func NewCatalog(v *inventory.Inventory) *Catalog { return NewSiteCatalog(inventory.SiteOf(v), 0, nil) }
 
-// NewSiteCatalog starts with nothing remembered. It takes time in proportion to the size of the slices that the site
+// NewSiteCatalog takes time in proportion to the size of the slices that the site
 // does not share with that of last, which may be nil.
 func NewSiteCatalog(site *inventory.Site, version uint64, last *Catalog) *Catalog {
 	const baseBytes, bytesPerSensor = 32 << 20, 64
 	all := make([]*Catalog, len(site.Slices()))
 	for partition, v := range site.Slices() {
 		c := &Catalog{Version: version, site: site, partition: uint64(partition), inventory: v}
+		budget := baseBytes/min(len(all), 4) + bytesPerSensor*v.Len()
 		if last != nil && site.Shares(last.site, c.partition) {
-			c.sensorColumns = last.Slice(c.partition).sensorColumns
-		} else {
-			c.sensorColumns = newSensorColumns(v)
+			c.sensorColumns, c.lasting = last.Slice(c.partition).sensorColumns, last.Slice(c.partition).lasting
+		} else if c.sensorColumns = newSensorColumns(v); site.IsSplit() {
+			c.lasting = newCache(budget)
 		}
-		c.cache, all[partition] = newCache(baseBytes/min(len(all), 4)+bytesPerSensor*v.Len()), c
+		c.cache, all[partition] = newCache(budget), c
 	}
 	if !site.IsSplit() {
 		return all[0]
@@ -185,7 +188,7 @@ func (c *Catalog) selection(s *selector, m *meter) (*selection, error) {
 		return c.joinedSelection(s, m)
 	}
 	if own := s.in(c.partition, c.inventory); own != nil {
-		return own.selection(c.sensorColumns, m)
+		return c.lasting.remember(s.prepared, func() (*selection, error) { return own.selection(c.sensorColumns, m) })
 	}
 	return &selection{key: s.key(false), grouped: s.by != nil}, nil
 }

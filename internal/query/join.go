@@ -19,7 +19,7 @@ type selectionPart struct {
 func (c *Catalog) joinedSelection(s *selector, m *meter) (*selection, error) {
 	key := s.key(s.skip)
 	sel, err := c.join(s.tooManyGroups, func(slice *Catalog) (*selection, error) {
-		return slice.remember(key, func() (*selection, error) { return slice.selection(s, m) })
+		return slice.cache.remember(key, func() (*selection, error) { return slice.selection(s, m) })
 	})
 	if err == nil {
 		sel.key = s.key(len(sel.skippedIDs) > 0)
@@ -33,7 +33,7 @@ func (c *Catalog) joinedCombination(operands []operand, sums []*selection, m *me
 		for i, sum := range sums {
 			own[i] = sum.parts[slice.partition].selection
 		}
-		return slice.remember(combinationKey(operands, own), func() (*selection, error) { return slice.combination(operands, own, m) })
+		return slice.cache.remember(combinationKey(operands, own), func() (*selection, error) { return slice.combination(operands, own, m) })
 	})
 	if err == nil {
 		sel.key = combinationKey(operands, sums)
@@ -41,17 +41,20 @@ func (c *Catalog) joinedCombination(operands []operand, sums []*selection, m *me
 	return sel, err
 }
 
-// remember leaves a slice's selection in its cache, where the partition's node will look for it.
+// remember leaves a slice's selection where the partition's node, or a later version, will look for it. A nil cache keeps nothing.
 // A failure is left out, since it may come of the work on other slices.
-func (c *Catalog) remember(text string, find func() (*selection, error)) (*selection, error) {
+func (c *cache) remember(text string, find func() (*selection, error)) (*selection, error) {
+	if c == nil {
+		return find()
+	}
 	key := cacheKey{text: text, isSelector: true}
-	e := c.cache.get(key)
+	e := c.get(key)
 	if e == nil {
 		sel, err := find()
 		if err != nil {
 			return nil, err
 		}
-		e = c.cache.add(&entry{key: key, selection: sel, bytes: sel.bytes()})
+		e = c.add(&entry{key: key, selection: sel, bytes: sel.bytes()})
 	}
 	return e.selection, e.err
 }

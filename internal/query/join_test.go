@@ -158,3 +158,55 @@ func TestEditOfOneSliceSparesOnlyOtherQuestions(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkResolveAfterAnEdit is what a server does for 20 wide questions that were waiting when one slice of eight changed.
+func BenchmarkResolveAfterAnEdit(b *testing.B) {
+	sensors, labels := make([]inventory.Sensor, 1_000_000), map[string][]string{}
+	for i := range sensors {
+		sensors[i], labels["feeder"] = inventory.Defaults, append(labels["feeder"], strconv.Itoa(i/300))
+		sensors[i].ID, sensors[i].Station, sensors[i].Quantity, sensors[i].Limits.Hi = fmt.Sprint("s", i), fmt.Sprint("st", i/40), "load", float64(i%50)
+	}
+	c := NewSiteCatalog(inventory.SiteOf(testtool.MustGet(inventory.New(sensors, labels))).Split(125_000), 1, nil)
+	resolve := func(i int) *Question {
+		return testtool.MustGet(c.Resolve(fmt.Sprintf(`sum(load{feeder!="%d"})`, i), false))
+	}
+	var questions [20]*Question
+	for i := range questions {
+		questions[i] = resolve(i)
+	}
+	for b.Loop() {
+		c = NewSiteCatalog(testtool.MustGet(c.Site().WithOutOfService("s999999", fmt.Sprint(c.Version))), c.Version+1, c)
+		var edit Edit
+		for i, before := range questions {
+			questions[i] = resolve(i)
+			edit.Spares(before, questions[i])
+		}
+	}
+}
+
+func TestSelectionsKeptOverAnEditAreThoseOfANewCatalog(t *testing.T) {
+	for seed := range uint64(30) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		_, site := randomSites(r)
+		texts := []string{"sum(load{town=~\"Malm\u00f6|Lund\"})"}
+		for range 30 {
+			texts = append(texts, randomQuery(r))
+		}
+		// Once the first half has no town, the pattern comes to mean the spelling that the second half has.
+		patch := &inventory.Patch{Labels: map[string][]string{"town": make([]string, 30)}}
+		for i := range 30 {
+			patch.Sensors = append(patch.Sensors, inventory.Sensor{ID: fmt.Sprint("s", i)})
+		}
+		var kept *Catalog
+		for _, site := range []*inventory.Site{site, testtool.MustGet(site.Patched(patch))} {
+			kept = NewSiteCatalog(site, 1, kept)
+			for _, text := range texts {
+				got, err := kept.Resolve(text, false)
+				want, wantErr := NewSiteCatalog(site, 1, nil).Resolve(text, false)
+				if fmt.Sprint(err) != fmt.Sprint(wantErr) || err == nil && !reflect.DeepEqual(weightsOf(got), weightsOf(want)) {
+					t.Fatalf("seed %d: %s differs from what a new catalog finds (%v, %v)", seed, text, err, wantErr)
+				}
+			}
+		}
+	}
+}

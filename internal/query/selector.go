@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,8 +14,10 @@ type selector struct {
 	quantity string
 	filters  []filter
 	// by is nil without a by clause.
-	by       []*inventory.SiteColumn
-	prepared bool
+	by []*inventory.SiteColumn
+	// prepared is empty until prepare has succeeded. It is then equal for selectors that take the same sensors
+	// of a slice, whatever the other slices have.
+	prepared string
 	// skip says to leave out the sensors that are out of service.
 	skip bool
 }
@@ -81,11 +84,19 @@ func condition(label, symbol, value string) string {
 
 // prepare finds the mistakes in the filters. It does its work once, however many slices are then searched.
 func (s *selector) prepare(m *meter) error {
-	for i := 0; i < len(s.filters) && !s.prepared; i++ {
+	if s.prepared != "" {
+		return nil
+	}
+	var listed []string
+	for i := range s.filters {
 		if err := s.filters[i].prepare(m); err != nil {
 			return err
 		}
+		// Which spelling a name in a pattern stands for depends on the whole site.
+		if f := &s.filters[i]; f.isPattern() {
+			listed = append(listed, fmt.Sprintf(" %s%q", condition(f.column.Name(), f.symbol, f.value), f.listed))
+		}
 	}
-	s.prepared = true
+	s.prepared = brief(s.key(s.skip) + strings.Join(listed, ""))
 	return nil
 }
