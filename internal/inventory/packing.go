@@ -19,12 +19,6 @@ const (
 // leastPacked is the fewest sensors that are worth compressing.
 const leastPacked = 1000
 
-// Both fail only for a wrong option.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(4<<30))
-)
-
 func (s *stored) encode() ([]byte, error) {
 	size := 0
 	for _, c := range slices.Concat(s.Fields, s.Labels) {
@@ -37,6 +31,10 @@ func (s *stored) encode() ([]byte, error) {
 	if err != nil || s.Sensors < leastPacked {
 		return plain, err
 	}
+	packer, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		return nil, err
+	}
 	return bytes.Clone(packer.EncodeAll(plain[1:], []byte{packedVersion})), nil // at its own size, since it is kept
 }
 
@@ -47,7 +45,7 @@ func (s *stored) decode(data []byte) (err error) {
 	case data[0] == plainVersion:
 		data = data[1:]
 	case data[0] == packedVersion:
-		data, err = unpacker.DecodeAll(data[1:], nil)
+		data, err = unpack(data[1:])
 	default:
 		return fmt.Errorf("the stored inventory has format version %d, but this program reads up to version %d; upgrade it", data[0], packedVersion)
 	}
@@ -58,4 +56,14 @@ func (s *stored) decode(data []byte) (err error) {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	return nil
+}
+
+// unpack shares no decoder, since one keeps its last result alive.
+func unpack(data []byte) ([]byte, error) {
+	unpacker, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(4<<30))
+	if err != nil {
+		return nil, err
+	}
+	defer unpacker.Close()
+	return unpacker.DecodeAll(data, nil)
 }
