@@ -19,12 +19,12 @@ const NoTrustInTokens = "is gone, because it could revive a revoked token; nothi
 	"Restore without it, and give each client the new secret that the restore returns"
 
 // Backup returns the file that holds a state of this cluster.
-func (a *Admin) Backup(state *registry.State) ([]byte, error) {
+func (a *Admin) Backup(state *registry.State) (*registry.BackupFile, error) {
 	if state.InventoryVersion == 0 {
 		return nil, rpc.Conflict("this cluster has no inventory to back up")
 	}
 	status := a.Cluster.Status()
-	return state.Backup(append(slices.Clone(status.Supersedes), status.Cluster))
+	return state.BackupFile(append(slices.Clone(status.Supersedes), status.Cluster))
 }
 
 // StateOnDisk is all that this server has stored. A server that has restarted applies none of that until it has a leader.

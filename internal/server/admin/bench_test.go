@@ -28,6 +28,7 @@ func largeFile(sensors int) string {
 func liveBytes() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // The first only ages what is pooled.
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
 }
@@ -74,7 +75,7 @@ func BenchmarkLargeSite(b *testing.B) {
 		testtool.MustGet(registry.Read(func(r *registry.Registry) error { r.Restore(snapshot); return nil }))
 	})
 	step("export", func(b *testing.B) { testtool.Must(b, sheet.Export(io.Discard, a.Registry.State().Site, 0)) })
-	step("backup", func(*testing.B) { testtool.MustGet(a.Backup(a.Registry.State())) })
+	step("backup", func(b *testing.B) { testtool.Must(b, testtool.MustGet(a.Backup(a.Registry.State())).Save(io.Discard)) })
 	step("apply", func(b *testing.B) {
 		mustPerform(b, a, ApplyInventory, fmt.Sprint("if_version=", a.Registry.State().InventoryVersion), file)
 	})

@@ -73,7 +73,7 @@ func (h *Handler) backUp(w http.ResponseWriter, r *http.Request, _ *registry.Tok
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Length", strconv.Itoa(len(saved)))
-	_, _ = startDownload(w, "application/json").Write(saved) // A failed write means that the client has gone.
+	w.Header().Set("Content-Length", strconv.Itoa(saved.Size))
+	_ = saved.Save(startDownload(w, "application/json")) // A failed write means that the client has gone.
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/cluster"
+	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/inventory/sheet"
 )
 
@@ -36,32 +37,63 @@ type Backup struct {
 	Inventory string `json:"inventory"`
 }
 
-// Backup returns the content of a backup file.
-func (s *State) Backup(clusters []string) ([]byte, error) {
-	var csv strings.Builder
-	csv.Grow(s.Site.Bulk().File)
-	err := sheet.WriteSite(&csv, s.Site)
-	if err != nil {
-		return nil, err
-	}
-	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions, Inventory: csv.String()}
+// BackupFile is a backup that is ready to be written. Its rows are not kept, but made again each time: they can take gigabytes.
+type BackupFile struct {
+	// Size is in bytes.
+	Size int
+	head Backup
+	site *inventory.Site
+}
+
+// BackupFile reads the whole inventory, for the checksum.
+func (s *State) BackupFile(clusters []string) (_ *BackupFile, err error) {
+	b := Backup{Format: backupFormat, Clusters: clusters, Tokens: s.Tokens, Revoked: s.Revoked, Questions: s.Questions}
 	if b.Edits = s.editsToSave(); s.Breaches != nil {
 		b.Breaches = s.Breaches.Breaches
 	}
-	var size int
-	if b.Checksum, size, err = b.sum(); err != nil {
+	f := &BackupFile{head: b, site: s.Site}
+	f.head.Checksum, f.Size, err = b.sum(f.writeRows)
+	f.Size += len("\n")
+	return f, err
+}
+
+func (f *BackupFile) writeRows(w io.Writer) error { return sheet.WriteSite(w, f.site) }
+
+// Save writes the file's content.
+func (f *BackupFile) Save(w io.Writer) error {
+	err := f.head.encode(w, f.writeRows)
+	if err == nil {
+		_, err = io.WriteString(w, "\n")
+	}
+	return err
+}
+
+// Backup returns the content of a backup file.
+func (s *State) Backup(clusters []string) ([]byte, error) {
+	f, err := s.BackupFile(clusters)
+	if err != nil {
 		return nil, err
 	}
-	file := bytes.NewBuffer(make([]byte, 0, size+1))
-	err = b.encode(file)
-	return append(file.Bytes(), '\n'), err
+	content := bytes.NewBuffer(make([]byte, 0, f.Size))
+	err = f.Save(content)
+	return content.Bytes(), err
+}
+
+// writeRows gives its own inventory a line at a time.
+func (b Backup) writeRows(w io.Writer) (err error) {
+	for line := range strings.Lines(b.Inventory) {
+		if err == nil {
+			_, err = io.WriteString(w, line)
+		}
+	}
+	return err
 }
 
 // sum also returns the length of the encoding.
-func (b Backup) sum() (Hash, int, error) {
+func (b Backup) sum(rows func(io.Writer) error) (Hash, int, error) {
 	b.Checksum = Hash{}
 	out := &hashing{Hash: sha256.New()}
-	err := b.encode(out)
+	err := b.encode(out, rows)
 	return Hash(out.Sum(nil)), out.size, err
 }
 
@@ -75,25 +107,43 @@ func (h *hashing) Write(data []byte) (int, error) {
 	return h.Hash.Write(data)
 }
 
-// encode writes what json.Marshal gives, a line of the inventory at a time. The runtime cannot interrupt a copy,
-// so one of the whole file could stop the server for long enough to cost it the lead.
-func (b Backup) encode(w io.Writer) error {
+// encode writes what json.Marshal would give if b had the rows as its inventory. It takes them a few at a time. The runtime
+// cannot interrupt a copy, so one of the whole file could stop the server for long enough to cost it the lead.
+func (b Backup) encode(w io.Writer, rows func(io.Writer) error) error {
 	const end = `"}` // The inventory is the last field.
-	csv := b.Inventory
 	b.Inventory = ""
 	head, err := json.Marshal(b)
 	if err == nil {
 		_, err = w.Write(bytes.TrimSuffix(head, []byte(end)))
 	}
-	for line := range strings.Lines(csv) {
-		if err == nil {
-			quoted, _ := json.Marshal(line) // Every string has an encoding.
-			_, err = w.Write(quoted[1 : len(quoted)-1])
-		}
+	text := &escaping{to: w}
+	if err == nil {
+		err = rows(text)
+	}
+	if err == nil {
+		err = text.flush(len(text.held))
 	}
 	if err == nil {
 		_, err = io.WriteString(w, end)
 	}
+	return err
+}
+
+// escaping writes the inside of a JSON string. It holds back an unfinished line, which may end inside a character.
+type escaping struct {
+	to   io.Writer
+	held []byte
+}
+
+func (e *escaping) Write(data []byte) (int, error) {
+	e.held = append(e.held, data...)
+	return len(data), e.flush(bytes.LastIndexByte(e.held, '\n') + 1)
+}
+
+func (e *escaping) flush(length int) error {
+	quoted, _ := json.Marshal(string(e.held[:length])) // Every string has an encoding.
+	e.held = append(e.held[:0], e.held[length:]...)
+	_, err := e.to.Write(quoted[1 : len(quoted)-1])
 	return err
 }
 
@@ -109,7 +159,7 @@ func ReadBackup(data []byte) (*Backup, error) {
 	case b.Format < 1:
 		return nil, errors.New("this is not a Bracket backup: it has no bracket_backup field")
 	case b.Format > 1 || b.Checksum != Hash{}:
-		if sum, _, err := b.sum(); err != nil || sum != b.Checksum {
+		if sum, _, err := b.sum(b.writeRows); err != nil || sum != b.Checksum {
 			return nil, errors.New("the backup does not match its checksum, so it has been damaged or edited: use another copy")
 		}
 	}

@@ -3,10 +3,13 @@ package registry
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"halden.example/bracket/internal/lab/testtool"
 )
@@ -54,7 +57,10 @@ func TestRevocationsOnlyGrowAndSurviveASnapshot(t *testing.T) {
 func TestBackupIsEncodedAsEarlierReleasesDid(t *testing.T) {
 	b := Backup{Format: backupFormat, Revoked: []string{"ab"}, Inventory: "id,note\na,\"R&D \"\"<é>\"\"\r\n\u2028\\\"\nb,no end"}
 	var got bytes.Buffer
-	testtool.Must(t, b.encode(&got))
+	testtool.Must(t, b.encode(&got, func(w io.Writer) error {
+		_, err := io.Copy(w, iotest.OneByteReader(strings.NewReader(b.Inventory)))
+		return err
+	}))
 	if want := testtool.MustGet(json.Marshal(b)); !bytes.Equal(got.Bytes(), want) {
 		t.Errorf("got %s, want %s", &got, want)
 	}
