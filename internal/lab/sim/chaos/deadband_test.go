@@ -112,10 +112,15 @@ func TestPromisesHoldWithDeadbands(t *testing.T) {
 			t.Fatal(err)
 		}
 		d.readLate(&site, healed)
+		fed := &inventory.Patch{Fields: inventory.Fields}
 		for i := range site.Reads {
-			if s := &site.Inventory.List()[i]; site.Reads[i] != nil {
+			if s := site.Inventory.List()[i]; site.Reads[i] != nil {
 				s.Source = fmt.Sprintf("feed://%s?deadband=%v", s.ID, oneOf(d, 0, 0.1, 1, 7))
+				fed.Sensors = append(fed.Sensors, s)
 			}
+		}
+		if site.Inventory, err = site.Inventory.Patched(fed); err != nil {
+			t.Fatal(err)
 		}
 		site.Seed = seed
 		w := NewWorld(site)
