@@ -154,11 +154,13 @@ func (f *Front) post(coordinator int, l letter) bool {
 // Turn is for the loop of one coordinator. It is due when that is woken, and every millisecond or two for as long as it reports true.
 func (f *Front) Turn(coordinator int) (busy bool) { return f.coordinators[coordinator].turn() }
 
-// FromPeer takes another server's message.
+// FromPeer takes another server's message. If no replica here can take it, the sender is told, and need not wait to find that out.
 func (f *Front) FromPeer(arrived clock.Time, from int, m *deal.Message) {
+	site := f.site.Load()
 	// An instant that was dated from an earlier start of this server cannot be found on this one's clock.
-	if site := f.site.Load(); site != nil && (m.Open == nil || site.Origin != 0 && m.Open.Instant.EchoOf == site.Origin) {
-		f.take(arrived, from, m)
+	usable := site != nil && (m.Open == nil || site.Origin != 0 && m.Open.Instant.EchoOf == site.Origin)
+	if taken := usable && f.take(arrived, from, m); !taken && !m.FromReplica && m.Close == nil {
+		f.Send(from, &deal.Message{Partition: m.Partition, Round: m.Round, FromReplica: true, Unready: true})
 	}
 }
 

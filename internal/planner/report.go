@@ -74,14 +74,14 @@ func (p *replier) reportGroup(w *waiter, g *group, report *deal.Group) {
 }
 
 // offers takes a pass over a group's unsettled sensors. If those are many, it does that only once for each batch that they are asked for.
-// Otherwise it does so whenever the expected width has changed. Most reports tell only of vouches, which were expected.
+// Otherwise it does so whenever the expected width has changed, or nothing more is coming. Most reports tell only of vouches, which were expected.
 func (p *replier) offers(g *group, batch int) (deal.Offers, int) {
 	const sameShare = 0.01
 	last, width := &g.offered, g.total.Expected.Width()
 	switch {
 	case p.round.lane.Extreme || width == 0:
 		return nil, deal.AnyBatch
-	case last.batch == deal.AnyBatch && math.Abs(width-last.width) <= sameShare*width:
+	case last.batch == deal.AnyBatch && math.Abs(width-last.width) <= sameShare*width && !p.round.dealt.idle:
 	case g.hasFewUnsettled():
 		*last = offered{p.tightener.chooser.offersOf(p.now, p.round, g), deal.AnyBatch, width}
 	case batch > 0 && batch != last.batch:

@@ -70,7 +70,7 @@ func (s *share) take(now clock.Time, server int, m *deal.Message) bool {
 	if from == nil {
 		return false
 	}
-	if from.knows, from.failed = true, m.Unready; m.Unready {
+	if from.knows, from.failed = from.knows || !m.Unready, m.Unready; m.Unready {
 		from.shun(now)
 	} else if from == s.present {
 		s.owedSince = clock.Never

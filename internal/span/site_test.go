@@ -70,7 +70,8 @@ type member struct {
 	*server
 	of   *partition
 	node *node.Node
-	deaf bool
+	// Its own front knows if it is missing.
+	deaf, missing bool
 }
 
 // newSite has the same sensors and values for a seed, however many partitions it is split into. With none, partition 0 answers by itself.
@@ -207,7 +208,9 @@ func (v *server) clock() clock.Time { return v.now.Add(v.ahead) }
 
 func (v *server) offer(partition uint64, input host.Input) bool {
 	for _, m := range v.partitions[partition].members {
-		if m.server == v && !m.deaf {
+		if m.server == v && m.missing {
+			return false
+		} else if m.server == v && !m.deaf {
 			v.after(1, func() { input(m.node, v.clock()) })
 		}
 	}

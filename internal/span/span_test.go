@@ -69,6 +69,19 @@ func TestAnotherReplicaStandsInForASilentOne(t *testing.T) {
 	})
 }
 
+func TestNobodyWaitsForAReplicaThatItsServerLacks(t *testing.T) {
+	for _, text := range []string{"sum(tenth)", `sum(tenth{station="s1"})`} {
+		s := newSite(1, 2)
+		for _, m := range s.partitions[2].members {
+			m.missing = true
+		}
+		s.after(1, func() { s.partitions[2].members[2].missing = false })
+		if c := s.ask(1, api.Request{Query: text, Accuracy: api.Within(1000), DeadlineMs: 1000}, 0); s.await(t, c).Status != api.Answer || c.repliedAt.Sub(c.sent) >= 40*time.Millisecond {
+			t.Error(c, c.repliedAt.Sub(c.sent))
+		}
+	}
+}
+
 // moveAStation may leave a partition with none of a question's sensors, or give a question that lay in one partition a second.
 // The station's field stays where it was, so it is silent from then on.
 func (s *site) moveAStation() {
