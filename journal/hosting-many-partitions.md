@@ -26,6 +26,10 @@ These are replays of `day` with 10,000 sensors on five servers, from 30 s to 50 
 
 We had thought that the first form would cost a byte or two. But each change of partition also repeated the generation, the process's key and its machine.
 
+The sockets did not quite stay as they were. Two rules there, which the simulation does not run, still took a link for one partition's.
+A ping was held back while another was under way, so a process met its partitions one search at a time. Beside two dead servers that took 10 to over 14 s, and now takes 0.8 s.
+And a link counted as unused after any partition's spare ping, so a new witness of the registry could reach its process late.
+
 A route that has no stations sends no idle pings. Otherwise every process would have paid for one to partition 0 every 3 s, for ever.
 
 ## 2. Placement is not part of the directory

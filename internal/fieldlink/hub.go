@@ -173,7 +173,7 @@ func (h *Hub) carry(number uint64, l *link) error {
 	defer h.links.Delete(number)
 	h.handler.LinkUp(number)
 	defer h.handler.LinkDown(number)
-	first := true
+	first, usedFor := true, uint64(0)
 	known := notices{witnessNotice: witnessReader(func(w *Witness) error { return h.takeWitness(l, w) })}
 	return l.run(known.before(func(data []byte) error {
 		up, err := l.codecs.Up.ReadUp(data)
@@ -187,7 +187,11 @@ func (h *Hub) carry(number uint64, l *link) error {
 			h.judge(nil)
 		}
 		first = false
-		l.used.Store(up.Move != 0)
+		// A link that is a spare for one partition may be in use for another.
+		if up.Move != 0 || up.Partition == usedFor {
+			usedFor = up.Partition
+			l.used.Store(up.Move != 0)
+		}
 		h.handler.FromField(number, up)
 		return nil
 	}))

@@ -34,6 +34,8 @@ func TestWitnessIsShownFirstAndTheNextGoesToEveryOtherServer(t *testing.T) {
 	}
 	expect(shown[0], 1)
 	events.expect(t, "generation 1 on 1")
+	links.Send(0, &wire.Up{Generation: 2, Partition: 1}) // It is only a spare for this one.
+	events.expect(t, "generation 2 on 1")
 	if spare.Offer(next) != 0 || hub.Offer(next) != 1 || hub.Offer(next) != 0 {
 		t.Fatal("it was not offered once, on the link in use")
 	}
