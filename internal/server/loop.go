@@ -32,6 +32,8 @@ type loop struct {
 	end     context.CancelFunc
 	running *sync.WaitGroup
 	steps   *steps
+	// overtime is nil for the site's node, which waits for no other.
+	overtime overtime
 
 	asks, inputs chan host.Input
 	// first is the input that woke the goroutine, until it is taken.
@@ -40,8 +42,8 @@ type loop struct {
 	askWait atomic.Int64
 }
 
-func newLoop(ctx context.Context, running *sync.WaitGroup, steps *steps) *loop {
-	l := &loop{running: running, steps: steps, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
+func newLoop(ctx context.Context, running *sync.WaitGroup, steps *steps, overtime overtime) *loop {
+	l := &loop{running: running, steps: steps, overtime: overtime, asks: make(chan host.Input, askQueue), inputs: make(chan host.Input, inputQueue)}
 	l.ctx, l.end = context.WithCancel(ctx)
 	return l
 }
@@ -55,7 +57,7 @@ func (l *loop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	defer l.end()
-	for !l.Dropped() {
+	for busy := false; !l.Dropped(); {
 		select {
 		case <-l.ctx.Done():
 			return
@@ -63,8 +65,14 @@ func (l *loop) run() {
 		case l.first = <-l.inputs:
 		case l.first = <-l.asks:
 		}
+		done := func() {}
+		if busy && l.overtime != nil {
+			done = l.overtime.await(timer)
+		}
 		began := clock.Now()
 		behind := l.steps.time(l.Turn)
+		done()
+		busy = behind || clock.Now().Sub(began) > briefTurn
 		if !behind {
 			time.Sleep(began.Add(tickEvery).Sub(clock.Now()))
 		}

@@ -124,6 +124,7 @@ func Run(stop context.Context, c Config) error {
 
 func newServer(ctx context.Context, self int) *server {
 	s := &server{alarms: make(chan alarm, alarmQueue)}
+	overtime := newOvertime()
 	s.host = host.New(host.Config{
 		Now:     clock.Now,
 		UnixMs:  func() int64 { return time.Now().UnixMilli() },
@@ -134,9 +135,9 @@ func newServer(ctx context.Context, self int) *server {
 		Place:     func(t *placement.Table) { go s.cluster.ProposeAside(registry.EncodePlacement(t)) },
 		Resign:    func(epoch uint64) { s.cluster.Resign(epoch) },
 		Centre:    func(server int) string { return s.mesh.Centre(server) },
-		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps) },
+		NewLoop:   func() host.Loop { return newLoop(ctx, &s.running, &s.steps, overtime) },
 	})
-	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps), self, s.host)
+	s.engine = newEngine(newLoop(ctx, &s.running, &s.steps, nil), self, s.host)
 	return s
 }
 
