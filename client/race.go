@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -28,6 +29,13 @@ type outcome struct {
 	err    error
 }
 
+// interim is a refusal that a server has sent ahead. Few are ever needed, so it is decoded only then.
+// All are kept, since a server that is asked at the last moment sends only the limits.
+type interim struct {
+	body    []byte
+	earlier *interim
+}
+
 // race is one query's tour of the servers. It keeps one request running on the healthiest server to be had.
 type race struct {
 	pool     *pool
@@ -38,7 +46,7 @@ type race struct {
 	standing []standing
 	outcomes chan outcome
 	best     *api.Reply // the tightest refusal so far
-	interim  atomic.Pointer[api.Reply]
+	interim  atomic.Pointer[interim]
 
 	askedAnother, hastened bool
 }
@@ -150,8 +158,14 @@ func (r *race) lastLook() (*api.Reply, error) {
 			return o.reply, o.err
 		}
 	}
-	if interim := r.interim.Load(); interim != nil {
-		r.keep(interim)
+	var tightest *api.Reply
+	for sent := r.interim.Load(); sent != nil; sent = sent.earlier {
+		if refusal, malformed := decodeReply(sent.body); malformed == nil && (tightest == nil || !replaces(tightest, refusal)) {
+			tightest = refusal
+		}
+	}
+	if tightest != nil {
+		r.keep(tightest)
 	}
 	return r.best, nil
 }
@@ -194,11 +208,7 @@ func (r *race) send(server int) bool {
 	request.SpentMs = min(max(0, request.DeadlineMs-int(left.Round(time.Millisecond).Milliseconds())), request.DeadlineMs)
 	request.AgeMs = min(request.AgeMs+int((r.allowed-left).Milliseconds()), request.SpentMs)
 	s, inTime := r.pool.servers[server], !r.askedAnother
-	s.ask(&request, r.deadline, func(reply *api.Reply, err error) {
-		if errors.Is(err, errInterim) {
-			r.keepInterim(reply)
-			return
-		}
+	s.ask(&request, r.deadline, r.keepInterim, func(reply *api.Reply, err error) {
 		// Even an idle server refuses as overloaded at the last moment.
 		if inTime && err == nil && reply.Reason == api.Overloaded {
 			s.noteFull()
@@ -233,10 +243,11 @@ func (r *race) keep(refusal *api.Reply) {
 	}
 }
 
-// keepInterim may run on any goroutine. A server that is asked at the last moment sends only the limits, which must not replace better.
-func (r *race) keepInterim(refusal *api.Reply) {
-	for held := r.interim.Load(); replaces(refusal, held) && !r.interim.CompareAndSwap(held, refusal); {
-		held = r.interim.Load()
+// keepInterim may run on any goroutine.
+func (r *race) keepInterim(body []byte) {
+	latest := &interim{body: bytes.Clone(body), earlier: r.interim.Load()}
+	for !r.interim.CompareAndSwap(latest.earlier, latest) {
+		latest.earlier = r.interim.Load()
 	}
 }
 

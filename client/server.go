@@ -61,7 +61,8 @@ type server struct {
 }
 
 // ask never waits. The server's health has been brought up to date by the time that done is called.
-func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Reply, error)) {
+// interim gets a refusal that was sent ahead, as bytes that it must copy.
+func (s *server) ask(request *api.Request, deadline time.Time, interim func([]byte), done func(*api.Reply, error)) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		done(nil, &api.Error{Code: "bad_accuracy", Message: "accuracy must be a finite number"})
@@ -76,9 +77,7 @@ func (s *server) ask(request *api.Request, deadline time.Time, done func(*api.Re
 	s.carrier.ask(body, deadline, func(data []byte, err error) {
 		var reply *api.Reply
 		if errors.Is(err, errInterim) {
-			if reply, malformed := decodeReply(data); malformed == nil {
-				done(reply, err)
-			}
+			interim(data)
 			return
 		} else if err == nil {
 			reply, err = decodeReply(data)

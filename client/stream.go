@@ -20,7 +20,8 @@ const (
 	bufferBytes   = 64 << 10
 	maxReplyBytes = 1 << 30
 	// A reply longer than this is decoded on a goroutine of its own, so that those behind it do not wait.
-	longReplyBytes = 16 << 10
+	// That includes a refusal that names many sensors. One goroutine can decode only 10,000 of those a second.
+	longReplyBytes = 2 << 10
 	// writeGap lets the lines of a busy stream share a packet, and so a wake-up at each end.
 	writeGap = time.Millisecond
 )
@@ -144,7 +145,7 @@ func (s *stream) receive(body io.Reader) error {
 		case done == nil && err != nil:
 			s.server.fail(err)
 		case done == nil:
-		case len(line.Body) > longReplyBytes:
+		case err == nil && len(line.Body) > longReplyBytes:
 			go done(bytes.Clone(line.Body), err)
 		default:
 			done(line.Body, err)
