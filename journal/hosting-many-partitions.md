@@ -70,6 +70,9 @@ Otherwise it could show a reading, lose its majority, and leave coordinators to 
 
 A server with the only current disk may hold no replica of the sensor whose breach the others have lost. So the site's node gives those back to the log by itself.
 
+We missed a third case, and it lost data. A store that gives up a sensor may still owe the log its breach. We had reasoned that the station would tell of it again,
+but a reading from the last release's file has no station to do so. Disks that were upgraded and split in one start lost such a reading in 4 of 21 tries. Any node now goes on proposing what it owes of the sensors that leave it.
+
 The leader kept room for two amendments. When sixteen partitions each saw a reading outside the limits in the same sample, they pushed each other out, and 150 ms later the maximum was still unbounded. It now keeps 64.
 
 ## 6. A lone server's clock

@@ -184,6 +184,7 @@ func (n *Node) use(store *evidence.Store, policy demand.Policy, sampleGroups []i
 	if store != n.store {
 		n.requests = evidence.Requests{}
 		n.giveBreaches(store)
+		n.keepDeparted(store)
 	}
 	n.store, n.policy, n.unresolved = store, policy, nil
 	n.gateway.Use(n.now, n.replica.Generation(), store, policy, sampleGroups)

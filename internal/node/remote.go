@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"halden.example/bracket/internal/breach"
@@ -139,20 +140,35 @@ func (r *remoteBreaches) show() {
 	r.shown.joined = query.JoinStretched(r.shown.slices...)
 }
 
-// tendRemoteBreaches proposes the recalled breaches that the log lacks. This server may hold no replica of their sensors.
-func (n *Node) tendRemoteBreaches() {
-	r, site := &n.remote, n.Grid.Site.Site()
-	if !n.isSite() || !site.IsSplit() {
-		if r.recalled != nil {
-			n.Recalled, r.recalled = append(n.Recalled, r.recalled), nil
-			n.giveBreaches(n.store)
-		}
+// keepDeparted takes what the present store owes the log of the sensors that the next one lacks. Their new partition has not seen it.
+func (n *Node) keepDeparted(next *evidence.Store) {
+	if n.store == nil || !n.Grid.Site.Site().IsSplit() {
 		return
 	}
-	for _, l := range n.Recalled {
-		r.recalled, r.recalledAt = cmp.Or(r.recalled, n.fromLog).Merged(l), -clock.Never
+	if owed := n.store.Amendment(math.MaxInt, false); owed != nil {
+		owed.Breaches = slices.DeleteFunc(owed.Breaches, func(b breach.Breach) bool { _, stays := b.In(next.Inventory); return stays })
+		n.recallRemote((&breach.Ledger{Inventory: n.Grid.Version}).Amended(owed))
 	}
-	if n.Recalled = nil; r.recalled == nil || n.now < r.recalledAt.Add(amendEvery) || !n.Ready(n.now) {
+}
+
+func (n *Node) recallRemote(l *breach.Ledger) {
+	n.remote.recalled, n.remote.recalledAt = cmp.Or(n.remote.recalled, n.fromLog).Merged(l), -clock.Never
+}
+
+// tendRemoteBreaches proposes the recalled breaches that the log lacks, and whose sensors are not in this node's slice.
+func (n *Node) tendRemoteBreaches() {
+	r, site := &n.remote, n.Grid.Site.Site()
+	switch {
+	case n.isSite() && site.IsSplit():
+		for _, l := range n.Recalled {
+			n.recallRemote(l)
+		}
+		n.Recalled = nil
+	case n.isSite() && r.recalled != nil:
+		n.Recalled, r.recalled = append(n.Recalled, r.recalled), nil
+		n.giveBreaches(n.store)
+	}
+	if r.recalled == nil || n.now < r.recalledAt.Add(amendEvery) || !n.Ready(n.now) {
 		return
 	}
 	lost := firstPart(n.fromLog.Lacking(r.recalled).Under(site), n.Grid.Version)

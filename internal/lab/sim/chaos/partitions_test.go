@@ -315,3 +315,27 @@ func TestPartitionRenewsIfItsFounderDiesAsAThirdServerJoins(t *testing.T) {
 		t.Errorf("got %+v", s.Record(ticket).Reply)
 	}
 }
+
+// The disks are full until the move is over, and the station is gone by then.
+func TestBreachThatIsNotYetLoggedSurvivesAMove(t *testing.T) {
+	for name, changes := range map[string][]func(*Site){"the first split": nil, "a later move": {stationsApart}} {
+		meters := loneMeters(2, time.Second, twenty)
+		meters[1].reads, meters[1].truth = turns(100, 3, 150), steady(100)
+		s := sceneWith(t, *firstSeed, 3, 1, meters, changes...)
+		setFull := func(full bool) {
+			for _, server := range s.servers {
+				server.disk.SetFull(full)
+			}
+		}
+		setFull(true)
+		s.wait(3)
+		s.strike(100, workload.Fault{Kind: KillField})
+		s.publish(testtool.MustGet(s.catalog.Site().Moved(map[string]uint64{"s0": 1, "s1": 1})), nil, 0)
+		s.wait(10)
+		setFull(false)
+		s.wait(5)
+		if reply := s.ask("max(load)", 0); reply.High != 150 || !slices.Contains(reply.OutOfRange, "m1") {
+			t.Errorf("after %s, got %+v", name, reply)
+		}
+	}
+}

@@ -28,6 +28,11 @@ var hostBugs = []bug{
 		scenario("TestPartitionsForgetNoBreach"),
 	},
 	{
+		"a sensor that moves leaves its unlogged breach behind",
+		[]edit{{"node/node.go", "n.keepDeparted(store)", ""}},
+		catcher{"lab/sim/chaos", "NotYetLogged", "after the first split"},
+	},
+	{
 		"a moved station ranks by its new partition's generation",
 		[]edit{{"gateway/partitions.go", "max(g.generation, g.highest)", "g.generation"}},
 		scenario("TestStationThatMovesWhileItIsDownNeverGoesBackwards"),
