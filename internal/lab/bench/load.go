@@ -28,7 +28,7 @@ const (
 	// and scripts in lockstep ask five times as fast.
 	handOutAhead, handOutEvery = 600 * time.Millisecond, 10 * time.Millisecond
 	// A query leaves about queryBytes behind, its record included. Collection is put off for that much, within these bounds.
-	queryBytes, leastGarbage, mostGarbage = 2500, 4 << 30, 12 << 30
+	queryBytes, leastGarbage, mostGarbage = 4500, 4 << 30, 12 << 30
 )
 
 // Caller is the Go client, or a Plain.
