@@ -125,9 +125,9 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 	}
 }
 
-// strainOf is zero for a step that fits a slice of the planner's time.
+// strainOf is zero for a step that fits the shortest slice of the planner's time.
 func strainOf(step time.Duration) time.Duration {
-	if step < longestSlice {
+	if step < shortestSlice {
 		return 0
 	}
 	return step

@@ -65,7 +65,7 @@ func (c *Coordinator) admit(now clock.Time, q *Query) bool {
 
 // Take takes a replica's message.
 func (c *Coordinator) Take(now clock.Time, from int, m *deal.Message) {
-	if c.of(m.Partition, from).heardAt = now; m.Report != nil && !m.Report.Void {
+	if c.of(m.Partition, from).hear(now, m); m.Report != nil && !m.Report.Void {
 		delete(c.owedSince, m.Partition)
 	}
 	if r := c.byName[m.Round]; r != nil && r.shares != nil {
@@ -219,7 +219,7 @@ func (c *Coordinator) proceed(now clock.Time, r *round) (moved *round) {
 		}
 	}
 	moved = c.open(now, r.lane, r.waiters, next, r.dating)
-	if moved.disownings, r.waiters = r.disownings, nil; r.disowned() {
+	if moved.disownings, r.waiters, r.moved = r.disownings, nil, true; r.disowned() {
 		moved.disownings++
 	}
 	return moved
@@ -237,6 +237,7 @@ func (c *Coordinator) settle(now clock.Time, r *round, final bool) {
 		case over || final || r.meets(q):
 			reply, instant := c.tightest(now, r, q)
 			if reply.Status == api.Answer || final || !spare || r.gathered() {
+				r.answered = reply.Status == api.Answer
 				q.send(c.site, c.server, reply, instant)
 				return true
 			}

@@ -147,13 +147,13 @@ func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
 
 func TestRoundsThatStrainMostPartitionsAreSpacedOut(t *testing.T) {
 	s := newScript(3)
-	roundsIn2s := func(strained uint64) (rounds int) {
+	roundsIn2s := func(strained uint64, probed int) (rounds int) {
 		for range 2000 {
 			a := s.ask("sum(load)", 10)
 			for _, m := range s.step() {
 				if report := (&deal.Report{Number: 1, InventoryVersion: 1, Groups: []deal.Group{{Total: tally.Total{Tally: a.Empty()}}}}); m.Open != nil {
 					if rounds++; m.Partition <= strained {
-						report.Strain = 25 * time.Millisecond
+						report.Probed, report.Strain = probed, 25*time.Millisecond
 					}
 					s.report(m, report)
 				}
@@ -164,8 +164,9 @@ func TestRoundsThatStrainMostPartitionsAreSpacedOut(t *testing.T) {
 		}
 		return rounds / 3
 	}
-	if one, all, after := roundsIn2s(1), roundsIn2s(3), roundsIn2s(0); one != 2000 || all < 10 || all > 20 || after < 1700 {
-		t.Errorf("%d rounds beside one strained partition, %d when all were, and %d after that", one, all, after)
+	one, cold, warm, after := roundsIn2s(1, 5000), roundsIn2s(3, 5000), roundsIn2s(3, 0), roundsIn2s(0, 0)
+	if one != 2000 || cold < 10 || cold > 20 || warm < 30 || warm > 50 || after < 1700 {
+		t.Errorf("%d rounds beside one strained partition, %d when all were cold, %d when all were busy, and %d after that", one, cold, warm, after)
 	}
 }
 

@@ -62,9 +62,9 @@ type lane struct {
 	nextRound, used clock.Time
 	// probedAt is when a round last needed offers.
 	probedAt clock.Time
-	// strain is that of its last round, once it has been tried.
-	strain time.Duration
-	tried  bool
+	// strain is that of its last round, once it has been tried. warm says that it was answered with few probes.
+	strain      time.Duration
+	tried, warm bool
 }
 
 type lanePart struct {

@@ -13,6 +13,8 @@ const (
 	// With five servers and three replicas, that is about a fifth of each replica's time.
 	strainShare = 8
 	strainBurst = 150 * time.Millisecond
+	// A round that is answered with few probes shows a site that is warm, and only busy. It may take warmShare times as much.
+	warmShare, fewProbes = 4, 1000
 	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.
 	fewSensors = 20_000
 )
@@ -66,17 +68,28 @@ func (p *Pacer) charge(now clock.Time, r *round) {
 
 // settle charges what a round has taken so far, in place of what it was charged before.
 func (p *Pacer) settle(now clock.Time, r *round) {
-	l := r.lane
+	l, ended := r.lane, len(r.waiters) == 0
 	strain, known := r.strain()
-	if !known || l.sensors <= fewSensors || l.light() && strain == 0 && r.charged == 0 {
+	if !known || l.sensors <= fewSensors {
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.advance(now); !l.tried {
-		p.untried = strain
+	if probed, _ := r.spent(r.payer); ended && (r.answered || !r.moved) {
+		l.warm = r.answered && probed < fewProbes
 	}
-	p.debt = min(max(0, p.debt+strain-r.charged), 2*strainBurst)
+	if l.warm {
+		strain /= warmShare
+	}
+	if !ended && strain > 0 {
+		strain = max(strain, r.charged) // Most of its steps may be still to come.
+	}
+	if !l.tried || strain != r.charged {
+		p.mutex.Lock()
+		if p.advance(now); !l.tried {
+			p.untried = strain
+		}
+		p.debt = min(max(0, p.debt+strain-r.charged), 2*strainBurst)
+		p.mutex.Unlock()
+	}
 	l.strain, l.tried, r.charged = strain, true, strain
 }
 

@@ -77,8 +77,11 @@ func (r *Relay) Ask(now clock.Time, q *Query) {
 	}
 	r.last.Number++
 	if !r.server.Send(to, &deal.Message{Partition: partition, Round: r.last, Ask: ask}) {
-		r.of(partition, to).shun(now)
-		r.server.Coordinate(q)
+		if r.of(partition, to).shun(now); r.onlySlow(now, address{partition, to}, servers) {
+			r.server.Reply(q, nil, clock.Never)
+		} else {
+			r.server.Coordinate(q)
+		}
 		return
 	}
 	sent, l := &relayed{Query: q, partition: partition, number: r.last.Number, sentAt: now}, r.lineTo(address{partition, to})
@@ -92,7 +95,8 @@ func (r *Relay) Take(now clock.Time, from int, m *deal.Message) {
 		return
 	}
 	l := r.lineTo(address{m.Partition, from})
-	l.heardAt, l.owedSince = now, clock.Never
+	l.hear(now, m)
+	l.owedSince = clock.Never
 	switch q := r.inHand[m.Round.Number]; {
 	case m.Reply != nil:
 		if q != nil && !q.answered() {
@@ -173,13 +177,16 @@ func (r *Relay) handOn(q *relayed) {
 }
 
 func (r *Relay) giveUp(now clock.Time, l *line) {
+	if l.shun(now); r.onlySlow(now, l.address, r.server.Servers(l.partition)) {
+		l.owedSince = clock.Never
+		return
+	}
 	for _, q := range l.queries {
 		if !q.answered() {
 			r.handOn(q)
 		}
 	}
 	l.queries, l.owedSince = nil, clock.Never
-	l.shun(now)
 }
 
 // Tick does what is due. Call it with each new state of the site.

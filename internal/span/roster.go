@@ -14,6 +14,8 @@ const (
 	repeatAfter, silentAfter = 12 * time.Millisecond, 40 * time.Millisecond
 	// For shunFor after that, other queries try it last.
 	shunFor = time.Second
+	// One that has spoken within slowFor may only be behind.
+	slowFor = 400 * time.Millisecond
 	// Round trips that differ by less than nearBy are taken to be within one centre.
 	nearBy = 3 * time.Millisecond
 	// unreachableAfter is promise 5's.
@@ -52,6 +54,21 @@ func (ro *roster) of(partition uint64, server int) *record {
 }
 
 func (r *record) shun(now clock.Time) { r.shunnedUntil = now.Add(shunFor) }
+
+// hear counts a replica that is not ready only if it has done some work. One that is far behind is both.
+func (r *record) hear(now clock.Time, m *deal.Message) {
+	if !m.Unready || m.Report != nil && !m.Report.Void || m.Reply != nil && m.Reply.Instant != clock.Never {
+		r.heardAt = now
+	}
+}
+
+// onlySlow reports whether a replica that is overdue is still at work, and all the others have been overdue too.
+// They are then all behind, and asking one after another would treble their load just when it is too high.
+func (ro *roster) onlySlow(now clock.Time, at address, servers []int) bool {
+	return !ro.silent(at.server) && now < ro.of(at.partition, at.server).heardAt.Add(slowFor) && !slices.ContainsFunc(servers, func(other int) bool {
+		return other != at.server && !ro.silent(other) && now >= ro.of(at.partition, other).shunnedUntil
+	})
+}
 
 // beatAt is when the site last heard a server.
 func (ro *roster) beatAt(server int) clock.Time {

@@ -136,11 +136,11 @@ func (s *share) watch(now clock.Time, r *round, ro *roster, server Server) (chan
 }
 
 // turn moves on from a replica that cannot speak. When none can, it goes round those that may recover.
-func (s *share) turn(now clock.Time, ro *roster) {
+func (s *share) turn(now clock.Time, ro *roster, server Server) {
 	overdue := ro.site.Listened(s.owedSince, now) >= silentAfter+ro.trip(s.present.server)
 	if overdue {
-		s.present.failed = true
 		s.present.shun(now)
+		s.present.failed = s.present.failed || !ro.onlySlow(now, address{s.Partition, s.present.server}, server.Servers(s.Partition))
 	}
 	if s.present.usable() {
 		return
@@ -170,13 +170,16 @@ func (s *share) speak(now clock.Time, r *round, c *Coordinator) {
 		return
 	}
 	if s.owedSince != clock.Never || !s.present.usable() {
-		s.turn(now, c.roster)
+		s.turn(now, c.roster, c.server)
 	}
 	to := s.present
 	// A replica that speaks of other rounds is alive, so it is asked only now and then, in case a report was lost.
 	quietSince := s.sentAt
 	if !s.owes() && s.owedSince == clock.Never {
 		quietSince = max(s.sentAt, min(to.heardAt, s.sentAt.Add(r.open.Deadline/8)))
+	}
+	if waited := s.sentAt.Sub(s.owedSince); waited > silentAfter {
+		quietSince = s.sentAt.Add(waited / 2)
 	}
 	if !s.unsent && now.Sub(quietSince) < repeatAfter+c.trip(to.server) {
 		return

@@ -72,6 +72,8 @@ type member struct {
 	node *node.Node
 	// Its own front knows if it is missing.
 	deaf, missing bool
+	// skips is for how many ticks it leaves the fronts' messages waiting each time.
+	skips int
 }
 
 // newSite has the same sensors and values for a seed, however many partitions it is split into. With none, partition 0 answers by itself.
@@ -211,7 +213,7 @@ func (v *server) offer(partition uint64, input host.Input) bool {
 		if m.server == v && m.missing {
 			return false
 		} else if m.server == v && !m.deaf {
-			v.after(1, func() { input(m.node, v.clock()) })
+			v.after(m.untilTurn(), func() { input(m.node, v.clock()) })
 		}
 	}
 	return true
@@ -240,6 +242,8 @@ func (*partition) Redial(int) {}
 func (p *partition) Send(link int, up *wire.Up) {
 	p.after(1, func() { m := p.members[link]; m.node.FromField(m.clock(), m.clock(), 1, up) })
 }
+
+func (m *member) untilTurn() int { return 1 + m.skips - int(time.Duration(m.now)/tick)%(1+m.skips) }
 
 func (m *member) ToPeer(to int, message *node.Message) {
 	ticks, peer := 1, m.of.members[slices.IndexFunc(m.of.members, func(x *member) bool { return x.number == to })]

@@ -82,6 +82,26 @@ func TestNobodyWaitsForAReplicaThatItsServerLacks(t *testing.T) {
 	}
 }
 
+func TestQueriesAreNotPassedRoundWhenAllReplicasAreBehind(t *testing.T) {
+	s, opens := newSite(1, 2), 0
+	for _, m := range s.partitions[2].members {
+		m.skips = 60
+	}
+	s.tap = func(m *deal.Message) {
+		if m.Open != nil {
+			opens++
+		}
+	}
+	for range 300 {
+		s.ask(1, api.Request{Query: `sum(load{station="s1"})`, Accuracy: api.Within(5), DeadlineMs: 1000}, 0)
+		s.pass(5 * tick)
+	}
+	s.pass(time.Second)
+	if demandAnswers(t, s.calls); opens > 100 {
+		t.Errorf("300 queries that had been passed on caused %d Opens", opens)
+	}
+}
+
 // moveAStation may leave a partition with none of a question's sensors, or give a question that lay in one partition a second.
 // The station's field stays where it was, so it is silent from then on.
 func (s *site) moveAStation() {
