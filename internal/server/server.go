@@ -222,6 +222,7 @@ func (s *server) assemble(ctx context.Context, c *Config, guards security, fail 
 	}
 	s.handler = httpapi.New(web)
 	e.queries, e.surveyor = s.handler.Queries, newSurveyor(s.host, s.handler.Admin.Peers, s.handler.Queries.Pending)
+	e.census.Ledger = func() *breach.Ledger { return s.registry.State().Breaches }
 	calls.open(s.mesh, s.handler.Admin.Peers.Perform)
 	s.web = s.handler.Server()
 	return nil

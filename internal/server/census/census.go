@@ -4,6 +4,7 @@ package census
 import (
 	"slices"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
@@ -41,6 +42,9 @@ type Field struct {
 
 // Census remembers enough to keep the totals from jumping when another replica has to be believed.
 type Census struct {
+	// Ledger gives the breaches in the registry's log, which are all that is known of a lost partition's.
+	Ledger func() *breach.Ledger
+
 	partitions []history
 	totals     evidence.Totals
 }
@@ -71,7 +75,7 @@ func (c *Census) Join(now clock.Time, inventories []*inventory.Inventory, server
 		}
 		if source == nil {
 			h.lostAt = min(h.lostAt, now)
-			f.add(h.lost(now, v))
+			f.add(h.lost(now, v, c.Ledger()))
 		} else {
 			c.count(h, source)
 			f.add(&source.Report)
@@ -117,13 +121,25 @@ func fell(before, now evidence.Totals) bool {
 }
 
 // lost stands in for the report of a partition that nobody answers for. None of its sensors can be reached.
-func (h *history) lost(now clock.Time, v *inventory.Inventory) *node.Report {
+func (h *history) lost(now clock.Time, v *inventory.Inventory, ledger *breach.Ledger) *node.Report {
 	r := &node.Report{
 		Stations: len(v.Stations), Unreachable: v.Len(),
 		StreamingCost: h.last.Report.StreamingCost, StreamBytes: h.last.Report.StreamBytes,
 	}
 	for i := range min(v.Len(), maxListed) {
 		r.Silent = append(r.Silent, node.SilentSensor{Sensor: v.ID(int32(i)), Station: v.At(int32(i)).Station, SilentMs: now.Sub(h.lostAt).Milliseconds()})
+	}
+	for _, b := range ledger.Breaches {
+		sensor, found := b.In(v)
+		if !found {
+			continue
+		}
+		if limits := v.Numbers(sensor).Limits; b.Stretch != nil && b.Stretch.Over(limits) != limits {
+			r.OutOfRange, r.OutOfRangeSensors = r.OutOfRange+1, append(r.OutOfRangeSensors, b.ID)
+		}
+		if b.Rate != nil {
+			r.BrokenRates, r.BrokenRateSensors = r.BrokenRates+1, append(r.BrokenRateSensors, b.ID)
+		}
 	}
 	return r
 }

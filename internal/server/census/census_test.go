@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"halden.example/bracket/internal/breach"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/inventory"
@@ -19,6 +20,10 @@ func oneSensorAt(station string) *inventory.Inventory {
 }
 
 var inventories = []*inventory.Inventory{{}, oneSensorAt("north"), oneSensorAt("south")}
+
+func ledger() *breach.Ledger {
+	return &breach.Ledger{Breaches: []breach.Breach{{Key: breach.Key{ID: "south-1"}, Stretch: &breach.Stretch{Low: 1e6, High: 1e6}, Rate: new(breach.Rate)}}}
+}
 
 func holders(partition uint64) []int { return []int{3, int(partition)} }
 
@@ -38,17 +43,17 @@ func TestEachPartitionCountsOnce(t *testing.T) {
 }
 
 func TestLostPartitionIsUnreachableAndNotDropped(t *testing.T) {
-	var c Census
+	c := Census{Ledger: ledger}
 	c.Join(0, inventories, holders, []Replica{told(1, 1, 0)})
 	f := c.Join(clock.Time(7*time.Second), inventories, holders, []Replica{told(1, 1, 0)})
 	want := []node.SilentSensor{{Sensor: "south-1", Station: "south", SilentMs: 7000}}
-	if f.Stations != 2 || f.StationsSynced != 1 || f.Unreachable != 1 || !reflect.DeepEqual(f.Silent, want) {
+	if f.Stations != 2 || f.StationsSynced != 1 || f.Unreachable != 1 || f.OutOfRange != 1 || f.BrokenRates != 1 || !reflect.DeepEqual(f.Silent, want) {
 		t.Errorf("joined as %+v", f.Report)
 	}
 }
 
 func TestTotalsNeitherFallNorJump(t *testing.T) {
-	var c Census
+	c := Census{Ledger: ledger}
 	for i, step := range []struct {
 		told []Replica
 		want uint64
