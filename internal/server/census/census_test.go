@@ -13,13 +13,16 @@ import (
 	"halden.example/bracket/internal/node"
 )
 
-func oneSensorAt(station string) *inventory.Inventory {
+func sensorAt(station string) inventory.Sensor {
 	s := inventory.Defaults
 	s.ID, s.Station, s.Quantity = station+"-1", station, "load"
-	return testtool.MustGet(inventory.New([]inventory.Sensor{s}, nil))
+	return s
 }
 
-var inventories = []*inventory.Inventory{{}, oneSensorAt("north"), oneSensorAt("south")}
+var (
+	whole       = inventory.SiteOf(testtool.MustGet(inventory.New([]inventory.Sensor{sensorAt("north"), sensorAt("south")}, nil)))
+	inventories = testtool.MustGet(whole.Moved(map[string]uint64{"north": 1, "south": 2})).Slices()
+)
 
 func ledger() *breach.Ledger {
 	return &breach.Ledger{Breaches: []breach.Breach{{Key: breach.Key{ID: "south-1"}, Stretch: &breach.Stretch{Low: 1e6, High: 1e6}, Rate: new(breach.Rate)}}}
@@ -32,7 +35,7 @@ func told(partition uint64, server int, probes uint64) Replica {
 }
 
 func TestEachPartitionCountsOnce(t *testing.T) {
-	f := new(Census).Join(0, inventories, holders, []Replica{told(1, 3, 10), told(1, 1, 10), told(2, 2, 5)})
+	f := (&Census{Ledger: ledger}).Join(0, inventories, holders, []Replica{told(1, 3, 10), told(1, 1, 10), told(2, 2, 5)})
 	if f.Probes != 15 || f.StationsSynced != 2 || f.StationsAt[3] != 2 {
 		t.Errorf("joined as %+v", f.Report)
 	}
