@@ -119,6 +119,22 @@ Three real servers held eight partitions of 10,000 sensors in all, at 600 querie
 The noise in CPU is larger than any gain. In one profile of each, reading and writing between servers took 0.13 cores without the sleep, and 0.08 with 2 ms.
 So it saves about a twentieth of a core, and adds 2 to 6 ms to every reply. The sender already joins whatever is queued, so writes combine by themselves once it is busy.
 
+## Pacing first probes across partitions: not built
+
+Each partition paces its own probes, 30 µs apart, so a server with eight may be sent eight times as many. We expected that to be why a cold start could refuse everything for half a minute.
+We tried other gaps on the first 12 s of `day`, with 100,000 sensors in eight partitions and 1,500 queries a second. Three servers, the field and the sender shared four cores.
+
+| the simulated field's priority | gap between probes | refusals of 18,000, in each run |
+| --- | --- | --- |
+| lowered | 30 µs | 18,000, 21, 18,000, 17,945, 18,000, 18,000 |
+| lowered | 90 or 120 µs | 18,000, 17,948 |
+| lowered | 240 µs | 56, 17,826, 17,998, 17,971 |
+| as the servers' | 30 µs | 7,577, 392 |
+| as the servers' | 240 µs | 3,432, 318 |
+
+The guess was wrong. Servers that are refusing take every core, so a field with a lower priority got 0.14 to 0.18 of one, and never delivered the evidence that would have ended the refusals.
+A slower pace may help a little once the field can run, but two runs each cannot show that. Most of these runs had late replies, and so were not valid.
+
 ## What a split site does less well
 
 - A station that moves loses its promises and its evidence. The first split moves every station, so it costs one cold start, and queries that are under way then are refused. The plan's paced split is not built.

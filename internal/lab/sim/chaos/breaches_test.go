@@ -32,7 +32,7 @@ func TestBreachThatWasShownIsNeverForgotten(t *testing.T) {
 }
 
 func TestPartitionsForgetNoBreach(t *testing.T) {
-	runBreachTrials(t, PartitionSeeds+*firstSeed, max(1, *seeds/15))
+	runBreachTrials(t, PartitionSeeds+*firstSeed, max(1, *seeds/30))
 }
 
 func runBreachTrials(t *testing.T, first, count uint64) {

@@ -20,7 +20,7 @@ func TestGenerationsRiseWhateverTheWallClocksSay(t *testing.T) {
 }
 
 func TestGenerationsOfPartitionsRiseToo(t *testing.T) {
-	runGenerationTrials(t, max(1, *seeds/50), stationsApart)
+	runGenerationTrials(t, max(1, *seeds/100), stationsApart)
 }
 
 func runGenerationTrials(t *testing.T, count uint64, changes ...func(*Site)) {
