@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
@@ -12,7 +11,7 @@ import (
 
 // blockers returns the part of a refusal that says what was in the way. Nothing was, in the groups that are answered.
 func (p *replier) blockers(groups []api.Group) *tally.Blame {
-	if p.blame != nil && slices.EqualFunc(groups, p.blamed, func(x, y api.Group) bool { return x.Status == y.Status }) {
+	if p.blame != nil && tally.AnsweredAlike(groups, p.blamed) {
 		return p.blame
 	}
 	p.blame, p.blamed = new(tally.Blame), groups
@@ -57,7 +56,7 @@ func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 	}
 	for i, listed := 0, int32(-1); i < len(parts) && !blame.Full(); i++ {
 		station := g.parts[parts[i].part].station
-		if !blame.HasRoom() && (station == listed || blame.PlaceOf(p.store.Inventory.Stations[station].Name) >= 0) {
+		if !blame.HasRoom() && (station == listed || blame.Lists(p.store.Inventory.Stations[station].Name)) {
 			listed = station
 			continue
 		}

@@ -65,6 +65,9 @@ func TestSplitSiteRepliesAsAWholeOneDoes(t *testing.T) {
 			split.pass(whole.now.Sub(split.now))
 			r, server := request(random), 1+random.IntN(4)
 			r.AgeMs, r.SkipOutOfService = 0, random.IntN(2) == 0
+			if r.SampledAfter != "" && random.IntN(2) == 0 {
+				r.DeadlineMs = 500
+			}
 			want, got := whole.ask(server, r, 0), split.ask(server, r, 0)
 			whole.await(t, want)
 			if split.await(t, got); gist(got) != gist(want) {

@@ -60,7 +60,7 @@ func (l *limits) blockers(group int) []tally.Blocker {
 		if !blame.HasRoom() && m.Station == g.Blockers[len(g.Blockers)-1].Station {
 			continue
 		}
-		if term := l.Term(m.Sensor, m.Limits); term.Width() > 0 && (blame.HasRoom() || blame.PlaceOf(m.Station) < 0) {
+		if term := l.Term(m.Sensor, m.Limits); term.Width() > 0 && (blame.HasRoom() || !blame.Lists(m.Station)) {
 			g.Blockers = append(g.Blockers, tally.Blocker{Sensor: m.ID, Station: m.Station, Lowest: term.Lo})
 			if blame.Add(&g.Blockers[len(g.Blockers)-1]); blame.Full() {
 				break
@@ -83,9 +83,9 @@ func (l *limits) decimals(group int) []string {
 }
 
 // list gives every group the lists that the lane's queries ask for.
-func (l *limits) list(request *api.Request) {
+func (l *limits) list(request *api.Request, why api.Why) {
 	for i := 0; i < len(l.groups) && !l.listed; i++ {
-		l.groups[i].ListAtLimits(request, l.Arithmetic, i, l.stretched, api.WhySilent)
+		l.groups[i].ListAtLimits(request, l.Arithmetic, i, l.stretched, why)
 	}
 	l.listed = true
 }

@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
@@ -59,6 +60,9 @@ func (c *Coordinator) repeat(q *Query) *api.Reply {
 
 // bounds is a reply as far as the totals give it. This is the one place where they are rounded, and trimmed if the query is over.
 func (r *round) bounds(now clock.Time, q *Query, over bool) *api.Reply {
+	if r.unsampled {
+		return r.atLimits(q)
+	}
 	reply := q.goal().NewReply()
 	for i := range r.groups {
 		g := &r.groups[i]
@@ -68,9 +72,23 @@ func (r *round) bounds(now clock.Time, q *Query, over bool) *api.Reply {
 	return reply
 }
 
+func (r *round) atLimits(q *Query) *api.Reply {
+	var stretched []*query.Stretched
+	for i := range r.shares {
+		stretched = append(stretched, r.shares[i].standIn.stretched)
+	}
+	reply := q.Question.AtLimits(api.TooSlow, query.JoinStretched(stretched...))
+	reply.OutOfRange = nil // finish names those.
+	return reply
+}
+
 // finish adds what every reply from the evidence has.
 func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 	reply.Probed, reply.Cost = r.spent(q)
+	why := api.WhySilent
+	if r.unsampled {
+		why = api.WhyTooSlow
+	}
 	var reports []*deal.Report
 	for i := range r.shares {
 		s := &r.shares[i]
@@ -82,7 +100,7 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 		}
 		joined := s.report
 		if s.standIn != nil {
-			s.standIn.list(&q.Request)
+			s.standIn.list(&q.Request, why)
 			joined, reply.OutOfRange = nil, append(reply.OutOfRange, s.standIn.outOfRange...)
 		} else {
 			reply.OutOfRange = append(reply.OutOfRange, joined.OutOfRange...)
@@ -108,7 +126,11 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 
 // blame says what was in the way. Nothing was, in the groups that are answered.
 func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally.Blame {
+	if r.blame != nil && tally.AnsweredAlike(groups, r.blamed) {
+		return r.blame
+	}
 	blame := new(tally.Blame)
+	r.blame, r.blamed = blame, groups
 	for i := 0; i < len(r.groups) && !blame.Full() && !r.unsampled; i++ {
 		if groups != nil && groups[i].Status == api.Answer {
 			continue

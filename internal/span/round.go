@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/query"
@@ -47,6 +48,9 @@ type round struct {
 	// groups joins the shares, once it is joined, unless they have changed since.
 	groups          []group
 	joined, changed bool
+	// blame is nil, or else that of the groups as they are, in a refusal whose own were blamed.
+	blame  *tally.Blame
+	blamed []api.Group
 	// nextDeal is when to deal again, even if nothing has changed.
 	nextDeal                   clock.Time
 	overdrawn, answered, moved bool
@@ -81,8 +85,11 @@ func (r *round) begin(now clock.Time, ro *roster, server Server) {
 	if now < l.probedAt.Add(idleLife) {
 		r.open.OffersFor = 1
 	}
-	if first.Floor != clock.Never {
-		r.open.Floored, r.open.Floor, r.unsampled = true, r.instant.Sub(first.Floor), r.instant < l.sampledAt(first)
+	if r.unsampled = first.Floor != clock.Never && r.instant < l.sampledAt(first); r.unsampled {
+		// The partitions are asked only how many of their sensors are unreachable.
+		r.open.Explain, r.open.List, r.open.SettledByLimits = false, false, false
+	} else if first.Floor != clock.Never {
+		r.open.Floored, r.open.Floor = true, r.instant.Sub(first.Floor)
 	}
 	r.replyBy, r.endsAt, r.barrierFrom, r.nextDeal = clock.Never, now, r.instant, clock.Never
 	for _, q := range r.waiters {
@@ -185,7 +192,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 	if !r.joined {
 		r.shareDemand()
 	}
-	r.joined, r.changed = true, false
+	r.joined, r.changed, r.blame = true, false, nil
 	return true
 }
 

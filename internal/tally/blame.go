@@ -20,6 +20,7 @@ type Blame struct {
 	Unreachable bool
 	Sensors     []string
 	Stations    []api.BlockedStation
+	places      map[string]int
 	reachable   *api.Reachable
 }
 
@@ -32,19 +33,29 @@ func (b *Blame) HasRoom() bool { return len(b.Sensors) < api.MaxBlockers }
 // Full reports whether nothing more can be added.
 func (b *Blame) Full() bool { return len(b.Stations) >= api.MaxBlockers }
 
-// PlaceOf is a station's index, or -1.
-func (b *Blame) PlaceOf(station string) int {
-	return slices.IndexFunc(b.Stations, func(s api.BlockedStation) bool { return s.Station == station })
+// Lists reports whether a station is among the blame's.
+func (b *Blame) Lists(station string) bool {
+	_, listed := b.places[station]
+	return listed
+}
+
+// AnsweredAlike reports whether two refusals of one round can have the same blame.
+func AnsweredAlike(x, y []api.Group) bool {
+	return slices.EqualFunc(x, y, func(x, y api.Group) bool { return x.Status == y.Status })
 }
 
 // Add takes one blocker, as far as there is room.
 func (b *Blame) Add(x *Blocker) {
 	b.Unreachable = b.Unreachable || x.Unreachable
-	at := b.PlaceOf(x.Station)
-	if at < 0 {
+	at, listed := b.places[x.Station]
+	if !listed {
 		if b.Full() {
 			return
 		}
+		if b.places == nil {
+			b.places = map[string]int{}
+		}
+		b.places[x.Station] = len(b.Stations)
 		at, b.Stations = len(b.Stations), append(b.Stations, api.BlockedStation{Station: x.Station, Sensors: []string{}})
 	}
 	station := &b.Stations[at]

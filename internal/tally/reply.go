@@ -25,7 +25,7 @@ func (g Goal) AddGroup(reply *api.Reply, set int, bounds interval.Interval, over
 	if withheld || !g.MetBy(bounds) {
 		reply.Status, result.Status = api.Refusal, api.Refusal
 	}
-	if withheld {
+	if withheld && q.Decision != nil {
 		result.Verdict = api.Unknown
 	} else if q.Decision != nil {
 		result.Verdict = q.Decision.Decide(bounds)
