@@ -78,3 +78,18 @@ The real client asks another server at the last moment, which the model does not
 
 All simulated library callers share one opinion of each server's health, and take the servers in turn, where the real client picks one by the question.
 Messages between machines that a cut stops are lost, where TCP would deliver them late. There is no jitter, and the real run had 1,200 field processes.
+
+## Near servers
+
+Clients and field processes now take `--near`, and so does replay. These are single runs of `day` for 60 s, with 20 ms between centres, library callers, and centre `a` cut off from 40 to 55 s.
+
+| centres | near | bad refusals | late | worst class | cost, 30–40 s |
+| --- | --- | --- | --- | --- | --- |
+| a,b,c | no | 218 | 8 | 99.11% | 13,308 |
+| a,b,c | yes | 123 | 13 | 99.20% | 7,945 |
+| a,a,b,b,c | yes | 43 | 2 | 99.73% | 7,712 |
+
+Staying near takes 40% off the cost. None of the three is valid. The late replies that were read are those of cause 5, which the model may overstate, and `bench` cannot yet add distance to check that.
+The two preferences were not measured apart.
+
+A list of addresses was chosen over measuring round trips, because a script's first query has nothing measured, and a busy near server must not seem far.
