@@ -53,8 +53,16 @@ func (s *System) startField() (err error) {
 			}
 		}
 	}()
-	// The field stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.
-	return lowerPriority(cmd.Process.Pid)
+	return nil
+}
+
+// giveWay lowers the field's priority. It stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.
+// But partitions can fill every core while they wait for the field, and would then starve it for good.
+func (s *System) giveWay() error {
+	if s.split {
+		return nil
+	}
+	return lowerPriority(s.field.cmd.Process.Pid)
 }
 
 // Record is the file of acknowledged reports, which is whole after Halt.

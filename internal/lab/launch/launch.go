@@ -56,6 +56,7 @@ type Config struct {
 type System struct {
 	config    Config
 	temporary bool
+	split     bool
 	ports     ports
 	servers   []*server
 	field     *field
@@ -138,6 +139,9 @@ func (s *System) start(ctx context.Context) error {
 		return err
 	}
 	if err := s.await(ctx, "the field", func(context.Context) bool { return s.field.loaded.Load() }); err != nil {
+		return err
+	}
+	if err := s.giveWay(); err != nil {
 		return err
 	}
 	unixMs := time.Now().Add(lead + time.Duration(s.config.Inventory.Len())*leadPerSensor).UnixMilli()

@@ -146,7 +146,11 @@ func decodeStatus(body []byte, err error) (status httpapi.Status, _ error) {
 
 func (s *System) partitionsReady(ctx context.Context) bool {
 	status, err := decodeStatus(s.servers[0].call(ctx, http.MethodGet, "/v1/status"))
-	return err == nil && status.Field != nil && !slices.ContainsFunc(status.Field.Partitions, func(p census.Partition) bool { return !p.Whole() })
+	if err != nil || status.Field == nil {
+		return false
+	}
+	s.split = len(status.Field.Partitions) > 0
+	return !slices.ContainsFunc(status.Field.Partitions, func(p census.Partition) bool { return !p.Whole() })
 }
 
 func (s *System) serversReady(ctx context.Context) bool {
