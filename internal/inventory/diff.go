@@ -78,8 +78,11 @@ func (c Changes) Cells() []Edit {
 			cells = append(cells, Edit{ID: move.ID, Columns: []string{FieldStation}})
 		}
 	}
-	for _, id := range slices.Concat(c.Added, c.Retired) {
-		cells = append(cells, Edit{ID: id})
+	cells = slices.Grow(cells, len(c.Added)+len(c.Retired))
+	for _, ids := range [][]string{c.Added, c.Retired} {
+		for _, id := range ids {
+			cells = append(cells, Edit{ID: id})
+		}
 	}
 	return cells
 }
