@@ -45,6 +45,7 @@ Three changes outdated many entries, which are marked:
 - [Splitting the cluster package](splitting-the-cluster.md)
 - [Changing the inventory and the tokens](changing-the-registry.md)
 - [A site in slices](a-site-in-slices.md)
+- [Ten million rows on every server](ten-million-rows.md)
 - [Changing sensors under load](changing-sensors-under-load.md)
 
 ## Field cost and planning
