@@ -138,6 +138,8 @@ A slower pace may help a little once the field can run, but two runs each cannot
 ## What a split site does less well
 
 - A station that moves loses its promises and its evidence. The first split moves every station, so it costs one cold start, and queries that are under way then are refused. The plan's paced split is not built.
+- A server that holds no replica in its own centre makes a round's instant less certain. With 10 ms between centres it was 25 to 35 ms wide, against 10 ms at a local replica.
+  Where samples are 70 and 100 ms apart, no instant may then be clear of every boundary, and an exact query is refused. Seed 100000001507 failed its final exam in that way on 6 of 30 draws of its delays, and on none when unsplit.
 - If a silent sensor moves to another partition, its 5 s until it is called unreachable begin again. It stands at its limits all the while.
 - One edit may both move a sensor to another partition and narrow its limits past its last reading. The new partition learns of that reading only from the sensor.
 - Every partition announces every revision of the ledger, so a storm of breaches crosses the servers' links once for each partition.

@@ -18,6 +18,11 @@ var hostBugs = []bug{
 		scenario("TestPartitionTakesAnEditOrABreachOnlyAfterTheSite"),
 	},
 	{
+		"an era is known by its generation alone",
+		[]edit{{"node/following.go", "fmt.Sprint(site.Group, ", "fmt.Sprint("}},
+		test("node", "TestRoundOfAnotherEraGetsNoReport"),
+	},
+	{
 		"a lost partition forgets its readings outside the limits",
 		[]edit{{"node/status.go", "Excursions: n.Excursions(),", ""}},
 		scenario("TestLostPartitionKeepsItsReadingOutsideTheLimits"),
