@@ -36,6 +36,18 @@ func Cheapest(c []Candidate, need float64) (chosen []Candidate, price float64) {
 	return trim(finish(c, n, left, cost), need), price
 }
 
+// Lacking is how much of need the candidates under a price leave uncovered. Their largest gain is not counted, so that
+// they can also cover a spare for any one of them.
+func Lacking(c []Candidate, need, price float64) float64 {
+	largest := 0.0
+	for i := range c {
+		if c[i].Cost < price*c[i].Gain {
+			need, largest = need-c[i].Gain, max(largest, c[i].Gain)
+		}
+	}
+	return need + largest
+}
+
 // finish completes c[:n], which cost so much and leaves some need, where c[n] would overshoot it by far.
 // Each pass weighs the cheapest single candidate that completes the cover against going on with smaller ones.
 func finish(c []Candidate, n int, left, cost float64) []Candidate {

@@ -118,7 +118,7 @@ func (s *Store) doubtRate(index int32, doubted, excused bool) {
 		sensor.Step = sensor.declaredStep
 	}
 	s.judgeJump(index)
-	s.upset(s.StationOf(index))
+	s.revise(s.StationOf(index))
 	s.redraw(index)
 }
 
@@ -189,7 +189,7 @@ func (s *Store) judge(index int32) (changed bool) {
 	b, sensor, declared := s.breaches[index], &s.Sensors[index], s.Inventory.Numbers(index).Limits
 	if b.rateIsBroken() && !math.IsInf(sensor.Step, 1) {
 		sensor.Step = math.Inf(1)
-		s.upset(s.StationOf(index))
+		s.revise(s.StationOf(index))
 		s.redraw(index)
 	}
 	s.judgeJump(index)

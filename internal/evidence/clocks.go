@@ -219,7 +219,7 @@ func (s *Store) observe(now clock.Time, station int32, dated dating, sampling cl
 	}
 	if gained != 0 || !before.Known() || wasMost.Sub(most) > Slack {
 		state.jumpedAt = max(state.jumpedAt, at)
-		s.upset(station)
+		s.revise(station)
 	}
 	if gained < 0 {
 		s.forgetProbes(station) // They named samples that are still to come.
@@ -240,7 +240,7 @@ func (s *Store) ClockLost(loss clock.Loss) {
 		} else if state.widen(loss.Most); state.beforeEdit != nil {
 			state.beforeEdit.clock.widen(loss.Most)
 		}
-		s.upset(i)
+		s.revise(i)
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *Store) judgeJump(index int32) {
 	sensor.Latest = s.latestAside(index)
 	sensor.JumpWithheld, b.aside = withheld, nil
 	s.unsummarized = append(s.unsummarized, sensor.SampleGroup)
-	s.upset(sampleGroup.Station)
+	s.revise(sampleGroup.Station)
 	s.redraw(index)
 }
 

@@ -69,7 +69,7 @@ func (s *Store) noteLead(station int32, lead Lead) {
 	if state.Process == nil || !state.leads.note(state.Process.Key, lead) || !state.fed {
 		return
 	}
-	s.upset(station)
+	s.revise(station)
 	s.eachFed(station, func(sampleGroup *SampleGroup, index int32, _ *fed) {
 		latest := s.Sensors[index].LatestSample
 		for k := latest - sampleGroup.rowMask; k <= latest; k++ {

@@ -64,7 +64,7 @@ func (s *Store) ageRead(index int32, by time.Duration) {
 	case sensor.latestSeq == 0 || sensor.Bad || by == 0:
 	case by >= clock.AnyLoss, math.IsInf(sensor.Step, 1) && by > Slack:
 		s.forgetSensor(index)
-		s.upset(s.StationOf(index))
+		s.revise(s.StationOf(index))
 	default:
 		sensor.Latest = s.latestAside(index) // Recording it withholds it again.
 		value, seq := sensor.widenedBy(sensor.declaredStep * float64(by) / float64(wire.LiveSample))

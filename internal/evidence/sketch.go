@@ -9,9 +9,9 @@ import (
 // sketch is a compact copy of a sensor's latest evidence, rounded outward.
 type sketch struct {
 	lo, hi, step float32
-	// promised says that the sensor holds a promise, and read that its latest evidence is a report.
-	promised, read bool
-	sample         int64
+	// promised says that the sensor holds a promise, read that its latest evidence is a report, and vouched that it is a band.
+	promised, read, vouched bool
+	sample                  int64
 }
 
 // Sides is where up to 32 sensors stand against a cut.
@@ -83,7 +83,7 @@ func (s *Store) redraw(index int32) {
 	sensor := &s.Sensors[index]
 	k := sketch{
 		lo: -above(-sensor.Latest.Lo), hi: above(sensor.Latest.Hi), step: above(sensor.Step),
-		promised: sensor.Promise.Live(), read: sensor.latestRead && !sensor.Carried(), sample: sensor.LatestSample,
+		promised: sensor.Promise.Live(), read: sensor.latestRead && !sensor.Carried(), vouched: !sensor.latestRead, sample: sensor.LatestSample,
 	}
 	if sensor.latestSeq == 0 {
 		k.sample = -wire.Forever

@@ -79,6 +79,7 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 	}
 	for i := to.First; i < to.End; i++ {
 		s.Sensors[i].SampleGroup, s.Sensors[i].Cost = index, s.Inventory.Numbers(i).Cost
+		s.probeTags[i].through = uint32(s.Probes[i].Through)
 		// A request names a sensor by its place in a layout, so one that has yet to reach its gateway is lost, and must be made again.
 		if p := &s.Probes[i]; p.InFlight && now.Sub(p.SentAt) < Slack {
 			*p = Probe{}

@@ -35,7 +35,7 @@ func (s *Store) takeTimings(station int32, f *wire.Frame) {
 		s.Sensors[first+int32(u.Sensor)].timing.unreadUntil = u.Until
 	}
 	s.joinTimings(station)
-	s.upset(station)
+	s.revise(station)
 }
 
 func (s *Store) joinTimings(station int32) {

@@ -29,11 +29,11 @@ func TestRecoveryAndAReadingOutOfRangeAreListedAtOnce(t *testing.T) {
 }
 
 // A count that the rate had settled must be read again.
-func TestBrokenRateUpsetsItsStation(t *testing.T) {
+func TestBrokenRateRevisesItsStation(t *testing.T) {
 	b := newBench(t)
-	before := b.Upsets[0]
+	before := b.Revisions[0]
 	b.hear(1, wire.Frame{Reports: []wire.Report{{Sensor: rated, Seq: 2, Sample: 1, Values: []float64{70}, RateBroken: true}}})
-	if b.Upsets[0] == before {
+	if b.Revisions[0] == before {
 		t.Error("it did not")
 	}
 }

@@ -75,7 +75,8 @@ func (ch *chooser) reset() {
 // findCandidates lists the probes that would narrow a count or a sum. It reports whether it stopped short of the need, for their number.
 func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float64) (partial bool) {
 	left, a, gain := r.replyBy.Sub(now), r.lane.Arithmetic, 0.0
-	ch.reader.eachUnsettled(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
+	lacking := func(price float64) float64 { return cover.Lacking(ch.candidates, (1+2*lateShare)*need, price) }
+	ch.reader.eachBargain(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		switch state, width := &ch.store.Sensors[sensor], gainOfProbe(s, a, sensor, expectedTerm(a, sensor, term, o)); {
 		case !s.CanProbe(sensor, o):
 		case s.WidensOn():
@@ -91,7 +92,7 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 			partial = len(ch.candidates) >= maxPlan && gain < need
 		}
 		return !partial
-	})
+	}, lacking)
 	ch.candidates = ondemand.AppendBest(ch.candidates, ch.usableOffers(now, r, g, need-gain), left, need)
 	return partial
 }
@@ -168,7 +169,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 		c.Guess, c.Doubt = ch.guess(r, sensor, term)
 		ch.contenders = append(ch.contenders, c)
 	}
-	ch.reader.eachUnsettled(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
+	ch.reader.eachBelow(now, r, g, ceiling, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		switch state := &ch.store.Sensors[sensor]; {
 		case o.Prospect == prospect.Probing && term.Lo < ceiling:
 			// Its reply is a scout's that has been paid for.

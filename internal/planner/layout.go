@@ -34,7 +34,7 @@ type part struct {
 // memberMask has a bit for each member of a part.
 type memberMask = uint32
 
-const maxPart = 32
+const maxPart, usualPart = 32, 10
 
 func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
 
@@ -47,12 +47,9 @@ func (rd *reader) layoutOf(set *query.Set) *layout {
 }
 
 func (rd *reader) layOut(members []int32) *layout {
-	l := &layout{members: members, memories: map[string]*memory{}}
+	l := &layout{members: members, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
 	for i, sensor := range members {
 		brief := &rd.store.Briefs[sensor]
-		if ahead := i + 2*prefetchAhead; ahead < len(members) {
-			prefetch.Of(&rd.store.Briefs[members[ahead]])
-		}
 		if last := len(l.parts) - 1; last < 0 || l.parts[last].sampleGroup != brief.SampleGroup || i-int(l.parts[last].first) == maxPart {
 			l.parts = append(l.parts, part{sampleGroup: brief.SampleGroup, first: int32(i)})
 			prefetch.Of(&rd.store.SampleGroups[brief.SampleGroup].Station)
@@ -72,10 +69,20 @@ func (rd *reader) layOut(members []int32) *layout {
 	return l
 }
 
+const strideRounding = 1e-6
+
+// clearance is how many steps from a threshold the sensors must be for strideAt to give at least a stride.
+func clearance(stride int32) float64 {
+	if stride <= 1 {
+		return 0
+	}
+	return float64(stride) + 2*strideRounding
+}
+
 // strideAt is how many samples apart vouches may be, while the declared rate keeps every sensor on its side of a threshold.
 // A rate is trusted only until the sensor is overdue.
 func (p *part) strideAt(sides evidence.Sides) int32 {
-	if steps := sides.Margin/float64(sides.Step) - 1e-6; steps >= 1 {
+	if steps := sides.Margin/float64(sides.Step) - strideRounding; steps >= 1 {
 		return max(1, int32(min(steps, evidence.MaxStride, float64(evidence.Overdue)/float64(p.period))))
 	}
 	return 1

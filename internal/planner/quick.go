@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -27,6 +28,8 @@ type sampleGroupSummary struct {
 	revision          uint32
 	// Both are rounded up. No sensor has a longer lag, and Unhealthy counts as one.
 	linkTripMs, lagMs uint16
+	// If probed is set, no probe was sent later than probedMs after takenAt, or else that has overflowed.
+	probedMs uint16
 	// awaited says that the sample has not been vouched for.
 	probed, carries, awaited bool
 }
@@ -50,6 +53,11 @@ func (g *sampleGroupSummary) calm(r *round) bool {
 	return time.Duration(g.lagMs)*time.Millisecond <= g.longestLag(r)
 }
 
+// leastDeadlineMs is the shortest that a probe of a sensor with this lag fits.
+func (g *sampleGroupSummary) leastDeadlineMs(lag time.Duration) uint16 {
+	return roundedUpMs(prospect.Lucky(2*lag + time.Duration(g.linkTripMs)*time.Millisecond))
+}
+
 func (rd *reader) isCurrent(summary *sampleGroupSummary, r *round, part *part) bool {
 	return summary.revision == rd.store.Revisions[part.station] && summary.holds(r)
 }
@@ -70,10 +78,30 @@ func (rd *reader) summaryOf(now clock.Time, r *round, part *part) *sampleGroupSu
 		takenAt: s.View.TakenAt(s.View.Last), carries: s.SampleGroup.Carries, awaited: s.Station.Vouched < clock.StartOf(s.View.Last, part.period),
 		row: s.View.Row(), revision: rd.store.Revisions[part.station], probed: s.SampleGroup.LastProbe.Covers(&s.View, s.View.Began.Add(-s.View.Doubt)),
 	}
+	if summary.probed {
+		summary.probedMs = roundedUpMs(max(0, s.SampleGroup.LastProbe.SentAt.Sub(summary.takenAt)))
+	}
 	if s.SampleGroup.Troubled {
 		summary.lagMs = roundedUpMs(evidence.Unhealthy)
 	}
 	return summary
+}
+
+// probed has the members whose probes speak of an instant in the summary's sample.
+func (rd *reader) probed(summary *sampleGroupSummary, members []int32, at clock.Time) (probed memberMask) {
+	if !summary.probed {
+		return 0
+	}
+	suspects := memberMask(math.MaxUint32) >> (maxPart - len(members))
+	if summary.probedMs < math.MaxUint16 && summary.takenAt.Add(time.Duration(summary.probedMs)*time.Millisecond) < at {
+		suspects = rd.store.MayBeProbed(summary.row, members)
+	}
+	for ; suspects != 0; suspects &= suspects - 1 {
+		if last := &rd.store.Probes[members[bits.TrailingZeros32(suspects)]]; last.Sent && (last.Through >= summary.row.Sample || last.SentAt >= at) {
+			probed |= suspects & -suspects
+		}
+	}
+	return probed
 }
 
 // readQuickly reports false, having changed nothing, unless the part is one of those.
@@ -98,47 +126,76 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if unread != 0 && now >= summary.silentAt {
 		return false
 	}
-	// lag is at least that of each member that is not exact.
-	calm, lag := summary.calm(r), time.Duration(0)
-	if calm {
-		lag = time.Duration(summary.lagMs) * time.Millisecond
+	var vouched memberMask
+	var held bool
+	if counting {
+		vouched, held = rd.joinSome(a, summary.row, members, unread, &t)
+	} else if vouched, held = rd.joinAll(a, summary.row, members, &t); vouched != 0 || summary.carries && slices.ContainsFunc(members, rd.carried) {
+		stride = 1
 	}
-	for rest := unread; rest != 0; rest &= rest - 1 {
-		sensor := members[bits.TrailingZeros32(rest)]
-		have, basis, held := rd.store.Held(summary.row, sensor)
-		if !held {
+	if !held || t.unsettled&^vouched != 0 || t.unsettled != 0 && t.unsettled&rd.probed(summary, members, r.instant.At) != 0 {
+		return false
+	}
+	// lag is at least that of each member that is not exact.
+	lag := time.Duration(summary.lagMs) * time.Millisecond
+	if !summary.calm(r) {
+		lag = 0
+		for rest := t.unsettled; rest != 0; rest &= rest - 1 {
+			lag = max(lag, rd.store.Lag(members[bits.TrailingZeros32(rest)]))
+		}
+		if t.unsettled != 0 && lag > summary.longestLag(r) {
 			return false
 		}
-		term := a.Term(sensor, have)
-		if term.Lo != term.Hi {
-			if last := &rd.store.Probes[sensor]; basis != evidence.Vouched || summary.probed && last.Sent && (last.Through >= summary.row.Sample || last.SentAt >= r.instant.At) {
-				return false
-			}
-			if t.unsettled |= rest & -rest; !calm {
-				lag = max(lag, rd.store.Lag(sensor))
-			}
-		}
-		if t.proven = a.Join(t.proven, term); !counting {
-			t.magnitude += max(term.Hi, -term.Lo)
-			if basis == evidence.Vouched || summary.carries && rd.store.Sensors[sensor].Carried() {
-				stride = 1
-			}
-		}
-	}
-	if t.unsettled != 0 && lag > summary.longestLag(r) {
-		return false
 	}
 	if stride > 0 {
 		rd.need(r, part.sampleGroup, stride, summary.row.Sample, summary.takenAt)
 	}
 	g.addIdle(a, &t)
-	switch {
-	case g.memory.counts != nil && unread == 0:
-		g.memory.counts[index] = countedPart{summary.sampleSpan, t.sampledAt, rd.store.Upsets[part.station], part.station, r.urgency(), uint8(t.proven.Lo)}
-	case g.memory.sums != nil && (!summary.probed || t.unsettled == 0): // Whether a probe speaks of the instant can differ within one sample.
-		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), roundedUpMs(prospect.Lucky(2*lag + time.Duration(summary.linkTripMs)*time.Millisecond))}
+	if g.memory.sums != nil && (!summary.probed || t.unsettled == 0) { // Whether a probe speaks of the instant can differ within one sample.
+		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), summary.leastDeadlineMs(lag)}
+	}
+	if r.witness != nil {
+		rd.showShortCut(r, g, index, t.proven)
 	}
 	return true
+}
+
+func (rd *reader) carried(sensor int32) bool { return rd.store.Sensors[sensor].Carried() }
+
+// joinSome adds the terms of some members of a count. It reports false unless the row holds them all.
+func (rd *reader) joinSome(a tally.Arithmetic, row evidence.Row, members []int32, some memberMask, t *idlePart) (vouched memberMask, held bool) {
+	for ; some != 0; some &= some - 1 {
+		sensor := members[bits.TrailingZeros32(some)]
+		have, basis, held := rd.store.Held(row, sensor)
+		if !held {
+			return 0, false
+		}
+		term := a.Term(sensor, have)
+		if t.proven = a.Join(t.proven, term); term.Lo != term.Hi {
+			t.unsettled |= some & -some
+		}
+		if basis == evidence.Vouched {
+			vouched |= some & -some
+		}
+	}
+	return vouched, true
+}
+
+// joinAll is joinSome for every member of any other aggregate.
+func (rd *reader) joinAll(a tally.Arithmetic, row evidence.Row, members []int32, t *idlePart) (vouched memberMask, held bool) {
+	terms := rd.terms[:len(members)]
+	if vouched, held = rd.store.Gather(terms, row, members); !held {
+		return 0, false
+	}
+	a.Terms(members, terms)
+	proven, magnitude, unsettled := t.proven, 0.0, memberMask(0)
+	for i, term := range terms {
+		if proven, magnitude = a.Join(proven, term), magnitude+max(term.Hi, -term.Lo); term.Lo != term.Hi {
+			unsettled |= 1 << (i % maxPart)
+		}
+	}
+	t.proven, t.magnitude, t.unsettled = proven, magnitude, unsettled
+	return vouched, true
 }
 
 func (g *group) addIdle(a tally.Arithmetic, t *idlePart) {

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 )
 
 // reader turns the evidence about a round's instant into its groups' tallies. It sends no probe and no reply.
@@ -17,6 +18,8 @@ type reader struct {
 	// indexes counts from zero, as far as any layout has parts. The others are room for lists of parts.
 	indexes, unread, unrecalledParts []int32
 	visited                          []partMembers
+	ranking                          ranking
+	terms                            [maxPart]interval.Interval
 }
 
 // startAfresh is for a new store.

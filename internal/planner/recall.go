@@ -14,11 +14,11 @@ import (
 // memoryLife is short, since what is kept holds only for one sample.
 const memoryLife = 500 * time.Millisecond
 
-// memory is what the rounds of one question share about one set, whatever their deadlines.
+// memory is what the rounds of one question share about one set, whatever their deadlines. All counts share one.
 type memory struct {
-	counts []countedPart
-	sums   []summedPart
-	used   clock.Time
+	index *index
+	sums  []summedPart
+	used  clock.Time
 }
 
 // sampleSpan is when a part's sample is surely current.
@@ -28,18 +28,7 @@ func (s sampleSpan) holds(r *round) bool {
 	return s.from <= r.instant.At && r.instant.At.Add(r.instant.Hidden) < s.until
 }
 
-// countedPart is a part of a count that is settled for the rest of its sample, whatever frames come, short of an upset.
-type countedPart struct {
-	sampleSpan
-	sampledAt clock.Time
-	upsets    uint32
-	station   int32
-	// The need for vouches has been noted for this urgency.
-	urgency uint16
-	count   uint8
-}
-
-// summedPart is a part of any other aggregate, which stands until something happens to its members.
+// summedPart is a part of any aggregate but a count, which stands until something happens to its members.
 type summedPart struct {
 	sampleSpan
 	idlePart
@@ -53,14 +42,18 @@ func (r *round) urgency() uint16 {
 
 // memoryOf returns a question's memory. It has room for the parts from the second round within memoryLife on.
 func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
-	m := l.memories[q.Key]
+	key := q.Key
+	if q.Aggregate == query.Count {
+		key = ""
+	}
+	m := l.memories[key]
 	switch {
 	case m == nil:
 		m = new(memory)
-		l.memories[q.Key] = m
-	case now.Sub(m.used) >= memoryLife || m.counts != nil || m.sums != nil:
+		l.memories[key] = m
+	case now.Sub(m.used) >= memoryLife || m.index != nil || m.sums != nil:
 	case q.Aggregate == query.Count:
-		m.counts = make([]countedPart, len(l.parts))
+		m.index = newIndex(l)
 	default:
 		m.sums = make([]summedPart, len(l.parts))
 	}
@@ -70,16 +63,6 @@ func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
 
 // recall adds a part as an earlier round read it, if that still holds.
 func (rd *reader) recall(now clock.Time, r *round, g *group, index int32, urgency uint16) bool {
-	if g.memory.counts != nil {
-		c := &g.memory.counts[index]
-		holds := c.holds(r) && c.upsets == rd.store.Upsets[c.station] && c.urgency >= urgency
-		if holds {
-			g.exact.Proven.Lo += float64(c.count)
-			g.exact.Proven.Hi += float64(c.count)
-			g.exact.SampledAt = min(g.exact.SampledAt, c.sampledAt)
-		}
-		return holds
-	}
 	s := &g.memory.sums[index]
 	holds := s.holds(r) && s.urgency >= urgency && r.lane.deadline >= time.Duration(s.leastDeadlineMs)*time.Millisecond &&
 		rd.stillHolds(now, g.layout, &s.partRead)
@@ -91,15 +74,15 @@ func (rd *reader) recall(now clock.Time, r *round, g *group, index int32, urgenc
 
 // unrecalled returns those of the parts that must be read. The list is good until the next call.
 func (rd *reader) unrecalled(now clock.Time, r *round, g *group, indexes []int32) []int32 {
-	if g.memory.counts == nil && g.memory.sums == nil {
+	if g.memory.sums == nil {
 		return indexes
 	}
 	left, urgency := rd.unrecalledParts[:0], r.urgency()
 	for _, i := range indexes {
-		if rd.recall(now, r, g, i, urgency) {
-			rd.showWitness(r, g, i)
-		} else {
+		if !rd.recall(now, r, g, i, urgency) {
 			left = append(left, i)
+		} else if r.witness != nil {
+			rd.showShortCut(r, g, i, g.memory.sums[i].proven)
 		}
 	}
 	rd.unrecalledParts = left

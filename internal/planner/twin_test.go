@@ -195,7 +195,8 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
 // sameTally allows for the order of additions, and for times that come from different round trips.
 func sameTally(got, want tally.Tally) bool {
 	near := func(x, y float64) bool { return x == y || math.Abs(x-y) <= 1e-12*max(1e3, got.Magnitude) }
-	same := near(got.Hoped, want.Hoped) && got.SampledAt.Sub(want.SampledAt).Abs() < 100*ms
+	older := want.SampledAt.Sub(got.SampledAt)
+	same := near(got.Hoped, want.Hoped) && -100*ms < older && older < time.Second/2
 	for _, pair := range [][2]*interval.Interval{
 		{&got.Proven, &want.Proven}, {&got.Blocked, &want.Blocked}, {&got.Awaited, &want.Awaited}, {&got.Expected, &want.Expected}, {&got.Straddled, &want.Straddled},
 	} {

@@ -99,7 +99,8 @@ func appendParts(parts []partMembers, g *group, wanted func(*partTally) memberMa
 	return parts
 }
 
-func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMembers, visit visitor) {
+// visitParts reports whether the visitor would take more.
+func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMembers, visit visitor) (more bool) {
 	rd.visited = parts
 	var s prospect.Setting
 	var o prospect.Status
@@ -114,9 +115,10 @@ func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMem
 			have, basis, _ := s.At(sensor)
 			if term := r.lane.Term(sensor, have); term.Lo != term.Hi {
 				if o = s.Status(sensor, have, basis); !visit(&s, sensor, term, &o) {
-					return
+					return false
 				}
 			}
 		}
 	}
+	return true
 }

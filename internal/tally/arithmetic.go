@@ -29,6 +29,20 @@ func (a Arithmetic) Term(sensor int32, v interval.Interval) interval.Interval {
 	return a.Mirror(a.Question.Term(v))
 }
 
+// Terms turns the intervals of some sensors into their terms.
+func (a Arithmetic) Terms(sensors []int32, v []interval.Interval) {
+	switch q := a.Question; {
+	case q.Weights != nil || q.Aggregate == query.Count:
+		for i, sensor := range sensors {
+			v[i] = a.Term(sensor, v[i])
+		}
+	case q.Aggregate == query.Max:
+		for i := range v {
+			v[i] = v[i].Negate()
+		}
+	}
+}
+
 // Mirror turns values into those that are worked with, and back.
 func (a Arithmetic) Mirror(v interval.Interval) interval.Interval {
 	if a.Question.Aggregate == query.Max {

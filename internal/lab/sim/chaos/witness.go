@@ -10,7 +10,9 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/tally"
 	"halden.example/bracket/internal/node"
 )
 
@@ -74,6 +76,19 @@ func (b *basis) Tallied(view evidence.View, sensors []int32) {
 			t.earliest = min(t.earliest, station.Vouched)
 		}
 		b.terms[sensor] = t
+	}
+}
+
+// Joined holds a short cut to what the store says of each sensor. Doubt about a clock grows, so a view may have come
+// near a boundary since the short cut was made. What that proved stays true, and must then lie within.
+func (b *basis) Joined(a tally.Arithmetic, view evidence.View, sensors []int32, joined interval.Interval) {
+	want := a.None()
+	for _, sensor := range sensors {
+		have, _, _ := view.At(sensor)
+		want = a.Join(want, a.Term(sensor, have))
+	}
+	if joined != want && (view.First == view.Last || want.Hull(joined) != want) {
+		b.life.world.breachf("short cut: sensors %v came to %v at server %d, but one by one to %v", sensors, joined, b.life.number, want)
 	}
 }
 

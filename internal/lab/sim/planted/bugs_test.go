@@ -168,8 +168,23 @@ var bugs = []bug{
 	},
 	{
 		"a count is recalled after a bad reading",
-		[]edit{{"planner/recall.go", "c.upsets == rd.store.Upsets[c.station] && ", ""}},
-		test("planner", "TestQuickReadsAndRecalledPartsAgreeWithTheFullTally"),
+		[]edit{{"planner/index.go", " || p.revision != rd.store.Revisions[p.station]", ""}},
+		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+	},
+	{
+		"the index takes a band that ends on a threshold to straddle it",
+		[]edit{{"planner/index.go", "truly && q.Under == nil", "(truly || true) && q.Under == nil"}},
+		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+	},
+	{
+		"the index hides a need for more frequent vouches",
+		[]edit{{"planner/index.go", "clearance(need.Stride)", "0"}},
+		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+	},
+	{
+		"the index does not widen an old sample",
+		[]edit{{"evidence/keys.go", "float64(k.step)*float64(row.Sample-k.sample)", "0"}},
+		simulation("short cut:|wrong:"),
 	},
 	{
 		"a sample reaches back past a jump of its station's clock",

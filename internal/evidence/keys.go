@@ -1,0 +1,82 @@
+package evidence
+
+import "math"
+
+// Key is an interval in one word, rounded outward. Each end has 31 bits that are in the order of its value, and a spare
+// bit above them. One addition then compares both ends with a cut, by whether they carry into the spare bits.
+type Key uint64
+
+const (
+	keyEnd = 1<<31 - 1
+	// anywhere straddles every cut.
+	anywhere Key = keyEnd
+)
+
+// ordered is in the order of the floats, and the same for both zeros.
+func ordered(f float32) uint32 {
+	bits := math.Float32bits(f)
+	sign := uint32(int32(bits) >> 31)
+	return (bits&keyEnd ^ sign) - sign + 1<<31
+}
+
+func keyOf(lo, hi float32) Key { return Key(ordered(lo)>>1)<<32 | Key((ordered(hi)+1)>>1) }
+
+// Cut is a threshold as keys are compared with it.
+type Cut uint64
+
+// CutAt takes the highest value on the low side.
+func CutAt(cut float64) Cut {
+	carry := Cut(keyEnd - ordered(-above(-cut))>>1)
+	return carry<<32 | carry
+}
+
+// Above counts the keys that are surely above the cut, and those that may be.
+func (c Cut) Above(keys []Key) (surely, maybe int) {
+	const carries = 1<<32 | 1
+	var counts uint64
+	for ; len(keys) >= 4; keys = keys[4:] {
+		counts += uint64((Cut(keys[0])+c)>>31&carries + (Cut(keys[1])+c)>>31&carries + (Cut(keys[2])+c)>>31&carries + (Cut(keys[3])+c)>>31&carries)
+	}
+	for _, k := range keys {
+		counts += uint64((Cut(k) + c) >> 31 & carries)
+	}
+	return int(counts >> 32), int(uint32(counts))
+}
+
+// Straddled has a bit for each of up to 32 keys that may be on either side. It reports false if one may be only for its rounding.
+func (c Cut) Straddled(keys []Key) (straddling uint32, truly bool) {
+	truly = true
+	for i, k := range keys {
+		if sum := Cut(k) + c; (sum>>63^sum>>31)&1 == 1 {
+			straddling, truly = straddling|1<<(i&31), truly && uint32(sum>>32) != keyEnd && uint32(sum) != keyEnd+1
+		}
+	}
+	return straddling, truly
+}
+
+// Keys draws those of some sensors for a row's sample. A cut that no key straddles gives the same in Sides, and a
+// Margin of over so many steps. vouched says that Sides would give any margin, and oldest is as it has it.
+func (s *Store) Keys(keys []Key, row Row, sensors []int32, steps float64) (oldest int64, vouched bool) {
+	clearance := 0.0
+	for i := 0; i < len(sensors) && steps > 0; i++ {
+		clearance = max(clearance, steps*float64(s.sketches[sensors[i]].step))
+	}
+	oldest = NoSample
+	for i, sensor := range sensors {
+		k := &s.sketches[sensor]
+		reach, needsVouch := 0.0, !k.read
+		if k.sample > row.Sample || k.sample < row.Sample-int64(row.trusted) {
+			keys[i] = anywhere
+			continue
+		} else if k.sample < row.Sample {
+			reach, needsVouch = float64(k.step)*float64(row.Sample-k.sample), k.promised
+		}
+		if oldest, vouched = min(oldest, k.sample), vouched || needsVouch; clearance > reach && needsVouch {
+			reach = clearance
+		}
+		if keys[i] = keyOf(k.lo, k.hi); reach > 0 {
+			keys[i] = keyOf(-above(reach-float64(k.lo)), above(float64(k.hi)+reach))
+		}
+	}
+	return oldest, vouched
+}
