@@ -63,6 +63,13 @@ func (r *Runner) makeNode(config node.Config) (err error) {
 	return nil
 }
 
+// Close must follow the last turn.
+func (r *Runner) Close() {
+	if r.Node != nil {
+		r.Node.Close()
+	}
+}
+
 // Dropped reports whether the partition has left this server. Any goroutine may call it.
 func (r *Runner) Dropped() bool { return r.dropped.Load() }
 

@@ -68,6 +68,8 @@ type Config struct {
 	Recalled []*breach.Ledger
 	// Stopwatch times the node's own work. It is nil in virtual time.
 	Stopwatch func() clock.Time
+	// Piece is as in planner.Config.
+	Piece int
 	// FieldBytes, unless it is nil, is what this server's field links have carried.
 	FieldBytes func() uint64
 	// Witness is nil except in a simulation.
@@ -142,7 +144,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
-	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Witness: config.Witness}, config.Grid.Catalog)
+	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
 	return n, nil
 }
 
@@ -199,6 +201,9 @@ func (n *Node) Leave(now clock.Time) {
 		n.replica.Leave()
 	}
 }
+
+// Close lets go of the work in hand. The node must not be used afterwards.
+func (n *Node) Close() { n.planner.Close() }
 
 // SetWallClock relates now to Unix time. That only labels replies.
 func (n *Node) SetWallClock(now clock.Time, unixMs int64) {

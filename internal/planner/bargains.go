@@ -73,6 +73,7 @@ func (rd *reader) rankUnsettled(r *round, g *group) {
 			rd.store.PrefetchCells(rd.sampleGroups[next.sampleGroup].row, g.members[next.first:next.end])
 		}
 		part := &g.parts[some.part]
+		rd.spend(part.work())
 		summary, members := &rd.sampleGroups[part.sampleGroup], g.members[part.first:part.end]
 		current := rd.isCurrent(summary, r, part)
 		for rest := some.members; rest != 0; rest &= rest - 1 {
@@ -94,6 +95,7 @@ func (rd *reader) rankUnsettled(r *round, g *group) {
 func (rd *reader) ranked(from, end rank) []partMembers {
 	chosen, ranks := rd.visited[:0], rd.ranking.ranks
 	for _, some := range rd.ranking.parts {
+		rd.spend(1)
 		members := memberMask(0)
 		for rest := some.members; rest != 0; rest, ranks = rest&(rest-1), ranks[1:] {
 			if ranks[0]-from < end-from {

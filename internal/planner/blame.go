@@ -83,7 +83,7 @@ func (p *replier) troubled() *api.Reply {
 		return p.trouble
 	}
 	p.trouble = new(api.Reply)
-	t := p.store.Trouble(p.now)
+	t := p.store.Trouble(max(p.now, p.tickedAt))
 	for i := range p.round.groups {
 		g, listed := &p.round.groups[i], 0
 		for _, part := range g.parts {

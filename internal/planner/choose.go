@@ -91,7 +91,7 @@ func (ch *chooser) findCandidates(now clock.Time, r *round, g *group, need float
 			gain += width
 			partial = len(ch.candidates) >= maxPlan && gain < need
 		}
-		return !partial
+		return !partial && len(ch.candidates) < 2*maxPlan
 	}, lacking)
 	ch.candidates = ondemand.AppendBest(ch.candidates, ch.usableOffers(now, r, g, need-gain), left, need)
 	return partial
@@ -138,6 +138,7 @@ func (ch *chooser) usableOffers(now clock.Time, r *round, g *group, need float64
 func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left time.Duration) float64 {
 	largest, total := 0.0, 0.0
 	for _, c := range probes {
+		ch.spend(1)
 		trip := ch.prober.roundTrip(c.Sensor)
 		risky := prospect.Risky(trip, left) || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline)+prospect.BatchTime(trip) > left
 		if trip <= left && risky && ch.store.Layout.RequestOf(c.Sensor) == nil {
@@ -182,7 +183,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 				offer(sensor, term, state.Cost, s.RoundTrip(state))
 			}
 		}
-		return true
+		return len(ch.contenders) < maxPlan
 	})
 	for _, o := range ch.usableOffers(now, r, g, 0) {
 		offer(o.Sensor, o.Lowest, o.Cost, o.Trip)
@@ -196,7 +197,7 @@ func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float
 			chosen.scouts = append(chosen.scouts, c.Sensor)
 		}
 	}
-	chosen.probes, chosen.partial = ch.candidates, putOff
+	chosen.probes, chosen.partial = ch.candidates, putOff || len(ch.contenders) >= maxPlan
 	return chosen
 }
 

@@ -115,10 +115,13 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 	}
 	w.replyBy, w.Overtime, w.dealt.closed = now, 0, true
 	if r := w.dealt.round; r != nil {
-		if len(c.Elsewhere) == len(r.groups) {
+		p.abandon(r)
+		if r.needsNoted && len(c.Elsewhere) == len(r.groups) {
 			p.takeElsewhere(w, r, c.Elsewhere)
 		}
-		p.takeWanted(r, c.Wanted)
+		if r.needsNoted { // Otherwise it has no tallies yet.
+			p.takeWanted(r, c.Wanted)
+		}
 		r.dropWaiters(p.void)
 		r.nextLook = clock.Never
 		p.spares.keep(r)

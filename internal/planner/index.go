@@ -52,6 +52,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 	}
 	total, sampledAt, soonestMs := 0, clock.Never, outlook.VouchDeadline(r.instant.At).Milliseconds()
 	for i := range parts {
+		rd.spend(1)
 		p := &parts[i]
 		own := keys[:p.size]
 		keys = keys[p.size:]

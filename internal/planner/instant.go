@@ -31,6 +31,9 @@ func (m *mover) clearInstant(r *round) clock.Time {
 		g := &r.groups[i]
 		for _, tallies := range [...][]partTally{g.open, g.loose} {
 			for j := range tallies {
+				if m.spend(1); !tallies[j].unsure {
+					continue
+				}
 				if view, near := m.nearBoundary(r, &g.parts[tallies[j].part], r.instant.At); near && view.Settled <= max(view.Began, r.instant.At.Add(evidence.Slack)) {
 					next = max(next, prospect.PastBoundary(&view, r.lane.deadline))
 				}
@@ -39,6 +42,7 @@ func (m *mover) clearInstant(r *round) clock.Time {
 	}
 	for i := 0; i < len(r.groups) && next > r.instant.At; i++ {
 		for j := range r.groups[i].parts {
+			m.spend(1)
 			if view, near := m.nearBoundary(r, &r.groups[i].parts[j], next); near && prospect.PastBoundary(&view, r.lane.deadline) > next {
 				return r.instant.At
 			}

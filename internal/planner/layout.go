@@ -38,26 +38,71 @@ const maxPart, usualPart = 32, 10
 
 func (p *part) everyone() memberMask { return math.MaxUint32 >> (maxPart - (p.end - p.first)) }
 
-func (rd *reader) layoutOf(set *query.Set) *layout {
-	if l := rd.layouts[set.Key]; l != nil {
-		return l
+// work is that of reading the part. Its station and sample group count as a few sensors.
+func (p *part) work() int { return int(p.end-p.first) + 4 }
+
+// layOutLane gives a lane the layouts of its sets. It reports false if it must go on in the next tick.
+func (p *Planner) layOutLane(now clock.Time, l *lane) bool {
+	for work := 0; len(l.layouts) < len(l.Question.Sets); {
+		if work > p.piece() {
+			if work = 0; p.isLarge(l) && p.mustPause() {
+				return false
+			}
+		}
+		set := p.reader.layoutOf(now, l.Question.Sets[len(l.layouts)])
+		if work += maxPart + p.reader.extend(set, 4*p.piece()); set.laidOut() == len(set.members) {
+			l.slowest = max(l.slowest, set.slowest)
+			l.layouts, l.parts, l.streamingCost = append(l.layouts, set), l.parts+len(set.parts), l.streamingCost+set.streamingCost
+		}
 	}
-	rd.layouts[set.Key] = rd.layOut(set.Members)
-	return rd.layouts[set.Key]
+	return true
+}
+
+// layoutOf returns one that may have yet to be extended.
+func (rd *reader) layoutOf(now clock.Time, set *query.Set) *layout {
+	l := rd.layouts[set.Key]
+	if l == nil {
+		l = newLayout(set.Members)
+		rd.layouts[set.Key] = l
+	}
+	l.used = now
+	return l
+}
+
+func newLayout(members []int32) *layout {
+	return &layout{members: members, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
 }
 
 func (rd *reader) layOut(members []int32) *layout {
-	l := &layout{members: members, memories: map[string]*memory{}, parts: make([]part, 0, len(members)/usualPart+1)}
-	for i, sensor := range members {
-		brief := &rd.store.Briefs[sensor]
-		if last := len(l.parts) - 1; last < 0 || l.parts[last].sampleGroup != brief.SampleGroup || i-int(l.parts[last].first) == maxPart {
-			l.parts = append(l.parts, part{sampleGroup: brief.SampleGroup, first: int32(i)})
-			prefetch.Of(&rd.store.SampleGroups[brief.SampleGroup].Station)
-		}
-		l.parts[len(l.parts)-1].end = int32(i + 1)
-		l.slowest, l.streamingCost = max(l.slowest, brief.Latency), l.streamingCost+float64(brief.StreamingCost)
+	l := newLayout(members)
+	rd.extend(l, len(members))
+	return l
+}
+
+// laidOut is how many members are in parts.
+func (l *layout) laidOut() int {
+	if len(l.parts) == 0 {
+		return 0
 	}
-	for i := range l.parts {
+	return int(l.parts[len(l.parts)-1].end)
+}
+
+// extend puts about so many more members in parts, and returns how many.
+func (rd *reader) extend(l *layout, members int) int {
+	from, had, briefs := l.laidOut(), len(l.parts), rd.store.Briefs
+	slowest, streamingCost := l.slowest, l.streamingCost
+	for i := from; i < min(from+members, len(l.members)); {
+		next := part{sampleGroup: briefs[l.members[i]].SampleGroup, first: int32(i)}
+		prefetch.Of(&rd.store.SampleGroups[next.sampleGroup].Station)
+		for end := min(i+maxPart, len(l.members)); i < end && briefs[l.members[i]].SampleGroup == next.sampleGroup; i++ {
+			brief := &briefs[l.members[i]]
+			slowest, streamingCost = max(slowest, brief.Latency), streamingCost+float64(brief.StreamingCost)
+		}
+		next.end = int32(i)
+		l.parts = append(l.parts, next)
+	}
+	l.slowest, l.streamingCost = slowest, streamingCost
+	for i := had; i < len(l.parts); i++ {
 		sampleGroup := &rd.store.SampleGroups[l.parts[i].sampleGroup]
 		l.parts[i].station, l.parts[i].period = sampleGroup.Station, sampleGroup.Period
 		l.periodic, l.onDemand = l.periodic || sampleGroup.Kind == wire.Periodic, l.onDemand || sampleGroup.Kind != wire.Periodic
@@ -66,7 +111,7 @@ func (rd *reader) layOut(members []int32) *layout {
 	for len(rd.indexes) < len(l.parts) {
 		rd.indexes = append(rd.indexes, int32(len(rd.indexes)))
 	}
-	return l
+	return l.laidOut() - from
 }
 
 const strideRounding = 1e-6

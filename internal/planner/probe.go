@@ -20,6 +20,8 @@ type Prober struct {
 	*shared
 	// Underway must also be told of the other servers' requests.
 	Underway prospect.Pending
+	// sent counts the probes. A step that has paused finds those of other rounds added.
+	sent int
 }
 
 // probe asks a sensor for its samples from the instant on.
@@ -28,6 +30,10 @@ func (pr *Prober) probe(now, instant clock.Time, sensor int32) {
 }
 
 func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor int32, wait time.Duration, copies uint8) {
+	pr.spend(probeWork)
+	if late := pr.tickedAt.Sub(now); late > 0 { // Its step has paused.
+		now, wait = pr.tickedAt, max(0, wait-late)
+	}
 	sampleGroup := pr.store.Sensors[sensor].SampleGroup
 	current := pr.store.View(sampleGroup, evidence.Instant{At: now, Hidden: pr.confirmed.Hidden})
 	then := pr.store.View(sampleGroup, instant)
@@ -46,7 +52,7 @@ func (pr *Prober) probeAfter(now clock.Time, instant evidence.Instant, sensor in
 		request.Through = current.Last
 	}
 	if current.Known && pr.Underway.NoteProbe(now, request) {
-		pr.requests.Probes = append(pr.requests.Probes, request)
+		pr.requests.Probes, pr.sent = append(pr.requests.Probes, request), pr.sent+1
 	}
 }
 
@@ -73,15 +79,17 @@ func (pr *Prober) copiesFor(sensor int32, left time.Duration) uint8 {
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (pr *Prober) askVouch(now clock.Time, r *round, part *part) {
+	pr.spend(probeWork)
 	view := pr.store.View(part.sampleGroup, r.instant)
 	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: pr.store.Stations[part.station].Seq, Deadline: r.outlook().VouchDeadline(view.Began)}
-	if pr.Underway.NoteVouch(now, request) {
+	if pr.Underway.NoteVouch(max(now, pr.tickedAt), request) {
 		pr.requests.Vouches = append(pr.requests.Vouches, request)
 	}
 }
 
 func (pr *Prober) costOf(chosen []cover.Candidate) (cost float64) {
 	for _, c := range chosen {
+		pr.spend(1)
 		cost += pr.store.CostOf(c.Sensor)
 	}
 	return cost

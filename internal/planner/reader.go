@@ -15,11 +15,17 @@ type reader struct {
 	// needs is the last that was noted of each sample group.
 	needs        []evidence.Need
 	sampleGroups []sampleGroupSummary
-	// indexes counts from zero, as far as any layout has parts. The others are room for lists of parts.
-	indexes, unread, unrecalledParts []int32
-	visited                          []partMembers
-	ranking                          ranking
-	terms                            [maxPart]interval.Interval
+	// indexes counts from zero, as far as any layout has parts.
+	indexes []int32
+	terms   [maxPart]interval.Interval
+	readerRoom
+}
+
+// readerRoom is lists that each read uses again.
+type readerRoom struct {
+	unread, unrecalledParts []int32
+	visited                 []partMembers
+	ranking                 ranking
 }
 
 // startAfresh is for a new store.

@@ -79,7 +79,7 @@ func (rd *reader) unrecalled(now clock.Time, r *round, g *group, indexes []int32
 	}
 	left, urgency := rd.unrecalledParts[:0], r.urgency()
 	for _, i := range indexes {
-		if !rd.recall(now, r, g, i, urgency) {
+		if rd.spend(1); !rd.recall(now, r, g, i, urgency) {
 			left = append(left, i)
 		} else if r.witness != nil {
 			rd.showShortCut(r, g, i, g.memory.sums[i].proven)

@@ -92,7 +92,7 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 		g := &p.round.groups[i]
 		bounds, _ := w.bounds(p.round.lane.Arithmetic, g)
 		w.goal().AddGroup(reply, i, bounds, over, w.withholds(g))
-		reply.SampleAgeMs = max(reply.SampleAgeMs, p.now.Sub(g.total.SampledAt).Milliseconds())
+		reply.SampleAgeMs = max(reply.SampleAgeMs, max(p.now, p.tickedAt).Sub(g.total.SampledAt).Milliseconds())
 	}
 	return reply
 }

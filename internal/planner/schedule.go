@@ -26,7 +26,7 @@ const (
 	sensorTime = 40 * time.Nanosecond
 )
 
-// task is a look at a round, or else the opening of a lane's next.
+// task is a look at a round, or else the opening of its lane's next.
 type task struct {
 	round *round
 	lane  *lane
@@ -61,10 +61,17 @@ func openingTime(q *query.Question) (t time.Duration) {
 func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 	tasks := p.dueLanes(now, touchedAt, p.dueRounds(now, p.tasks[:0]))
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Compare(a.turn, b.turn) })
-	opened := false
+	opened, resumed := false, false
+	p.pauseAt, p.paused = p.shares.began.Add(p.shares.slice), false
 	for _, t := range tasks {
-		// One round is opened whatever the time, or those under way could keep all others out.
-		switch r, spent := t.round, p.shares.spent(); {
+		// One round is opened whatever the time, or those under way could keep all others out. So too, one step goes on.
+		noRoom := p.paused && p.isLarge(t.lane)
+		switch r, spent := t.round, p.shares.spent() || noRoom; {
+		case r != nil && r.step != nil:
+			if behind = true; !spent || !resumed {
+				p.resume(now, r)
+				resumed = true
+			}
 		case r != nil && spent && now < r.replyBy:
 			behind = true
 		case r != nil && spent && r.took > shortestSlice/2:
@@ -72,10 +79,8 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 			p.refuseOverdue(now, r)
 			behind = true
 		case r != nil:
-			if p.look(now, r); len(r.waiters) == 0 {
-				p.spares.keep(r)
-			}
-		case spent && opened:
+			p.start(now, r, (*Planner).look)
+		case spent && opened || noRoom:
 			behind = true
 		default:
 			p.open(now, t.lane)
@@ -84,18 +89,20 @@ func (p *Planner) work(now, touchedAt clock.Time) (behind bool) {
 	}
 	clear(tasks)
 	p.tasks = tasks
-	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return len(r.waiters) == 0 })
+	p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return len(r.waiters) == 0 && r.step == nil })
 	p.queued = slices.DeleteFunc(p.queued, func(l *lane) bool {
 		l.queued = len(l.waiters) > 0
 		return !l.queued
 	})
-	return behind
+	return behind || p.paused
 }
 
 func (p *Planner) dueRounds(now clock.Time, tasks []task) []task {
 	for _, r := range p.rounds {
-		if now >= r.nextLook || p.checkHasCome(r) {
-			tasks = append(tasks, task{round: r, turn: slack(now, r.nextLook, r.replyBy) + workWeight*r.took})
+		if r.step != nil {
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: r.step.turn(now, r)})
+		} else if now >= r.nextLook || p.checkHasCome(r) {
+			tasks = append(tasks, task{round: r, lane: r.lane, turn: slack(now, r.nextLook, r.replyBy) + workWeight*r.took})
 		}
 	}
 	return tasks

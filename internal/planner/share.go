@@ -54,13 +54,17 @@ func (s *shares) spent() bool { return s.charged.Sub(s.began) >= s.slice }
 // charge splits the time since the last charge between the waiters that it served, and returns it.
 func (s *shares) charge(stopwatch clock.Time, payers []payer) time.Duration {
 	took := stopwatch.Sub(s.charged)
+	s.charged = stopwatch
+	s.bill(took, payers)
+	return took
+}
+
+func (s *shares) bill(took time.Duration, payers []payer) {
 	each := took / time.Duration(max(1, len(payers)))
 	for _, p := range payers {
 		p.client.used += each
 		p.name.used += each
 	}
-	s.charged = stopwatch
-	return took
 }
 
 func (s *shares) fade(now clock.Time) {

@@ -135,12 +135,12 @@ func (p *plant) someQuestion() string {
 // someRound has been read, and has no query.
 func (p *plant) someRound(text string) (*round, *group) {
 	q := testtool.MustGet(p.catalog.Resolve(text, false))
-	l, set := &lane{Arithmetic: tally.ArithmeticOf(q), deadline: 100 * ms << p.random.IntN(5)}, p.reader.layoutOf(q.Sets[0])
+	l, set := &lane{Arithmetic: tally.ArithmeticOf(q), deadline: 100 * ms << p.random.IntN(5)}, p.reader.layoutOf(p.now, q.Sets[0])
+	p.reader.extend(set, len(set.members))
 	r := &round{
 		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: set.memoryOf(p.now, q)}},
 		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(50)) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
 	}
-	set.used = p.now
 	p.reader.readAll(p.now, r, &r.groups[0])
 	return r, &r.groups[0]
 }

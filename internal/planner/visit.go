@@ -13,6 +13,7 @@ import (
 func (rd *reader) eachSensor(now clock.Time, r *round, g *group, visit func(s *prospect.Setting, sensor int32)) {
 	var s prospect.Setting
 	for i := range g.parts {
+		rd.spend(g.parts[i].work())
 		s.Set(rd.store, now, r.outlook(), g.parts[i].sampleGroup)
 		for _, sensor := range g.members[g.parts[i].first:g.parts[i].end] {
 			visit(&s, sensor)
@@ -109,6 +110,7 @@ func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMem
 			rd.prefetchMembers(g, parts[i+1])
 		}
 		part := &g.parts[parts[i].part]
+		rd.spend(part.work())
 		s.Set(rd.store, now, r.outlook(), part.sampleGroup)
 		for rest := parts[i].members; rest != 0; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]

@@ -57,6 +57,7 @@ func (l *loop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	defer l.end()
+	defer l.Close()
 	for busy := false; !l.Dropped(); {
 		select {
 		case <-l.ctx.Done():

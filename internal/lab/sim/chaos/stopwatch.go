@@ -19,3 +19,11 @@ func newStopwatch(seed uint64) func() clock.Time {
 		return reading
 	}
 }
+
+// pieceFor has a third of the seeds treat rounds over a few sensors as large, so that they pause wherever large ones can.
+func pieceFor(seed uint64) int {
+	if seed%3 != 2 {
+		return 0
+	}
+	return 1 << (seed / 3 % 3)
+}
