@@ -19,8 +19,8 @@ func (s *Store) PrefetchSides(sensors []int32) { prefetchColumn(s.sketches, 0, s
 
 // prefetchColumn skips a sensor whose neighbours' cache lines hold it too.
 func prefetchColumn[T any](column []T, offset int32, sensors []int32) {
-	if first, end := offset+sensors[0], offset+sensors[len(sensors)-1]+1; int(end-first) <= 2*len(sensors) {
-		prefetch.All(column[first:end])
+	if first, last := offset+sensors[0], offset+sensors[len(sensors)-1]; int(last-first) < 2*len(sensors) {
+		prefetch.Between(&column[first], &column[last])
 		return
 	}
 	last := int32(-2)
