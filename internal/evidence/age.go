@@ -52,10 +52,10 @@ func (v *View) MeasuredFrom(sensor int32) clock.Time {
 func (v *View) EarliestMeasurement(sensor int32, sample int64) clock.Time {
 	began := v.Began.Add(-v.Doubt - time.Duration(v.Last-sample)*v.sampleGroup.SampleLength)
 	state, station, start := &v.store.Sensors[sensor], &v.store.Stations[v.sampleGroup.Station], clock.StartOf(sample, v.sampleGroup.SampleLength)
-	if state.fed == nil {
-		return station.firstRead(start, began).Add(-state.timing.lateness.Early)
+	if !state.isFed {
+		return station.firstRead(start, began).Add(-v.store.timingOf(sensor).lateness.Early)
 	}
 	// A value is often older than this server's first frame. Taking it to be of any age would discard them all at each restart.
-	measured := state.measuredFrom(v.sampleGroup, sample)
+	measured := v.store.measuredFrom(v.sampleGroup, sensor, sample)
 	return began.Add(measured.Sub(start) - station.leads.stoodSince(measured))
 }

@@ -100,7 +100,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 			Reading: sensor.Reading, ReadAt: sensor.ReadAt,
 			Side: uint8(sensor.side), Heard: sensor.Heard,
 			Bad: sensor.Bad, Lag: sensor.Lag, SilentFor: max(0, at.Sub(sensor.SilentSince)),
-			SilenceInherited: sensor.silenceInherited, Lateness: sensor.timing.lateness, RateDoubted: sensor.rateDoubted, JumpExcused: sensor.jumpExcused,
+			SilenceInherited: sensor.silenceInherited, Lateness: s.timingOf(i).lateness, RateDoubted: sensor.rateDoubted, JumpExcused: sensor.jumpExcused,
 		}
 		if sampleGroup := &s.SampleGroups[sensor.SampleGroup]; sensor.latestSeq != 0 {
 			one.Mark = s.row(sampleGroup, sensor.LatestSample)[i-sampleGroup.First].mark
@@ -108,7 +108,7 @@ func (s *Store) extract(at clock.Time, station int32, x *Extract) {
 		if b := s.breaches[i]; b != nil {
 			one.Stretch, one.RateBroken = b.unended(), b.rateIsBroken()
 		}
-		if f := sensor.fed; f != nil {
+		if f := s.fedOf(i); f != nil {
 			one.Measured, one.MeasuredSample, one.MeasuredAt = true, f.measured.Sample, f.measured.At
 		}
 		x.Sensors = append(x.Sensors, one)
@@ -165,8 +165,9 @@ func (s *Store) restore(now, echo clock.Time, at Moment, station int32, x *Extra
 		s.doubtRate(index, from.RateDoubted, from.JumpExcused)
 		sensor.Latest, sensor.Reading, sensor.ReadAt = sensor.Limits, from.Reading, from.ReadAt
 		sensor.learn(at.Latest, wire.Health{Lag: from.Lag, SilentFor: from.SilentFor, Bad: from.Bad})
-		sensor.silenceInherited, sensor.timing.lateness = from.SilenceInherited, from.Lateness
-		if f := sensor.fed; f != nil && from.Measured {
+		sensor.silenceInherited = from.SilenceInherited
+		s.setTiming(index, from.Lateness, s.timingOf(index).unreadUntil)
+		if f := s.fedOf(index); f != nil && from.Measured {
 			f.measured = wire.Measured{Sample: from.MeasuredSample, At: from.MeasuredAt}
 		}
 		switch {

@@ -19,14 +19,27 @@ type fed struct {
 
 var notMeasured = wire.Measured{Sample: NoSample}
 
-func newFed(feeding source.Feeding) *fed { return &fed{feeding, notMeasured, notMeasured} }
+func (s *Store) feed(index int32, feeding source.Feeding) {
+	if s.feds == nil {
+		s.feds = make([]fed, len(s.Sensors))
+	}
+	s.feds[index], s.Sensors[index].isFed, s.Sensors[index].deadband = fed{feeding, notMeasured, notMeasured}, true, feeding.Deadband
+}
+
+// fedOf is nil unless the sensor is fed.
+func (s *Store) fedOf(index int32) *fed {
+	if s.feds == nil || !s.Sensors[index].isFed {
+		return nil
+	}
+	return &s.feds[index]
+}
 
 // Deadband is zero unless the sensor declares one. It spares other sensors a visit to state that is seldom in the cache.
 func (sensor *Sensor) Deadband(sampleGroup *SampleGroup) float64 {
-	if !sampleGroup.Fed || sensor.fed == nil {
+	if !sampleGroup.Fed {
 		return 0
 	}
-	return sensor.fed.Deadband
+	return sensor.deadband
 }
 
 // stretchedTo is the limits, stretched to hold all that a reading outside them may stand for.
@@ -39,17 +52,17 @@ func (sensor *Sensor) stretchedTo(reading float64) interval.Interval {
 
 // around is all that a value may stand for, whatever the limits.
 func (sensor *Sensor) around(v float64) interval.Interval {
-	if sensor.fed == nil {
+	if !sensor.isFed {
 		return interval.Point(v)
 	}
-	return interval.Point(v).Widen(sensor.fed.Deadband).Meet(interval.Interval{Lo: -open, Hi: open})
+	return interval.Point(v).Widen(sensor.deadband).Meet(interval.Interval{Lo: -open, Hi: open})
 }
 
 func (s *Store) eachFed(station int32, visit func(sampleGroup *SampleGroup, index int32, f *fed)) {
 	for b := s.Stations[station].FirstSampleGroup; b < s.Stations[station].EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
 		for i := sampleGroup.First; i < sampleGroup.End && sampleGroup.Fed; i++ {
-			if f := s.Sensors[i].fed; f != nil {
+			if f := s.fedOf(i); f != nil {
 				visit(sampleGroup, i, f)
 			}
 		}
@@ -62,7 +75,7 @@ func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
 		s.eachFed(station, func(_ *SampleGroup, _ int32, f *fed) { f.measured, f.earlier = notMeasured, notMeasured })
 	}
 	for _, m := range frame.Measured {
-		if f := s.Sensors[s.Inventory.Stations[station].First+int32(m.Sensor)].fed; f != nil {
+		if f := s.fedOf(s.Inventory.Stations[station].First + int32(m.Sensor)); f != nil {
 			f.measured, f.earlier = m, f.measured
 		}
 	}
@@ -72,9 +85,9 @@ func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
 }
 
 // measuredFrom is the earliest that a fed sensor's sample was measured, on its station's clock.
-func (sensor *Sensor) measuredFrom(sampleGroup *SampleGroup, k int64) clock.Time {
-	at := clock.StartOf(k, sampleGroup.SampleLength).Add(-sensor.timing.lateness.Early)
-	for _, m := range [...]wire.Measured{sensor.fed.measured, sensor.fed.earlier} {
+func (s *Store) measuredFrom(sampleGroup *SampleGroup, index int32, k int64) clock.Time {
+	at := clock.StartOf(k, sampleGroup.SampleLength).Add(-s.timingOf(index).lateness.Early)
+	for _, m := range [...]wire.Measured{s.feds[index].measured, s.feds[index].earlier} {
 		// A live sensor's say only when it was asked.
 		if k >= m.Sample && sampleGroup.Kind == wire.Periodic {
 			at = max(at, m.At)

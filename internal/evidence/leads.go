@@ -85,10 +85,10 @@ func (s *Store) noteLead(station int32, lead Lead) {
 func (s *Store) outlived(index int32, k int64) bool {
 	sensor := &s.Sensors[index]
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
-	if sensor.fed == nil || sampleGroup.Kind != wire.Periodic {
+	if !sensor.isFed || sampleGroup.Kind != wire.Periodic {
 		return false
 	}
-	measured := sensor.measuredFrom(sampleGroup, k)
+	measured := s.measuredFrom(sampleGroup, index, k)
 	stood := s.Stations[sampleGroup.Station].leads.stoodSince(measured)
-	return stood > 0 && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > sensor.fed.Heartbeat
+	return stood > 0 && clock.StartOf(k, sampleGroup.Period).Sub(measured)+stood > s.feds[index].Heartbeat
 }

@@ -43,8 +43,8 @@ func (s *Store) recordLive(arrived clock.Time, index int32, r *wire.Report, left
 	// The period by which a device may be late is in true time, and no clock measured it.
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	asked := clock.StartOf(from+1, wire.LiveSample).Add(sampleGroup.Period)
-	if sensor.fed != nil && sensor.fed.measured.Sample == r.Sample {
-		asked = sensor.fed.measured.At // Nor did the station's measure the age that a feeder gave.
+	if f := s.fedOf(index); f != nil && f.measured.Sample == r.Sample {
+		asked = f.measured.At // Nor did the station's measure the age that a feeder gave.
 	}
 	s.ageRead(index, s.Stations[sampleGroup.Station].stoodSince(arrived, asked))
 }

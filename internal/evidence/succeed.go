@@ -28,6 +28,9 @@ func (s *Store) Succeed(now clock.Time, last *Store) (sampleGroups []int32) {
 	}
 	s.bind(now, last.Field)
 	s.ClockLosses, sampleGroups = last.ClockLosses, slices.Repeat([]int32{-1}, len(s.SampleGroups))
+	if s.offers.succeed(last.offers); last.timings != nil {
+		s.timings = make([]timing, len(s.Sensors))
+	}
 	var copying sync.WaitGroup
 	for some := range slices.Chunk(synced, stationsPerCopier) {
 		copying.Go(func() {
@@ -74,6 +77,12 @@ func (s *Store) inheritSampleGroup(now clock.Time, last *Store, from *SampleGrou
 	copy(s.Probes[to.First:to.End], last.Probes[from.First:])
 	copy(s.lagsMs[to.First:to.End], last.lagsMs[from.First:])
 	copy(s.sketches[to.First:to.End], last.sketches[from.First:])
+	if last.timings != nil {
+		copy(s.timings[to.First:to.End], last.timings[from.First:])
+	}
+	if to.Fed {
+		copy(s.feds[to.First:to.End], last.feds[from.First:])
+	}
 	for k := range to.rowMask + 1 {
 		copy(s.row(to, k), last.row(from, k))
 	}

@@ -22,6 +22,25 @@ func (t *timing) join(member *timing) {
 	t.unreadUntil = max(t.unreadUntil, member.unreadUntil)
 }
 
+var untimed timing
+
+// timingOf must not be written through.
+func (s *Store) timingOf(sensor int32) *timing {
+	if s.timings == nil {
+		return &untimed
+	}
+	return &s.timings[sensor]
+}
+
+func (s *Store) setTiming(sensor int32, lateness wire.Lateness, unreadUntil clock.Time) {
+	if t := (timing{lateness, unreadUntil}); t != *s.timingOf(sensor) {
+		if s.timings == nil {
+			s.timings = make([]timing, len(s.Sensors))
+		}
+		s.timings[sensor] = t
+	}
+}
+
 // takeTimings must come with the rest of the frame, whose evidence they date.
 func (s *Store) takeTimings(station int32, f *wire.Frame) {
 	if len(f.Timings)+len(f.Unread) == 0 {
@@ -29,10 +48,12 @@ func (s *Store) takeTimings(station int32, f *wire.Frame) {
 	}
 	first := s.Inventory.Stations[station].First
 	for _, t := range f.Timings {
-		s.Sensors[first+int32(t.Sensor)].timing.lateness = t.Lateness
+		sensor := first + int32(t.Sensor)
+		s.setTiming(sensor, t.Lateness, s.timingOf(sensor).unreadUntil)
 	}
 	for _, u := range f.Unread {
-		s.Sensors[first+int32(u.Sensor)].timing.unreadUntil = u.Until
+		sensor := first + int32(u.Sensor)
+		s.setTiming(sensor, s.timingOf(sensor).lateness, u.Until)
 	}
 	s.joinTimings(station)
 	s.revise(station)
@@ -43,7 +64,7 @@ func (s *Store) joinTimings(station int32) {
 		sampleGroup := &s.SampleGroups[b]
 		sampleGroup.timing = timing{}
 		for i := sampleGroup.First; i < sampleGroup.End; i++ {
-			sampleGroup.timing.join(&s.Sensors[i].timing)
+			sampleGroup.timing.join(s.timingOf(i))
 		}
 	}
 }
@@ -81,7 +102,7 @@ func (v *View) Of(sensor int32) View {
 	if v.row != nil || !v.Known || !v.sampleGroup.Timed() {
 		return own
 	}
-	t, length := &v.store.Sensors[sensor].timing, v.sampleGroup.SampleLength
+	t, length := v.store.timingOf(sensor), v.sampleGroup.SampleLength
 	if v.unread(t) && v.Last == v.latest.Sample(length) {
 		own.Last, own.Began = v.Last-1, v.Began.Add(-length)
 	}
@@ -92,7 +113,7 @@ func (v *View) Of(sensor int32) View {
 // unreadSamples is 1 if the sensor was lately found not to have been asked for sample k, so that a probe for that gets the one before.
 func (s *Store) unreadSamples(sensor int32, k int64) int64 {
 	state := &s.Sensors[sensor]
-	until := state.timing.unreadUntil
+	until := s.timingOf(sensor).unreadUntil
 	return int64(bit(until != 0 && until.Sample(s.SampleGroups[state.SampleGroup].SampleLength) == k))
 }
 

@@ -93,7 +93,7 @@ func (g *Gateway) acknowledge(now clock.Time, sensor int32, r *wire.Report) wire
 	default:
 		offer.Number = 2*r.Seq + 1
 		ack.Offer = offer
-		state.Offered(offer)
+		g.store.Offered(sensor, offer)
 		g.requests.Offers = append(g.requests.Offers, evidence.Offer{Sensor: sensor, Promise: offer})
 	}
 	return ack

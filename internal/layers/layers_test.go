@@ -21,7 +21,7 @@ var (
 	harness = []string{"internal/lab", "internal/field/device/devicetest", "cmd/bracket/internal/lab"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
-		"internal/breach", "internal/interval", "internal/query", "internal/shape", "internal/prefetch",
+		"internal/breach", "internal/interval", "internal/query", "internal/shape", "internal/prefetch", "internal/sparse",
 		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
 		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/station", "internal/field/device/ledger",
 	}

@@ -40,7 +40,11 @@ func (c *Codec) stateOf(index uint16, s *stationState) *sensorState {
 		c.unkept = sensorState{}
 		return &c.unkept
 	}
-	s.sensors, c.contacted = append(s.sensors, make([]sensorState, more)...), c.contacted+more
+	if sensors := len(s.sensors) + more; sensors > cap(s.sensors) {
+		// Doubling would waste a third, and a server has two of these for each sensor on its links.
+		s.sensors = append(make([]sensorState, 0, max(sensors, len(s.sensors)*9/8)), s.sensors...)
+	}
+	s.sensors, c.contacted = s.sensors[:len(s.sensors)+more], c.contacted+more
 	return &s.sensors[index]
 }
 

@@ -57,7 +57,7 @@ func (s *star) Renewals(now clock.Time) []int32 {
 	s.next = now.Add(s.period)
 	s.allot(s.standing(now, s.budget))
 	for i, width := range s.widths {
-		if promise := s.store.Sensors[i].Expected(); width > 0 && promise.Live() && promise.Hi-promise.Lo > s.notify*width {
+		if promise := s.store.Expected(&s.store.Sensors[i]); width > 0 && promise.Live() && promise.Hi-promise.Lo > s.notify*width {
 			renewals = append(renewals, int32(i))
 		}
 	}

@@ -29,25 +29,30 @@ func hazardOf(chance float64) total { return totalOf(float32(-math.Log1p(-0.99 *
 
 func (t total) chance() float64 { return -math.Expm1(-t.float()) }
 
+// beats is how many an account tells apart.
+const beats = 3
+
+// table is what a sensor that is in some sum would do at each price, going by its report of sample drawnAt.
+type table struct {
+	shape.Widths
+	drawnAt int64
+}
+
 // account is what all the demands together ask of one sensor.
 type account struct {
 	// price is in contacts per sample, for a band as wide as the sensor's limits.
 	price total
-	// beats has the parts of the price that fall only on some samples.
-	beats [3]struct {
-		price total
-		wire.Beat
-	}
+	// beatPrices has the parts of the price that fall only on the samples of some beats.
+	beatPrices [beats]total
+	beats      [beats]wire.Beat
+	// drawn says that it has a table.
+	drawn bool
+	// regrow says that a frequent question rests on a promise that was only a guess.
+	regrow bool
 	// asked is the hazard of a question in a sample.
 	asked total
 	// The demands are expected to last until wantedUntil, and those that could not wait for a probe until hurriedUntil.
 	wantedUntil, hurriedUntil clock.Time
-	// widths was drawn from the report of sample drawnAt, if drawn is set.
-	drawnAt int64
-	drawn   bool
-	widths  shape.Widths
-	// regrow says that a frequent question rests on a promise that was only a guess.
-	regrow bool
 	// surcharge is what a push adds to the cost of its station's vouch, which then cannot be priced by this sensor.
 	surcharge float32
 }
@@ -65,20 +70,19 @@ type charge struct {
 func (a *account) recharge(old *charge, next charge) {
 	a.price += totalOf(next.price) - totalOf(old.price)
 	place := -1
-	for i := range a.beats {
-		b := &a.beats[i]
-		if old.beat.Every > 1 && b.Beat == old.beat {
-			b.price -= totalOf(old.price)
+	for i, beat := range a.beats {
+		if old.beat.Every > 1 && beat == old.beat {
+			a.beatPrices[i] -= totalOf(old.price)
 		}
-		if b.Beat == next.beat || b.price == 0 && (place < 0 || a.beats[place].Beat != next.beat) {
+		if beat == next.beat || a.beatPrices[i] == 0 && (place < 0 || a.beats[place] != next.beat) {
 			place = i
 		}
 	}
 	if *old = next; place < 0 || next.beat.Every <= 1 || totalOf(next.price) == 0 {
 		old.beat = wire.Beat{}
 	} else {
-		a.beats[place].Beat = next.beat
-		a.beats[place].price += totalOf(next.price)
+		a.beats[place] = next.beat
+		a.beatPrices[place] += totalOf(next.price)
 	}
 }
 
@@ -89,18 +93,18 @@ func within(a, b wire.Beat) bool {
 
 // beat returns the beat that bears most of the price, and its share of it.
 func (a *account) beat() (best wire.Beat, share float64) {
-	for _, b := range a.beats {
-		if b.price == 0 {
+	for i, beat := range a.beats {
+		if a.beatPrices[i] == 0 {
 			continue
 		}
 		var sum total
-		for _, other := range a.beats {
-			if within(other.Beat, b.Beat) {
-				sum += other.price
+		for j, other := range a.beats {
+			if within(other, beat) {
+				sum += a.beatPrices[j]
 			}
 		}
 		if s := float64(sum) / float64(a.price); s > max(share, leastOnBeat) {
-			best, share = b.Beat, s
+			best, share = beat, s
 		}
 	}
 	return best, share

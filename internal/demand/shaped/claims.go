@@ -6,25 +6,31 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/sparse"
 	"halden.example/bracket/internal/wire"
 )
 
 // maxClaims bounds the counts, the mins and the maxes that one sensor serves. The least weighty give way.
 const maxClaims = 4
 
-// claims has, for each sensor, the demands that do not add up to one price. A column is made when it is first needed.
-type claims map[query.Aggregate][]claimants
+// claims has, for each aggregate and sensor, the demands that do not add up to one price.
+type claims [max(query.Count, query.Min, query.Max) + 1]sparse.Column[claimants]
 
 type claimants struct {
 	demands [maxClaims]*demand
 	weights [maxClaims]float32
 }
 
-func (c claims) of(kind query.Aggregate, sensors int) []claimants {
-	if c[kind] == nil {
-		c[kind] = make([]claimants, sensors)
+func (p *Policy) claim(sensor int32, d *demand, weight float64) {
+	p.claims[d.kind].Make(sensor, len(p.accounts)).enter(d, weight)
+}
+
+// on has a nil for each place that is free.
+func (c *claims) on(sensor int32, kind query.Aggregate) []*demand {
+	if all := c[kind].At(sensor); all != nil {
+		return all.demands[:]
 	}
-	return c[kind]
+	return nil
 }
 
 // enter gives a demand its weight, and takes it out if that is zero.
@@ -44,11 +50,8 @@ func (c *claimants) enter(d *demand, weight float64) {
 }
 
 // marks returns the thresholds near a sensor, and a price on width for those that are not listed.
-func (c claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
-	if c[query.Count] == nil {
-		return nil, 0
-	}
-	for _, d := range c[query.Count][sensor].demands {
+func (c *claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
+	for _, d := range c.on(sensor, query.Count) {
 		if d != nil {
 			near, rest := d.thresholds.near(now, state, period)
 			marks, price = merged(marks, near), price+rest
@@ -60,14 +63,9 @@ func (c claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, peri
 	return marks, price
 }
 
-func (c claims) extremes(now clock.Time, sensor int32, period time.Duration) (extremes []wire.Extreme) {
-	for _, column := range [...][]claimants{c[query.Min], c[query.Max]} {
-		if column == nil {
-			continue
-		} else if extremes == nil {
-			extremes = make([]wire.Extreme, 0, 2*maxClaims)
-		}
-		for _, d := range column[sensor].demands {
+func (c *claims) extremes(now clock.Time, sensor int32, period time.Duration) (extremes []wire.Extreme) {
+	for _, kind := range [...]query.Aggregate{query.Min, query.Max} {
+		for _, d := range c.on(sensor, kind) {
 			if d != nil {
 				extremes = append(extremes, d.extreme(now, sensor, period))
 			}

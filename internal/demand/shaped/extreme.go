@@ -82,7 +82,7 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 		guess := s.guess(state)
 		s.low.guesses.add(sensor, guess)
 		// Its ceiling is above its guess, so most sensors need no closer look.
-		if promise := state.Expected(); guess < s.low.ceilings.second && promise.Live() {
+		if promise := p.store.Expected(state); guess < s.low.ceilings.second && promise.Live() {
 			s.low.ceilings.add(sensor, s.oriented(promise.At(max(state.LatestSample, promise.Start))).Hi)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/sparse"
 	"halden.example/bracket/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type Policy struct {
 	store    *evidence.Store
 	demands  map[key]*demand
 	accounts []account
+	tables   sparse.Column[table]
 	claims   claims
 	dueQueue dueQueue
 	pass     pass
@@ -69,7 +71,7 @@ const tiny = 1e-30
 
 // New returns a policy that has seen no demand.
 func New(store *evidence.Store) *Policy {
-	return &Policy{store: store, demands: map[key]*demand{}, claims: claims{}, accounts: make([]account, len(store.Sensors)), born: clock.Never}
+	return &Policy{store: store, demands: map[key]*demand{}, accounts: make([]account, len(store.Sensors)), born: clock.Never}
 }
 
 // Asked notes a query.

@@ -79,7 +79,7 @@ func (s *site) pass(seconds int, ask func()) {
 
 func (s *site) width(of *query.Set) (width float64) {
 	for _, sensor := range of.Members {
-		width += heldAt(&s.store.Sensors[sensor], 0)
+		width += s.heldAt(&s.store.Sensors[sensor], 0)
 	}
 	return width
 }
@@ -213,7 +213,7 @@ func TestEverNewSetsTakeBoundedMemoryAndLeaveARecurringOneAlone(t *testing.T) {
 			t.Fatalf("%d demands hold %d members", len(s.demands), s.held)
 		}
 	}
-	if d := s.demands[keyOf(count, recurring, 0)]; len(s.demands) > 400 || d.episodes < 9 || !slices.Contains(s.claims[query.Count][0].demands[:], d) {
+	if d := s.demands[keyOf(count, recurring, 0)]; len(s.demands) > 400 || d.episodes < 9 || !slices.Contains(s.claims.on(0, query.Count), d) {
 		t.Errorf("%d demands are kept, and the recurring one has had %d episodes", len(s.demands), d.episodes)
 	}
 }

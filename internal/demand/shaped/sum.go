@@ -103,7 +103,7 @@ func (p *Policy) enterSampleGroup(sampleGroup int32) {
 
 // member is one sensor's part in a sum. Its prices are per sample, and in its own contacts.
 type member struct {
-	widths *shape.Widths
+	widths *table
 	// scale is what a unit of its width adds to the sum's.
 	scale float64
 	// others is what the other sums charge, and own what each unit of this one's worth adds.
@@ -124,7 +124,7 @@ func (p *Policy) member(i int, state *evidence.Sensor, a *account) member {
 		others -= totalOf(s.price.charges[i].price)
 	}
 	scale := math.Abs(s.weights.Of(s.members[i]))
-	m := member{widths: &a.widths, scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
+	m := member{widths: p.tables.At(s.members[i]), scale: scale, others: others.float() / state.Limits.Width(), own: scale * v.chance / a.pushCost(state)}
 	if prospect.TimeToProbe(state.Lag) <= s.deadline {
 		m.perCost = scale / state.Cost / (rareWaste + (frequentWaste-rareWaste)*v.chance)
 	}
@@ -154,9 +154,9 @@ func (m *member) shown(worth float64) float64 {
 }
 
 // heldAt is the width that the sensor's promise gives a sample.
-func heldAt(state *evidence.Sensor, sample int64) float64 {
+func (p *Policy) heldAt(state *evidence.Sensor, sample int64) float64 {
 	span := state.Limits.Width()
-	if promise := state.Expected(); promise.Live() {
+	if promise := p.store.Expected(state); promise.Live() {
 		return min(promise.At(max(sample, promise.Start)).Width(), span)
 	}
 	return span
@@ -170,12 +170,12 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		if blocks(state) || span == 0 {
 			continue
 		}
-		if !a.drawn || a.drawnAt != state.ReadAt && (state.ReadAt-a.drawnAt >= tableLife || !a.widths.Suits(&state.Profile)) {
+		if t := p.tables.At(s.members[i]); !a.drawn || t.drawnAt != state.ReadAt && (state.ReadAt-t.drawnAt >= tableLife || !t.Suits(&state.Profile)) {
 			if a.drawn = state.Profile.Known(); !a.drawn {
 				v.unknown += span * math.Abs(s.weights.Of(s.members[i]))
 				continue
 			}
-			a.drawnAt, a.widths, visits = state.ReadAt, shape.Tabulate(&state.Profile, span), visits+curveVisits
+			*p.tables.Make(s.members[i], len(p.accounts)), visits = table{shape.Tabulate(&state.Profile, span), state.ReadAt}, visits+curveVisits
 		}
 		m := p.member(i, state, a)
 		// No price and no probe removes a deadband.
@@ -186,7 +186,7 @@ func (p *Policy) surveySum(from, to int) (visits int) {
 		}
 		held := max(0, state.Latest.Width()-fixed)
 		if state.LatestSample != v.asked {
-			held = heldAt(state, v.asked)
+			held = p.heldAt(state, v.asked)
 		}
 		held *= m.kept(s.price.worth, held)
 		v.known, v.held = v.known+m.scale*span, v.held+m.scale*held
@@ -270,17 +270,17 @@ func (p *Policy) chargeSum(i int, state *evidence.Sensor, a *account) (visits in
 	if a.drawn {
 		// A member that the sum would probe anyway gains nothing by a narrower band.
 		m := p.member(i, state, a)
-		width, _ := a.widths.At(m.others + own)
+		width, _ := m.widths.At(m.others + own)
 		own *= m.kept(c.worth, width+m.ease)
 	}
 	a.recharge(&c.charges[i], charge{float32(min(own*span, mostCharge)), v.beat})
-	live := state.Expected().Live()
+	live := p.store.Expected(state).Live()
 	if s.expected*s.period.Seconds() < renewShare || live && c.excess <= 0.02 || !a.drawn || blocks(state) {
 		return 0
 	}
 	m, price := p.member(i, state, a), a.price.float()/span
-	usual, _ := a.widths.At(price)
-	held, horizon := heldAt(state, v.next)-m.ease, min(max(float64(s.episodes), mostHorizon/2), mostHorizon)
+	usual, _ := m.widths.At(price)
+	held, horizon := p.heldAt(state, v.next)-m.ease, min(max(float64(s.episodes), mostHorizon/2), mostHorizon)
 	if held < 1.5*usual || (held-usual)*price*horizon < 1 || !live && m.kept(c.worth, span) == 0 || !state.Profile.Known() {
 		return 1
 	}

@@ -155,9 +155,9 @@ func (p *Policy) preload(members []int32, stride int) {
 		if s.charging || s.kind == query.Sum {
 			sum += int64(a.price) + int64(a.asked)
 		}
-		if !s.charging && s.kind == query.Sum {
-			width, _ := a.widths.At(0)
-			sum += int64(state.Expected().Ramp) + int64(width)
+		if !s.charging && s.kind == query.Sum && a.drawn {
+			width, _ := p.tables.At(members[i]).At(0)
+			sum += int64(p.store.Expected(state).Ramp) + int64(width)
 		}
 	}
 	p.preloaded = sum
@@ -219,10 +219,6 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 	// Demand is expected to last about as long again as it already has.
 	wanted := now.Add(min(s.last.Sub(s.since), maxLease))
 	hurried := now.Add(max(time.Duration((chargeEvery+2)*s.gap*float64(time.Second)), familiarFor))
-	var column []claimants
-	if s.kind != query.Sum {
-		column = p.claims.of(s.kind, len(p.accounts))
-	}
 	for i, sensor := range s.members[from:to] {
 		state, a := &p.store.Sensors[sensor], &p.accounts[sensor]
 		a.asked += s.hazard - s.charged
@@ -242,9 +238,9 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 			visits += p.chargeSum(from+i, state, a)
 		case query.Count:
 			s.thresholds.limits = s.thresholds.limits.Hull(state.Limits)
-			column[sensor].enter(s.demand, s.expected)
+			p.claim(sensor, s.demand, s.expected)
 		default:
-			column[sensor].enter(s.demand, s.expected*s.nearness(state))
+			p.claim(sensor, s.demand, s.expected*s.nearness(state))
 		}
 	}
 	return visits + to - from
