@@ -13,13 +13,21 @@ const (
 // The subset is the cheapest for up to 12 candidates, and never costs more than twice the cheapest.
 // price is the cost of a unit of gain at the margin. It reorders c, and allocates nothing.
 func Cheapest(c []Candidate, need float64) (chosen []Candidate, price float64) {
+	return Pace(func(int) {}).Cheapest(c, need)
+}
+
+// Pace is called before each pass over so many candidates, so that a long choice can give way to other work.
+type Pace func(candidates int)
+
+// Cheapest is the function of that name.
+func (pace Pace) Cheapest(c []Candidate, need float64) (chosen []Candidate, price float64) {
 	if need <= 0 {
 		return c[:0], 0
 	}
 	if slices.ContainsFunc(c, func(x Candidate) bool { return x.Gain <= 0 }) {
 		c = c[:front(c, func(x *Candidate) bool { return x.Gain > 0 })]
 	}
-	n, left, cost := takeCheapest(c, need)
+	n, left, cost := pace.takeCheapest(c, need)
 	if n == len(c) {
 		for _, x := range c {
 			price = max(price, x.price())
@@ -33,7 +41,7 @@ func Cheapest(c []Candidate, need float64) (chosen []Candidate, price float64) {
 	if c[n].Cost+cost <= closeEnough*(cost+left*price) {
 		return c[:n+1], price
 	}
-	return trim(finish(c, n, left, cost), need), price
+	return pace.trim(pace.finish(c, n, left, cost), need), price
 }
 
 // Lacking is how much of need the candidates under a price leave uncovered. Their largest gain is not counted, so that
@@ -50,9 +58,10 @@ func Lacking(c []Candidate, need, price float64) float64 {
 
 // finish completes c[:n], which cost so much and leaves some need, where c[n] would overshoot it by far.
 // Each pass weighs the cheapest single candidate that completes the cover against going on with smaller ones.
-func finish(c []Candidate, n int, left, cost float64) []Candidate {
+func (pace Pace) finish(c []Candidate, n int, left, cost float64) []Candidate {
 	bestN, bestLast, bestCost := n, c[n], cost+c[n].Cost
 	for pass, end := 1, len(c); n < end; pass++ {
+		pace(end - n)
 		bound := cost + left*c[n].price()
 		small := n + front(c[n:end], func(x *Candidate) bool { return x.Gain < left })
 		for _, x := range c[small:end] {
@@ -63,7 +72,7 @@ func finish(c []Candidate, n int, left, cost float64) []Candidate {
 		if bestCost <= closeEnough*bound || pass >= eagerPasses && bestCost <= 2*bound {
 			break
 		}
-		taken, stillLeft, paid := takeCheapest(c[n:small], left)
+		taken, stillLeft, paid := pace.takeCheapest(c[n:small], left)
 		n, end, left, cost = n+taken, small, stillLeft, cost+paid
 	}
 	last := bestN + slices.Index(c[bestN:], bestLast)
@@ -72,10 +81,11 @@ func finish(c []Candidate, n int, left, cost float64) []Candidate {
 }
 
 // trim drops the dearest candidates that the surplus gain makes needless.
-func trim(chosen []Candidate, need float64) []Candidate {
+func (pace Pace) trim(chosen []Candidate, need float64) []Candidate {
 	const mostDropped = 8 // each takes a pass
 	gain, _ := totals(chosen)
 	for range mostDropped {
+		pace(len(chosen))
 		dearest := -1
 		for i, x := range chosen {
 			if gain-x.Gain >= need && (dearest < 0 || x.Cost > chosen[dearest].Cost) {

@@ -34,10 +34,11 @@ func totals(c []Candidate) (gain, cost float64) {
 
 // takeCheapest is a weighted quickselect. It moves to the front the n candidates that a scan by rising price would
 // take before the one that completes the need, and leaves that one at c[n]. If none completes it, n is len(c).
-func takeCheapest(c []Candidate, need float64) (n int, left, cost float64) {
+func (pace Pace) takeCheapest(c []Candidate, need float64) (n int, left, cost float64) {
 	end := len(c)
 	for end-n > 1 {
 		part := c[n:end]
+		pace(len(part))
 		pivot := pivotOf(part)
 		k := front(part, func(x *Candidate) bool { return x.Cost*pivot.Gain < pivot.Cost*x.Gain })
 		tied := k == 0

@@ -108,7 +108,7 @@ func (s *Store) Open(now clock.Time) {
 }
 
 func (s *Store) bind(now clock.Time, f *Field) {
-	s.Field, s.trouble.listedAt = f, -clock.Never
+	s.Field = f
 	for _, c := range f.Cursors {
 		c.station, c.Synced = -1, false
 	}
@@ -121,6 +121,7 @@ func (s *Store) bind(now clock.Time, f *Field) {
 		if state.station = int32(i); state.Process != nil {
 			state.Process.Stations++
 		}
+		s.trouble.stations[i].until = -clock.Never
 		state.Link = Link{OwedSince: now, ReplyDue: now, AskedAt: -clock.Never, HopedUntil: -clock.Never, LeaseUntil: -clock.Never}
 	}
 }

@@ -13,46 +13,45 @@ const relistAfter = 100 * time.Millisecond
 
 // Trouble is what is wrong in the field, whether or not it blocks any question.
 type Trouble struct {
-	// Sensors has an entry for each sensor, and Stations says for each station whether any of its entries is set.
+	// Sensors has an entry for each sensor.
 	Sensors  []SensorTrouble
-	Stations []bool
-	// changed is the stations to look at again, and all were looked at when it was listedAt.
-	changed  []int32
-	listedAt clock.Time
+	stations []stationTrouble
+}
+
+// stationTrouble says whether any of a station's entries is set, and until when they stand.
+type stationTrouble struct {
+	until clock.Time
+	some  bool
 }
 
 // SensorTrouble counts a sensor that is out of service as unreachable.
 type SensorTrouble struct{ Unreachable, OutOfRange bool }
 
-// Trouble is good until the next call.
+// Trouble looks at every station. It is good until the store next changes.
 func (s *Store) Trouble(now clock.Time) *Trouble {
-	t := &s.trouble
-	if now.Add(-relistAfter) >= t.listedAt {
-		t.changed, t.listedAt = t.changed[:0], now
-		for i := range int32(len(s.Stations)) {
-			s.listTrouble(now, i)
-		}
+	for station := range int32(len(s.Stations)) {
+		s.TroubleAt(now, station)
 	}
-	for _, station := range t.changed {
-		s.listTrouble(now, station)
-	}
-	t.changed = t.changed[:0]
-	return t
+	return &s.trouble
 }
 
-// note has a station looked at again.
-func (t *Trouble) note(station int32) {
-	if last := len(t.changed) - 1; last >= len(t.Stations) {
-		t.listedAt = -clock.Never
-	} else if last < 0 || t.changed[last] != station {
-		t.changed = append(t.changed, station)
+// TroubleAt is nil if nothing is wrong with any of a station's sensors. Otherwise only their entries are up to date.
+func (s *Store) TroubleAt(now clock.Time, station int32) *Trouble {
+	own := &s.trouble.stations[station]
+	if now >= own.until {
+		s.listTrouble(now, station)
 	}
+	if !own.some {
+		return nil
+	}
+	return &s.trouble
 }
 
 func (s *Store) listTrouble(now clock.Time, station int32) {
 	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
-	was := t.Stations[station]
-	t.Stations[station] = false
+	own := &t.stations[station]
+	was := own.some
+	*own = stationTrouble{until: now.Add(relistAfter)}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
 		var view View
@@ -66,7 +65,7 @@ func (s *Store) listTrouble(now clock.Time, station int32) {
 			if sensor := &s.Sensors[i]; s.Lag(i) == Unhealthy {
 				found = SensorTrouble{lost || sensor.OutOfService || now.Sub(sensor.SilentSince) >= Overdue, sensor.Named}
 			}
-			t.Sensors[i], t.Stations[station] = found, t.Stations[station] || found != SensorTrouble{}
+			t.Sensors[i], own.some = found, own.some || found != SensorTrouble{}
 		}
 	}
 }

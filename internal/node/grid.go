@@ -82,7 +82,9 @@ func (n *Node) takeGrid() bool {
 	store, policy := n.store, n.policy
 	var sampleGroups []int32
 	if n.Grid.layout.ID == store.Layout.ID {
-		store.Remark(n.Grid.Catalog.Inventory())
+		if inv := n.Grid.Catalog.Inventory(); inv != store.Inventory { // An edit leaves most partitions as they were.
+			store.Remark(inv)
+		}
 	} else {
 		store = n.Grid.takeStore()
 		store.InventoryVersion = n.Grid.Version

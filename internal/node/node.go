@@ -114,9 +114,10 @@ type Node struct {
 	following
 	remote remoteBreaches
 	era    uint64
-	// visits is what the policy may still spend, and behind says that the last tick left frames or queries waiting.
-	visits int
-	behind bool
+	// visits is what the policy may still spend, and visited what it has in this tick.
+	// behind says that the last tick left frames or queries waiting.
+	visits, visited int
+	behind          bool
 
 	// now is the time of the call in hand. touchedAt is when a majority had last answered, less any pauses since.
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time

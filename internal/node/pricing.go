@@ -9,6 +9,8 @@ import (
 const (
 	// The policy may visit one sensor in each visitShare, which takes about a quarter of that time, and saves up for mostSavedVisits.
 	visitShare, mostSavedVisits = 900 * time.Nanosecond, 20_000
+	// It makes no more than tickVisits in one tick.
+	tickVisits = 5000
 	// visitStep is how many visits the planner may have to wait for.
 	visitStep = 500
 )
@@ -17,11 +19,15 @@ const (
 // While frames or queries wait, the policy works only beside the planner: stale prices cost only money.
 func (n *Node) reprice() {
 	if n.earnVisits(); !n.behind {
-		n.visits -= n.policy.Work(n.now, n.visits)
+		spent := n.policy.Work(n.now, min(n.visits, tickVisits-n.visited))
+		n.visits, n.visited = n.visits-spent, n.visited+spent
 	}
 }
 
 func (n *Node) earnVisits() {
+	if n.now != n.repriced {
+		n.visited = 0
+	}
 	n.visits, n.repriced = min(n.visits+int(min(n.now.Sub(n.repriced), time.Second)/visitShare), mostSavedVisits), n.now
 }
 

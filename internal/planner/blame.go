@@ -83,11 +83,12 @@ func (p *replier) troubled() *api.Reply {
 		return p.trouble
 	}
 	p.trouble = new(api.Reply)
-	t := p.store.Trouble(max(p.now, p.tickedAt))
 	for i := range p.round.groups {
 		g, listed := &p.round.groups[i], 0
 		for _, part := range g.parts {
-			if !t.Stations[part.station] {
+			p.spend(1)
+			t := p.store.TroubleAt(max(p.now, p.tickedAt), part.station)
+			if t == nil {
 				continue
 			}
 			for _, sensor := range g.members[part.first:part.end] {

@@ -118,9 +118,9 @@ func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float6
 	left, need := r.replyBy.Sub(now), g.total.Expected.Width()-target
 	chosen.partial = ch.findCandidates(now, r, g, need)
 	if chosen.probes = ch.candidates; target > 0 && !chosen.partial {
-		chosen.probes, _ = cover.Cheapest(ch.candidates, need)
+		chosen.probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need)
 		if spare := ch.mayBeLate(r, g, chosen.probes, left); spare > 0 {
-			chosen.probes, _ = cover.Cheapest(ch.candidates, need+min(target, spare))
+			chosen.probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need+min(target, spare))
 		}
 	}
 	return chosen

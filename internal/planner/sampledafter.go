@@ -27,11 +27,11 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLim
 
 // atLimits is a refusal that uses no sample, with all that the query asked to be told.
 func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
-	q, trouble := w.question, p.store.Trouble(now)
+	q := w.question
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
 	for i, set := range q.Sets {
 		for _, sensor := range set.Members {
-			if trouble.Sensors[sensor].Unreachable {
+			if t := p.store.TroubleAt(now, p.store.SampleGroups[p.store.Briefs[sensor].SampleGroup].Station); t != nil && t.Sensors[sensor].Unreachable {
 				reply.Unreachable++
 			}
 		}
