@@ -47,6 +47,12 @@ func (s *Store) TroubleAt(now clock.Time, station int32) *Trouble {
 	return &s.trouble
 }
 
+// Untroubled is the commonest case of TroubleAt, small enough to be inlined. If it reports false, only that can tell.
+func (s *Store) Untroubled(now clock.Time, station int32) bool {
+	own := &s.trouble.stations[station]
+	return now < own.until && !own.some
+}
+
 func (s *Store) listTrouble(now clock.Time, station int32) {
 	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
 	own := &t.stations[station]

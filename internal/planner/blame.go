@@ -86,8 +86,11 @@ func (p *replier) troubled() *api.Reply {
 	for i := range p.round.groups {
 		g, listed := &p.round.groups[i], 0
 		for _, part := range g.parts {
-			p.spend(1)
-			t := p.store.TroubleAt(max(p.now, p.tickedAt), part.station)
+			if p.store.Untroubled(p.tickedAt, part.station) {
+				continue
+			}
+			p.spend(part.work())
+			t := p.store.TroubleAt(p.tickedAt, part.station)
 			if t == nil {
 				continue
 			}

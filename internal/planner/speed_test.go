@@ -18,6 +18,9 @@ func BenchmarkNewQuestion(b *testing.B) {
 	over := func(aggregate string, i int) string {
 		return fmt.Sprintf(`%s(temperature{id!="t%07d"})`, aggregate, i/12%4000*25+i%12)
 	}
+	count := func(random *rand.Rand) string {
+		return fmt.Sprintf("count(temperature > %.6f)", 60+50*random.Float64())
+	}
 	kinds := []struct {
 		name string
 		// gap is the time between two questions over 48,000 sensors.
@@ -25,7 +28,10 @@ func BenchmarkNewQuestion(b *testing.B) {
 		ask func(random *rand.Rand, i int, sensors float64) api.Request
 	}{
 		{"count", ms, func(random *rand.Rand, _ int, sensors float64) api.Request {
-			return request(fmt.Sprintf("count(temperature > %.6f)", 60+50*random.Float64()), sensors/500, 500)
+			return request(count(random), sensors/40, 500)
+		}},
+		{"probed-count", ms, func(random *rand.Rand, _ int, sensors float64) api.Request {
+			return request(count(random), sensors/500, 500)
 		}},
 		{"sum", 10 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request { return request(over("sum", i), sensors, 1000) }},
 		{"probed-sum", 50 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request {
@@ -87,6 +93,7 @@ func BenchmarkLongestTick(b *testing.B) {
 			runtime.GC()
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
+			defer p.Close()
 			p.timer = func() time.Duration { _, used := clock.ThreadTime(); return used }
 			for b.Loop() {
 				for p.ask(r); p.Pending() > 0; {

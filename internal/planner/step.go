@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"time"
 
@@ -29,13 +28,11 @@ const probeWork = 4
 
 // step is the opening of a large round, or a look at it.
 type step struct {
-	resume func() (struct{}, bool)
-	stop   func()
-	pause  func(struct{}) bool
-	began  clock.Time
+	*coroutine
+	began clock.Time
 	// took is its time so far, which is charged when it ends.
 	took time.Duration
-	room *room
+	room room
 }
 
 // room is the lists that the reader and the chooser work in. A step that pauses needs its own.
@@ -44,18 +41,16 @@ type room struct {
 	chooser chooser
 }
 
-// abandoned unwinds a step.
-type abandoned struct{}
-
 // pieces counts the work of the step that is running, if one is.
 type pieces struct {
 	workLeft int
 	endPiece func()
 	running  *step
 	// Steps pause from pauseAt on, on the stopwatch. paused says that one has in this tick.
-	pauseAt   clock.Time
-	paused    bool
-	spareRoom *room
+	pauseAt clock.Time
+	paused  bool
+	// spareStep is the last that ended. Growing a new stack for each would add a tenth to a large count.
+	spareStep *step
 }
 
 // spend counts work, and may pause.
@@ -82,9 +77,8 @@ func (p *Planner) mustPause() bool {
 func (p *Planner) pauseIfDue() {
 	s, charged := p.running, p.shares.charged
 	if p.workLeft = p.piece(); s != nil && p.mustPause() {
-		if s.took = p.shares.charged.Sub(charged); !s.pause(struct{}{}) {
-			panic(abandoned{})
-		}
+		s.took = p.shares.charged.Sub(charged)
+		s.pause()
 	}
 }
 
@@ -96,21 +90,11 @@ func (p *Planner) start(now clock.Time, r *round, work func(*Planner, clock.Time
 		}
 		return
 	}
-	s := &step{began: now}
-	if s.room, p.spareRoom = p.spareRoom, nil; s.room == nil {
-		s.room = &room{chooser: chooser{shared: p.shared, reader: p.reader, prober: p.Prober}}
+	s := p.spareStep
+	if p.spareStep = nil; s == nil {
+		s = &step{coroutine: newCoroutine(), room: room{chooser: chooser{shared: p.shared, reader: p.reader, prober: p.Prober}}}
 	}
-	s.resume, s.stop = iter.Pull(func(pause func(struct{}) bool) {
-		defer func() {
-			if r.step == nil { // Any other panic keeps its stack.
-				if cause := recover(); cause != (abandoned{}) {
-					panic(cause)
-				}
-			}
-		}()
-		s.pause = pause
-		work(p, now, r)
-	})
+	s.began, s.took, s.job = now, 0, func() { work(p, now, r) }
 	r.step = s
 	p.run(r)
 }
@@ -123,12 +107,13 @@ func (p *Planner) run(r *round) {
 	}
 	p.running, p.workLeft, p.shares.charged = s, p.piece(), p.shares.charged.Add(-s.took)
 	swap()
-	_, paused := s.resume()
+	paused := s.resume()
 	swap()
 	if p.running = nil; paused {
 		return
 	}
-	if r.step, p.spareRoom = nil, s.room; len(r.waiters) == 0 {
+	p.dropSpareStep()
+	if r.step, p.spareStep = nil, s; len(r.waiters) == 0 {
 		p.spares.keep(r)
 	} else if r.dealt != nil && r.dealt.nextAim != nil && s.took > 0 {
 		r.nextLook = s.began
@@ -170,8 +155,16 @@ func (p *Planner) abandon(r *round) {
 	}
 }
 
-// Close ends the steps that have paused, whose coroutines would keep the planner in memory. It must not be used afterwards.
+func (p *Planner) dropSpareStep() {
+	if p.spareStep != nil {
+		p.spareStep.stop()
+		p.spareStep = nil
+	}
+}
+
+// Close ends the planner's coroutines. It must not be used afterwards.
 func (p *Planner) Close() {
+	p.dropSpareStep()
 	for _, r := range p.rounds {
 		p.abandon(r)
 	}
