@@ -16,6 +16,7 @@ type Trouble struct {
 	// Sensors has an entry for each sensor.
 	Sensors  []SensorTrouble
 	stations []stationTrouble
+	changes  uint64
 }
 
 // stationTrouble says whether any of a station's entries is set, and until when they stand.
@@ -47,17 +48,27 @@ func (s *Store) TroubleAt(now clock.Time, station int32) *Trouble {
 	return &s.trouble
 }
 
-// Untroubled is the commonest case of TroubleAt, small enough to be inlined. If it reports false, only that can tell.
-func (s *Store) Untroubled(now clock.Time, station int32) bool {
-	own := &s.trouble.stations[station]
-	return now < own.until && !own.some
+// TroubleEdition differs whenever TroubleAt may give something else for some station. It is never zero.
+type TroubleEdition struct {
+	until   clock.Time
+	changes uint64
+}
+
+// TroubleEdition is the present one.
+func (s *Store) TroubleEdition(now clock.Time) TroubleEdition {
+	return TroubleEdition{relistAt(now), s.trouble.changes + 1}
+}
+
+// relistAt is the same for all stations, so that a reader can keep its own list until then.
+func relistAt(now clock.Time) clock.Time {
+	return clock.StartOf(now.Sample(relistAfter)+1, relistAfter)
 }
 
 func (s *Store) listTrouble(now clock.Time, station int32) {
 	t, state, lost := &s.trouble, &s.Stations[station], s.Lost(now, station)
 	own := &t.stations[station]
 	was := own.some
-	*own = stationTrouble{until: now.Add(relistAfter)}
+	*own = stationTrouble{until: relistAt(now)}
 	for b := state.FirstSampleGroup; b < state.EndSampleGroup; b++ {
 		sampleGroup := &s.SampleGroups[b]
 		var view View

@@ -85,11 +85,9 @@ func (p *replier) troubled() *api.Reply {
 	p.trouble = new(api.Reply)
 	for i := range p.round.groups {
 		g, listed := &p.round.groups[i], 0
-		for _, part := range g.parts {
-			if p.store.Untroubled(p.tickedAt, part.station) {
-				continue
-			}
-			p.spend(part.work())
+		for _, index := range p.reader.troubledParts(g.layout) {
+			part := &g.parts[index]
+			p.spend(1)
 			t := p.store.TroubleAt(p.tickedAt, part.station)
 			if t == nil {
 				continue

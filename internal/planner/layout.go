@@ -22,6 +22,9 @@ type layout struct {
 	// periodic, onDemand and fed say that some member is.
 	periodic, onDemand, fed bool
 	memories                map[string]*memory
+	// troubled is the parts whose stations had some sensor in trouble, in that edition.
+	troubled       []int32
+	troubleEdition evidence.TroubleEdition
 }
 
 // part is members[first:end].
@@ -112,6 +115,19 @@ func (rd *reader) extend(l *layout, members int) int {
 		rd.indexes = append(rd.indexes, int32(len(rd.indexes)))
 	}
 	return l.laidOut() - from
+}
+
+func (rd *reader) troubledParts(l *layout) []int32 {
+	if edition := rd.store.TroubleEdition(rd.tickedAt); edition != l.troubleEdition {
+		var troubled []int32
+		for i := range l.parts {
+			if rd.spend(2); rd.store.TroubleAt(rd.tickedAt, l.parts[i].station) != nil {
+				troubled = append(troubled, int32(i))
+			}
+		}
+		l.troubled, l.troubleEdition = troubled, edition
+	}
+	return l.troubled
 }
 
 const strideRounding = 1e-6

@@ -12,8 +12,8 @@ import (
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
-	"halden.example/bracket/internal/tally"
 	"halden.example/bracket/internal/node"
+	"halden.example/bracket/internal/tally"
 )
 
 // report names one of a sensor's reports. Two processes can be given the same incarnation, and their keys then decide.
