@@ -45,6 +45,7 @@ func (p *Planner) recallWaiters() []*waiter {
 		waiters, l.waiters = append(waiters, l.waiters...), nil
 	}
 	for _, r := range p.rounds {
+		p.abandon(r)
 		for _, w := range r.waiters {
 			w.startAt(r.instant.At)
 		}

@@ -76,8 +76,9 @@ func TestPausedRoundBeginsAgainWhenItsInstantIsLost(t *testing.T) {
 		for counter.rounds == 0 {
 		p.run(ms)
 	}
+		first := p.rounds[0]
 		lose(p)
-		if p.run(time.Second); counter.rounds != 2 || len(p.replies) != 1 || p.Pending() != 0 {
+		if p.run(time.Second); first.step != nil || counter.rounds != 2 || len(p.replies) != 1 || p.Pending() != 0 {
 			t.Errorf("when %s, %d rounds gave %d replies, and %d are pending", name, counter.rounds, len(p.replies), p.Pending())
 		}
 	}

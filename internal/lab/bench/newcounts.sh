@@ -1,0 +1,20 @@
+#!/bin/bash
+# Asks a lone server for counts of temperatures above thresholds that it has never seen, and judges every reply.
+#
+#   newcounts.sh WORKLOAD RATE SECONDS ACCURACY [flags of bracket bench]
+#
+# The sensors and their values are the workload's. Thresholds lie between LOWEST and HIGHEST.
+set -euo pipefail
+from=$(realpath "$1") rate=$2 seconds=$3 accuracy=$4
+shift 4
+dir=$(mktemp -d)
+trap 'rm -r "$dir"' EXIT
+ln -s "$from/sensors.csv" "$from/values.csv" "$dir"
+: >"$dir/faults.jsonl"
+awk -v rate="$rate" -v seconds="$seconds" -v accuracy="$accuracy" -v low="${LOWEST:-60}" -v high="${HIGHEST:-110}" 'BEGIN {
+	srand(1)
+	for (i = 0; i < rate * seconds; i++)
+		printf "{\"at_ms\":%d,\"client\":\"c%d\",\"query\":\"count(temperature > %.5f)\",\"accuracy\":%d,\"deadline_ms\":1000}\n",
+			1000 * i / rate, i % 50, low + (high - low) * rand(), accuracy
+}' >"$dir/queries.jsonl"
+"${BRACKET:-bracket}" bench --workload "$dir" --servers 1 "$@"
