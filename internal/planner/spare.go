@@ -21,9 +21,9 @@ func (s *spares) take(l *layout) (lists partLists) {
 	return lists
 }
 
-// keep takes the lists of a round that has ended.
+// keep takes the lists of a round that has ended, perhaps before it came to all its groups.
 func (s *spares) keep(r *round) {
-	for i := range r.groups {
+	for i := 0; i < len(r.groups) && r.groups[i].layout != nil; i++ {
 		if kept := &s[bits.Len(uint(len(r.groups[i].parts)))]; len(*kept) < sparesKept {
 			*kept = append(*kept, r.groups[i].partLists)
 		}
