@@ -60,7 +60,8 @@ func (p *replier) blameParts(g *group, ceiling float64, parts []partMembers) {
 			listed = station
 			continue
 		}
-		p.reader.visitParts(p.now, p.round, g, parts[i:i+1], visit)
+		// One that was heard while the step paused is still missing from the reachable part.
+		p.reader.visitMembers(p.now, p.round, g, parts[i:i+1], true, visit)
 	}
 	p.reader.visited = parts
 }

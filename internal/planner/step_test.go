@@ -91,3 +91,15 @@ func TestPausedRoundEndsOnceNobodyWaitsForIt(t *testing.T) {
 		t.Errorf("%d are pending in %d rounds, after %d probes", p.Pending(), len(p.rounds), p.probes)
 	}
 }
+
+func TestRefusalNamesASensorThatWasHeardSinceItsTally(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	p := newPlant(random, utility(random, 12), Config{})
+	p.Prober.probe(p.now, p.now, 20)
+	r, g := p.someRound("sum(temperature) + sum(load)")
+	p.run(150 * ms)
+	named := (&replier{Planner: p.Planner, now: p.now, round: r}).blockers(nil).Sensors
+	if heldUp := int(g.total.Blockers + g.total.AwaitedSensors); heldUp == 0 || len(named) != heldUp {
+		t.Errorf("the reachable part leaves out %d sensors, but %v are named", heldUp, named)
+	}
+}

@@ -103,6 +103,11 @@ func appendParts(parts []partMembers, g *group, wanted func(*partTally) memberMa
 // visitParts reports whether the visitor would take more.
 func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMembers, visit visitor) (more bool) {
 	rd.visited = parts
+	return rd.visitMembers(now, r, g, parts, false, visit)
+}
+
+// visitMembers skips those whose terms have become exact since they were tallied, unless all are wanted.
+func (rd *reader) visitMembers(now clock.Time, r *round, g *group, parts []partMembers, all bool, visit visitor) (more bool) {
 	var s prospect.Setting
 	var o prospect.Status
 	for i := range parts {
@@ -115,7 +120,7 @@ func (rd *reader) visitParts(now clock.Time, r *round, g *group, parts []partMem
 		for rest := parts[i].members; rest != 0; rest &= rest - 1 {
 			sensor := g.members[int(part.first)+bits.TrailingZeros32(rest)]
 			have, basis, _ := s.At(sensor)
-			if term := r.lane.Term(sensor, have); term.Lo != term.Hi {
+			if term := r.lane.Term(sensor, have); all || term.Lo != term.Hi {
 				if o = s.Status(sensor, have, basis); !visit(&s, sensor, term, &o) {
 					return false
 				}

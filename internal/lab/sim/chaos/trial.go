@@ -64,7 +64,7 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	} else if seed >= LoneSeeds {
 		site.Servers, site.Spares = 1, 0
 	}
-	site.Seed, site.Seams, site.Trace = seed, seams, trace
+	site.Seed, site.Seams, site.Trace, site.Piece = seed, seams, trace, pieceFor(seed)
 	edited := seed%OnDemandSeeds >= EditSeeds
 	if edited {
 		site.editEveryColumn(seed, healed, lasts)
