@@ -74,8 +74,8 @@ func TestPausedRoundBeginsAgainWhenItsInstantIsLost(t *testing.T) {
 		p, counter := slowPlant(t)
 		p.ask(request("sum(temperature)", 5000, 5000))
 		for counter.rounds == 0 {
-		p.run(ms)
-	}
+			p.run(ms)
+		}
 		first := p.rounds[0]
 		lose(p)
 		if p.run(time.Second); first.step != nil || counter.rounds != 2 || len(p.replies) != 1 || p.Pending() != 0 {
