@@ -145,7 +145,7 @@ func TestRoundBeginsAgainOnceItsPartitionsHaveReplicas(t *testing.T) {
 	}
 }
 
-func TestRoundsThatStrainMostPartitionsAreSpacedOut(t *testing.T) {
+func TestRoundsThatStrainPartitionsAreSpacedOut(t *testing.T) {
 	s := newScript(3)
 	roundsIn2s := func(strained uint64, probed int) (rounds int) {
 		for range 2000 {
@@ -164,9 +164,9 @@ func TestRoundsThatStrainMostPartitionsAreSpacedOut(t *testing.T) {
 		}
 		return rounds / 3
 	}
-	one, cold, warm, after := roundsIn2s(1, 5000), roundsIn2s(3, 5000), roundsIn2s(3, 0), roundsIn2s(0, 0)
+	one, cold, warm, after := roundsIn2s(1, 0), roundsIn2s(1, 5000), roundsIn2s(3, 0), roundsIn2s(0, 0)
 	if one != 2000 || cold < 10 || cold > 20 || warm < 30 || warm > 50 || after < 1700 {
-		t.Errorf("%d rounds beside one strained partition, %d when all were cold, %d when all were busy, and %d after that", one, cold, warm, after)
+		t.Errorf("%d rounds beside one busy partition, %d beside a cold one, %d when all were busy, and %d after that", one, cold, warm, after)
 	}
 }
 

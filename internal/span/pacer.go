@@ -15,6 +15,8 @@ const (
 	strainBurst = 150 * time.Millisecond
 	// A round that is answered with few probes shows a site that is warm, and only busy. It may take warmShare times as much.
 	warmShare, fewProbes = 4, 1000
+	// unreadStrain stands for that of a partition which was at work, but did not get through a round in all its time.
+	unreadStrain = 5 * time.Millisecond
 	// A question of up to fewSensors strains nothing, however long a starved replica says that it took.
 	fewSensors = 20_000
 )
@@ -69,16 +71,13 @@ func (p *Pacer) charge(now clock.Time, r *round) {
 // settle charges what a round has taken so far, in place of what it was charged before.
 func (p *Pacer) settle(now clock.Time, r *round) {
 	l, ended := r.lane, len(r.waiters) == 0
-	strain, known := r.strain()
-	if !known || l.sensors <= fewSensors {
+	if l.sensors <= fewSensors || !r.joined {
 		return
 	}
 	if probed, _ := r.spent(r.payer); ended && (r.answered || !r.moved) {
 		l.warm = r.answered && probed < fewProbes
 	}
-	if l.warm {
-		strain /= warmShare
-	}
+	strain := r.strain()
 	if !ended && strain > 0 {
 		strain = max(strain, r.charged) // Most of its steps may be still to come.
 	}
@@ -93,17 +92,19 @@ func (p *Pacer) settle(now clock.Time, r *round) {
 	l.strain, l.tried, r.charged = strain, true, strain
 }
 
-// strain is the median of the partitions' reports, so that one which is starved holds up no round. It is not known until most have reported.
-func (r *round) strain() (strain time.Duration, known bool) {
-	all := make([]time.Duration, 0, 64)
+// strain is that of a warm lane's median partition, since any one may have lost its core for a moment.
+// Otherwise it is the greatest. One cold partition among warm ones would get rounds faster than it could read them, and never be dealt a target.
+func (r *round) strain() time.Duration {
+	all := make([]time.Duration, len(r.shares))
 	for i := range r.shares {
-		if report := r.shares[i].report; report != nil {
-			all = append(all, report.Strain)
+		if s := &r.shares[i]; s.report != nil {
+			all[i] = s.report.Strain
+		} else if s.shed || !s.hopeless && len(r.waiters) == 0 && !r.moved {
+			all[i] = unreadStrain
 		}
 	}
-	if 2*len(all) < max(1, len(r.shares)) {
-		return 0, false
+	if slices.Sort(all); r.lane.warm {
+		return all[(len(all)-1)/2] / warmShare
 	}
-	slices.Sort(all)
-	return all[(len(all)-1)/2], true
+	return all[len(all)-1]
 }
