@@ -42,12 +42,38 @@ With all four, 500 seeds pass. The price is a look at each pipe every 40 ms.
 One bound on age for each sensor, as OPC UA has, would make a value that comes once a minute seem a minute old even when it is new. So a frame can also say when a sample was measured.
 A steady feeder needs that never, and a slow one once for each value.
 
+## Keeping values in order
+
+After 80 had been answered, the station was restarted, and a late 20 with an honest `age_ms` of 30,000 was answered. It also ended a stored reading outside the limits.
+A move to another station did the same, and so did a move to a process that held an older value of the key. Only a process's memory ordered values.
+The simulation had restarts and late lines all along, but it judged each sample only against the lines of the present process. It now judges order across all of them, and moves sensors too.
+
+| rule | is it sound? | what a 15-minute meter loses at a restart |
+| --- | --- | --- |
+| Keep the last date on the station's disk. | Not after a move, a takeover or a lost disk. It also needs a write before each value is shown. | Nothing. |
+| The welcome tells when the last value shown was measured. | Not as servers are. They know only the earliest that it can have been, and forget that when they all restart or the sensor changes partition. | Up to 15 minutes still, since a repeat's date overlaps its original's and proves no order. |
+| A value counts only if it was measured after its station took the sensor up. | Yes, with no memory anywhere. | Up to 15 minutes, or about 100 ms and a period if the feeder measures again on `resend`. |
+
+We built only the last, which is the rule that polled devices already follow. It replaced two narrower ones, for a displaced station and for servers that had not yet heard its clock.
+An edit of a row is no break, so changing a deadband costs nothing. These are 50 seeds of each search:
+
+| search | seeds that went backwards before | answers before | answers now |
+| --- | --- | --- | --- |
+| feeders and stations | 11 | 45.5% | 45.5% |
+| with server restarts | 10 | 52.0% | 51.2% |
+| with frequent moves and restarts | 34 | 47.0% | 47.4% |
+
+Those feeders are quick, so the figures say nothing of a slow meter. Answers on demand had a second hole: they were ordered by when they were asked for, so a slow one could be followed by an older one from a cache.
+They are now ordered as other values are.
+
+The rule refuses needlessly where no value was ever shown, as at a new site with retained messages. To know that, the registry would have to record that a sensor has been taken up, before its station is welcomed.
+
 ## Wrong guesses
 
 - **The server's relation to a station's clock would show a stop.** A lone server discards that relation when its field is silent for a second, which is just what a stop causes.
   About a third of seeds failed. A short history of the clock's lead now outlasts the relation, and goes with copies of the evidence.
 - **It is enough to admit that a stop goes unseen if every server restarts too.** That is a wrong answer, however rare. A value that came before the present servers heard the station's clock
-  is now never sampled, and its feeder is asked for it again. We put that rule in the station, because a server knows only when a value was measured, and would have refused every value with a long `age_ms`.
+  is now never sampled, and its feeder is asked for it again. We put that rule in the station, because a server knows only when a value was measured, and would have refused every value with a long `age_ms`. The rule of order has since taken its place.
   Adding restarts to the simulation then showed a second hole, in 3 of 150 seeds: a new server took no lead from a snapshot that it could not yet date, so a stop just after that was missed.
 - **Any fall of that lead is a stop.** A busy server's moved by 25 to 42 ms, and a max over 100,000 sensors was refused in 5 of 8 tries. With falls of up to 100 ms ignored, it was refused in none of 6.
 - **A sample may take no time.** Servers take a lag of zero for a sensor that has never been heard, so one that had been silent stayed so for good.

@@ -89,7 +89,7 @@ func TestFedValuesPassBadLinesAndAreAskedForAgainByANewServer(t *testing.T) {
 	if got := testtool.MustGet(asked.ReadString('\n')); got != `{"resend":"m"}`+"\n" {
 		t.Errorf("the station wrote %s", got)
 	}
-	s.await("nothing bounds the age of the value that was held", 100, between(0, 100))
+	s.await("a newer value than the one held may have been shown", 100, between(0, 100))
 	s.write(`{"key": "m", "value": 99}`)
 	s.await("the repeat shows", 100, between(97, 100))
 	if out, err := program(t, s.stationCommand()...).CombinedOutput(); err == nil || !strings.Contains(string(out), "another process is listening") {
@@ -121,7 +121,7 @@ func TestValueThatWaitedForAPausedStationIsNotNew(t *testing.T) {
 }
 
 func TestFeederThatComesLateIsAskedForOpenReads(t *testing.T) {
-	s := newFedSite(t, "0.01,on_demand,feed://m?deadband=1")
+	s := newFedSite(t, "3,on_demand,feed://m?deadband=1")
 	s.await("nobody answers", 100, between(0, 100))
 	conn := s.connect()
 	go func() {
@@ -131,7 +131,7 @@ func TestFeederThatComesLateIsAskedForOpenReads(t *testing.T) {
 				continue
 			}
 			_, _ = fmt.Fprintf(conn, `{"key": "m", "value": 7, "n": %d}`+"\n", read.N+1000)
-			_, _ = fmt.Fprintf(conn, `{"key": "m", "value": 50, "age_ms": 900000, "n": %d}`+"\n", read.N)
+			_, _ = fmt.Fprintf(conn, `{"key": "m", "value": 50, "age_ms": 3000, "n": %d}`+"\n", read.N)
 		}
 	}()
 	s.await("the answer is widened by its age and its deadband", 60, func(r *api.Reply) bool { return r.Low > 39 && r.Low < 40 && r.High < 61 })

@@ -158,7 +158,6 @@ func (d *driver) take(s sample) {
 
 func (d *driver) contested(station string, displaced bool) {
 	if displaced {
-		d.fed.Displaced(slices.Index(d.Stations, station))
 		slog.Warn("another process has started with this station's name; this one takes it back when that one ends", "station", station)
 	} else {
 		slog.Warn("another process is running with this station's name; this one has it, since it started last", "station", station)

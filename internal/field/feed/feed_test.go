@@ -143,6 +143,7 @@ func (y *yard) expect(t *testing.T, samples int, latest ...float64) {
 
 func TestValueStandsForItsHeartbeatFromWhenItWasMeasured(t *testing.T) {
 	y := newYard(specs(wire.Periodic, "a?scale=0.01"))
+	y.pass(2 * time.Second)
 	y.write(`{"key":"a","value":4980,"age_ms":1500}`, `{"key":"a","value":7,"age_ms":2000}`)
 	y.pass(10 * time.Second)
 	y.expect(t, 2, 49.8)
@@ -158,21 +159,25 @@ func TestValuesThatWaitedTogetherAreInDoubtUntilANewerComes(t *testing.T) {
 	y.expect(t, 2, 3, 2)
 }
 
-func TestValuesOutlastASensorListButNotARival(t *testing.T) {
-	y, list := newYard(specs(wire.Periodic, "b")), specs(wire.Periodic, "a?heartbeat_ms=60000")
-	y.write(`{"key":"a","value":1}`)
-	for i := range 2 {
+func TestValueOutlastsAnEditOfItsRowButNoBreak(t *testing.T) {
+	list := specs(wire.Periodic, "a?heartbeat_ms=60000")
+	for _, between := range [][]wire.Spec{nil, specs(wire.Periodic, "b")} {
+		y := newYard(list)
+		y.write(`{"key":"a","value":1}`)
+		y.pass(100 * ms)
 		y.enrol(list)
 		y.pass(100 * ms)
-		y.expect(t, i+1, 1)
+		y.expect(t, 2, 1)
+		y.enrol(between)
+		y.write(`{"key":"a","value":2}`)
+		y.pass(time.Second)
+		y.enrol(list)
+		y.pass(2 * time.Second)
+		y.expect(t, 2, 0)
 	}
-	y.sampler.Displaced(0)
-	y.enrol(list)
-	y.pass(2 * time.Second)
-	y.expect(t, 2, 0)
 }
 
-func TestValueFromBeforeTheServersKnewTheStationIsAskedForAgain(t *testing.T) {
+func TestOnlyAValueMeasuredSinceItsSensorWasTakenUpCounts(t *testing.T) {
 	y := newYard(nil)
 	y.sampler.AskAgain = y.AskAgain
 	y.write(`{"key":"a","value":1}`)
@@ -182,8 +187,33 @@ func TestValueFromBeforeTheServersKnewTheStationIsAskedForAgain(t *testing.T) {
 	if y.expect(t, 0, 0); !slices.Equal(y.written, []string{`{"resend":"a"}` + "\n"}) {
 		t.Errorf("the station wrote %q", y.written)
 	}
-	y.write(`{"key":"a","value":1,"age_ms":5010}`)
+	y.write(`{"key":"a","value":2,"age_ms":4010}`)
+	y.expect(t, 0, 0)
+	y.write(`{"key":"a","value":3,"age_ms":3990}`)
+	y.expect(t, 1, 3)
+}
+
+func TestSlowAnswerIsNotFollowedByAnOlderOne(t *testing.T) {
+	y := newYard(specs(wire.Live, "a"))
+	y.sampler.Command(y.now, 0, &wire.Command{Probe: true})
+	y.pass(4 * time.Second)
+	y.write(`{"key":"a","value":1,"n":1}`)
+	y.sampler.Command(y.now, 0, &wire.Command{Probe: true})
+	y.write(`{"key":"a","value":2,"n":2,"age_ms":2000}`)
 	y.expect(t, 1, 1)
+	y.pass(time.Second)
+	y.write(`{"key":"a","value":1,"n":2,"age_ms":1000}`)
+	y.expect(t, 2, 1)
+}
+
+func TestSampleMissesNoValueThatHasWaitedLongerThanPrompt(t *testing.T) {
+	for waited, samples := range map[time.Duration]int{Prompt: 2, Prompt + ms: 1} {
+		y := newYard(specs(wire.Periodic, "a"))
+		y.write(`{"key":"a","value":1}`)
+		turn := y.now.Add(time.Second)
+		y.sampler.Tick(turn, turn.Add(-waited))
+		y.expect(t, samples, 1)
+	}
 }
 
 func TestAnswerCountsOnceAndOnlyForItsOwnRead(t *testing.T) {

@@ -30,11 +30,15 @@ func (all *points) take(address string, v *Value) *point {
 	}
 	p := all.remove(address)
 	p.take(v)
+	all.keep(address, p)
+	return p
+}
+
+func (all *points) keep(address string, p *point) {
 	if all.unlistedBytes+p.size(address) > maxUnlistedBytes {
 		all.unlisted, all.unlistedBytes = map[string]*point{}, 0
 	}
 	all.unlisted[address], all.unlistedBytes = p, all.unlistedBytes+p.size(address)
-	return p
 }
 
 func (p *point) size(address string) int { return pointBytes + len(address) + len(p.bad) }
@@ -59,10 +63,11 @@ func (all *points) join(c *channel) {
 	c.point.channels = append(c.point.channels, c)
 }
 
-// leave forgets the value with its last sensor. If that comes back, another process may have been given newer ones meanwhile.
+// leave keeps the value, so that a station which takes the sensor up knows to ask for another.
 func (all *points) leave(c *channel) {
 	c.point.channels = slices.DeleteFunc(c.point.channels, func(other *channel) bool { return other == c })
 	if len(c.point.channels) == 0 {
 		delete(all.listed, c.source.Address())
+		all.keep(c.source.Address(), &point{newest: c.point.newest})
 	}
 }

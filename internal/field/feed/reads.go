@@ -14,9 +14,8 @@ const maxOpenReads = 16
 type reads struct {
 	// open is oldest first.
 	open []read
-	// The answers so far include one that was measured no earlier than answeredFrom.
-	answered     bool
-	answeredFrom clock.Time
+	// answer is the most recently measured one.
+	answer newest
 }
 
 type read struct {
@@ -58,7 +57,7 @@ func (s *Sampler) EachAwaited(now clock.Time, ask Asker) {
 	}
 }
 
-// Answer takes the answer to a read, which dates it in place of its After. It reports false if that read is not open.
+// Answer takes the answer to a read, which dates it for the servers in place of its After. It reports false if that read is not open.
 // An answer closes the reads before its own too.
 func (s *Sampler) Answer(now clock.Time, address string, number uint64, v Value) bool {
 	p := s.points.listed[address]
@@ -69,10 +68,12 @@ func (s *Sampler) Answer(now clock.Time, address string, number uint64, v Value)
 	if i < 0 {
 		return false
 	}
-	if v.After = p.open[i].asked; p.answered && v.latest() < p.answeredFrom {
+	asked := p.open[i].asked
+	v.After = max(v.After, asked)
+	if p.answer.take(&v); !p.answer.is(&v) {
 		return true // It would take the servers backwards. Another feeder may yet do better.
 	}
-	p.open, p.answered, p.answeredFrom = p.open[i+1:], true, v.earliest()
+	p.open, v.After = p.open[i+1:], asked
 	for _, c := range p.channels {
 		if c.onDemand != nil && !c.resting {
 			s.report(now, c, &v)
@@ -85,6 +86,10 @@ func (s *Sampler) report(now clock.Time, c *channel, v *Value) {
 	// Its rate bounds a value of any age, so only a heartbeat that the source states rules one out.
 	if stated := c.source.Terms().Heartbeat; stated > 0 && v.Age > stated {
 		s.note(c, causeOld)
+		return
+	}
+	if c.point.answer.earliest < c.takenUp {
+		s.note(c, causeEarly)
 		return
 	}
 	// A device may show a value up to a period late.

@@ -27,7 +27,7 @@ type Config struct {
 	Stations int
 	Host     Host
 	Ask      Asker
-	// AskAgain, unless it is nil, asks feeders to repeat a value whose age nothing bounds.
+	// AskAgain, unless it is nil, asks feeders for a value in place of one that was measured too early.
 	AskAgain func(from source.Fed)
 	// Wait is how long a read is awaited before it may be made again.
 	Wait time.Duration
@@ -43,7 +43,7 @@ const listsTake = 30 * time.Second
 const (
 	causeNone    = "no value has come"
 	causeOld     = "its newest value is older than its heartbeat_ms"
-	causeUndated = "its newest value came before these servers knew the station, so nothing bounds its age"
+	causeEarly   = "its newest value was measured before the station took it up, so a newer one may have been shown"
 	causeInDoubt = "two of its values were held up together, and either may be the newer"
 )
 
@@ -51,6 +51,10 @@ const (
 //
 // The invariant: a sample is the newest value that had come when its turn began, and is taken only while that stands.
 // Otherwise there is no sample, which is how a station and its servers know a silent sensor.
+//
+// Only this memory orders values. Before a station took a sensor up, any other may have shown any value of it.
+// So a value counts only if it was surely measured since. The servers have also watched the station's clock since then,
+// and can add its stops to the value's age.
 type Sampler struct {
 	Config
 	points   points
@@ -67,12 +71,6 @@ type fedStation struct {
 	// channels is nil for each sensor that is not fed.
 	channels []*channel
 	nextTurn clock.Time
-	// No value that was measured before notBefore is sampled.
-	notBefore clock.Time
-	displaced bool
-	// Servers add stops of this clock to the ages of values, but know of none before watchedFrom. So no value that came earlier is sampled.
-	// A station that meets servers which do not remember it is given an empty list, and the next only once they have heard its clock.
-	watchedFrom clock.Time
 }
 
 // channel is one fed sensor.
@@ -87,9 +85,11 @@ type channel struct {
 	station           int
 	index             uint16
 	period, heartbeat time.Duration
+	// The station has had the sensor without a break since takenUp.
+	takenUp clock.Time
 	// turn is when a sample was last due, and taken the last that it gave.
-	born, turn clock.Time
-	taken      int64
+	turn  clock.Time
+	taken int64
 	// A resting channel only keeps its point's value, until the station has a sensor list again.
 	due, resting bool
 	cause        string
@@ -100,31 +100,27 @@ func NewSampler(config Config) *Sampler {
 	// A billion reads later, the numbers still fit the smallest integer that a feeder may have.
 	s := &Sampler{Config: config, points: newPoints(), stations: make([]fedStation, config.Stations), nextTurn: clock.Never, listsBy: clock.Never, lastRead: config.Seed % (1 << 30)}
 	for i := range s.stations {
-		s.stations[i] = fedStation{nextTurn: clock.Never, notBefore: -clock.Never, watchedFrom: clock.Never}
+		s.stations[i] = fedStation{nextTurn: clock.Never}
 	}
 	return s
 }
 
-// Enrol takes a station's whole sensor list, as station.Driver does. An empty one often comes between two that are the same, so it forgets no value.
+// Enrol takes a station's whole sensor list, as station.Driver does. An empty one comes whenever another may have spoken for its sensors.
 func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kept []int) {
 	own := &s.stations[station]
 	old := own.channels
+	held := map[string]*channel{}
 	for _, c := range old {
-		if c != nil {
-			c.resting = true
+		if c != nil && !c.resting {
+			held[c.id], c.resting = c, true
 		}
 	}
 	if len(sensorList) == 0 {
-		own.watchedFrom = clock.Never
 		return
 	}
-	own.watchedFrom = min(own.watchedFrom, now)
 	own.channels, own.nextTurn, s.nextTurn = make([]*channel, len(sensorList)), now, now
 	if s.listsBy = min(s.listsBy, now.Add(listsTake)); !slices.ContainsFunc(s.stations, func(f fedStation) bool { return f.channels == nil }) {
 		s.listsBy = min(s.listsBy, now)
-	}
-	if own.displaced {
-		own.displaced, own.notBefore = false, now
 	}
 	for i, spec := range sensorList {
 		var c *channel
@@ -132,6 +128,7 @@ func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kep
 			c = old[kept[i]]
 		} else if c = newChannel(now, station, spec); c != nil {
 			s.points.join(c)
+			c.follow(held[c.id])
 		}
 		if own.channels[i] = c; c != nil {
 			c.renumber(uint16(i))
@@ -152,7 +149,7 @@ func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 	}
 	c := &channel{
 		source: from, id: spec.ID, station: station, period: spec.Period, heartbeat: source.FeedingOf(spec).Heartbeat,
-		born: now, turn: -clock.Never, taken: math.MinInt64,
+		takenUp: now, turn: -clock.Never, taken: math.MinInt64,
 	}
 	if spec.Kind != wire.Periodic {
 		c.onDemand = sensor.NewOnDemand(spec)
@@ -163,14 +160,18 @@ func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 	return c
 }
 
+// follow is for an edit of a sensor's row, which is no break if its values are still ordered in the same place.
+func (c *channel) follow(old *channel) {
+	if old != nil && old.point == c.point && (old.periodic == nil) == (c.periodic == nil) {
+		c.takenUp = old.takenUp
+	}
+}
+
 func (c *channel) renumber(index uint16) {
 	if c.index, c.resting = index, false; c.periodic != nil {
 		c.periodic.Renumber(index)
 	}
 }
-
-// Displaced says that another process has a station. That may be given newer values, so only later ones count once the station is back.
-func (s *Sampler) Displaced(station int) { s.stations[station].displaced = true }
 
 // Command returns the reply to a probe, unless that must wait. The caller gives it to the host.
 func (s *Sampler) Command(now clock.Time, station int, command *wire.Command) *wire.Report {
@@ -257,17 +258,17 @@ func (s *Sampler) beginTurns(now clock.Time, own *fedStation) {
 }
 
 func (s *Sampler) sample(now clock.Time, c *channel) {
-	switch v, own := &c.point.newest, &s.stations[c.station]; {
-	case !v.exists || v.earliest < own.notBefore:
-		if now.Sub(c.born) > c.heartbeat {
+	switch v := &c.point.newest; {
+	case !v.exists:
+		if now.Sub(c.takenUp) > c.heartbeat {
 			s.note(c, causeNone)
 		}
 	case now.Sub(v.earliest) > c.heartbeat:
 		s.note(c, causeOld)
-	case v.came < own.watchedFrom:
+	case v.earliest < c.takenUp:
 		// A line that came at once could not be told from one that had been waiting.
-		if c.cause != causeUndated && now.Sub(own.watchedFrom) > Prompt {
-			if s.note(c, causeUndated); s.AskAgain != nil {
+		if c.cause != causeEarly && now.Sub(c.takenUp) > Prompt {
+			if s.note(c, causeEarly); s.AskAgain != nil {
 				s.AskAgain(c.source)
 			}
 		}

@@ -29,8 +29,6 @@ type newest struct {
 	bad    string
 	// It was measured from earliest to latest.
 	earliest, latest clock.Time
-	// Only the station's clock has counted its age since came.
-	came clock.Time
 	// Whatever this sender sends next is newer, unless its age is greater than this.
 	sender uint64
 	age    time.Duration
@@ -38,14 +36,16 @@ type newest struct {
 	exists, inDoubt bool
 }
 
+// is reports whether a value that has just been taken is the newest, or may be a repeat of it.
+func (n *newest) is(v *Value) bool {
+	return !n.inDoubt && v.Number == n.number && (v.Bad == "") == (n.bad == "") && v.latest() >= n.earliest
+}
+
 func (n *newest) take(v *Value) {
-	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), came: v.After, sender: v.Sender, age: v.Age, exists: true}
+	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), sender: v.Sender, age: v.Age, exists: true}
 	if !n.exists {
 		*n = next
 		return
-	}
-	if next.number == n.number && n.earliest.Sub(next.earliest) <= Prompt {
-		n.came = max(n.came, next.came) // A repeat has confirmed its age.
 	}
 	inOrder := v.Sender != 0 && v.Sender == n.sender
 	wellDated := max(next.latest.Sub(next.earliest), n.latest.Sub(n.earliest)) <= Prompt && !n.inDoubt

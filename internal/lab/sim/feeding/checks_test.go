@@ -19,6 +19,7 @@ func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, val
 	if q.samples = append(q.samples, sample{measured, w.now, math.IsNaN(value)}); math.IsNaN(value) {
 		return
 	}
+	w.checkOrder(q, measured)
 	m := &w.machine
 	// A stop of the clock puts ages out by its length.
 	stood := w.now.Sub(measured) - m.now().Sub(m.reading(measured))
@@ -35,6 +36,14 @@ func (w *world) checkSample(q *quantity, turn clock.Time, age time.Duration, val
 	case slices.ContainsFunc(q.come, newer):
 		w.failf("%s was sampled from %v, although a newer value had come", q.id, measured.Sub(0))
 	}
+}
+
+// checkOrder takes every value that any station has sampled or read to have been shown.
+func (w *world) checkOrder(q *quantity, measured clock.Time) {
+	if measured.Add(feed.Prompt) < q.newest {
+		w.failf("%s went back from a value of %v to one of %v", q.id, q.newest.Sub(0), measured.Sub(0))
+	}
+	q.newest = max(q.newest, measured)
 }
 
 func (w *world) checkReply(a *asking) {

@@ -39,10 +39,10 @@ type process struct {
 	host        *station.Host
 	sampler     *feed.Sampler
 	programs    *feed.Programs
-	sensors     []wire.Spec
+	sensors     [len(stations)][]wire.Spec
 	pipes       []*pipe
 	inbox       []*wire.Down
-	replies     []*wire.Report
+	replies     [len(stations)][]*wire.Report
 	pausedUntil clock.Time
 	nextLook    clock.Time
 }
@@ -63,8 +63,8 @@ func (w *world) startProcess() {
 	}
 	w.link++
 	p := &process{world: w, link: w.link}
-	p.host = station.NewHost(station.Config{Stations: []string{"default"}, Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
-	p.sampler = feed.NewSampler(feed.Config{Stations: 1, Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
+	p.host = station.NewHost(station.Config{Stations: stations[:], Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
+	p.sampler = feed.NewSampler(feed.Config{Stations: len(stations), Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
 	p.programs = feed.NewPrograms(w.machine.now(), p.sampler, outlet{p})
 	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
 	for _, q := range w.quantities {
@@ -122,18 +122,21 @@ func (p *process) readOrders(now clock.Time) {
 		down := p.inbox[0]
 		p.inbox = p.inbox[1:]
 		p.host.Receive(now, 0, down)
-		for _, r := range p.replies {
-			p.host.Report(now, 0, r)
+		for station, replies := range p.replies {
+			for _, r := range replies {
+				p.host.Report(now, station, r)
+			}
 		}
-		p.replies = nil
+		clear(p.replies[:])
 	}
 }
 
 func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
-	p.sensors, p.replies = sensorList, nil
+	old := p.sensors[station]
+	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
 	for _, q := range p.quantities {
-		if len(sensorList) > 0 && !slices.ContainsFunc(sensorList, func(s wire.Spec) bool { return s.ID == q.id }) {
+		if is := func(s wire.Spec) bool { return s.ID == q.id }; len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {
 			q.come = nil
 		}
 	}
@@ -141,7 +144,7 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 
 func (p *process) Command(station int, c *wire.Command) {
 	if r := p.sampler.Command(p.machine.now(), station, c); r != nil {
-		p.replies = append(p.replies, r)
+		p.replies[station] = append(p.replies[station], r)
 	}
 }
 
@@ -179,13 +182,15 @@ type tap struct {
 }
 
 func (t tap) Reading(now clock.Time, station int, sensor uint16, k int64, asked clock.Time, age time.Duration, value float64) {
-	t.process.checkSample(t.process.quantity(t.process.sensors[sensor].ID), asked, age, value)
+	t.process.checkSample(t.process.quantity(t.process.sensors[station][sensor].ID), asked, age, value)
 	t.Host.Reading(now, station, sensor, k, asked, age, value)
 }
 
 func (t tap) Read(now clock.Time, station int, r *wire.Report, took time.Duration) {
-	q := t.process.quantity(t.process.sensors[r.Sensor].ID)
+	q := t.process.quantity(t.process.sensors[station][r.Sensor].ID)
 	measured, told := q.told[r.Values[0]]
-	q.samples = append(q.samples, sample{measured, t.process.now, !told})
+	if q.samples = append(q.samples, sample{measured, t.process.now, !told}); told {
+		t.process.checkOrder(q, measured)
+	}
 	t.Host.Read(now, station, r, took)
 }

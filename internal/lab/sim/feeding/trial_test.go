@@ -32,6 +32,23 @@ func TestHeldValuesStayTrueWhenTheServerRestartsToo(t *testing.T) {
 	})
 }
 
+func TestValuesKeepTheirOrderWhenSensorsMoveAndStationsRestart(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorld(seed)
+		for at := time.Second; at < 29*time.Second; at += w.between(20*ms, 8*time.Second) {
+			w.after(at, oneOf(w, w.move, w.move, w.startProcess))
+		}
+		return w
+	})
+}
+
+func (w *world) move() {
+	q := oneOf(w, w.quantities...)
+	q.station = (q.station + 1) % len(stations)
+	w.tracef("%s moves to %s", q.id, stations[q.station])
+	w.node.Built(w.now, w.nextGrid())
+}
+
 func try(t *testing.T, newWorld func(seed uint64) *world) {
 	t.Helper()
 	t.Parallel()

@@ -1,4 +1,4 @@
-// Package feeding simulates feeders, a station and a server from a seed. The feeders do all that package feed allows them.
+// Package feeding simulates feeders, a process of two stations and a server from a seed. The feeders do all that package feed allows them.
 package feeding
 
 import (
@@ -30,6 +30,8 @@ const (
 	top = 1000
 )
 
+var stations = [...]string{"north", "south"}
+
 // quantity is what one key measures. It rises and falls at exactly its rate, whether or not that is declared.
 type quantity struct {
 	id                string
@@ -38,11 +40,14 @@ type quantity struct {
 	level             float64
 	rated, onDemand   bool
 	listed            bool
+	station           int
 	// told is its measurements, by the numbers that feeders gave for them.
 	told map[float64]clock.Time
 	// come is the lines that the station's present process has been given since it listed the key.
 	come    []delivery
 	samples []sample
+	// newest is the latest time at which one of those was measured.
+	newest clock.Time
 }
 
 type delivery struct{ measured, at clock.Time }
@@ -115,7 +120,7 @@ func newWorld(seed uint64) *world {
 		q := &quantity{
 			id: fmt.Sprint("k", i), period: oneOf(w, 200*ms, 1000*ms), heartbeat: oneOf(w, 1500*ms, 3000*ms, 8000*ms),
 			deadband: oneOf(w, 0, 0.3, 4), rate: oneOf(w, 0.1, 5), level: 100 + 10*float64(w.IntN(3)), rated: w.IntN(2) == 0, listed: true,
-			told: map[float64]clock.Time{},
+			told: map[float64]clock.Time{}, newest: -clock.Never,
 		}
 		q.onDemand = q.rated && w.IntN(2) == 0
 		w.quantities = append(w.quantities, q)
@@ -145,7 +150,7 @@ func (w *world) startServer() {
 
 func (w *world) nextGrid() *node.Grid {
 	var csv strings.Builder
-	csv.WriteString("id,quantity,min,max,period_ms,max_rate,read,source\n")
+	csv.WriteString("station,id,quantity,min,max,period_ms,max_rate,read,source\n")
 	for _, q := range w.quantities {
 		rate, read, heartbeat := "", "on_demand", ""
 		if q.rated {
@@ -153,6 +158,9 @@ func (w *world) nextGrid() *node.Grid {
 		}
 		if !q.onDemand {
 			read, heartbeat = "", fmt.Sprint("&heartbeat_ms=", q.heartbeat.Milliseconds())
+		}
+		if q.listed {
+			csv.WriteString(stations[q.station] + ",")
 		}
 		if q.listed {
 			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
