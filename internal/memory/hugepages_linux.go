@@ -24,10 +24,13 @@ func UseHugePages() { heapPieces = mark(1 << 30) }
 
 // Reserve is for a heap that is about to grow by gigabytes, at a moment when there will be no time to spare.
 // It has that much put on huge pages and handed over now. Small amounts are not worth it, and it takes at most a quarter of the machine.
-func Reserve(bytes uint64) {
-	if bytes >= leastReserved {
-		populate(mark(bytes))
+func Reserve(bytes uint64) (reserved uint64) {
+	if bytes < leastReserved {
+		return 0
 	}
+	pieces := mark(bytes)
+	populate(pieces)
+	return uint64(len(pieces)) * pieceBytes
 }
 
 func mark(bytes uint64) (addresses []uintptr) {

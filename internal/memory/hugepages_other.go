@@ -9,4 +9,4 @@ func UseHugePages() {}
 func PopulateHeap() {}
 
 // Reserve needs Linux too.
-func Reserve(uint64) {}
+func Reserve(uint64) uint64 { return 0 }

@@ -18,7 +18,7 @@ import (
 const agreeWithin = 6 * time.Second
 
 // reservedPerSensor is about what the heap grows by, garbage included, if this server holds half of the sensors.
-const reservedPerSensor = 2000
+const reservedPerSensor = 3000
 
 // adopt waits until the node answers from this inventory, unless the node is not ready: it may need the log to go on first.
 // So the registry can be ahead of the node, and whoever acknowledges a change must look at the Status too.

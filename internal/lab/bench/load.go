@@ -27,8 +27,10 @@ const (
 	// Queries go to their goroutines ahead of time. One goroutine can wake only 40,000 others a second,
 	// and scripts in lockstep ask five times as fast.
 	handOutAhead, handOutEvery = 600 * time.Millisecond, 10 * time.Millisecond
-	// A query leaves about queryBytes behind, its record included. Collection is put off for that much, within these bounds.
-	queryBytes, leastGarbage, mostGarbage = 4500, 4 << 30, 12 << 30
+	// A query leaves about queryBytes behind, its record included, and refusalBytes more if it is refused in a cold start.
+	queryBytes, refusalBytes, coldStart = 3000, 20_000, 10 * time.Second
+	// Collection is put off for that much, within these bounds.
+	leastGarbage, mostGarbage = 4 << 30, 20 << 30
 )
 
 // Caller is the Go client, or a Plain.
@@ -78,7 +80,7 @@ type tally struct{ answers, refusals, errors, late atomic.Int64 }
 
 // Run sends each query at its time, whether or not earlier ones have returned.
 func (l *Load) Run(ctx context.Context) (*Recording, error) {
-	defer debug.SetGCPercent(putOffCollection(len(l.Queries)))
+	defer debug.SetGCPercent(putOffCollection(l.Queries))
 	l.connect(ctx)
 	if err := l.skipMissed(); err != nil {
 		return nil, err
@@ -143,17 +145,20 @@ func growStack() byte {
 
 // putOffCollection returns the collector's former setting. When thousands of queries wait, as at a cold start,
 // each of their goroutines is made to help with a collection, and that stalls the sender for up to 100 ms.
-func putOffCollection(queries int) int {
+func putOffCollection(queries []workload.Query) int {
 	runtime.GC()
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)
 	return debug.SetGCPercent(int(max(100, 100*max(garbageOf(queries), leastGarbage)/heap.HeapAlloc)))
 }
 
-func garbageOf(queries int) uint64 { return min(uint64(queries)*queryBytes, mostGarbage) }
+func garbageOf(queries []workload.Query) uint64 {
+	cold := sort.Search(len(queries), func(i int) bool { return queries[i].At >= coldStart })
+	return min(uint64(len(queries))*queryBytes+uint64(cold)*refusalBytes, mostGarbage)
+}
 
 // MakeRoom takes the memory for a run ahead of time. On a virtual machine, fresh pages would take half of a busy sender's time.
-func MakeRoom(queries int) { memory.Reserve(garbageOf(queries)) }
+func MakeRoom(queries []workload.Query) { memory.Reserve(garbageOf(queries)) }
 
 // connect reaches each server ahead of the load, so that the first queries do not all dial at once.
 func (l *Load) connect(ctx context.Context) {

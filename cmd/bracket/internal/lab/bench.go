@@ -23,7 +23,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	bench.Explain(queries, w.Inventory, c.ExplainRate)
-	bench.MakeRoom(len(queries))
+	bench.MakeRoom(queries)
 	system, err := c.start(ctx, c.gridFlags, w, true)
 	if err != nil {
 		return err

@@ -22,7 +22,8 @@ import (
 )
 
 // simulatedSensorBytes is what a sensor adds to the heap once its station has its list, with the garbage of its first contacts.
-const simulatedSensorBytes = 4500
+// Real stations each have a small heap. One collection of a million sensors' takes seconds of CPU, which a cold start cannot spare.
+const simulatedSensorBytes = 10_000
 
 type simulateCommand struct {
 	gridFlags
@@ -46,7 +47,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 		return err
 	}
 	debug.FreeOSMemory() // Loading leaves much garbage, and many parts may share a machine.
-	memory.Reserve(uint64(configs[0].Inventory.Len()/c.Part.of) * simulatedSensorBytes)
+	memory.PutOffCollection(memory.Reserve(uint64(configs[0].Inventory.Len()/c.Part.of) * simulatedSensorBytes))
 	fmt.Println("ready")
 	start, err := c.timeZero(ctx)
 	if err != nil {
