@@ -33,11 +33,14 @@ func (s *Store) Gather(have []interval.Interval, row Row, sensors []int32) (vouc
 	return vouched, true
 }
 
-// Vouched has the sensors whose latest evidence is a vouch for the row's sample.
+// Vouched has the sensors whose evidence about the row's sample is a vouch.
 func (s *Store) Vouched(row Row, sensors []int32) (vouched uint32) {
 	for i, sensor := range sensors {
-		k := &s.sketches[sensor]
-		vouched |= bit(k.sample == row.Sample) & bit(k.vouched) << (i & 31)
+		if k, c := &s.sketches[sensor], &s.cells[row.offset+sensor]; k.sample <= row.Sample {
+			vouched |= bit(k.sample == row.Sample) & bit(k.vouched) << (i & 31)
+		} else if c.holds(row.Sample) {
+			vouched |= c.mark & 1 << (i & 31)
+		}
 	}
 	return vouched
 }

@@ -6,11 +6,7 @@ import "math"
 // bit above them. One addition then compares both ends with a cut, by whether they carry into the spare bits.
 type Key uint64
 
-const (
-	keyEnd = 1<<31 - 1
-	// anywhere straddles every cut.
-	anywhere Key = keyEnd
-)
+const keyEnd = 1<<31 - 1
 
 // ordered is in the order of the floats, and the same for both zeros.
 func ordered(f float32) uint32 {
@@ -54,29 +50,38 @@ func (c Cut) Straddled(keys []Key) (straddling uint32, truly bool) {
 	return straddling, truly
 }
 
-// Keys draws those of some sensors for a row's sample. A cut that no key straddles gives the same in Sides, and a
-// Margin of over so many steps. vouched says that Sides would give any margin, and oldest is as it has it.
+// Keys draws those of some sensors for a row's sample. For a cut that no key straddles, Sides gives a Margin of over so many steps.
+// vouched says that it would give any. oldest is the oldest sample behind the keys, or NoSample if some sensor has no key.
 func (s *Store) Keys(keys []Key, row Row, sensors []int32, steps float64) (oldest int64, vouched bool) {
 	clearance := 0.0
 	for i := 0; i < len(sensors) && steps > 0; i++ {
 		clearance = max(clearance, steps*float64(s.sketches[sensors[i]].step))
 	}
-	oldest = NoSample
+	oldest = row.Sample
 	for i, sensor := range sensors {
 		k := &s.sketches[sensor]
 		reach, needsVouch := 0.0, !k.read
-		if k.sample > row.Sample || k.sample < row.Sample-int64(row.trusted) {
-			keys[i] = anywhere
-			continue
-		} else if k.sample < row.Sample {
+		if k.sample < row.Sample {
 			reach, needsVouch = float64(k.step)*float64(row.Sample-k.sample), k.promised
 		}
 		if oldest, vouched = min(oldest, k.sample), vouched || needsVouch; clearance > reach && needsVouch {
 			reach = clearance
 		}
-		if keys[i] = keyOf(k.lo, k.hi); reach > 0 {
-			keys[i] = keyOf(-above(reach-float64(k.lo)), above(float64(k.hi)+reach))
+		lo, hi := k.lo, k.hi
+		if reach > 0 {
+			lo, hi = -above(reach-float64(lo)), above(float64(hi)+reach)
 		}
+		switch c := &s.cells[row.offset+sensor]; {
+		case k.sample < row.Sample-int64(row.trusted), k.sample > row.Sample && !c.holds(row.Sample):
+			return NoSample, false
+		case k.sample <= row.Sample:
+		// A planner that is behind speaks of instants that later samples have overtaken.
+		case reach > 0:
+			lo, hi = min(lo, -above(-c.Lo)), max(hi, above(c.Hi))
+		default:
+			lo, hi = -above(-c.Lo), above(c.Hi)
+		}
+		keys[i] = keyOf(lo, hi)
 	}
 	return oldest, vouched
 }

@@ -139,7 +139,7 @@ func (p *plant) someRound(text string) (*round, *group) {
 	p.reader.extend(set, len(set.members))
 	r := &round{
 		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: set.memoryOf(p.now, q)}},
-		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(50)) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
+		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(30<<p.random.IntN(4))) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
 	}
 	p.reader.readAll(p.now, r, &r.groups[0])
 	return r, &r.groups[0]
@@ -193,10 +193,11 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
 }
 
 // sameTally allows for the order of additions, and for times that come from different round trips.
+// A short cut may date a sample as it was known before its station's clock was found to have stood still, for up to 0.7 s.
 func sameTally(got, want tally.Tally) bool {
 	near := func(x, y float64) bool { return x == y || math.Abs(x-y) <= 1e-12*max(1e3, got.Magnitude) }
 	older := want.SampledAt.Sub(got.SampledAt)
-	same := near(got.Hoped, want.Hoped) && -100*ms < older && older < time.Second/2
+	same := near(got.Hoped, want.Hoped) && -100*ms < older && older < 800*ms
 	for _, pair := range [][2]*interval.Interval{
 		{&got.Proven, &want.Proven}, {&got.Blocked, &want.Blocked}, {&got.Awaited, &want.Awaited}, {&got.Expected, &want.Expected}, {&got.Straddled, &want.Straddled},
 	} {
