@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/deal"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/prospect"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 )
 
@@ -47,6 +48,9 @@ func (p *replier) explain(g *group, add func(deal.Explanation)) {
 func (p *replier) contenders(g *group) (all []tally.Contender) {
 	a := p.round.lane.Arithmetic
 	whole := g.total.Known(a)
+	if whole.Hi > 0 && a.Question.Aggregate == query.Count {
+		all = make([]tally.Contender, 0, int(whole.Hi)) // Growing a long list cannot pause.
+	}
 	p.reader.eachListed(p.now, p.round, g, func(_ *prospect.Setting, sensor int32, one listed) {
 		if term := a.Term(sensor, one.have); a.Contends(term, whole) {
 			all = append(all, tally.Contender{Sensor: p.store.Inventory.ID(sensor), Term: term})

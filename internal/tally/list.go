@@ -1,8 +1,11 @@
 package tally
 
 import (
+	"slices"
+
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/query"
 )
 
 // Contender is a sensor that may pass a count's test, or hold the extreme.
@@ -22,6 +25,9 @@ func (a Arithmetic) Contends(term, whole interval.Interval) bool {
 // List adds one set's sensors to a reply's lists. whole joins the set's terms, and all that contend must be given.
 func (a Arithmetic) List(reply *api.Reply, contenders []Contender, whole interval.Interval) {
 	certain, possible := len(reply.Certain), len(reply.Possible)
+	if a.Question.Aggregate == query.Count {
+		reply.Certain = slices.Grow(reply.Certain, max(0, min(int(whole.Lo), len(contenders))))
+	}
 	for _, c := range contenders {
 		switch {
 		case a.Extreme && c.Term.Hi <= whole.Lo, !a.Extreme && c.Term.Lo == 1:
