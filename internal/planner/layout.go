@@ -130,6 +130,22 @@ func (rd *reader) troubledParts(l *layout) []int32 {
 	return l.troubled
 }
 
+// unreachableIn is for a query that may have had no round.
+func (rd *reader) unreachableIn(now clock.Time, set *query.Set) (unreachable int) {
+	l := rd.layoutOf(now, set)
+	rd.extend(l, len(l.members))
+	for _, index := range rd.troubledParts(l) {
+		part := &l.parts[index]
+		t := rd.store.TroubleAt(rd.tickedAt, part.station)
+		for i := part.first; i < part.end && t != nil; i++ {
+			if t.Sensors[l.members[i]].Unreachable {
+				unreachable++
+			}
+		}
+	}
+	return unreachable
+}
+
 const strideRounding = 1e-6
 
 // clearance is how many steps from a threshold the sensors must be for strideAt to give at least a stride.

@@ -30,11 +30,7 @@ func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q := w.question
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
 	for i, set := range q.Sets {
-		for _, sensor := range set.Members {
-			if t := p.store.TroubleAt(now, p.store.SampleGroups[p.store.Briefs[sensor].SampleGroup].Station); t != nil && t.Sensors[sensor].Unreachable {
-				reply.Unreachable++
-			}
-		}
+		reply.Unreachable += p.reader.unreachableIn(now, set)
 		lists, whole := new(deal.Group), a.None()
 		lists.ListAtLimits(&w.Request, a, i, p.Stretched(), api.WhyTooSlow)
 		for _, c := range lists.Contenders {

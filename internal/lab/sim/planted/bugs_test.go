@@ -164,7 +164,7 @@ var bugs = []bug{
 	{
 		"a part is recalled for a later sample",
 		[]edit{{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""}},
-		simulation("wrong:"),
+		simulation("short cut:|wrong:"),
 	},
 	{
 		"a count is recalled after a bad reading",
