@@ -134,3 +134,19 @@ func TestLoneServerHoldsEveryPartitionThroughARestart(t *testing.T) {
 	s.awaitReady(1)
 	s.awaitAnswer(1, "sum(load)", 6)
 }
+
+func TestPartitionsLeaveARemovedServer(t *testing.T) {
+	t.Parallel()
+	s := newSplitSite(t, 4, false)
+	s.stops[2]()
+	testtool.Eventually(t, "server 2 is removed", func() bool {
+		_ = s.callServer(s.admin, 1, "DELETE /v1/servers/2", "", nil) // The status tells.
+		return len(s.status(1).Servers) == 3
+	})
+	testtool.Eventually(t, "the other three hold both partitions", func() bool {
+		all := s.awaitPartitions(1)
+		return slices.Equal(all[0].Servers, []int{1, 3, 4}) && slices.Equal(all[1].Servers, []int{1, 3, 4})
+	})
+	s.stops[3]()
+	s.awaitAnswer(4, "sum(load)", 6)
+}
