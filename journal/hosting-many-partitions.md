@@ -87,6 +87,9 @@ We found that by reading, and not by the search, whose faults do not wait for re
 
 ## What the searches found
 
+About 8,000 partitioned seeds of the random trials ran while the code changed, of which 3,100 edited every column and 2,000 stopped clocks at any event. So did 2,000 of the breach search and 200 of the search over generations.
+Once a wide refusal named all its blockers, none broke a promise. Five failed the final exam, in which a healed site must answer. Three of those were exact queries that found no instant between samples, as described at the end.
+
 - **A station left behind.** A second copy of a process took an idle station, and died. The station then moved. Its first process was busy with other stations, so it never pinged, and no partition missed the station enough to tell it.
   A partition now also counts a process's stations aloud when the last process of one that has left is silent.
 - **No call after a kill.** A process that had been told "not here" did not introduce itself when that server later made the node, so the server could not call it. A replay of `failover` with eight partitions had 8 refusals after the kill, and now has none.
@@ -140,6 +143,7 @@ A slower pace may help a little once the field can run, but two runs each cannot
 - A station that moves loses its promises and its evidence. The first split moves every station, so it costs one cold start, and queries that are under way then are refused. The plan's paced split is not built.
 - A server that holds no replica in its own centre makes a round's instant less certain. With 10 ms between centres it was 25 to 35 ms wide, against 10 ms at a local replica.
   Where samples are 70 and 100 ms apart, no instant may then be clear of every boundary, and an exact query is refused. Seed 100000001507 failed its final exam in that way on 6 of 30 draws of its delays, and on none when unsplit.
+  Seed 100000003163 failed on 12 of 12, on 7 when unsplit, and on none with its centres side by side. So distance alone can do it, and partitions make it worse. The exam still demands those answers, and so a deep search meets this about once in 2,000 seeds.
 - If a silent sensor moves to another partition, its 5 s until it is called unreachable begin again. It stands at its limits all the while.
 - One edit may both move a sensor to another partition and narrow its limits past its last reading. The new partition learns of that reading only from the sensor.
 - Every partition announces every revision of the ledger, so a storm of breaches crosses the servers' links once for each partition.

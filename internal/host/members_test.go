@@ -9,7 +9,7 @@ import (
 
 func TestIdentityRisesWithEachStartAndEachSeat(t *testing.T) {
 	var last replica.Identity
-	for i, c := range []struct{ start, seated uint64 }{{5, 1}, {5, 7}, {6, 7}, {6, 900}, {7, 900}} {
+	for i, c := range []struct{ start, seated uint64 }{{5, 1}, {6, 1}, {6, 7}, {7, 7}, {7, 900}} {
 		self := replica.Identity{Server: 1, Start: c.start}
 		m := partitionMembers(replica.Members{Self: self, Starts: []replica.Identity{self}}, &placement.Replicas{
 			Founded: 1, Changed: c.seated, Founders: []placement.Founder{{Server: 1, Start: 5}}, Seats: []placement.Seat{{Server: 1, Since: c.seated}},
