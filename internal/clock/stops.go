@@ -16,7 +16,11 @@ type Stops struct {
 	provenAt  Time
 	measuring bool
 	losses    Losses
+	proven    int
 }
+
+// Proven counts the messages that have proved a stop.
+func (s *Stops) Proven() int { return s.proven }
 
 // Answered says that the other machine has heard a message that left at a time.
 func (s *Stops) Answered(now, left Time) {
@@ -32,7 +36,7 @@ func (s *Stops) Hear(now, sent Time) {
 	}
 	least, _ := s.theirs.Theirs(now)
 	if s.theirs.Observe(s.asked, now, sent) > 0 {
-		s.provenAt, s.measuring = now, true
+		s.provenAt, s.measuring, s.proven = now, true, s.proven+1
 	}
 	if s.measuring && sent > least {
 		s.losses = s.losses.With(Loss{At: now, Most: sent.Sub(least), Proven: true})

@@ -22,23 +22,30 @@ const (
 type leads struct {
 	process uint64
 	all     []Lead
+	// latest is that of the last frame. The clock last stood still before it read stoppedBy. Drift does not count for that, however it adds up.
+	latest    Lead
+	stoppedBy clock.Time
 }
 
 // note reports whether the lead has fallen. It ignores a change of up to leadNoise.
 func (l *leads) note(process uint64, next Lead) (fallen bool) {
 	if l.process != process || len(l.all) == 0 {
-		*l = leads{process, []Lead{next}}
+		*l = leads{process, []Lead{next}, next, -clock.Never}
 		return false
 	}
+	mostDrift := clock.NoLater(l.latest.From, next.From.Sub(l.latest.From)).Sub(next.From)
+	if fallen = l.latest.Ahead-next.Ahead > leadNoise+mostDrift; fallen {
+		l.stoppedBy = next.From
+	}
 	last := l.all[len(l.all)-1]
-	if (next.Ahead - last.Ahead).Abs() <= leadNoise {
-		return false
+	if l.latest = next; (next.Ahead - last.Ahead).Abs() <= leadNoise {
+		return fallen
 	}
 	if l.all = append(l.all, next); len(l.all) > maxLeads {
 		l.all[1].Ahead = max(l.all[0].Ahead, l.all[1].Ahead)
 		l.all = l.all[1:]
 	}
-	return next.Ahead < last.Ahead
+	return fallen || next.Ahead < last.Ahead
 }
 
 // stoodSince is how long the clock may have stood still since a reading. A station samples no value that came before the first lead.
@@ -59,7 +66,9 @@ func (l *leads) adopt(theirs []Lead) {
 	shift := l.all[len(l.all)-1].Ahead - theirs[len(theirs)-1].Ahead
 	l.all = slices.Clone(theirs)
 	for i := range l.all {
-		l.all[i].Ahead += shift
+		if l.all[i].Ahead += shift; i > 0 && l.all[i].Ahead < l.all[i-1].Ahead {
+			l.stoppedBy = max(l.stoppedBy, l.all[i].From)
+		}
 	}
 }
 
@@ -87,6 +96,10 @@ func (s *Store) outlived(index int32, k int64) bool {
 	sampleGroup := &s.SampleGroups[sensor.SampleGroup]
 	if !sensor.isFed || sampleGroup.Kind != wire.Periodic {
 		return false
+	}
+	if s.feds[index].OwnClock {
+		// The device went on to later samples while the station's clock stood still.
+		return clock.StartOf(k, sampleGroup.Period) < s.Stations[sampleGroup.Station].leads.stoppedBy
 	}
 	measured := s.measuredFrom(sampleGroup, index, k)
 	stood := s.Stations[sampleGroup.Station].leads.stoodSince(measured)

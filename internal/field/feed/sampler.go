@@ -144,7 +144,7 @@ func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kep
 // newChannel is nil unless the sensor is fed.
 func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 	from := source.FedOf(spec.Source)
-	if from == nil {
+	if from == nil || from.Terms().OwnClock && spec.Kind == wire.Periodic {
 		return nil
 	}
 	c := &channel{

@@ -34,6 +34,17 @@ func (h *history) add(k int64, v float64) (unbroken bool) {
 	return missed == 0
 }
 
+// fill records an earlier sample, if it was missing.
+func (h *history) fill(k int64, v float64) {
+	age := h.latest - k
+	for ; h.count <= min(age, historyLen-1); h.count++ {
+		h.values[(h.latest-h.count)&(historyLen-1)], h.skipped = math.NaN(), h.skipped|1<<h.count
+	}
+	if h.skipped>>age&1 == 1 {
+		h.values[k&(historyLen-1)], h.skipped = v, h.skipped&^(1<<age)
+	}
+}
+
 func (h *history) oldest() int64 { return h.latest - h.count + 1 }
 
 // at is the value of sample k. It is NaN for a reading outside the limits too, so that no promise or rate rests on one.

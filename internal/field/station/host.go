@@ -69,6 +69,7 @@ type Host struct {
 	// routes begins with the site's. Each station speaks on one of them at a time.
 	routes, routeOf []*route
 	traffic         trafficNews
+	stops           int
 }
 
 // NewHost returns a host whose stations have no sensors until a server sends their sensor lists.

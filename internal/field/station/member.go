@@ -65,14 +65,20 @@ type member struct {
 	demand
 	readings
 	timing
+	linking
 }
 
 func newMember(spec wire.Spec, sampling clock.Time) member {
+	feeding := source.FeedingOf(spec)
+	if feeding.OwnClock {
+		feeding.Heartbeat = 0 // The device dates its values.
+	}
 	return member{
+		linking:         linking{feeding.OwnClock, sampling},
 		demand:          demand{kind: spec.Kind, askedAt: clock.Never},
 		unansweredSince: clock.Never,
 		rate:            newRate(spec),
-		timing:          timing{heartbeat: source.FeedingOf(spec).Heartbeat},
+		timing:          timing{heartbeat: feeding.Heartbeat},
 		period:          spec.SampleLength(), limits: interval.Interval{Lo: spec.Min, Hi: spec.Max},
 		heard: sampling.Sample(spec.Period), newest: wire.Signal{Sample: math.MinInt64}, probedThrough: math.MinInt64,
 	}
@@ -80,7 +86,7 @@ func newMember(spec wire.Spec, sampling clock.Time) member {
 
 // learnLag notes that sample k was heard of at the given time.
 func (m *member) learnLag(k int64, sampling clock.Time) {
-	if m.unansweredSince != clock.Never {
+	if m.unansweredSince != clock.Never || m.linked {
 		return
 	}
 	taken := clock.StartOf(k, m.period)
@@ -184,6 +190,8 @@ func (m *member) overdue(sampling clock.Time) time.Duration {
 	switch due := clock.StartOf(m.heard+1, m.period); {
 	case m.kind != wire.Periodic:
 		return sampling.Sub(m.askedAt)
+	case m.linked:
+		return sampling.Sub(m.dueAt)
 	case m.unansweredSince != clock.Never:
 		return sampling.Sub(m.unansweredSince)
 	case m.awaitsRead(sampling):

@@ -117,7 +117,7 @@ func (s *station) doubt(r *rate, doubted bool, sampling clock.Time) {
 
 // compareClocks takes the time that a server's message tells, and then judges the jumps that it acknowledges.
 func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Down) {
-	h := r.host
+	h, proven := r.host, stops.Proven()
 	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {
 		o := &down.Orders[i]
 		index, ok := r.find(o.Station)
@@ -135,6 +135,7 @@ func (r *route) compareClocks(now clock.Time, stops *clock.Stops, down *wire.Dow
 		}
 	}
 	stops.Hear(now, down.Sent)
+	h.stops += stops.Proven() - proven
 }
 
 func (s *station) judgeRates(acked uint64, sampling clock.Time, lost func(since clock.Time) time.Duration) {

@@ -37,6 +37,8 @@ type station struct {
 	// periods is those of the periodic members. onDemand says that there are others.
 	periods  []time.Duration
 	onDemand bool
+	// linked says that some member takes its own samples.
+	linked bool
 	// verdictDue says that some member's jump may be waiting for one.
 	verdictDue bool
 	vouching

@@ -99,11 +99,19 @@ func (m *member) timeFedValue(k int64, measured, now clock.Time) {
 	}
 }
 
+// mostUsual is the most lateness that can last. That of a linked sensor follows its round trip, and may be more than a period.
+func (m *member) mostUsual() time.Duration {
+	if m.linked {
+		return 4*m.lag + fedLateness
+	}
+	return m.period
+}
+
 func (m *member) bound(late time.Duration, now clock.Time) {
-	if m.worst = max(m.worst, min(late, m.period)); late >= m.lateness.Late {
+	if m.worst = max(m.worst, min(late, m.mostUsual())); late >= m.lateness.Late {
 		// One late read says nothing of the next, and nor does one that comes after a gap.
 		usual := m.lateness.Late
-		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.period && (m.heartbeat == 0 || again < fedLateness) {
+		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.mostUsual() && (m.heartbeat == 0 || again < fedLateness) {
 			usual = max(usual, m.withRoom(again))
 		}
 		m.boundFrom(now, usual, m.withRoom(late))
@@ -140,7 +148,7 @@ func (m *member) noteTurn(turn, sampling clock.Time) {
 // awaitsRead reports whether the device's latest sample is that of the last period.
 // One that has missed a whole period counts as silent, however good its excuse.
 func (m *member) awaitsRead(sampling clock.Time) bool {
-	return m.reads > 0 && m.lastRead == sampling.Sample(m.period)-1
+	return m.reads > 0 && !m.linked && m.lastRead == sampling.Sample(m.period)-1
 }
 
 // noteTurns must come before anything is said of a station's real devices.
@@ -155,7 +163,7 @@ func (h *Host) noteTurns(index int, sampling clock.Time) {
 
 // tellTimings adds the bounds that the server lacks. A sensor that has never reported has no evidence to date.
 func (s *station) tellTimings(frame *wire.Frame) {
-	for i := 0; i < len(s.members) && (s.local || s.onDemand); i++ {
+	for i := 0; i < len(s.members) && (s.local || s.onDemand || s.linked); i++ {
 		if m := &s.members[i]; m.seq > 0 && m.latenessChanged {
 			frame.Timings, m.latenessChanged = append(frame.Timings, wire.Timing{Sensor: uint16(i), Lateness: m.lateness}), false
 		}

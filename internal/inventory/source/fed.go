@@ -32,13 +32,15 @@ type Feeding struct {
 	Deadband float64
 	// Heartbeat is how long a value stands from when it was measured. It is zero if the source leaves that to its period.
 	Heartbeat time.Duration
+	// OwnClock says that a device takes the samples, and not the station.
+	OwnClock bool
 }
 
 // Terms is for the sources that embed f.
 func (f Feeding) Terms() Feeding { return f }
 
 // fedParsers has the schemes of the fed sources. Each is given what lies between :// and the options.
-var fedParsers = map[string]func(string, options) (Source, error){"feed": parseKey}
+var fedParsers = map[string]func(string, options) (Source, error){"feed": parseKey, "sensor": parseLinked}
 
 // FedOf is nil unless text is a valid source that is fed. It is quick for others.
 func FedOf(text string) Fed {
@@ -83,5 +85,5 @@ func (o options) feeding() (Feeding, error) {
 	if text, given := o["heartbeat_ms"]; given {
 		ms, err = parseWhole("heartbeat_ms", text, 1, int(longestHeartbeat.Milliseconds()))
 	}
-	return Feeding{deadband, time.Duration(ms) * time.Millisecond}, err
+	return Feeding{Deadband: deadband, Heartbeat: time.Duration(ms) * time.Millisecond}, err
 }

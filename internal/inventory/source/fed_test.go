@@ -10,7 +10,8 @@ import (
 
 func TestFedSources(t *testing.T) {
 	for text, want := range map[string]Feeding{
-		"feed://t1": {0, 3 * time.Second}, "FEED://Yard/T1:oil?deadband=0.5&heartbeat_ms=900000": {0.5, 15 * time.Minute},
+		"feed://t1": {Heartbeat: 3 * time.Second}, "FEED://Yard/T1:oil?deadband=0.5&heartbeat_ms=900000": {Deadband: 0.5, Heartbeat: 15 * time.Minute},
+		"sensor://pole-7/oil?signals=free&deadband=1": {Deadband: 1, Heartbeat: 3 * time.Second, OwnClock: true}, "sensor://pole-7": {}, "sensor://a/b?signals=yes": {},
 		"iec104://rtu/1/1": {}, "feed": {}, "": {},
 	} {
 		if got := FeedingOf(wire.Spec{Source: text, Period: time.Second}); got != want {

@@ -13,6 +13,8 @@ type Origin struct {
 	Device, Path, Node string
 	// Key is set, and nothing else, for a value of the feed.
 	Key KeyName
+	// Point is set, and nothing else, for a point on the sensor link. It is its address.
+	Point string
 
 	table               Table
 	unit, register, bit int
@@ -21,6 +23,9 @@ type Origin struct {
 func (o Origin) String() string {
 	if o.Key != "" {
 		return fmt.Sprintf("key %s of the feed", o.Key)
+	}
+	if o.Point != "" {
+		return o.Point
 	}
 	if o.Node != "" {
 		return fmt.Sprintf("node %s at opc.tcp://%s%s", o.Node, o.Device, o.Path)
@@ -41,6 +46,8 @@ func Origins(s Source) (origins []Origin) {
 		}
 	case Object:
 		origins = []Origin{{Device: PlainAddress(s.Outstation.Address), unit: s.Common, register: s.Address, bit: s.Bit}}
+	case Linked:
+		origins = []Origin{{Point: s.Address()}}
 	case Key:
 		origins = []Origin{{Key: s.Name}}
 	case Node:

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/sensor"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/prefetch"
 	"halden.example/bracket/internal/wire"
@@ -30,6 +31,8 @@ type device struct {
 	latency            time.Duration
 	id                 int32
 	cut                bool
+	// A linked device's samples are taken by a unit.
+	linked bool
 }
 
 type eventKind uint8
@@ -42,7 +45,7 @@ const (
 	readArrives
 	readEnds
 	commandArrives
-	faultsChange
+	call
 )
 
 type event struct {
@@ -55,6 +58,7 @@ type event struct {
 	askedAt   clock.Time
 	report    *wire.Report
 	command   *wire.Command
+	do        func()
 }
 
 // driver is the field as its stations see it.
@@ -65,6 +69,11 @@ func (f driver) Sampling(station int, now clock.Time) clock.Time {
 }
 
 func (f driver) Command(station int, c *wire.Command) {
+	if s := &f.sites[station]; s.hub != nil && s.hub.Has(0, c.Sensor) {
+		f.meter.relayed(station, c)
+		s.hub.Command(f.now.Add(-s.phase), 0, c)
+		return
+	}
 	f.meter.command(station, c)
 	carried := *c
 	f.carry(station, event{kind: commandArrives, sensor: c.Sensor, command: &carried, askedAt: f.now})
@@ -72,6 +81,7 @@ func (f driver) Command(station int, c *wire.Command) {
 
 func (f driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	s := &f.sites[station]
+	defer f.enrolLinked(station, sensorList, kept)
 	old := s.devices
 	s.devices = make([]device, len(sensorList))
 	s.enrolment, s.kept = s.enrolment+1, kept
@@ -124,7 +134,7 @@ func (f *Field) newDevice(s *site, index uint16, spec wire.Spec) device {
 		spec.MaxRate = math.Inf(1) // As for a real device, only the station checks the rate.
 	}
 	if spec.Kind == wire.Periodic {
-		d.sensor = sensor.New(index, spec)
+		d.sensor, d.linked = sensor.New(index, spec), source.FeedingOf(spec).OwnClock
 	} else {
 		d.onDemand = sensor.NewOnDemand(spec)
 	}
@@ -140,7 +150,7 @@ func (f *Field) scheduleSample(station int, first uint16, k int64) {
 // take hands a sensor sample k, and sends its push. If it makes none, take returns its signal.
 func (f *Field) take(station int, index uint16, k int64) (signal wire.Signal, signals bool) {
 	d := &f.sites[station].devices[index]
-	if d.series == nil || d.sensor == nil || k <= d.taken {
+	if d.series == nil || d.sensor == nil || d.linked || k <= d.taken {
 		return wire.Signal{}, false
 	}
 	if d.reads != nil {
@@ -187,8 +197,8 @@ func (f *Field) prefetch(e *event) {
 
 func (f *Field) handle(now clock.Time, e *event) {
 	f.now = now
-	if e.kind == faultsChange {
-		f.applyFaults()
+	if e.kind == call {
+		e.do()
 		return
 	}
 	station := int(e.station)

@@ -25,8 +25,8 @@ func (f *Field) Inject(fault workload.Fault) {
 	// Even the briefest restart must be seen to begin.
 	fault.For = max(fault.For, time.Millisecond)
 	f.faults.pending = append(f.faults.pending, fault)
-	f.wheel.Add(clock.Time(fault.At), event{kind: faultsChange})
-	f.wheel.Add(clock.Time(fault.At+fault.For), event{kind: faultsChange})
+	f.wheel.Add(clock.Time(fault.At), event{kind: call, do: f.applyFaults})
+	f.wheel.Add(clock.Time(fault.At+fault.For), event{kind: call, do: f.applyFaults})
 }
 
 // siteFaults is the joint effect of the present faults on one station.
@@ -47,7 +47,7 @@ func (f *Field) applyFaults() {
 	for i, effect := range effects {
 		s := &f.sites[i]
 		if effect.down && !s.down {
-			s.enrolment, s.kept = s.enrolment+1, nil // Its sensors stop.
+			s.enrolment, s.kept, s.hub = s.enrolment+1, nil, nil // Its sensors stop.
 		} else if s.down && !effect.down {
 			s.ackLog = ackLog{}
 			f.host.Restart(f.now, i)

@@ -3,12 +3,15 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/lab/sim/record"
 	"halden.example/bracket/internal/lab/workload"
 	"halden.example/bracket/internal/wire"
@@ -46,6 +49,8 @@ type Config struct {
 	Acknowledged func(record.Report)
 	// Unsized leaves the bytes to be counted at real sockets, which saves encoding each message twice.
 	Unsized bool
+	// SensorLink may be nil.
+	SensorLink *SensorLink
 	// Intercept, if set, puts something between the stations and the rest of the field.
 	Intercept func(Host) Host
 }
@@ -76,10 +81,14 @@ type site struct {
 	// A station that is down is also cut.
 	cut, down bool
 	ackLog    ackLog
+	// hub is nil unless some sensor is on the sensor link.
+	hub   *hub.Hub
+	units map[source.DeviceName]*unit
 }
 
 // NewField starts a field whose stations know nothing yet.
 func NewField(now clock.Time, c Config) *Field {
+	c.SensorLink = cmp.Or(c.SensorLink, new(SensorLink))
 	f := &Field{
 		config: c, now: now, byName: map[string]int{}, wheel: NewWheel[event](now),
 		random: rand.New(rand.NewPCG(c.Seed, 0)),
@@ -89,7 +98,7 @@ func NewField(now clock.Time, c Config) *Field {
 		if c.Hosts == nil || c.Hosts(i) {
 			f.byName[s.Name] = len(names)
 			names = append(names, s.Name)
-			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase})
+			f.sites = append(f.sites, site{Station: s, phase: c.Truth[s.First].Phase, units: map[source.DeviceName]*unit{}})
 		}
 	}
 	f.wheel.Ahead = f.prefetch
@@ -108,7 +117,7 @@ func NewField(now clock.Time, c Config) *Field {
 // Advance plays everything that happens up to now. Call it after each batch of Receive, and no later than next.
 func (f *Field) Advance(now clock.Time) (next clock.Time) {
 	f.catchUp(now)
-	next = f.host.Tick(now)
+	next = f.tickHubs(f.host.Tick(now))
 	f.meter.settle()
 	return min(next, f.wheel.Next())
 }

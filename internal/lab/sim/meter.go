@@ -101,6 +101,13 @@ func (m *meter) command(station int, c *wire.Command) {
 	account.asks = max(0, account.asks-1)
 }
 
+// relayed notes a command for a hub. The datagrams that follow are priced as they are sent.
+func (m *meter) relayed(station int, c *wire.Command) {
+	if account := &m.stations[station]; c.Probe {
+		account.asks = max(0, account.asks-1)
+	}
+}
+
 // probeArrived looks for a second probe of one sample, among the last 64.
 func (m *meter) probeArrived(station int, c *wire.Command) {
 	s := &m.stations[station].sensors[c.Sensor]

@@ -22,6 +22,9 @@ type Totals struct {
 	Signals      uint64 `json:"signals"`
 	// Bytes is the links' messages, both ways. Over real sockets it is all that those carry, which adds TLS.
 	Bytes uint64 `json:"bytes"`
+	// Datagrams is those of the sensor link, both ways. Their bytes are without headers or DTLS.
+	Datagrams     uint64 `json:"datagrams,omitempty"`
+	DatagramBytes uint64 `json:"datagram_bytes,omitempty"`
 	// Behind is the mean of a part's field processes. It is zero in virtual time.
 	Behind Behind `json:"behind_ns"`
 }
@@ -75,7 +78,7 @@ func (t *Totals) combine(u Totals, sign int) {
 }
 
 func (t *Totals) counts() []*uint64 {
-	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes}
+	return []*uint64{&t.Probes, &t.Pushes, &t.Retries, &t.Vouches, &t.BareFrames, &t.BareOrders, &t.DoubleProbes, &t.Signals, &t.Bytes, &t.Datagrams, &t.DatagramBytes}
 }
 
 // FieldCost is the figure that policies are compared by.

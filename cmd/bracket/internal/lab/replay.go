@@ -27,6 +27,7 @@ type replayCommand struct {
 	LoseAt       time.Duration `help:"When that centre is cut off." default:"40s"`
 	LoseFor      time.Duration `help:"How long that centre stays cut off." default:"15s"`
 	Plain        bool          `help:"Call as a script with no client library would, as bench --plain does."`
+	SensorLoss   float64       `help:"Share of the datagrams to lose, for sensors whose source is sensor://, such as 0.05." placeholder:"SHARE"`
 	ServerFaults bool          `help:"Play the faults of servers. Without them, their times are still reported on." default:"true" negatable:""`
 	Trace        bool          `help:"Print every fault and reply on standard error."`
 	CPUProfile   string        `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
@@ -49,7 +50,7 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 		defer pprof.StopCPUProfile()
 	}
 	options := replay.Options{
-		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check,
+		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check, SensorLoss: c.SensorLoss,
 		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain,
 		Centres: replay.Centres{OfServer: c.Centres, RoundTrip: c.RoundTrip, Near: c.Near, Lost: c.LoseCentre, LostAt: c.LoseAt, LostFor: c.LoseFor},
 	}

@@ -39,7 +39,7 @@ func (m *machine) startProcess() *process {
 	w := m.world
 	p := &process{world: w, machine: m, connections: make([]*connection, len(w.servers))}
 	config := sim.Config{
-		Inventory: w.Inventory, Truth: w.Readings, Reads: w.Reads, Faults: m.faults, Servers: len(w.servers), Near: w.Centres.nearLinks(m.number), Uplink: p,
+		Inventory: w.Inventory, Truth: w.Readings, Reads: w.Reads, Faults: m.faults, Servers: len(w.servers), Near: w.Centres.nearLinks(m.number), Uplink: p, SensorLink: w.SensorLink,
 		Seed:  w.Seed + uint64(len(w.processes))<<32,
 		Hosts: func(station int) bool { return w.machineOf(station) == m },
 	}

@@ -39,6 +39,8 @@ type Site struct {
 	Readings, Truth []workload.Series
 	// Reads is nil unless stations read some sensors themselves. The clocks must then be Drifting.
 	Reads []sim.Reads
+	// SensorLink is for the sensors whose source is sensor://. It may be nil.
+	SensorLink *sim.SensorLink
 	// Processes is how many field processes share the stations.
 	Processes int
 	// SharedMachine puts server 1 on the first field machine, so that whatever suspends the server suspends both.

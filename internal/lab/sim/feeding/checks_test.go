@@ -55,6 +55,8 @@ func (w *world) checkReply(a *asking) {
 		switch instant := clock.Time(a.reply.InstantMs) * clock.Time(ms); {
 		case x.Low <= 0 && x.High >= top:
 			continue
+		case w.device != nil:
+			w.checkLinked(a, q, x)
 		case !q.onDemand:
 			w.checkSampled(a, q, x)
 		case !holds(x, q.at(instant)):

@@ -66,6 +66,9 @@ func (f *feeder) die() {
 }
 
 func (f *feeder) turn() {
+	if f.device != nil {
+		return
+	}
 	if f.pipe == nil || f.pipe.to != f.process {
 		f.die()
 		f.pipe = &pipe{id: f.Uint64() | 1, to: f.process}

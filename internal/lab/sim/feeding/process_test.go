@@ -6,6 +6,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/field/hub"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/wire"
 )
@@ -45,6 +46,9 @@ type process struct {
 	replies     [len(stations)][]*wire.Report
 	pausedUntil clock.Time
 	nextLook    clock.Time
+	hub         *hub.Hub
+	// datagrams has come from the device.
+	datagrams [][]byte
 }
 
 // pipe is one connection. It holds only pipeBytes, so a feeder soon waits for a paused station.
@@ -65,6 +69,7 @@ func (w *world) startProcess() {
 	p := &process{world: w, link: w.link}
 	p.host = station.NewHost(station.Config{Stations: stations[:], Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
 	p.sampler = feed.NewSampler(feed.Config{Stations: len(stations), Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
+	p.hub = hub.New(hub.Config{Stations: len(stations), Host: p.host, Seed: w.link, Warn: func(cause error) { w.tracef("%v", cause) }})
 	p.programs = feed.NewPrograms(w.machine.now(), p.sampler, outlet{p})
 	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
 	for _, q := range w.quantities {
@@ -80,9 +85,10 @@ func (p *process) turn() {
 	}
 	now := p.machine.now()
 	for _, i := range p.Perm(3) {
-		[]func(clock.Time){p.readPipes, p.readOrders, func(clock.Time) {}}[i](now)
+		[]func(clock.Time){p.readPipes, p.readOrders, p.readDatagrams}[i](now)
 		p.sampler.Tick(now, p.programs.Heard())
 		p.host.Tick(now)
+		p.hub.Tick(now)
 	}
 }
 
@@ -135,6 +141,7 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := p.sensors[station]
 	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
+	p.hub.Enrol(p.machine.now(), station, sensorList, kept)
 	for _, q := range p.quantities {
 		if is := func(s wire.Spec) bool { return s.ID == q.id }; len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {
 			q.come = nil
@@ -143,7 +150,9 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 }
 
 func (p *process) Command(station int, c *wire.Command) {
-	if r := p.sampler.Command(p.machine.now(), station, c); r != nil {
+	if p.hub.Has(station, c.Sensor) {
+		p.hub.Command(p.machine.now(), station, c)
+	} else if r := p.sampler.Command(p.machine.now(), station, c); r != nil {
 		p.replies[station] = append(p.replies[station], r)
 	}
 }

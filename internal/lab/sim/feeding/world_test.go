@@ -75,6 +75,8 @@ type world struct {
 	trace      io.Writer
 
 	serverRestarts bool
+	// device, unless it is nil, measures every quantity in place of the feeders.
+	device *device
 
 	node    *node.Node
 	starts  uint64
@@ -162,7 +164,9 @@ func (w *world) nextGrid() *node.Grid {
 		if q.listed {
 			csv.WriteString(stations[q.station] + ",")
 		}
-		if q.listed {
+		if q.listed && w.device != nil {
+			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top, q.period.Milliseconds(), rate, w.device.signals)
+		} else if q.listed {
 			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
 		}
 	}
@@ -188,6 +192,9 @@ func (w *world) pass(d time.Duration) {
 			e := w.events[0]
 			w.events = w.events[1:]
 			e.do()
+		}
+		if w.device != nil {
+			w.device.turn()
 		}
 		if w.machine.runs(w.now) {
 			for _, f := range w.feeders {

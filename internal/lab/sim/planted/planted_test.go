@@ -53,7 +53,7 @@ func (b *bug) overlay(t *testing.T) string {
 }
 
 func TestEveryBugStillFitsTheSource(t *testing.T) {
-	for _, b := range slices.Concat(bugs, hostBugs) {
+	for _, b := range slices.Concat(bugs, linkBugs, hostBugs) {
 		t.Run(b.name, func(t *testing.T) { b.overlay(t) })
 	}
 }
@@ -62,7 +62,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("run it with -plant")
 	}
-	for _, b := range slices.Concat(bugs, hostBugs) {
+	for _, b := range slices.Concat(bugs, linkBugs, hostBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			test := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", "-failfast", "-run", b.caught.tests, internal+b.caught.pkg)

@@ -16,6 +16,7 @@ import (
 	"halden.example/bracket/internal/demand"
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/check"
+	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/chaos"
 	"halden.example/bracket/internal/lab/workload"
 )
@@ -47,6 +48,8 @@ type Options struct {
 	Centres    Centres
 	// Plain makes the callers scripts with no client library.
 	Plain bool
+	// SensorLoss is the share of the sensor link's datagrams that are lost.
+	SensorLoss float64
 	// Faults come on top of the workload's.
 	Faults []workload.Fault
 	// SpareServers leaves out the faults of servers but still reports on their times, which shows what they add.
@@ -74,6 +77,7 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	site := chaos.Site{
 		Seed: o.Seed, Servers: cmp.Or(o.Servers, 1), Policy: o.Policy, Inventory: w.Inventory, Readings: truth, Truth: truth,
 		Processes: cmp.Or(o.Processes, 1), Start: -headStart, Quick: true, Unacknowledged: o.ExplainEvery == 0, Trace: o.Trace,
+		SensorLink: &sim.SensorLink{Loss: o.SensorLoss},
 	}
 	if site.Servers < 1 || site.Servers > cluster.MaxServers || site.Processes < 1 {
 		return nil, fmt.Errorf("a replay needs 1 to %d servers, and at least one field process", cluster.MaxServers)

@@ -1,0 +1,118 @@
+package hub
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/internal/sensorwire"
+	"halden.example/bracket/internal/wire"
+)
+
+// bench is a hub, its host, and the path of a device that has the key of holder.
+type bench struct {
+	*Hub
+	holder   string
+	sent     []*sensorwire.Message
+	samples  []station.Sampled
+	warnings []error
+	stopped  int
+}
+
+const noon = clock.Time(100 * time.Second)
+
+func newBench(points int) *bench {
+	b := &bench{holder: "d"}
+	b.Hub = New(Config{Stations: 1, Host: b, Warn: func(cause error) { b.warnings = append(b.warnings, cause) }})
+	var list []wire.Spec
+	for i := range points {
+		list = append(list, wire.Spec{Min: -math.Pi, Max: math.Pi, Period: time.Minute, MaxRate: 1, Source: fmt.Sprintf("sensor://d/%032d?heartbeat_ms=604800000", i)})
+	}
+	b.Enrol(noon, 0, list, slices.Repeat([]int{-1}, points))
+	b.say(sensorwire.Message{Kind: sensorwire.Hello, Device: "d", KeepAlive: 1000})
+	return b
+}
+
+func (b *bench) say(m sensorwire.Message) { b.Receive(noon, b, m.Append(nil)) }
+
+func (b *bench) news(behind time.Duration) sensorwire.Message {
+	return sensorwire.Message{Kind: sensorwire.News, Session: b.sent[0].Session, Clock: noon.Add(-behind).Sample(ms), Signals: []sensorwire.Signal{{}}}
+}
+
+func (b *bench) Send(datagram []byte) {
+	b.sent = append(b.sent, testtool.MustGet(sensorwire.Parse(datagram)))
+}
+
+func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
+	b.samples = append(b.samples, news)
+}
+func (b *bench) SpeaksFor(device string) bool              { return device == b.holder }
+func (b *bench) Stops() int                                { return b.stopped }
+func (*bench) Signal(clock.Time, int, uint16, wire.Signal) {}
+func (*bench) Report(clock.Time, int, *wire.Report)        {}
+func (*bench) Trip(clock.Time, int, uint16, time.Duration) {}
+func (*bench) Expect(clock.Time, int, uint16, clock.Time)  {}
+func (*bench) Withdraw(clock.Time, int, uint16)            {}
+func (*bench) Vouches(int) station.Vouches                 { return station.Vouches{} }
+
+func TestNewsCountsOnlyFromItsOwnDeviceAndWhileTheClocksAgree(t *testing.T) {
+	for name, spoil := range map[string]func(*bench){
+		"":                             func(*bench) {},
+		"another device's key":         func(b *bench) { b.holder = "other" },
+		"a stop of this clock":         func(b *bench) { b.stopped++ },
+		"news from the future":         func(b *bench) { b.say(b.news(-time.Second)) },
+		"news from before the session": func(b *bench) { b.say(b.news(time.Minute)) },
+		"a later start's hello":        func(b *bench) { b.say(sensorwire.Message{Kind: sensorwire.Hello, Device: "d", Nonce: 1}) },
+		"an edit of its sensors":       func(b *bench) { b.Enrol(noon, 0, nil, nil) },
+	} {
+		b := newBench(1)
+		spoil(b)
+		b.say(b.news(ms))
+		if counted, reset := len(b.samples) > 0, b.sent[len(b.sent)-1].Kind == sensorwire.Reset; counted != (name == "") || reset == counted {
+			t.Errorf("after %q, the samples are %v, and the last datagram is %+v", name, b.samples, b.sent[len(b.sent)-1])
+		}
+	}
+}
+
+func TestHelloUnderAnothersKeyEndsNoSession(t *testing.T) {
+	b := newBench(1)
+	b.holder = "other"
+	b.say(sensorwire.Message{Kind: sensorwire.Hello, Device: "d", Nonce: 1})
+	b.holder = "d"
+	if b.say(b.news(ms)); len(b.samples) != 1 || len(b.sent) != 1 || len(b.warnings) != 1 {
+		t.Errorf("got samples %v, datagrams %v and warnings %v", b.samples, b.sent, b.warnings)
+	}
+}
+
+func TestLargestSetupFitsADatagramAndMorePointsAreNamed(t *testing.T) {
+	b := newBench(sensorwire.MaxPoints + 1)
+	if len(b.sent[0].Points) != sensorwire.MaxPoints || len(b.warnings) != 1 || !strings.Contains(b.warnings[0].Error(), "already has 16 points") {
+		t.Errorf("got %+v and %v", b.sent[0], b.warnings)
+	}
+}
+
+func FuzzHub(f *testing.F) {
+	news := newBench(2).news(ms)
+	news.Reports = []sensorwire.Report{{Point: 1, Number: 1, Urgent: true, Jump: 7, Values: []float64{1, 2.5}}, {Number: 1, Reply: true, Values: []float64{math.NaN()}}}
+	f.Add(news.Append(nil), news.Append(nil))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		b := newBench(2)
+		for _, datagram := range [][]byte{first, second} {
+			b.Command(noon, 0, &wire.Command{Probe: true, Through: 1, Terms: wire.Terms{Rule: wire.Priced, Price: 1, PushFor: 9}})
+			b.Receive(noon, b, datagram)
+			b.Tick(noon)
+		}
+		b.Tick(noon.Add(time.Second))
+		for _, s := range b.samples {
+			if s.Late < 0 || s.Earlier < 0 || s.Early < 0 || clock.StartOf(s.Sample, time.Minute).Add(s.Late) > noon {
+				t.Errorf("the host was told %+v", s)
+			}
+		}
+	})
+}

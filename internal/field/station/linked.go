@@ -1,0 +1,88 @@
+package station
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+// A linked sensor takes its own samples, by its own clock, and may speak only when it is asked.
+// So its driver says when its samples were taken and when it is overdue, and must know which samples the vouches need.
+
+// linking is zero unless the sensor is linked.
+type linking struct {
+	linked bool
+	// dueAt is when it should next be heard, or should have been.
+	dueAt clock.Time
+}
+
+// Sampled says when a linked sensor's latest samples were taken. Each span is an upper bound.
+type Sampled struct {
+	Sample int64
+	// Late is how long into its period that one was taken, and Earlier the same for any recent one.
+	Late, Earlier time.Duration
+	// Early is how long before its period any recent one was measured.
+	Early time.Duration
+	// First says that the device may have taken other samples before these, of which nothing is known.
+	First bool
+}
+
+// Sampled must come before the signal or report of that sample. Samples must not go backwards.
+func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled) {
+	s, m, sampling := h.member(now, station, sensor)
+	s.linked = true
+	taken := clock.StartOf(news.Sample, m.period).Add(news.Late)
+	if m.reads > 0 {
+		taken = max(taken, m.lateness.Since.Add(-time.Millisecond))
+	}
+	switch {
+	case news.First || m.reads == 0:
+		m.boundFrom(taken, m.withRoom(2*m.lag), 0)
+		m.reads, m.lateness.From = m.reads+1, m.lateness.Since
+	case news.Sample == m.lastRead+1:
+		m.reads++
+		m.bound(news.Late, taken)
+	case news.Sample > m.lastRead:
+		m.reads++
+		m.bound(max(news.Late, news.Earlier), taken)
+	}
+	m.lastRead, m.heard = news.Sample, max(m.heard, news.Sample)
+	m.timeMeasurement(news.Early, sampling)
+}
+
+// Trip takes the time that a round trip to a linked sensor has taken.
+func (h *Host) Trip(now clock.Time, station int, sensor uint16, took time.Duration) {
+	_, m, _ := h.member(now, station, sensor)
+	m.noteLag(max(took/2, time.Millisecond)) // Servers take a lag of zero for a sensor never heard.
+}
+
+// Expect says when a linked sensor should next be heard, on the sampling clock. It is silent from soon after that.
+func (h *Host) Expect(now clock.Time, station int, sensor uint16, at clock.Time) {
+	s, m, sampling := h.member(now, station, sensor)
+	m.dueAt = at
+	s.heardFrom(m, sampling)
+}
+
+// Withdraw ends a linked sensor's promise, since no more signals will be asked for.
+func (h *Host) Withdraw(now clock.Time, station int, sensor uint16) {
+	s, m, sampling := h.member(now, station, sensor)
+	m.promiseChanged = m.promiseChanged || m.promise.Live()
+	m.promise, m.offer = wire.Promise{}, wire.Promise{}
+	s.heardFrom(m, sampling)
+}
+
+// Vouches is the samples that a station vouches for: those that were current at Beat, and at each later multiple of Every before Until.
+type Vouches struct {
+	Beat, Until clock.Time
+	Every       time.Duration
+}
+
+// Vouches may change with each Receive and Tick.
+func (h *Host) Vouches(station int) Vouches {
+	s := &h.stations[station]
+	return Vouches{s.beat, s.until, s.every}
+}
+
+// Stops counts the times that a server has proved this machine's clock to have stood still.
+func (h *Host) Stops() int { return h.stops }

@@ -1,0 +1,85 @@
+package feeding
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/lab/testtool"
+	"halden.example/bracket/sensorlink"
+)
+
+// Package chaos tries the sensor link under all other faults, but its devices stand still with their station.
+func TestLinkedSensorsStayTrueWhileOnlyTheStationsClockStops(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorld(seed)
+		for _, q := range w.quantities {
+			q.onDemand, q.deadband = false, 0
+		}
+		w.serverRestarts, w.device = true, newDevice(w)
+		w.nextGrid()
+		w.startServer()
+		return w
+	})
+}
+
+// device has a machine of its own, whose clock tells the true time.
+type device struct {
+	*world
+	link    *sensorlink.Device
+	signals string
+}
+
+func newDevice(w *world) *device {
+	read := func(point string) (float64, time.Duration) {
+		q := w.quantity(point)
+		q.samples = append(q.samples, sample{measured: w.now, taken: w.now})
+		return q.at(w.now), 0
+	}
+	link := testtool.MustGet(sensorlink.NewDevice(sensorlink.Config{Name: "d", KeepAlive: 2 * time.Second, Read: read}))
+	return &device{w, link, oneOf(w, "asked", "free")}
+}
+
+func (d *device) delay() time.Duration {
+	if d.healed || d.IntN(10) > 0 {
+		return d.between(2*ms, 10*ms)
+	}
+	return d.between(10*ms, 5*time.Second)
+}
+
+func (d *device) turn() {
+	for datagram := d.link.Next(d.now.Sub(0)); datagram != nil; datagram = d.link.Next(d.now.Sub(0)) {
+		d.after(d.delay(), func() {
+			// A machine that is stopped may lose what comes, or find it waiting.
+			if d.now >= d.machine.stoppedUntil || d.machine.stoppedUntil%2 == 0 {
+				d.process.datagrams = append(d.process.datagrams, datagram)
+			}
+		})
+	}
+}
+
+func (d *device) Send(datagram []byte) {
+	d.after(d.delay(), func() { d.link.Receive(d.now.Sub(0), datagram) })
+}
+func (*device) SpeaksFor(string) bool { return true }
+
+func (p *process) readDatagrams(now clock.Time) {
+	for _, datagram := range p.datagrams {
+		p.hub.Receive(now, p.device, datagram)
+	}
+	p.datagrams = nil
+}
+
+// checkLinked wants a sample that was the device's latest in the query's window, or else the live value, to which a rate widens.
+// Servers ignore a stop of up to feed.Prompt.
+func (w *world) checkLinked(a *asking, q *quantity, x api.Explanation) {
+	proven := q.rated && holds(x, q.at(a.sent))
+	for i, s := range q.samples {
+		proven = proven || holds(x, q.at(s.taken)) && (i+1 == len(q.samples) || q.samples[i+1].taken >= a.sent.Add(-feed.Prompt))
+	}
+	if !proven {
+		w.failf("%s was said to be in [%v, %v] from %v on, when it was %v", q.id, x.Low, x.High, a.sent.Sub(0), q.at(a.sent))
+	}
+}

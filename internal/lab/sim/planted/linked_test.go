@@ -1,0 +1,39 @@
+package planted
+
+func overTheLink(says string) catcher { return catcher{"lab/sim/chaos", "OverTheSensorLink", says} }
+
+var stationStops = catcher{"lab/sim/feeding", "OnlyTheStationsClock", "was said to be in"}
+
+// linkBugs are the traps of the sensor link.
+var linkBugs = []bug{
+	{
+		"a station takes a signal of an older band for the present one",
+		[]edit{{"field/hub/point.go", "case s.Band == p.band.Number && s.Holds:", "case s.Band < p.band.Number || s.Holds:"}},
+		overTheLink("wrong:"),
+	},
+	{
+		"a device does not compare a band with the samples that it took while that was on its way",
+		[]edit{{"../sensorlink/point.go", "k < p.next && p.holds; k++", "k < p.next && false; k++"}},
+		overTheLink("wrong:"),
+	},
+	{
+		"a station takes a device's word for when it sampled",
+		[]edit{{"field/hub/point.go", "now.Sub(sent)+rounding", "rounding"}},
+		overTheLink("no instant"),
+	},
+	{
+		"a station dates the samples that it did not hear of by the latest",
+		[]edit{{"field/station/linked.go", "max(news.Late, news.Earlier)", "news.Late"}},
+		overTheLink("no instant"),
+	},
+	{
+		"a device's signals hide a report that was lost",
+		[]edit{{"field/hub/point.go", "case s.Band >= p.band.Number:", "case s.Band == p.band.Number:"}},
+		overTheLink("did not answer"),
+	},
+	{
+		"a device's sample outlasts a stop of its station's clock",
+		[]edit{{"evidence/leads.go", "l.stoppedBy = next.From", "_ = next"}},
+		stationStops,
+	},
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/station"
+	"halden.example/bracket/internal/wire"
+)
+
+// siteHost is one station as a hub sees it. Each has a hub of its own, since its sampling clock has a phase of its own.
+type siteHost struct {
+	*Field
+	station int
+}
+
+func (h siteHost) Sampled(_ clock.Time, _ int, sensor uint16, news station.Sampled) {
+	h.bare.Sampled(h.now, h.station, sensor, news)
+}
+
+func (h siteHost) Signal(_ clock.Time, _ int, sensor uint16, signal wire.Signal) {
+	h.bare.Signal(h.now, h.station, sensor, signal)
+}
+
+func (h siteHost) Report(_ clock.Time, _ int, r *wire.Report) { h.bare.Report(h.now, h.station, r) }
+
+func (h siteHost) Trip(_ clock.Time, _ int, sensor uint16, took time.Duration) {
+	h.bare.Trip(h.now, h.station, sensor, took)
+}
+
+func (h siteHost) Expect(_ clock.Time, _ int, sensor uint16, at clock.Time) {
+	h.bare.Expect(h.now, h.station, sensor, at)
+}
+
+func (h siteHost) Withdraw(_ clock.Time, _ int, sensor uint16) {
+	h.bare.Withdraw(h.now, h.station, sensor)
+}
+func (h siteHost) Vouches(int) station.Vouches { return h.bare.Vouches(h.station) }
+func (h siteHost) Stops() int                  { return h.bare.Stops() }
