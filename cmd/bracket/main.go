@@ -30,7 +30,7 @@ type commands struct {
 }
 
 // services are the commands that must go on whatever becomes of their log.
-var services = []string{"server", "station", "simulate"}
+var services = []string{"server", "station", "sensor run", "simulate"}
 
 func main() { os.Exit(int(run(os.Args[1:]))) }
 

@@ -18,11 +18,11 @@ const (
 	stationScheme = "station"
 )
 
-// Party is the holder of a certificate: a server, or a field process.
+// Party is the holder of a certificate: a server, a field process, or a device on the sensor link.
 type Party struct {
 	// Name is also the name of the party's folder.
-	Name   string
-	Server bool
+	Name           string
+	Server, Device bool
 	// Hosts are the names and addresses by which clients reach a server.
 	Hosts []string
 	// Stations are those that a field process may speak for, sorted.
@@ -48,7 +48,7 @@ func isServer(c *x509.Certificate) bool {
 }
 
 func partyIn(c *x509.Certificate) Party {
-	p := Party{Name: c.Subject.CommonName, Server: isServer(c)}
+	p := Party{Name: c.Subject.CommonName, Server: isServer(c), Device: isDevice(c)}
 	for _, name := range c.DNSNames {
 		if name != serverName {
 			p.Hosts = append(p.Hosts, name)
@@ -84,6 +84,9 @@ func (p Party) template() (*x509.Certificate, error) {
 	}
 	if p.Server {
 		return c, p.addHosts(c)
+	} else if p.Device {
+		c.ExtKeyUsage = []x509.ExtKeyUsage{deviceUsage}
+		return c, nil
 	}
 	if len(p.Stations) == 0 || slices.Contains(p.Stations, "") {
 		return nil, fmt.Errorf("%s: name each station that it may speak for", p.Name)

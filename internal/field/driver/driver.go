@@ -3,7 +3,7 @@
 // It samples each device over the local network and keeps the sensor's promise on its behalf,
 // so the costly uplink carries only what it would for a sensor that could do so itself.
 // A sensor that is read on demand is not sampled: each probe is one request to its device.
-// Sensors whose values are pushed to the station are left to a feed.Sampler.
+// Sensors whose values are pushed to the station are left to a feed.Sampler, and those that keep their own promises to a hub.Hub.
 package driver
 
 import (
@@ -18,6 +18,8 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/feedsocket"
+	"halden.example/bracket/internal/field/hub"
+	"halden.example/bracket/internal/field/sensorsocket"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/fieldlink"
 	"halden.example/bracket/internal/inventory/source"
@@ -44,6 +46,8 @@ type Config struct {
 	Devices *device.Network
 	// Feed is nil if no program may feed values in. Run closes it.
 	Feed *feedsocket.Socket
+	// Sensors is nil if no device may use the sensor link. Run closes it.
+	Sensors *sensorsocket.Socket
 }
 
 type reply struct {
@@ -57,7 +61,8 @@ type driver struct {
 	ctx  context.Context
 	host *station.Host
 	fed  *fedSensors
-	// channels is nil for each sensor that is fed.
+	hub  *hub.Hub
+	// channels is nil for each sensor that is fed or linked.
 	channels [][]*channel
 	pollers  [][]*poller
 	running  sync.WaitGroup
@@ -81,6 +86,7 @@ func Run(ctx context.Context, config Config) {
 		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep,
 	})
 	d.fed.Host = d.host
+	datagrams := d.startHub()
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -96,6 +102,8 @@ func Run(ctx context.Context, config Config) {
 			}
 		case e := <-d.fed.events:
 			d.fed.programs.Take(clock.Now(), e)
+		case first := <-datagrams:
+			d.takeDatagrams(first)
 		case in := <-config.Links.Inbox():
 			// Orders that came together get one frame.
 			d.receive(in)
@@ -104,7 +112,7 @@ func Run(ctx context.Context, config Config) {
 			}
 		}
 		nextSample := d.fed.tick(clock.Now())
-		timer.Reset(min(nextSample, d.host.Tick(clock.Now())).Sub(clock.Now()))
+		timer.Reset(min(nextSample, d.host.Tick(clock.Now()), d.hub.Tick(clock.Now())).Sub(clock.Now()))
 	}
 }
 
@@ -170,6 +178,7 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := d.channels[station]
 	channels := make([]*channel, len(sensorList))
 	d.fed.Enrol(clock.Now(), station, sensorList, kept)
+	d.hub.Enrol(clock.Now(), station, sensorList, kept)
 	for i, spec := range sensorList {
 		switch {
 		case source.FedOf(spec.Source) != nil:
@@ -184,11 +193,23 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 			channels[i].Renumber(uint16(i))
 		}
 	}
-	if i := slices.Index(channels, nil); i >= 0 && d.Feed == nil {
-		slog.Warn("sensors are fed, but this process was started without --feed", "station", d.Stations[station], "first", sensorList[i].ID)
-	}
 	d.channels[station] = channels
+	d.warnOfMissingSocket(station, sensorList)
 	d.replacePollers(station, sensorList)
+}
+
+func (d *driver) warnOfMissingSocket(station int, sensorList []wire.Spec) {
+	for i, spec := range sensorList {
+		switch linked := d.hub.Has(station, uint16(i)); {
+		case linked && d.Sensors == nil:
+			slog.Warn("sensors are on the sensor link, but this process was started without --sensors", "station", d.Stations[station], "first", spec.ID)
+		case !linked && d.channels[station][i] == nil && d.Feed == nil:
+			slog.Warn("sensors are fed, but this process was started without --feed", "station", d.Stations[station], "first", spec.ID)
+		default:
+			continue
+		}
+		return
+	}
 }
 
 // replacePollers leaves alone those whose sensors are unchanged. It opens before it closes, so lines keep their connections.
@@ -234,6 +255,8 @@ func (d *driver) replacePollers(station int, sensorList []wire.Spec) {
 func (d *driver) Command(station int, c *wire.Command) {
 	var report *wire.Report
 	switch channel := d.channels[station][c.Sensor]; {
+	case d.hub.Has(station, c.Sensor):
+		d.hub.Command(clock.Now(), station, c)
 	case channel == nil:
 		report = d.fed.Command(clock.Now(), station, c)
 	case channel.onDemand != nil:

@@ -133,7 +133,7 @@ func (s *Socket) serve(ctx context.Context, p *program) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	writing.Go(func() { p.write(ctx) })
-	p.read(func(kind feed.EventKind, at clock.Time, data []byte) {
+	read(p.conn, func(kind feed.EventKind, at clock.Time, data []byte) {
 		s.tell(ctx, feed.Event{Kind: kind, Program: p.id, At: at, Data: data})
 	})
 }

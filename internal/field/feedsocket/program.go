@@ -3,10 +3,12 @@ package feedsocket
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -29,13 +31,19 @@ type program struct {
 	closing bool
 }
 
-// read tells of all that the program writes. It reads the clock before each look at the pipe and after each read,
+type pipe interface {
+	io.Reader
+	syscall.Conn
+	SetReadDeadline(t time.Time) error
+}
+
+// read tells of all that a program writes. It reads the clock before each look at the pipe and after each read,
 // so a pause at any point can only make a value seem older.
-func (p *program) read(tell func(feed.EventKind, clock.Time, []byte)) {
+func read(from pipe, tell func(feed.EventKind, clock.Time, []byte)) {
 	buffer, open := make([]byte, chunkBytes), true
 	readSome := func() int {
-		_ = p.conn.SetReadDeadline(time.Now().Add(feed.LookEvery))
-		n, err := p.conn.Read(buffer)
+		_ = from.SetReadDeadline(time.Now().Add(feed.LookEvery))
+		n, err := from.Read(buffer)
 		if open = err == nil || errors.Is(err, os.ErrDeadlineExceeded); n > 0 {
 			tell(feed.Wrote, clock.Now(), slices.Clone(buffer[:n]))
 		}
@@ -43,14 +51,14 @@ func (p *program) read(tell func(feed.EventKind, clock.Time, []byte)) {
 	}
 	for open {
 		at := clock.Now()
-		held, err := waitingBytes(p.conn)
+		held, err := waitingBytes(from)
 		for left := held; left > 0 && open; {
 			left -= readSome()
 		}
 		switch {
 		case err != nil || !open:
 			open = false
-		case p.hasEnded():
+		case hasEnded(from):
 			readSome() // The end completes a last line that has no newline, so no sample may be taken before it.
 		case held > 0:
 			tell(feed.Drained, at, nil)
@@ -63,11 +71,11 @@ func (p *program) read(tell func(feed.EventKind, clock.Time, []byte)) {
 }
 
 // hasEnded reports whether a read would return at once, and with nothing.
-func (p *program) hasEnded() bool {
-	if !awaitInput(p.conn, 0) {
+func hasEnded(from pipe) bool {
+	if !awaitInput(from, 0) {
 		return false
 	}
-	held, _ := waitingBytes(p.conn)
+	held, _ := waitingBytes(from)
 	return held == 0
 }
 

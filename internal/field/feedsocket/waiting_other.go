@@ -4,12 +4,11 @@ package feedsocket
 
 import (
 	"errors"
-	"net"
 	"syscall"
 	"time"
 )
 
 var errUnsupported = errors.New("a feed needs Linux or another Unix")
 
-func waitingBytes(*net.UnixConn) (int, error)     { return 0, errUnsupported }
+func waitingBytes(syscall.Conn) (int, error)      { return 0, errUnsupported }
 func awaitInput(syscall.Conn, time.Duration) bool { return false }

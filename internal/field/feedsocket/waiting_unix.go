@@ -4,7 +4,6 @@ package feedsocket
 
 import (
 	"cmp"
-	"net"
 	"syscall"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 var errUnsupported error
 
-func waitingBytes(conn *net.UnixConn) (n int, err error) {
+func waitingBytes(conn syscall.Conn) (n int, err error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return 0, err

@@ -7,7 +7,7 @@ type Commands struct {
 	Refusals  refusalsCommand  `cmd:"" help:"Show recent refusals by cause, station, sensor and client, and which repair would help most."`
 	Costs     costsCommand     `cmd:"" help:"Show the field cost that each question and each client has caused."`
 	Inventory inventoryCommand `cmd:"" help:"Apply or export the list of sensors."`
-	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, or put it back."`
+	Sensor    sensorCommand    `cmd:"" help:"Take a sensor out of service, put it back, or run a device on the sensor link."`
 	Token     tokenCommand     `cmd:"" help:"Add, revoke or list clients' tokens."`
 	Member    memberCommand    `cmd:"" help:"Add, replace or remove a server."`
 	Level     levelCommand     `cmd:"" help:"Show how far an upgrade has got, or finish it by raising the site's level."`

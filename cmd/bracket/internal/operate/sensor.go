@@ -11,8 +11,9 @@ import (
 )
 
 type sensorCommand struct {
-	Out sensorOutCommand `cmd:"" help:"Take a sensor out of service. It then counts at its physical limits, unless a query skips it."`
-	In  sensorInCommand  `cmd:"" help:"Put a sensor back in service."`
+	Device sensorRunCommand `cmd:"" name:"run" default:"withargs" help:"Run one device on the sensor link, with its values as JSON lines on standard input. The word run may be left out."`
+	Out    sensorOutCommand `cmd:"" help:"Take a sensor out of service. It then counts at its physical limits, unless a query skips it."`
+	In     sensorInCommand  `cmd:"" help:"Put a sensor back in service."`
 }
 
 type sensorFlags struct {

@@ -10,7 +10,7 @@ import (
 
 type credentialsCommand struct {
 	Init    credentialsInit    `cmd:"" help:"Create an authority, an administrator's token, and a folder for each server and field process."`
-	Issue   credentialsIssue   `cmd:"" help:"Add folders for more servers or field processes."`
+	Issue   credentialsIssue   `cmd:"" help:"Add folders for more servers, field processes or devices."`
 	Replace credentialsReplace `cmd:"" help:"Give a party a new key and revoke its old one, or make a new token for 'admin'."`
 	Revoke  credentialsRevoke  `cmd:"" help:"Revoke a party's certificate, or the token of 'admin'."`
 	List    credentialsList    `cmd:"" help:"Show who holds credentials."`
@@ -51,7 +51,7 @@ func (c *credentialsIssue) Run() error {
 		return err
 	}
 	if len(parties) == 0 {
-		return errors.New("name a --server or a --field process")
+		return errors.New("name a --server, a --field process or a --device")
 	}
 	site, err := creds.OpenSite(c.Site)
 	if err != nil {
@@ -75,11 +75,12 @@ func (c *credentialsIssue) Run() error {
 
 const copyReminder = "The site's folders are up to date. Copy each to its machine, starting with any that has a new key.\n" +
 	"If it was a server's key, also give every client the new ca.pem.\n" +
+	"If it was a device's key, its station refuses the old one only once that field process has its copy.\n" +
 	"Every server refuses the old credentials once one has its copy. Restart only a field process that is to host more stations."
 
 type partyArguments struct {
 	siteArgument
-	Name string `arg:"" help:"The name of a server or field process, or 'admin'."`
+	Name string `arg:"" help:"The name of a server, field process or device, or 'admin'."`
 }
 
 func (a *partyArguments) change(how func(*creds.Site, string) error) error {
@@ -123,6 +124,8 @@ func printParties(site *creds.Site, parties ...creds.Party) {
 		}
 		if p.Server {
 			role = "server at " + strings.Join(p.Hosts, ", ")
+		} else if p.Device {
+			role = "device"
 		}
 		fmt.Printf("%s\t%s\n", site.Folder(p.Name), role)
 	}

@@ -8,12 +8,14 @@ import (
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/inventory/sheet"
+	"halden.example/bracket/internal/inventory/source"
 )
 
 type partyFlags struct {
 	Server    []string `sep:"none" placeholder:"NAME=HOST,..." help:"A server, and the host names or addresses that clients use for it. Repeat for each."`
 	Field     []string `sep:"none" placeholder:"NAME=STATION,..." help:"A field process, and the stations that it may speak for. Repeat for each."`
-	Inventory string   `type:"existingfile" placeholder:"FILE" help:"Lets --field take patterns such as 'north-*', which stand for the matching stations of this inventory."`
+	Device    []string `placeholder:"NAME" help:"Devices on the sensor link."`
+	Inventory string   `type:"existingfile" placeholder:"FILE" help:"Lets --field and --device take patterns such as 'north-*', which stand for the matching stations or devices of this inventory."`
 }
 
 func (f *partyFlags) parties() ([]creds.Party, error) {
@@ -25,51 +27,60 @@ func (f *partyFlags) parties() ([]creds.Party, error) {
 		}
 		parties = append(parties, creds.Party{Name: name, Server: true, Hosts: strings.Split(hosts, ",")})
 	}
-	known, err := f.knownStations()
+	known, knownDevices, err := f.listed()
 	if err != nil {
 		return nil, err
 	}
 	for _, text := range f.Field {
 		name, list, _ := strings.Cut(text, "=")
-		stations, err := expandStations(strings.Split(list, ","), known)
+		stations, err := expand("station", strings.Split(list, ","), known)
 		if err != nil {
 			return nil, fmt.Errorf("--field %s: %w", name, err)
 		}
 		parties = append(parties, creds.Party{Name: name, Stations: stations})
 	}
-	return parties, nil
+	devices, err := expand("device", f.Device, knownDevices)
+	for _, name := range devices {
+		parties = append(parties, creds.Party{Name: name, Device: true})
+	}
+	return parties, err
 }
 
-func (f *partyFlags) knownStations() (names []string, err error) {
+func (f *partyFlags) listed() (stations, devices []string, err error) {
 	if f.Inventory == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
 	sensors, err := sheet.ReadFile(f.Inventory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, s := range sensors.Stations {
-		names = append(names, s.Name)
+		stations = append(stations, s.Name)
+		for i := s.First; i < s.End && f.Device != nil; i++ {
+			if from, linked := source.FedOf(sensors.At(i).Source).(source.Linked); linked {
+				devices = append(devices, string(from.Device))
+			}
+		}
 	}
-	return names, nil
+	return stations, devices, nil
 }
 
-// expandStations replaces each name that ends in * by the known stations that begin like it.
-func expandStations(patterns, known []string) ([]string, error) {
-	stations := map[string]bool{}
+// expand replaces each name that ends in * by the known ones that begin like it.
+func expand(kind string, patterns, known []string) ([]string, error) {
+	names := map[string]bool{}
 	for _, pattern := range patterns {
 		prefix, wild := strings.CutSuffix(pattern, "*")
 		if !wild {
-			stations[pattern] = true
+			names[pattern] = true
 			continue
 		}
 		matches := slices.DeleteFunc(slices.Clone(known), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 		if len(matches) == 0 {
-			return nil, fmt.Errorf("%s matches no station in --inventory", pattern)
+			return nil, fmt.Errorf("%s matches no %s in --inventory", pattern, kind)
 		}
 		for _, name := range matches {
-			stations[name] = true
+			names[name] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(stations)), nil
+	return slices.Sorted(maps.Keys(names)), nil
 }

@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/driver"
 	"halden.example/bracket/internal/field/feedsocket"
+	"halden.example/bracket/internal/field/sensorsocket"
 )
 
 // deviceFlags is embedded by the commands that read real devices.
@@ -35,6 +36,7 @@ type stationCommand struct {
 	cli.UplinkFlags
 	Station []string `placeholder:"NAME" help:"The stations to host. The default is all that the credentials name."`
 	Feed    string   `placeholder:"SOCKET" env:"BRACKET_FEED" help:"Make this Unix socket, to which programs write the values of the sensors whose source is feed://KEY."`
+	Sensors string   `placeholder:"HOST:PORT" env:"BRACKET_SENSORS" help:"Listen at this UDP address for the devices of the sensors whose source is sensor://DEVICE/POINT."`
 	deviceFlags
 }
 
@@ -51,6 +53,12 @@ func (c *stationCommand) Run(ctx context.Context) error {
 		devices, err := c.network(device.Options{})
 		if err != nil {
 			return err
+		}
+		var sensors *sensorsocket.Socket
+		if c.Sensors != "" {
+			if sensors, err = sensorsocket.Listen(c.Sensors, identity); err != nil {
+				return fmt.Errorf("--sensors %s: %w", c.Sensors, err)
+			}
 		}
 		var feed *feedsocket.Socket
 		if c.Feed != "" {
@@ -71,6 +79,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 			Links:      c.DialAsWitness(ctx, identity, kept, witness.Keep),
 			Generation: kept.Generation,
 			Devices:    devices,
+			Sensors:    sensors,
 			Feed:       feed,
 			Dir:        c.DeviceDir,
 		})

@@ -1,0 +1,72 @@
+package feed
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/inventory/source"
+)
+
+// Input keeps the newest value of each key that one program writes. It is for a device, which takes its own samples.
+type Input struct {
+	pipe   *pipe
+	points points
+	// No value counts that was measured before watchedFrom, since a newer one may have been sampled by then.
+	watchedFrom clock.Time
+	// check says why a key is of no use, and reply writes a line to the program.
+	check func(key string) error
+	reply func(line []byte)
+}
+
+// NewInput must be given a time before anything was written.
+func NewInput(since clock.Time, check func(key string) error, reply func(line []byte)) *Input {
+	return &Input{pipe: newPipe(since), points: newPoints(), watchedFrom: since, check: check, reply: reply}
+}
+
+// Take takes the next event.
+func (in *Input) Take(e Event) {
+	if e.Kind == Drained || e.Kind == Empty {
+		in.pipe.looked(e.At, e.Kind == Empty)
+		return
+	}
+	in.pipe.cut(e.Data, func(text []byte, after clock.Time) {
+		if len(text) <= MaxLineBytes && len(bytes.TrimSpace(text)) == 0 {
+			return
+		}
+		line, err := ParseLine(text)
+		if err == nil && line.Read != 0 {
+			err = errNotOpen
+		} else if err == nil {
+			if err = in.check(string(line.Key)); after.Add(-line.Age) >= in.watchedFrom {
+				in.points.take(string(line.Key), &Value{Number: line.Number, Bad: line.Bad, After: after, By: e.At, Age: line.Age, Sender: 1})
+			}
+		}
+		if err != nil {
+			in.reply(encode(errorLine{err.Error(), in.pipe.lines, line.Key}))
+		}
+	})
+}
+
+// Heard is the time before which all that the program wrote has been taken.
+func (in *Input) Heard() clock.Time { return in.pipe.heard }
+
+// Forget drops the values written so far, since nothing bounds their ages any more.
+func (in *Input) Forget(now clock.Time) { in.points, in.watchedFrom = newPoints(), now }
+
+// AskAgain asks for a key's value, unless it has one.
+func (in *Input) AskAgain(key string) {
+	if in.points.unlisted[key] == nil {
+		in.reply(encode(resendLine{source.KeyName(key)}))
+	}
+}
+
+// Value is NaN if the key has none.
+func (in *Input) Value(now clock.Time, key string) (value float64, age time.Duration) {
+	p := in.points.unlisted[key]
+	if p == nil || p.bad != "" || p.inDoubt {
+		return math.NaN(), 0
+	}
+	return p.number, now.Sub(p.earliest)
+}

@@ -1,0 +1,121 @@
+// Package linedevice is a device on the sensor link whose values come as the feed's lines.
+package linedevice
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/field/feedsocket"
+	"halden.example/bracket/sensorlink"
+	"halden.example/bracket/sensorlink/connect"
+)
+
+const (
+	// Nothing can date what was written before this process ran, so that is taken to be new. So is what comes before a first session within startUp.
+	startUp = 2 * time.Second
+	// At most maxReplies lines wait to be written. Any more are lost.
+	maxReplies = 256
+)
+
+var errUnused = errors.New("no sensor in the inventory has this point of this device in its source")
+
+// values is the latest of each point.
+//
+// An age is bounded only while the station's clock spans it too. So what that clock gains on ours is added to all ages, and a new session drops every value.
+type values struct {
+	// changed guards the rest.
+	changed *sync.Cond
+	input   *feed.Input
+	started clock.Time
+	ended   bool
+
+	session uint32
+	points  []string
+	// lead is the most that the station's clock has been ahead in this session, and lost all that ours has been found to lose.
+	lead, lost time.Duration
+}
+
+// Run lasts until ctx or the input ends. It writes the feed's errors and requests to replies.
+func Run(ctx context.Context, config connect.Config, input *os.File, replies io.Writer) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	lines, failure := make(chan []byte, maxReplies), make(chan error, 2)
+	go func() {
+		for line := range lines {
+			_, _ = replies.Write(line)
+		}
+	}()
+	v := &values{changed: sync.NewCond(new(sync.Mutex)), started: clock.Now()}
+	v.input = feed.NewInput(v.started, v.check, func(line []byte) {
+		select {
+		case lines <- line:
+		default:
+		}
+	})
+	go func() {
+		failure <- feedsocket.Watch(input, v.take)
+		v.take(feed.Event{Kind: feed.Closed})
+		stop()
+	}()
+	config.Prepare, config.Device.Read = v.prepare, v.read
+	failure <- connect.Run(ctx, config)
+	return <-failure
+}
+
+func (v *values) take(e feed.Event) {
+	v.changed.L.Lock()
+	defer v.changed.L.Unlock()
+	e.At, v.ended = e.At.Add(v.lost), e.Kind == feed.Closed
+	v.input.Take(e)
+	v.changed.Broadcast()
+}
+
+func (v *values) check(key string) error {
+	if v.points != nil && !slices.Contains(v.points, key) {
+		return errUnused
+	}
+	return nil
+}
+
+func (v *values) read(point string) (float64, time.Duration) {
+	v.changed.L.Lock()
+	defer v.changed.L.Unlock()
+	return v.input.Value(clock.Now().Add(v.lost), point)
+}
+
+func (v *values) prepare(device *sensorlink.Device, now time.Duration) {
+	v.changed.L.Lock()
+	defer v.changed.L.Unlock()
+	// After a pause, newer lines may be waiting.
+	for !v.ended && v.input.Heard() < clock.Time(now+v.lost-feed.Prompt) {
+		v.changed.Wait()
+	}
+	switch session, lead := device.Session(), device.StationTime(now)-now; session {
+	case 0:
+	case v.session:
+		v.lost, v.lead = v.lost+max(0, lead-v.lead), max(v.lead, lead)
+	default:
+		if v.session != 0 || clock.Time(now).Sub(v.started) > startUp {
+			v.input.Forget(clock.Time(now + v.lost))
+			time.AfterFunc(feed.Prompt, v.askAgain) // A line that came at once could not be told from one that had been waiting.
+		}
+		v.session, v.lead, v.points = session, lead, device.Points()
+		slog.Info("the device has a session with its station", "points", v.points)
+	}
+}
+
+func (v *values) askAgain() {
+	v.changed.L.Lock()
+	defer v.changed.L.Unlock()
+	for _, point := range v.points {
+		v.input.AskAgain(point)
+	}
+}

@@ -1,0 +1,150 @@
+// Package connect runs a sensorlink.Device over UDP and DTLS, and connects again whenever it must.
+package connect
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	dtlsnet "github.com/pion/dtls/v3/pkg/net"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/sensorlink"
+)
+
+const (
+	handshakeWait = 20 * time.Second
+	// A connection is given up when so many datagrams in a row have had no answer.
+	mostUnanswered = 5
+	// The wait before another try doubles from firstPause, up to the keep-alive time.
+	firstPause = 250 * time.Millisecond
+)
+
+var errUnanswered = errors.New("the station does not answer; check its --sensors, and that both ends have credentials or neither")
+
+// Config describes a device and its station.
+type Config struct {
+	// Device needs no Nonce.
+	Device sensorlink.Config
+	// Station is the HOST:PORT that the station was given as --sensors.
+	Station string
+	// Credentials is the device's folder from `bracket credentials`. Only a station on loopback may do without.
+	Credentials string
+	// Prepare, unless it is nil, is called before each time that the device may read its points. It may wait briefly.
+	Prepare func(device *sensorlink.Device, now time.Duration)
+}
+
+type runner struct {
+	Config
+	device   *sensorlink.Device
+	identity *creds.Identity
+}
+
+// Run returns an error if the configuration is wrong, and otherwise nil once ctx has ended.
+func Run(ctx context.Context, config Config) (err error) {
+	r := &runner{Config: config}
+	if r.Device.Nonce = rand.Uint32(); r.Device.KeepAlive == 0 {
+		r.Device.KeepAlive = sensorlink.DefaultKeepAlive
+	}
+	if r.device, err = sensorlink.NewDevice(r.Device); err != nil {
+		return err
+	}
+	if err := r.openCredentials(ctx); err != nil {
+		return err
+	}
+	for pause := firstPause; ; pause = min(2*pause, r.Device.KeepAlive) {
+		began := clock.Now()
+		served, err := r.converse(ctx)
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // Ending caused it.
+		}
+		// Two devices with one name close each other's connections, and must not do so at full speed.
+		if served && clock.Now().Sub(began) > 4*pause {
+			pause = firstPause
+		}
+		slog.Warn("the device has no connection to its station", "device", r.Device.Name, "station", r.Station, "cause", err)
+		clock.Sleep(ctx, pause/2+rand.N(pause/2))
+	}
+}
+
+func (r *runner) openCredentials(ctx context.Context) (err error) {
+	if _, _, err := net.SplitHostPort(r.Station); err != nil || r.Credentials == "" {
+		return creds.RequireLoopback(r.Station)
+	}
+	if r.identity, err = creds.Open(ctx, r.Credentials); err != nil {
+		return err
+	}
+	if party := r.identity.Party(); !party.Device || party.Name != r.Device.Name {
+		return errors.New("the credentials are those of " + party.Name + ", and not of device " + r.Device.Name + "; see `bracket credentials issue --device`")
+	}
+	return nil
+}
+
+// dial uses a new port each time, since a station would give a handshake from the old one to the old connection.
+func (r *runner) dial(ctx context.Context) (net.Conn, error) {
+	plain, err := new(net.Dialer).DialContext(ctx, "udp", r.Station)
+	if err != nil || r.identity == nil {
+		return plain, err
+	}
+	conn, err := dtls.ClientWithOptions(dtlsnet.PacketConnFromConn(plain), plain.RemoteAddr(), r.identity.AsDevice()...)
+	if err != nil {
+		return nil, errors.Join(err, plain.Close())
+	}
+	greeting, stop := context.WithTimeout(ctx, handshakeWait)
+	defer stop()
+	if err := conn.HandshakeContext(greeting); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func now() time.Duration { return time.Duration(clock.Now()) }
+
+// converse lasts as long as one connection, and reports whether the station was heard on it.
+func (r *runner) converse(ctx context.Context) (served bool, err error) {
+	conn, err := r.dial(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = conn.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	r.device.Reconnected()
+	for buffer := make([]byte, sensorlink.MaxBytes+1); r.device.Unanswered() <= mostUnanswered && ctx.Err() == nil; {
+		if err := r.speak(conn); err != nil {
+			return served, err
+		}
+		_ = conn.SetReadDeadline(time.Now().Add(r.device.Wake(now())))
+		n, err := conn.Read(buffer)
+		if _, fromTheSystem := errors.AsType[*os.SyscallError](err); fromTheSystem || errors.Is(err, io.EOF) {
+			return served, err
+		} else if err == nil {
+			served = true
+			r.device.Receive(now(), buffer[:n])
+		}
+	}
+	return served, errUnanswered
+}
+
+func (r *runner) speak(conn net.Conn) error {
+	for {
+		at := now()
+		if r.Prepare != nil {
+			r.Prepare(r.device, at)
+		}
+		datagram := r.device.Next(at)
+		if datagram == nil {
+			return nil
+		}
+		if _, err := conn.Write(datagram); err != nil {
+			return err
+		}
+	}
+}
