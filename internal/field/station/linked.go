@@ -10,6 +10,9 @@ import (
 // A linked sensor takes its own samples, by its own clock, and may speak only when it is asked.
 // So its driver says when its samples were taken and when it is overdue, and must know which samples the vouches need.
 
+// linkedNoise is how far drift and scheduling often put a sample beyond a round trip.
+const linkedNoise = 30 * time.Millisecond
+
 // linking is zero unless the sensor is linked.
 type linking struct {
 	linked bool
@@ -36,16 +39,17 @@ func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled)
 	if m.reads > 0 {
 		taken = max(taken, m.lateness.Since.Add(-time.Millisecond))
 	}
-	switch {
-	case news.First || m.reads == 0:
-		m.boundFrom(taken, m.withRoom(2*m.lag), 0)
-		m.reads, m.lateness.From = m.reads+1, m.lateness.Since
-	case news.Sample == m.lastRead+1:
-		m.reads++
-		m.bound(news.Late, taken)
-	case news.Sample > m.lastRead:
-		m.reads++
-		m.bound(max(news.Late, news.Earlier), taken)
+	late := news.Late
+	if news.Sample > m.lastRead+1 {
+		late = max(late, news.Earlier)
+	}
+	// The next sample will be about a round trip late, whatever has held this one up.
+	usual := m.withRoom(max(9*m.lag/4, min(news.Late, 2*m.lag+linkedNoise)))
+	if news.First || m.reads == 0 {
+		m.boundFrom(taken, usual, 0)
+		m.reads, m.lateness.From = 1, m.lateness.Since
+	} else if news.Sample > m.lastRead && (late >= m.lateness.Late || m.lateness.Late > 2*usual+linkedNoise) {
+		m.boundFrom(taken, usual, m.withRoom(late))
 	}
 	m.lastRead, m.heard = news.Sample, max(m.heard, news.Sample)
 	m.timeMeasurement(news.Early, sampling)

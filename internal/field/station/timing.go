@@ -99,19 +99,11 @@ func (m *member) timeFedValue(k int64, measured, now clock.Time) {
 	}
 }
 
-// mostUsual is the most lateness that can last. That of a linked sensor follows its round trip, and may be more than a period.
-func (m *member) mostUsual() time.Duration {
-	if m.linked {
-		return 4*m.lag + fedLateness
-	}
-	return m.period
-}
-
 func (m *member) bound(late time.Duration, now clock.Time) {
-	if m.worst = max(m.worst, min(late, m.mostUsual())); late >= m.lateness.Late {
+	if m.worst = max(m.worst, min(late, m.period)); late >= m.lateness.Late {
 		// One late read says nothing of the next, and nor does one that comes after a gap.
 		usual := m.lateness.Late
-		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.mostUsual() && (m.heartbeat == 0 || again < fedLateness) {
+		if again := min(late, m.brokenBy); m.reads-m.brokenAt <= steadyReads && again < m.period && (m.heartbeat == 0 || again < fedLateness) {
 			usual = max(usual, m.withRoom(again))
 		}
 		m.boundFrom(now, usual, m.withRoom(late))
