@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
@@ -34,6 +35,9 @@ func (p *replier) blockersOf(g *group, ceiling float64) (found []tally.Blocker, 
 
 // blameGroup reports whether some sensors held a group up. One that is above a min's ceiling does not matter.
 func (p *replier) blameGroup(g *group, ceiling float64) bool {
+	if t := &g.total; g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && p.blameDeadbands(g, ceiling) {
+		return false
+	}
 	return p.blame.AddSet(p.round.lane.Arithmetic, &g.total, func(unprobed bool) {
 		if unprobed {
 			p.blameParts(g, ceiling, unsettledParts(p.reader.visited[:0], g))
@@ -41,6 +45,35 @@ func (p *replier) blameGroup(g *group, ceiling float64) bool {
 			p.blameParts(g, ceiling, appendParts(p.reader.visited[:0], g, heldUp))
 		}
 	})
+}
+
+// blameDeadbands is for a group whose only blockers have told all they can. Which sensors were probed is then chance,
+// so it names all whose deadbands widen the result as well. It reports whether there were any.
+func (p *replier) blameDeadbands(g *group, ceiling float64) bool {
+	var parts []partMembers
+	var found bool
+	if a := p.round.lane.Arithmetic; a.Extreme {
+		ceiling = min(ceiling, g.total.Known(a).Hi)
+	}
+	for _, part := range unsettledParts(nil, g) {
+		named, members := partMembers{part: part.part}, g.members[g.parts[part.part].first:]
+		p.reader.visitMembers(p.now, p.round, g, []partMembers{part}, false, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
+			if banded := p.store.Sensors[sensor].Deadband(s.SampleGroup) > 0; term.Lo < ceiling && (banded || o.Blocks()) {
+				named.members, found = named.members|1<<slices.Index(members, sensor), found || banded
+			}
+			return true
+		})
+		if named.members != 0 {
+			parts = append(parts, named)
+		}
+		if len(parts) >= api.MaxBlockers {
+			break
+		}
+	}
+	if found {
+		p.blameParts(g, ceiling, parts)
+	}
+	return found
 }
 
 // blameParts names the given members, as far as they matter. What is still on its way at the deadline has blocked too.

@@ -154,6 +154,8 @@ func (c *Coordinator) hasNamedAll(r *round, p place) bool {
 	switch heldUp := int(own.Total.Blockers + own.Total.AwaitedSensors); {
 	case !s.live():
 		return len(s.limitsOf(c.server).blockers(p.group)) == own.Total.Sensors
+	case r.Extreme && own.Unprobed && own.Total.Spent > 0:
+		return !t.Matters(r.Arithmetic, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)) // Deadbands are not named beside other blockers.
 	case r.Extreme:
 		return !t.Matters(r.Arithmetic, max(own.NamedBelow, min(own.Total.Blocked.Lo, own.Total.Awaited.Lo)))
 	default:

@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,6 +136,35 @@ func TestPromisesHoldWithDeadbands(t *testing.T) {
 		w.RunUntil(2 * healed)
 		if _, err := w.Judge(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestRefusalNamesTheSensorsWhoseDeadbandsAreInTheWay(t *testing.T) {
+	all := []string{"m0", "m1", "m2", "m3"}
+	for _, c := range []struct {
+		query    string
+		accuracy float64
+		want     []string
+	}{
+		{"sum(load)", 0, all}, {"sum(load)", 10, all}, {"avg(load)", 3, all}, {"sum(load) > 247", 0, all},
+		{"max(load)", 1, all[2:]}, {"max(load) > 95.5", 0, all[2:]}, {"min(load)", 0, all[:1]}, {"count(load > 51)", 0, all[1:2]},
+	} {
+		for _, first := range []string{`sum(load{id="m0"})`, `sum(load{id="m3"})`, "sum(load)"} {
+			s := newScene(t, fedMeters(2, 10, 50, 93, 94)...)
+			s.ask(first, 0)
+			for range 30 {
+				request := api.Request{Query: c.query}
+				if c.accuracy > 0 || c.query[len(c.query)-1] == ')' {
+					request.Accuracy = api.Within(c.accuracy)
+				}
+				r := s.request(request)
+				if !slices.Equal(slices.Sorted(slices.Values(r.Blockers)), c.want) {
+					t.Errorf("at %v, %+v after %s: got %v, %+v [%v %v]", s.Now(), c, first, r.Blockers, r.Reachable, r.Low, r.High)
+					break
+				}
+				s.wait(0.7)
+			}
 		}
 	}
 }
