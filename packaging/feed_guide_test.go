@@ -25,7 +25,7 @@ func TestFeedGuide(t *testing.T) {
 	for _, offset := range []int{0, 20, 40} {
 		script = strings.ReplaceAll(script, fmt.Sprint(":", 7400+offset), fmt.Sprint(":", port+offset))
 	}
-	out := shell(t, script, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir(), "BRACKET_DEVICE_DIR="+t.TempDir())
+	out := shell(t, script, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
 	wantOutput(t, out, "no: 92 to 96 C", "unknown: 92 to 96 C", "(unreachable), verdict unknown: -40 to 180 C", `the station wrote {"read":"m1"`, "120.3")
 	if strings.Contains(out, `"read":"m2"`) {
 		t.Errorf("no question needed m2, and it was read:\n%s", out)

@@ -62,7 +62,7 @@ func TestSiteGuide(t *testing.T) {
 		wantOutput(t, script, written)
 		script = strings.ReplaceAll(script, written, used)
 	}
-	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir(), "BRACKET_DEVICE_DIR="+t.TempDir())
+	out := shell(t, script+afterTheGuide, "GOBIN="+bin, "PATH="+bin+":"+os.Getenv("PATH"), "EMPTY="+t.TempDir())
 	wantOutput(t, out, "231.5 kW", "100 kW", "61.5 C", "yes: 61.")
 
 	replies := regexp.MustCompile(`(?m)^(?:first|last): .*"low":([\d.]+),"high":([\d.]+)`).FindAllStringSubmatch(out, -1)

@@ -30,6 +30,7 @@ func shell(t *testing.T, script string, env ...string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	bash := exec.CommandContext(ctx, "bash", "-ec", "trap 'kill $(jobs -p) 2>/dev/null || true; wait' EXIT\n"+script)
+	env = append([]string{"BRACKET_DEVICE_DIR=" + t.TempDir()}, env...) // The default is in the home folder.
 	var out bytes.Buffer
 	bash.Dir, bash.Env, bash.Stdout, bash.Stderr = "..", append(os.Environ(), env...), &out, &out
 	bash.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -24,6 +24,6 @@ func program(t *testing.T, args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	testtool.Must(t, err)
 	cmd := exec.CommandContext(t.Context(), self, args...)
-	cmd.Env = append(os.Environ(), asProgram+"=1", "TMPDIR="+t.TempDir())
+	cmd.Env = append(os.Environ(), asProgram+"=1", "TMPDIR="+t.TempDir(), "BRACKET_DEVICE_DIR="+t.TempDir())
 	return cmd
 }

@@ -105,3 +105,9 @@ func (f *WitnessFile) save(w *fieldlink.Witness) error {
 	}
 	return durable.WriteFile(f.path, content)
 }
+
+func (d *driver) ahead(seen, served uint64) {
+	slog.Error("this process cannot join its servers, since it has seen a later generation than theirs. If its device folder was used with another cluster, "+
+		"stop the process, delete its witness file and start it again. Otherwise check that --server names the right cluster",
+		"seen", seen, "served", served, "file", NewWitnessFile(d.Dir, d.Stations[0]).path)
+}

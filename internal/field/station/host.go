@@ -46,6 +46,8 @@ type Config struct {
 	Machine uint64
 	// Contested, unless it is nil, is told when another process runs with a station's name, and whether that one has it.
 	Contested func(station string, displaced bool)
+	// Ahead, unless it is nil, is told now and then that the servers stay in a lower generation than the one that was seen.
+	Ahead func(seen, served uint64)
 	// Excursions is, for each station, what an earlier start gave to KeepExcursions.
 	Excursions map[string][]Breach
 	// KeepExcursions, unless it is nil, is given all of a station's breaches when they change. It must not wait.

@@ -16,6 +16,8 @@ const (
 	// A host that is away from its first choice tries that after firstReturn. Each try doubles the wait, up to lastReturn,
 	// since a link that is still poor may answer one ping well.
 	firstReturn, lastReturn = 4 * time.Second, 10 * time.Minute
+	// Servers that can pass a host's generation do so within passWithin. If they have not, that is said once in aheadEvery.
+	passWithin, aheadEvery = 10 * time.Second, time.Minute
 )
 
 // link is what a host knows of its connection to one server.
@@ -41,6 +43,8 @@ type route struct {
 	moves      uint64
 	// recalled says that only an earlier start, or another route, was served in the generation.
 	recalled bool
+	// aheadAt is when next to say that only a lower generation is served, or Never.
+	aheadAt clock.Time
 	// chooseAt is when to take a link into use although not all have been heard.
 	chooseAt clock.Time
 
@@ -64,7 +68,7 @@ type route struct {
 
 func newRoute(h *Host, partition, generation uint64) *route {
 	return &route{
-		host: h, partition: partition, generation: generation, recalled: generation != 0,
+		host: h, partition: partition, generation: generation, recalled: generation != 0, aheadAt: clock.Never,
 		links: slices.Repeat([]link{{pingedAt: clock.Never}}, h.Servers), inUse: none, chooseAt: clock.Never,
 		sentAt: -clock.Never, answeredAt: -clock.Never, pingAt: clock.Never, waits: newWaits(), homeAt: clock.Never, homeBy: -clock.Never, homeGap: firstReturn,
 	}
@@ -124,7 +128,7 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 		r.generation, r.inUse, r.chooseAt, r.homeGap = down.Generation, none, now.Add(gatherFor), firstReturn
 		r.settledAt, r.recalled = now.Add(firstReturn), false
 	}
-	if r.noneServes && r.usable(l) {
+	if r.noteAhead(now, down); r.noneServes && r.usable(l) {
 		r.noneServes = false
 		defer r.pingSilent(now)
 	}
@@ -146,6 +150,19 @@ func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 		r.move(now, index)
 	case greets || down.Generation < r.generation && down.Serving && !wasPinged:
 		r.send(now, index, nil) // The server learns whose link this is, and of a generation that it has lost.
+	}
+}
+
+func (r *route) noteAhead(now clock.Time, down *wire.Down) {
+	switch {
+	case !down.Serving || r.host.Ahead == nil:
+	case down.Generation == r.generation || r.best(r.usable) != none:
+		r.aheadAt = clock.Never
+	case r.aheadAt == clock.Never:
+		r.aheadAt = now.Add(passWithin)
+	case now >= r.aheadAt:
+		r.aheadAt = now.Add(aheadEvery)
+		r.host.Ahead(r.generation, down.Generation)
 	}
 }
 

@@ -67,6 +67,21 @@ func TestHostThatNobodyGreetsKeepsAskingAndThenDialsAgain(t *testing.T) {
 	}
 }
 
+func TestHostSaysSoWhileTheServersStayBelowItsGeneration(t *testing.T) {
+	const seen = 1<<45 + 1
+	y, said := &yard{}, 0
+	y.start(Config{Stations: []string{"s"}, Servers: 3, Driver: y, Uplink: y, Generation: seen, Ahead: func(own, served uint64) {
+		if said++; own != seen || served != status(0).Generation {
+			t.Errorf("it told of %d and %d", own, served)
+		}
+	}})
+	for want, wait := range []time.Duration{passWithin, 3 * time.Second, aheadEvery} {
+		if y.answerPings(wait); said != want {
+			t.Errorf("by %v it had said so %d times, want %d", y.now.Sub(0), said, want)
+		}
+	}
+}
+
 func TestHostLeavesALinkAtOnceThatClosesOrStopsServing(t *testing.T) {
 	for _, closes := range []bool{true, false} {
 		y := newYard()
