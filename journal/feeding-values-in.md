@@ -66,6 +66,9 @@ An edit of a row is no break, so changing a deadband costs nothing. These are 50
 Those feeders are quick, so the figures say nothing of a slow meter. Answers on demand had a second hole: they were ordered by when they were asked for, so a slow one could be followed by an older one from a cache.
 They are now ordered as other values are.
 
+In 2,000 seeds of each search, no value went backwards and no reply was wrong. Five seeds failed because a sound rate was marked as broken after a stop of the station's clock, which refuses too much.
+In 1196, 1688, 1834 and 1907 with server restarts, nothing could prove the stop. In 1057 with moves, the station restarted between the jump and its verdict.
+
 The rule refuses needlessly where no value was ever shown, as at a new site with retained messages. To know that, the registry would have to record that a sensor has been taken up, before its station is welcomed.
 
 ## Wrong guesses
@@ -88,7 +91,7 @@ a station that is fed every sensor each second used 0.04 cores and 32 MB for 1,0
 
 ## Left
 
-- If a station's clock stops while its server restarts, nothing proves the stop, so the next read on demand can seem to break its rate. That refuses too much, and is never wrong.
+- If a station's clock stops while its server restarts, nothing proves the stop, so the next read on demand, or more rarely the next sample, can seem to break its rate. That refuses too much, and is never wrong.
 - A max over 100,000 fed sensors often takes 2.5 s of a 5 s deadline, with or without a deadband. That is when a round first reads everything again. The cause has not been found.
 - A missing sample widens a sensor by its rate over a heartbeat and two periods. Only the first such sample needs the heartbeat, but the station could then no longer notice every jump that makes the server wrong.
 - A value does not widen by its rate while it stands. If it did, declaring a rate would make a sensor with a long heartbeat useless. Use `on_demand` for a live value.
