@@ -11,7 +11,8 @@ import (
 	"halden.example/bracket/internal/tally"
 )
 
-// A width of nearlyAll times its target needs nearly every probe, so offers are not worth a pass over the sensors.
+// A count that is nearlyAll times as wide as its target needs nearly every probe, so offers are not worth a pass over the sensors.
+// A sum may be that wide for only a few sensors that stand at their limits.
 const nearlyAll = 20
 
 // strictest returns the waiter that needs the narrowest width of a total, and that width.
@@ -114,7 +115,7 @@ func (r *round) dealWidths(now clock.Time, group int, target float64) (dealt boo
 		if slices.ContainsFunc(reports, func(report *deal.Group) bool { return report.OffersFor != deal.AnyBatch }) {
 			r.lane.probedAt = now
 		}
-	case r.open.Caller.Budget == 0 && (len(reports) == 1 || g.total.Expected.Width() > nearlyAll*target):
+	case r.open.Caller.Budget == 0 && (len(reports) == 1 || r.Question.Aggregate == query.Count && g.total.Expected.Width() > nearlyAll*target):
 		widths = deal.Shares(reports, target)
 	default:
 		if g.plans < 2*tally.MaxBatches {
