@@ -37,3 +37,35 @@ A lone server with four partitions on three cores made thousands of replies late
 | busy loops take turns on half of the cores (`overtime.go`), resting at most 12 ms | 3,483, 1,018 and 607 |
 
 The third was kept. The evidence is weak, since the sender and the field shared those cores too.
+
+## A million sensors: no valid run yet
+
+Each row is one run of 60 s on a separate machine of 32 cores, with five servers, and server 2 killed at 42 s. No reply in the first six was wrong.
+
+| build | partitions | queries a second | result |
+| --- | --- | --- | --- |
+| first | 8 | 30,000 | Nothing answered for 35 s, and 99% from 53 s. 1,041,937 late. |
+| first | 8 | 10,000 | Nothing answered for 36 s. The field was over 50 ms behind for 71% of the time. 2,364 late. |
+| first | 4 | 30,000 | 95 to 97% answered from 26 s, and 71 to 92% after the kill. 181 late. |
+| with the mended pings, the client's decoding, `overtime.go` and the planner's index | 8 | 30,000 | 98% by 30 s, and then nothing from 33 to 40 s. |
+| the same | 5 | 30,000 | Stuck near 90%, since the widest count never warmed up. 20,485 late. |
+| the same | 10 | 30,000 | **99.999% answered after the warm-up**, p99 184 ms, and 10 extra refusals at the kill. But 7,914 were late, nearly all from 8 to 13 s. |
+| with a mended pacer of wide rounds, the field at the servers' priority, and the lab's collections put off | 10 | 30,000 | 96% answered by 4 s, and 100% from 6 to 22 s. 4,970 late, all in the first second. Then the host took the machine's cores away, as it did in two more runs. |
+
+In the sixth run the servers used 2.6 to 4.3 cores each, the field 3.9 and the sender 1.8. So the steady load fits, and the cold start is what fails.
+
+**A cold start can feed itself.** While few sensors have promises, every wide round reads all of them, and that fills the cores. The simulated field ran at a low priority,
+so it fell behind, and its sensors never got promises. A small copy of the run showed this best: nothing was answered in 10 of 12 runs with the field lowered, and all 4 runs without that recovered within 7 s.
+
+**The collapse from 8 to 13 s was not traced.** Three things happen then: the field's heap of 3 GB is collected, which takes 2 to 4 s of CPU; the sender may run out of room for garbage;
+and the policy renews its first guesses, at about 80,000 probes a second. The first two are now put off. The last run had the third and no collapse, but the pacer and the priority had changed too.
+
+**The first second is open.** The guess was the first sight of so many selectors. It was wrong, since all 346 of them take 21 ms together.
+The next guess is that the sender gets too little of a full machine, where it is 8 threads among 64. So in a large split site, the servers and the field now both give way to it. That has not been measured.
+
+## To go on
+
+    bracket bench --workload DIR --servers 5 --partitions 10 --report report.json
+
+The run needs about 45 GB, most of it reserved for garbage, and a machine that keeps its cores. `replies_by_second` in the report shows where it fails.
+Until it is valid three times in three, a site stays in one partition unless it is told otherwise.

@@ -17,6 +17,9 @@ import (
 // probesStopped is longer than any gap between the batches of first contacts.
 const probesStopped = time.Second
 
+// A cold start of machineFilling sensors can keep every core of a large machine busy.
+const machineFilling = 500_000
+
 // field is the program that plays every simulated field process.
 type field struct {
 	*process
@@ -57,10 +60,16 @@ func (s *System) startField() (err error) {
 }
 
 // giveWay lowers the field's priority. It stands in for other machines, so a burst of its work must not keep the servers or the clients from a core.
-// But partitions can fill every core while they wait for the field, and would then starve it for good.
+// But partitions can fill every core while they wait for the field, and would then starve it for good. So a split site's field and servers stay equal.
+// If they are large enough to fill the machine, both give way to the clients.
 func (s *System) giveWay() error {
-	if s.split {
+	if s.split && s.config.Inventory.Len() < machineFilling {
 		return nil
+	}
+	for i := 0; s.split && i < len(s.servers); i++ {
+		if err := s.servers[i].giveWay(); err != nil {
+			return err
+		}
 	}
 	return lowerPriority(s.field.cmd.Process.Pid)
 }

@@ -32,6 +32,8 @@ type server struct {
 	down, paused, isolated int
 	// pastCPU is what its earlier lives used.
 	pastCPU time.Duration
+	// givesWay says that it runs at a low priority.
+	givesWay bool
 }
 
 func (s *System) startServers() error {
@@ -69,7 +71,18 @@ func (v *server) start() (err error) {
 		args = append(args, "--centre", s.config.Centres[v.number-1])
 	}
 	v.process, err = s.exits.spawn(s.config.Data, v.name(), mostThreads, exec.Command(s.config.Program, args...))
+	if err == nil && v.givesWay {
+		err = lowerPriority(v.process.cmd.Process.Pid)
+	}
 	return err
+}
+
+// giveWay must come before any fault.
+func (v *server) giveWay() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.givesWay = true
+	return lowerPriority(v.process.cmd.Process.Pid)
 }
 
 // hold changes one of the server's counts, and brings its process into line with them.
