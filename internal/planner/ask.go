@@ -139,12 +139,7 @@ func (w *waiter) target(a tally.Arithmetic, g *group, batches int) float64 {
 	if w.dealt != nil {
 		return w.dealt.target(g).Width
 	}
-	target := w.goal().Target(a, &g.total, batches)
-	if a.Extreme || w.question.Decision != nil {
-		return target
-	}
-	allowed := w.goal().Allowed(a, &g.total, batches) * (1 + 1e-9)
-	return max(0, target+(g.room(allowed, w.widest(a, g))-g.total.Room(a, allowed)))
+	return w.goal().Target(a, &g.total, batches)
 }
 
 // wanted is the width that a group is likely to need.

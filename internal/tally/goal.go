@@ -31,27 +31,22 @@ func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
 	if g.Question.Decision != nil {
 		return g.decisionTarget(a, t, expected, batches)
 	}
-	allowed, rounding := g.Allowed(a, t, batches), 0.0
+	allowed := g.Accuracy.Allows(expected.Lo, expected.Hi)
+	if batches > 1 {
+		allowed = max(allowed, g.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
+	}
+	allowed *= t.scale(a)
+	rounding := 0.0
 	if a.Extreme {
 		rounding = 1e-15 * max(expected.Hi, -expected.Lo)
 	} else if a.Question.Aggregate != query.Count {
-		rounding = 4 * max(0, expected.Width()*t.Scale(a)-joined.Width())
+		rounding = 4 * max(0, expected.Width()*t.scale(a)-joined.Width())
 	}
 	if g.growsToFit(a, t, allowed+rounding) && (batches == 1 || t.Expected.Width() <= allowed) {
 		return 0
 	}
 	// Blockers that take up exactly the accuracy leave room for an answer, from exact readings of the rest.
 	return max(0, t.Room(a, allowed+rounding)-2*rounding)
-}
-
-// Allowed is the width that the query's accuracy gives all the sensors together. It is as hopeful as Target.
-func (g Goal) Allowed(a Arithmetic, t *Total, batches int) float64 {
-	expected := t.ExpectedBounds(a)
-	allowed := g.Accuracy.Allows(expected.Lo, expected.Hi)
-	if batches > 1 {
-		allowed = max(allowed, g.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
-	}
-	return allowed * t.Scale(a)
 }
 
 // growsToFit reports whether a percentage is too small for the blockers, but may not be once the rest are exact.
@@ -97,7 +92,7 @@ func (g Goal) decisionTarget(a Arithmetic, t *Total, expected interval.Interval,
 		limit := a.Mirror(interval.Point(d.Limit)).Lo
 		return max(0, (t.Expected.Hi-limit)*(1-1e-9)-1e-12*math.Abs(limit))
 	case batches > 1:
-		width := min(math.Abs(expected.Mid()-d.Limit)*t.Scale(a), t.Expected.Width()/2)
+		width := min(math.Abs(expected.Mid()-d.Limit)*t.scale(a), t.Expected.Width()/2)
 		if a.Question.Aggregate == query.Count {
 			return math.Floor(width)
 		}
@@ -121,7 +116,7 @@ func (g Goal) Wanted(a Arithmetic, t *Total) float64 {
 	if a.Extreme {
 		likely = joined.Hi
 	}
-	likely = a.Mirror(interval.Point(likely)).Lo / t.Scale(a)
+	likely = a.Mirror(interval.Point(likely)).Lo / t.scale(a)
 	width := g.Accuracy.Allows(likely, likely)
 	if d := g.Question.Decision; d != nil {
 		width = decisionShare * math.Abs(likely-d.Limit)
@@ -129,7 +124,7 @@ func (g Goal) Wanted(a Arithmetic, t *Total) float64 {
 			width /= 2
 		}
 	}
-	return width * t.Scale(a)
+	return width * t.scale(a)
 }
 
 // NeedsDecimals reports whether a set's sum, which has these bounds, must be worked out without rounding.

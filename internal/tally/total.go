@@ -33,8 +33,8 @@ func (t *Total) boundsAt(a Arithmetic, v float64) interval.Interval {
 	return a.Result(a.Join(interval.Point(v), t.Blocked), t.Magnitude, t.Sensors)
 }
 
-// Scale turns a width of the result into one of joined terms.
-func (t *Total) Scale(a Arithmetic) float64 {
+// scale turns a width of the result into one of joined terms.
+func (t *Total) scale(a Arithmetic) float64 {
 	if a.Question.Aggregate == query.Avg {
 		return float64(t.Sensors)
 	}

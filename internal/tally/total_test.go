@@ -99,7 +99,7 @@ func TestJoinedSumHoldsTheExactOneAndIsRoundedOnce(t *testing.T) {
 				exact.Add(exact, new(big.Rat).SetFloat64(values[i].Lo))
 			}
 			whole, joined := wholeAndJoined(a, values, random)
-			exact.Quo(exact, new(big.Rat).SetFloat64(whole.Scale(a)))
+			exact.Quo(exact, new(big.Rat).SetFloat64(whole.scale(a)))
 			got, want := joined.Bounds(a), whole.Bounds(a)
 			if exact.Cmp(new(big.Rat).SetFloat64(got.Lo)) < 0 || exact.Cmp(new(big.Rat).SetFloat64(got.Hi)) > 0 {
 				t.Fatalf("%s is %s, outside %v", text, exact.FloatString(20), got)
