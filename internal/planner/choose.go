@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A plan allows for lateShare of its risky probes being late.
-	lateShare = 0.25
+	// A plan allows for at most lateShare of its risky probes being late. However quick, each fails with failureChance.
+	lateShare, failureChance = 0.25, 0.01
 	// scoutShare of the time left may go on finding out how few probes a min needs.
 	scoutShare = 0.33
 	// maxPlan bounds the sensors that one pass works on, and so the time for which it keeps all other queries waiting.
@@ -41,6 +41,7 @@ type chooser struct {
 	candidates   []cover.Candidate
 	contenders   []cover.Contender
 	slowBlockers []slowBlocker
+	late         []lateBlocker
 	offers       ondemand.Offers
 }
 
@@ -118,12 +119,19 @@ func (ch *chooser) chooseCover(now clock.Time, r *round, g *group, target float6
 	left, need := r.replyBy.Sub(now), g.total.Expected.Width()-target
 	chosen.partial = ch.findCandidates(now, r, g, need)
 	if chosen.probes = ch.candidates; target > 0 && !chosen.partial {
-		chosen.probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need)
-		if spare := ch.mayBeLate(r, g, chosen.probes, left); spare > 0 {
-			chosen.probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need+min(target, spare))
-		}
+		chosen.probes = ch.cover(r, g, target, left)
 	}
 	return chosen
+}
+
+// cover is the cheapest of the candidates that bring a count or a sum to the target, with spares for those that may be late.
+func (ch *chooser) cover(r *round, g *group, target float64, left time.Duration) []cover.Candidate {
+	need := g.total.Expected.Width() - target
+	probes, _ := cover.Pace(ch.spend).Cheapest(ch.candidates, need)
+	if spare := ch.mayBeLate(r, g, probes, left); spare > 0 {
+		probes, _ = cover.Pace(ch.spend).Cheapest(ch.candidates, need+min(target, spare))
+	}
+	return probes
 }
 
 // usableOffers is the reads on demand that could be made in time. need is the gain that is wanted of them.
@@ -133,19 +141,34 @@ func (ch *chooser) usableOffers(now clock.Time, r *round, g *group, need float64
 	})
 }
 
-// mayBeLate is the gain that a plan should be able to do without: that of its largest risky probe, or a share of them all.
+// mayBeLate is the gain that a plan should be able to do without: what its risky probes may fall short by, and at least the largest.
 // Beside blockers any sensor may have failed since its last sample, so a probe is also risky if no other could follow it.
 func (ch *chooser) mayBeLate(r *round, g *group, probes []cover.Candidate, left time.Duration) float64 {
-	largest, total := 0.0, 0.0
+	largest, total, copied := 0.0, 0.0, r.sendsCopies(probes)
+	var short prospect.Shortfall
 	for _, c := range probes {
 		ch.spend(1)
 		trip := ch.prober.roundTrip(c.Sensor)
-		risky := prospect.Risky(trip, left) || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline)+prospect.BatchTime(trip) > left
+		risky := prospect.Overdue(trip) > left || g.total.Blockers > g.total.Spent && prospect.ProbePatience(trip, r.lane.deadline)+prospect.BatchTime(trip) > left
 		if trip <= left && risky && ch.store.Layout.RequestOf(c.Sensor) == nil {
 			largest, total = max(largest, c.Gain), total+c.Gain
+			short.Add(c.Gain, max(failureChance, prospect.ChanceAllLate(trip, left, ch.tries(c.Sensor, left, copied))))
 		}
 	}
-	return max(largest, lateShare*total)
+	return max(largest, min(lateShare*total, short.AtMost()))
+}
+
+// sendsCopies reports whether a plan's probes may have copies, whichever waiter pays for it.
+func (r *round) sendsCopies(probes []cover.Candidate) bool {
+	return len(probes) <= urgentProbes && !slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account != nil })
+}
+
+// tries counts a probe and its copies.
+func (ch *chooser) tries(sensor int32, left time.Duration, copied bool) int {
+	if !copied {
+		return 1
+	}
+	return 1 + int(ch.prober.copiesFor(sensor, left))
 }
 
 func (ch *chooser) chooseLowest(now clock.Time, r *round, g *group, target float64) (chosen plan) {

@@ -61,20 +61,13 @@ func (pr *Prober) roundTrip(sensor int32) time.Duration {
 	return 2*pr.store.Sensors[sensor].Lag + pr.store.Stations[pr.store.StationOf(sensor)].Process.RoundTrip
 }
 
-// copiesFor is how many copies should go with a probe that may well be late. Each has its own luck on the way.
+// copiesFor is how many copies should go with a probe that may well be late.
 // A real device's station answers probes itself, and reads on demand take turns.
 func (pr *Prober) copiesFor(sensor int32, left time.Duration) uint8 {
 	if sampleGroup := &pr.store.SampleGroups[pr.store.Sensors[sensor].SampleGroup]; sampleGroup.Kind != wire.Periodic || sampleGroup.Timed() {
 		return 0
 	}
-	switch trip := pr.roundTrip(sensor); {
-	case !prospect.Risky(trip, left) || left < prospect.Lucky(trip):
-		return 0
-	case left >= prospect.Tail(trip):
-		return 1
-	default:
-		return 2
-	}
+	return prospect.Copies(pr.roundTrip(sensor), left)
 }
 
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.

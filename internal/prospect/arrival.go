@@ -4,28 +4,63 @@ import (
 	"math"
 	"time"
 
+	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 )
 
-// Every tuned multiple by which a plan or a policy judges "will it arrive in time?" is in this file.
-// A trip is the typical time from a probe until its reply. A lag is a sensor's typical delay to its station, one way.
+// This file is the one model by which a plan judges "will it arrive in time?". A delay is log-normal about its usual time,
+// unless its link is in trouble. A trip is the usual time from a probe until its reply. A lag is a sensor's usual delay to its station, one way.
 
 const (
-	// quickestTrip is how much of its seeming round trip a probe may take, when the delay is known from only a few signals.
-	quickestTrip = 0.6
-	// A round trip is taken to fall between luckyTrip and tailTrip times its typical time.
-	luckyTrip, tailTrip = 0.8, 1.4
-	// A probe is risky unless riskyTrip times its round trip is left, and overdue after overdueTrip times.
-	riskyTrip, overdueTrip = 1.7, 1.8
-	// tripSpread is the standard deviation of the logarithm of a round trip. None is taken to last sureTrip times its typical time.
-	tripSpread, sureTrip = 0.2, 3
-	// readShare of a deadline is left for reads, once the query and its reply have been allowed for.
-	readShare = 0.6
-	// A policy allows probeLags for a probe and its reply, and lapseLags if a signal must come first. Both include their tails.
-	probeLags, lapseLags = 4, 6
-	// A station should have a probe's reply after replyLags, and be heard within linkTrips of having something to say.
-	replyLags, linkTrips = 3, 2
+	// tripSpread is the standard deviation of the logarithm of a round trip. A blocker has blockerSpread, since its
+	// usual time may be known from only a few signals.
+	tripSpread, blockerSpread = 0.2, 0.3
+	// With troubleChance, a message meets a link that has just failed. lostShare of those are lost. The rest take up to
+	// mostSlowing times as long as usual, evenly on a log scale.
+	troubleChance, lostShare, mostSlowing = 0.002, 0.5, 100
+	// What has a slim chance is still tried. A plan leaves time for what is unlikely, and guards against all but what is rare.
+	slim, unlikely, rare = 0.125, 0.05, 0.003
 )
+
+var (
+	quickestTrip, luckyTrip = tripWithin(rare), tripWithin(slim)
+	tailTrip, overdueTrip   = tripWithin(1 - unlikely), tripWithin(1 - rare)
+	// No round trip is taken to outlast sureTrip, which spares most probes a logarithm.
+	sureTrip = tripWithin(1 - 1e-7)
+)
+
+// tripWithin is the multiple of its usual time within which a round trip ends with that chance.
+func tripWithin(chance float64) float64 { return math.Exp(tripSpread * deviations(chance)) }
+
+// deviations is the standard normal value below which that chance lies, and beyond is the chance above a value.
+func deviations(chance float64) float64 { return math.Sqrt2 * math.Erfinv(2*chance-1) }
+func beyond(z float64) float64          { return math.Erfc(z/math.Sqrt2) / 2 }
+
+// Arrival is a blocker's signal or reply.
+type Arrival struct {
+	// It set out at From, and had not come by UnheardAt.
+	From, UnheardAt clock.Time
+	Usual           time.Duration
+	// Troubled says that its link is known to be in trouble.
+	Troubled bool
+}
+
+// ChanceBy is the chance that it has come by a time.
+func (a Arrival) ChanceBy(t clock.Time) float64 {
+	return max(0, 1-a.outlasts(t.Sub(a.From))/a.outlasts(a.UnheardAt.Sub(a.From)))
+}
+
+func (a Arrival) outlasts(d time.Duration) float64 {
+	if d <= 0 {
+		return 1
+	}
+	slowing := math.Log(float64(d) / float64(max(a.Usual, time.Millisecond)))
+	inTrouble := 1 - (1-lostShare)*min(max(slowing/math.Log(mostSlowing), 0), 1)
+	if a.Troubled {
+		return inTrouble
+	}
+	return troubleChance*inTrouble + (1-troubleChance)*beyond(slowing/blockerSpread)
+}
 
 // Lucky is about the least that a round trip takes.
 func Lucky(trip time.Duration) time.Duration { return Scaled(trip, luckyTrip) }
@@ -38,15 +73,52 @@ func Overdue(trip time.Duration) time.Duration { return Scaled(trip, overdueTrip
 
 func quickest(trip time.Duration) time.Duration { return Scaled(trip, quickestTrip) }
 
-// Risky reports whether a round trip may well not fit the time left.
-func Risky(trip, left time.Duration) bool { return Scaled(trip, riskyTrip) > left }
-
-// lateChance is the chance that a round trip, taken to be log-normal, does not fit the time left.
+// lateChance is the chance that a round trip on a sound link does not fit the time left.
 func lateChance(trip, left time.Duration) float64 {
-	if left > sureTrip*trip {
+	if left > Scaled(trip, sureTrip) {
 		return 0
 	}
-	return math.Erfc(math.Log(float64(max(left, 1))/float64(max(trip, 1)))/(tripSpread*math.Sqrt2)) / 2
+	return beyond(math.Log(float64(max(left, 1))/float64(max(trip, 1))) / tripSpread)
+}
+
+// ChanceAllLate is lateChance for so many tries that leave together.
+func ChanceAllLate(trip, left time.Duration, tries int) float64 {
+	return math.Pow(lateChance(trip, left), float64(tries))
+}
+
+const mostCopies = 2
+
+// Copies is how many should go with a probe, for it to be rare that all are late. Each has its own luck on the way.
+func Copies(trip, left time.Duration) (copies uint8) {
+	late := lateChance(trip, left)
+	for all := late; all > rare && late <= 1-slim && copies < mostCopies; all *= late {
+		copies++
+	}
+	return copies
+}
+
+// Shortfall is the gain that a plan will lack through late replies. The zero Shortfall is that of no probes.
+type Shortfall struct{ mean, variance, chanceOfAny float64 }
+
+// Add takes in a probe that is late with the given chance.
+func (s *Shortfall) Add(gain, late float64) {
+	s.mean += late * gain
+	s.variance += late * (1 - late) * gain * gain
+	s.chanceOfAny += late * (1 - s.chanceOfAny)
+}
+
+// AtMost is what it rarely exceeds, among many probes.
+func (s *Shortfall) AtMost() float64 { return s.mean + deviations(1-rare)*math.Sqrt(s.variance) }
+
+// ChanceWithin is the chance that a plan with that much to spare will do.
+func (s *Shortfall) ChanceWithin(spare float64) float64 {
+	switch {
+	case spare < 0:
+		return 0
+	case s.variance == 0 && spare >= s.mean:
+		return 1
+	}
+	return max(1-s.chanceOfAny, beyond((s.mean-spare)/math.Sqrt(s.variance)))
 }
 
 // LatePrice is what a refusal for one late reply is worth, in probes of that sensor.
@@ -67,28 +139,3 @@ func ProbePatience(trip, deadline time.Duration) time.Duration {
 func LongestLag(deadline, linkTrip time.Duration) time.Duration {
 	return (Scaled(deadline, 1/luckyTrip) - linkTrip) / 2
 }
-
-// ReadsFit reports whether reads on demand, for which that long is allowed, can wait until their query comes.
-func ReadsFit(allowed, deadline time.Duration) bool { return allowed <= Scaled(deadline, readShare) }
-
-// BarelyFits reports whether a round trip usually fits a deadline, if it begins at once.
-func BarelyFits(trip, deadline time.Duration) bool { return trip <= Scaled(deadline, luckyTrip) }
-
-// TimeToProbe is what a policy allows for a probe, ahead of any query.
-func TimeToProbe(lag time.Duration) time.Duration { return probeLags * lag }
-
-// TimeToLapse is what it allows for the news that a promise has lapsed, and then a probe.
-func TimeToLapse(lag time.Duration) time.Duration { return lapseLags * lag }
-
-// PatienceFor is how long a vouch may wait for a missing signal, and still leave time for the reply.
-func PatienceFor(deadline time.Duration) time.Duration {
-	return min(max(deadline*3/4-10*time.Millisecond, deadline/4), time.Second)
-}
-
-// longestPromptTrip is the published rule for whether a round trip fits a deadline.
-func longestPromptTrip(deadline time.Duration) time.Duration {
-	return (deadline - 50*time.Millisecond) * 4 / 5
-}
-
-// Scaled multiplies a duration.
-func Scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -31,12 +31,7 @@ func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
 	if g.Question.Decision != nil {
 		return g.decisionTarget(a, t, expected, batches)
 	}
-	allowed := g.Accuracy.Allows(expected.Lo, expected.Hi)
-	if batches > 1 {
-		allowed = max(allowed, g.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
-	}
-	allowed *= t.scale(a)
-	rounding := 0.0
+	allowed, rounding := g.Allowed(a, t, batches), 0.0
 	if a.Extreme {
 		rounding = 1e-15 * max(expected.Hi, -expected.Lo)
 	} else if a.Question.Aggregate != query.Count {
@@ -47,6 +42,16 @@ func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
 	}
 	// Blockers that take up exactly the accuracy leave room for an answer, from exact readings of the rest.
 	return max(0, t.Room(a, allowed+rounding)-2*rounding)
+}
+
+// Allowed is the width that the query's accuracy gives all the sensors together. It is as hopeful as Target.
+func (g Goal) Allowed(a Arithmetic, t *Total, batches int) float64 {
+	expected := t.ExpectedBounds(a)
+	allowed := g.Accuracy.Allows(expected.Lo, expected.Hi)
+	if batches > 1 {
+		allowed = max(allowed, g.Accuracy.Allows(expected.Mid(), expected.Mid())/2)
+	}
+	return allowed * t.scale(a)
 }
 
 // growsToFit reports whether a percentage is too small for the blockers, but may not be once the rest are exact.
@@ -62,7 +67,7 @@ func (g Goal) growsToFit(a Arithmetic, t *Total, allowed float64) bool {
 }
 
 // Room is how much of the allowed width is left for the sensors that do not block.
-// They make up for the blockers whenever that may give an answer. Without one, they must still be tight for the refusal.
+// They make up for the blockers if that may give an answer, unless a planner finds it not worth the cost. Without one, they must still be tight for the refusal.
 func (t *Tally) Room(a Arithmetic, allowed float64) float64 {
 	if a.Extreme {
 		// A sensor that may be within the accuracy of the lowest blocker could yet give an answer.

@@ -1,0 +1,60 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"halden.example/bracket/api"
+)
+
+// besideFifty has fifty meters after the given one. All must be probed to make up for its limits within 100.5.
+func besideFifty(t *testing.T, late meter, trip time.Duration) *bench {
+	return newBench(t, append([]meter{late}, slices.Repeat([]meter{within(0.5).away(trip)}, 50)...)...)
+}
+
+func TestOthersMakeUpForASlowSignalOnlyIfItIsLikelyToBeLate(t *testing.T) {
+	// The signal of the sample at 2 s takes 400 ms, and the others are too slow for any waiting.
+	for at, probes := range map[time.Duration]int{2060 * ms: 50, 2390 * ms: 0} {
+		b := besideFifty(t, within(1).away(800*ms), 300*ms)
+		if b.send(at, request("sum(load)", 100.5, 550)); b.await().Status != api.Answer || len(b.probed) != probes {
+			t.Errorf("at %v got %+v after %d probes", at, b.replies[0], len(b.probed))
+		}
+	}
+}
+
+func TestOthersWaitForASlowSignalWhileThatIsSafe(t *testing.T) {
+	for name, c := range map[string]struct {
+		actual, others time.Duration
+		hurry          bool
+		probes         int
+	}{
+		"heard in the wait": {actual: 600 * ms, others: 20 * ms},
+		"not heard":         {actual: 1800 * ms, others: 20 * ms, probes: 50},
+		"hurried":           {actual: 600 * ms, others: 20 * ms, hurry: true, probes: 50},
+		"others are slow":   {actual: 600 * ms, others: 200 * ms, probes: 50},
+	} {
+		slowed := within(1)
+		slowed.actual = 1200 * ms // That is what its station has told.
+		b, r := besideFifty(t, slowed, c.others), request("sum(load)", 100.5, 500)
+		b.meters[0].actual, r.Hurry = c.actual, c.hurry
+		if b.send(2110*ms, r); b.await().Status != api.Answer || len(b.probed) != c.probes {
+			t.Errorf("%s: got %+v after %d probes", name, b.replies[0], len(b.probed))
+		}
+	}
+}
+
+// The limits of the two slow meters exceed the accuracy, so a refusal would be excused. But only one of them is late.
+func TestLikelyAnswerIsBoughtAtAnyCostAlthoughNoneIsOwed(t *testing.T) {
+	b := newBench(t, append(slices.Repeat([]meter{within(5).away(130 * ms)}, 4), within(0).away(300*ms), within(0).away(1200*ms))...)
+	b.expect(2160*ms, request("sum(load)", 101, 200), api.Answer, 0, 1, 2, 3)
+}
+
+func TestServerThatHasHeardOfNoOrderGivesAStationItsPatience(t *testing.T) {
+	b := newBench(t, within(1).away(120*ms), within(10))
+	b.runUntil(2001 * ms)
+	link := &b.store.Stations[0].Link
+	link.Every, link.Patience = 0, 0
+	b.deaf = true // It is waiting for the signal.
+	b.expect(2005*ms, request("sum(load)", 110, 200), api.Answer)
+}
