@@ -1,7 +1,7 @@
 #!/bin/bash
 # Replays nine sites under the default policy and each baseline, and prints the tables of docs/performance.md and the README.
 # Usage: savings.sh NEW_FOLDER [CASE:SEED...]
-# The folder keeps each run's output, and runs.tsv lists them all. JOBS is how many run at once.
+# The folder keeps each run's output, and runs.tsv lists them all. JOBS is how many run at once. FAULTS=1 adds random faults of the field.
 set -euo pipefail
 export out=${1:?name a new folder} bracket=${BRACKET:-bracket}
 sites=("${@:2}")
@@ -28,7 +28,7 @@ each_run() { for site in "${sites[@]}"; do for policy in "${policies[@]}"; do ec
 
 mkdir "$out"
 for site in "${sites[@]}"; do
-	"$bracket" generate --case "${site%:*}" --seed "${site#*:}" --scale 0.1 --qps 300 --out "$out/$site/workload" >/dev/null
+	"$bracket" generate --case "${site%:*}" --seed "${site#*:}" --scale 0.1 --qps 300 ${FAULTS:+--faults} --out "$out/$site/workload" >/dev/null
 done
 each_run | xargs -P "${JOBS:-$(nproc)}" -L 1 bash -ec 'replay "$@"' -
 each_run | while read -r site policy; do cat "$out/$site/$policy.txt.row"; done >"$out/runs.tsv"
