@@ -22,6 +22,7 @@ Three changes outdated many entries, which are marked:
 - [Working within eight cores](working-within-eight-cores.md)
 - [Ordering the planner's work](ordering-the-planners-work.md)
 - [Why losing a control centre made a run invalid](losing-a-centre.md)
+- [Making up for late sensors](making-up-for-late-sensors.md)
 - [One turn for every node](one-turn-for-every-node.md)
 - [Faults at full size](faults-at-full-size.md)
 - [Logging readings outside the limits, and broken rates](logging-breaches.md)
