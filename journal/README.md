@@ -70,6 +70,7 @@ Three changes outdated many entries, which are marked:
 - [The planner's leaves](the-planners-leaves.md)
 - [Hosting many partitions](hosting-many-partitions.md)
 - [Rounds across partitions](rounds-across-partitions.md)
+- [What wide rounds cost](what-wide-rounds-cost.md)
 - [Partitions on real processes](partitions-on-real-processes.md)
 
 ## The field

@@ -49,10 +49,13 @@ on 150 and 200 seeds. Two bugs were left for replays of full workloads, and for 
 Fifteen planted bugs are caught. Three needed a directed test. Random questions never overlapped enough to join two rounds' reports. A rig that did not resolve a question
 first, as the desk does, sent every new one past the relay. And dealing out the boundaries' width only causes a needless move, which other rules cause too, so its test plays the partitions by script.
 
+[What wide rounds cost](what-wide-rounds-cost.md) has the measurements.
+
 ## What remains
 
 - A group that lies in one partition still waits for an Aim, which costs a `by` query one hop.
 - A forwarded query's `instant_ms` is later than its true instant by the reply's time in transit.
+- Once, while a real server's clock was stopped, a reply of a split site did not name a sensor that was already out of range. That has not been reproduced or traced.
 
 ## A refusal that was traced on the way
 
