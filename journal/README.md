@@ -76,6 +76,7 @@ Three changes outdated many entries, which are marked:
 ## The field
 
 - [Feeding values in](feeding-values-in.md)
+- [The sensor link](the-sensor-link.md)
 - [Bytes on the field link](bytes-on-the-field-link.md)
 - [Links that can grow](links-that-can-grow.md)
 - [Moving between links without snapshots](moving-between-links.md). Stands in part: **leader**, **link**.

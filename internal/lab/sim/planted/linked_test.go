@@ -24,7 +24,7 @@ var linkBugs = []bug{
 	{
 		"a station dates the samples that it did not hear of by the latest",
 		[]edit{{"field/station/linked.go", "max(late, news.Earlier)", "news.Late"}},
-		overTheLink("no instant"),
+		test("field/station", "TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt"),
 	},
 	{
 		"a device's signals hide a report that was lost",

@@ -1,0 +1,27 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/wire"
+)
+
+type ownClock struct{ Driver }
+
+func (ownClock) Sampling(_ int, now clock.Time) clock.Time { return now }
+
+func TestUnheardSamplesKeepTheirLatenessAndTheNextDoNotInheritIt(t *testing.T) {
+	at := func(ms int64) clock.Time { return clock.StartOf(ms, time.Millisecond) }
+	h := NewHost(Config{Stations: []string{"s"}, Driver: ownClock{}})
+	h.stations[0].enrol(&wire.SensorList{Sensors: []wire.Spec{{Period: time.Second, Source: "sensor://d/p"}}}, 0, false)
+	h.Trip(at(1020), 0, 0, 20*time.Millisecond)
+	h.Sampled(at(1020), 0, 0, Sampled{Sample: 1, Late: 20 * time.Millisecond, First: true})
+	h.Sampled(at(9020), 0, 0, Sampled{Sample: 9, Late: 20 * time.Millisecond, Earlier: 900 * time.Millisecond})
+	for ms, want := range map[int64]int64{8850: 7, 9100: 9, 10100: 10} {
+		if oldest, known := h.stations[0].members[0].lateness.Oldest(at(ms)); !known || oldest.Sample(time.Second) != want {
+			t.Errorf("at %d ms, the oldest sample is of %v, and should be %d", ms, oldest.Sub(0), want)
+		}
+	}
+}
