@@ -87,4 +87,4 @@ Five of six planted bugs fail the simulations. The sixth, which forgets how late
 - The first ten seconds of a site cost two to six times as much as with simulated sensors, and have some refusals. The cause has not been found.
 - The servers treat a linked sensor like one that its station reads, so they send no spare copy of a risky probe. That would help under loss.
 - The C device has not been run over DTLS or on a small processor, and no other DTLS library has been tried against the station.
-- The simulation does not run `bracket sensor`'s dating of its input, two processes with one station, or partitions.
+- The simulation does not run `bracket sensor`'s dating of its input, or two processes with one station.

@@ -64,7 +64,7 @@ func linkedTrial(t *testing.T, seed uint64) (answers int, err error) {
 	}
 	d.link(&site, healed)
 	site.Seed, site.Trace = seed, sceneTrace(t)
-	w, exam := NewWorld(site), healed+recovery
+	w, exam := newTrialWorld(site, seed%4 == 0, healed), healed+recovery
 	w.Weather = d.weather()
 	w.tracef("policy %s, link %+v", w.Policy, *w.SensorLink)
 	for _, f := range d.faults(&site, healed) {
