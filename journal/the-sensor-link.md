@@ -82,7 +82,8 @@ Five of six planted bugs fail the simulations. The sixth, which forgets how late
 
 ## Left
 
-- `up` and `bench` do not run devices as separate processes. A workload from `link.sh` runs them inside the field process, and has been tried only in `replay`.
+- `up` and `bench` do not run devices as separate processes. A workload from `link.sh` runs them inside the field process, with no sockets or DTLS.
+  One `bench` of that kind was valid, on 10,000 sensors at 200 queries a second for 60 s.
   The next step is a `hub.Path` over UDP in `internal/lab/sim`, with its units in another process.
 - The first ten seconds of a site cost two to six times as much as with simulated sensors, and have some refusals. The cause has not been found.
 - The servers treat a linked sensor like one that its station reads, so they send no spare copy of a risky probe. That would help under loss.
