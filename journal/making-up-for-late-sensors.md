@@ -56,7 +56,7 @@ These are small `tail` and six faulty tuning sites. An answer's worth is in prob
 | worth 0.3, and the same | 0.69 | -0.39 | 0.90 | -0.10 | 14 |
 | the yardstick | 0.53 | -1.73 | 0.77 | -1.02 | 0 |
 
-The yardstick makes up only while the checker would owe an answer.
+The yardstick makes up only while the checker would owe an answer. On full-size `tail` it costs 12,226, and answers 1.9 points fewer.
 It loses over the half point that is allowed, and it refuses because it would be excused. It is kept as the commit "Try making up only while the yardstick owes an answer".
 Its record of each sensor's last miss was not needed by the model, which reads the same from the last sample that was vouched for.
 
