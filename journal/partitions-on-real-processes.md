@@ -40,7 +40,7 @@ The third was kept. The evidence is weak, since the sender and the field shared 
 
 ## A million sensors: no valid run yet
 
-Each row is one run of 60 s on a separate machine of 32 cores, with five servers, and server 2 killed at 42 s. No reply in the first six was wrong.
+Each row is one run of 60 s on a separate machine of 32 cores, with five servers, and server 2 killed at 42 s. No reply was wrong in the runs that kept their cores.
 
 | build | partitions | queries a second | result |
 | --- | --- | --- | --- |
@@ -51,6 +51,7 @@ Each row is one run of 60 s on a separate machine of 32 cores, with five servers
 | the same | 5 | 30,000 | Stuck near 90%, since the widest count never warmed up. 20,485 late. |
 | the same | 10 | 30,000 | **99.999% answered after the warm-up**, p99 184 ms, and 10 extra refusals at the kill. But 7,914 were late, nearly all from 8 to 13 s. |
 | with a mended pacer of wide rounds, the field at the servers' priority, and the lab's collections put off | 10 | 30,000 | 96% answered by 4 s, and 100% from 6 to 22 s. 4,970 late, all in the first second. Then the host took the machine's cores away, as it did in two more runs. |
+| a little later; two runs of 50 s with another seed, and the kill at 35 s | 10 | 30,000 | 16 and 114 late, all in the first second, by at most 6 and 36 ms. 99.45% and 97.95% answered after the warm-up, with worst classes of 91.7% and 89.7%, and p99 of 493 and 544 ms. |
 
 In the sixth run the servers used 2.6 to 4.3 cores each, the field 3.9 and the sender 1.8. So the steady load fits, and the cold start is what fails.
 
@@ -62,6 +63,9 @@ and the policy renews its first guesses, at about 80,000 probes a second. The fi
 
 **The first second is open.** The guess was the first sight of so many selectors. It was wrong, since all 346 of them take 21 ms together.
 The next guess is that the sender gets too little of a full machine, where it is 8 threads among 64. So in a large split site, the servers and the field now both give way to it. That has not been measured.
+
+**The last two runs also refused 1 to 7% in every second**, two thirds of the run's refusals as `overloaded`, although the lab kept up. The sixth run did not, and that was not traced.
+Look first at the pacer of wide rounds. It became stricter between those builds, and it gives a query up at half its deadline, which would fit a p99 near 500 ms.
 
 ## To go on
 
