@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -61,11 +62,26 @@ type columns struct {
 	Rest                  []Record
 }
 
+// columnsFor gives empty columns with room for the records.
+func columnsFor(records []Record) columns {
+	ints := func() []int64 { return make([]int64, 0, len(records)) }
+	floats := func() []float64 { return make([]float64, 0, len(records)) }
+	return columns{ints(), ints(), ints(), ints(), ints(), ints(), ints(), floats(), floats(), floats(), records}
+}
+
 func (c *columns) rising() [][]int64 { return [][]int64{c.Origin, c.Made, c.Serial, c.AtMs, c.Version} }
+
+// workroom is the memory that encoding a block needs only meanwhile.
+type workroom struct {
+	plain  bytes.Buffer
+	packed []byte
+}
+
+var workrooms = sync.Pool{New: func() any { return new(workroom) }}
 
 // encodeBlock takes the records apart as it goes.
 func encodeBlock(records []Record) (block []byte, _ span, _ error) {
-	c, covered := columns{Rest: records}, noSpan
+	c, covered := columnsFor(records), noSpan
 	for i := range records {
 		r := &records[i]
 		own, id := r.span()
@@ -81,12 +97,14 @@ func encodeBlock(records []Record) (block []byte, _ span, _ error) {
 			column[i] -= column[i-1]
 		}
 	}
-	var plain bytes.Buffer
-	encodeErr := gob.NewEncoder(&plain).Encode(&c)
-	packed := compressor.EncodeAll(plain.Bytes(), nil)
-	block, headerErr := binary.Append(nil, binary.LittleEndian, header{covered, uint32(len(packed))})
+	room := workrooms.Get().(*workroom)
+	defer workrooms.Put(room)
+	room.plain.Reset()
+	encodeErr := gob.NewEncoder(&room.plain).Encode(&c)
+	room.packed = compressor.EncodeAll(room.plain.Bytes(), room.packed[:0])
+	block, headerErr := binary.Append(nil, binary.LittleEndian, header{covered, uint32(len(room.packed))})
 	block = binary.LittleEndian.AppendUint32(block, crc32.ChecksumIEEE(block))
-	return append(block, packed...), covered, errors.Join(encodeErr, headerErr)
+	return append(block, room.packed...), covered, errors.Join(encodeErr, headerErr)
 }
 
 // block is one that is still compressed.

@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -41,7 +40,9 @@ func (c Cost) compare(d Cost) int {
 
 // ranking adds up by name, within mostHeldBytes. The zero value is empty.
 type ranking[T ranked[T]] struct {
-	byName map[string]T
+	entries []T
+	// byName gives places in entries, so that adding takes one look-up.
+	byName map[string]int
 	bytes  int
 	// cut says that entries were dropped for room.
 	cut bool
@@ -49,27 +50,32 @@ type ranking[T ranked[T]] struct {
 
 func (r *ranking[T]) add(more ...T) {
 	if r.byName == nil {
-		r.byName = map[string]T{}
+		r.byName = map[string]int{}
 	}
 	for _, m := range more {
-		sum, known := r.byName[m.name()]
-		if r.byName[m.name()] = m.plus(sum); known {
+		if place, known := r.byName[m.name()]; known {
+			r.entries[place] = r.entries[place].plus(m)
 			continue
 		}
-		if r.bytes += entryBytes + len(m.name()); r.bytes > mostHeldBytes {
+		if r.insert(m); r.bytes > mostHeldBytes {
 			kept := r.top(mostHeldBytes / 2)
-			*r = ranking[T]{byName: map[string]T{}, cut: true}
+			*r = ranking[T]{byName: map[string]int{}, cut: true}
 			for _, entry := range kept {
-				r.byName[entry.name()], r.bytes = entry, r.bytes+entryBytes+len(entry.name())
+				r.insert(entry)
 			}
 		}
 	}
 }
 
+func (r *ranking[T]) insert(entry T) {
+	r.byName[entry.name()] = len(r.entries)
+	r.entries, r.bytes = append(r.entries, entry), r.bytes+entryBytes+len(entry.name())
+}
+
 // top gives as many as fit in that many bytes, and at least maxRanked. After the most telling it chooses the largest,
 // since sensors that fail together never block alone.
 func (r *ranking[T]) top(room int) []T {
-	list := slices.AppendSeq([]T{}, maps.Values(r.byName))
+	list := append([]T{}, r.entries...)
 	slices.SortFunc(list, T.compare)
 	if len(list) <= maxRanked || r.bytes <= room {
 		return list

@@ -113,7 +113,7 @@ func (t *Tally) Add(s *Summary) {
 	}
 }
 
-func (t *Tally) merge(u *Tally) { t.Add(u.part(mostHeldBytes)) }
+func (t *Tally) merge(u *Tally) { t.Add(u.unranked()) }
 
 func (t *Tally) addRefusals(fromMs, untilMs int64, n int) {
 	r := &t.total.Refusals
@@ -138,10 +138,19 @@ func (t *Tally) part(listBytes int) *Summary {
 }
 
 func (t *Tally) ranked(listBytes int) *Summary {
-	s := t.total
+	s := t.unranked()
 	r, c := &s.Refusals, &s.Costs
 	r.Causes, r.Stations, r.Sensors, r.Clients = t.causes.top(listBytes), t.stations.top(listBytes), t.sensors.top(listBytes), t.refused.top(listBytes)
 	c.Questions, c.Clients = t.questions.top(listBytes), t.clients.top(listBytes)
+	return s
+}
+
+// unranked shares the tally's own lists.
+func (t *Tally) unranked() *Summary {
+	s := t.total
+	r, c := &s.Refusals, &s.Costs
+	r.Causes, r.Stations, r.Sensors, r.Clients = t.causes.entries, t.stations.entries, t.sensors.entries, t.refused.entries
+	c.Questions, c.Clients = t.questions.entries, t.clients.entries
 	r.Undercounted = r.Undercounted || t.stations.cut || t.sensors.cut || t.refused.cut
 	c.Undercounted = c.Undercounted || t.questions.cut || t.clients.cut
 	return &s
