@@ -55,7 +55,7 @@ func TestAPassingReadErrorHidesNothing(t *testing.T) {
 func TestASummaryOfNothingIsMadeAgain(t *testing.T) {
 	dir := t.TempDir()
 	testtool.Must(t, put(testtool.MustGet(Open(dir, 1<<30)), night(100)))
-	testtool.Must(t, (&segment{dir: dir, span: noSpan}).writeSummary(new(Tally)))
+	testtool.Must(t, (&segment{dir: dir, span: noSpan}).writeSummary(new(Tally), new(index)))
 	wantSeen(t, testtool.MustGet(Open(dir, 1<<30)), 0, 100, false)
 }
 

@@ -47,6 +47,8 @@ type Log struct {
 	next     int
 	// open counts the last segment while that takes more blocks, and is otherwise nil.
 	open *Tally
+	// index is that of the same segment.
+	index index
 	// spare is the last block's memory, for the next but one.
 	spare []Record
 
@@ -188,7 +190,7 @@ func (l *Log) addSegment() {
 func (l *Log) store(records []Record) (unwritten span, _ error) {
 	if l.open == nil {
 		l.addSegment()
-		l.open = new(Tally)
+		l.open, l.index = new(Tally), index{}
 	}
 	var counted Tally
 	counted.count(records)
@@ -200,6 +202,7 @@ func (l *Log) store(records []Record) (unwritten span, _ error) {
 		l.lost.Add(int64(counted.total.Costs.All.Replies))
 		return covered, err
 	}
+	l.index.add(records, covered) // Encoding leaves the fields of a kind in place.
 	if l.open.merge(&counted); l.last().bytes >= l.segmentBytes {
 		err = l.closeSegment()
 	}
@@ -216,7 +219,7 @@ func (l *Log) closeSegment() error {
 		l.segments = l.segments[:len(l.segments)-1]
 		return s.remove()
 	}
-	return s.writeSummary(total)
+	return s.writeSummary(total, &l.index)
 }
 
 // noteGap keeps one gap for a whole run of losses.

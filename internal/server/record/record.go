@@ -77,11 +77,13 @@ func (r *Record) bytes() int {
 }
 
 // Caller names the token and, if the caller gave one, its own name.
-func (r *Record) Caller() string {
-	if r.Client == "" {
-		return r.Token
+func (r *Record) Caller() string { return caller(r.Token, r.Client) }
+
+func caller(token, client string) string {
+	if client == "" {
+		return token
 	}
-	return r.Token + "/" + r.Client
+	return token + "/" + client
 }
 
 // Filter chooses records. Its zero fields choose all, except UntilMs.
@@ -95,9 +97,14 @@ type Filter struct {
 }
 
 func (f *Filter) takes(r *Record) bool {
-	return f.FromMs <= r.AtMs && r.AtMs <= f.UntilMs && (f.Status == "" || f.Status == r.Status) &&
-		(f.Client == "" || f.Client == r.Token || f.Client == r.Client || f.Client == r.Caller()) &&
-		(f.Question == r.Question || strings.Contains(r.Query, f.Question))
+	k := r.kind()
+	return f.FromMs <= r.AtMs && r.AtMs <= f.UntilMs && f.takesKind(&k)
+}
+
+func (f *Filter) takesKind(k *kind) bool {
+	return (f.Status == "" || f.Status == k.Status) &&
+		(f.Client == "" || f.Client == k.Token || f.Client == k.Client || f.Client == caller(k.Token, k.Client)) &&
+		(k.AnyQuery || f.Question == k.Question || strings.Contains(k.Query, f.Question))
 }
 
 // words is text that every record which the filter takes has in one of its fields.

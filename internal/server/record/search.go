@@ -23,7 +23,7 @@ func (l *Log) Find(ctx context.Context, id wire.ReplyID) (_ *Record, c Coverage)
 	}
 	c.Damaged = mayHold(v.missed)
 	for _, s := range slices.Backward(v.segments) {
-		for records := range s.read(mayHold, nil, &c.Damaged) {
+		for records := range s.read(mayHold, everySlot, nil, &c.Damaged) {
 			if i := slices.IndexFunc(records, func(r Record) bool { return r.ID == text }); i >= 0 {
 				return &records[i], Coverage{}
 			}
@@ -33,15 +33,15 @@ func (l *Log) Find(ctx context.Context, id wire.ReplyID) (_ *Record, c Coverage)
 }
 
 // read yields the records of each block that is wanted, newest block first, and sets damaged if it cannot read one.
-func (s *segment) read(wanted func(span) bool, words []string, damaged *bool) iter.Seq[[]Record] {
+func (s *segment) read(wanted func(span) bool, among slots, words []string, damaged *bool) iter.Seq[[]Record] {
 	return func(yield func([]Record) bool) {
-		if !wanted(s.span) {
+		if among == 0 || !wanted(s.span) {
 			return
 		}
 		blocks, whole, _ := s.blocks() // It is not whole then.
 		*damaged = *damaged || !whole
 		for _, b := range slices.Backward(blocks) {
-			if !wanted(b.span) {
+			if among&slotOf(b.span) == 0 || !wanted(b.span) {
 				continue
 			}
 			records, err := b.decode(words)
@@ -135,7 +135,7 @@ func (l *Log) Search(ctx context.Context, f Filter, limit int) (found []Record, 
 		if !more {
 			return false
 		}
-		for records := range s.read(f.overlaps, f.words(), &c.Damaged) {
+		for records := range s.read(f.overlaps, s.slotsFor(&f), f.words(), &c.Damaged) {
 			if more = take(records); !more {
 				break
 			}
@@ -162,7 +162,7 @@ func (l *Log) Since(ctx context.Context, fromMs int64) (_ *Summary, c Coverage) 
 		case whole && s.readSummary(&saved) == nil:
 			total.Add(&saved)
 		default:
-			for records := range s.read(f.overlaps, nil, &c.Damaged) {
+			for records := range s.read(f.overlaps, everySlot, nil, &c.Damaged) {
 				total.count(slices.DeleteFunc(records, func(r Record) bool { return r.AtMs < fromMs }))
 			}
 		}

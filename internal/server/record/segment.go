@@ -35,6 +35,8 @@ type heading struct {
 	Damaged bool `json:",omitempty"`
 	// TellsOfCuts is false in the first summaries, whose lists were cut at maxRanked with no mark.
 	TellsOfCuts bool
+	// Index is a packed index. Earlier releases neither write nor read it.
+	Index []byte `json:",omitempty"`
 }
 
 func (s *segment) path(suffix string) string {
@@ -98,10 +100,11 @@ func (s *segment) readSummary(into *Summary) error {
 	return err
 }
 
-func (s *segment) writeSummary(total *Tally) error {
+func (s *segment) writeSummary(total *Tally, x *index) error {
+	packed, packErr := x.pack()
 	var out bytes.Buffer
 	lines := json.NewEncoder(&out)
-	if err := errors.Join(lines.Encode(heading{s.span, s.damaged, true}), lines.Encode(total.part(mostSavedBytes))); err != nil {
+	if err := errors.Join(packErr, lines.Encode(heading{s.span, s.damaged, true, packed}), lines.Encode(total.part(mostSavedBytes))); err != nil {
 		return err
 	}
 	s.summaryBytes = int64(out.Len())
@@ -117,16 +120,18 @@ func (s *segment) summarizeAgain(reachedMs, changedMs int64) error {
 		return err
 	}
 	var total Tally
+	var x index
 	s.span, s.damaged = noSpan, !whole
 	for _, b := range blocks {
 		records, err := b.decode(nil)
 		s.span, s.damaged, reachedMs = s.span.with(b.span), s.damaged || err != nil, b.span.UntilMs
 		total.count(records)
+		x.add(records, b.span)
 	}
 	if !whole {
 		s.span.FromMs, s.span.UntilMs = min(s.span.FromMs, reachedMs), max(s.span.UntilMs, reachedMs, changedMs)
 	}
-	return s.writeSummary(&total)
+	return s.writeSummary(&total, &x)
 }
 
 // blocks reports false if some are lost, or their file has been deleted.
@@ -161,7 +166,7 @@ func (s *segment) append(block []byte, covered span) error {
 // widenGap drops the old summary first, so that the file's time tells where the gap ends if a new one does not fit.
 func (s *segment) widenGap(missed span) error {
 	s.span, s.damaged = s.span.with(missed), true
-	return errors.Join(removeFile(s.path(summarySuffix)), os.WriteFile(s.path(blocksSuffix), nil, 0o600), s.writeSummary(new(Tally)))
+	return errors.Join(removeFile(s.path(summarySuffix)), os.WriteFile(s.path(blocksSuffix), nil, 0o600), s.writeSummary(new(Tally), new(index)))
 }
 
 // remove takes the summary first, since one that is missing is made again, but one that is left over would stay.
