@@ -25,6 +25,8 @@ type plant struct {
 	stations []plantStation
 	sensors  []plantSensor
 	events   map[clock.Time][]func()
+	// stood is how long the stations' clocks have lately stood still, all together.
+	stood time.Duration
 	// ticked, unless it is nil, is called after each tick.
 	ticked func()
 	// timer times the ticks.

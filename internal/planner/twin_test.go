@@ -15,6 +15,7 @@ import (
 	"halden.example/bracket/internal/inventory"
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/prospect"
+	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
 	"halden.example/bracket/internal/wire"
 )
@@ -37,6 +38,9 @@ func slowRead(store *evidence.Store, now clock.Time, r *round, members []int32) 
 		term, status := a.Term(sensor, have), prospect.Status{}
 		if term.Lo != term.Hi {
 			status, unsettled = s.Status(sensor, have, basis), append(unsettled, sensor)
+		}
+		if a.Question.Aggregate != query.Count {
+			total.Magnitude += max(term.Hi, -term.Lo)
 		}
 		total.include(a, now, sensor, term, &status)
 	}
@@ -99,7 +103,8 @@ func (p *plant) disturb() {
 	case 4:
 		p.start(station)
 	case 5: // The station's clock has stood still.
-		s.ahead -= lasts / 10
+		s.ahead, p.stood = s.ahead-lasts/10, p.stood+lasts/10
+		p.after(20*time.Second, func() { p.stood -= lasts / 10 })
 	case 6: // The server's may have.
 		p.store.ClockLost(clock.Loss{At: p.now, Most: lasts / 200})
 	case 7:
@@ -134,6 +139,12 @@ func (p *plant) someQuestion() string {
 
 // someRound has been read, and has no query.
 func (p *plant) someRound(text string) (*round, *group) {
+	r, g := p.unreadRound(text)
+	p.reader.readAll(p.now, r, g)
+	return r, g
+}
+
+func (p *plant) unreadRound(text string) (*round, *group) {
 	q := testtool.MustGet(p.catalog.Resolve(text, false))
 	l, set := &lane{Arithmetic: tally.ArithmeticOf(q), deadline: 100 * ms << p.random.IntN(5)}, p.reader.layoutOf(p.now, q.Sets[0])
 	p.reader.extend(set, len(set.members))
@@ -141,7 +152,6 @@ func (p *plant) someRound(text string) (*round, *group) {
 		lane: l, replyBy: p.now.Add(l.deadline), lastReplyBy: p.now.Add(l.deadline), groups: []group{{layout: set, memory: set.memoryOf(p.now, q)}},
 		instant: evidence.Instant{At: p.now.Add(-time.Duration(p.random.IntN(30<<p.random.IntN(4))) * ms), Hidden: time.Duration(p.random.IntN(3)) * 10 * ms},
 	}
-	p.reader.readAll(p.now, r, &r.groups[0])
 	return r, &r.groups[0]
 }
 
@@ -152,6 +162,7 @@ func TestReaderAgreesWithItsSlowTwin(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 7))
 			p, told := newPlant(random, motley(random, 20), Config{}), toldNeeds{}
 			p.ticked = func() { told.add(p.Requests) }
+			var taken shortCuts
 			// Where questions are rare, few stations are asked to vouch for every sample.
 			gap := 2 << (seed % 4 * 2)
 			for range 1500 {
@@ -161,14 +172,36 @@ func TestReaderAgreesWithItsSlowTwin(t *testing.T) {
 				if random.IntN(150) == 0 {
 					p.ask(request(p.someQuestion(), float64(random.IntN(100)), 1000))
 				}
-				compareWithTwin(t, p, told, p.someQuestion())
+				compareWithTwin(t, p, told, &taken, p.someQuestion())
+			}
+			if taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled {
+				t.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)
 			}
 		})
 	}
 }
 
-func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
-	r, g := p.someRound(text)
+// shortCuts counts the parts that were not read sensor by sensor. Those that were neither indexed nor recalled were read quickly.
+type shortCuts struct {
+	readCounter
+	all, indexed, recalled int
+}
+
+func (c *shortCuts) Joined(tally.Arithmetic, evidence.View, []int32, interval.Interval) { c.all++ }
+
+func (c *shortCuts) read(p *plant, r *round, g *group) {
+	if trial := *g; g.memory.index != nil {
+		c.indexed += len(g.parts) - len(p.reader.count(p.now, r, &trial, nil))
+	} else {
+		c.recalled += len(g.parts) - len(p.reader.unrecalled(p.now, r, &trial, p.reader.indexes[:len(g.parts)]))
+	}
+	r.witness = c
+	p.reader.readAll(p.now, r, g)
+}
+
+func compareWithTwin(t *testing.T, p *plant, told toldNeeds, taken *shortCuts, text string) {
+	r, g := p.unreadRound(text)
+	taken.read(p, r, g)
 	want, wantUnsettled := slowRead(p.store, p.now, r, g.members)
 	var unsettled []int32
 	for _, some := range unsettledParts(nil, g) {
@@ -178,7 +211,7 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
 			}
 		}
 	}
-	if slices.Sort(unsettled); !sameTally(g.total.Tally, want.Tally) || !slices.Equal(unsettled, wantUnsettled) {
+	if slices.Sort(unsettled); !sameTally(g.total.Tally, want.Tally, min(p.stood, 700*ms)) || !slices.Equal(unsettled, wantUnsettled) {
 		t.Fatalf("%s at %+v:\n got %+v with %v unsettled,\nwant %+v with %v", text, r.instant, g.total.Tally, unsettled, want.Tally, wantUnsettled)
 	}
 	told.add(p.Requests)
@@ -193,11 +226,11 @@ func compareWithTwin(t *testing.T, p *plant, told toldNeeds, text string) {
 }
 
 // sameTally allows for the order of additions, and for times that come from different round trips.
-// A short cut may date a sample as it was known before its station's clock was found to have stood still, for up to 0.7 s.
-func sameTally(got, want tally.Tally) bool {
-	near := func(x, y float64) bool { return x == y || math.Abs(x-y) <= 1e-12*max(1e3, got.Magnitude) }
+// A short cut may date a sample as it was known before its station's clock was found to have stood still.
+func sameTally(got, want tally.Tally, stood time.Duration) bool {
+	near := func(x, y float64) bool { return x == y || math.Abs(x-y) <= 1e-12*max(1e3, want.Magnitude) }
 	older := want.SampledAt.Sub(got.SampledAt)
-	same := near(got.Hoped, want.Hoped) && -100*ms < older && older < 800*ms
+	same := near(got.Hoped, want.Hoped) && near(got.Magnitude, want.Magnitude) && -100*ms < older && older < max(time.Second/2, 100*ms+stood)
 	for _, pair := range [][2]*interval.Interval{
 		{&got.Proven, &want.Proven}, {&got.Blocked, &want.Blocked}, {&got.Awaited, &want.Awaited}, {&got.Expected, &want.Expected}, {&got.Straddled, &want.Straddled},
 	} {

@@ -163,8 +163,12 @@ var bugs = []bug{
 	},
 	{
 		"a part is recalled for a later sample",
-		[]edit{{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""}},
-		simulation("short cut:|wrong:"),
+		[]edit{
+			{"planner/recall.go", " && r.instant.At.Add(r.instant.Hidden) < s.until", ""},
+			// The witness would stop the run before any reply had shown it.
+			{"lab/sim/chaos/witness.go", "if joined != want &&", "if false && joined != want &&"},
+		},
+		simulation("wrong:"),
 	},
 	{
 		"a count is recalled after a bad reading",
@@ -174,6 +178,11 @@ var bugs = []bug{
 	{
 		"the index takes a band that ends on a threshold to straddle it",
 		[]edit{{"planner/index.go", "truly && q.Under == nil", "(truly || true) && q.Under == nil"}},
+		test("planner", "TestReaderAgreesWithItsSlowTwin"),
+	},
+	{
+		"a quick read understates the size of its terms",
+		[]edit{{"planner/quick.go", "magnitude+max(term.Hi, -term.Lo)", "magnitude+term.Lo"}},
 		test("planner", "TestReaderAgreesWithItsSlowTwin"),
 	},
 	{
