@@ -7,11 +7,15 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 const pieceBytes, hugePageBytes, leastReserved = 16 << 20, 2 << 20, 1 << 30
+
+// containerLimit fails where there is none.
+var containerLimit = memlimit.FromCgroup
 
 // heapPieces is the addresses that UseHugePages marked, ascending. Go fills the lowest first.
 var heapPieces []uintptr
@@ -23,7 +27,7 @@ var heapPieces []uintptr
 func UseHugePages() { heapPieces = mark(1 << 30) }
 
 // Reserve is for a heap that is about to grow by gigabytes, at a moment when there will be no time to spare.
-// It has that much put on huge pages and handed over now. Small amounts are not worth it, and it takes at most a quarter of the machine.
+// It has that much put on huge pages and handed over now. Small amounts are not worth it, and it takes at most a quarter of the machine or container.
 func Reserve(bytes uint64) (reserved uint64) {
 	if bytes < leastReserved {
 		return 0
@@ -39,6 +43,9 @@ func mark(bytes uint64) (addresses []uintptr) {
 		return nil
 	}
 	size := min(bytes, uint64(machine.Totalram)*uint64(machine.Unit)/4) //nolint:unconvert // The types differ between architectures.
+	if limit, err := containerLimit(); err == nil {
+		size = min(size, limit/4)
+	}
 	// Go clears all of an allocation that begins in used memory, which for the whole gigabyte takes seconds.
 	pieces := make([][]byte, size/pieceBytes)
 	for i := range pieces {

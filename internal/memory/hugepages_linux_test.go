@@ -66,3 +66,12 @@ func TestPopulatedHeapIsResidentAndKeepsItsContents(t *testing.T) {
 		t.Errorf("%d bytes are resident for a heap of %d, or it has changed", resident, len(live))
 	}
 }
+
+func TestReserveStaysWithinAContainer(t *testing.T) {
+	usual := containerLimit
+	t.Cleanup(func() { containerLimit = usual })
+	containerLimit = func() (uint64, error) { return 128 << 20, nil }
+	if got := Reserve(1 << 30); got != 32<<20 {
+		t.Errorf("it took %d MiB of a container's 128", got>>20)
+	}
+}
