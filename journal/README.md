@@ -71,6 +71,7 @@ Three changes outdated many entries, which are marked:
 - [Hosting many partitions](hosting-many-partitions.md)
 - [Rounds across partitions](rounds-across-partitions.md)
 - [What wide rounds cost](what-wide-rounds-cost.md)
+- [A calm day after partitions, the index and the model of arrival](a-calm-day-after-partitions.md)
 - [Partitions on real processes](partitions-on-real-processes.md)
 
 ## The field

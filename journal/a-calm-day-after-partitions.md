@@ -1,0 +1,26 @@
+# A calm day after partitions, the index and the model of arrival
+
+Partitions, the count index and the model of arrival all changed code that an ordinary site runs. The question was whether such a site pays for them.
+
+`bracket bench` ran `day` (seed 871, full size, 60 s, three servers, one partition) on 32 quiet cores. The builds alternated, three runs each. All six runs were valid, and answered every query after the warm-up.
+
+| | 2807d74 | fdb7c24 |
+| --- | --- | --- |
+| field cost a second | 6,821 to 6,874 | 6,798 to 6,874 |
+| p99, ms | 106.9 to 107.0 | 108.5 to 110.0 |
+| p99.9, ms | 139 to 144 | 154 to 160 |
+| refusals in the warm-up | 211 to 438 | 129 to 183 |
+| cores of server 1 | 0.48 to 0.56 | 0.51 to 0.60 |
+| its memory, MB | 368 to 382 | 283 to 297 |
+
+Field cost is level. The p99 was not meant to rise, and it is 2 to 3 ms higher. [The rules against wrong answers](what-closing-the-kinds-cost.md) had added about 1 ms of that. The rest has not been traced.
+The planner takes a third less time in replay, but a real server uses no less CPU at this load. That has not been traced either.
+
+## Runs that say nothing
+
+Six runs at a million sensors were lost because the virtual machine's host took between 260 and 1,750 core-seconds from each. They looked like collapses of the product.
+Spin all cores for five seconds before a run, and read the stolen time in `/proc/stat`. Read it again afterwards, since one machine passed that check and was then starved.
+
+## The released clients
+
+The command and the Python library of 2807d74 were pointed at three new servers with four partitions. Queries, `by`, `watch` and `status` worked from the command, and queries from Python.
