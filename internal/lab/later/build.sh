@@ -5,7 +5,7 @@
 set -euo pipefail
 program=$(realpath "$1") here=$(dirname "$(realpath "$0")") copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-tar -C "$here/../../.." --exclude=node_modules -c go.mod go.sum api client cmd internal | tar -C "$copy" -x
+tar -C "$here/../../.." --exclude=node_modules -c go.mod go.sum api client cmd internal sensorlink | tar -C "$copy" -x
 cp -r "$here/testdata/internal" "$copy"
 cd "$copy/internal"
 
@@ -28,7 +28,7 @@ add_field evidence/extract.go SensorExtract later.Copy
 add_field server/rpc/call.go Call later.Call
 add_field server/standing/update.go Update later.Standing
 add_field node/message.go Message '*later.Message'
-edit server/server.go 's/^.*s\.peers\.run\(ctx\).*/&\n\tparts.Go(func() { s.sendLaterMessages(ctx) })/'
+edit server/server.go 's/^.*s\.peers\.start\(.*/&\n\tparts.Go(func() { s.sendLaterMessages(ctx) })/'
 
 add_field fieldlink/preamble.go preamble later.Preamble
 add_field wire/field.go Spec later.Spec
