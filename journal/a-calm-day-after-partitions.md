@@ -24,3 +24,8 @@ Spin all cores for five seconds before a run, and read the stolen time in `/proc
 ## The released clients
 
 The command and the Python library of 2807d74 were pointed at three new servers with four partitions. Queries, `by`, `watch` and `status` worked from the command, and queries from Python.
+
+## A faulty day, for comparison
+
+`tail` (seed 872, full size, 120 s) ran in the same way against eb4ace2. The new runs cost 18,636, 18,785 and 18,797, answered 72.64% to 72.81%, and were all valid.
+The two valid old runs cost 21,544 and 21,890, and answered 72.82% and 72.78%. The third had 17 late replies. The host took 140 to 390 core-seconds from each of the last four runs, and one new run among those had 22 bad refusals.
