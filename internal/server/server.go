@@ -102,6 +102,9 @@ func Run(stop context.Context, c Config) error {
 		return err
 	}
 	if err := s.assemble(ctx, &c, guards, fail); err != nil {
+		// The end of ctx would free the ports only later, and the caller may start again at once.
+		_, _ = s.httpListener.Close(), s.fieldListener.Close()
+		s.mesh.Close()
 		return err
 	}
 	slog.Info("listening", "server", c.ID, "http", c.HTTP, "field", c.Field, "peers", c.peerListen(), "tls", c.Credentials != "")
