@@ -36,6 +36,8 @@ type HostRun struct {
 	Port          int
 	WorkloadFlags []string
 	ZeroUnixMs    int64
+	// ServerFlags are added to a server's own.
+	ServerFlags []string
 }
 
 // Run keeps the host's processes until ctx ends, or one of them does.
@@ -77,10 +79,10 @@ func (r *HostRun) serverArguments(n int) []string {
 	listen := func(offset int) string { return net.JoinHostPort(r.Listen, strconv.Itoa(r.Port+offset)) }
 	addresses := r.Hosts.Servers(r.Port + peerOffset)
 	peers := list(len(addresses), func(n int) string { return fmt.Sprintf("%d=%s", n, addresses[n-1]) })
-	return []string{
+	return append([]string{
 		"server", "--id", strconv.Itoa(n), "--http", listen(0), "--field", listen(fieldOffset), "--peer-listen", listen(peerOffset),
-		"--peers", strings.Join(peers, ","), "--data", r.Data, "--inventory", filepath.Join(r.Site, workload.SensorsFile),
-	}
+		"--peers", strings.Join(peers, ","), "--data", r.Data, "--inventory", filepath.Join(r.Site, workload.SensorsFile), "--centre", r.Host.Centre,
+	}, r.ServerFlags...)
 }
 
 func (r *HostRun) fieldArguments(n int) []string {
@@ -88,5 +90,6 @@ func (r *HostRun) fieldArguments(n int) []string {
 	return append([]string{
 		"simulate", "--server", strings.Join(r.Hosts.Servers(r.Port+fieldOffset), ","), "--part", fmt.Sprintf("%d/%d", n, r.Hosts.Count(Field)),
 		"--start-at", fmt.Sprint(r.ZeroUnixMs), "--record", results + RecordFile, "--totals", results + TotalsFile,
+		"--near", strings.Join(r.Hosts.Beside(r.Host).Servers(r.Port+fieldOffset), ","),
 	}, r.WorkloadFlags...)
 }

@@ -31,12 +31,15 @@ type Host struct {
 	Name         string
 	Role         Role
 	First, Count int
+	// Centre is empty if the list names none.
+	Centre string
 }
 
 // Hosts is all the machines of a run.
 type Hosts []Host
 
-// ReadHosts reads lines of "NAME ROLE", where a field host may add its number of processes. A # starts a comment.
+// ReadHosts reads lines of "NAME ROLE", where a field host may add its number of processes, and any line may end with "in CENTRE".
+// A # starts a comment.
 func ReadHosts(path string) (Hosts, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -67,9 +70,12 @@ func (h Hosts) next(words []string) (host Host, err error) {
 		return host, fmt.Errorf("%s is listed twice", words[0])
 	}
 	host = Host{Name: words[0], Role: Role(words[1]), First: h.Count(Role(words[1])) + 1, Count: 1}
+	if last := len(words) - 1; last > 2 && words[last-1] == "in" {
+		host.Centre, words = words[last], words[:last-1]
+	}
 	if len(words) > 2 {
 		if host.Count, err = strconv.Atoi(words[2]); err != nil || host.Count < 1 || host.Role != Field || len(words) > 3 {
-			return host, fmt.Errorf("only a field host's number of processes may follow the role, not %q", strings.Join(words[2:], " "))
+			return host, fmt.Errorf("only a field host's number of processes, and then 'in CENTRE', may follow the role, not %q", strings.Join(words[2:], " "))
 		}
 	}
 	return host, nil
@@ -101,6 +107,11 @@ func (h Hosts) Servers(port int) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// Beside returns the hosts of the same centre. A host with no centre has none.
+func (h Hosts) Beside(host Host) Hosts {
+	return slices.DeleteFunc(slices.Clone(h), func(other Host) bool { return host.Centre == "" || other.Centre != host.Centre })
 }
 
 // Files names, in dir, one result file of each process that has a role.

@@ -19,9 +19,20 @@ func readHosts(t *testing.T, text string) (Hosts, error) {
 
 func TestProcessesAreNumberedWithinTheirRole(t *testing.T) {
 	hosts, err := readHosts(t, "\ufeffa field 3\r\n\r\nb server # the old one\r\nc\tfield\r\nd sender\r\ne server")
-	want := Hosts{{"a", Field, 1, 3}, {"b", Server, 1, 1}, {"c", Field, 4, 1}, {"d", Sender, 1, 1}, {"e", Server, 2, 1}}
+	want := Hosts{{"a", Field, 1, 3, ""}, {"b", Server, 1, 1, ""}, {"c", Field, 4, 1, ""}, {"d", Sender, 1, 1, ""}, {"e", Server, 2, 1, ""}}
 	if err != nil || !slices.Equal(hosts, want) {
 		t.Errorf("got %v, %v", hosts, err)
+	}
+}
+
+func TestHostsAreNearTheServersOfTheirCentre(t *testing.T) {
+	hosts, err := readHosts(t, "a server in north\nb server in south\nc server\nd field 2 in south\ne sender in north\nf sender")
+	testtool.Must(t, err)
+	for name, want := range map[string][]string{"d": {"b:1"}, "e": {"a:1"}, "f": nil} {
+		host, _ := hosts.Find(name)
+		if got := hosts.Beside(host).Servers(1); !slices.Equal(got, want) {
+			t.Errorf("%s is near %v, want %v", name, got, want)
+		}
 	}
 }
 

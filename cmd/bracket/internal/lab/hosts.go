@@ -21,7 +21,7 @@ type hostsCommand struct {
 }
 
 type hostsArgument struct {
-	List string `arg:"" type:"existingfile" help:"File with a line for each host: 'NAME server', 'NAME sender' or 'NAME field PROCESSES'."`
+	List string `arg:"" type:"existingfile" help:"File with a line for each host: 'NAME server', 'NAME sender' or 'NAME field PROCESSES'. A line may end with 'in CENTRE'."`
 }
 
 type hostsPrepare struct {
@@ -50,6 +50,8 @@ type hostsRun struct {
 	Data    string `help:"A server's own folder." default:"data" type:"path" placeholder:"DIR"`
 	Listen  string `help:"The address at which a server listens. By default, all of this host's." placeholder:"HOST"`
 	Port    int    `help:"The servers' HTTP port. They also use the ports 20 and 40 above it." default:"7400"`
+
+	ServerFlags []string `arg:"" optional:"" help:"Further flags for 'bracket server', after a --."`
 }
 
 func (c *hostsRun) Run(ctx context.Context) error {
@@ -63,16 +65,17 @@ func (c *hostsRun) Run(ctx context.Context) error {
 		return fmt.Errorf("%s does not list %q", c.List, c.As)
 	}
 	if host.Role == launch.Sender {
-		return c.sendShare(ctx, hosts, part{host.First, hosts.Count(launch.Sender)})
+		return c.sendShare(ctx, hosts, host)
 	}
 	run := launch.HostRun{
 		Program: program, Hosts: hosts, Host: host, Site: c.Site, Data: c.Data, Results: c.Results,
-		Listen: c.Listen, Port: c.Port, WorkloadFlags: c.arguments(), ZeroUnixMs: c.StartAt,
+		Listen: c.Listen, Port: c.Port, WorkloadFlags: c.arguments(), ZeroUnixMs: c.StartAt, ServerFlags: c.ServerFlags,
 	}
 	return run.Run(ctx)
 }
 
-func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, share part) error {
+func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, host launch.Host) error {
+	share := part{host.First, hosts.Count(launch.Sender)}
 	zero, admin := launch.Zero(c.StartAt), filepath.Join(c.Site, creds.AdminFolder)
 	token, errToken := os.ReadFile(filepath.Join(admin, creds.TokenFile))
 	w, queries, errWorkload := c.open()
@@ -87,7 +90,10 @@ func (c *hostsRun) sendShare(ctx context.Context, hosts launch.Hosts, share part
 		return err
 	}
 	sender := senderFlags{callerFlags: c.callerFlags, Save: hosts.Files(c.Results, launch.Sender, launch.RepliesFile)[share.index-1]}
-	servers := client.Config{Servers: hosts.Servers(c.Port), Token: strings.TrimSpace(string(token)), CAFile: filepath.Join(admin, creds.AuthorityFile)}
+	servers := client.Config{
+		Servers: hosts.Servers(c.Port), Near: hosts.Beside(host).Servers(c.Port),
+		Token: strings.TrimSpace(string(token)), CAFile: filepath.Join(admin, creds.AuthorityFile),
+	}
 	_, err = sender.send(ctx, servers, bench.Load{Queries: own, Zero: zero}, share)
 	return err
 }
