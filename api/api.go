@@ -1,6 +1,11 @@
 // Package api holds the JSON vocabulary of POST /v1/query, shared by servers and clients.
 package api
 
+import (
+	"reflect"
+	"slices"
+)
+
 // Status says whether a reply met its accuracy.
 type Status string
 
@@ -75,7 +80,7 @@ type Request struct {
 	// so a second try need not wait for new evidence.
 	AgeMs   int  `json:"age_ms,omitempty" msgpack:"-"`
 	Explain bool `json:"explain,omitempty"`
-	// List asks for Reply.Certain and Reply.Possible.
+	// List asks for Reply.Certain, Reply.Possible and Reply.Listed.
 	List             bool `json:"list,omitempty"`
 	SkipOutOfService bool `json:"skip_out_of_service,omitempty"`
 	// SampledAfter is "now" or the ID of an earlier reply. Only samples taken since then are used.
@@ -84,6 +89,15 @@ type Request struct {
 	Client string `json:"client,omitempty"`
 	// Hurry forbids waiting in order to save field cost.
 	Hurry bool `json:"hurry,omitempty"`
+	// Show names the labels and numbers to give with each listed sensor.
+	Show []string `json:"show,omitempty"`
+}
+
+// Equal reports whether two requests agree in every field.
+func (r Request) Equal(other Request) bool {
+	same := slices.Equal(r.Show, other.Show)
+	r.Show, other.Show = nil, nil
+	return same && reflect.DeepEqual(r, other)
 }
 
 // Reply is an answer or a refusal. Low and High are infinite only for NoServer, but see Unbounded.
@@ -128,6 +142,8 @@ type Reply struct {
 	Possible []string      `json:"possible,omitempty"`
 	Skipped  []string      `json:"skipped,omitempty"`
 	Explain  []Explanation `json:"explain,omitempty"`
+	// Listed has up to MaxListed sensors with their intervals: the best first, or for a count those furthest past its threshold.
+	Listed []Listed `json:"listed,omitempty"`
 }
 
 // MaxBlockers keeps a refusal small when a whole region is cut off.
@@ -140,11 +156,13 @@ type BlockedStation struct {
 	SilentMs int64    `json:"silent_ms"`
 }
 
-// Reachable is the aggregate over the sensors that did not block.
+// Reachable is the aggregate over the sensors that did not block. It says nothing of the whole.
 type Reachable struct {
-	Sensors int     `json:"sensors"`
-	Low     float64 `json:"low"`
-	High    float64 `json:"high"`
+	Sensors int      `json:"sensors"`
+	Low     float64  `json:"low"`
+	High    float64  `json:"high"`
+	Verdict Verdict  `json:"verdict,omitempty"`
+	Listed  []Listed `json:"listed,omitempty"`
 }
 
 // Group is one value of a by (label) clause.
@@ -155,6 +173,10 @@ type Group struct {
 	Low     float64 `json:"low"`
 	High    float64 `json:"high"`
 	Sensors int     `json:"sensors"`
+	// Reachable is as in a reply, for a group that is refused.
+	Reachable *Reachable `json:"reachable,omitempty"`
+	// Listed is the group's own ranking.
+	Listed []Listed `json:"listed,omitempty"`
 }
 
 // Explanation is one sensor's part in a reply.

@@ -4,10 +4,12 @@ import "slices"
 
 // Covers reports whether r, an earlier reply to the same question, still says all that next does. For a decision
 // that is the verdict. For any other question it is an interval that holds next's, so r is as true now as it was.
+// A ranking must hold too. The values that only accompany Certain and Possible need not.
 func (r *Reply) Covers(next *Reply) bool {
 	whole := func(r *Reply) Group { return Group{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High} }
 	if r == nil || r.Reason != next.Reason || r.Unit != next.Unit || !slices.Equal(r.Certain, next.Certain) || !slices.Equal(r.Possible, next.Possible) ||
-		!slices.Equal(r.Skipped, next.Skipped) || !slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) {
+		!slices.Equal(r.Skipped, next.Skipped) || !slices.Equal(r.OutOfRange, next.OutOfRange) || !slices.EqualFunc(r.Groups, next.Groups, Group.covers) ||
+		len(r.Certain)+len(r.Possible) == 0 && !slices.EqualFunc(r.Listed, next.Listed, Listed.covers) {
 		return false
 	}
 	return len(r.Groups) > 0 || whole(r).covers(whole(next))
@@ -15,5 +17,9 @@ func (r *Reply) Covers(next *Reply) bool {
 
 func (g Group) covers(next Group) bool {
 	return g.Value == next.Value && g.Status == next.Status && g.Verdict == next.Verdict &&
-		(g.Verdict != "" || g.Low <= next.Low && next.High <= g.High)
+		(g.Verdict != "" || g.Low <= next.Low && next.High <= g.High) && slices.EqualFunc(g.Listed, next.Listed, Listed.covers)
+}
+
+func (l Listed) covers(next Listed) bool {
+	return l.ID == next.ID && l.Low <= next.Low && next.High <= l.High
 }

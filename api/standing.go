@@ -1,5 +1,7 @@
 package api
 
+import "reflect"
+
 // Standing is a question that the cluster itself repeats.
 type Standing struct {
 	Name string `json:"name,omitempty"`
@@ -9,6 +11,13 @@ type Standing struct {
 	ForMs int `json:"for_ms,omitempty"`
 	// Owner names the operator's token that may change or remove it. An administrator always may.
 	Owner string `json:"owner,omitempty"`
+}
+
+// Equal reports whether two standing questions agree in every field.
+func (s Standing) Equal(other Standing) bool {
+	same := s.Request.Equal(other.Request)
+	s.Request, other.Request = Request{}, Request{}
+	return same && reflect.DeepEqual(s, other)
 }
 
 // State is where a standing question, or one of its groups, stands now.

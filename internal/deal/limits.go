@@ -17,19 +17,19 @@ func (g *Group) ListAtLimits(request *api.Request, a tally.Arithmetic, set int, 
 			g.Explained = append(g.Explained, Explanation{Sensor: m.ID, Station: m.Station, Low: m.Limits.Lo, High: m.Limits.Hi, Why: why})
 		}
 		if request.List {
-			g.Contenders = append(g.Contenders, tally.Contender{Sensor: m.ID, Term: a.Term(m.Sensor, m.Limits)})
+			g.Contenders = append(g.Contenders, a.Contender(m.Sensor, m.ID, m.Limits))
 		}
 	}
 }
 
 // List adds the lists of all the shares of one set to a reply. whole joins the set's terms.
-func List(reply *api.Reply, a tally.Arithmetic, whole interval.Interval, shares ...*Group) {
+func List(lists *tally.Lists, set int, whole interval.Interval, shares ...*Group) {
 	var contenders []tally.Contender
 	for _, g := range shares {
 		for _, x := range g.Explained {
-			reply.Explain = append(reply.Explain, api.Explanation(x))
+			lists.Reply.Explain = append(lists.Reply.Explain, api.Explanation(x))
 		}
 		contenders = append(contenders, g.Contenders...)
 	}
-	a.List(reply, contenders, whole)
+	lists.Add(set, contenders, whole)
 }

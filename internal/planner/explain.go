@@ -52,8 +52,8 @@ func (p *replier) contenders(g *group) (all []tally.Contender) {
 		all = make([]tally.Contender, 0, int(whole.Hi)) // Growing a long list cannot pause.
 	}
 	p.reader.eachListed(p.now, p.round, g, func(_ *prospect.Setting, sensor int32, one listed) {
-		if term := a.Term(sensor, one.have); a.Contends(term, whole) {
-			all = append(all, tally.Contender{Sensor: p.store.Inventory.ID(sensor), Term: term})
+		if a.Contends(a.Term(sensor, one.have), whole) {
+			all = append(all, a.Contender(sensor, p.store.Inventory.ID(sensor), one.have))
 		}
 	})
 	return all

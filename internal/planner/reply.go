@@ -60,6 +60,7 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 	}
 	trouble := p.troubled()
 	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
+	lists := tally.Lists{Arithmetic: p.round.lane.Arithmetic, Reply: reply}
 	for i := 0; i < len(p.round.groups) && w.detailed(); i++ {
 		a, g := p.round.lane.Arithmetic, &p.round.groups[i]
 		if w.Request.Explain {
@@ -67,9 +68,10 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 			p.explain(g, func(x deal.Explanation) { reply.Explain = append(reply.Explain, api.Explanation(x)) })
 		}
 		if w.Request.List {
-			a.List(reply, p.contenders(g), g.total.Known(a))
+			lists.Add(i, p.contenders(g), g.total.Known(a))
 		}
 	}
+	lists.Finish(w.Request.Show)
 }
 
 func (p *Planner) send(w *waiter, reply *api.Reply, instant clock.Time) {

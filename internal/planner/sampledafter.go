@@ -29,14 +29,16 @@ func (p *Planner) refuseUnsampled(now clock.Time, w *waiter) { p.send(w, p.atLim
 func (p *Planner) atLimits(now clock.Time, w *waiter) *api.Reply {
 	q := w.question
 	reply, a := q.AtLimits(api.TooSlow, p.Stretched()), tally.ArithmeticOf(q)
+	lists := tally.Lists{Arithmetic: a, Reply: reply}
 	for i, set := range q.Sets {
 		reply.Unreachable += p.reader.unreachableIn(now, set)
-		lists, whole := new(deal.Group), a.None()
-		lists.ListAtLimits(&w.Request, a, i, p.Stretched(), api.WhyTooSlow)
-		for _, c := range lists.Contenders {
+		share, whole := new(deal.Group), a.None()
+		share.ListAtLimits(&w.Request, a, i, p.Stretched(), api.WhyTooSlow)
+		for _, c := range share.Contenders {
 			whole = a.Join(whole, c.Term)
 		}
-		deal.List(reply, a, whole, lists)
+		deal.List(&lists, i, whole, share)
 	}
+	lists.Finish(w.Request.Show)
 	return reply
 }

@@ -37,5 +37,8 @@ func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):
 		return nil, mistake(CodeBadSampledAfter, `sampled_after must be "now" or the id of an earlier reply, not %.60q`, r.SampledAfter)
 	}
+	if err := c.checkShow(r, q); err != nil {
+		return nil, err
+	}
 	return q, nil
 }

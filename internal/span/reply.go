@@ -112,13 +112,15 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 	if q.Request.Explain {
 		reply.Explain = make([]api.Explanation, 0, reply.Sensors)
 	}
+	lists := tally.Lists{Arithmetic: r.Arithmetic, Reply: reply}
 	for i := 0; i < len(r.groups) && q.detailed(); i++ {
 		var shares []*deal.Group
 		for _, p := range r.lane.places[i] {
 			shares = append(shares, r.shares[p.part].group(p.group))
 		}
-		deal.List(reply, r.Arithmetic, r.groups[i].total.Known(r.Arithmetic), shares...)
+		deal.List(&lists, i, r.groups[i].total.Known(r.Arithmetic), shares...)
 	}
+	lists.Finish(q.Request.Show)
 	if c.Witness != nil {
 		c.Witness(reply, nil, reports)
 	}

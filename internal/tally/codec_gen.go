@@ -90,14 +90,20 @@ func (z *Blocker) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Contender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Sensor)
 	o, err = z.Term.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Term")
 		return
 	}
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendFloat64(o, z.Past)
 	return
 }
 
@@ -126,6 +132,22 @@ func (z *Contender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Past, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Past")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,7 +162,7 @@ func (z *Contender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Contender) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Sensor) + z.Term.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Sensor) + z.Term.Msgsize() + z.Value.Msgsize() + msgp.Float64Size
 	return
 }
 

@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -file . -o codec_gen.go -io=false -tests=false
 //msgp:vartuple Tally Total Blocker Contender
-//msgp:ignore Arithmetic Goal Blame
+//msgp:ignore Arithmetic Goal Blame Lists
 //msgp:replace clock.Time with:int64
 
 // Tally is the joined terms of some sensors at one instant.

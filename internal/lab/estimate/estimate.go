@@ -106,7 +106,7 @@ func (r *Result) measure(played *replay.Result, questions []Question) {
 	for _, q := range questions {
 		var replies, answers float64
 		for i := range played.Records {
-			if record := &played.Records[i]; record.Request == q.Request && record.Sent >= workload.WarmUp {
+			if record := &played.Records[i]; record.Request.Equal(q.Request) && record.Sent >= workload.WarmUp {
 				if replies++; record.Reply != nil && record.Reply.Status == api.Answer {
 					answers++
 				}

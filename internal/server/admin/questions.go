@@ -30,7 +30,7 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		if err := claimQuestion(operatorOf(call, state), state, &wanted); err != nil {
 			return nil, err
 		}
-		if had, found := state.Question(wanted.Name); found && *had == wanted {
+		if had, found := state.Question(wanted.Name); found && had.Equal(wanted) {
 			return nil, nil
 		}
 		change := &registry.Change{PutQuestions: []api.Standing{wanted}}

@@ -5,6 +5,7 @@
 package record
 
 import (
+	"slices"
 	"strings"
 
 	"halden.example/bracket/api"
@@ -52,6 +53,7 @@ func Of(request *api.Request, reply *api.Reply) Record {
 	abridge(&r, &r.Certain)
 	abridge(&r, &r.Possible)
 	abridge(&r, &r.Skipped)
+	abridgeRankings(&r)
 	return r
 }
 
@@ -61,11 +63,30 @@ func abridge[T any](r *Record, list *[]T) {
 	}
 }
 
+// abridgeRankings keeps the rankings of the first groups, as far as they fit in one list together.
+func abridgeRankings(r *Record) {
+	listed := 0
+	full := slices.IndexFunc(r.Groups, func(g api.Group) bool {
+		listed += len(g.Listed)
+		return listed > maxListed
+	})
+	if full < 0 {
+		return
+	}
+	r.Groups, r.Abridged = slices.Clone(r.Groups), true
+	for i := full; i < len(r.Groups); i++ {
+		r.Groups[i].Listed, r.Groups[i].Reachable = nil, nil
+	}
+}
+
 // bytes is about how much memory the record holds.
 func (r *Record) bytes() int {
 	total := 512 + len(r.Query) + len(r.Client)
 	for i := range r.Groups {
-		total += 80 + len(r.Groups[i].Value)
+		total += 112 + len(r.Groups[i].Value)
+	}
+	for sensor := range (*api.Reply)(&r.Reply).AllListed() {
+		total += 64 + len(sensor.ID) + 128*len(sensor.Labels)
 	}
 	// Blockers are also listed by their stations.
 	for _, names := range [...][]string{r.Certain, r.Possible, r.Skipped, r.Blockers, r.Blockers, r.OutOfRange} {

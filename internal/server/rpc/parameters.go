@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -41,6 +42,8 @@ func parseInto(target any, text string) (err error) {
 	switch target := target.(type) {
 	case *string:
 		*target = text
+	case *[]string:
+		*target = strings.Split(text, ",")
 	case *bool:
 		*target, err = strconv.ParseBool(text)
 	case *int:

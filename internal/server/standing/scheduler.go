@@ -132,7 +132,7 @@ func (b *Scheduler) Use(latest func() []api.Standing) {
 	b.byName, b.byDigest = make(map[string]*entry, len(questions)), make(map[uint64]*entry, len(questions))
 	for i, q := range questions {
 		e := before[q.Name]
-		if e == nil || e.question != q {
+		if e == nil || !e.question.Equal(q) {
 			e = newEntry(q)
 			e.own = first(e.hash, b.asking) == b.self
 		}

@@ -13,6 +13,8 @@ const (
 	perExplanation = 4 * time.Microsecond
 	perGroup       = 2 * time.Microsecond
 	perListed      = 300 * time.Nanosecond
+	// perValue is for a listed sensor's interval, and for each of its labels.
+	perValue = 1500 * time.Nanosecond
 )
 
 // LongestBriefReply is the most Work of a reply that is not lengthy. Only such a one has an interim refusal before it.
@@ -74,8 +76,12 @@ func replyWork(request *api.Request, question *query.Question) time.Duration {
 	if request.List {
 		perSensor += perListed
 	}
+	sensors := 0
 	for _, set := range question.Sets {
-		work += perGroup + perSensor*time.Duration(set.Size())
+		work, sensors = work+perGroup+perSensor*time.Duration(set.Size()), sensors+set.Size()
+	}
+	if request.List {
+		work += perValue * time.Duration(min(sensors, api.MaxListed)*(1+len(request.Show)))
 	}
 	return work
 }

@@ -1,0 +1,62 @@
+package query
+
+import (
+	"math"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/inventory"
+)
+
+const maxShown = 8
+
+// Lists reports whether a reply to the request has sensors in Listed.
+func (q *Question) Lists(r *api.Request) bool { return r.List }
+
+func (c *Catalog) checkShow(r *api.Request, q *Question) error {
+	switch {
+	case len(r.Show) > maxShown:
+		return mistake(CodeBadList, "show takes at most %d labels, not %d", maxShown, len(r.Show))
+	case len(r.Show) > 0 && !q.Lists(r):
+		return mistake(CodeBadList, "show adds labels to a list of sensors; ask for list too")
+	}
+	for _, name := range r.Show {
+		if _, err := findLabel(c.site, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Show gives the named labels to each of a reply's listed sensors. One that an edit has just removed is empty.
+func (q *Question) Show(reply *api.Reply, names []string) {
+	if len(names) == 0 {
+		return
+	}
+	columns := make([]*inventory.SiteColumn, len(names))
+	for i, name := range names {
+		columns[i], _ = findLabel(q.site, name)
+	}
+	for listed := range reply.AllListed() {
+		partition, sensor, found := q.site.Find(listed.ID)
+		listed.Labels = make(map[string]string, len(names))
+		for i, name := range names {
+			if listed.Labels[name] = ""; found && columns[i] != nil {
+				listed.Labels[name] = columns[i].Slices()[partition].Of(sensor)
+			}
+		}
+	}
+}
+
+// Past is a sensor's value as a count compares it, and how far that surely is beyond the threshold. It is negative if it may fall short.
+func (q *Question) Past(_ int32, have interval.Interval) (value interval.Interval, past float64) {
+	past = math.Inf(-1)
+	for _, test := range q.Tests() {
+		if test.Operator >= Below {
+			past = max(past, test.Limit-have.Hi)
+		} else {
+			past = max(past, have.Lo-test.Limit)
+		}
+	}
+	return have, past
+}
