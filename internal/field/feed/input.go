@@ -57,15 +57,15 @@ func (in *Input) Forget(now clock.Time) { in.points, in.watchedFrom = newPoints(
 
 // AskAgain asks for a key's value, unless it has one.
 func (in *Input) AskAgain(key string) {
-	if in.points.unlisted[key] == nil {
+	if !in.points.list(key).exists {
 		in.reply(encode(resendLine{source.KeyName(key)}))
 	}
 }
 
 // Value is NaN if the key has none.
 func (in *Input) Value(now clock.Time, key string) (value float64, age time.Duration) {
-	p := in.points.unlisted[key]
-	if p == nil || p.bad != "" || p.inDoubt {
+	p := in.points.list(key)
+	if !p.exists || p.bad != "" || p.inDoubt {
 		return math.NaN(), 0
 	}
 	return p.number, now.Sub(p.earliest)

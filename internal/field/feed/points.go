@@ -54,12 +54,16 @@ func (all *points) remove(address string) *point {
 	return p
 }
 
-func (all *points) join(c *channel) {
-	address := c.source.Address()
+// list returns a point that is kept however many others come, since only it orders its values.
+func (all *points) list(address string) *point {
 	if all.listed[address] == nil {
 		all.listed[address] = all.remove(address)
 	}
-	c.point = all.listed[address]
+	return all.listed[address]
+}
+
+func (all *points) join(c *channel) {
+	c.point = all.list(c.source.Address())
 	c.point.channels = append(c.point.channels, c)
 }
 

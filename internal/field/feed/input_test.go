@@ -1,0 +1,66 @@
+package feed
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+)
+
+// meter writes to an Input. Each value is the millisecond at which it was measured.
+type meter struct {
+	*Input
+	now clock.Time
+}
+
+func (m *meter) restart() {
+	m.Input = NewInput(m.now, func(string) error { return nil }, func([]byte) {})
+}
+
+func (m *meter) write(key string, age time.Duration) {
+	m.now = m.now.Add(10 * ms)
+	m.Take(Event{Kind: Empty, At: m.now})
+	line := fmt.Appendf(nil, `{"key": %q, "value": %d, "age_ms": %d}`+"\n", key, (m.now.Sub(0) - age).Milliseconds(), age.Milliseconds())
+	m.Take(Event{Kind: Wrote, At: m.now, Data: line})
+}
+
+func TestInputNeverGoesBackAcrossRestartsAndSessions(t *testing.T) {
+	random, m, newest, shown := rand.New(rand.NewPCG(1, 0)), new(meter), math.Inf(-1), 0
+	m.restart()
+	for range 20_000 {
+		switch random.IntN(20) {
+		case 0:
+			m.restart()
+		case 1:
+			m.Forget(m.now)
+		}
+		m.write("k", time.Duration(random.IntN(2)*random.IntN(3000))*ms)
+		if v, _ := m.Value(m.now, "k"); v < newest {
+			t.Fatalf("the value of %v ms came after that of %v ms", v, newest)
+		} else if !math.IsNaN(v) {
+			newest, shown = v, shown+1
+		}
+	}
+	if shown < 15_000 {
+		t.Errorf("only %d values were shown", shown)
+	}
+}
+
+func TestInputKeepsItsOrderThroughAFloodOfOtherKeys(t *testing.T) {
+	m := new(meter)
+	m.restart()
+	for range 500 {
+		m.write("k", 0)
+	}
+	shown, _ := m.Value(m.now, "k")
+	for i := range maxUnlistedBytes / pointBytes {
+		m.write(fmt.Sprint(i), 0)
+	}
+	m.write("k", m.now.Sub(0)-time.Second)
+	if v, _ := m.Value(m.now, "k"); v != shown {
+		t.Errorf("the value of %v ms came after that of %v ms", v, shown)
+	}
+}
