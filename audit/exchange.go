@@ -35,12 +35,19 @@ func (r *request) allowedWidth(v span) float64 {
 
 // A result is what a reply, a group and a reachable part have in common.
 type result struct {
-	Value   string  `json:"value"`
-	Status  string  `json:"status"`
-	Verdict string  `json:"verdict"`
-	Low     float64 `json:"low"`
-	High    float64 `json:"high"`
-	Sensors int     `json:"sensors"`
+	Value   string   `json:"value"`
+	Status  string   `json:"status"`
+	Verdict string   `json:"verdict"`
+	Low     float64  `json:"low"`
+	High    float64  `json:"high"`
+	Sensors int      `json:"sensors"`
+	Listed  []listed `json:"listed"`
+}
+
+type listed struct {
+	ID   string  `json:"id"`
+	Low  float64 `json:"low"`
+	High float64 `json:"high"`
 }
 
 func (r *result) span() span { return span{r.Low, r.High} }

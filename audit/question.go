@@ -11,7 +11,8 @@ import (
 
 var (
 	queryPattern   = regexp.MustCompile(`^(.*?\))(?: by \(([\w, ]+)\))?(?: *([<>]=?) *([^ )]+))?$`)
-	operandPattern = regexp.MustCompile(`^ *(-?)\+? *(?:([\d.e-]+) \* )?(count|sum|min|max|avg)\((\w+)(?:\{([^}]*)\})?(?: *([<>]=?) *([^ )]+))?(?: or ([<>]=?) *([^ )]+))?\)`)
+	operandPattern = regexp.MustCompile(`^ *(-?)\+? *(?:([\d.e-]+) \* )?(count|sum|min|max|avg|topk|bottomk|quantile)\((\w+)(?:\{([^}]*)\})?(?: *([<>]=?) *([^ )]+))?(?: or ([<>]=?) *([^ )]+))?\)`)
+	rankPattern    = regexp.MustCompile(`^((?:topk|bottomk|quantile)\()([\d.e-]+), *(.*)`)
 	matcherPattern = regexp.MustCompile(`^ *(\w+)(!?=)"([^"]*)" *$`)
 )
 
@@ -47,6 +48,8 @@ type question struct {
 	key, aggregate, by string // questions with the same key have the same true value
 	// A sensor counts if it passes test or otherSide.
 	test, otherSide, decision comparison
+	// rank is the first argument of a topk, a bottomk or a quantile.
+	rank float64
 	// weights is nil unless sums are added up or scaled.
 	weights map[*sensor]float64
 	members []*sensor
@@ -66,6 +69,9 @@ func (g *grid) parse(text string, skipOutOfService bool) (*question, error) {
 	q := &question{key: m[1], by: m[2], decision: comparison{m[3], numberOr(m[4], math.NaN())}, weights: map[*sensor]float64{}}
 	if skipOutOfService {
 		q.key += " in service"
+	}
+	if r := rankPattern.FindStringSubmatch(m[1]); r != nil {
+		q.rank, m[1] = numberOr(r[2], math.NaN()), r[1]+r[3]
 	}
 	operands := 0
 	for rest := m[1]; rest != ""; operands++ {
@@ -183,6 +189,9 @@ func (q *question) finish(v span) span {
 }
 
 func (q *question) evaluate(value func(*sensor) span) span {
+	if q.ranks() {
+		return q.valueIn(q.rankingOf(func(s *sensor) span { return q.term(s, value(s)) }))
+	}
 	total := q.term(q.members[0], value(q.members[0]))
 	for _, s := range q.members[1:] {
 		total = q.join(total, q.term(s, value(s)))

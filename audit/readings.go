@@ -58,6 +58,9 @@ func decimal(v float64) *big.Rat {
 
 // exactVerdict decides a question at t in decimal. It gives "unknown" if a reading is bad.
 func (q *question) exactVerdict(t int64) string {
+	if q.ranks() {
+		return q.rankVerdict(t)
+	}
 	if q.aggregate != "sum" && q.aggregate != "avg" {
 		return q.decision.verdict(q.evaluate(func(s *sensor) span { return s.truth(t) }))
 	}

@@ -26,6 +26,7 @@ func (a *audit) checkShape(e *exchange) bool {
 	}
 	if q.groups == nil {
 		a.checkResult(e, &r.result)
+		a.checkRanking(e, q, &r.result)
 	}
 	for i, group := range r.Groups {
 		if part := q.groups[group.Value]; part == nil || group.Sensors != len(part.members) || i > 0 && r.Groups[i-1].Value >= group.Value {
@@ -36,6 +37,7 @@ func (a *audit) checkShape(e *exchange) bool {
 			a.convict(malformed, e, "the reply disagrees with its group %q", group.Value)
 		}
 		a.checkResult(e, &group)
+		a.checkRanking(e, q.groups[group.Value], &group)
 	}
 	if r.Reason == "unreachable" && len(r.Blockers) == 0 {
 		a.convict(malformed, e, "no blockers are named")

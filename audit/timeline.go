@@ -9,6 +9,7 @@ type timeline struct {
 	skew     int64                     // how long a sample may outlast its time
 	tree     []span                    // the members' terms are the second half; the root is at 1
 	changes  map[int64]map[int64][]int // period, then offset within it, to the members whose terms may change then
+	ranking  ranking                   // takes the place of the tree's first half, if the question ranks
 	first    int64
 	values   []span // from first on, one for each millisecond
 }
@@ -57,7 +58,17 @@ func (l *timeline) restart(t int64) {
 	for i := n - 1; i > 0; i-- {
 		l.tree[i] = q.join(l.tree[2*i], l.tree[2*i+1])
 	}
-	l.first, l.values = t, []span{q.finish(l.tree[1])}
+	if q.ranks() {
+		l.ranking = q.rankingOf(func(s *sensor) span { return l.term(s, t) })
+	}
+	l.first, l.values = t, []span{l.present()}
+}
+
+func (l *timeline) present() span {
+	if l.question.ranks() {
+		return l.question.valueIn(l.ranking)
+	}
+	return l.question.finish(l.tree[1])
 }
 
 func (l *timeline) step() {
@@ -65,6 +76,9 @@ func (l *timeline) step() {
 	for period, offsets := range l.changes {
 		for _, member := range offsets[t%period] {
 			node, v := len(q.members)+member, l.term(q.members[member], t)
+			if q.ranks() {
+				l.ranking.replace(l.tree[node], v)
+			}
 			for v != l.tree[node] {
 				if l.tree[node] = v; node > 1 {
 					node, v = node/2, q.join(v, l.tree[node^1])
@@ -72,5 +86,5 @@ func (l *timeline) step() {
 			}
 		}
 	}
-	l.values = append(l.values, q.finish(l.tree[1]))
+	l.values = append(l.values, l.present())
 }

@@ -181,6 +181,12 @@ func (a *audit) testSensors(w *window) {
 		s, said := a.grid.byID[x.Sensor], span{x.Low, x.High}
 		w.keepSamples(s, fmt.Sprint("the explanation ", said), func(t int64) bool { return said.covers(a.required(s, t, w.silences), 0) })
 	}
+	if w.question.groups == nil {
+		a.testRanking(w, w.question, &w.reply.result)
+	}
+	for _, group := range w.reply.Groups {
+		a.testRanking(w, w.question.groups[group.Value], &group)
+	}
 	if w.Request.List && w.reply.fromEvidence() && w.question.groups == nil {
 		a.testLists(w)
 	}

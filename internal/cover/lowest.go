@@ -14,6 +14,7 @@ type Contender struct {
 	Guess, Doubt float64
 	// Quick says that its reply would be in time to choose the next batch by, and CanWait that it could be in that batch.
 	Quick, CanWait bool
+	chosen         bool
 }
 
 // mostScouts bounds the sensors that are weighed for lowering the ceiling.

@@ -6,6 +6,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/tally"
 )
 
@@ -287,8 +288,8 @@ func (z *Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Close) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Wanted)))
 	for za0001 := range z.Wanted {
 		o = msgp.AppendFloat64(o, z.Wanted[za0001])
@@ -296,6 +297,14 @@ func (z *Close) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
 	for za0002 := range z.Elsewhere {
 		o = msgp.AppendFloat64(o, z.Elsewhere[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Foci)))
+	for za0003 := range z.Foci {
+		o, err = z.Foci[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Foci", za0003)
+			return
+		}
 	}
 	return
 }
@@ -351,6 +360,27 @@ func (z *Close) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Foci")
+			return
+		}
+		if cap(z.Foci) >= int(zb0004) {
+			z.Foci = (z.Foci)[:zb0004]
+		} else {
+			z.Foci = make([]interval.Interval, zb0004)
+		}
+		for za0003 := range z.Foci {
+			bts, err = z.Foci[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Foci", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -365,7 +395,10 @@ func (z *Close) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Close) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (msgp.Float64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Wanted) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.Elsewhere) * (msgp.Float64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Foci {
+		s += z.Foci[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1534,6 +1567,107 @@ func (z *Open) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ranking) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendInt(o, z.Batch)
+	o, err = z.Aim.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Aim")
+		return
+	}
+	o, err = z.Focus.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Focus")
+		return
+	}
+	o = msgp.AppendBool(o, z.Exact)
+	o, err = z.InTheWay.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "InTheWay")
+		return
+	}
+	o = msgp.AppendFloat64(o, z.Level)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ranking) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Batch, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Batch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Aim.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Aim")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Focus.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Focus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Exact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.InTheWay.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InTheWay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Level, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ranking) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.Aim.Msgsize() + z.Focus.Msgsize() + msgp.BoolSize + z.InTheWay.Msgsize() + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -1989,8 +2123,8 @@ func (z Round) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendFloat64(o, z.Width)
 	o = msgp.AppendFloat64(o, z.Ceiling)
 	o = msgp.AppendBool(o, z.Blocked)
@@ -1998,6 +2132,15 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Decimals)
 	o = msgp.AppendInt(o, z.OffersFor)
 	o = msgp.AppendFloat64(o, z.Proven)
+	if z.Ranking == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Ranking.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranking")
+			return
+		}
+	}
 	return
 }
 
@@ -2066,6 +2209,25 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Ranking = nil
+		} else {
+			if z.Ranking == nil {
+				z.Ranking = new(Ranking)
+			}
+			bts, err = z.Ranking.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranking")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2081,5 +2243,10 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
 	s = 1 + msgp.Float64Size + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Float64Size
+	if z.Ranking == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Ranking.Msgsize()
+	}
 	return
 }

@@ -13,11 +13,12 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/tally"
 )
 
 //go:generate go tool msgp -file messages.go -o codec_gen.go -io=false -tests=false
-//msgp:vartuple Message Round Caller Open Dating Report Group Offer Explanation Aim Target Close Ask Reply Roll
+//msgp:vartuple Message Round Caller Open Dating Report Group Offer Explanation Aim Target Ranking Close Ask Reply Roll
 //msgp:replace clock.Time with:int64
 //msgp:replace api.Why with:string
 //msgp:shim api.Request as:string using:toJSON/fromJSON[api.Request] mode:convert
@@ -194,6 +195,22 @@ type Target struct {
 	OffersFor int
 	// A min's blockers matter only below Proven, which some partition has shown it not to exceed.
 	Proven float64
+	// Ranking takes the place of Width and Ceiling for a question that ranks. It is nil until something is asked.
+	Ranking *Ranking
+}
+
+// Ranking is what is asked of one group of a topk, a bottomk or a quantile.
+type Ranking struct {
+	// Batch counts the group's rankings from 1.
+	Batch int
+	Aim   tally.Aim
+	// A quantile's reports tell ends apart within Focus, and round none of those if they are to be Exact.
+	Focus interval.Interval
+	Exact bool
+	// InTheWay catches the blockers that are worth a probe.
+	InTheWay tally.Window
+	// Level is where the question's value most likely is.
+	Level float64
 }
 
 // FirstTarget is what a group has until the first Aim. A report that lists sensors is too dear to ask for again, so it has its blockers.
@@ -206,7 +223,10 @@ type Close struct {
 	Wanted []float64
 	// Elsewhere, unless it is empty, has for each group what the other partitions mean for its promises.
 	// For a min, that is their lowest upper end. For a count, it is the most that settling one sensor cost.
+	// For a question that ranks, it is the level.
 	Elsewhere []float64
+	// Foci, unless it is empty, is where each group of a quantile should begin in the next round.
+	Foci []interval.Interval
 }
 
 // Ask passes on a query whose sensors all lie in the partition. The times count from when it was sent.

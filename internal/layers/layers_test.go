@@ -21,7 +21,7 @@ var (
 	harness = []string{"internal/lab", "internal/field/device/devicetest", "cmd/bracket/internal/lab"}
 	// decisions must run unchanged in the deterministic simulation.
 	decisions = []string{
-		"internal/breach", "internal/interval", "internal/query", "internal/shape", "internal/prefetch", "internal/sparse",
+		"internal/breach", "internal/interval", "internal/query", "internal/rank", "internal/shape", "internal/prefetch", "internal/sparse",
 		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
 		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/hub", "internal/sensorwire", "internal/field/station", "internal/field/device/ledger",
 	}
@@ -132,7 +132,7 @@ func TestImportsPointOneWay(t *testing.T) {
 					t.Errorf("%s imports %s", name, own)
 				}
 			}
-			if under(name, vocabulary...) || under(name, "internal/breach", "internal/interval", "internal/query", "internal/shape") {
+			if under(name, vocabulary...) || under(name, "internal/breach", "internal/interval", "internal/query", "internal/rank", "internal/shape") {
 				t.Errorf("%s is vocabulary, but imports %s", name, own)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/planner/ondemand"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/tally"
@@ -54,7 +55,12 @@ func (tg *tightener) tightenAhead(now clock.Time, q *query.Question, members *la
 	}
 	g := &r.groups[0]
 	tg.reader.readAll(now, r, g)
-	if target := g.total.Room(r.lane.Arithmetic, width); g.total.Expected.Width() > target {
+	if r.lane.Ranked {
+		aim := tally.Aim{Windows: []tally.Window{{Interval: interval.Interval{Lo: math.Inf(-1), Hi: g.total.Ceiling(r.lane.Arithmetic)}, Width: width}}}
+		for _, c := range tg.chooser.chooseRanked(now, r, g, &aim) {
+			tg.prober.probe(now, now, c.Sensor)
+		}
+	} else if target := g.total.Room(r.lane.Arithmetic, width); g.total.Expected.Width() > target {
 		for _, c := range tg.chooser.choose(now, r, g, target).probes {
 			tg.prober.probe(now, now, c.Sensor)
 		}

@@ -115,7 +115,7 @@ func (w *waiter) deadline() time.Duration {
 // bounds is the group's interval as this query would be told it, and whether that meets the query.
 func (w *waiter) bounds(a tally.Arithmetic, g *group) (interval.Interval, bool) {
 	proven := w.goal().Bounds(a, g.index, &g.total, g.decimals)
-	return proven, w.meets(proven) && !w.withholds(g)
+	return proven, w.meets(proven) && !w.withholds(g) && !w.goal().ListIsLoose(&g.total, false)
 }
 
 func (w *waiter) withholds(g *group) bool { return w.withheld != nil && w.withheld[g.index] }

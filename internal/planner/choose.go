@@ -230,8 +230,8 @@ func outdone(g *group, term interval.Interval, ceiling, deadband float64) bool {
 }
 
 // guess is where in its term a sensor most likely is, give or take the doubt.
-func (ch *chooser) guess(r *round, sensor int32, term interval.Interval) (guess, doubt float64) {
-	state, anywhere := &ch.store.Sensors[sensor], term.Width()/math.Sqrt(12)
+func (s *shared) guess(r *round, sensor int32, term interval.Interval) (guess, doubt float64) {
+	state, anywhere := &s.store.Sensors[sensor], term.Width()/math.Sqrt(12)
 	reading, known := state.Guess()
 	if !known {
 		return term.Mid(), anywhere

@@ -119,6 +119,9 @@ func (p *Planner) closeDealt(now clock.Time, w *waiter, c *deal.Close) {
 		if r.needsNoted && len(c.Elsewhere) == len(r.groups) {
 			p.takeElsewhere(w, r, c.Elsewhere)
 		}
+		if len(c.Foci) == len(r.groups) {
+			r.lane.foci = append(r.lane.foci[:0], c.Foci...)
+		}
 		if r.needsNoted { // Otherwise it has no tallies yet.
 			p.takeWanted(r, c.Wanted)
 		}

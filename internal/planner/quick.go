@@ -150,7 +150,9 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	if stride > 0 {
 		rd.need(r, part.sampleGroup, stride, summary.row.Sample, summary.takenAt)
 	}
-	g.addIdle(a, &t)
+	if g.addIdle(a, &t); a.Ranked {
+		g.ranked.settle(index, part, rd.terms[:])
+	}
 	if g.memory.sums != nil && (!summary.probed || t.unsettled == 0) { // Whether a probe speaks of the instant can differ within one sample.
 		g.memory.sums[index] = summedPart{summary.sampleSpan, t, r.urgency(), summary.leastDeadlineMs(lag)}
 	}

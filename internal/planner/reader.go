@@ -6,6 +6,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/tally"
 )
 
 // reader turns the evidence about a round's instant into its groups' tallies. It sends no probe and no reply.
@@ -26,6 +27,7 @@ type readerRoom struct {
 	unread, unrecalledParts []int32
 	visited                 []partMembers
 	ranking                 ranking
+	sorter                  *tally.Sorter
 }
 
 // startAfresh is for a new store.

@@ -20,18 +20,17 @@ func (r *round) blockedFor(g *group) bool {
 	if r.dealt != nil {
 		return r.dealt.target(g).Blocked
 	}
-	expected := g.total.ExpectedBounds(r.lane.Arithmetic)
-	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.meets(expected) })
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.goal().Expects(r.lane.Arithmetic, &g.total) })
 }
 
 // renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow
 // to probe in time but quick enough to keep a promise, if this question recurs and theirs is too wide for it.
 func (tg *tightener) renewBlockers(now clock.Time, r *round, g *group) {
-	a, visits := r.lane.Arithmetic, 0
+	a, visits, inTheWay := r.lane.Arithmetic, 0, r.inTheWay(g)
 	tg.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, term interval.Interval, o *prospect.Status) bool {
 		state := &tg.store.Sensors[sensor]
 		// A tie counts, since a sensor that is yet to be probed may stand at the same limit.
-		matters := !a.Extreme || term.Lo <= g.total.Expected.Lo
+		matters := !a.Extreme || !a.Ranked && term.Lo <= g.total.Expected.Lo || inTheWay.Catches(term)
 		standing := o.Why == api.WhyTooSlow && r.lane.rounds > 1 && state.Lag < s.Deadline && o.Prospect == prospect.Hopeless &&
 			(!state.Promise.Live() || s.View.Last-state.Promise.Start > 8)
 		switch last := &tg.store.Probes[sensor]; {

@@ -37,6 +37,9 @@ func (p *replier) reply(w *waiter, over bool) *api.Reply {
 		p.reader.readChanged(p.now, r)
 		p.fresh = true
 	}
+	if over && r.lane.Ranked && !w.met(r) {
+		p.reader.sharpen(p.now, r)
+	}
 	reply := p.bounds(w, over)
 	switch {
 	case reply.Status == api.Answer:
@@ -93,7 +96,8 @@ func (p *replier) bounds(w *waiter, over bool) *api.Reply {
 	for i := range p.round.groups {
 		g := &p.round.groups[i]
 		bounds, _ := w.bounds(p.round.lane.Arithmetic, g)
-		w.goal().AddGroup(reply, i, bounds, over, w.withholds(g))
+		w.goal().AddGroup(reply, i, bounds, over, w.withholds(g) || w.goal().ListIsLoose(&g.total, over))
+		w.goal().AddList(reply, &g.total)
 		reply.SampleAgeMs = max(reply.SampleAgeMs, max(p.now, p.tickedAt).Sub(g.total.SampledAt).Milliseconds())
 	}
 	return reply

@@ -29,7 +29,7 @@ func (rd *reader) worthRereading(now clock.Time, r *round) bool {
 		})
 		hoped[i] = a.Result(joined, g.total.Magnitude, len(g.members))
 	}
-	if r.dealt != nil {
+	if r.dealt != nil || a.Ranked {
 		return gains && slices.ContainsFunc(r.groups, func(g group) bool { return r.blockedFor(&g) })
 	}
 	return gains && slices.ContainsFunc(r.waiters, func(w *waiter) bool {

@@ -52,7 +52,7 @@ func (tg *tightener) probeSlowBlockers(now clock.Time, r *round, g *group) {
 }
 
 func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowed float64) []cover.Candidate {
-	a, hoped := r.lane.Arithmetic, g.total.Expected
+	a, hoped, inTheWay := r.lane.Arithmetic, g.total.Expected, r.inTheWay(g)
 	ch.slowBlockers, ch.candidates = ch.slowBlockers[:0], ch.candidates[:0]
 	ch.reader.eachHeldUp(now, r, g, func(s *prospect.Setting, sensor int32, _ interval.Interval, o *prospect.Status) bool {
 		if s.MayOnlyBeSlow(sensor, o) {
@@ -63,7 +63,7 @@ func (ch *chooser) chooseSlowBlockers(now clock.Time, r *round, g *group, allowe
 		return len(ch.slowBlockers) < urgentProbes
 	})
 	for _, b := range ch.slowBlockers {
-		if b.hoped.Width() > 0 && (!a.Extreme || b.hoped.Lo < min(hoped.Hi, g.total.Blocked.Hi)-allowed) {
+		if b.hoped.Width() > 0 && (!a.Extreme || inTheWay.Catches(b.hoped) || !a.Ranked && b.hoped.Lo < min(hoped.Hi, g.total.Blocked.Hi)-allowed) {
 			ch.candidates = append(ch.candidates, cover.Candidate{Sensor: b.sensor, Gain: b.hoped.Width(), Cost: ch.store.Sensors[b.sensor].Cost})
 		}
 	}

@@ -9,6 +9,7 @@ const sparesKept = 8
 type partLists struct {
 	open, loose []partTally
 	idle        []idlePart
+	ranked      ranked
 }
 
 // spares holds the lists of rounds that have ended, by the size of their layouts. Growing new ones is a tenth of a round's work.

@@ -43,9 +43,9 @@ type room struct {
 
 // pieces counts the work of the step that is running, if one is.
 type pieces struct {
-	workLeft int
-	endPiece func()
-	running  *step
+	workLeft, pieceSize int
+	endPiece            func()
+	running             *step
 	// Steps pause from pauseAt on, on the stopwatch. paused says that one has in this tick.
 	pauseAt clock.Time
 	paused  bool

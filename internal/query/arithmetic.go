@@ -7,6 +7,7 @@ import (
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/rank"
 )
 
 // Term is what a sensor known to lie in v contributes, before any weight: for a count [0,0], [0,1] or [1,1], otherwise v.
@@ -69,6 +70,10 @@ func (c Comparison) Cut() float64 {
 
 // Of is the question's aggregate of exact values, of which there must be at least one.
 func (q *Question) Of(values []float64) float64 {
+	if q.Aggregate.Ranks() {
+		steps := rank.Of(slices.Clone(values))
+		return q.rankOf(rank.Ends{Lows: steps, Highs: steps}).Lo
+	}
 	sum := 0.0
 	for _, v := range values {
 		sum += q.Term(interval.Point(v)).Lo
@@ -138,13 +143,13 @@ func (q *Question) Trim(v interval.Interval, accuracy api.Accuracy) interval.Int
 	case q.Decision != nil || q.Aggregate == Count || excess <= 0 || excess > allowance*max(v.Hi, -v.Lo):
 		return v
 	case v.Hi < -v.Lo:
-		return narrowed(v.Negate(), allowed).Negate()
+		return Narrowed(v.Negate(), allowed).Negate()
 	}
-	return narrowed(v, allowed)
+	return Narrowed(v, allowed)
 }
 
-// narrowed lowers the upper end until the width, as a client computes it, is at most allowed.
-func narrowed(v interval.Interval, allowed float64) interval.Interval {
+// Narrowed lowers the upper end until the width, as a client computes it, is at most allowed.
+func Narrowed(v interval.Interval, allowed float64) interval.Interval {
 	for v.Hi = v.Lo + allowed; v.Width() > allowed; {
 		v.Hi = math.Nextafter(v.Hi, v.Lo)
 	}

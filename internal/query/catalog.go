@@ -171,13 +171,17 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 func (c *Catalog) questionOf(sel *selection, st *statement, unit string, m *meter) (*Question, error) {
 	q := sel.question(&st.operands[0], st.decision, unit)
 	q.InventoryVersion, q.site, q.inventory = c.Version, c.site, c.inventory
+	var err error
 	switch {
 	case c.slices != nil:
-		return q, c.joinParts(q, sel, st, unit, m)
+		err = c.joinParts(q, sel, st, unit, m)
 	case q.Under != nil:
-		return q, c.sensorColumns.countOutside(q, m)
+		err = c.sensorColumns.countOutside(q, m)
 	}
-	return q, nil
+	if err == nil && q.Aggregate.Ranks() {
+		q.findRankLimits(sel)
+	}
+	return q, err
 }
 
 func (c *Catalog) selection(s *selector, m *meter) (*selection, error) {

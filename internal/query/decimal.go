@@ -67,16 +67,17 @@ func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval
 	if s.exact[0] == nil || s.aggregate != a {
 		s.workOut(a)
 	}
-	nearest := func(end int) float64 {
-		v := s.nearest[end]
-		if decision != nil && v == decision.Limit {
-			if side := s.exact[end].Cmp(decimalOf(v)); side != 0 {
-				return math.Nextafter(v, math.Inf(side))
-			}
+	return interval.Interval{Lo: decision.onItsSide(s.nearest[0], s.exact[0]), Hi: decision.onItsSide(s.nearest[1], s.exact[1])}
+}
+
+// onItsSide moves the float that is nearest to an exact value off the limit, unless that is equal to it. c may be nil.
+func (c *Comparison) onItsSide(nearest float64, exact *big.Rat) float64 {
+	if c != nil && nearest == c.Limit {
+		if side := exact.Cmp(decimalOf(nearest)); side != 0 {
+			return math.Nextafter(nearest, math.Inf(side))
 		}
-		return v
 	}
-	return interval.Interval{Lo: nearest(0), Hi: nearest(1)}
+	return nearest
 }
 
 func (s *DecimalSum) workOut(a Aggregate) {

@@ -13,6 +13,9 @@ type Member struct {
 	Limits      interval.Interval
 }
 
+// ID names one of the sets' members.
+func (q *Question) ID(sensor int32) string { return q.inventory.ID(sensor) }
+
 // MembersAtLimits lists those of one set.
 func (q *Question) MembersAtLimits(set int, stretched *Stretched) iter.Seq[Member] {
 	return func(yield func(Member) bool) {

@@ -18,7 +18,7 @@ const (
 const compareByDifference = "a limit is a number; to compare two sums, subtract one, as in sum(load) - 2 * sum(solar) > 0"
 
 var (
-	aggregateNames = []string{Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max"}
+	aggregateNames = []string{Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", TopK: "topk", BottomK: "bottomk", Quantile: "quantile"}
 	operatorNames  = []string{Above: ">", AtLeast: ">=", Below: "<", AtMost: "<="}
 )
 
@@ -36,6 +36,7 @@ type statement struct {
 // operand is one aggregate. Only a combination has several, or a factor other than 1.
 type operand struct {
 	aggregate Aggregate
+	rank      Rank
 	quantity  string
 	matchers  []matcher
 	test      Comparison
@@ -86,7 +87,9 @@ func parse(text string) (*statement, error) {
 	for sign := p.sign(1); sign != 0; sign = p.sign(0) {
 		p.readOperand(sign)
 	}
+	at := p.mark()
 	p.decision = p.comparison()
+	p.refuseRankDecision(at)
 	if p.readBy(); strings.HasPrefix(p.rest(), "/") {
 		p.failAt(p.mark(), "to divide, write a factor, as in 0.001 * sum(load)")
 	} else if p.decision != nil && strings.HasPrefix(p.rest(), "*") {
@@ -110,7 +113,7 @@ func (p *parser) sign(otherwise float64) float64 {
 	return otherwise
 }
 
-// readOperand reads: [factor *] aggregate [by (labels)] ( quantity [{matchers}] [test] ) [by (labels)] [* factor] [by (labels)].
+// readOperand reads: [factor *] aggregate [by (labels)] ( [rank ,] quantity [{matchers}] [test] ) [by (labels)] [* factor] [by (labels)].
 func (p *parser) readOperand(sign float64) {
 	at := p.mark()
 	if len(p.operands) == maxOperands {
@@ -124,6 +127,7 @@ func (p *parser) readOperand(sign float64) {
 	p.readAggregate()
 	p.readBy()
 	p.require("(")
+	p.readRank()
 	p.readSelector()
 	p.readTest()
 	p.require(")")
@@ -148,7 +152,7 @@ func (p *parser) readFactor() {
 
 func (p *parser) readAggregate() {
 	at := p.mark()
-	word := p.word("count, sum, avg, min or max")
+	word := p.word("count, sum, avg, min, max, topk, bottomk or quantile")
 	i := slices.Index(aggregateNames, strings.ToLower(word))
 	if i < 0 {
 		p.failAt(at, "unknown aggregate %.40q%s", word, hint(word, aggregateNames))

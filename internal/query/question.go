@@ -4,6 +4,7 @@ package query
 import (
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/rank"
 )
 
 // Aggregate is what a query computes.
@@ -16,6 +17,9 @@ const (
 	Avg
 	Min
 	Max
+	TopK
+	BottomK
+	Quantile
 )
 
 // CountUnit is the unit of a count.
@@ -81,6 +85,8 @@ type Question struct {
 	// Key is equal for questions that compute the same thing. It leaves out Decision.
 	Key       string
 	Aggregate Aggregate
+	// Rank is set for TopK, BottomK and Quantile only.
+	Rank Rank
 	// Test is set for Count only.
 	Test Comparison
 	// Under is nil unless a count is of the sensors outside a range. It is then the test of the low side, and Test that of the high.
@@ -96,6 +102,8 @@ type Question struct {
 	Sets    []*Set
 	// Limits holds, for each set, the aggregate of its sensors' physical limits.
 	Limits []interval.Interval
+	// limitEnds has those of each set's sensors, if the question ranks.
+	limitEnds []rank.Ends
 	// Skipped are the out-of-service sensors that were left out of Sets on request.
 	Skipped    []int32
 	skippedIDs []string

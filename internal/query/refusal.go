@@ -8,6 +8,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/rank"
 )
 
 // Stretched is the sensors of one inventory, or of a site, that have read outside their limits. It is immutable, and nil has none.
@@ -124,12 +125,13 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 	}
 	limits := q.Limits
 	if stretched != nil {
+		ends := slices.Clone(q.limitEnds)
 		limits = slices.Clone(limits)
 		if q.Parts == nil {
-			q.stretchPart(Part{Question: q}, stretched, limits, r)
+			q.stretchPart(Part{Question: q}, stretched, limits, ends, r)
 		}
 		for _, part := range q.Parts {
-			q.stretchPart(part, stretched, limits, r)
+			q.stretchPart(part, stretched, limits, ends, r)
 		}
 	}
 	span := q.Limits[0]
@@ -147,7 +149,7 @@ func (q *Question) AtLimits(reason api.Reason, stretched *Stretched) *api.Reply 
 }
 
 // stretchPart widens the limits of q's sets by the stretches in one part, and names their sensors in the reply.
-func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interval.Interval, r *api.Reply) {
+func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interval.Interval, ends []rank.Ends, r *api.Reply) {
 	own := part.Question
 	stretched = stretched.in(own.site, own.inventory)
 	for group, set := range own.Sets {
@@ -155,7 +157,12 @@ func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interva
 		if part.Groups != nil {
 			group = int(part.Groups[group])
 		}
-		limits[group] = own.stretch(q.Limits[group], limits[group], q.Sets[group].Size(), some)
+		if !q.Aggregate.Ranks() {
+			limits[group] = own.stretch(q.Limits[group], limits[group], q.Sets[group].Size(), some)
+		} else if some != nil {
+			ends[group] = own.stretchEnds(ends[group], some)
+			limits[group] = q.rankOf(ends[group])
+		}
 		for _, x := range some {
 			if x.Named && len(r.OutOfRange) < api.MaxBlockers {
 				r.OutOfRange = append(r.OutOfRange, own.inventory.ID(x.Sensor))

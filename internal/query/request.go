@@ -30,8 +30,8 @@ func (c *Catalog) CheckPausing(r *api.Request, pause Pause) (*Question, error) {
 		return nil, mistake(CodeBadDeadline, "spent_ms must be from 0 to deadline_ms, not %d", r.SpentMs)
 	case r.AgeMs < 0 || r.AgeMs > r.SpentMs:
 		return nil, mistake(CodeBadDeadline, "age_ms must be from 0 to spent_ms, not %d", r.AgeMs)
-	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg):
-		return nil, mistake(CodeBadList, "list applies to count, min and max, not to %s; use explain to see each sensor", q.Aggregate)
+	case r.List && (q.Aggregate == Sum || q.Aggregate == Avg || q.Aggregate == Quantile):
+		return nil, mistake(CodeBadList, "list applies to count, min, max, topk and bottomk, not to %s; use explain to see each sensor", q.Aggregate)
 	case len(r.Client) > api.MaxClientBytes:
 		return nil, mistake(CodeBadClient, "client must be a name of at most %d bytes, not %d", api.MaxClientBytes, len(r.Client))
 	case r.SampledAfter != "" && !sampledAfter.MatchString(r.SampledAfter):

@@ -11,7 +11,7 @@ import (
 const maxShown = 8
 
 // Lists reports whether a reply to the request has sensors in Listed.
-func (q *Question) Lists(r *api.Request) bool { return r.List }
+func (q *Question) Lists(r *api.Request) bool { return r.List || q.Aggregate.Lists() }
 
 func (c *Catalog) checkShow(r *api.Request, q *Question) error {
 	switch {

@@ -30,7 +30,7 @@ func (r *round) strictest(t *tally.Total, batches int) (strictest *Query, target
 // A count or a sum waits for that. A min need not, since each partition can use a lower ceiling at once.
 func (r *round) deal(now clock.Time, server Server) (behind bool) {
 	r.nextDeal = clock.Never
-	if !r.unsampled && !r.overdrawn && (r.Extreme || !r.any((*share).behind)) {
+	if !r.unsampled && !r.overdrawn && (r.Extreme && !r.Ranked || !r.any((*share).behind)) {
 		spend := 0.0
 		for i := range r.groups {
 			spend += r.dealGroup(now, i)
@@ -52,6 +52,10 @@ func (r *round) eachLive(group int, visit func(report *deal.Group, target *deal.
 
 // dealGroup returns about what the new targets will cost, as far as offers tell that.
 func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
+	if r.Ranked {
+		r.dealRanks(now, i)
+		return 0
+	}
 	g, batch := &r.groups[i], time.Millisecond
 	t := &g.total
 	r.eachLive(i, func(report *deal.Group, _ *deal.Target) { batch = max(batch, report.Batch) })
@@ -60,12 +64,7 @@ func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
 	if t.Blockers > 0 {
 		hoped := t.BoundsWithin(r.Arithmetic, target)
 		blocked := slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.goal().MetBy(q.Question.Trim(hoped, q.Request.Accuracy)) })
-		r.eachLive(i, func(report *deal.Group, own *deal.Target) {
-			inTheWay := blocked && report.Total.Blockers > report.Total.Spent
-			if own.Blocked = inTheWay && r.open.Caller.Budget == 0; inTheWay {
-				r.wantBlockers(t, own)
-			}
-		})
+		r.markBlocked(i, blocked)
 	}
 	if g.plans > 0 && now < g.holdUntil && (t.Coming > 0 || r.any((*share).behind)) {
 		r.nextDeal = min(r.nextDeal, g.holdUntil)
@@ -84,6 +83,16 @@ func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
 		r.charge(payer)
 	}
 	return spend
+}
+
+// markBlocked tells the partitions that have blockers whether those are in the way of an answer.
+func (r *round) markBlocked(group int, blocked bool) {
+	r.eachLive(group, func(report *deal.Group, own *deal.Target) {
+		inTheWay := blocked && report.Total.Blockers > report.Total.Spent
+		if own.Blocked = inTheWay && r.open.Caller.Budget == 0; inTheWay {
+			r.wantBlockers(&r.groups[group].total, own)
+		}
+	})
 }
 
 // dealCeiling tells the partitions that may hold a sensor too far below a min's ceiling, or were last told that they might.
@@ -161,8 +170,9 @@ func (r *round) askForBlockers(now clock.Time) {
 	for i := 0; i < len(r.groups) && !r.unsampled; i++ {
 		if slices.ContainsFunc(r.waiters, func(q *Query) bool { return !r.meetsGroup(q, i) }) {
 			t := &r.groups[i].total
+			r.sharpen(i)
 			r.eachLive(i, func(report *deal.Group, own *deal.Target) {
-				if known := report.Total.Known(r.Arithmetic); known.Width() > 0 && t.Matters(r.Arithmetic, known.Lo) {
+				if known := report.Total.Known(r.Arithmetic); r.Ranked || known.Width() > 0 && t.Matters(r.Arithmetic, known.Lo) {
 					r.wantBlockers(t, own)
 				}
 			})
@@ -171,8 +181,8 @@ func (r *round) askForBlockers(now clock.Time) {
 }
 
 func (r *round) wantBlockers(t *tally.Total, own *deal.Target) {
-	if r.Extreme && (!own.Blockers || own.Proven < t.Proven.Hi) {
-		own.Proven = t.Proven.Hi
+	if r.Extreme && (!own.Blockers || own.Proven < t.Ceiling(r.Arithmetic)) {
+		own.Proven = t.Ceiling(r.Arithmetic)
 	}
 	own.Blockers = true
 }
@@ -215,13 +225,15 @@ func (r *round) shareDemand() {
 // and one with only dear sensors would take a count's slack to be free.
 func (r *round) elsewhere(s *share) (told []float64) {
 	for _, group := range s.Groups {
-		if g := &r.groups[group]; r.Extreme {
+		if g := &r.groups[group]; r.Ranked {
+			told = append(told, r.level(g))
+		} else if r.Extreme {
 			told = append(told, g.total.Proven.Hi)
 		} else if r.Question.Aggregate == query.Count {
 			told = append(told, g.dearest)
 		}
 	}
-	for own := 0; own < len(told) && r.Extreme; own++ {
+	for own := 0; own < len(told) && r.Extreme && !r.Ranked; own++ {
 		if told[own] >= s.report.Groups[own].Total.Proven.Hi {
 			told[own] = math.Inf(1) // It holds the min itself.
 		}

@@ -14,6 +14,7 @@ import (
 	"halden.example/bracket/internal/lab/testtool"
 	"halden.example/bracket/internal/node"
 	"halden.example/bracket/internal/query"
+	"halden.example/bracket/internal/tally"
 )
 
 // call is one query, and what came of it.
@@ -65,7 +66,7 @@ func (s *site) await(t *testing.T, c *call) *api.Reply {
 	return c.reply
 }
 
-var aggregates = []string{"count(%s > 50)", "sum(%s)", "avg(%s)", "min(%s)", "max(%s)"}
+var aggregates = []string{"count(%s > 50)", "sum(%s)", "avg(%s)", "min(%s)", "max(%s)", "topk(3, %s)", "bottomk(10, %s)", "quantile(0.5, %s)", "quantile(0.9, %s)"}
 
 // request has a deadline that a healthy site can keep.
 func request(random *rand.Rand) api.Request {
@@ -75,13 +76,15 @@ func request(random *rand.Rand) api.Request {
 		selector = "level"
 	}
 	aggregate := random.IntN(len(aggregates))
-	r.Query, r.List = fmt.Sprintf(aggregates[aggregate], selector), random.IntN(4) == 0 && aggregate != 1 && aggregate != 2
+	r.Query, r.List = fmt.Sprintf(aggregates[aggregate], selector), random.IntN(4) == 0 && aggregate != 1 && aggregate != 2 && aggregate < 7
 	if random.IntN(3) == 0 {
 		r.Query += " by (zone)"
 	}
 	switch random.IntN(4) {
 	case 0:
-		r.Query, r.Accuracy = fmt.Sprintf("%s > %d", r.Query, random.IntN(70)), api.Accuracy{}
+		if aggregate != 5 && aggregate != 6 {
+			r.Query, r.Accuracy = fmt.Sprintf("%s > %d", r.Query, random.IntN(70)), api.Accuracy{}
+		}
 	case 1:
 		r.Accuracy.Percent = true
 	}
@@ -145,7 +148,7 @@ func (s *site) valueAt(id string, at clock.Time) float64 {
 func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) string {
 	groups, explained := r.Groups, r.Explain
 	if !q.Grouped {
-		groups = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
+		groups = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors, Listed: r.Listed}}
 	}
 	if c.Explain && len(explained) != r.Sensors || r.Reason == api.NoQuorum && !s.barred {
 		return "it lacks explanations, or a quorum"
@@ -162,6 +165,9 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 		if !groupIsRight(c, q, g, truth) || g.Sensors != len(ids) {
 			return fmt.Sprintf("group %d was %v", i, truth)
 		}
+		if q.Aggregate.Lists() && !rankingIsRight(c, q, g, ids, values) {
+			return fmt.Sprintf("the ranking of group %d is wrong among %v", i, values)
+		}
 		if part := r.Reachable; part != nil {
 			var others []float64
 			for k, id := range ids {
@@ -175,7 +181,9 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 		}
 		for k, id := range ids {
 			holds := values[k] == truth
-			if q.Aggregate == query.Count {
+			if q.Aggregate.Lists() {
+				holds = holds || values[k] > truth == q.Aggregate.Descends()
+			} else if q.Aggregate == query.Count {
 				holds = q.Term(interval.Point(values[k])).Lo == 1
 			}
 			if certain := slices.Contains(r.Certain, id); c.List && (certain && !holds || holds && !certain && !slices.Contains(r.Possible, id)) {
@@ -193,6 +201,23 @@ func (s *site) faultOf(c *call, q *query.Question, r *api.Reply, at clock.Time) 
 		}
 	}
 	return ""
+}
+
+func rankingIsRight(c *call, q *query.Question, g api.Group, ids []string, values []float64) bool {
+	allowed, a := c.Accuracy.Allows(g.Low, g.High), tally.ArithmeticOf(q)
+	worstListed, bestLeftOut, widest := math.Inf(-1), math.Inf(1), 0.0
+	for k, id := range ids {
+		at, v := slices.IndexFunc(g.Listed, func(x api.Listed) bool { return x.ID == id }), a.Mirror(interval.Point(values[k])).Lo
+		switch {
+		case at < 0:
+			bestLeftOut = min(bestLeftOut, v)
+		case values[k] < g.Listed[at].Low-1e-9 || values[k] > g.Listed[at].High+1e-9:
+			return false
+		default:
+			worstListed, widest = max(worstListed, v), max(widest, g.Listed[at].High-g.Listed[at].Low)
+		}
+	}
+	return g.Status != api.Answer || len(g.Listed) == min(q.Rank.K, len(ids)) && widest <= allowed && worstListed-bestLeftOut <= allowed+1e-9
 }
 
 func groupIsRight(c *call, q *query.Question, g api.Group, truth float64) bool {

@@ -38,6 +38,7 @@ func newLimits(q *query.Question, stretched *query.Stretched) *limits {
 			terms = interval.Interval{Lo: terms.Lo * float64(n), Hi: terms.Hi * float64(n)} // The magnitude covers this rounding.
 		}
 		l.groups[i].Total = blocking(l.Arithmetic, l.Mirror(terms), max(terms.Hi, -terms.Lo), n)
+		l.groups[i].Total.Order = l.OrderAtLimits(i, stretched)
 	}
 	return l
 }

@@ -17,7 +17,7 @@ func (r *round) withholds(q *Query, group int) bool {
 
 func (r *round) meetsGroup(q *Query, i int) bool {
 	g := &r.groups[i]
-	return q.goal().MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i)
+	return q.goal().MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i) && !q.goal().ListIsLoose(&g.total, false)
 }
 
 // meets reports whether a waiter can be answered. Each partition is heard first, or given up, since it may know of a reading outside the limits.
@@ -66,7 +66,8 @@ func (r *round) bounds(now clock.Time, q *Query, over bool) *api.Reply {
 	reply := q.goal().NewReply()
 	for i := range r.groups {
 		g := &r.groups[i]
-		q.goal().AddGroup(reply, i, q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals), over, r.withholds(q, i))
+		q.goal().AddGroup(reply, i, q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals), over, r.withholds(q, i) || q.goal().ListIsLoose(&g.total, over))
+		q.goal().AddList(reply, &g.total)
 		reply.SampleAgeMs = max(reply.SampleAgeMs, now.Sub(g.total.SampledAt).Milliseconds())
 	}
 	return reply

@@ -73,6 +73,7 @@ type group struct {
 	holdUntil clock.Time
 	// dearest is the most that a unit of width has cost.
 	dearest float64
+	ranking ranking
 }
 
 func (r *round) begin(now clock.Time, ro *roster, server Server) {
@@ -132,7 +133,7 @@ func (r *round) close(server Server) {
 			if to := &s.replicas[k]; to.asked && !to.void {
 				c := new(deal.Close)
 				if to == s.source && s.wanted != nil {
-					c.Wanted, c.Elsewhere = s.wanted, r.elsewhere(s)
+					c.Wanted, c.Elsewhere, c.Foci = s.wanted, r.elsewhere(s), r.foci(s)
 				}
 				server.Send(to.server, &deal.Message{Partition: s.Partition, Round: r.name, Close: c})
 			}
@@ -180,7 +181,7 @@ func (r *round) join(now clock.Time, ro *roster, server Server) bool {
 			if s.absent && s.standIn == nil {
 				// What it has proved stays true, but what it expected will not come.
 				stuck := blocking(r.Arithmetic, t.Known(r.Arithmetic), t.Magnitude, t.Sensors)
-				stuck.SampledAt, t = t.SampledAt, &stuck
+				stuck.SampledAt, stuck.Order, t = t.SampledAt, t.Order.Stuck(), &stuck
 			}
 			g.total.Join(r.Arithmetic, t)
 			g.unheard = g.unheard || s.group(own).Unheard || s.report == nil && !s.lost

@@ -158,7 +158,7 @@ func (s *share) turn(now clock.Time, ro *roster, server Server) {
 func (s *share) speak(now clock.Time, r *round, c *Coordinator) {
 	if s.revised {
 		aim := &deal.Aim{Number: 1, Targets: slices.Clone(s.targets)}
-		if !r.Extreme { // A min's demand waits until it is known where that stands.
+		if !r.Extreme || r.Ranked && s.levelsAreKnown() { // A min's demand waits until it is known where that stands.
 			aim.Wanted = s.wanted
 		}
 		if s.aim != nil {

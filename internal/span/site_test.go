@@ -49,6 +49,8 @@ type site struct {
 	// tap, unless it is nil, sees each of a front's messages between servers.
 	tap   func(*deal.Message)
 	calls []*call
+	// piece is as in planner.Config. Even these few sensors need a focus for a quantile if it is small.
+	piece int
 }
 
 type server struct {
@@ -98,6 +100,7 @@ func newSite(seed uint64, partitions int) *site {
 		}
 		homes[fmt.Sprint("s", station)] = uint64(1 + station%max(1, partitions))
 	}
+	s.piece = int(seed / 4 % 2 * 48)
 	s.start(rows, homes, partitions)
 	return s
 }
@@ -150,7 +153,7 @@ func (s *site) newPartition(number uint64) *partition {
 	}
 	for i, n := range list.Servers {
 		m := &member{server: s.servers[n-1], of: p}
-		m.node = testtool.MustGet(node.New(m.clock(), node.Config{Self: n, Grid: s.gridOf(number), Out: m}))
+		m.node = testtool.MustGet(node.New(m.clock(), node.Config{Self: n, Grid: s.gridOf(number), Out: m, Piece: s.piece}))
 		p.members, members.Self = append(p.members, m), members.Starts[i]
 		p.field.Receive(s.now, i, nil)
 		m.node.LinkUp(m.clock(), 1)

@@ -10,15 +10,15 @@ import (
 // Arithmetic is how a question's terms combine. A max is worked as the min of the negated values.
 type Arithmetic struct {
 	Question *query.Question
-	// Extreme is set for a min or a max.
-	Extreme bool
+	// Extreme is set if terms are compared, and not added. Ranked is set too if the result is not the lowest, but comes from the total's Order.
+	Extreme, Ranked bool
 	// Cut is the highest value on the low side of a count's test.
 	Cut float64
 }
 
 // ArithmeticOf returns that of a question.
 func ArithmeticOf(q *query.Question) Arithmetic {
-	return Arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max, q.Test.Cut()}
+	return Arithmetic{q, q.Aggregate == query.Min || q.Aggregate == query.Max || q.Aggregate.Ranks(), q.Aggregate.Ranks(), q.Test.Cut()}
 }
 
 // Term is what a sensor with this interval gives to the question.
@@ -36,7 +36,7 @@ func (a Arithmetic) Terms(sensors []int32, v []interval.Interval) {
 		for i, sensor := range sensors {
 			v[i] = a.Term(sensor, v[i])
 		}
-	case q.Aggregate == query.Max:
+	case q.Aggregate.Descends():
 		for i := range v {
 			v[i] = v[i].Negate()
 		}
@@ -45,7 +45,7 @@ func (a Arithmetic) Terms(sensors []int32, v []interval.Interval) {
 
 // Mirror turns values into those that are worked with, and back.
 func (a Arithmetic) Mirror(v interval.Interval) interval.Interval {
-	if a.Question.Aggregate == query.Max {
+	if a.Question.Aggregate.Descends() {
 		return v.Negate()
 	}
 	return v

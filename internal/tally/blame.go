@@ -22,10 +22,13 @@ type Blame struct {
 	Stations    []api.BlockedStation
 	places      map[string]int
 	reachable   *api.Reachable
+	total       *Total
 }
 
 // Matters reports whether a term that begins at lowest may widen a total.
-func (t *Tally) Matters(a Arithmetic, lowest float64) bool { return !a.Extreme || lowest < t.Proven.Hi }
+func (t *Total) Matters(a Arithmetic, lowest float64) bool {
+	return !a.Extreme || lowest < t.Ceiling(a)
+}
 
 // HasRoom reports whether another sensor would be named. After that, Add still lists stations until the blame is Full.
 func (b *Blame) HasRoom() bool { return len(b.Sensors) < api.MaxBlockers }
@@ -78,7 +81,8 @@ func (b *Blame) AddSet(a Arithmetic, t *Total, add func(unprobed bool)) (heldUp 
 		left = len(b.Sensors) // The others cannot hold the extreme, and so change nothing by being counted in.
 	}
 	if n := t.Sensors - left; n > 0 && !a.Question.Grouped {
-		bounds := a.Result(t.Proven, t.Magnitude, n)
+		bounds := t.reachableBounds(a, n)
+		b.total = t
 		b.reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
 	}
 	return true

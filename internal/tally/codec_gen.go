@@ -5,7 +5,199 @@ package tally
 import (
 	"github.com/tinylib/msgp/msgp"
 	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/rank"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Aim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
+	for za0001 := range z.Windows {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Windows[za0001].Interval.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows", za0001, "Interval")
+			return
+		}
+		o = msgp.AppendFloat64(o, z.Windows[za0001].Width)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Scouting)))
+	for za0002 := range z.Scouting {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Scouting[za0002].Interval.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Scouting", za0002, "Interval")
+			return
+		}
+		o = msgp.AppendFloat64(o, z.Scouting[za0002].Width)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bars)))
+	for za0003 := range z.Bars {
+		o, err = z.Bars[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bars", za0003)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Aim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if cap(z.Windows) >= int(zb0002) {
+			z.Windows = (z.Windows)[:zb0002]
+		} else {
+			z.Windows = make([]Window, zb0002)
+		}
+		for za0001 := range z.Windows {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Windows", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Windows[za0001].Interval.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Windows", za0001, "Interval")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Windows[za0001].Width, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Windows", za0001, "Width")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Scouting")
+			return
+		}
+		if cap(z.Scouting) >= int(zb0004) {
+			z.Scouting = (z.Scouting)[:zb0004]
+		} else {
+			z.Scouting = make([]Window, zb0004)
+		}
+		for za0002 := range z.Scouting {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Scouting", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = z.Scouting[za0002].Interval.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Scouting", za0002, "Interval")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Scouting[za0002].Width, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Scouting", za0002, "Width")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bars")
+			return
+		}
+		if cap(z.Bars) >= int(zb0006) {
+			z.Bars = (z.Bars)[:zb0006]
+		} else {
+			z.Bars = make([]rank.Bar, zb0006)
+		}
+		for za0003 := range z.Bars {
+			bts, err = z.Bars[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bars", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Aim) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Windows {
+		s += 1 + z.Windows[za0001].Interval.Msgsize() + msgp.Float64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Scouting {
+		s += 1 + z.Scouting[za0002].Interval.Msgsize() + msgp.Float64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Bars {
+		s += z.Bars[za0003].Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Blocker) MarshalMsg(b []byte) (o []byte, err error) {
@@ -88,6 +280,86 @@ func (z *Blocker) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Class) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ends.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ends")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Leaders)))
+	for za0001 := range z.Leaders {
+		o, err = z.Leaders[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaders", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Class) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ends.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leaders")
+			return
+		}
+		if cap(z.Leaders) >= int(zb0002) {
+			z.Leaders = (z.Leaders)[:zb0002]
+		} else {
+			z.Leaders = make([]Contender, zb0002)
+		}
+		for za0001 := range z.Leaders {
+			bts, err = z.Leaders[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leaders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Class) Msgsize() (s int) {
+	s = 1 + z.Ends.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Leaders {
+		s += z.Leaders[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Contender) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -163,6 +435,147 @@ func (z *Contender) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Contender) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Sensor) + z.Term.Msgsize() + z.Value.Msgsize() + msgp.Float64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(classes))
+	for za0001 := range z.Classes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Classes[za0001].Ends.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Classes", za0001, "Ends")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Classes[za0001].Leaders)))
+		for za0002 := range z.Classes[za0001].Leaders {
+			o, err = z.Classes[za0001].Leaders[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Classes", za0001, "Leaders", za0002)
+				return
+			}
+		}
+	}
+	o, err = z.Focus.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Focus")
+		return
+	}
+	o = msgp.AppendFloat64(o, z.Rough)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Classes")
+			return
+		}
+		if zb0002 != uint32(classes) {
+			err = msgp.ArrayError{Wanted: uint32(classes), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Classes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Classes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Classes[za0001].Ends.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Classes", za0001, "Ends")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Classes", za0001, "Leaders")
+					return
+				}
+				if cap(z.Classes[za0001].Leaders) >= int(zb0004) {
+					z.Classes[za0001].Leaders = (z.Classes[za0001].Leaders)[:zb0004]
+				} else {
+					z.Classes[za0001].Leaders = make([]Contender, zb0004)
+				}
+				for za0002 := range z.Classes[za0001].Leaders {
+					bts, err = z.Classes[za0001].Leaders[za0002].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Classes", za0001, "Leaders", za0002)
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Focus.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Focus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rough, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Order) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Classes {
+		s += 1 + z.Classes[za0001].Ends.Msgsize() + msgp.ArrayHeaderSize
+		for za0002 := range z.Classes[za0001].Leaders {
+			s += z.Classes[za0001].Leaders[za0002].Msgsize()
+		}
+	}
+	s += z.Focus.Msgsize() + msgp.Float64Size
 	return
 }
 
@@ -363,14 +776,23 @@ func (z *Tally) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Total) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Tally.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tally")
 		return
 	}
 	o = msgp.AppendInt(o, z.Sensors)
+	if z.Order == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+	}
 	return
 }
 
@@ -399,6 +821,25 @@ func (z *Total) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Order = nil
+		} else {
+			if z.Order == nil {
+				z.Order = new(Order)
+			}
+			bts, err = z.Order.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -414,5 +855,67 @@ func (z *Total) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Total) Msgsize() (s int) {
 	s = 1 + z.Tally.Msgsize() + msgp.IntSize
+	if z.Order == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Order.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Window) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Interval.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Interval")
+		return
+	}
+	o = msgp.AppendFloat64(o, z.Width)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Window) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Interval.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interval")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Width, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Width")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Window) Msgsize() (s int) {
+	s = 1 + z.Interval.Msgsize() + msgp.Float64Size
 	return
 }

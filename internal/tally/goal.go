@@ -23,6 +23,9 @@ func (g Goal) MetBy(v interval.Interval) bool { return g.Question.Settles(v, g.A
 // Target is the width that the sensors which do not block must be brought to, or +Inf if it needs no probe.
 // With more than one batch of probes to come it may be hopeful, where the width needed depends on the result.
 func (g Goal) Target(a Arithmetic, t *Total, batches int) float64 {
+	if a.Ranked {
+		return g.rankTarget(t)
+	}
 	joined := a.Join(t.Expected, t.Blocked)
 	expected := a.Result(joined, t.Magnitude, t.Sensors)
 	if g.MetBy(expected) || t.Blockers-t.Spent == int32(t.Sensors) {
@@ -113,6 +116,9 @@ const decisionShare = 1.2
 
 // Wanted is the width of joined terms that the query is likely to need.
 func (g Goal) Wanted(a Arithmetic, t *Total) float64 {
+	if a.Ranked {
+		return g.rankWanted(t)
+	}
 	joined := t.Expected
 	if !a.Extreme || t.Blockers == int32(t.Sensors) {
 		joined = a.Join(joined, t.Blocked)
@@ -139,6 +145,9 @@ func (g Goal) NeedsDecimals(set int, t *Total, bounds interval.Interval) bool {
 
 // Bounds is a set's interval as the query would be told it. decimals may be nil.
 func (g Goal) Bounds(a Arithmetic, set int, t *Total, decimals *query.DecimalSum) interval.Interval {
+	if a.Ranked {
+		return a.Mirror(g.ranked(t.Order, known))
+	}
 	proven := t.Bounds(a)
 	if decimals != nil && g.NeedsDecimals(set, t, proven) {
 		// The decimals were read later, when the doubt about the instant may have grown.

@@ -22,10 +22,14 @@ type Contender struct {
 func (a Arithmetic) Contender(sensor int32, id string, have interval.Interval) Contender {
 	term := a.Term(sensor, have)
 	if a.Question.Aggregate != query.Count {
-		return Contender{id, term, a.Mirror(term), -term.Hi}
+		return a.contenderAt(id, term)
 	}
 	value, past := a.Question.Past(sensor, have)
 	return Contender{id, term, value, past}
+}
+
+func (a Arithmetic) contenderAt(id string, term interval.Interval) Contender {
+	return Contender{id, term, a.Mirror(term), -term.Hi}
 }
 
 // BestFirst is the order of a list.
@@ -107,6 +111,10 @@ func (l *Lists) Finish(show []string) {
 // Add takes one set's sensors. whole joins the set's terms, and all that contend must be given.
 func (l *Lists) Add(set int, contenders []Contender, whole interval.Interval) {
 	a, reply, leader := l.Arithmetic, l.Reply, ""
+	if a.Ranked {
+		l.addLeaders(contenders)
+		return
+	}
 	if a.Extreme && len(contenders) > 0 {
 		leader = slices.MinFunc(contenders, BestFirst).Sensor
 	}

@@ -56,7 +56,7 @@ func (g Goal) Refuse(reply *api.Reply, b *Blame) {
 	}
 	// If time ran out before even the others were tight, there is no reachable part to speak of.
 	if part := b.reachable; part != nil && (g.Question.Decision != nil || g.MetBy(interval.Interval{Lo: part.Low, Hi: part.High})) {
-		reply.Reachable = part
+		reply.Reachable = g.withList(part, b.total)
 	}
 }
 

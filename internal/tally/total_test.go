@@ -48,7 +48,7 @@ func tallyOf(a Arithmetic, term interval.Interval, random *rand.Rand) Tally {
 
 // wholeAndJoined adds the same sensors up in one go, and in up to eight partitions of which some may be empty.
 func wholeAndJoined(a Arithmetic, values []interval.Interval, random *rand.Rand) (whole, joined Total) {
-	whole, joined = Total{a.Empty(), len(values)}, Total{Tally: a.Empty()}
+	whole, joined = Total{Tally: a.Empty(), Sensors: len(values)}, Total{Tally: a.Empty()}
 	partitions := make([]Total, 1+random.IntN(8))
 	for i := range partitions {
 		partitions[i].Tally = a.Empty()
@@ -115,7 +115,7 @@ func TestJoinedSumHoldsTheExactOneAndIsRoundedOnce(t *testing.T) {
 func TestJoiningDropsNoField(t *testing.T) {
 	a, span := ArithmeticOf(testtool.MustGet(catalog.Resolve("sum(load)", false))), interval.Interval{Lo: 1, Hi: 2}
 	// The fields have no names here, so that a new one must be given a value.
-	full, joined := Total{Tally{span, span, span, 1, span, 1, span, 1, 1, 1, 1, 1, 1, 1, 1}, 1}, Total{Tally: a.Empty()}
+	full, joined := Total{Tally: Tally{span, span, span, 1, span, 1, span, 1, 1, 1, 1, 1, 1, 1, 1}, Sensors: 1}, Total{Tally: a.Empty()}
 	if joined.Join(a, &full); joined != full {
 		t.Errorf("%+v became %+v", full, joined)
 	}

@@ -63,11 +63,11 @@ func (c *claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, per
 	return marks, price
 }
 
-func (c *claims) extremes(now clock.Time, sensor int32, period time.Duration) (extremes []wire.Extreme) {
+func (c *claims) extremes(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) (extremes []wire.Extreme) {
 	for _, kind := range [...]query.Aggregate{query.Min, query.Max} {
 		for _, d := range c.on(sensor, kind) {
 			if d != nil {
-				extremes = append(extremes, d.extreme(now, sensor, period))
+				extremes = append(extremes, d.extreme(now, sensor, state, period))
 			}
 		}
 	}

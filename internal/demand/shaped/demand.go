@@ -56,6 +56,7 @@ type demand struct {
 	// One of these is in use, by the kind.
 	price      price
 	cut        cut
+	level      level
 	thresholds *thresholds
 	// These are as in the latest Asked.
 	undercut bool

@@ -110,6 +110,9 @@ func (p *Policy) settleCut(now clock.Time) (moved bool) {
 // nearness is how much a min may matter to a sensor, against the others that it serves.
 func (d *demand) nearness(state *evidence.Sensor) float64 {
 	lead := d.guess(state) - d.cut.guesses.first
+	if d.ranks {
+		lead = math.Abs(d.guess(state) - d.level.at)
+	}
 	if !(lead < math.MaxFloat32) {
 		lead = state.Limits.Width()
 	}
@@ -125,7 +128,10 @@ type told struct {
 }
 
 // extreme tells a sensor where the min stands without it.
-func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
+func (d *demand) extreme(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) wire.Extreme {
+	if d.ranks {
+		return d.rankTerms(now, d.guess(state), period)
+	}
 	t := &d.told
 	if now >= t.until || period != t.period {
 		*t = told{d.without(now, noSensor, period), now.Add(period / 4), period, d.cut.guesses.sensor, d.cut.ceilings.sensor}
@@ -136,11 +142,15 @@ func (d *demand) extreme(now clock.Time, sensor int32, period time.Duration) wir
 	return t.Extreme
 }
 
-func (d *demand) without(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
-	e := wire.Extreme{
+func (d *demand) withoutCut(now clock.Time, period time.Duration, volatility float64) wire.Extreme {
+	return wire.Extreme{
 		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
-		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(d.cut.volatility),
+		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(volatility),
 	}
+}
+
+func (d *demand) without(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
+	e := d.withoutCut(now, period, d.cut.volatility)
 	switch level, ceiling := d.cut.guesses.without(sensor), d.cut.ceilings.without(sensor); {
 	case len(d.members) == 1:
 		e.Cut, e.Vacant = math.MaxFloat32, true

@@ -53,13 +53,13 @@ type key struct {
 	set   string
 	kind  query.Aggregate
 	width int
+	// ranks says that a min or a max stands for a question with this rank.
+	ranks bool
+	rank  query.Rank
 }
 
 func keyOf(q *query.Question, set *query.Set, width float64) key {
-	k := key{set: set.Key, kind: q.Aggregate}
-	if k.kind == query.Avg {
-		k.kind = query.Sum
-	}
+	k := key{set: set.Key, kind: kindOf(q.Aggregate), ranks: q.Aggregate.Ranks(), rank: q.Rank}
 	if k.kind != query.Count {
 		k.width = int(math.Round(math.Log(max(width, tiny)) / math.Log(widthStep)))
 	}
@@ -89,6 +89,9 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 		d.price.spare = asked.Spare
 		p.hasten(now, d)
 	}
+	if d.ranks {
+		d.standsAt(now, asked.Lowest)
+	}
 	if d.kind == query.Count {
 		for _, test := range q.Tests() {
 			d.thresholds.asked(now, test)
@@ -112,7 +115,7 @@ func (p *Policy) Terms(now clock.Time, sensor int32, pushed bool) wire.Terms {
 	if pushed && now.Add(-warmSamples*period) < p.born {
 		return wire.Terms{Rule: wire.Unchanged}
 	}
-	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, period)}
+	terms := wire.Terms{Rule: wire.Priced, Extremes: p.claims.extremes(now, sensor, state, period)}
 	marks, price := p.claims.marks(now, sensor, state, period)
 	if summed := a.price.float() / state.Limits.Width(); summed > 0 {
 		price += summed

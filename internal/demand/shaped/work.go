@@ -181,7 +181,7 @@ func (p *Policy) begin(now clock.Time) {
 	}
 	// Between episodes only the rate changes. Nor need a sum be surveyed while others keep it narrow.
 	slack := d.kind == query.Sum && d.price.spare && d.price.worth == 0
-	if s.expected == 0 || d.kind == query.Count || slack || d.charged != 0 && now.Sub(d.last) > d.period && d.surveyed >= d.last {
+	if s.expected == 0 || d.kind == query.Count || d.ranks || slack || d.charged != 0 && now.Sub(d.last) > d.period && d.surveyed >= d.last {
 		p.startCharging(now, false)
 	} else if d.kind == query.Sum {
 		p.beginSum()

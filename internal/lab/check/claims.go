@@ -14,7 +14,7 @@ func (h hearing) admit(t *trial) *instantSearch {
 	r := t.Reply
 	in := &instantSearch{trial: t}
 	if t.question.by == "" {
-		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
+		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors, Listed: r.Listed}}
 	} else {
 		in.claims = slices.SortedFunc(slices.Values(r.Groups), func(a, b api.Group) int { return cmp.Compare(a.Value, b.Value) })
 	}
@@ -23,7 +23,7 @@ func (h hearing) admit(t *trial) *instantSearch {
 		return nil
 	}
 	for i := range in.claims {
-		if flaw := in.flaw(&in.claims[i]); flaw != "" {
+		if flaw := cmp.Or(in.flaw(&in.claims[i]), h.rankingFlaw(in, h.tracks[i], &in.claims[i])); flaw != "" {
 			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
 		}
 	}

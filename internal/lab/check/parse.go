@@ -15,6 +15,8 @@ type question struct {
 	// selector is the text that picks the sensors, and says what each adds if that is not plain.
 	selector string
 	operands []operand
+	// rank is the first argument of a topk, a bottomk or a quantile.
+	rank float64
 	// by is labels, separated by commas.
 	by string
 	// test is a count's comparison of each sensor, and otherSide its second one. decision is the comparison of the aggregate.
@@ -77,15 +79,20 @@ const (
 )
 
 var (
-	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max)\s*` + byPattern +
+	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max|topk|bottomk|quantile)\s*` + byPattern +
 		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + comparisonPattern + `(?:or\s*` + comparisonPattern + `)?\)\s*` +
 		byPattern + `(?:\*\s*` + numberPattern + `\s*)?` + byPattern)
+	rankPattern     = regexp.MustCompile(`^(\s*(?:topk|bottomk|quantile)\s*` + byPattern + `\()\s*` + numberPattern + `\s*,`)
 	decisionPattern = regexp.MustCompile(`^` + comparisonPattern + `$`)
 	matcherPattern  = regexp.MustCompile(`^\s*(` + namePattern + `)\s*(=~|!~|!=|=)\s*(` + quotedPattern + `)\s*,?\s*`)
 )
 
 func parse(text string) (*question, error) {
 	q := new(question)
+	if m := rankPattern.FindStringSubmatch(text); m != nil {
+		q.rank, _ = strconv.ParseFloat(m[3], 64)
+		q.selector, text = m[3], m[1]+text[len(m[0]):]
+	}
 	for m := operandPattern.FindStringSubmatch(text); m != nil; m = operandPattern.FindStringSubmatch(text) {
 		if err := q.addOperand(m); err != nil {
 			return nil, err

@@ -54,6 +54,8 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 		t.deadbands = j.deadbandsOf(g.sensors)
 		if t.term = termOf(q, g); q.aggregate == "count" && t.term == nil {
 			t.gauge = newCounter(q.test.operator, limits)
+		} else if q.ranks() {
+			t.gauge = newRanker(q, len(g.sensors))
 		} else {
 			t.gauge = newFolder(q.aggregate, len(cohorts), len(g.sensors))
 		}
@@ -124,6 +126,9 @@ func (s *sweep) advance(now time.Duration) {
 		var old []float64
 		if c.sampled {
 			s.old = append(s.old[:0], values...)
+			for i := 0; i < len(values) && c.track.term != nil; i++ {
+				s.old[i] = c.track.adds(c.first+i, values[i])
+			}
 			old = s.old
 		}
 		s.terms = s.terms[:0]

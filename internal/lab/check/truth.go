@@ -164,6 +164,9 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		} else if h.skew == 0 && !t.bears(in.claims[i].Verdict, in.question.decision, truth, doubt) {
 			return nothingHolds, objection{t.name() + ", which gives the other verdict,", exact}
 		}
+		if best, found := h.outranked(in, i, nil); found {
+			return nothingHolds, objection{"a sensor that " + t.name() + " leaves out beat a listed one, and the best", best}
+		}
 	}
 	for i, sensor := range in.explained {
 		e, spec, truth := &in.Reply.Explain[i], &h.Inventory.List()[sensor], &h.Truth[sensor]
@@ -188,6 +191,9 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		}
 		if unknown == nil && t.deadbands == nil {
 			continue
+		}
+		if better, found := h.outranked(in, i, unknown); found {
+			return holdsTruth, objection{"a sensor that " + t.name() + " leaves out", better}
 		}
 		least := t.withUnknown(unknown, test)
 		if h.skew > 0 {

@@ -20,6 +20,9 @@ func (t *track) bears(verdict api.Verdict, decision comparison, truth, doubt flo
 		return true // It follows from the bounds.
 	}
 	holds := decision.holds(truth)
+	if r, ranks := t.gauge.(*ranker); ranks {
+		holds = comparison{decision.operator, 0}.holds(float64(r.exactly().Cmp(decimal(decision.limit))))
+	}
 	if t.aggregate == "sum" || t.aggregate == "avg" {
 		sum := new(big.Rat)
 		for i, v := range t.values {

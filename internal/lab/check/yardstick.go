@@ -27,6 +27,9 @@ func with(bounds []bound, b bound) []bound {
 // withUnknown is the aggregate now, if some sensors are known only by their bounds, and the rest as well as they can be.
 func (t *track) withUnknown(places []bound, test comparison) span {
 	places = t.withDeadbands(places)
+	if r, ranks := t.gauge.(*ranker); ranks {
+		return r.withUnknown(t, places)
+	}
 	truth, _ := t.gauge.read(test)
 	if t.aggregate == "min" || t.aggregate == "max" {
 		return t.extremeWithUnknown(places, truth)

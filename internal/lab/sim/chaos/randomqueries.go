@@ -35,6 +35,19 @@ func (d dice) question(v *inventory.Inventory) api.Request {
 		// No sum of whole numbers, rounded outward, can straddle this limit.
 		request.Query, request.Accuracy = request.Query+comparison(level+0.0137), api.Accuracy{}
 	}
+	return ranked(request, aggregate, sample+int(level-sensor.Limits.Lo))
+}
+
+// ranked turns half of the mins, maxes and averages into questions that rank. It draws nothing, so a seed keeps its site and its faults.
+func ranked(request api.Request, aggregate string, pick int) api.Request {
+	name, lists := map[string]string{"min": "bottomk", "max": "topk"}[aggregate]
+	switch rest := request.Query[len(aggregate)+1:]; {
+	case pick%2 == 0 || !lists && aggregate != "avg":
+	case lists && request.Accuracy.Given:
+		request.Query = fmt.Sprintf("%s(%d, %s", name, []int{3, 1, 2, 5, 1000}[pick/2%5], rest)
+	default:
+		request.Query, request.List = fmt.Sprintf("quantile(%v, %s", []float64{0.5, 0.9, 0.25, 0.33, 0, 0.75, 1}[pick/2%7], rest), false
+	}
 	return request
 }
 

@@ -79,6 +79,7 @@ func replyWork(request *api.Request, question *query.Question) time.Duration {
 	sensors := 0
 	for _, set := range question.Sets {
 		work, sensors = work+perGroup+perSensor*time.Duration(set.Size()), sensors+set.Size()
+		work += perValue * time.Duration(min(question.Rank.K, set.Size())*(1+len(request.Show)))
 	}
 	if request.List {
 		work += perValue * time.Duration(min(sensors, api.MaxListed)*(1+len(request.Show)))

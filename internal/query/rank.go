@@ -1,0 +1,139 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halden.example/bracket/api"
+	"halden.example/bracket/internal/interval"
+	"halden.example/bracket/internal/rank"
+)
+
+// Rank is the first argument of topk, bottomk or quantile.
+type Rank struct {
+	// K is how many sensors a topk or a bottomk lists.
+	K        int
+	Quantile rank.Share
+}
+
+// Lists reports whether the aggregate is topk or bottomk.
+func (a Aggregate) Lists() bool { return a == TopK || a == BottomK }
+
+// Ranks reports whether the aggregate is the value at a rank.
+func (a Aggregate) Ranks() bool { return a.Lists() || a == Quantile }
+
+// Descends reports whether the aggregate counts from the highest value.
+func (a Aggregate) Descends() bool { return a == Max || a == TopK }
+
+// readRank reads the first argument of an aggregate that ranks, and its comma.
+func (p *parser) readRank() {
+	if !p.aggregate.Ranks() {
+		return
+	}
+	wanted := "a number from 0 to 1, as in quantile(0.95, load)"
+	if p.aggregate.Lists() {
+		wanted = "a whole number from 1 to " + strconv.Itoa(api.MaxListed) + ", as in " + p.aggregate.String() + "(10, load)"
+	}
+	word := p.peekWord()
+	switch v, err := strconv.ParseFloat(word, 64); {
+	case err == nil && p.aggregate.Lists() && v >= 1 && v <= api.MaxListed && v == math.Trunc(v):
+		p.rank.K = int(v)
+	case err == nil && p.aggregate == Quantile && v >= 0 && v <= 1:
+		p.rank.Quantile = rank.ShareOf(math.Abs(v))
+	default:
+		p.expected(wanted)
+		return
+	}
+	p.accept(word)
+	p.require(",")
+	p.refuseNesting()
+}
+
+func (p *parser) refuseNesting() {
+	word := p.peekWord()
+	if slices.Contains(aggregateNames, strings.ToLower(word)) && !strings.ContainsAny((strings.TrimSpace(p.rest()[len(word):]) + ")")[:1], "){*/") {
+		p.failAt(p.mark(), "%s ranks sensors, and not the results of %s; ask for those with by (label), and sort the groups", p.aggregate, word)
+	}
+}
+
+// refuseRankDecision is for a decision that begins at an offset.
+func (p *parser) refuseRankDecision(at int) {
+	if p.decision != nil && p.aggregate.Lists() {
+		p.failAt(at, "%s lists sensors, and gives no verdict; to ask whether %d of them are past a limit, count them, as in count(load > 95) >= %[2]d", p.aggregate, p.rank.K)
+	}
+}
+
+// key is empty for an aggregate that does not rank.
+func (r Rank) key() string {
+	if r == (Rank{}) {
+		return ""
+	}
+	return " at " + strconv.FormatUint(uint64(r.K)+uint64(r.Quantile), 10)
+}
+
+// Place is where the question's value lies among n, in the order in which it counts them.
+func (q *Question) Place(n int) rank.Place {
+	if q.Aggregate == Quantile {
+		return q.Rank.Quantile.Among(n)
+	}
+	return rank.Place{Index: min(q.Rank.K, n) - 1}
+}
+
+// AtRank is the question's value among some numbers, which are negated if it descends.
+// A value that is within rounding of a decision's limit is worked out exactly, and put on its own side.
+func (q *Question) AtRank(numbers rank.Lists) float64 {
+	place := q.Place(numbers.Len())
+	around := place.Around(numbers)
+	v, d := place.Between(around), q.Decision
+	if d == nil || around.Lo == around.Hi || math.Abs(v-d.Limit) > sumSlack(math.Abs(around.Lo)+math.Abs(around.Hi), 2+productRoundings) {
+		return v
+	}
+	exact := place.Exactly(decimalOf(around.Lo), decimalOf(around.Hi))
+	v, _ = exact.Float64()
+	return d.onItsSide(v, exact)
+}
+
+// findRankLimits gives a question that ranks the ends of its sensors' limits, and its own limits from those.
+func (q *Question) findRankLimits(sel *selection) {
+	q.limitEnds = make([]rank.Ends, len(q.Sets))
+	for i, own := range sel.limits {
+		q.limitEnds[i] = rank.Ends{Lows: own.lows.steps(), Highs: own.highs.steps()}
+	}
+	for _, part := range q.Parts {
+		for i, group := range part.Groups {
+			q.limitEnds[group] = q.limitEnds[group].Join(part.Question.limitEnds[i])
+		}
+	}
+	for i, ends := range q.limitEnds {
+		q.Limits[i] = q.rankOf(ends)
+	}
+}
+
+func (t tally) steps() rank.Steps {
+	steps := make(rank.Steps, len(t))
+	for i, e := range t {
+		steps[i] = rank.Step{At: e.value, UpTo: e.upTo}
+	}
+	return steps
+}
+
+func (q *Question) rankOf(ends rank.Ends) interval.Interval {
+	lows, highs := rank.Lists{ends.Lows}, rank.Lists{ends.Highs}
+	if n := lows.Len(); q.Aggregate == TopK {
+		index := n - 1 - q.Place(n).Index
+		return interval.Interval{Lo: lows.At(index), Hi: highs.At(index)}
+	}
+	return interval.Interval{Lo: q.AtRank(lows), Hi: q.AtRank(highs)}
+}
+
+// stretchEnds replaces the declared limits of some sensors with their stretched ones.
+func (q *Question) stretchEnds(ends rank.Ends, some []Stretch) rank.Ends {
+	var was, is [2][]float64
+	for _, x := range some {
+		declared, stretched := q.inventory.Numbers(x.Sensor).Limits, x.Limits
+		was, is = [2][]float64{append(was[0], declared.Lo), append(was[1], declared.Hi)}, [2][]float64{append(is[0], stretched.Lo), append(is[1], stretched.Hi)}
+	}
+	return rank.Ends{Lows: ends.Lows.Without(rank.Of(was[0])).Join(rank.Of(is[0])), Highs: ends.Highs.Without(rank.Of(was[1])).Join(rank.Of(is[1]))}
+}
