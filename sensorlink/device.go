@@ -2,7 +2,7 @@
 // It does no input or output, and reads no clock. Package connect runs a Device over UDP and DTLS.
 //
 // Give each datagram from the station to Receive. After that, and whenever the time that Wake gives has come,
-// send what Next returns until that is nil.
+// send what Next returns until that is nil. Go on calling Next while there is no connection, since it also takes the samples.
 package sensorlink
 
 import (
@@ -55,6 +55,8 @@ type Device struct {
 	offset  int64
 	free    bool
 	points  []point
+	// memories has at most one for each point that a device may have.
+	memories []*memory
 
 	// The station wants signals when the estimate reaches signalAt, and then at each multiple of every before until.
 	signalAt, every, until int64
@@ -106,7 +108,9 @@ func (d *Device) Points() (names []string) {
 func (d *Device) Unanswered() int { return d.tries }
 
 // Reconnected has the device speak at once, so that the station learns of its new connection or address.
-func (d *Device) Reconnected() { d.unanswered, d.retryAt, d.tries = true, -never, 0 }
+func (d *Device) Reconnected() {
+	d.unanswered, d.retryAt, d.patience, d.tries = true, -never, leastPatience, 0
+}
 
 // Receive takes a datagram from the station. It ignores one that it cannot read.
 func (d *Device) Receive(at time.Duration, datagram []byte) {
@@ -129,10 +133,12 @@ func (d *Device) Receive(at time.Duration, datagram []byte) {
 
 func (d *Device) begin(now int64, setup *sensorwire.Message) {
 	d.linked, d.session, d.free, d.points = true, setup.Session, setup.Free, make([]point, len(setup.Points))
+	before := d.offset
 	d.offset, d.signalAt, d.every = setup.Clock-slow(now)-rounding, -never, 0
 	for i, described := range setup.Points {
 		d.points[i] = newPoint(described, setup.Clock)
 	}
+	d.recall(d.offset - before)
 	d.heard(now)
 }
 

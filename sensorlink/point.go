@@ -14,6 +14,7 @@ const timingMemory = 10_000
 // point holds this invariant: while holds is set, every sample from band.Start to the latest was taken, and is inside the band.
 type point struct {
 	sensorwire.Point
+	*memory
 	// values has the count samples before next. None is missing among them.
 	values      [sensorwire.History]float64
 	next, count int64
@@ -33,8 +34,7 @@ type point struct {
 	// urgent lasts until a band answers the latest report, and pushes until a report leaves.
 	urgent, pushes bool
 	bad            bool
-	jump           float64
-	// low and high are the limits, stretched to hold the last value outside them that was urgent.
+	// low and high are the limits, stretched to hold the last sample that was urgent or reported.
 	low, high float64
 }
 
@@ -80,27 +80,38 @@ func (p *point) sampleIfDue(estimate, offset int64, read func(string) (float64, 
 		// The last sample stayed the latest through any periods that were missed.
 		p.recent[0].late = max(p.recent[0].late, estimate-p.next*p.Period-offset)
 	}
-	p.take(k, v)
+	p.take(k, estimate, v)
 	return true
 }
 
-func (p *point) take(k int64, v float64) {
+func (p *point) take(k, estimate int64, v float64) {
 	if k != p.next {
 		p.count = 0
 		p.endBand(p.next)
 	}
-	news := p.bad != math.IsNaN(v)
-	if last := *p.at(k - 1); p.count > 0 && p.inLimits(last) && p.inLimits(v) && math.Abs(v-last) > p.Step {
-		p.jump, news = max(p.jump, math.Abs(v-last)), true
+	// A value outside the limits stands in for the bad samples after it. So every report has it, however many were lost.
+	if !math.IsNaN(v) {
+		p.last = v
+	} else if !p.inLimits(p.last) {
+		v = p.last
 	}
+	jumped := p.inLimits(v) && p.jumps(v, estimate, p.late)
+	news := jumped || p.jump > 0 && !p.urgent || p.bad != math.IsNaN(v)
 	if v < p.low || v > p.high || p.inLimits(v) && (p.low < p.Min || p.high > p.Max) {
-		p.low, p.high, news = min(p.Min, v), max(p.Max, v), true
+		p.stretchTo(v)
+		news = true
 	}
 	*p.at(k), p.next, p.count, p.bad = v, k+1, min(p.count+1, sensorwire.History), math.IsNaN(v)
 	if news {
 		p.holds, p.urgent, p.pushes = false, true, true
 	}
 	p.compare(k)
+}
+
+func (p *point) stretchTo(v float64) {
+	if !math.IsNaN(v) {
+		p.low, p.high = min(p.Min, v), max(p.Max, v)
+	}
 }
 
 func (p *point) compare(k int64) {
@@ -142,6 +153,7 @@ func (p *point) timing(offset int64) sensorwire.Timing {
 
 func (p *point) report(index uint8, offset int64) sensorwire.Report {
 	r := sensorwire.Report{Point: index, Timing: p.timing(offset), Number: p.reports + 1, Reply: p.probeThrough < p.next, Urgent: p.urgent, Jump: p.jump}
+	r.JumpLate = p.jumpLate + offset
 	from := p.next - 1
 	if r.Reply {
 		from = min(from, p.probeFrom)
@@ -156,6 +168,7 @@ func (p *point) report(index uint8, offset int64) sensorwire.Report {
 }
 
 func (p *point) reported() {
+	p.stretchTo(*p.at(p.next - 1)) // The servers narrow an excursion to its latest value.
 	p.bandNumber = 2*p.reports + 1 // If this report is lost, signals show that no band for the last one will be taken.
 	if p.reports, p.pushes, p.holds = p.reports+1, false, false; p.probeThrough < p.next {
 		p.probeFrom, p.probeThrough = never, never

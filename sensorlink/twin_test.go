@@ -41,7 +41,10 @@ func (s *script) datagram() []byte {
 	case !d.linked:
 		m = sensorwire.Message{Kind: sensorwire.Setup, Session: s.Uint32(), Nonce: d.config.Nonce, Clock: s.Int64N(1e6) - 1e5, Free: s.IntN(2) == 0}
 		for range oneOf(s, 1, 1, 3, sensorwire.MaxPoints) {
-			m.Points = append(m.Points, sensorwire.Point{Name: "p", Period: oneOf[int64](s, 100, 250), Heartbeat: 300, Skip: s.IntN(2) == 0, Max: 100, Step: oneOf(s, 5, math.Inf(1))})
+			m.Points = append(m.Points, sensorwire.Point{
+				Name: fmt.Sprint("p", s.IntN(oneOf(s, 2, 30))), Period: oneOf[int64](s, 100, 100, 250), Heartbeat: 300, Skip: s.IntN(2) == 0,
+				Max: 100, Step: oneOf(s, 5, 5, 0.2, math.Inf(1), math.Inf(1)), Deadband: oneOf[float32](s, 0, 0, 0, 0.3),
+			})
 		}
 	case s.IntN(150) == 0:
 		m.Kind = sensorwire.Reset

@@ -29,6 +29,9 @@ const (
 	Orders
 )
 
+// Goodbye is a reset of no session. As the last datagram of a connection, it says that the station is stopping in good order.
+func Goodbye() []byte { return (&Message{Kind: Reset}).Append(nil) }
+
 // Message is one datagram. The fields that its kind does not have are zero.
 type Message struct {
 	Kind           Kind
@@ -58,6 +61,8 @@ type Point struct {
 	// Skip says that an earlier session has given the sample of the setup's period.
 	Skip           bool
 	Min, Max, Step float64
+	// Deadband is rounded up.
+	Deadband float32
 }
 
 // Timing says when a point's samples were taken, by the clock of its message.
@@ -83,9 +88,10 @@ type Report struct {
 	Number uint32
 	// A Reply answers a probe. An Urgent report is repeated until a band answers it.
 	Reply, Urgent bool
-	// Jump is the largest move beyond the point's step since the last band, or zero.
-	Jump   float64
-	Values []float64
+	// Jump is the most that a sample since the last band lay beyond its reach, or zero. JumpLate is how late that was taken.
+	Jump     float64
+	JumpLate int64
+	Values   []float64
 }
 
 // Probe asks for the samples from Through-Back on.

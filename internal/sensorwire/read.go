@@ -114,8 +114,8 @@ func (r *reader) points(m *Message) {
 	for len(r.rest) > 0 {
 		p := Point{Name: r.name(MaxPointBytes), Period: r.count(MaxTime), Heartbeat: r.count(MaxTime), Skip: r.byte(1) == 1}
 		numbers := r.numbers(3)
-		p.Min, p.Max, p.Step = numbers[0], numbers[1], numbers[2]
-		r.require(p.Period > 0 && len(m.Points) < MaxPoints)
+		p.Min, p.Max, p.Step, p.Deadband = numbers[0], numbers[1], numbers[2], r.single()
+		r.require(p.Period > 0 && p.Step >= 0 && p.Deadband >= 0 && p.Deadband <= math.MaxFloat32 && len(m.Points) < MaxPoints)
 		m.Points = append(m.Points, p)
 	}
 }
@@ -137,7 +137,7 @@ func (r *reader) news(m *Message) {
 		report := Report{Point: point, Timing: timing, Number: uint32(r.count(math.MaxInt32))}
 		flags := r.byte(flagReply | flagUrgent | flagJump)
 		if report.Reply, report.Urgent = flags&flagReply != 0, flags&flagUrgent != 0; flags&flagJump != 0 {
-			report.Jump = r.double()
+			report.Jump, report.JumpLate = r.double(), r.count(MaxTime)
 		}
 		report.Values = r.numbers(r.byte(History))
 		r.require(kind == itemReport && len(report.Values) > 0 && len(m.Reports) < MaxPoints)

@@ -117,6 +117,7 @@ func (w *writer) setup(m *Message) {
 		w.count(p.Heartbeat)
 		w.bytes(flag(p.Skip, 1))
 		w.numbers(p.Min, p.Max, p.Step)
+		w.single(p.Deadband)
 	}
 }
 
@@ -138,6 +139,7 @@ func (w *writer) news(m *Message) {
 		w.count(int64(r.Number))
 		if w.bytes(flag(r.Reply, flagReply) | flag(r.Urgent, flagUrgent) | flag(r.Jump != 0, flagJump)); r.Jump != 0 {
 			w.double(r.Jump)
+			w.count(r.JumpLate)
 		}
 		w.bytes(byte(len(r.Values)))
 		w.numbers(r.Values...)

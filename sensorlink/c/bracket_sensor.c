@@ -67,6 +67,60 @@ static bool read_band(reader *r, bracket_band *b) {
     return require(r, isfinite(b->slope) && isfinite(b->ease) && b->ease >= 0);
 }
 
+/* Memories */
+
+/* Takes the first that is not in use and has that name, or any name if that is NULL. */
+static bracket_memory *claim_memory(bracket_device *d, const char *name) {
+    for (size_t i = 0; i < d->config.room; i++) {
+        bracket_memory *m = &d->config.points[i].slot;
+        if (m->used || (name && strcmp(m->name, name) != 0)) continue;
+        m->used = true;
+        return m;
+    }
+    return NULL;
+}
+
+static void describe(bracket_memory *m, const bracket_point *p) {
+    if (m->period == 0 || strcmp(m->name, p->name) != 0) *m = (bracket_memory){.last = NAN, .used = true};
+    if (m->period != p->period || m->step != p->step || m->deadband != p->deadband) {
+        m->lo = -INFINITY;
+        m->hi = INFINITY;
+        m->jump = 0;
+    }
+    memcpy(m->name, p->name, sizeof m->name);
+    m->period = p->period;
+    m->step = p->step;
+    m->deadband = p->deadband;
+}
+
+static void recall(bracket_device *d, int64_t shift) {
+    bracket_point *points = d->config.points;
+    for (size_t i = 0; i < d->config.room; i++) {
+        points[i].slot.good_at += shift;
+        points[i].slot.jump_late -= shift;
+        points[i].slot.used = false;
+    }
+    for (size_t i = 0; i < d->count; i++) points[i].memory = claim_memory(d, points[i].name);
+    for (size_t i = 0; i < d->count; i++) {
+        if (!points[i].memory) points[i].memory = claim_memory(d, "");
+        if (!points[i].memory) points[i].memory = claim_memory(d, NULL);
+        describe(points[i].memory, &points[i]);
+    }
+}
+
+static bool jumps(bracket_memory *m, double v, int64_t estimate, int64_t late) {
+    int64_t samples = most(1, sample_at(estimate, m->period) - sample_at(m->good_at, m->period));
+    double move = product(m->step, (double)samples), from = m->lo - move, to = m->hi + move;
+    double lo = v - m->deadband, hi = v + m->deadband, over = fmax(lo - to, from - hi);
+    m->lo = over > 0 ? lo : fmax(lo, from);
+    m->hi = over > 0 ? hi : fmin(hi, to);
+    m->good_at = estimate;
+    if (over <= 0) return false;
+    if (m->jump == 0 || late < m->jump_late) m->jump_late = late;
+    m->jump = fmax(m->jump, over);
+    return true;
+}
+
 /* Points */
 
 static bool in_limits(const bracket_point *p, double v) { return p->min <= v && v <= p->max; }
@@ -82,20 +136,27 @@ static void compare(bracket_point *p, int64_t k) {
     if (p->holds && k >= p->band.start && !(in_limits(p, v) && band_contains(&p->band, k, v))) end_band(p, k);
 }
 
-static void take_sample(bracket_point *p, int64_t k, double v) {
+static void stretch_to(bracket_point *p, double v) {
+    if (isnan(v)) return;
+    p->low = v < p->min ? v : p->min;
+    p->high = v > p->max ? v : p->max;
+}
+
+static void take_sample(bracket_point *p, int64_t k, int64_t estimate, double v) {
+    bracket_memory *m = p->memory;
     if (k != p->next) {
         p->count = 0;
         end_band(p, p->next);
     }
-    bool bad = isnan(v), news = bad != p->bad;
-    double last = p->values[place_of(k - 1)];
-    if (p->count > 0 && in_limits(p, last) && in_limits(p, v) && fabs(v - last) > p->step) {
-        p->jump = fmax(p->jump, fabs(v - last));
-        news = true;
+    if (!isnan(v)) {
+        m->last = v;
+    } else if (!in_limits(p, m->last)) {
+        v = m->last;
     }
+    bool bad = isnan(v), jumped = in_limits(p, v) && jumps(m, v, estimate, p->late);
+    bool news = jumped || (m->jump > 0 && !p->urgent) || bad != p->bad;
     if (v < p->low || v > p->high || (in_limits(p, v) && (p->low < p->min || p->high > p->max))) {
-        p->low = v < p->min ? v : p->min;
-        p->high = v > p->max ? v : p->max;
+        stretch_to(p, v);
         news = true;
     }
     p->values[place_of(k)] = v;
@@ -125,7 +186,7 @@ static bool sample_if_due(const bracket_device *d, bracket_point *p, int64_t est
     p->late = late - d->offset;
     p->recent[0].early = most(p->recent[0].early, most(age, 0) - late);
     if (p->count > 0) p->recent[0].late = most(p->recent[0].late, estimate - p->next * p->period - d->offset);
-    take_sample(p, k, v);
+    take_sample(p, k, estimate, v);
     return true;
 }
 
@@ -135,7 +196,7 @@ static void take_band(bracket_point *p, uint32_t number, const bracket_band *ban
     p->band_number = number;
     p->holds = holds;
     p->urgent = false;
-    p->jump = 0;
+    p->memory->jump = 0;
     p->told = band->start - 1;
     if (band->start < p->next - p->count) end_band(p, band->start);
     for (int64_t k = band->start; k < p->next && p->holds; k++) compare(p, k);
@@ -156,14 +217,18 @@ static bool write_report(writer *w, size_t index, bracket_point *p, int64_t offs
     from = most(from, p->next - p->count);
     write_timing(w, REPORT | index, p, offset);
     write_count(w, p->reports + 1);
-    write_count(w, (reply ? REPLY : 0) | (p->urgent ? URGENT : 0) | (p->jump != 0 ? JUMP : 0));
-    if (p->jump != 0) write_double(w, p->jump);
+    write_count(w, (reply ? REPLY : 0) | (p->urgent ? URGENT : 0) | (p->memory->jump != 0 ? JUMP : 0));
+    if (p->memory->jump != 0) {
+        write_double(w, p->memory->jump);
+        write_count(w, p->memory->jump_late + offset);
+    }
     write_count(w, p->next - from);
     write_numbers(w, p->values, from, p->next);
     if (w->size > BRACKET_MAX_BYTES) {
         w->size = start;
         return false;
     }
+    stretch_to(p, p->values[place_of(p->next - 1)]);
     p->band_number = 2 * p->reports + 1;
     p->reports++;
     p->pushes = p->holds = false;
@@ -180,14 +245,18 @@ static void read_point(reader *r, bracket_point *p, int64_t clock) {
     for (int i = 0; i < length; i++) name[i] = (char)read_byte(r, UINT8_MAX);
     int64_t period = read_count(r, MAX_TIME), heartbeat = read_count(r, MAX_TIME), skip = read_byte(r, 1);
     read_numbers(r, numbers, 3);
-    if (!require(r, length > 0 && period > 0) || !p) return;
+    double deadband = read_single(r);
+    if (!require(r, length > 0 && period > 0 && numbers[2] >= 0 && deadband >= 0 && deadband <= FLT_MAX) || !p) return;
+    bracket_memory slot = p->slot;
     memset(p, 0, sizeof *p);
+    p->slot = slot;
     memcpy(p->name, name, sizeof name);
     p->period = period;
     p->heartbeat = heartbeat;
     p->min = p->low = numbers[0];
     p->max = p->high = numbers[1];
     p->step = numbers[2];
+    p->deadband = deadband;
     p->next = sample_at(clock, period) + skip;
     p->rotated = clock;
     p->recent[0].late = p->recent[1].late = p->told = -NEVER;
@@ -231,6 +300,7 @@ static bool read_orders(reader r, bracket_device *d, int64_t clock) {
 bool bracket_init(bracket_device *d, const bracket_config *config) {
     size_t length = strlen(config->name);
     *d = (bracket_device){.config = *config, .retry_at = -NEVER, .patience = LEAST_PATIENCE};
+    for (size_t i = 0; i < config->room; i++) config->points[i].slot = (bracket_memory){0};
     return length > 0 && length <= BRACKET_MAX_DEVICE_NAME && config->keep_alive_ms >= 1000 && config->keep_alive_ms <= 86400000;
 }
 
@@ -266,6 +336,7 @@ uint32_t bracket_unanswered(const bracket_device *d) { return d->tries; }
 void bracket_reconnected(bracket_device *d) {
     d->unanswered = true;
     d->retry_at = -NEVER;
+    d->patience = LEAST_PATIENCE;
     d->tries = 0;
 }
 
@@ -284,10 +355,11 @@ void bracket_receive(bracket_device *d, int64_t now, const uint8_t *datagram, si
         d->linked = true;
         d->session = session;
         d->free_signals = free_signals;
-        d->offset = offset;
         d->signal_at = -NEVER;
         d->every = 0;
         read_points(r, d, clock);
+        recall(d, offset - d->offset);
+        d->offset = offset;
         heard(d, now);
     } else if (session != d->session) {
         bracket_reconnected(d);

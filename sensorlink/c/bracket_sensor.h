@@ -4,6 +4,7 @@
  *
  * Give each datagram from the station to bracket_receive. After that, and whenever the time that bracket_wake gives has passed,
  * send what bracket_next writes until that returns 0. Times are milliseconds since any fixed moment, and must never fall or wrap.
+ * Go on calling bracket_next while there is no connection, since it also takes the samples.
  */
 #ifndef BRACKET_SENSOR_H
 #define BRACKET_SENSOR_H
@@ -34,15 +35,24 @@ typedef struct {
 } bracket_worst;
 
 typedef struct {
+    int64_t period, good_at, jump_late;
+    double step, deadband, last, lo, hi, jump;
+    bool used;
+    char name[BRACKET_MAX_POINT_NAME + 1];
+} bracket_memory;
+
+typedef struct {
+    /* Each point has room for one memory, which may be another point's. */
+    bracket_memory slot, *memory;
     int64_t period, heartbeat;
-    double min, max, step;
+    double min, max, step, deadband;
     double values[BRACKET_HISTORY];
     int64_t next, count;
     int64_t late, rotated;
     bracket_worst recent[2];
     bracket_band band;
     int64_t probe_from, probe_through, told;
-    double jump, low, high;
+    double low, high;
     uint32_t band_number, reports;
     bool holds, urgent, pushes, bad;
     char name[BRACKET_MAX_POINT_NAME + 1];

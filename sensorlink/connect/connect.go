@@ -2,6 +2,7 @@
 package connect
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/creds"
+	"halden.example/bracket/internal/sensorwire"
 	"halden.example/bracket/sensorlink"
 )
 
@@ -38,7 +40,8 @@ type Config struct {
 	// Credentials is the device's folder from `bracket credentials`. Only a station on loopback may do without.
 	Credentials string
 	// Prepare, unless it is nil, is called before each time that the device may read its points. It may wait briefly.
-	Prepare func(device *sensorlink.Device, now time.Duration)
+	// If it returns false, it is called again with a new time.
+	Prepare func(device *sensorlink.Device, now time.Duration) (ready bool)
 }
 
 type runner struct {
@@ -61,16 +64,33 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	for pause := firstPause; ; pause = min(2*pause, r.Device.KeepAlive) {
 		began := clock.Now()
-		served, err := r.converse(ctx)
+		last, err := r.converse(ctx)
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // Ending caused it.
 		}
 		// Two devices with one name close each other's connections, and must not do so at full speed.
-		if served && clock.Now().Sub(began) > 4*pause {
+		if lasted := clock.Now().Sub(began); last != nil && lasted > 4*pause || bytes.Equal(last, sensorwire.Goodbye()) && lasted > 4*firstPause {
 			pause = firstPause
 		}
 		slog.Warn("the device has no connection to its station", "device", r.Device.Name, "station", r.Station, "cause", err)
-		clock.Sleep(ctx, pause/2+rand.N(pause/2))
+		r.sampleDuring(func() { clock.Sleep(ctx, pause/2+rand.N(pause/2)) })
+	}
+}
+
+// sampleDuring keeps the device running while it has no connection, so that it misses no breach. What it says is lost.
+func (r *runner) sampleDuring(wait func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		wait()
+	}()
+	for {
+		_ = r.speak(io.Discard)
+		select {
+		case <-done:
+			return
+		case <-time.After(r.device.Wake(now())):
+		}
 	}
 }
 
@@ -108,36 +128,37 @@ func (r *runner) dial(ctx context.Context) (net.Conn, error) {
 
 func now() time.Duration { return time.Duration(clock.Now()) }
 
-// converse lasts as long as one connection, and reports whether the station was heard on it.
-func (r *runner) converse(ctx context.Context) (served bool, err error) {
-	conn, err := r.dial(ctx)
+// converse lasts as long as one connection, and returns the last datagram that came on it, or nil.
+func (r *runner) converse(ctx context.Context) (last []byte, err error) {
+	var conn net.Conn
+	r.sampleDuring(func() { conn, err = r.dial(ctx) })
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	r.device.Reconnected()
 	for buffer := make([]byte, sensorlink.MaxBytes+1); r.device.Unanswered() <= mostUnanswered && ctx.Err() == nil; {
 		if err := r.speak(conn); err != nil {
-			return served, err
+			return last, err
 		}
 		_ = conn.SetReadDeadline(time.Now().Add(r.device.Wake(now())))
 		n, err := conn.Read(buffer)
 		if _, fromTheSystem := errors.AsType[*os.SyscallError](err); fromTheSystem || errors.Is(err, io.EOF) {
-			return served, err
+			return last, err
 		} else if err == nil {
-			served = true
-			r.device.Receive(now(), buffer[:n])
+			last = buffer[:n]
+			r.device.Receive(now(), last)
 		}
 	}
-	return served, errUnanswered
+	return last, errUnanswered
 }
 
-func (r *runner) speak(conn net.Conn) error {
+func (r *runner) speak(conn io.Writer) error {
 	for {
 		at := now()
-		if r.Prepare != nil {
-			r.Prepare(r.device, at)
+		if r.Prepare != nil && !r.Prepare(r.device, at) {
+			continue
 		}
 		datagram := r.device.Next(at)
 		if datagram == nil {

@@ -55,9 +55,12 @@ func (in *Input) Heard() clock.Time { return in.pipe.heard }
 // Forget drops the values written so far, since nothing bounds their ages any more.
 func (in *Input) Forget(now clock.Time) { in.points, in.watchedFrom = newPoints(), now }
 
+// Lacks reports whether no line about a key counts, not even a bad one.
+func (in *Input) Lacks(key string) bool { return !in.points.list(key).exists }
+
 // AskAgain asks for a key's value, unless it has one.
 func (in *Input) AskAgain(key string) {
-	if !in.points.list(key).exists {
+	if in.Lacks(key) {
 		in.reply(encode(resendLine{source.KeyName(key)}))
 	}
 }

@@ -26,6 +26,8 @@ type Host interface {
 	Trip(now clock.Time, station int, sensor uint16, took time.Duration)
 	Expect(now clock.Time, station int, sensor uint16, at clock.Time)
 	Withdraw(now clock.Time, station int, sensor uint16)
+	Jumped(now clock.Time, station int, sensor uint16, over float64, since clock.Time)
+	BreakRate(now clock.Time, station int, sensor uint16)
 	Vouches(station int) station.Vouches
 	Stops() int
 }

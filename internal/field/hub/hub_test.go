@@ -25,14 +25,14 @@ type bench struct {
 	stopped  int
 }
 
-const noon = clock.Time(100 * time.Second)
+const noon, period = clock.Time(100 * time.Minute), time.Hour
 
 func newBench(points int) *bench {
 	b := &bench{holder: "d"}
 	b.Hub = New(Config{Stations: 1, Host: b, Warn: func(cause error) { b.warnings = append(b.warnings, cause) }})
 	var list []wire.Spec
 	for i := range points {
-		list = append(list, wire.Spec{Min: -math.Pi, Max: math.Pi, Period: time.Minute, MaxRate: 1, Source: fmt.Sprintf("sensor://d/%032d?heartbeat_ms=604800000", i)})
+		list = append(list, wire.Spec{Min: -math.Pi, Max: math.Pi, Period: period, MaxRate: 1, Source: fmt.Sprintf("sensor://d/%032d?heartbeat_ms=604800000", i)})
 	}
 	b.Enrol(noon, 0, list, slices.Repeat([]int{-1}, points))
 	b.say(sensorwire.Message{Kind: sensorwire.Hello, Device: "d", KeepAlive: 1000})
@@ -52,14 +52,16 @@ func (b *bench) Send(datagram []byte) {
 func (b *bench) Sampled(_ clock.Time, _ int, _ uint16, news station.Sampled) {
 	b.samples = append(b.samples, news)
 }
-func (b *bench) SpeaksFor(device string) bool              { return device == b.holder }
-func (b *bench) Stops() int                                { return b.stopped }
-func (*bench) Signal(clock.Time, int, uint16, wire.Signal) {}
-func (*bench) Report(clock.Time, int, *wire.Report)        {}
-func (*bench) Trip(clock.Time, int, uint16, time.Duration) {}
-func (*bench) Expect(clock.Time, int, uint16, clock.Time)  {}
-func (*bench) Withdraw(clock.Time, int, uint16)            {}
-func (*bench) Vouches(int) station.Vouches                 { return station.Vouches{} }
+func (b *bench) SpeaksFor(device string) bool                      { return device == b.holder }
+func (b *bench) Stops() int                                        { return b.stopped }
+func (*bench) Signal(clock.Time, int, uint16, wire.Signal)         {}
+func (*bench) Report(clock.Time, int, *wire.Report)                {}
+func (*bench) Trip(clock.Time, int, uint16, time.Duration)         {}
+func (*bench) Expect(clock.Time, int, uint16, clock.Time)          {}
+func (*bench) Withdraw(clock.Time, int, uint16)                    {}
+func (*bench) BreakRate(clock.Time, int, uint16)                   {}
+func (*bench) Jumped(clock.Time, int, uint16, float64, clock.Time) {}
+func (*bench) Vouches(int) station.Vouches                         { return station.Vouches{} }
 
 func TestNewsCountsOnlyFromItsOwnDeviceAndWhileTheClocksAgree(t *testing.T) {
 	for name, spoil := range map[string]func(*bench){
@@ -110,7 +112,7 @@ func FuzzHub(f *testing.F) {
 		}
 		b.Tick(noon.Add(time.Second))
 		for _, s := range b.samples {
-			if s.Late < 0 || s.Earlier < 0 || s.Early < 0 || clock.StartOf(s.Sample, time.Minute).Add(s.Late) > noon {
+			if s.Late < 0 || s.Earlier < 0 || s.Early < 0 || clock.StartOf(s.Sample, period).Add(s.Late) > noon {
 				t.Errorf("the host was told %+v", s)
 			}
 		}

@@ -33,6 +33,9 @@ type point struct {
 	// promised says that the host may hold a promise. spoiled says that the last report ended in no value within the limits.
 	promised, spoiled, rateBroken bool
 	probe                         probe
+	// reach is as of sample good, the latest of any session that is known to have been inside the limits.
+	reach sensorwire.Reach
+	good  int64
 	exchange
 }
 
@@ -71,23 +74,22 @@ func newPoint(station int, spec wire.Spec) *point {
 		return nil
 	}
 	from.Feeding = source.FeedingOf(spec)
-	return &point{spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample, exchange: newExchange()}
+	return &point{
+		spec: spec, source: from, station: station, remote: sensor.NewRemote(spec), latest: noSample,
+		reach: sensorwire.Anywhere(), good: noSample, exchange: newExchange(),
+	}
 }
 
 func (p *point) promises() bool { return !p.band.Empty }
 
-// step is the most that two samples in a row may differ by.
-func (p *point) step() float64 {
-	if p.rateBroken {
-		return math.Inf(1)
-	}
-	return p.source.MaxStep(p.spec) + 2*p.source.Deadband
-}
-
 func (p *point) described(now clock.Time) sensorwire.Point {
+	deadband := float32(p.source.Deadband)
+	if p.source.Deadband > 0 {
+		deadband = math.Nextafter32(deadband, math.MaxFloat32)
+	}
 	return sensorwire.Point{
 		Name: p.source.Point, Period: p.spec.Period.Milliseconds(), Heartbeat: p.source.Heartbeat.Milliseconds(),
-		Skip: p.latest >= now.Sample(p.spec.Period), Min: p.spec.Min, Max: p.spec.Max, Step: p.step(),
+		Skip: p.latest >= now.Sample(p.spec.Period), Min: p.spec.Min, Max: p.spec.Max, Step: p.step(), Deadband: deadband,
 	}
 }
 
@@ -134,20 +136,23 @@ func (h *Hub) sampled(now clock.Time, d *device, index uint8, estimate int64, t 
 		Sample: k, Late: min(time.Duration(t.Late)*ms+behind, now.Sub(clock.StartOf(k, p.spec.Period))),
 		Earlier: min(time.Duration(t.Earlier)*ms+behind, clock.AnyLoss), Early: min(time.Duration(t.Early)*ms, p.source.Heartbeat), First: !p.sampled,
 	})
-	if !p.sampled && p.spoiled {
-		p.ask(now, k, k) // A device that has restarted does not know that its recovery is news.
+	if !p.sampled && (p.spoiled || p.trustsRate() && p.good != noSample) {
+		p.ask(now, k, k) // A device that has restarted does not know that its recovery, or its jump, is news.
 	}
 	p.latest, p.sampled = k, true
 	return p
 }
 
-func (h *Hub) takeSignal(now clock.Time, p *point, s sensorwire.Signal) {
+func (h *Hub) takeSignal(now clock.Time, p *point, behind time.Duration, s sensorwire.Signal) {
 	signal := wire.Signal{Sample: p.latest}
 	switch {
 	case !p.promises():
 		return
 	case s.Band == p.band.Number && s.Holds:
 		p.confirmed, p.through, p.wantedAt, signal.Promise = true, p.latest, clock.Never, p.band.Promise.Number
+		if k := p.latest; k >= p.band.Promise.Start {
+			h.checkSample(now, p, k, clock.StartOf(k, p.spec.Period).Add(time.Duration(s.Late)*ms+behind), p.band.Promise.At(k))
+		}
 	case s.Band >= p.band.Number:
 		p.band.Empty = true
 	case s.Band+1 == p.band.Number && s.Holds && p.replaced != 0:
@@ -178,9 +183,7 @@ func (h *Hub) takeReport(now clock.Time, p *point, estimate int64, r *sensorwire
 			break
 		}
 	}
-	// A sample that may have been over a period late had that much longer to move.
-	overdue := max(0, time.Duration(r.Earlier)*ms+now.Sub(sent)-p.spec.Period)
-	p.rateBroken = p.rateBroken || r.Jump > p.step()+p.spec.MaxRate*overdue.Seconds()
+	h.checkReport(now, p, k, now.Sub(sent), r)
 
 	report := p.remote.Report(k, r.Values, from, !answers && !r.Reply)
 	if report.Sensor, report.RateBroken = p.index, p.rateBroken; !p.worthKeeping(&report.Promise, k) {

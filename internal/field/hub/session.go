@@ -132,7 +132,7 @@ func (h *Hub) hear(now clock.Time, d *device, from Path, m *sensorwire.Message) 
 	d.answerDue = d.answerDue || m.WantsAnswer || d.free && now.Sub(d.sentAt) > tellTimeEvery
 	for _, s := range m.Signals {
 		if p := h.sampled(now, d, s.Point, m.Clock, s.Timing); p != nil {
-			h.takeSignal(now, p, s)
+			h.takeSignal(now, p, behind, s)
 		}
 	}
 	for i := range m.Reports {

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// Nothing can date what was written before this process ran, so that is taken to be new. So is what comes before a first session within startUp.
-	startUp = 2 * time.Second
+	// A session's first samples wait up to valuesTake for new values, since a bad one would stand for its whole period.
+	// The program is asked for them twice, since its first answer does not count if the input was still catching up.
+	askTwiceAfter, valuesTake = 1200 * time.Millisecond, 3 * time.Second
 	// At most maxReplies lines wait to be written. Any more are lost.
 	maxReplies = 256
 )
@@ -29,15 +30,16 @@ var errUnused = errors.New("no sensor in the inventory has this point of this de
 
 // values is the latest of each point.
 //
-// An age is bounded only while the station's clock spans it too. So what that clock gains on ours is added to all ages, and a new session drops every value.
+// An age is bounded only while the station's clock spans it too. So what that clock gains on ours is added to all ages, and each session drops every value.
+// That includes the first, however soon it seems to come: this clock may have stood still, and lines may have waited in the input.
 type values struct {
 	// changed guards the rest.
 	changed *sync.Cond
 	input   *feed.Input
-	started clock.Time
 	ended   bool
 
 	session uint32
+	began   clock.Time
 	points  []string
 	// lead is the most that the station's clock has been ahead in this session, and lost all that ours has been found to lose.
 	lead, lost time.Duration
@@ -53,8 +55,9 @@ func Run(ctx context.Context, config connect.Config, input *os.File, replies io.
 			_, _ = replies.Write(line)
 		}
 	}()
-	v := &values{changed: sync.NewCond(new(sync.Mutex)), started: clock.Now()}
-	v.input = feed.NewInput(v.started, v.check, func(line []byte) {
+	v := &values{changed: sync.NewCond(new(sync.Mutex))}
+	// The input may be older than this process, with a program waiting to write to it.
+	v.input = feed.NewInput(clock.Now().Add(-clock.AnyLoss), v.check, func(line []byte) {
 		select {
 		case lines <- line:
 		default:
@@ -91,7 +94,7 @@ func (v *values) read(point string) (float64, time.Duration) {
 	return v.input.Value(clock.Now().Add(v.lost), point)
 }
 
-func (v *values) prepare(device *sensorlink.Device, now time.Duration) {
+func (v *values) prepare(device *sensorlink.Device, now time.Duration) (ready bool) {
 	v.changed.L.Lock()
 	defer v.changed.L.Unlock()
 	// After a pause, newer lines may be waiting.
@@ -100,16 +103,21 @@ func (v *values) prepare(device *sensorlink.Device, now time.Duration) {
 	}
 	switch session, lead := device.Session(), device.StationTime(now)-now; session {
 	case 0:
+		return true
 	case v.session:
 		v.lost, v.lead = v.lost+max(0, lead-v.lead), max(v.lead, lead)
 	default:
-		if v.session != 0 || clock.Time(now).Sub(v.started) > startUp {
-			v.input.Forget(clock.Time(now + v.lost))
-			time.AfterFunc(feed.Prompt, v.askAgain) // A line that came at once could not be told from one that had been waiting.
-		}
-		v.session, v.lead, v.points = session, lead, device.Points()
+		v.input.Forget(clock.Time(now + v.lost))
+		time.AfterFunc(feed.Prompt, v.askAgain) // A line that came at once could not be told from one that had been waiting.
+		time.AfterFunc(askTwiceAfter, v.askAgain)
+		v.session, v.began, v.lead, v.points = session, clock.Time(now), lead, device.Points()
 		slog.Info("the device has a session with its station", "points", v.points)
 	}
+	if v.ended || clock.Time(now).Sub(v.began) >= valuesTake || !slices.ContainsFunc(v.points, v.input.Lacks) {
+		return true
+	}
+	v.changed.Wait()
+	return false
 }
 
 func (v *values) askAgain() {

@@ -53,6 +53,22 @@ func (h *Host) Sampled(now clock.Time, station int, sensor uint16, news Sampled)
 	}
 	m.lastRead, m.heard = news.Sample, max(m.heard, news.Sample)
 	m.timeMeasurement(news.Early, sampling)
+	s.endDoubt(&m.rate, sampling)
+}
+
+// Jumped says that a linked sensor has moved further than its rate allows by over, since a time on the sampling clock.
+// A stop of that clock may explain it. It must come before anything is said of the new value.
+func (h *Host) Jumped(now clock.Time, station int, sensor uint16, over float64, since clock.Time) {
+	if s, m, sampling := h.member(now, station, sensor); !m.rate.broken {
+		s.jump(&m.rate, over, since, sampling)
+	}
+}
+
+// BreakRate takes a jump that a device has timed by its own clock. The device will not tell of it again, so it is kept on disk.
+func (h *Host) BreakRate(now clock.Time, station int, sensor uint16) {
+	s, m, sampling := h.member(now, station, sensor)
+	m.rate.broken, m.rate.excess = true, 0
+	s.doubt(&m.rate, false, sampling)
 }
 
 // Trip takes the time that a round trip to a linked sensor has taken.

@@ -86,12 +86,24 @@ func (s *station) checkRate(m *member, next read, through int64, sampling clock.
 	}
 	samples := through - min(next.sample, last.sample)
 	if over := r.moveTo(next, r.step*float64(samples)); over > 0 && (r.live || samples > 0) {
-		needed, first := time.Duration(min(over/r.declared.MaxRate, clock.AnyLoss.Seconds())*float64(time.Second)), r.excess == 0
-		if r.excess = min(r.excess+needed+1, clock.AnyLoss); first {
-			r.since, r.frame = last.asked, s.sent+1
-			s.doubt(r, true, sampling)
-		}
-	} else if r.doubted && r.excess == 0 && sampling >= r.clearAt {
+		s.jump(r, over, last.asked, sampling)
+	} else {
+		s.endDoubt(r, sampling)
+	}
+}
+
+// jump takes a move that began at since, and went further than the rate allows by over.
+func (s *station) jump(r *rate, over float64, since, sampling clock.Time) {
+	needed, first := time.Duration(min(over/r.declared.MaxRate, clock.AnyLoss.Seconds())*float64(time.Second)), r.excess == 0
+	if r.excess = min(r.excess+needed+1, clock.AnyLoss); first {
+		r.since, r.frame = since, s.sent+1
+		s.doubt(r, true, sampling)
+	}
+}
+
+// endDoubt does so if the last jump was excused long enough ago.
+func (s *station) endDoubt(r *rate, sampling clock.Time) {
+	if r.doubted && r.excess == 0 && sampling >= r.clearAt {
 		s.doubt(r, false, sampling)
 	}
 }

@@ -35,5 +35,13 @@ func (h siteHost) Expect(_ clock.Time, _ int, sensor uint16, at clock.Time) {
 func (h siteHost) Withdraw(_ clock.Time, _ int, sensor uint16) {
 	h.bare.Withdraw(h.now, h.station, sensor)
 }
+
+func (h siteHost) Jumped(_ clock.Time, _ int, sensor uint16, over float64, since clock.Time) {
+	h.bare.Jumped(h.now, h.station, sensor, over, since)
+}
+
+func (h siteHost) BreakRate(_ clock.Time, _ int, sensor uint16) {
+	h.bare.BreakRate(h.now, h.station, sensor)
+}
 func (h siteHost) Vouches(int) station.Vouches { return h.bare.Vouches(h.station) }
 func (h siteHost) Stops() int                  { return h.bare.Stops() }

@@ -32,6 +32,21 @@ var linkBugs = []bug{
 		overTheLink("did not answer"),
 	},
 	{
+		"a device forgets a reading outside its limits at a bad one",
+		[]edit{{"../sensorlink/point.go", "v = p.last", "_ = v"}},
+		catcher{"lab/sim/chaos", "ExcursionIsKeptAcrossAnyGap", "to cover"},
+	},
+	{
+		"a device forgets its samples at a new session",
+		[]edit{{"../sensorlink/memory.go", "if m.of.Name != as.Name {", "if true {"}},
+		catcher{"lab/sim/chaos", "JumpIsFoundAcrossAnyGap", "still trusted"},
+	},
+	{
+		"a station leaves the rate to a device that may have restarted",
+		[]edit{{"field/hub/rate.go", "most); over > 0 {", "most); false {"}},
+		catcher{"lab/sim/chaos", "JumpIsFoundAcrossAnyGap", "still trusted"},
+	},
+	{
 		"a device's sample outlasts a stop of its station's clock",
 		[]edit{{"evidence/leads.go", "l.stoppedBy = next.From", "_ = next"}},
 		stationStops,
