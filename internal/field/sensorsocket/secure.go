@@ -89,7 +89,15 @@ func (s *secure) read(ctx context.Context, c *connection) {
 		_ = old.(*connection).Close()
 	}
 	defer s.current.CompareAndDelete(c.device, c)
-	defer context.AfterFunc(ctx, func() { _ = c.Close() })()
+	// Close ends a Read before it has told the device, and a second Close would not wait for that.
+	hangUp := sync.OnceFunc(func() {
+		if ctx.Err() != nil {
+			c.Send(sensorwire.Goodbye())
+		}
+		_ = c.Close()
+	})
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
 	allowance := rate.NewLimiter(mostPerSecond, mostPerSecond)
 	for buffer := make([]byte, sensorwire.MaxBytes); ; {
 		// Anyone can cause an error by forging the device's address, so few of them end the connection.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pion/dtls/v3"
 
@@ -73,6 +74,43 @@ func TestOnlyTheSitesDevicesAreHeardAndFromAnyAddress(t *testing.T) {
 		}
 		path.moved.Store(newPort())
 	}
+}
+
+func TestStopWaitsUntilTheDeviceHasBeenTold(t *testing.T) {
+	site := newSite(t)
+	address := &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: testtool.Ports(t)}
+	listener := testtool.MustGet(net.ListenUDP("udp", address))
+	port := testtool.MustGet(net.ListenUDP("udp", &net.UDPAddr{IP: address.IP}))
+	device := testtool.MustGet(dtls.ClientWithOptions(port, address, site("pole").AsDevice()...))
+	defer func() { _ = device.Close() }()
+	go func() { _, _ = fmt.Fprint(device, "news") }()
+
+	ctx, stop := context.WithCancel(t.Context())
+	path := &slowToWrite{PacketConn: listener}
+	s := &secure{Socket: &Socket{inbox: make(chan Datagram, 1)}}
+	go func() {
+		<-s.inbox
+		stop()
+	}()
+	s.read(ctx, &connection{Conn: testtool.MustGet(dtls.ServerWithOptions(path, port.LocalAddr(), site("hub").ForDevices()...))})
+	if !path.closed.Load() {
+		t.Error("the connection was still saying goodbye")
+	}
+}
+
+type slowToWrite struct {
+	net.PacketConn
+	closed atomic.Bool
+}
+
+func (s *slowToWrite) WriteTo(data []byte, to net.Addr) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return s.PacketConn.WriteTo(data, to)
+}
+
+func (s *slowToWrite) Close() error {
+	s.closed.Store(true)
+	return s.PacketConn.Close()
 }
 
 func TestServerTakesNoDeviceForAFieldProcess(t *testing.T) {
