@@ -246,6 +246,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [One absent station put every group of a decision at its limits](bug-new-absent-station-blanks-every-group.md)
 - [With several servers, a healthy on-demand meter was called silent](bug-new-answered-read-stays-in-flight.md)
 - [Lost disks served again after a restore of the upgrade's backup](bug-new-backup-that-names-no-cluster.md)
+- [A linked sensor's breach was lost across a gap](bug-new-breaches-across-a-gap.md)
 - [Changes were made in spite of `dry_run`](bug-new-changes-ignore-parameters.md)
 - [The registry's simulation judged a cluster in the middle of a handing over](bug-new-chaos-judged-a-handing-over.md)
 - [A sensor stayed unreachable after its station and a server had both restarted](bug-new-copy-keeps-a-sensor-silent.md)
