@@ -172,7 +172,7 @@ func (h *Host) Receive(now clock.Time, link int, down *wire.Down) {
 		r.tellTheTime(now, link, down)
 		return
 	}
-	r.compareClocks(now, &r.links[link].stops, down)
+	r.compareClocks(now, r.links[link].stopsSeenBy(down.Server), down)
 	r.hear(now, link, down)
 	h.introduce(now, link)
 	for i := 0; i < len(down.Orders) && down.Generation == r.generation; i++ {

@@ -27,7 +27,10 @@ type link struct {
 	heardAt clock.Time
 	// pingedAt is when the first unanswered ping left, or Never.
 	pingedAt clock.Time
-	stops    clock.Stops
+	// stops outlasts a connection, which a long stop ends. It is by the clock of the server witness.
+	// That begins again from zero when the server does, which can only hide a stop.
+	stops   clock.Stops
+	witness int
 }
 
 // route is a host's choice of link for one partition. A wrong move costs a resend, and nothing else.
@@ -110,7 +113,17 @@ func (r *route) sendAt() clock.Time {
 	}
 }
 
-func (r *route) forget(index int) { r.links[index] = link{pingedAt: clock.Never} }
+func (r *route) forget(index int) {
+	l := &r.links[index]
+	*l = link{pingedAt: clock.Never, stops: l.stops, witness: l.witness}
+}
+
+func (l *link) stopsSeenBy(server int) *clock.Stops {
+	if server != l.witness {
+		l.stops, l.witness = clock.Stops{}, server
+	}
+	return &l.stops
+}
 
 func (r *route) hear(now clock.Time, index int, down *wire.Down) {
 	l, bare := &r.links[index], len(down.Orders) == 0

@@ -42,6 +42,21 @@ func TestValuesKeepTheirOrderWhenSensorsMoveAndStationsRestart(t *testing.T) {
 	})
 }
 
+// A long pause of a virtual machine ends its connections.
+func TestStopThatOutlastsTheLinkBreaksNoRate(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorld(seed)
+		for at := time.Second; at < 29*time.Second; at += time.Second {
+			w.after(at, func() {
+				if w.now < w.machine.stoppedUntil {
+					w.reconnect()
+				}
+			})
+		}
+		return w
+	})
+}
+
 func (w *world) move() {
 	q := oneOf(w, w.quantities...)
 	q.station = (q.station + 1) % len(stations)

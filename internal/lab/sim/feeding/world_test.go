@@ -143,11 +143,16 @@ func (w *world) startServer() {
 	w.node = testtool.MustGet(node.New(w.now, node.Config{Self: 1, Grid: w.grid, Out: w}))
 	self, list := replica.Identity{Server: 1, Start: w.starts}, replica.List{Index: 1, Servers: []int{1}}
 	w.node.SetMembers(w.now, node.Members{Generation: w.starts, Founders: list, Voters: list, Starts: []replica.Identity{self}, Self: self, Founder: true})
-	if p := w.process; p != nil {
-		w.link++
-		p.link, p.inbox = w.link, append(p.inbox, nil)
-		w.node.LinkUp(w.now, w.link)
+	if w.process != nil {
+		w.reconnect()
 	}
+}
+
+func (w *world) reconnect() {
+	w.node.LinkDown(w.now, w.link)
+	w.link++
+	w.process.link, w.process.inbox = w.link, append(w.process.inbox, nil)
+	w.node.LinkUp(w.now, w.link)
 }
 
 func (w *world) nextGrid() *node.Grid {
