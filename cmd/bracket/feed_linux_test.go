@@ -136,3 +136,17 @@ func TestFeederThatComesLateIsAskedForOpenReads(t *testing.T) {
 	}()
 	s.await("the answer is widened by its age and its deadband", 60, func(r *api.Reply) bool { return r.Low > 39 && r.Low < 40 && r.High < 61 })
 }
+
+func TestOldValueCountsAtANewSiteButNotAfterARestart(t *testing.T) {
+	s := newFedSite(t, ",,feed://m?heartbeat_ms=3600000")
+	s.repeat(`{"key": "m", "value": 10, "age_ms": 900000}`, 0, func(r *api.Reply) bool { return between(10, 10)(r) && r.SampleAgeMs >= 900_000 })
+	crash(s.station)
+	testtool.Must(t, os.RemoveAll("devices"))
+	s.station = s.start(s.stationCommand()...)
+	conn := s.connect()
+	testtool.MustGet(fmt.Fprintln(conn, `{"key": "m", "value": 5, "age_ms": 1800000}`))
+	if got := testtool.MustGet(bufio.NewReader(conn).ReadString('\n')); got != `{"resend":"m"}`+"\n" {
+		t.Errorf("the station wrote %s", got)
+	}
+	s.await("the older value is not shown", 10, between(0, 100))
+}

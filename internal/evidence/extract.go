@@ -126,6 +126,7 @@ func (s *Store) Import(now, echo clock.Time, at Moment, x *Extract, to Listener)
 		return
 	}
 	p := s.process(x.Process.Key)
+	c.shared = true // A copy does not tell who spoke before.
 	if p.HeardAt = max(p.HeardAt, at.Latest.Add(-x.Process.SilentFor)); x.Process.Move > p.Move {
 		p.Gateway, p.Move, p.RoundTrip = x.Process.Gateway, x.Process.Move, x.Process.RoundTrip+p.Gap
 		p.setGap(s.gaps[p.Gateway])

@@ -69,6 +69,12 @@ func (s *Store) eachFed(station int32, visit func(sampleGroup *SampleGroup, inde
 	}
 }
 
+// HasFed reports whether any of a station's sensors is fed.
+func (s *Store) HasFed(station int32) (found bool) {
+	s.eachFed(station, func(*SampleGroup, int32, *fed) { found = true })
+	return found
+}
+
 // takeMeasured must come before the evidence of the same frame.
 func (s *Store) takeMeasured(station int32, frame *wire.Frame) {
 	if frame.Snapshot {

@@ -27,6 +27,9 @@ type Cursor struct {
 	// station is -1 unless the inventory names it.
 	station int32
 	waiting []received
+	// speaker is the key of the process that has sent all its frames so far, unless shared is set.
+	speaker uint64
+	shared  bool
 	// leads is for fed sensors, which an edit may add after their values have come.
 	leads leads
 }
@@ -97,6 +100,9 @@ func (c *Cursor) moveTo(incarnation, seq uint64, p *Process) {
 	c.Incarnation, c.Seq, c.Process = incarnation, seq, p
 }
 
+// HeardOnly reports whether this server has followed the station from its start, and no other process has spoken for it.
+func (c *Cursor) HeardOnly(process uint64) bool { return !c.shared && c.speaker == process }
+
 func (c *Cursor) judge(r *received) Outcome {
 	switch order := c.compare(r.Incarnation, r.from.Key); {
 	case order < 0:
@@ -111,6 +117,7 @@ func (c *Cursor) judge(r *received) Outcome {
 }
 
 func (s *Store) take(now clock.Time, c *Cursor, r received, to Listener) {
+	c.speaker, c.shared = r.from.Key, c.shared || c.speaker != 0 && c.speaker != r.from.Key
 	outcome := c.judge(&r)
 	switch outcome {
 	case Taken:

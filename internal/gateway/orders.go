@@ -31,7 +31,9 @@ func (g *Gateway) Frame(now clock.Time, from *evidence.Process, station int32, f
 		g.orderFor(station).Ack = s.Seq
 	default:
 		order, first := g.orderFor(station), g.store.Inventory.Stations[station].First
-		order.Ack = f.Seq
+		if order.Ack = f.Seq; f.Snapshot && g.isNewSite() && g.store.HasFed(station) {
+			g.hear(now, hello{station: f.Station, link: l, opens: true})
+		}
 		for i := range f.Reports {
 			r := &f.Reports[i]
 			switch sensor := first + int32(r.Sensor); {

@@ -30,7 +30,9 @@ type hello struct {
 	digest, floor uint64
 	// knocked says that the station sent it. Otherwise it is made for the process that has the station, which keeps its samples.
 	knocked, displaced bool
-	at                 clock.Time
+	// opens stands for a snapshot, and asks only whether the station is the first to speak for its sensors.
+	opens bool
+	at    clock.Time
 }
 
 func (g *Gateway) hear(now clock.Time, h hello) {
@@ -46,7 +48,7 @@ func (g *Gateway) welcome(now, confirmed clock.Time) {
 	}
 	answered := map[hello]bool{}
 	for _, h := range g.hellos[:due] {
-		if who := (hello{station: h.station, link: h.link}); !answered[who] && !h.link.closed {
+		if who := (hello{station: h.station, link: h.link, opens: h.opens}); !answered[who] && !h.link.closed {
 			answered[who] = true
 			g.answer(now, &h)
 		}
@@ -56,6 +58,13 @@ func (g *Gateway) welcome(now, confirmed clock.Time) {
 
 func (g *Gateway) answer(now clock.Time, h *hello) {
 	station, listed := g.store.Find(h.station)
+	if h.opens {
+		// The barrier has brought in every frame of a rival that any server can have used before that snapshot.
+		if listed && g.isNewSite() && g.store.Stations[station].HeardOnly(h.link.process) {
+			g.outbox.add(h.link, wire.Order{Station: h.station, First: true})
+		}
+		return
+	}
 	if !listed {
 		if home, elsewhere := g.homeOf(h.station); elsewhere {
 			g.outbox.add(h.link, wire.Order{Station: h.station, Unlisted: true, Redirected: true, Home: home})
@@ -90,6 +99,12 @@ func (g *Gateway) answer(now clock.Time, h *hello) {
 	}
 	g.outbox.add(h.link, order)
 }
+
+// SetOriginal says whether the evidence goes back to the site's founding on empty disks.
+func (g *Gateway) SetOriginal(original bool) { g.original = original }
+
+// isNewSite reports whether a station's frames here are all that was ever said of its sensors.
+func (g *Gateway) isNewSite() bool { return g.original && g.store.InventoryVersion == 1 }
 
 // reportContest tells the log, and the process that has the station, that a displaced one is still running.
 func (g *Gateway) reportContest(now clock.Time, displaced *link, s *evidence.Station) {

@@ -171,6 +171,7 @@ func (n *Node) SetMembers(now clock.Time, m Members) {
 	}
 	n.replica, n.copying, n.touchedAt, n.renewedAt = replica.New(m, n.Grid.Version, n.witnesses, outputs{n}), copying{}, now, now
 	n.era, n.leaving, n.fieldDue, n.tickedAt = n.eraOf(m), false, now.Add(fieldWait), now
+	n.gateway.SetOriginal(n.Partition == wire.SitePartition && m.Founders.Index == 1)
 	if !n.replica.Alone() {
 		n.witnesses.GiveUp() // Every peer is new, and there is no evidence to lose.
 	}

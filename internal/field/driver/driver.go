@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) {
 	d.host = station.NewHost(station.Config{
 		Stations: config.Stations, Servers: config.Servers, Near: config.Near, Driver: d, Uplink: config.Links, Seed: rand.Uint64(),
 		Machine: clock.Machine(), Contested: d.contested, Traffic: config.Devices.Traffic, Generation: config.Generation,
-		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep, Ahead: d.ahead,
+		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep, Ahead: d.ahead, First: d.fed.First,
 	})
 	d.fed.Host = d.host
 	datagrams := d.startHub()

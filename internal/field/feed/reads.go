@@ -88,7 +88,7 @@ func (s *Sampler) report(now clock.Time, c *channel, v *Value) {
 		s.note(c, causeOld)
 		return
 	}
-	if c.point.answer.earliest < c.takenUp {
+	if c.point.answer.earliest < c.floor {
 		s.note(c, causeEarly)
 		return
 	}

@@ -53,8 +53,8 @@ const (
 // Otherwise there is no sample, which is how a station and its servers know a silent sensor.
 //
 // Only this memory orders values. Before a station took a sensor up, any other may have shown any value of it.
-// So a value counts only if it was surely measured since. The servers have also watched the station's clock since then,
-// and can add its stops to the value's age.
+// So a value counts only if it was surely measured since, unless the servers say that none was shown.
+// It must have been sent since in any case. The servers have watched the station's clock from then on, and can add its stops to the value's age.
 type Sampler struct {
 	Config
 	points   points
@@ -85,8 +85,8 @@ type channel struct {
 	station           int
 	index             uint16
 	period, heartbeat time.Duration
-	// The station has had the sensor without a break since takenUp.
-	takenUp clock.Time
+	// The station has had the sensor without a break since takenUp. No other has shown a value that was measured after floor.
+	takenUp, floor clock.Time
 	// turn is when a sample was last due, and taken the last that it gave.
 	turn  clock.Time
 	taken int64
@@ -141,6 +141,15 @@ func (s *Sampler) Enrol(now clock.Time, station int, sensorList []wire.Spec, kep
 	}
 }
 
+// First says that nothing else has ever spoken for a station's present sensors.
+func (s *Sampler) First(station int) {
+	for _, c := range s.stations[station].channels {
+		if c != nil {
+			c.floor = -clock.Never
+		}
+	}
+}
+
 // newChannel is nil unless the sensor is fed.
 func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 	from := source.FedOf(spec.Source)
@@ -149,7 +158,7 @@ func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 	}
 	c := &channel{
 		source: from, id: spec.ID, station: station, period: spec.Period, heartbeat: source.FeedingOf(spec).Heartbeat,
-		takenUp: now, turn: -clock.Never, taken: math.MinInt64,
+		takenUp: now, floor: now, turn: -clock.Never, taken: math.MinInt64,
 	}
 	if spec.Kind != wire.Periodic {
 		c.onDemand = sensor.NewOnDemand(spec)
@@ -163,7 +172,7 @@ func newChannel(now clock.Time, station int, spec wire.Spec) *channel {
 // follow is for an edit of a sensor's row, which is no break if its values are still ordered in the same place.
 func (c *channel) follow(old *channel) {
 	if old != nil && old.point == c.point && (old.periodic == nil) == (c.periodic == nil) {
-		c.takenUp = old.takenUp
+		c.takenUp, c.floor = old.takenUp, old.floor
 	}
 }
 
@@ -265,7 +274,7 @@ func (s *Sampler) sample(now clock.Time, c *channel) {
 		}
 	case now.Sub(v.earliest) > c.heartbeat:
 		s.note(c, causeOld)
-	case v.earliest < c.takenUp:
+	case v.earliest < c.floor || v.dated < c.takenUp:
 		// A line that came at once could not be told from one that had been waiting.
 		if c.cause != causeEarly && now.Sub(c.takenUp) > Prompt {
 			if s.note(c, causeEarly); s.AskAgain != nil {

@@ -29,6 +29,8 @@ type newest struct {
 	bad    string
 	// It was measured from earliest to latest.
 	earliest, latest clock.Time
+	// A value that was sent after dated bears earliest out. So only a stop of this clock since then can make it older.
+	dated clock.Time
 	// Whatever this sender sends next is newer, unless its age is greater than this.
 	sender uint64
 	age    time.Duration
@@ -42,7 +44,13 @@ func (n *newest) is(v *Value) bool {
 }
 
 func (n *newest) take(v *Value) {
-	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), sender: v.Sender, age: v.Age, exists: true}
+	if n.order(v); v.earliest() >= n.earliest.Add(-Prompt) {
+		n.dated = max(n.dated, v.After)
+	}
+}
+
+func (n *newest) order(v *Value) {
+	next := newest{number: v.Number, bad: v.Bad, earliest: v.earliest(), latest: v.latest(), dated: n.dated, sender: v.Sender, age: v.Age, exists: true}
 	if !n.exists {
 		*n = next
 		return

@@ -22,6 +22,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 		return
 	}
 	doubted := s.displaced
+	s.opening = s.incarnation == 0 && h.Generation == 0
 	if list := o.SensorList; list != nil {
 		doubted = doubted || len(s.members) > 0 && list.Roster > s.roster+1
 		kept := s.enrol(list, sampling, true)
@@ -41,6 +42,7 @@ func (h *Host) welcome(index int, o *wire.Order, sampling clock.Time) {
 // A sensor that takes its own samples has the same for every process.
 func (h *Host) readAfresh(index int, sampling clock.Time) {
 	s := &h.stations[index]
+	s.opening = false
 	// The driver numbers the reports of an idle station from the start, so its members must begin anew too.
 	if !s.local && !s.idle && !s.readsDevices() {
 		return

@@ -46,6 +46,8 @@ type Config struct {
 	Machine uint64
 	// Contested, unless it is nil, is told when another process runs with a station's name, and whether that one has it.
 	Contested func(station string, displaced bool)
+	// First, unless it is nil, is told when nothing else has ever spoken for the sensors that a station has enrolled.
+	First func(station int)
 	// Ahead, unless it is nil, is told now and then that the servers stay in a lower generation than the one that was seen.
 	Ahead func(seen, served uint64)
 	// Excursions is, for each station, what an earlier start gave to KeepExcursions.
@@ -201,6 +203,10 @@ func (h *Host) order(now clock.Time, index int, o *wire.Order, sampling clock.Ti
 		}
 	case o.Contested:
 		h.contested(s.name, false)
+	case o.First:
+		if h.beginReading(index); s.opening && h.First != nil {
+			h.First(index)
+		}
 	case o.Incarnation != 0:
 		h.welcome(index, o, sampling)
 	default:

@@ -28,6 +28,8 @@ type station struct {
 	welcomed, displaced bool
 	// idle says that the driver has none of its sensors, since a rival's later read could still be applied.
 	idle bool
+	// opening says that it has had one welcome and no break since, on a machine that no servers had served before.
+	opening bool
 	// spent says that a sensor has run out of report numbers. They begin again with the next incarnation.
 	spent          bool
 	digest, roster uint64

@@ -70,6 +70,7 @@ func (w *world) startProcess() {
 	p.host = station.NewHost(station.Config{Stations: stations[:], Servers: 1, Driver: p, Uplink: p, Seed: w.Uint64()})
 	p.sampler = feed.NewSampler(feed.Config{Stations: len(stations), Host: tap{p.host, p}, Wait: time.Second, Seed: w.Uint64()})
 	p.hub = hub.New(hub.Config{Stations: len(stations), Host: p.host, Seed: w.link, Warn: func(cause error) { w.tracef("%v", cause) }})
+	p.host.First = p.sampler.First
 	p.programs = feed.NewPrograms(w.machine.now(), p.sampler, outlet{p})
 	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
 	for _, q := range w.quantities {
