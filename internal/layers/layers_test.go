@@ -23,7 +23,7 @@ var (
 	decisions = []string{
 		"internal/breach", "internal/interval", "internal/query", "internal/rank", "internal/shape", "internal/prefetch", "internal/sparse",
 		"internal/evidence", "internal/cover", "internal/tally", "internal/deal", "internal/span", "internal/prospect", "internal/replica", "internal/demand", "internal/gateway", "internal/planner",
-		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/hub", "internal/sensorwire", "internal/field/station", "internal/field/device/ledger",
+		"internal/node", "internal/host", "internal/placement", "internal/cluster/lineage", "internal/field/sensor", "internal/field/feed", "internal/field/mqtt", "internal/field/hub", "internal/sensorwire", "internal/field/station", "internal/field/device/ledger",
 	}
 	vocabulary = []string{"api", "internal/clock", "internal/wire", "internal/inventory"}
 	outside    = []string{"net", "os", "syscall", "log", "crypto/rand"}

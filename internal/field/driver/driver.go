@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config) {
 	d := &driver{Config: config, ctx: ctx, channels: make([][]*channel, n), pollers: make([][]*poller, n), samples: make(chan sample, n)}
 	excursions := newExcursionFiles(config.Dir)
 	d.running.Go(func() { excursions.run(ctx) })
-	if d.fed = newFedSensors(n, config.Feed, config.Devices.Options.Wait); config.Feed != nil {
+	if d.fed = newFedSensors(n, config.Feed, config.Devices.Options.Dir, config.Devices.Options.Wait); config.Feed != nil {
 		d.running.Go(func() { config.Feed.Run(ctx) })
 	}
 	d.host = station.NewHost(station.Config{
@@ -86,6 +86,7 @@ func Run(ctx context.Context, config Config) {
 		Excursions: excursions.load(config.Stations), KeepExcursions: excursions.keep, Ahead: d.ahead, First: d.fed.First,
 	})
 	d.fed.Host = d.host
+	defer d.fed.sockets.CloseAll()
 	datagrams := d.startHub()
 	defer d.running.Wait()
 	timer := time.NewTimer(0)
@@ -102,6 +103,8 @@ func Run(ctx context.Context, config Config) {
 			}
 		case e := <-d.fed.events:
 			d.fed.programs.Take(clock.Now(), e)
+		case first := <-d.fed.sockets.Events():
+			d.fed.takeFromBrokers(first)
 		case first := <-datagrams:
 			d.takeDatagrams(first)
 		case in := <-config.Links.Inbox():
@@ -178,6 +181,7 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := d.channels[station]
 	channels := make([]*channel, len(sensorList))
 	d.fed.Enrol(clock.Now(), station, sensorList, kept)
+	d.fed.brokers.Enrol(station, sensorList)
 	d.hub.Enrol(clock.Now(), station, sensorList, kept)
 	for i, spec := range sensorList {
 		switch {
@@ -200,10 +204,11 @@ func (d *driver) Enrol(station int, sensorList []wire.Spec, kept []int) {
 
 func (d *driver) warnOfMissingSocket(station int, sensorList []wire.Spec) {
 	for i, spec := range sensorList {
+		_, keyed := source.FedOf(spec.Source).(source.Key)
 		switch linked := d.hub.Has(station, uint16(i)); {
 		case linked && d.Sensors == nil:
 			slog.Warn("sensors are on the sensor link, but this process was started without --sensors", "station", d.Stations[station], "first", spec.ID)
-		case !linked && d.channels[station][i] == nil && d.Feed == nil:
+		case keyed && d.Feed == nil:
 			slog.Warn("sensors are fed, but this process was started without --feed", "station", d.Stations[station], "first", spec.ID)
 		default:
 			continue

@@ -179,7 +179,7 @@ func TestReadUnderWayOutlastsAnEditOfItsNeighbour(t *testing.T) {
 	server.Do("set 1 holding 1 uint16 abcd 11")
 	server.Do("delay 0.2")
 	ctx, stop := context.WithCancel(t.Context())
-	d := &driver{ctx: ctx, fed: newFedSensors(1, nil, 0), channels: make([][]*channel, 1), pollers: make([][]*poller, 1), samples: make(chan sample)}
+	d := &driver{ctx: ctx, fed: newFedSensors(1, nil, "", 0), channels: make([][]*channel, 1), pollers: make([][]*poller, 1), samples: make(chan sample)}
 	d.Stations = []string{"s"}
 	d.startHub()
 	d.Devices = device.NewNetwork(device.Options{Dir: t.TempDir()})

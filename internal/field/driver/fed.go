@@ -10,6 +10,8 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/feedsocket"
+	"halden.example/bracket/internal/field/mqtt"
+	"halden.example/bracket/internal/field/mqttsocket"
 	"halden.example/bracket/internal/inventory/source"
 )
 
@@ -19,10 +21,12 @@ type fedSensors struct {
 	// programs and events are nil without a socket.
 	programs *feed.Programs
 	events   <-chan feed.Event
+	brokers  *mqtt.Client
+	sockets  *mqttsocket.Sockets
 }
 
 // newFedSensors leaves the sampler's Host to be set.
-func newFedSensors(stations int, socket *feedsocket.Socket, wait time.Duration) *fedSensors {
+func newFedSensors(stations int, socket *feedsocket.Socket, deviceDir string, wait time.Duration) *fedSensors {
 	f := &fedSensors{Sampler: feed.NewSampler(feed.Config{Stations: stations, Wait: wait, Seed: rand.Uint64(), Ask: func(source.Fed, uint64) {}})}
 	unknown, known, refused := sparingly(slog.Warn), sparingly(slog.Info), sparingly(slog.Warn)
 	f.Changed = func(id, cause string) {
@@ -32,21 +36,53 @@ func newFedSensors(stations int, socket *feedsocket.Socket, wait time.Duration) 
 			unknown("a fed sensor is unknown", "sensor", id, "cause", cause)
 		}
 	}
+	f.useBrokers(deviceDir, wait)
 	if socket != nil {
 		f.programs, f.events = feed.NewPrograms(socket.Since, f.Sampler, socket), socket.Events()
 		f.programs.Refused = func(key source.KeyName, cause error) {
 			refused("a line of the feed was refused", "key", key, "cause", cause)
 		}
-		f.Ask, f.AskAgain = f.programs.Ask, f.programs.AskAgain
+		f.Ask = f.programs.Ask
 	}
+	f.AskAgain = f.askAgain
 	return f
 }
 
-func (f *fedSensors) tick(now clock.Time) (next clock.Time) {
-	if f.programs == nil {
-		return f.Tick(now, now)
+func (f *fedSensors) useBrokers(deviceDir string, wait time.Duration) {
+	connected, failed, unused := sparingly(slog.Info), sparingly(slog.Warn), sparingly(slog.Warn)
+	f.sockets = mqttsocket.New(deviceDir, wait)
+	f.brokers = mqtt.New(mqtt.Config{
+		Out: f.sockets, Put: f.Put, Wait: wait, Seed: rand.Uint64(),
+		Unused: func(topic string, cause error) { unused("a topic gave no value", "topic", topic, "cause", cause) },
+		Changed: func(broker source.Broker, cause error) {
+			if cause == nil {
+				connected("connected to a broker", "broker", broker.Address)
+			} else {
+				failed("no connection to a broker", "broker", broker.Address, "cause", cause)
+			}
+		},
+	})
+}
+
+func (f *fedSensors) askAgain(from source.Fed) {
+	if f.brokers.AskAgain(from); f.programs != nil {
+		f.programs.AskAgain(from)
 	}
-	return f.Tick(now, f.programs.Heard())
+}
+
+func (f *fedSensors) takeFromBrokers(first *mqtt.Event) {
+	f.brokers.Take(clock.Now(), first)
+	for range len(f.sockets.Events()) {
+		f.brokers.Take(clock.Now(), <-f.sockets.Events())
+	}
+}
+
+func (f *fedSensors) tick(now clock.Time) (next clock.Time) {
+	heard := f.brokers.Heard(now)
+	if f.programs != nil {
+		heard = min(heard, f.programs.Heard())
+	}
+	return min(f.brokers.Tick(now), f.Tick(now, heard))
 }
 
 // sparingly logs a few messages, and then one now and then. A feeder that fails does so for all its sensors at once.

@@ -1,8 +1,7 @@
 // Package feed turns values that are pushed to a station into its sensors' samples. It does no I/O, and is told the time.
 //
 // A Sampler knows no protocol. It is given dated values by address, and is the station's driver for fed sensors.
-// Programs is the protocol of JSON lines in front of it. Another protocol, such as a broker's, needs only a source.Fed,
-// and to call the Sampler as Programs does.
+// Programs is the protocol of JSON lines in front of it. Package mqtt is another.
 //
 // # What a feeder may do
 //

@@ -16,6 +16,8 @@ type Value struct {
 	Age       time.Duration
 	// Sender is equal for values that arrive in the order in which they were sent. Zero is equal to none.
 	Sender uint64
+	// Newest says that its protocol shows it to be no older than any before it.
+	Newest bool
 }
 
 func (v *Value) earliest() clock.Time { return v.After.Add(-v.Age) }
@@ -58,7 +60,7 @@ func (n *newest) order(v *Value) {
 	inOrder := v.Sender != 0 && v.Sender == n.sender
 	wellDated := max(next.latest.Sub(next.earliest), n.latest.Sub(n.earliest)) <= Prompt && !n.inDoubt
 	switch {
-	case inOrder && v.Age <= n.age, next.earliest >= n.latest, wellDated && next.latest >= n.latest:
+	case v.Newest, inOrder && v.Age <= n.age, next.earliest >= n.latest, wellDated && next.latest >= n.latest:
 		next.earliest = max(next.earliest, n.earliest)
 		*n = next
 	case next.latest < n.earliest, wellDated:

@@ -80,6 +80,7 @@ func (r *review) source(s *inventory.Sensor) error {
 		return nil
 	}
 	parsed, err := source.Parse(s.Source)
+	_, published := parsed.(source.Published)
 	switch {
 	case err != nil:
 		return err
@@ -90,6 +91,8 @@ func (r *review) source(s *inventory.Sensor) error {
 		return fmt.Errorf("%s is 0, which says that the source never changes; leave it empty if no rate is known", inventory.FieldMaxRate)
 	case s.Read == inventory.OnDemand && source.FeedingOf(s.Spec()).OwnClock:
 		return fmt.Errorf("a device on the sensor link takes its own samples, and is asked for them only when a question needs them; leave %s empty", inventory.FieldRead)
+	case s.Read == inventory.OnDemand && published:
+		return fmt.Errorf("a broker passes on what is published, and cannot be asked to measure; leave %s empty", inventory.FieldRead)
 	case s.Read == inventory.OnDemand && isBit(parsed):
 		return fmt.Errorf("a bit can change at any time, so it cannot be read %s; leave %s empty", inventory.OnDemand, inventory.FieldRead)
 	}

@@ -40,7 +40,7 @@ type Feeding struct {
 func (f Feeding) Terms() Feeding { return f }
 
 // fedParsers has the schemes of the fed sources. Each is given what lies between :// and the options.
-var fedParsers = map[string]func(string, options) (Source, error){"feed": parseKey, "sensor": parseLinked}
+var fedParsers = map[string]func(string, options) (Source, error){"feed": parseKey, "sensor": parseLinked, "mqtt": parseTopic, "sparkplug": parseMetric}
 
 // FedOf is nil unless text is a valid source that is fed. It is quick for others.
 func FedOf(text string) Fed {
@@ -86,4 +86,27 @@ func (o options) feeding() (Feeding, error) {
 		ms, err = parseWhole("heartbeat_ms", text, 1, int(longestHeartbeat.Milliseconds()))
 	}
 	return Feeding{Deadband: deadband, Heartbeat: time.Duration(ms) * time.Millisecond}, err
+}
+
+// conversion has no scaling if values come in the inventory's unit.
+type conversion struct{ scaling *Scaling }
+
+// Convert implements Fed.
+func (c conversion) Convert(raw float64) (float64, error) {
+	if c.scaling == nil {
+		return raw, nil
+	}
+	number, err := Decimal(raw)
+	if err != nil {
+		return 0, err
+	}
+	return c.scaling.Apply(number)
+}
+
+func (o options) conversion() (conversion, error) {
+	if o["scale"] == "" && o["offset"] == "" {
+		return conversion{}, nil
+	}
+	scaling, err := o.scaling()
+	return conversion{&scaling}, err
 }

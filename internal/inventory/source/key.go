@@ -20,8 +20,7 @@ type KeyName string
 type Key struct {
 	Name KeyName
 	Feeding
-	// scaling is nil if values come in the inventory's unit.
-	scaling *Scaling
+	conversion
 }
 
 func (k Key) batch() batch { return batch{line: k.Name} }
@@ -31,18 +30,6 @@ func (n KeyName) Address() string { return "feed://" + string(n) }
 
 // Address implements Fed.
 func (k Key) Address() string { return k.Name.Address() }
-
-// Convert implements Fed.
-func (k Key) Convert(raw float64) (float64, error) {
-	if k.scaling == nil {
-		return raw, nil
-	}
-	number, err := Decimal(raw)
-	if err != nil {
-		return 0, err
-	}
-	return k.scaling.Apply(number)
-}
 
 func parseKey(escaped string, o options) (Source, error) {
 	if err := o.allow("deadband", "heartbeat_ms", "scale", "offset"); err != nil {
@@ -57,10 +44,6 @@ func parseKey(escaped string, o options) (Source, error) {
 		return nil, fmt.Errorf("the key %q holds an &; begin the options with ?, or write & as %%26", name)
 	}
 	feeding, feedingErr := o.feeding()
-	scaling, scalingErr := o.scaling()
-	key := Key{Name: KeyName(name), Feeding: feeding}
-	if o["scale"] != "" || o["offset"] != "" {
-		key.scaling = &scaling
-	}
-	return key, cmp.Or(feedingErr, scalingErr)
+	conversion, conversionErr := o.conversion()
+	return Key{KeyName(name), feeding, conversion}, cmp.Or(feedingErr, conversionErr)
 }

@@ -13,7 +13,7 @@ type Origin struct {
 	Device, Path, Node string
 	// Key is set, and nothing else, for a value of the feed.
 	Key KeyName
-	// Point is set, and nothing else, for a point on the sensor link. It is its address.
+	// Point is set, and nothing else, for a point on the sensor link or a value at a broker.
 	Point string
 
 	table               Table
@@ -48,6 +48,8 @@ func Origins(s Source) (origins []Origin) {
 		origins = []Origin{{Device: PlainAddress(s.Outstation.Address), unit: s.Common, register: s.Address, bit: s.Bit}}
 	case Linked:
 		origins = []Origin{{Point: s.Address()}}
+	case Published:
+		origins = []Origin{{Point: s.Place()}}
 	case Key:
 		origins = []Origin{{Key: s.Name}}
 	case Node:

@@ -14,7 +14,7 @@ import (
 	"strings"
 )
 
-// Source is a Register, a Node, an Object, a Key or a Linked.
+// Source is a Register, a Node, an Object, a Key, a Linked, a Topic or a Metric.
 type Source interface {
 	// batch is equal for sources that one request may read together.
 	batch() batch
@@ -34,7 +34,7 @@ func Parse(text string) (Source, error) {
 	}
 	u, err := url.Parse(location)
 	if err != nil || parsers[u.Scheme] == nil || u.Hostname() == "" || u.Fragment != "" {
-		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE, iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS, feed://KEY or sensor://DEVICE/POINT")
+		return nil, errors.New("a source is modbus://HOST/holding/ADDRESS?type=TYPE, opc.tcp://HOST?node=NODE, iec104://HOST/COMMON_ADDRESS/OBJECT_ADDRESS, mqtt://HOST/TOPIC, sparkplug://HOST/GROUP/NODE?metric=NAME, feed://KEY or sensor://DEVICE/POINT")
 	}
 	if u.User != nil {
 		return nil, errors.New("a source cannot hold a login before its host, since the inventory is no secret")

@@ -3,6 +3,7 @@ package testtool
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -26,6 +27,16 @@ func Python(tb testing.TB, module string) string {
 	}
 	missing(tb, "the Python module "+module)
 	return ""
+}
+
+// NodePackage returns the whole path of a folder in which npm has installed what it needs.
+func NodePackage(tb testing.TB, dir string) string {
+	tb.Helper()
+	Program(tb, "node")
+	if _, err := os.Stat(filepath.Join(dir, "node_modules")); err != nil {
+		missing(tb, "the npm package in "+dir)
+	}
+	return MustGet(filepath.Abs(dir))
 }
 
 // missing skips the test, so that the tests pass with Go alone. With CI=true it fails instead.

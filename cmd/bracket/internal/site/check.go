@@ -18,6 +18,7 @@ import (
 	"halden.example/bracket/internal/field/device"
 	"halden.example/bracket/internal/field/device/iec104"
 	"halden.example/bracket/internal/field/device/opcua"
+	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/inventory/sheet"
 	"halden.example/bracket/internal/inventory/source"
 	"halden.example/bracket/internal/wire"
@@ -40,6 +41,18 @@ alike, in UTC. Or add stamps=changes to the source, which ignores timestamps. A 
 An RTU sends data to one master in each redundancy group, so a new master can disconnect the control room's SCADA.
 Have the RTU's engineer give this machine's IP address a redundancy group of its own. Then, while someone watches the
 SCADA's link, run this check again with --first-connection HOST:PORT. Until then, no station on this machine connects to it.
+`}, {mqtt.ErrNoMessage, `
+A broker gave no message for a topic. If it is published less often than --wait, check again with a longer one.
+Otherwise check its spelling, in which letter case counts, and that this user may read it. A broker may refuse that silently.
+`}, {mqtt.ErrRetained, `
+A broker had only a retained message for a topic. If it is published less often than --wait, check again with a longer one.
+If its JSON holds a timestamp, name that field with time=FIELD.
+`}, {mqtt.ErrNoBirth, `
+A Sparkplug node gave no birth. Check its group and its name, in which letter case counts, and that it is online.
+This user must be allowed to read the node's topics, and to publish to its NCMD topic.
+`}, {errBeyondHeartbeat, `
+A published value is older than its source allows. Check that its publisher is running, and that its clock and this machine's are right.
+If it is published only so often, lengthen heartbeat_ms.
 `}}
 
 type checkCommand struct {
@@ -82,6 +95,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 		fmt.Printf("Connecting to %s. If its SCADA loses the link, delete %s, which lets stations connect.\n", address, iec104.ApprovalPath(c.DeviceDir, address))
 	}
 	results := readAll(ctx, devices, byLine, len(specs))
+	c.listenToBrokers(ctx, specs, results)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -94,8 +108,9 @@ func printChecked(out io.Writer, specs []wire.Spec, results []checked) error {
 	for i, r := range results {
 		spec := specs[i]
 		text := fmt.Sprint(r.Value, " ", spec.Unit)
-		switch {
-		case source.FedOf(spec.Source) != nil:
+		fed := source.FedOf(spec.Source)
+		switch _, published := fed.(source.Published); {
+		case fed != nil && !published:
 			text = "not read: its values are fed to its station"
 		case r.Err != nil:
 			text = fmt.Sprintf("UNKNOWN: %v", r.Err)

@@ -13,15 +13,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/ua"
 	"github.com/gopcua/opcua/uapolicy"
 	"github.com/gopcua/opcua/uasc"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/inventory/source"
@@ -60,7 +57,7 @@ func chooseLogin(offered []*ua.EndpointDescription, want source.Endpoint, dir st
 	}
 	kind := ua.UserTokenTypeAnonymous
 	if want.User != "" {
-		password, err := readPassword(filepath.Join(dir, want.User+".password"))
+		password, err := creds.ReadPassword(filepath.Join(dir, want.User+".password"))
 		if err != nil {
 			return login, err
 		}
@@ -68,18 +65,6 @@ func chooseLogin(offered []*ua.EndpointDescription, want source.Endpoint, dir st
 	}
 	login.token = chooseToken(offered[i], kind)
 	return login, nil
-}
-
-// readPassword follows a byte-order mark, with which Notepad and PowerShell begin a file.
-func readPassword(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil || slices.Contains(text, 0) {
-		return "", fmt.Errorf("%s is in an unknown encoding: save it as UTF-8", path)
-	}
-	return strings.TrimRight(string(text), "\r\n"), nil
 }
 
 // chooseToken prefers a login that is encrypted as the channel is. If the server lists none of the kind, it gets to say so itself.

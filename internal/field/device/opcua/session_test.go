@@ -13,6 +13,7 @@ import (
 
 	"github.com/gopcua/opcua/ua"
 
+	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/field/device/devicetest"
 	"halden.example/bracket/internal/field/device/line"
 	"halden.example/bracket/internal/lab/testtool"
@@ -86,12 +87,12 @@ func TestOPCUAPasswordSavedOnWindowsIsRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reader.password")
 	for _, saved := range []string{"sé", "\xef\xbb\xbfsé\r\n", "\xff\xfes\x00\xe9\x00\r\x00\n\x00", "\xfe\xff\x00s\x00\xe9"} {
 		testtool.Must(t, os.WriteFile(path, []byte(saved), 0o600))
-		if got, err := readPassword(path); got != "sé" {
+		if got, err := creds.ReadPassword(path); got != "sé" {
 			t.Errorf("%q was read as %q, %v", saved, got, err)
 		}
 	}
 	testtool.Must(t, os.WriteFile(path, []byte("s\x00\xe9\x00"), 0o600))
-	if _, err := readPassword(path); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+	if _, err := creds.ReadPassword(path); err == nil || !strings.Contains(err.Error(), "UTF-8") {
 		t.Errorf("UTF-16 with no mark gave %v", err)
 	}
 }

@@ -32,17 +32,21 @@ type message struct {
 	text    []byte
 }
 
-// measure errs by nearly the whole deadband, and never gives two measurements the same number.
-func (f *feeder) measure(q *quantity, at clock.Time) message {
-	if !f.healed && f.IntN(30) == 0 {
-		return message{of: q, measured: at, content: `"bad": "offline"`}
-	}
-	number := q.at(at) + oneOf(f.world, -1.0, 1)*q.deadband*(1-1e-6*f.Float64())
+// number errs by nearly the whole deadband, and never gives two measurements the same number.
+func (w *world) number(q *quantity, at clock.Time) float64 {
+	number := q.at(at) + oneOf(w, -1.0, 1)*q.deadband*(1-1e-6*w.Float64())
 	for earlier, taken := q.told[number]; taken && earlier != at; earlier, taken = q.told[number] {
 		number += rounding / 1000
 	}
 	q.told[number] = at
-	return message{of: q, measured: at, content: fmt.Sprint(`"value": `, number)}
+	return number
+}
+
+func (f *feeder) measure(q *quantity, at clock.Time) message {
+	if !f.healed && f.IntN(30) == 0 {
+		return message{of: q, measured: at, content: `"bad": "offline"`}
+	}
+	return message{of: q, measured: at, content: fmt.Sprint(`"value": `, f.number(q, at))}
 }
 
 func (f *feeder) delay() time.Duration {
@@ -66,7 +70,7 @@ func (f *feeder) die() {
 }
 
 func (f *feeder) turn() {
-	if f.device != nil {
+	if f.device != nil || f.broker != nil {
 		return
 	}
 	if f.pipe == nil || f.pipe.to != f.process {

@@ -7,6 +7,7 @@ import (
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/field/feed"
 	"halden.example/bracket/internal/field/hub"
+	"halden.example/bracket/internal/field/mqtt"
 	"halden.example/bracket/internal/field/station"
 	"halden.example/bracket/internal/wire"
 )
@@ -48,7 +49,9 @@ type process struct {
 	nextLook    clock.Time
 	hub         *hub.Hub
 	// datagrams has come from the device.
-	datagrams [][]byte
+	datagrams   [][]byte
+	client      *mqtt.Client
+	connections []*connection
 }
 
 // pipe is one connection. It holds only pipeBytes, so a feeder soon waits for a paused station.
@@ -73,6 +76,7 @@ func (w *world) startProcess() {
 	p.host.First = p.sampler.First
 	p.programs = feed.NewPrograms(w.machine.now(), p.sampler, outlet{p})
 	p.sampler.Ask, p.sampler.AskAgain, w.process = p.programs.Ask, p.programs.AskAgain, p
+	p.startClient()
 	for _, q := range w.quantities {
 		q.come = nil
 	}
@@ -85,9 +89,17 @@ func (p *process) turn() {
 		return
 	}
 	now := p.machine.now()
+	inputs := []func(clock.Time){p.readPipes, p.readOrders, p.readDatagrams}
+	if p.broker != nil {
+		inputs[0] = p.readConnections
+	}
 	for _, i := range p.Perm(3) {
-		[]func(clock.Time){p.readPipes, p.readOrders, p.readDatagrams}[i](now)
-		p.sampler.Tick(now, p.programs.Heard())
+		if inputs[i](now); p.broker != nil {
+			p.client.Tick(now)
+			p.sampler.Tick(now, p.client.Heard(now))
+		} else {
+			p.sampler.Tick(now, p.programs.Heard())
+		}
 		p.host.Tick(now)
 		p.hub.Tick(now)
 	}
@@ -142,6 +154,7 @@ func (p *process) Enrol(station int, sensorList []wire.Spec, kept []int) {
 	old := p.sensors[station]
 	p.sensors[station], p.replies[station] = sensorList, nil
 	p.sampler.Enrol(p.machine.now(), station, sensorList, kept)
+	p.client.Enrol(station, sensorList)
 	p.hub.Enrol(p.machine.now(), station, sensorList, kept)
 	for _, q := range p.quantities {
 		if is := func(s wire.Spec) bool { return s.ID == q.id }; len(sensorList) > 0 && slices.ContainsFunc(old, is) && !slices.ContainsFunc(sensorList, is) {

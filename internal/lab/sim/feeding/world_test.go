@@ -77,6 +77,8 @@ type world struct {
 	serverRestarts bool
 	// device, unless it is nil, measures every quantity in place of the feeders.
 	device *device
+	// broker, unless it is nil, brings every quantity in place of the feeders.
+	broker *broker
 
 	node    *node.Node
 	starts  uint64
@@ -169,9 +171,13 @@ func (w *world) nextGrid() *node.Grid {
 		if q.listed {
 			csv.WriteString(stations[q.station] + ",")
 		}
-		if q.listed && w.device != nil {
+		switch {
+		case !q.listed:
+		case w.device != nil:
 			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,,sensor://d/%[1]s?heartbeat_ms=1&signals=%[5]s\n", q.id, top, q.period.Milliseconds(), rate, w.device.signals)
-		} else if q.listed {
+		case w.broker != nil:
+			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,,%sdeadband=%v%s\n", q.id, top, q.period.Milliseconds(), rate, w.broker.sources[q], q.deadband, heartbeat)
+		default:
 			fmt.Fprintf(&csv, "%s,level,0,%d,%d,%s,%s,feed://%[1]s?deadband=%[6]v%s\n", q.id, top, q.period.Milliseconds(), rate, read, q.deadband, heartbeat)
 		}
 	}
@@ -200,6 +206,9 @@ func (w *world) pass(d time.Duration) {
 		}
 		if w.device != nil {
 			w.device.turn()
+		}
+		if w.broker != nil {
+			w.broker.turn()
 		}
 		if w.machine.runs(w.now) {
 			for _, f := range w.feeders {

@@ -1,0 +1,103 @@
+package mqtt
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+)
+
+const (
+	longestPingGap = 5 * time.Second
+	// longestCatchUp is how long a broker is given to pass on what a stall has held up.
+	longestCatchUp = time.Second
+	// The usual round trip grows by at most slowing with each ping, so that one stall does not hide the next.
+	slowing = 20 * time.Millisecond
+	// furthestAhead is how far in the future a timestamp may lie.
+	furthestAhead = time.Second
+	// ancient is beyond any heartbeat.
+	ancient = 365 * 24 * time.Hour
+)
+
+var errAhead = errors.New("its timestamp is over a second ahead of this machine's clock; set both clocks right")
+
+// pingGap is half of how much too early a value may be dated. heartbeat is zero if it is left to the period.
+func pingGap(period, heartbeat time.Duration) time.Duration {
+	return max(feed.LookEvery, min(period, cmp.Or(heartbeat, period))/8)
+}
+
+// dating bounds when the broker got a message. Its arrival proves nothing, since it may have waited in the broker, the network or
+// this machine. But it has come after the answer to some ping, so the broker read it after that ping was sent.
+// It may have lain unread while the broker was paused, but only since the ping before.
+type dating struct {
+	// The broker got whatever comes next after this time.
+	after clock.Time
+	// The last ping left at askedAt. While it is awaited, due is when it should have left, and then when the next should.
+	askedAt, due clock.Time
+	// answeredAsOf is when the last one that was answered left.
+	answeredAsOf clock.Time
+	awaited      bool
+	usualTrip    time.Duration
+	catchUpUntil clock.Time
+}
+
+// newDating takes the request to connect as the first ping.
+func newDating(now clock.Time) dating {
+	return dating{after: now, askedAt: now, due: now, answeredAsOf: now, awaited: true, catchUpUntil: now}
+}
+
+func (d *dating) greeted(at clock.Time) {
+	d.usualTrip = min(at.Sub(d.askedAt), longestCatchUp)
+	d.answered(at, 0)
+}
+
+func (d *dating) answered(at clock.Time, gap time.Duration) {
+	// A broker that wakes finds our ping beside its publishers' old messages, and may answer that first.
+	if stall := at.Sub(d.due) - d.usualTrip; stall > feed.Prompt {
+		d.catchUpUntil = max(d.catchUpUntil, at.Add(min(stall, longestCatchUp)))
+	}
+	if d.answeredAsOf >= d.catchUpUntil {
+		d.after = d.answeredAsOf
+	}
+	d.answeredAsOf = d.askedAt
+	d.awaited, d.due, d.usualTrip = false, max(at, d.askedAt.Add(gap)), min(at.Sub(d.askedAt), d.usualTrip+slowing)
+}
+
+// arrival is when a message came. The broker got it from after to by, when the wall clock read no later than wall.
+type arrival struct {
+	now, after, by clock.Time
+	wall           time.Time
+}
+
+type message struct {
+	topic              string
+	payload            []byte
+	retained, tooLarge bool
+	arrival
+}
+
+func (a *arrival) isAhead(stamp time.Time) bool { return stamp.Sub(a.wall) > furthestAhead }
+
+// age counts back from after. So a timestamp, which may be zero, can only make a value older.
+func (a *arrival) age(stamp time.Time) time.Duration {
+	if stamp.IsZero() {
+		return 0
+	}
+	return max(0, min(max(0, a.wall.Sub(stamp)), ancient)-a.by.Sub(a.after))
+}
+
+// value is bad if there is a cause. The caller must know it to be the newest.
+func (a *arrival) value(number float64, cause error, stamp time.Time) *feed.Value {
+	v := &feed.Value{Number: number, After: a.after, By: a.by, Age: a.age(stamp), Newest: true}
+	if cause != nil {
+		v.Bad = cause.Error()
+	}
+	return v
+}
+
+// withdrawal makes the newest value bad, but leaves its date. A later date would pass to the next value, which may be stamped before it.
+func withdrawal(now clock.Time, cause error) *feed.Value {
+	return &feed.Value{Bad: cause.Error(), After: now, By: now, Age: ancient, Newest: true}
+}

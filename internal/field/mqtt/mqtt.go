@@ -1,0 +1,206 @@
+// Package mqtt subscribes to brokers, and gives a feed.Sampler the values of plain topics and of Sparkplug B nodes.
+// It speaks MQTT 3.1.1, with clean sessions and at QoS 0, so no broker keeps a queue for it. It does no I/O, and is told the time.
+//
+// # What a broker may do
+//
+// Replies stay true if a broker, or the network on the way to it, does any of these at any time:
+//
+//   - It refuses a connection or a subscription, closes, restarts, or falls silent for good.
+//   - It pauses or is held up for any time, and then delivers all that has waited, in pieces of any size.
+//   - It drops messages, or gives a retained one of any age.
+//   - It sends a message of any size, or to a topic that was not asked for. That harms no other topic.
+//   - It sends what is not MQTT. That ends the connection.
+//
+// # What a publisher may do
+//
+//   - It publishes anything at all, at any pace, or stops without a word.
+//   - If its messages tell their time, it publishes them late, again or out of order.
+//
+// # What an edge node may do
+//
+//   - It is born at any time, with other metrics, types or aliases than before. So is a device behind it.
+//   - It dies, and its will comes at once, late, after its next birth, or never.
+//   - It ignores a request for a birth, skips or repeats a number of its sequence, or sends what it queued while it was cut off.
+//   - It sends historical values, nulls and bad qualities, and compresses any payload.
+//
+// # What is taken on trust
+//
+//   - A message that tells no time reached the broker promptly, once, and in order. Queues of publishers and bridges cannot be seen.
+//   - A broker's answer to a ping overtakes no message, except while it catches up after a stall. That takes no longer than the stall did, and at most a second.
+//   - A clock that stamps messages agrees with the station's to within feed.Prompt. Only one that is over a second ahead is noticed.
+//   - A node reports each change beyond its deadband before it sends anything else, and tells of a device that it has lost.
+//   - Lost messages leave a gap in their node's sequence. A loss of just 256, or of a birth and just as many as had followed the last, leaves none.
+package mqtt
+
+import (
+	"slices"
+	"time"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/wire"
+)
+
+// EventKind is what has happened to a connection.
+type EventKind uint8
+
+// The kinds. Those of one connection must come in order.
+const (
+	// Opened has the user's password as its Data.
+	Opened EventKind = iota
+	// Received has Data that was read by At.
+	Received
+	// Drained says that all that had come by At has been given.
+	Drained
+	// Closed has an Err. It also ends a connection that never opened.
+	Closed
+)
+
+// Event is one piece of news of a connection.
+type Event struct {
+	Kind       EventKind
+	Connection uint64
+	// Wall must be read after At, so that a pause between them makes a value seem older.
+	At   clock.Time
+	Wall time.Time
+	Data []byte
+	Err  error
+}
+
+// Outlet makes connections and writes to them. None of its methods may wait.
+// A Client sends little until it is answered, so what waits to be written stays below a megabyte.
+type Outlet interface {
+	Open(connection uint64, to source.Broker)
+	Send(connection uint64, data []byte)
+	Close(connection uint64)
+}
+
+// Config describes a Client.
+type Config struct {
+	Out Outlet
+	// Put is feed.Sampler's.
+	Put func(now clock.Time, address string, v *feed.Value) feed.Use
+	// Changed is told why a connection has failed, and nil when one has been accepted.
+	Changed func(broker source.Broker, cause error)
+	// Unused is told why a topic, or one of its messages, gives no value.
+	Unused func(topic string, cause error)
+	// Wait is how long a broker that owes an answer may be silent.
+	Wait time.Duration
+	// Seed must differ between processes, since a broker allows each client's name only once.
+	Seed uint64
+}
+
+// Client keeps a connection to each broker that a process's sensors name.
+type Client struct {
+	Config
+	brokers []*broker
+	// wanted has each station's sources, and users counts them by address.
+	wanted         map[int][]source.Published
+	users          map[string]int
+	lastConnection uint64
+}
+
+// New returns a Client with no sensors.
+func New(config Config) *Client {
+	return &Client{Config: config, wanted: map[int][]source.Published{}, users: map[string]int{}}
+}
+
+// Enrol takes a station's whole sensor list. As in feed.Sampler, an empty one changes nothing, since the same sensors usually follow.
+func (c *Client) Enrol(station int, sensorList []wire.Spec) {
+	if len(sensorList) == 0 {
+		return
+	}
+	old := c.wanted[station]
+	c.wanted[station] = nil
+	for _, spec := range sensorList {
+		if from, ok := source.FedOf(spec.Source).(source.Published); ok {
+			b, address := c.brokerOf(from), from.Address()
+			if c.users[address]++; c.users[address] == 1 {
+				b.add(from, address)
+			}
+			b.pingEvery = min(b.pingEvery, pingGap(spec.Period, from.Terms().Heartbeat))
+			c.wanted[station] = append(c.wanted[station], from)
+		}
+	}
+	for _, from := range old {
+		address := from.Address()
+		if c.users[address]--; c.users[address] == 0 {
+			delete(c.users, address)
+			c.brokerOf(from).remove(from)
+		}
+	}
+	c.brokers = slices.DeleteFunc(c.brokers, func(b *broker) bool {
+		if len(b.subscriptions) == 0 && b.session != nil {
+			c.Out.Close(b.session.id)
+		}
+		return len(b.subscriptions) == 0
+	})
+}
+
+func (c *Client) brokerOf(from source.Published) *broker {
+	i := slices.IndexFunc(c.brokers, func(b *broker) bool { return b.Broker == from.Via() })
+	if i < 0 {
+		i, c.brokers = len(c.brokers), append(c.brokers, newBroker(&c.Config, from.Via()))
+	}
+	return c.brokers[i]
+}
+
+// Take takes the next event. Tick must follow.
+func (c *Client) Take(now clock.Time, e *Event) {
+	for _, b := range c.brokers {
+		if b.session != nil && b.session.id == e.Connection {
+			b.take(now, e)
+		}
+	}
+}
+
+// Tick connects, subscribes and pings. It returns the latest time at which to call it again.
+func (c *Client) Tick(now clock.Time) (next clock.Time) {
+	next = clock.Never
+	for _, b := range c.brokers {
+		if b.session == nil && now >= b.retryAt {
+			c.lastConnection++
+			b.open(c.lastConnection)
+		}
+		next = min(next, b.tick(now))
+	}
+	return next
+}
+
+// Heard is the time before which all that came from any broker has been taken.
+func (c *Client) Heard(now clock.Time) clock.Time {
+	for _, b := range c.brokers {
+		if b.session != nil && b.session.accepted {
+			now = min(now, b.session.heard)
+		}
+	}
+	return now
+}
+
+// AskAgain is for feed.Config. It asks for a topic's retained message, or for a node's birth.
+func (c *Client) AskAgain(from source.Fed) {
+	switch from := from.(type) {
+	case source.Topic:
+		if s := c.brokerOf(from).session; s != nil && from.TimeField != "" {
+			s.changed = append(s.changed, from.Name)
+		}
+	case source.Metric:
+		c.brokerOf(from).subscriptions[filterOf(from)].listener.(*node).needsBirth = true
+	}
+}
+
+// Why says why an enrolled source has no value, as far as that is known. It is final if waiting is unlikely to help.
+func (c *Client) Why(from source.Published) (final bool, cause error) {
+	b := c.brokerOf(from)
+	switch s := b.subscriptions[filterOf(from)]; {
+	case b.failure != nil:
+		return true, b.failure
+	case s.state == refused:
+		return true, errRefused
+	case s.state != granted:
+		return false, errSilent
+	default:
+		return false, s.why(from)
+	}
+}

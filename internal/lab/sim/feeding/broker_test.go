@@ -1,0 +1,247 @@
+package feeding
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.mqtt.golang/packets"
+
+	"halden.example/bracket/internal/clock"
+	"halden.example/bracket/internal/field/feed"
+	"halden.example/bracket/internal/field/mqtt"
+	"halden.example/bracket/internal/inventory/source"
+	"halden.example/bracket/internal/lab/testtool"
+)
+
+func TestPublishedSensorsStayTrueWhateverBrokersAndNodesDo(t *testing.T) {
+	try(t, func(seed uint64) *world {
+		w := newWorld(seed)
+		w.broker = &broker{world: w, sources: map[*quantity]string{}, retained: map[string]publication{}, delay: w.between(ms, 40*ms)}
+		w.broker.addPublishers()
+		w.version, w.serverRestarts = 0, seed%2 == 0
+		w.nextGrid()
+		w.startServer()
+		for at := time.Second; at < 29*time.Second; at += w.between(200*ms, 12*time.Second) {
+			w.after(at, oneOf(w, w.broker.strike, w.broker.strike, oneOf(w, w.broker.nodes...).strike, oneOf(w, w.broker.nodes...).strike, w.move))
+		}
+		return w
+	})
+}
+
+// broker does all that package mqtt allows one, on a machine of its own.
+type broker struct {
+	*world
+	sources    map[*quantity]string
+	publishers []*publisher
+	nodes      []*edgeNode
+
+	delay    time.Duration
+	clients  []*connection
+	retained map[string]publication
+	// unread has come from publishers. After a pause it is read in some steps, and after the clients' pings.
+	unread                                         []publication
+	pausedUntil, downUntil, heldUntil, lossesUntil clock.Time
+}
+
+type publication struct {
+	topic   string
+	payload []byte
+	retain  bool
+	// news is the quantities of which it has a value that was measured then.
+	news     []*quantity
+	measured clock.Time
+}
+
+// connection has bytes on their way in each direction, and those that have reached the station's machine.
+type connection struct {
+	id       uint64
+	up, down []flight
+	arrived  []byte
+	filters  map[string]bool
+	nextLook clock.Time
+
+	opened, closed bool
+}
+
+type flight struct {
+	due  clock.Time
+	data []byte
+	publication
+}
+
+func (w *world) wall(at clock.Time) time.Time { return time.Unix(1_800_000_000, 0).Add(at.Sub(0)) }
+
+func (b *broker) strike() {
+	until, kind := b.now.Add(b.between(50*ms, 10*time.Second)), b.IntN(5)
+	b.tracef("%s, until %v", [...]string{"the broker pauses", "the broker restarts", "the network is held up", "messages are lost", "the broker sends rubbish"}[kind], until.Sub(0))
+	switch kind {
+	case 0:
+		b.pausedUntil = until
+	case 1:
+		b.downUntil, b.unread = until, nil
+		for _, n := range b.nodes {
+			n.goOffline(until)
+		}
+	case 2:
+		b.heldUntil = until
+	case 3:
+		b.lossesUntil = until
+	default:
+		for _, c := range b.clients {
+			c.down = append(c.down, flight{data: []byte{0xf0, 0}})
+		}
+	}
+}
+
+func (b *broker) during(until clock.Time) bool { return b.now < until && !b.healed }
+
+func (b *broker) publish(p publication) {
+	if !b.during(b.downUntil) {
+		b.unread = append(b.unread, p)
+	}
+}
+
+func (b *broker) turn() {
+	for _, p := range b.publishers {
+		p.turn()
+	}
+	for _, n := range b.nodes {
+		n.turn()
+	}
+	b.clients = slices.DeleteFunc(b.clients, func(c *connection) bool {
+		c.closed = c.closed || b.during(b.downUntil) || !slices.Contains(b.process.connections, c)
+		return c.closed
+	})
+	for i := 0; i < len(b.clients) && !b.during(b.heldUntil); i++ {
+		b.carry(b.clients[i])
+	}
+	for n := 5 + len(b.unread)/10; n > 0 && len(b.unread) > 0 && !b.during(b.pausedUntil); n-- {
+		p := b.unread[0]
+		if b.unread = b.unread[1:]; p.retain {
+			b.retained[p.topic] = publication{topic: p.topic, payload: p.payload}
+		}
+		for _, c := range b.clients {
+			if c.filters[filterOf(p.topic)] && (!b.during(b.lossesUntil) || b.IntN(3) > 0) {
+				b.deliver(c, p, false)
+			}
+		}
+	}
+}
+
+func (b *broker) carry(c *connection) {
+	for ; len(c.up) > 0 && c.up[0].due <= b.now && !b.during(b.pausedUntil); c.up = c.up[1:] {
+		b.answer(c, testtool.MustGet(packets.ReadPacket(bytes.NewReader(c.up[0].data))))
+	}
+	for ; len(c.down) > 0 && c.down[0].due <= b.now && !c.closed; c.down = c.down[1:] {
+		c.arrived, c.closed = append(c.arrived, c.down[0].data...), c.down[0].data[0] == 0xf0
+		for _, q := range c.down[0].news {
+			q.come = append(q.come, delivery{c.down[0].measured, b.now})
+		}
+	}
+}
+
+func filterOf(topic string) string {
+	if levels := strings.Split(topic, "/"); len(levels) > 3 {
+		return "spBv1.0/g/+/" + levels[3] + "/#"
+	}
+	return topic
+}
+
+func (b *broker) send(c *connection, packet packets.ControlPacket, of publication) {
+	var data bytes.Buffer
+	if err := packet.Write(&data); err != nil {
+		panic(err)
+	}
+	c.down = append(c.down, flight{b.now.Add(b.delay), data.Bytes(), of})
+}
+
+func (b *broker) deliver(c *connection, p publication, retained bool) {
+	b.send(c, &packets.PublishPacket{FixedHeader: packets.FixedHeader{MessageType: packets.Publish, Retain: retained}, TopicName: p.topic, Payload: p.payload}, p)
+}
+
+func (b *broker) answer(c *connection, request packets.ControlPacket) {
+	switch r := request.(type) {
+	case *packets.ConnectPacket:
+		if b.send(c, packets.NewControlPacket(packets.Connack), publication{}); !r.CleanSession {
+			b.failf("the session is not clean")
+		}
+	case *packets.PingreqPacket:
+		b.send(c, packets.NewControlPacket(packets.Pingresp), publication{})
+	case *packets.SubscribePacket:
+		b.send(c, &packets.SubackPacket{FixedHeader: packets.FixedHeader{MessageType: packets.Suback}, MessageID: r.MessageID, ReturnCodes: r.Qoss}, publication{})
+		for _, filter := range r.Topics {
+			c.filters[filter] = true
+		}
+		for _, topic := range slices.Sorted(maps.Keys(b.retained)) {
+			if slices.Contains(r.Topics, filterOf(topic)) {
+				b.deliver(c, b.retained[topic], true)
+			}
+		}
+	case *packets.UnsubscribePacket:
+		b.send(c, &packets.UnsubackPacket{FixedHeader: packets.FixedHeader{MessageType: packets.Unsuback}, MessageID: r.MessageID}, publication{})
+		for _, filter := range r.Topics {
+			delete(c.filters, filter)
+		}
+	case *packets.PublishPacket:
+		b.publish(publication{topic: r.TopicName, payload: r.Payload})
+		for _, n := range b.nodes {
+			n.birthDue = n.birthDue || r.TopicName == n.topic("NCMD") && (b.healed || b.IntN(4) > 0)
+		}
+	}
+}
+
+// sockets does what package mqttsocket does.
+type sockets struct{ *process }
+
+func (p *process) startClient() {
+	p.client = mqtt.New(mqtt.Config{
+		Out: sockets{p}, Put: p.sampler.Put, Wait: 5 * time.Second,
+		Changed: func(_ source.Broker, cause error) { p.tracef("the connection to the broker has the fault %v", cause) },
+		Unused:  func(topic string, cause error) { p.tracef("%s: %v", topic, cause) },
+	})
+	p.sampler.AskAgain = func(from source.Fed) {
+		p.programs.AskAgain(from)
+		p.client.AskAgain(from)
+	}
+}
+
+func (s sockets) Open(id uint64, _ source.Broker) {
+	c := &connection{id: id, filters: map[string]bool{}}
+	s.connections, s.broker.clients = append(s.connections, c), append(s.broker.clients, c)
+}
+
+func (s sockets) Send(id uint64, data []byte) {
+	c := s.connections[slices.IndexFunc(s.connections, func(c *connection) bool { return c.id == id })]
+	c.up = append(c.up, flight{due: s.now.Add(s.broker.delay), data: data})
+}
+
+func (s sockets) Close(id uint64) {
+	s.connections = slices.DeleteFunc(s.connections, func(c *connection) bool { return c.id == id })
+}
+
+func (p *process) readConnections(now clock.Time) {
+	for _, c := range slices.Clone(p.connections) {
+		tell := func(kind mqtt.EventKind, data []byte, err error) {
+			p.client.Take(now, &mqtt.Event{Kind: kind, Connection: c.id, At: now, Wall: p.wall(p.now), Data: data, Err: err})
+			p.sampler.Tick(now, p.client.Heard(now))
+		}
+		if !c.opened {
+			c.opened = true
+			tell(mqtt.Opened, nil, nil)
+		}
+		for chunk := range slices.Chunk(c.arrived, 1+p.IntN(200)) {
+			tell(mqtt.Received, chunk, nil)
+		}
+		if c.arrived = nil; c.closed {
+			tell(mqtt.Closed, nil, io.EOF)
+		} else if now >= c.nextLook {
+			tell(mqtt.Drained, nil, nil)
+			c.nextLook = now.Add(feed.LookEvery)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package feeding
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"halden.example/bracket/internal/clock"
+)
+
+func (b *broker) addPublishers() {
+	b.nodes = []*edgeNode{{name: "alone"}, {name: "gateway", device: "/meter"}}
+	for _, n := range b.nodes {
+		n.broker, n.gap, n.birthDue, n.reported = b, b.between(30*ms, 500*ms), true, map[*quantity]float64{}
+	}
+	for _, q := range b.quantities {
+		q.onDemand = false
+		if kind := b.IntN(4); kind < len(b.nodes) {
+			n := b.nodes[kind]
+			n.metrics, b.sources[q] = append(n.metrics, q), fmt.Sprintf("sparkplug://broker/g/%s%s?metric=%s&", n.name, n.device, q.id)
+		} else {
+			b.publishers = append(b.publishers, &publisher{broker: b, of: q, timed: kind == 3, gap: b.between(30*ms, 500*ms)})
+			b.sources[q] = "mqtt://broker/" + q.id + []string{"?", "?json=v&time=t&"}[kind-2]
+		}
+	}
+}
+
+// publisher has one plain topic. If its messages tell their time, they come late, twice and out of order.
+type publisher struct {
+	*broker
+	of    *quantity
+	timed bool
+	gap   time.Duration
+	next  clock.Time
+}
+
+func (p *publisher) turn() {
+	if p.now < p.next {
+		return
+	}
+	m := publication{topic: p.of.id, payload: fmt.Append(nil, p.number(p.of, p.now)), retain: p.IntN(4) == 0, news: []*quantity{p.of}, measured: p.now}
+	if p.next = p.now.Add(p.gap); p.timed {
+		m.payload = fmt.Appendf(nil, `{"v": %s, "t": %d}`, m.payload, p.wall(p.now).UnixMilli())
+	}
+	switch draw := p.IntN(40); {
+	case p.healed:
+	case draw == 0:
+		p.next = p.now.Add(p.between(p.gap, 10*time.Second))
+	case draw == 1:
+		m.payload, m.news = []byte(oneOf(p.world, "", "offline", "{", `{"v": 7}`, `{"v": 7, "t": 1900000000}`)), nil
+	case draw < 15 && p.timed:
+		if p.after(p.between(ms, 10*time.Second), func() { p.publish(m) }); draw < 10 {
+			return
+		}
+	}
+	p.publish(m)
+}
+
+// edgeNode reports by exception. Its metrics are its own, or else all of one device.
+type edgeNode struct {
+	*broker
+	name, device string
+	metrics      []*quantity
+	reported     map[*quantity]float64
+	aliases      []int
+	gap          time.Duration
+	life, seq    uint64
+	sent         []publication
+
+	next, offlineUntil, deviceLostUntil clock.Time
+	birthDue, deviceBirthDue            bool
+	// queued waits in the node, or on its way to the broker, until queuedUntil.
+	queued      []publication
+	queuedUntil clock.Time
+}
+
+func (n *edgeNode) topic(kind string) string {
+	if kind[0] == 'D' {
+		return "spBv1.0/g/" + kind + "/" + n.name + n.device
+	}
+	return "spBv1.0/g/" + kind + "/" + n.name
+}
+
+func (n *edgeNode) goOffline(until clock.Time) {
+	n.offlineUntil, n.birthDue, n.life, n.queued = until, true, n.life+1, nil
+}
+
+func (n *edgeNode) strike() {
+	until, kind := n.now.Add(n.between(50*ms, 10*time.Second)), n.IntN(5)
+	n.tracef("node %s %s, until %v", n.name, [...]string{"dies", "is held up", "repeats a message", "loses its device", "sends history"}[kind], until.Sub(0))
+	switch {
+	case kind == 0:
+		will := publication{topic: n.topic("NDEATH"), payload: n.lifeMetric(), retain: n.IntN(2) == 0}
+		n.after(n.between(ms, 5*time.Second), func() { n.publish(will) })
+		n.goOffline(until)
+	case kind == 1:
+		n.queuedUntil = until
+	case n.birthDue || n.deviceBirthDue:
+	case kind == 2:
+		again := oneOf(n.world, n.sent...)
+		n.queued = append(n.queued, publication{topic: again.topic, payload: again.payload})
+	case kind == 3 && n.device != "":
+		n.deviceLostUntil, n.deviceBirthDue = until, true
+		clear(n.reported)
+		n.emit("DDEATH", nil, nil)
+	case len(n.metrics) > 0:
+		const historical = 5
+		n.report(nested(2, whole(2, uint64(n.aliases[0])), whole(3, n.stamp()-60_000), whole(historical, 1), double(7)))
+	}
+}
+
+func (n *edgeNode) turn() {
+	switch {
+	case n.during(n.offlineUntil):
+	case n.birthDue && n.device == "":
+		n.birthDue, n.seq = false, 0
+		n.beBorn("NBIRTH", n.lifeMetric())
+	case n.birthDue:
+		n.birthDue, n.deviceBirthDue, n.seq = false, true, 0
+		clear(n.reported)
+		n.emit("NBIRTH", n.lifeMetric(), nil)
+	case n.deviceBirthDue && !n.during(n.deviceLostUntil):
+		n.deviceBirthDue = false
+		n.beBorn("DBIRTH", nil)
+	case n.now >= n.next:
+		n.next = n.now.Add(n.gap)
+		n.report(nil)
+	}
+	for ; len(n.queued) > 0 && !n.during(n.queuedUntil); n.queued = n.queued[1:] {
+		n.publish(n.queued[0])
+	}
+}
+
+func (n *edgeNode) beBorn(kind string, metrics []byte) {
+	n.aliases = n.Perm(len(n.metrics))
+	for i, q := range n.metrics {
+		n.reported[q] = n.number(q, n.now)
+		metrics = append(metrics, nested(2, nested(1, []byte(q.id)), whole(2, uint64(n.aliases[i])), whole(3, n.stamp()), whole(4, 10), double(n.reported[q]))...)
+	}
+	n.emit(kind, metrics, n.metrics)
+}
+
+func (n *edgeNode) report(metrics []byte) {
+	var changed []*quantity
+	for i, q := range n.metrics {
+		if !n.deviceBirthDue && math.Abs(q.at(n.now)-n.reported[q]) > q.deadband {
+			n.reported[q], changed = n.number(q, n.now), append(changed, q)
+			metrics = append(nested(2, whole(2, uint64(n.aliases[i])), whole(3, n.stamp()), double(n.reported[q])), metrics...)
+		}
+	}
+	if n.device == "" || len(metrics) == 0 {
+		n.emit("NDATA", metrics, changed)
+	} else {
+		n.emit("DDATA", metrics, changed)
+	}
+}
+
+// emit vouches for each value that has been reported, as if it had just been measured.
+func (n *edgeNode) emit(kind string, metrics []byte, news []*quantity) {
+	for q, number := range n.reported {
+		q.told[number] = n.now
+	}
+	m := publication{topic: n.topic(kind), payload: slices.Concat(whole(1, n.stamp()), metrics, whole(3, n.seq)), retain: n.IntN(10) == 0, news: news, measured: n.now}
+	n.seq, n.sent, n.queued = (n.seq+1)%256, append(n.sent, m), append(n.queued, m)
+}
+
+func (n *edgeNode) stamp() uint64 { return uint64(n.wall(n.now).UnixMilli()) }
+
+func (n *edgeNode) lifeMetric() []byte {
+	return nested(2, nested(1, []byte("bdSeq")), whole(4, 8), whole(11, n.life))
+}
+
+func whole(field protowire.Number, v uint64) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.VarintType), v)
+}
+
+func double(v float64) []byte {
+	return protowire.AppendFixed64(protowire.AppendTag(nil, 13, protowire.Fixed64Type), math.Float64bits(v))
+}
+
+func nested(field protowire.Number, parts ...[]byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), slices.Concat(parts...))
+}
