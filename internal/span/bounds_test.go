@@ -19,7 +19,8 @@ func TestSplitSiteHasTheBoundsOfAWholeOne(t *testing.T) {
 		}
 		return all
 	}
-	near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
+	near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-10 }
+	sameName := func(a, b api.Group) bool { return a.Value == b.Value }
 	for seed, aggregate := range aggregates {
 		for _, text := range []string{fmt.Sprintf(aggregate, "load"), fmt.Sprintf(aggregate, "load") + " by (zone)"} {
 			whole, split := newSite(uint64(seed), 0), newSite(uint64(seed), 4)
@@ -31,7 +32,7 @@ func TestSplitSiteHasTheBoundsOfAWholeOne(t *testing.T) {
 				split.pass(whole.now.Sub(split.now))
 				r := api.Request{Query: text, Accuracy: api.Within(width), DeadlineMs: 1000}
 				want, got := whole.await(t, whole.ask(1, r, 0)), split.await(t, split.ask(1, r, 0))
-				if got.Status != api.Answer || !slices.EqualFunc(bounds(got), bounds(want), near) {
+				if got.Status != api.Answer || !slices.EqualFunc(bounds(got), bounds(want), near) || !slices.EqualFunc(got.Groups, want.Groups, sameName) {
 					t.Errorf("%s within %v: split %s %v, whole %v", text, width, got.Status, bounds(got), bounds(want))
 				}
 			}
