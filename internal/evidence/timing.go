@@ -110,6 +110,14 @@ func (v *View) Of(sensor int32) View {
 	return own
 }
 
+// InHand reports whether the sample group's station should have read all its devices for the view's sample by the instant.
+func (v *View) InHand() bool {
+	return v.Known && v.First == v.Last && v.sampleGroup.Kind == wire.Periodic && v.sampleGroup.Timed()
+}
+
+// Fed reports whether the sensor's values are pushed to its station.
+func (sensor *Sensor) Fed() bool { return sensor.isFed }
+
 // unreadSamples is 1 if the sensor was lately found not to have been asked for sample k, so that a probe for that gets the one before.
 func (s *Store) unreadSamples(sensor int32, k int64) int64 {
 	state := &s.Sensors[sensor]

@@ -70,6 +70,8 @@ type Setting struct {
 	calmLag time.Duration
 	// probed says that some sensor's latest probe covers the instant.
 	probed bool
+	// inHand says that the station has read all of the sample group's devices.
+	inHand bool
 }
 
 // Set fills in a setting.
@@ -85,7 +87,7 @@ func (s *Setting) Complete(store *evidence.Store, now clock.Time, r Round, sampl
 	if s.SilentAt, s.silentSince = store.SilentAt(s.SampleGroup.Station); s.Station.Synced {
 		s.resumed, s.LinkTrip = store.Resumed(s.Station.Process), s.Station.Process.RoundTrip
 	}
-	s.probed = s.SampleGroup.LastProbe.Covers(&s.View, s.Instant.At)
+	s.probed, s.inHand = s.SampleGroup.LastProbe.Covers(&s.View, s.Instant.At), s.View.InHand()
 	if s.calmLag = -1; now < s.SilentAt {
 		s.calmLag = LongestLag(s.Deadline, s.LinkTrip)
 	}

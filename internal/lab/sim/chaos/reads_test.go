@@ -84,3 +84,25 @@ func TestQuickLinesGiveExactSumsOfMovingValues(t *testing.T) {
 		t.Errorf("%d were refused", refused)
 	}
 }
+
+func TestSlowMetersSampleInHandIsAnsweredWithinAShortDeadline(t *testing.T) {
+	const read = 800 * time.Millisecond
+	for _, c := range []struct {
+		servers         int
+		period, latency time.Duration
+	}{{1, 10 * time.Second, 20 * time.Millisecond}, {1, 10 * time.Second, time.Second}, {3, 10 * time.Second, time.Second}, {3, 2 * time.Second, 20 * time.Millisecond}} {
+		for _, request := range []api.Request{{Query: "sum(load)", Accuracy: api.Within(0)}, {Query: "min(load)", Accuracy: api.Within(5)}, {Query: "count(load > 80)", Accuracy: api.Within(0)}} {
+			meters := line("s", 1, c.period, read, counting)
+			meters[0].declare = func(s *inventory.Sensor) { s.Period, s.Latency = c.period, c.latency }
+			s, refused := sceneWith(t, *firstSeed, c.servers, 1, meters), 0
+			request.DeadlineMs = 500
+			for k := range 3 {
+				s.RunUntil(30*time.Second + time.Duration(k)*c.period + 1100*time.Millisecond)
+				refused += s.askThroughout(min(c.period.Seconds()-1.6, 2), request)
+			}
+			if refused > 0 {
+				t.Errorf("%+v: %s was refused %d times", c, request.Query, refused)
+			}
+		}
+	}
+}
