@@ -308,6 +308,7 @@ Each says who found the bug, how it showed, its cause, its fix and its test. Tho
 - [A server that was parted from the leader took revoked tokens](bug-new-revoked-token-at-a-parted-server.md)
 - [A server that was cut off gave its data to a revoked token](bug-revoked-token-at-a-cut-server.md)
 - [A new token was refused after a server's clock had stood still](bug-new-token-after-a-stop.md)
+- [A slow meter was refused although its station held the sample](bug-new-sample-in-hand.md)
 - [With two paths to one server, orders went down the silent one](bug-new-second-path-to-a-server.md)
 - [On a full disk, a check's reply passed for the station's](bug-new-serial-line-on-a-full-disk.md)
 - [One server knew of a reading outside the limits, and another did not](bug-new-servers-disagree-on-a-stretch.md)

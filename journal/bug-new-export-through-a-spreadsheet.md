@@ -45,6 +45,9 @@ Trying other saved forms of an export then showed a like fault: a data frame wri
 **How it showed.** The export of a 199.9 MiB file gained the default columns, and passed the limit of 200 MiB. Patches may also grow an inventory past it.
 
 **Fix.** A body whose header has a stamp may have 1,792 MiB, as a backup may, but cannot grow the inventory past what patches can.
-Numbers below 10⁻²⁰ are written with an exponent, so that every export is within that. `TestExportMayBeLargerThanOtherInventoryFiles` shows it.
+Numbers below 10⁻²⁰ are written with an exponent, so that every export is within that. `TestExportMayBeLargerThanOtherPatches` shows the limit.
+
+With ten million rows, a bound from the actual cells replaced that fixed allowance. Its first test left four columns at their defaults, and the room in each row hid other shortfalls: it caught 2 of 8 mistakes that were put into the bound.
+`TestBulkCoversExportsAndBackups` now varies every column, alone and together, from a row with next to no room, and catches all 8. The bound itself was sound.
 
 **Cost.** A request that declares over 200 MiB and sends nothing is refused after 2 s, not at once.

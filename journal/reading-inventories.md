@@ -68,3 +68,9 @@ One run had 4 `too_slow` refusals in 3,938 replies, cause not found, and the oth
 took 0.8 and 1.0 s through the command. With 1,000,000 sensors on one server, two patches of labels took 0.6 and 1.1 s.
 
 A patch adds no sensor, because a misspelt id would then count one meter twice.
+
+## Checking the reader after the move to columns and slices
+
+A typed inventory, its export, and an export of the last release were saved again as people and spreadsheets would, which gave 216 files in all. Each was applied and patched
+on a real server, before and after the rewrite. All 432 outcomes were the same, in the stored rows or in the message. The typed file's forms also gave the same on a site of two partitions.
+No number was misread. Labels keep their text as it is written, including dates and curly quotes.
