@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	"halden.example/bracket/api"
 	"halden.example/bracket/internal/interval"
@@ -13,10 +14,24 @@ const maxShown = 8
 // Lists reports whether a reply to the request has sensors in Listed.
 func (q *Question) Lists(r *api.Request) bool { return r.List || q.Aggregate.Lists() }
 
+// TakesList reports whether a query is one that lists its sensors only on request.
+func TakesList(text string) bool {
+	st, err := parse(text)
+	return err == nil && slices.Contains([]Aggregate{Count, Min, Max}, st.operands[0].aggregate)
+}
+
+// IsExtreme reports whether a query is a min or a max with no groups.
+func IsExtreme(text string) bool {
+	st, err := parse(text)
+	return err == nil && st.by == nil && (st.operands[0].aggregate == Min || st.operands[0].aggregate == Max)
+}
+
 func (c *Catalog) checkShow(r *api.Request, q *Question) error {
 	switch {
 	case len(r.Show) > maxShown:
 		return mistake(CodeBadList, "show takes at most %d labels, not %d", maxShown, len(r.Show))
+	case len(r.Show) > 0 && (q.Aggregate == Sum || q.Aggregate == Avg):
+		return mistake(CodeBadList, "show adds labels to a list of sensors, and %s has none", q.Aggregate)
 	case len(r.Show) > 0 && !q.Lists(r):
 		return mistake(CodeBadList, "show adds labels to a list of sensors; ask for list too")
 	}

@@ -62,6 +62,7 @@ class Client:
         deadline_ms: int = 1000,
         explain: bool = False,
         list_sensors: bool = False,
+        show: str | Sequence[str] = (),
         skip_out_of_service: bool = False,
         sampled_after: str | None = None,
         hurry: bool = False,
@@ -69,6 +70,7 @@ class Client:
         """Asks once. Raises RequestError for a mistake, and never for a server's failure.
 
         `accuracy` is a width or a percentage such as "2%"; a decision needs none.
+        `list_sensors` fills `certain`, `possible` and `listed`. `show` names the labels for each of `listed`.
         `sampled_after` is "now" or the id of an earlier reply. `hurry` forbids waiting to save field cost.
         """
         if not MIN_DEADLINE_MS <= deadline_ms <= MAX_DEADLINE_MS:
@@ -78,6 +80,7 @@ class Client:
             "accuracy": accuracy,
             "explain": explain,
             "list": list_sensors,
+            "show": [show] if isinstance(show, str) else list(show) or None,
             "skip_out_of_service": skip_out_of_service,
             "sampled_after": sampled_after,
             "client": self._name,

@@ -27,6 +27,31 @@ class Interval(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Listed:
+    """One sensor's value. `labels` has those that `show` named, and `group` is set in a list of several."""
+
+    id: str
+    low: float
+    high: float
+    group: str = ""
+    labels: Mapping[str, str] = field(default_factory=dict, hash=False)
+
+
+@dataclass(frozen=True)
+class Reachable:
+    """The aggregate over the sensors that did not block. It says nothing of the whole.
+
+    `verdict` is None unless the query is a decision that these sensors alone would settle.
+    """
+
+    sensors: int
+    low: float
+    high: float
+    verdict: bool | None = None
+    listed: list[Listed] = field(default_factory=list, hash=False)
+
+
+@dataclass(frozen=True)
 class Group:
     """An answered group of a `by (label)` query."""
 
@@ -34,6 +59,7 @@ class Group:
     high: float
     sensors: int
     verdict: bool | None
+    listed: list[Listed] = field(default_factory=list, hash=False)
 
 
 @dataclass(frozen=True)
@@ -42,6 +68,8 @@ class RefusedGroup:
 
     bound: Interval
     sensors: int
+    reachable: Reachable | None = None
+    listed: list[Listed] = field(default_factory=list, hash=False)
 
 
 @dataclass(frozen=True)
@@ -51,15 +79,6 @@ class BlockedStation:
     station: str
     sensors: list[str]
     silent_ms: int
-
-
-@dataclass(frozen=True)
-class Reachable:
-    """The aggregate over the sensors that did not block."""
-
-    sensors: int
-    low: float
-    high: float
 
 
 @dataclass(frozen=True)
@@ -91,6 +110,7 @@ class _Reply:
     sample_age_ms: int = 0
     certain: list[str] = field(default_factory=list)
     possible: list[str] = field(default_factory=list)
+    listed: list[Listed] = field(default_factory=list)
     skipped: list[str] = field(default_factory=list)
     out_of_range: list[str] = field(default_factory=list)
     explain: list[Explanation] = field(default_factory=list)
@@ -139,14 +159,14 @@ class Refusal(_Reply):
 def parse_reply(data: dict[str, Any]) -> Answer | Refusal:
     """Raises KeyError or TypeError for JSON that is not a reply."""
     data["explain"] = [_explanation(item) for item in data.get("explain", [])]
+    data["listed"] = _listed(data)
     data["groups"] = {group["value"]: _parse_group(group) for group in data.get("groups", [])}
     if data["status"] == "answer":
         if any(getattr(group, "verdict", None) is not None for group in data["groups"].values()):
             return _build(GroupVerdicts, data)
         return _build(Answer, data | {"verdict": _verdict(data)})
     data["blocked_stations"] = _build_all(BlockedStation, data.get("blocked_stations", []))
-    if "reachable" in data:
-        data["reachable"] = _build(Reachable, data["reachable"])
+    data["reachable"] = _reachable(data)
     return _build(Refusal, data | {"bound": Interval(data["low"], data["high"])})
 
 
@@ -159,15 +179,29 @@ def _explanation(data: dict[str, Any]) -> Explanation:
 
 def _parse_group(data: dict[str, Any]) -> Group | RefusedGroup:
     if data["status"] == "answer":
-        return Group(data["low"], data["high"], data["sensors"], _verdict(data))
-    return RefusedGroup(Interval(data["low"], data["high"]), data["sensors"])
+        return Group(data["low"], data["high"], data["sensors"], _verdict(data), _listed(data))
+    return RefusedGroup(Interval(data["low"], data["high"]), data["sensors"], _reachable(data), _listed(data))
+
+
+def _listed(data: dict[str, Any]) -> list[Listed]:
+    return [
+        Listed(item["id"], item["low"], item["high"], item.get("group", ""), item.get("labels", {}))
+        for item in data.get("listed", [])
+    ]
+
+
+def _reachable(data: dict[str, Any]) -> Reachable | None:
+    if (part := data.get("reachable")) is None:
+        return None
+    verdict = None if part.get("verdict") == "unknown" else _verdict(part)
+    return Reachable(part["sensors"], part["low"], part["high"], verdict, _listed(part))
 
 
 def _verdict(data: dict[str, Any]) -> bool | None:
     return {"yes": True, "no": False, None: None}[data.get("verdict")]
 
 
-_T = TypeVar("_T", Answer, GroupVerdicts, Refusal, BlockedStation, Reachable)
+_T = TypeVar("_T", Answer, GroupVerdicts, Refusal, BlockedStation)
 
 
 def _build_all(kind: type[_T], items: list[dict[str, Any]]) -> list[_T]:

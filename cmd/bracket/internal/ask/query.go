@@ -12,6 +12,7 @@ import (
 	"halden.example/bracket/api"
 	"halden.example/bracket/client"
 	"halden.example/bracket/cmd/bracket/internal/cli"
+	"halden.example/bracket/internal/query"
 )
 
 // questionFlags is what query and watch share.
@@ -19,7 +20,8 @@ type questionFlags struct {
 	Query            string        `arg:"" help:"Such as 'sum(load{feeder=\"17\"})', or a decision such as 'max(temperature) > 110'."`
 	Accuracy         api.Accuracy  `placeholder:"WIDTH" help:"Widest interval that counts as an answer: 400 or 2%. A decision needs none."`
 	Deadline         time.Duration `default:"1s" help:"Time allowed for a reply, from 20ms to 60s."`
-	List             bool          `help:"Name the sensors that certainly or possibly pass a count's comparison, or hold the min or max."`
+	List             bool          `help:"Name the sensors that certainly or possibly pass a count's comparison, or hold the min or max, with their values."`
+	Show             []string      `placeholder:"LABEL" help:"List the sensors with these labels or numbers, as in feeder,rating."`
 	SkipOutOfService bool          `help:"Leave out sensors that are out of service."`
 	Client           string        `env:"BRACKET_CLIENT" placeholder:"NAME" help:"Who is asking. The names under one token share its time fairly."`
 	JSON             bool          `name:"json" help:"Print replies as JSON."`
@@ -43,7 +45,7 @@ func checkTime(flag string, d time.Duration, leastMs, mostMs int64) error {
 func (f *questionFlags) request() api.Request {
 	return api.Request{
 		Query: f.Query, Accuracy: f.Accuracy, DeadlineMs: int(f.Deadline.Milliseconds()),
-		List: f.List, SkipOutOfService: f.SkipOutOfService, Client: f.Client,
+		List: f.List || len(f.Show) > 0 && query.TakesList(f.Query), Show: f.Show, SkipOutOfService: f.SkipOutOfService, Client: f.Client,
 	}
 }
 
@@ -63,13 +65,19 @@ func (q *queryCommand) Run(ctx context.Context) error {
 	defer cluster.Close()
 	request := q.request()
 	request.Explain, request.SampledAfter, request.Hurry = q.Explain, q.SampledAfter, true
+	// A person who asks for a min wants to know where it is. A short deadline has no time to spare for that.
+	unasked := !q.JSON && !request.List && q.Deadline >= time.Second && query.IsExtreme(q.Query)
+	request.List = request.List || unasked
 	reply, err := withRefusal(cluster.Query(ctx, request))
 	if err != nil {
 		return err
 	}
-	if q.JSON {
+	switch {
+	case q.JSON:
 		err = json.NewEncoder(os.Stdout).Encode(reply)
-	} else {
+	case unasked:
+		_, err = fmt.Print(describeExtreme(*reply))
+	default:
 		_, err = fmt.Print(describeReply(reply))
 	}
 	if err == nil && reply.Status != api.Answer {

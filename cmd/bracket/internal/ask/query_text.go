@@ -40,9 +40,6 @@ func describeReply(r *api.Reply) string {
 		fmt.Fprintf(&text, "; id %s", r.ID)
 	}
 	text.WriteString("\n")
-	if part := r.Reachable; part != nil {
-		fmt.Fprintf(&text, "  the %d reachable sensors give %s\n", part.Sensors, intervalText(part.Low, part.High, r.Unit))
-	}
 	text.WriteString(replyLists(r))
 	text.WriteString(replyTable("STATION\tSILENT FOR\tBLOCKING SENSORS", r.BlockedStations, func(b api.BlockedStation) []any {
 		return []any{b.Station, time.Duration(b.SilentMs) * time.Millisecond, strings.Join(b.Sensors, " ")}
@@ -82,11 +79,40 @@ func replyHeadline(r *api.Reply) string {
 
 // replyLists is the parts of a reply that a watcher also shows.
 func replyLists(r *api.Reply) string {
-	return sensorNames("certain", r.Certain) + sensorNames("possible", r.Possible) + sensorNames("skipped", r.Skipped) +
-		sensorNames("OUT OF RANGE", r.OutOfRange) +
-		replyTable("GROUP\tRESULT\tINTERVAL\tSENSORS", inNaturalOrder(r.Groups), func(g api.Group) []any {
-			return []any{g.Value, groupResult(g), intervalText(g.Low, g.High, r.Unit), g.Sensors}
-		})
+	return reachableText(r) + sensorNames("certain", r.Certain) + sensorNames("possible", r.Possible) + sensorNames("skipped", r.Skipped) +
+		sensorNames("OUT OF RANGE", r.OutOfRange) + groupTable(r) + listedTable(listedInAll(r), r.Unit)
+}
+
+func reachableText(r *api.Reply) string {
+	if r.Reachable == nil {
+		return ""
+	}
+	return fmt.Sprintf("  the %d reachable sensors give %s\n", r.Reachable.Sensors, partText(r.Reachable, r.Unit)) + listedTable(r.Reachable.Listed, r.Unit)
+}
+
+func partText(part *api.Reachable, unit string) string {
+	text := intervalText(part.Low, part.High, unit)
+	if part.Verdict != "" {
+		text += fmt.Sprintf(" (%s for those alone)", part.Verdict)
+	}
+	return text
+}
+
+func groupTable(r *api.Reply) string {
+	header := "GROUP\tRESULT\tINTERVAL\tSENSORS"
+	blocked := slices.ContainsFunc(r.Groups, func(g api.Group) bool { return g.Reachable != nil })
+	if blocked {
+		header += "\tREACHABLE"
+	}
+	return replyTable(header, inNaturalOrder(r.Groups), func(g api.Group) []any {
+		cells := []any{g.Value, groupResult(g), intervalText(g.Low, g.High, r.Unit), g.Sensors}
+		if g.Reachable != nil {
+			cells = append(cells, fmt.Sprint(g.Reachable.Sensors, " give ", partText(g.Reachable, r.Unit)))
+		} else if blocked {
+			cells = append(cells, "")
+		}
+		return cells
+	})
 }
 
 const refusedGroup = "REFUSED"
