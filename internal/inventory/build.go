@@ -64,7 +64,7 @@ func NewBuilder(labelNames []string) (*Builder, error) {
 	b := &Builder{firstOfQuantity: map[string]int32{}, ids: newColumn(FieldID), stations: newColumn(FieldStation), quantities: newColumn(FieldQuantity)}
 	names := make([]string, len(labelNames))
 	for j, written := range labelNames {
-		names[j] = ColumnName(written)
+		names[j] = plainName(written)
 		b.labels = append(b.labels, newColumn(names[j]))
 	}
 	return b, CheckLabelNames(names)

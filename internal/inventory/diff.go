@@ -53,10 +53,12 @@ func (c Changes) Empty() bool {
 	return len(c.Added)+len(c.Edited)+len(c.Moved)+len(c.Retired) == 0
 }
 
-// BeyondLabels returns a change that is not one of labels or marks of service, if there is any.
+// BeyondLabels returns a change that is not one of labels or marks of service, if there is any. A number counts, since it sets an alarm's limit.
 func (c Changes) BeyondLabels() (Edit, bool) {
 	for _, cell := range c.Cells() {
-		known := slices.DeleteFunc(slices.Clone(cell.Columns), func(name string) bool { return name == FieldOutOfService || FieldNamed(name) == nil })
+		known := slices.DeleteFunc(slices.Clone(cell.Columns), func(name string) bool {
+			return name == FieldOutOfService || FieldNamed(name) == nil && !IsNumberColumn(name)
+		})
 		if len(cell.Columns) == 0 || len(known) > 0 {
 			return Edit{cell.ID, known}, true
 		}

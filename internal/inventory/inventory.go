@@ -67,7 +67,7 @@ func columnNamed[C interface{ Name() string }](name string, ids, stations C, lab
 			return c
 		}
 	}
-	switch plain := ColumnName(name); {
+	switch plain := plainName(name); {
 	case plain == FieldID:
 		return ids
 	case plain == FieldStation:

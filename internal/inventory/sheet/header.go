@@ -45,6 +45,9 @@ func readHeading(text string) heading {
 	if rest, marked := strings.CutPrefix(text, labelMark); marked && inventory.ColumnName(rest) != "" {
 		return heading{name: inventory.ColumnName(rest), marked: true}
 	}
+	if rest, marked := strings.CutPrefix(text, inventory.NumberMark); marked && inventory.ColumnName(rest) != "" {
+		return heading{name: inventory.NumberMark + inventory.ColumnName(rest), marked: true}
+	}
 	name := inventory.ColumnName(text)
 	if name == inventory.FieldMaxRate && strings.ContainsAny(text, "%‰") {
 		name += "_relative" // so that check refuses it as a look-alike
@@ -168,6 +171,9 @@ func (h header) check() error {
 	for _, c := range h.labels() {
 		if meant := fieldMeantBy(c.name); meant != nil && !c.marked && !h.has(meant) {
 			return errLooksLike(c.name, meant.Name)
+		}
+		if err := c.checkNumberName(); err != nil {
+			return err
 		}
 	}
 	return inventory.CheckLabelNames(h.labelNames())

@@ -93,6 +93,9 @@ var sourceOptions = []sourceOption{
 
 // optionsMeantBy returns the options of a source that a label's name may stand for.
 func optionsMeantBy(name string) []sourceOption {
+	if inventory.IsNumberColumn(name) {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(sourceOptions), func(o sourceOption) bool { return !o.headings.MatchString(squash(name)) })
 }
 
@@ -122,7 +125,7 @@ func labelHeading(name string) string {
 func NewNumericLabels(old, next *inventory.Site) (names []string) {
 	used := func(c *inventory.SiteColumn) bool { return c != nil && c.Any(func(v string) bool { return v != "" }) }
 	for _, name := range next.LabelNames() {
-		if c := next.Column(name); used(c) && !used(old.Column(name)) && !c.Any(func(v string) bool { return v != "" && !numeric.MatchString(v) }) {
+		if c := next.Column(name); !inventory.IsNumberColumn(name) && used(c) && !used(old.Column(name)) && !c.Any(func(v string) bool { return v != "" && !numeric.MatchString(v) }) {
 			names = append(names, name)
 		}
 	}

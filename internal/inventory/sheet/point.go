@@ -42,13 +42,22 @@ func (t *table) checkPoints() error {
 		if f == nil || f.Text != nil || f.Value(stored) == f.Value(&t.sensor) || newUnit && (f.Name == inventory.FieldMin || f.Name == inventory.FieldMax || f.Name == inventory.FieldMaxRate) {
 			continue
 		}
-		was := formatField(f, stored)
-		whole, decimals, _ := strings.Cut(was, ".")
-		for _, group := range []string{decimals, strings.TrimSuffix(decimals, "0")} {
-			if v, err := strconv.ParseFloat(whole+group, 64); err == nil && len(group) >= groupDigits && v == f.Value(&t.sensor) {
-				return fmt.Errorf("%s is %s, which is the stored %v without its decimal point; open the export with English number formats, or if the row is right, write %s in its %s column",
-					f.Name, formatNumber(v), f.Value(stored), asIsMark, stampPrefix)
-			}
+		if err := checkPoint(f.Name, f.Value(stored), f.Value(&t.sensor)); err != nil {
+			return err
+		}
+	}
+	if newUnit {
+		return nil
+	}
+	return t.checkPointsOfNumbers(row)
+}
+
+func checkPoint(column string, stored, read float64) error {
+	whole, decimals, _ := strings.Cut(formatNumber(stored), ".")
+	for _, group := range []string{decimals, strings.TrimSuffix(decimals, "0")} {
+		if v, err := strconv.ParseFloat(whole+group, 64); err == nil && len(group) >= groupDigits && v == read {
+			return fmt.Errorf("%s is %s, which is the stored %v without its decimal point; open the export with English number formats, or if the row is right, write %s in its %s column",
+				column, formatNumber(v), stored, asIsMark, stampPrefix)
 		}
 	}
 	return nil

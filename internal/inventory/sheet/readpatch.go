@@ -94,6 +94,11 @@ func newPatch(v *inventory.Site, h *header) (*inventory.Patch, error) {
 
 // checkNewLabel keeps a misspelt heading from adding a label and leaving the one that was meant as it is.
 func checkNewLabel(v *inventory.Site, name string) error {
+	for _, number := range v.NumberNames() {
+		if levenshtein.ComputeDistance(strings.TrimPrefix(name, "number_"), number) <= min(len(number)/3, 2) {
+			return errLooksLike(name, inventory.NumberMark+number)
+		}
+	}
 	for _, meant := range append(v.LabelNames(), inventory.FieldQuantity, inventory.FieldMin, inventory.FieldMax) {
 		isLimit := (meant == inventory.FieldMin || meant == inventory.FieldMax) && strings.HasPrefix(name, meant+"imum")
 		if isLimit || slices.Contains(strings.Split(name, "_"), meant) || levenshtein.ComputeDistance(name, meant) <= min(len(meant)/3, 2) {

@@ -39,7 +39,7 @@ func (t *table) checkRewrites(cells []string) error {
 		return nil
 	}
 	for i, c := range t.columns[:t.width()] {
-		if c.field != nil && c.field.Text == nil || cells[i] == "" || repeats(row, c, cells[i]) {
+		if c.field != nil && c.field.Text == nil || c.isNumber() || cells[i] == "" || repeats(row, c, cells[i]) {
 			continue
 		}
 		stored := storedText(row, c)

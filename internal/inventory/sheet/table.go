@@ -175,6 +175,8 @@ func (t *table) parseCell(column int, cell string) error {
 		return fmt.Errorf("column %d holds %.40q but has no heading; name the column, or quote a cell that contains the separator", column+1, cell)
 	}
 	switch f := t.columns[column].field; {
+	case t.columns[column].isNumber() && cell != "":
+		return t.parseNumber(t.columns[column].name, cell)
 	case f == nil:
 		t.cells = append(t.cells, unguard(cell))
 	case cell != "":

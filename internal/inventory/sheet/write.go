@@ -41,7 +41,7 @@ func write(w io.Writer, site *inventory.Site, stamp ...string) error {
 			row = append(row, formatField(f, &sensor))
 		}
 		for _, name := range labels {
-			row = append(row, guard(v.Label(i, name)))
+			row = append(row, formatLabel(name, v.Label(i, name)))
 		}
 		if len(stamp) > 0 {
 			note := asIsNote(row)
