@@ -304,7 +304,7 @@ func TestTimelineAgreesWithDirectEvaluation(t *testing.T) {
 		members = append(members, s)
 	}
 	for _, aggregate := range []string{"count", "sum", "min", "max", "avg"} {
-		q := &question{aggregate: aggregate, test: comparison{">=", 50}, members: members}
+		q := &question{aggregate: aggregate, test: comparison{operator: ">=", limit: 50}, members: members}
 		line := newTimeline(q, (*sensor).truth, 0)
 		for from := int64(0); from < 9000; from += random.Int64N(900) {
 			for i, got := range line.between(from, 1+random.IntN(400)) {

@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	queryPattern   = regexp.MustCompile(`^(.*?\))(?: by \(([\w, ]+)\))?(?: *([<>]=?) *([^ )]+))?$`)
-	operandPattern = regexp.MustCompile(`^ *(-?)\+? *(?:([\d.e-]+) \* )?(count|sum|min|max|avg|topk|bottomk|quantile)\((\w+)(?:\{([^}]*)\})?(?: *([<>]=?) *([^ )]+))?(?: or ([<>]=?) *([^ )]+))?\)`)
+	queryPattern   = regexp.MustCompile(`^(.*?\))(?: by \(([\w, ]+)\))?(?: *([<>]=?) *([^ )]+(?: \* \w+)?))?$`)
+	operandPattern = regexp.MustCompile(`^ *(-?)\+? *(?:([\d.e-]+) \* )?(count|sum|min|max|avg|topk|bottomk|quantile)\((\w+)(?:\{([^}]*)\})?(?: ([*/] \w+))?(?: *([<>]=?) *([^ )]+(?: \* \w+)?))?(?: or ([<>]=?) *([^ )]+(?: \* \w+)?))?\)`)
 	rankPattern    = regexp.MustCompile(`^((?:topk|bottomk|quantile)\()([\d.e-]+), *(.*)`)
 	matcherPattern = regexp.MustCompile(`^ *(\w+)(!?=)"([^"]*)" *$`)
 )
@@ -20,9 +20,15 @@ var (
 type comparison struct {
 	operator string
 	limit    float64
+	// number, unless it is empty, has yet to multiply the limit. exact is nil unless one has.
+	number string
+	exact  *big.Rat
 }
 
 func (c comparison) passes(v float64) bool {
+	if v == c.limit && c.exact != nil {
+		return comparison{operator: c.operator}.passes(c.side(decimal(v)))
+	}
 	if v == c.limit {
 		return len(c.operator) == 2
 	}
@@ -50,10 +56,13 @@ type question struct {
 	test, otherSide, decision comparison
 	// rank is the first argument of a topk, a bottomk or a quantile.
 	rank float64
-	// weights is nil unless sums are added up or scaled.
-	weights map[*sensor]float64
-	members []*sensor
-	groups  map[string]*question
+	// weights is nil unless sums are added up or scaled, or the terms use each sensor's own numbers. scaled says that those are factors.
+	weights      map[*sensor]float64
+	exactWeights map[*sensor]*big.Rat
+	ownTests     map[*sensor][]comparison
+	scaled       bool
+	members      []*sensor
+	groups       map[string]*question
 }
 
 // parse understands the forms that workloads use.
@@ -66,29 +75,28 @@ func (g *grid) parse(text string, skipOutOfService bool) (*question, error) {
 	if m == nil {
 		return nil, fmt.Errorf("cannot read the query %s", text)
 	}
-	q := &question{key: m[1], by: m[2], decision: comparison{m[3], numberOr(m[4], math.NaN())}, weights: map[*sensor]float64{}}
+	q := &question{key: m[1], by: m[2], decision: readComparison(m[3], m[4])}
 	if skipOutOfService {
 		q.key += " in service"
 	}
 	if r := rankPattern.FindStringSubmatch(m[1]); r != nil {
 		q.rank, m[1] = numberOr(r[2], math.NaN()), r[1]+r[3]
 	}
-	operands := 0
-	for rest := m[1]; rest != ""; operands++ {
+	for rest := m[1]; rest != ""; {
 		o := operandPattern.FindStringSubmatch(rest)
 		if o == nil {
 			return nil, fmt.Errorf("cannot read %s", rest)
 		}
-		if err := q.add(g, o); err != nil {
+		if plain := o[0] == m[1] && strings.HasPrefix(text, o[3]) && o[6]+readComparison(o[7], o[8]).number+readComparison(o[9], o[10]).number == ""; !plain && q.weights == nil {
+			q.weights, q.exactWeights, q.ownTests = map[*sensor]float64{}, map[*sensor]*big.Rat{}, map[*sensor][]comparison{}
+		}
+		if err := q.add(g, o, skipOutOfService); err != nil {
 			return nil, err
 		}
 		rest = rest[len(o[0]):]
 	}
-	q.members = filter(q.members, func(s *sensor) bool { return q.weights[s] != 0 && (!skipOutOfService || !s.outOfService) })
-	if operands == 1 && strings.HasPrefix(text, q.aggregate) {
-		q.weights = nil
-	}
-	if len(q.members) == 0 || (q.aggregate == "count") != (q.test.operator != "") || q.weights != nil && q.aggregate != "sum" {
+	q.members = filter(q.members, func(s *sensor) bool { return q.weights == nil || q.scaled || q.weights[s] != 0 })
+	if len(q.members) == 0 || (q.aggregate == "count") != (q.test.operator != "") || q.weights != nil && q.aggregate != "sum" && !q.scaled && len(q.ownTests) == 0 {
 		return nil, fmt.Errorf("the query %s is a mistake", text)
 	}
 	if q.by != "" {
@@ -97,17 +105,19 @@ func (g *grid) parse(text string, skipOutOfService bool) (*question, error) {
 			value := s.group(strings.Split(q.by, ","))
 			if q.groups[value] == nil {
 				q.groups[value] = q.over(q.by+"="+value, nil)
+				q.groups[value].decision = q.decision.of(s)
 			}
 			q.groups[value].members = append(q.groups[value].members, s)
 		}
 	}
+	q.decision = q.decision.of(q.members[0])
 	g.questions[name] = q
 	return q, nil
 }
 
 // add takes a match of operandPattern.
-func (q *question) add(g *grid, m []string) error {
-	q.aggregate, q.test, q.otherSide = m[3], comparison{m[6], numberOr(m[7], math.NaN())}, comparison{m[8], numberOr(m[9], math.NaN())}
+func (q *question) add(g *grid, m []string, skipOutOfService bool) error {
+	q.aggregate, q.test, q.otherSide = m[3], readComparison(m[7], m[8]), readComparison(m[9], m[10])
 	members, factor := g.byQuantity[m[4]], numberOr(m[1]+cmp.Or(m[2], "1"), 1)
 	for _, matcher := range splitList(m[5]) {
 		parts := matcherPattern.FindStringSubmatch(matcher)
@@ -116,11 +126,13 @@ func (q *question) add(g *grid, m []string) error {
 		}
 		members = filter(members, func(s *sensor) bool { return (s.cells[parts[1]] == parts[3]) == (parts[2] == "=") })
 	}
+	if members = filter(members, func(s *sensor) bool { return !skipOutOfService || !s.outOfService }); q.weights == nil {
+		q.members = members
+		return nil
+	}
 	for _, s := range members {
-		if before, found := q.weights[s]; found {
-			q.weights[s], _ = new(big.Rat).Add(decimal(before), decimal(factor)).Float64()
-		} else {
-			q.members, q.weights[s] = append(q.members, s), factor
+		if err := q.weigh(s, factor, m[6]); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -158,16 +170,15 @@ func filter[T any](all []T, keep func(T) bool) (kept []T) {
 // term is what a sensor in v contributes.
 func (q *question) term(s *sensor, v span) span {
 	switch {
+	case len(q.ownTests) > 0:
+		return q.ownOutcome(s, v)
 	case q.otherSide.operator != "":
 		one, other := q.test.outcome(v), q.otherSide.outcome(v)
 		return span{max(one.low, other.low), max(one.high, other.high)}
 	case q.aggregate == "count":
 		return q.test.outcome(v)
-	case q.weights != nil:
-		a, b := q.weights[s]*v.low, q.weights[s]*v.high
-		return span{min(a, b), max(a, b)}
 	}
-	return v
+	return q.weighted(s, v)
 }
 
 func (q *question) join(a, b span) span {

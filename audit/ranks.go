@@ -10,18 +10,18 @@ func (q *question) lists() bool { return q.aggregate == "topk" || q.aggregate ==
 
 func (q *question) ranks() bool { return q.lists() || q.aggregate == "quantile" }
 
-// atRank works out the question's value among sorted ones, without rounding.
-func (q *question) atRank(values []float64) *big.Rat {
-	switch k := min(int(q.rank), len(values)); q.aggregate {
+// atRank works out the question's value among n sorted ones, without rounding.
+func (q *question) atRank(n int, value func(index int) *big.Rat) *big.Rat {
+	switch k := min(int(q.rank), n); q.aggregate {
 	case "topk":
-		return decimal(values[len(values)-k])
+		return value(n - k)
 	case "bottomk":
-		return decimal(values[k-1])
+		return value(k - 1)
 	}
-	place := new(big.Rat).Mul(decimal(q.rank), big.NewRat(int64(len(values)-1), 1))
+	place := new(big.Rat).Mul(decimal(q.rank), big.NewRat(int64(n-1), 1))
 	index := int(new(big.Int).Div(place.Num(), place.Denom()).Int64())
-	gap := new(big.Rat).Sub(decimal(values[min(index+1, len(values)-1)]), decimal(values[index]))
-	return gap.Add(decimal(values[index]), gap.Mul(gap, place.Sub(place, big.NewRat(int64(index), 1))))
+	gap := new(big.Rat).Sub(value(min(index+1, n-1)), value(index))
+	return gap.Add(value(index), gap.Mul(gap, place.Sub(place, big.NewRat(int64(index), 1))))
 }
 
 // A ranking has both ends of each member's term, sorted.
@@ -53,14 +53,22 @@ func (r ranking) replace(old, v span) {
 }
 
 func (q *question) valueIn(r ranking) (v span) {
-	v.low, _ = q.atRank(r.lows).Float64()
-	v.high, _ = q.atRank(r.highs).Float64()
+	v.low, _ = q.atRank(len(r.lows), func(i int) *big.Rat { return decimal(r.lows[i]) }).Float64()
+	v.high, _ = q.atRank(len(r.highs), func(i int) *big.Rat { return decimal(r.highs[i]) }).Float64()
 	return v
 }
 
 func (q *question) rankVerdict(t int64) string {
-	r, limit := q.rankingOf(func(s *sensor) span { return q.term(s, s.truth(t)) }), decimal(q.decision.limit)
-	return comparison{q.decision.operator, 0}.verdict(span{float64(q.atRank(r.lows).Cmp(limit)), float64(q.atRank(r.highs).Cmp(limit))})
+	var lows, highs []*big.Rat
+	for _, s := range q.members {
+		ends := []*big.Rat{q.exactTerm(s, s.truth(t).low), q.exactTerm(s, s.truth(t).high)}
+		lows, highs = append(lows, slices.MinFunc(ends, (*big.Rat).Cmp)), append(highs, slices.MaxFunc(ends, (*big.Rat).Cmp))
+	}
+	side := func(ends []*big.Rat) float64 {
+		slices.SortFunc(ends, (*big.Rat).Cmp)
+		return q.decision.side(q.atRank(len(ends), func(i int) *big.Rat { return new(big.Rat).Set(ends[i]) }))
+	}
+	return comparison{operator: q.decision.operator}.verdict(span{side(lows), side(highs)})
 }
 
 // merit turns a span so that higher is better.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"math"
 	"math/big"
 	"slices"
@@ -61,20 +60,25 @@ func (q *question) exactVerdict(t int64) string {
 	if q.ranks() {
 		return q.rankVerdict(t)
 	}
-	if q.aggregate != "sum" && q.aggregate != "avg" {
+	if q.aggregate == "count" || q.aggregate != "sum" && q.aggregate != "avg" && !q.scaled {
 		return q.decision.verdict(q.evaluate(func(s *sensor) span { return s.truth(t) }))
 	}
-	excess := new(big.Rat).Neg(decimal(q.decision.limit))
-	if q.aggregate == "avg" {
-		excess.Mul(excess, big.NewRat(int64(len(q.members)), 1))
-	}
+	sum, sides := new(big.Rat), span{1, -1}
 	for _, s := range q.members {
 		v := s.truth(t)
 		if v.low != v.high {
 			return "unknown"
 		}
-		excess.Add(excess, new(big.Rat).Mul(decimal(v.low), decimal(cmp.Or(q.weights[s], 1))))
+		term := q.exactTerm(s, v.low)
+		side := q.decision.side(term)
+		sum, sides = sum.Add(sum, term), span{min(sides.low, side), max(sides.high, side)}
 	}
-	sign := float64(excess.Sign())
-	return comparison{q.decision.operator, 0}.verdict(span{sign, sign})
+	if q.aggregate == "avg" {
+		sum.Quo(sum, big.NewRat(int64(len(q.members)), 1))
+	}
+	sign, isExtreme := map[string]float64{"min": sides.low, "max": sides.high}[q.aggregate]
+	if !isExtreme {
+		sign = q.decision.side(sum)
+	}
+	return comparison{operator: q.decision.operator}.verdict(span{sign, sign})
 }

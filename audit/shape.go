@@ -25,7 +25,7 @@ func (a *audit) checkShape(e *exchange) bool {
 		return false
 	}
 	if q.groups == nil {
-		a.checkResult(e, &r.result)
+		a.checkResult(e, q, &r.result)
 		a.checkRanking(e, q, &r.result)
 	}
 	for i, group := range r.Groups {
@@ -36,7 +36,7 @@ func (a *audit) checkShape(e *exchange) bool {
 		if r.Status == "answer" && group.Status != "answer" || !r.span().covers(group.span(), 0) {
 			a.convict(malformed, e, "the reply disagrees with its group %q", group.Value)
 		}
-		a.checkResult(e, &group)
+		a.checkResult(e, q.groups[group.Value], &group)
 		a.checkRanking(e, q.groups[group.Value], &group)
 	}
 	if r.Reason == "unreachable" && len(r.Blockers) == 0 {
@@ -50,11 +50,11 @@ func (a *audit) checkShape(e *exchange) bool {
 	return a.checkExplanation(e)
 }
 
-func (a *audit) checkResult(e *exchange, r *result) {
+func (a *audit) checkResult(e *exchange, q *question, r *result) {
 	if allowed := e.Request.allowedWidth(r.span()); r.Status == "answer" && r.span().width() > allowed {
 		a.convict(tooWide, e, "%v is wider than %v", r.span(), allowed)
 	}
-	decision := e.question.decision
+	decision := q.decision
 	if decision.operator == "" || r.Status == "refusal" && r.Verdict == "unknown" {
 		return
 	}

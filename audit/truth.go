@@ -190,6 +190,10 @@ func (a *audit) testSensors(w *window) {
 	if w.Request.List && w.reply.fromEvidence() && w.question.groups == nil {
 		a.testLists(w)
 	}
+	a.testListed(w, &w.reply.result)
+	for i := range w.reply.Groups {
+		a.testListed(w, &w.reply.Groups[i])
+	}
 	if w.Request.SampledAfter == "now" && w.question.groups == nil && w.reply.Sensors <= smallSet {
 		a.testNewSamples(w)
 	}

@@ -24,6 +24,8 @@ func TestQueryAndWatch(t *testing.T) {
 		{"query count(temperature>95) --accuracy 25 --deadline 5s", 0, "answer: "},
 		{"query sum(load)>10 --deadline 5s --json", 0, `"verdict":"yes"`},
 		{"query max(load) --accuracy 2% --deadline 5s --explain", 0, "WHY"},
+		{"query min(voltage) --accuracy 1 --deadline 5s", 0, " voltage-"},
+		{"query count(temperature>20) --accuracy 25 --deadline 5s --show station", 0, "STATION"},
 		{"query sum(voltage) --accuracy 0 --deadline 20ms --sampled-after now", 3, "REFUSED"},
 		{"query sum(nothing) --accuracy 1", 1, "nothing"},
 		{"query sum(load) --accuracy wide", 2, "accuracy must be"},

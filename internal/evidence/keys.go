@@ -6,7 +6,7 @@ import "math"
 // bit above them. One addition then compares both ends with a cut, by whether they carry into the spare bits.
 type Key uint64
 
-const keyEnd = 1<<31 - 1
+const keyEnd, carries = 1<<31 - 1, 1<<32 | 1
 
 // ordered is in the order of the floats, and the same for both zeros.
 func ordered(f float32) uint32 {
@@ -28,7 +28,6 @@ func CutAt(cut float64) Cut {
 
 // Above counts the keys that are surely above the cut, and those that may be.
 func (c Cut) Above(keys []Key) (surely, maybe int) {
-	const carries = 1<<32 | 1
 	var counts uint64
 	for ; len(keys) >= 4; keys = keys[4:] {
 		counts += uint64((Cut(keys[0])+c)>>31&carries + (Cut(keys[1])+c)>>31&carries + (Cut(keys[2])+c)>>31&carries + (Cut(keys[3])+c)>>31&carries)
@@ -48,6 +47,24 @@ func (c Cut) Straddled(keys []Key) (straddling uint32, truly bool) {
 		}
 	}
 	return straddling, truly
+}
+
+// EachAbove is Above where each key has its own cut.
+func EachAbove(keys []Key, cuts []Cut) (surely, maybe int) {
+	var counts uint64
+	for i, c := range cuts[:len(keys)] {
+		counts += uint64((Cut(keys[i]) + c) >> 31 & carries)
+	}
+	return int(counts >> 32), int(uint32(counts))
+}
+
+// EachStraddled is Straddled where each key has its own cut.
+func EachStraddled(keys []Key, cuts []Cut) (straddling uint32, truly bool) {
+	var sums [32]Key
+	for i, k := range keys {
+		sums[i] = k + Key(cuts[i])
+	}
+	return Cut(0).Straddled(sums[:len(keys)])
 }
 
 // Keys draws those of some sensors for a row's sample. For a cut that no key straddles, Sides gives a Margin of over so many steps.

@@ -31,21 +31,25 @@ func (upper Sides) Outside(lower Sides) Sides {
 	return Sides{upper.Above | lower.Below, upper.Below & lower.Above, min(upper.Margin, lower.Margin), upper.Step, min(upper.Oldest, lower.Oldest)}
 }
 
-// Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. The view must be known.
-func (v *View) Sides(sensors []int32, cut float64) Sides {
-	return v.store.sides(v.First, v.Last, v.sampleGroup.trusted, sensors, cut)
-}
+// Samples is those of a sample group that may be current at an instant.
+type Samples struct{ first, last, trusted int64 }
 
-// Sides is View.Sides for an instant at which only the row's sample can be current.
-func (s *Store) Sides(row Row, sensors []int32, cut float64) Sides {
-	return s.sides(row.Sample, row.Sample, int64(row.trusted), sensors, cut)
-}
+// Samples takes a view that is known.
+func (v *View) Samples() Samples { return Samples{v.First, v.Last, v.sampleGroup.trusted} }
 
-// sides avoids branches on which side a sensor is, since those would be mispredicted.
-func (s *Store) sides(first, last, trusted int64, sensors []int32, cut float64) Sides {
+// Samples is for an instant at which only the row's sample can be current.
+func (r Row) Samples() Samples { return Samples{r.Sample, r.Sample, int64(r.trusted)} }
+
+// Sides places most sensors, wherever the cut lies, without a visit to their cells or their states. Unless own is nil, it has a cut for each.
+// It avoids branches on which side a sensor is, since those would be mispredicted.
+func (s *Store) Sides(at Samples, sensors []int32, cut float64, own []float64) Sides {
+	first, last, trusted := at.first, at.last, at.trusted
 	var above, below, longestStep uint32
 	margin, sketches, oldest, oldestUsed := uint64(math.MaxInt64), s.sketches, last-trusted, NoSample
 	for i, sensor := range sensors {
+		if i < len(own) {
+			cut = own[i]
+		}
 		k := &sketches[sensor]
 		over, under := float64(k.lo)-cut, cut-float64(k.hi)
 		vouched := bit(!k.read)

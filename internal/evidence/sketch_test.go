@@ -29,7 +29,7 @@ func TestSidesNeverClaimMoreThanTheEvidence(t *testing.T) {
 		for _, sensor := range []int32{rated, unrated} {
 			have, _, _ := view.At(sensor)
 			for _, cut := range []float64{have.Lo, math.Nextafter(have.Hi, 0), 100 * random.Float64()} {
-				sides := view.Sides([]int32{sensor}, cut)
+				sides := b.Sides(view.Samples(), []int32{sensor}, cut, nil)
 				if sides.Above != 0 && have.Lo <= cut || sides.Below != 0 && have.Hi > cut {
 					t.Fatalf("sample %d: %+v against %g, but sensor %d is in %v", k, sides, cut, sensor, have)
 				}

@@ -115,7 +115,7 @@ func (w *waiter) deadline() time.Duration {
 // bounds is the group's interval as this query would be told it, and whether that meets the query.
 func (w *waiter) bounds(a tally.Arithmetic, g *group) (interval.Interval, bool) {
 	proven := w.goal().Bounds(a, g.index, &g.total, g.decimals)
-	return proven, w.meets(proven) && !w.withholds(g) && !w.goal().ListIsLoose(&g.total, false)
+	return proven, w.meets(g.index, proven) && !w.withholds(g) && !w.goal().ListIsLoose(&g.total, false)
 }
 
 func (w *waiter) withholds(g *group) bool { return w.withheld != nil && w.withheld[g.index] }
@@ -132,21 +132,23 @@ func (w *waiter) goal() tally.Goal {
 }
 
 // meets is false for a coordinator, which alone can judge.
-func (w *waiter) meets(v interval.Interval) bool { return w.dealt == nil && w.goal().MetBy(v) }
+func (w *waiter) meets(set int, v interval.Interval) bool {
+	return w.dealt == nil && w.goal().In(set).MetBy(v)
+}
 
 // target is the width that a group's sensors must be brought to, apart from those that block.
 func (w *waiter) target(a tally.Arithmetic, g *group, batches int) float64 {
 	if w.dealt != nil {
 		return w.dealt.target(g).Width
 	}
-	return w.goal().Target(a, &g.total, batches)
+	return w.goal().In(g.index).Target(a, &g.total, batches)
 }
 
 // wanted is the width that a group is likely to need.
 func (w *waiter) wanted(a tally.Arithmetic, g *group) float64 {
 	switch {
 	case w.dealt == nil:
-		return w.goal().Wanted(a, &g.total)
+		return w.goal().In(g.index).Wanted(a, &g.total)
 	case w.dealt.wanted == nil:
 		return w.dealt.target(g).Width
 	}

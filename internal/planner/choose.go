@@ -237,5 +237,6 @@ func (s *shared) guess(r *round, sensor int32, term interval.Interval) (guess, d
 		return term.Mid(), anywhere
 	}
 	age := max(1, state.LatestSample+1-state.ReadAt)
-	return r.lane.Mirror(interval.Point(reading)).Lo, min(anywhere, shape.Volatility(&state.Profile)*math.Sqrt(float64(age)/shape.VolatilitySamples))
+	volatility := shape.Volatility(&state.Profile) * math.Abs(r.lane.Question.Weights.Of(sensor))
+	return r.lane.Term(sensor, interval.Point(reading)).Lo, min(anywhere, volatility*math.Sqrt(float64(age)/shape.VolatilitySamples))
 }

@@ -45,8 +45,14 @@ func newIndex(l *layout) *index {
 
 // count adds all the parts that the index can tell of, and appends the others to unread.
 func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []int32 {
-	q, outlook, keys, parts := r.lane.Question, r.outlook(), g.memory.index.keys, g.memory.index.parts
+	q, outlook, keys, parts, ownCuts := r.lane.Question, r.outlook(), g.memory.index.keys, g.memory.index.parts, g.memory.cuts
 	cut, lowerCut, countsBelow := evidence.CutAt(r.lane.Cut), evidence.Cut(0), q.Test.Operator >= query.Below
+	straddled := func(first int, own []evidence.Key) (memberMask, bool) {
+		if ownCuts != nil {
+			return ownCuts.straddled(first, own)
+		}
+		return cut.Straddled(own)
+	}
 	if q.Under != nil {
 		lowerCut = evidence.CutAt(q.Under.Cut())
 	}
@@ -54,14 +60,19 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 	for i := range parts {
 		rd.spend(1)
 		p := &parts[i]
-		own := keys[:p.size]
+		own, first := keys[:p.size], len(g.members)-len(keys)
 		keys = keys[p.size:]
 		if deadlineMs := int64(p.deadlineMs); !p.holds(r) || p.revision != rd.store.Revisions[p.station] ||
 			deadlineMs > soonestMs && deadlineMs > outlook.VouchDeadline(p.takenAt).Milliseconds() {
 			unread = append(unread, int32(i))
 			continue
 		}
-		surely, maybe := cut.Above(own)
+		var surely, maybe int
+		if ownCuts == nil {
+			surely, maybe = cut.Above(own)
+		} else {
+			surely, maybe = ownCuts.count(g.layout, i, first, own)
+		}
 		if q.Under != nil {
 			inside, maybeInside := lowerCut.Above(own)
 			surely, maybe = surely+len(own)-maybeInside, maybe+len(own)-inside
@@ -71,7 +82,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		}
 		if surely == maybe {
 			total, sampledAt = total+surely, min(sampledAt, p.sampledAt)
-		} else if straddling, truly := cut.Straddled(own); truly && q.Under == nil && p.allIdle(now, r, straddling) {
+		} else if straddling, truly := straddled(first, own); truly && q.Under == nil && p.allIdle(now, r, straddling) {
 			read := partRead{part: int32(i), station: p.station, revision: p.revision, unsettled: straddling, changes: p.silentAt}
 			g.addIdle(r.lane.Arithmetic, &idlePart{partRead: read, proven: counted(surely, maybe), sampledAt: p.sampledAt})
 		} else {

@@ -127,7 +127,7 @@ func (rd *reader) putInOrder(r *round, g *group) {
 	}
 	for pass := 1; ; pass++ {
 		g.total.Order = rd.order(r, g)
-		focus, needed := tally.Refocus(r.goals(), &g.total, g.lens.exact)
+		focus, needed := tally.Refocus(r.goals(g), &g.total, g.lens.exact)
 		if !g.lens.exact {
 			r.lane.foci[g.index] = focus
 		}
@@ -142,7 +142,7 @@ func (rd *reader) putInOrder(r *round, g *group) {
 func (rd *reader) sharpen(now clock.Time, r *round) (changed bool) {
 	for i := 0; i < len(r.groups) && r.lane.Ranked && r.dealt == nil; i++ {
 		if g := &r.groups[i]; !g.lens.exact {
-			if _, needed := tally.Refocus(r.goals(), &g.total, true); needed {
+			if _, needed := tally.Refocus(r.goals(g), &g.total, true); needed {
 				g.lens.exact, changed = true, true
 				rd.sum(now, r, g)
 			}
@@ -152,10 +152,10 @@ func (rd *reader) sharpen(now clock.Time, r *round) (changed bool) {
 }
 
 // goals has those of the waiters, once each.
-func (r *round) goals() (goals []tally.Goal) {
+func (r *round) goals(g *group) (goals []tally.Goal) {
 	for _, w := range r.waiters {
-		if !slices.Contains(goals, w.goal()) {
-			goals = append(goals, w.goal())
+		if !slices.Contains(goals, w.goal().In(g.index)) {
+			goals = append(goals, w.goal().In(g.index))
 		}
 	}
 	return goals

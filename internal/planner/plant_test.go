@@ -75,7 +75,11 @@ func utility(random *rand.Rand, temperatures int) (rows []inventory.Sensor) {
 
 // newPlant has run for long enough that every sensor has a promise, and every station has vouched.
 func newPlant(random *rand.Rand, rows []inventory.Sensor, config Config) *plant {
-	inv := testtool.MustGet(inventory.New(rows, nil))
+	ratings := make([]string, len(rows))
+	for i := range ratings {
+		ratings[i] = []string{"100", "100", "50", "125", "90", "110", "100"}[i%7]
+	}
+	inv := testtool.MustGet(inventory.New(rows, map[string][]string{"number:rating": ratings}))
 	p := &plant{
 		random: random, now: clock.Time(time.Minute), events: map[clock.Time][]func(){}, timer: func() time.Duration { return time.Duration(clock.Now()) },
 		stations: make([]plantStation, len(inv.Stations)), sensors: make([]plantSensor, inv.Len()),

@@ -115,10 +115,7 @@ func (rd *reader) readQuickly(now clock.Time, r *round, g *group, index int32) b
 	t := idlePart{partRead: partRead{part: index, station: part.station, revision: summary.revision, changes: summary.silentAt}, proven: a.None(), sampledAt: summary.takenAt}
 	unread, stride := part.everyone(), int32(0)
 	if counting {
-		sides := rd.store.Sides(summary.row, members, a.Cut)
-		if under := a.Question.Under; under != nil {
-			sides = sides.Outside(rd.store.Sides(summary.row, members, under.Cut()))
-		}
+		sides := rd.sides(a, summary.row.Samples(), members)
 		if t.proven, unread, stride = countSides(a, part, sides); sides.Oldest != evidence.NoSample {
 			t.sampledAt = summary.takenAt.Add(-time.Duration(summary.row.Sample-sides.Oldest) * part.period)
 		}

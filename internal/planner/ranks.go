@@ -27,7 +27,7 @@ func (tg *tightener) planRanks(now clock.Time, r *round, g *group) (sent bool) {
 	for _, w := range r.strictestFirst(g) {
 		for outlook := first; !w.overdrawn && now >= g.holdUntil; {
 			var aim tally.Aim
-			if w.goal().Extend(&aim, &g.total, outlook); aim.IsEmpty() || tg.mover.mustMove(now, r, g) {
+			if w.goal().In(g.index).Extend(&aim, &g.total, outlook); aim.IsEmpty() || tg.mover.mustMove(now, r, g) {
 				break
 			}
 			if !fresh { // Even in this step, another round may have sent probes.
@@ -160,7 +160,7 @@ func (r *round) inTheWay(g *group) tally.Window {
 	switch {
 	case !r.lane.Ranked:
 	case r.dealt == nil:
-		return tally.Strictest(r.goals(), &g.total).InTheWay(&g.total)
+		return tally.Strictest(r.goals(g), &g.total).InTheWay(&g.total)
 	case r.dealt.target(g).Ranking != nil:
 		return r.dealt.target(g).Ranking.InTheWay
 	}

@@ -17,8 +17,10 @@ const memoryLife = 500 * time.Millisecond
 // memory is what the rounds of one question share about one set, whatever their deadlines. All counts share one.
 type memory struct {
 	index *index
-	sums  []summedPart
-	used  clock.Time
+	// cuts is nil unless each member has its own threshold.
+	cuts *ownCuts
+	sums []summedPart
+	used clock.Time
 }
 
 // sampleSpan is when a part's sample is surely current.
@@ -57,7 +59,9 @@ func (l *layout) memoryOf(now clock.Time, q *query.Question) memory {
 	default:
 		m.sums = make([]summedPart, len(l.parts))
 	}
-	m.used = now
+	if m.used = now; m.index != nil && q.Thresholds != nil {
+		return memory{index: m.index, cuts: l.cutsOf(now, q)}
+	}
 	return *m
 }
 

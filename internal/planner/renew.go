@@ -20,7 +20,9 @@ func (r *round) blockedFor(g *group) bool {
 	if r.dealt != nil {
 		return r.dealt.target(g).Blocked
 	}
-	return slices.ContainsFunc(r.waiters, func(w *waiter) bool { return w.account == nil && !w.goal().Expects(r.lane.Arithmetic, &g.total) })
+	return slices.ContainsFunc(r.waiters, func(w *waiter) bool {
+		return w.account == nil && !w.goal().In(g.index).Expects(r.lane.Arithmetic, &g.total)
+	})
 }
 
 // renewBlockers probes, for the sake of later rounds, the blockers that may have recovered, and those too slow

@@ -33,6 +33,6 @@ func (rd *reader) worthRereading(now clock.Time, r *round) bool {
 		return gains && slices.ContainsFunc(r.groups, func(g group) bool { return r.blockedFor(&g) })
 	}
 	return gains && slices.ContainsFunc(r.waiters, func(w *waiter) bool {
-		return w.question.Decision == nil && !slices.ContainsFunc(hoped, func(v interval.Interval) bool { return !w.meets(v) })
+		return w.question.Decision == nil && !slices.ContainsFunc(hoped, func(v interval.Interval) bool { return !w.goal().MetBy(v) })
 	})
 }

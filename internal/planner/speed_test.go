@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,15 @@ func BenchmarkNewQuestion(b *testing.B) {
 		{"probed-sum", 50 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request {
 			return request(over("sum", i), 0.38*sensors, 1000)
 		}},
+		{"own-count", ms, func(random *rand.Rand, _ int, sensors float64) api.Request {
+			return request(fmt.Sprintf("count(temperature > %.6f * rating)", 0.6+0.5*random.Float64()), sensors/40, 500)
+		}},
+		{"own-sum", 10 * ms, func(_ *rand.Rand, i int, sensors float64) api.Request {
+			return request(strings.Replace(over("sum", i), ")", " * rating)", 1), 100*sensors, 1000)
+		}},
+		{"own-max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request {
+			return request(strings.Replace(over("max", i), ")", " / rating)", 1), 0.002, 1000)
+		}},
 		{"max", 10 * ms, func(_ *rand.Rand, i int, _ float64) api.Request { return request(over("max", i), 0.1, 1000) }},
 	}
 	for _, sensors := range []int{48_000, 480_000} {
@@ -45,7 +55,7 @@ func BenchmarkNewQuestion(b *testing.B) {
 				random := rand.New(rand.NewPCG(1, 1))
 				p := newPlant(random, utility(random, sensors), Config{})
 				// A silent sensor would leave a max no answer.
-				for sensor := int32(7); int(sensor) < len(p.sensors) && kind.name != "max"; sensor += 4001 {
+				for sensor := int32(7); int(sensor) < len(p.sensors) && !strings.HasSuffix(kind.name, "max"); sensor += 4001 {
 					p.silence(sensor, true)
 				}
 				p.run(6 * time.Second)

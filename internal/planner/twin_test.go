@@ -1,11 +1,15 @@
 package planner
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,7 +159,24 @@ func (p *plant) unreadRound(text string) (*round, *group) {
 	return r, &r.groups[0]
 }
 
-func TestReaderAgreesWithItsSlowTwin(t *testing.T) {
+// someQuestionOfRatings has the same thresholds for the sensors whose rating is 100.
+func (p *plant) someQuestionOfRatings() string {
+	text, times := p.someQuestion(), " * rating"
+	if !strings.HasPrefix(text, "count") || p.random.IntN(2) == 0 {
+		text, times = strings.Replace(text, "temperature", "temperature / rating", 1), ""
+	}
+	return regexp.MustCompile(`-?[\d.]+`).ReplaceAllStringFunc(text, func(limit string) string {
+		return fmt.Sprintf("%.4f%s", cmp.Or(testtool.MustGet(strconv.ParseFloat(limit, 64)), 1)/100, times)
+	})
+}
+
+func TestReaderAgreesWithItsSlowTwin(t *testing.T) { compareOnManyFields(t, (*plant).someQuestion) }
+
+func TestReaderAgreesWithItsSlowTwinAboutEachSensorsOwnNumbers(t *testing.T) {
+	compareOnManyFields(t, (*plant).someQuestionOfRatings)
+}
+
+func compareOnManyFields(t *testing.T, someQuestion func(*plant) string) {
 	for seed := range *twinSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -170,9 +191,9 @@ func TestReaderAgreesWithItsSlowTwin(t *testing.T) {
 					p.disturb()
 				}
 				if random.IntN(150) == 0 {
-					p.ask(request(p.someQuestion(), float64(random.IntN(100)), 1000))
+					p.ask(request(someQuestion(p), float64(random.IntN(100)), 1000))
 				}
-				compareWithTwin(t, p, told, &taken, p.someQuestion())
+				compareWithTwin(t, p, told, &taken, someQuestion(p))
 			}
 			if taken.indexed == 0 || taken.recalled == 0 || taken.all <= taken.indexed+taken.recalled {
 				t.Errorf("of %d short cuts, %d came from the index and %d were recalled", taken.all, taken.indexed, taken.recalled)

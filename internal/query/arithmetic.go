@@ -10,7 +10,18 @@ import (
 	"halden.example/bracket/internal/rank"
 )
 
-// Term is what a sensor known to lie in v contributes, before any weight: for a count [0,0], [0,1] or [1,1], otherwise v.
+// TermOf is what a member known to lie in v contributes.
+func (q *Question) TermOf(sensor int32, v interval.Interval) interval.Interval {
+	switch {
+	case q.Weights != nil:
+		return q.Weights.Apply(sensor, v)
+	case q.Thresholds != nil:
+		return q.Thresholds.Term(sensor, v)
+	}
+	return q.Term(v)
+}
+
+// Term is TermOf for a question that treats all its sensors alike: for a count [0,0], [0,1] or [1,1], otherwise v.
 func (q *Question) Term(v interval.Interval) interval.Interval {
 	if q.Aggregate != Count {
 		return v
@@ -82,8 +93,10 @@ func (q *Question) Of(values []float64) float64 {
 }
 
 func (c Comparison) String() string {
-	return c.Operator.String() + " " + strconv.FormatFloat(c.Limit, 'g', -1, 64)
+	return c.Operator.String() + " " + formatNumber(c.Limit)
 }
+
+func formatNumber(v float64) string { return strconv.FormatFloat(v, 'g', -1, 64) }
 
 // Total turns raw, a plain float sum of n terms whose absolute values add up to at most magnitude, into an interval
 // that holds the exact sum or average. Other aggregates involve no rounding and are returned as they are.
@@ -103,7 +116,7 @@ func Total(a Aggregate, raw interval.Interval, magnitude float64, n int) interva
 const productRoundings = 2
 
 func (q *Question) roundings(terms int) int {
-	if q.Weights != nil {
+	if q.Weights != nil || q.Scaling != "" {
 		return terms + productRoundings
 	}
 	return terms
@@ -111,6 +124,9 @@ func (q *Question) roundings(terms int) int {
 
 // Total is the function of that name, for terms that may have been weighted.
 func (q *Question) Total(raw interval.Interval, magnitude float64, n int) interval.Interval {
+	if q.Aggregate == Avg && q.roundings(n) != n {
+		return divide(Total(Sum, raw, magnitude, q.roundings(n)), n)
+	}
 	return Total(q.Aggregate, raw, magnitude, q.roundings(n))
 }
 

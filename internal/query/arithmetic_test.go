@@ -13,7 +13,7 @@ import (
 
 func TestTermAndDecideAgreeWithEveryValue(t *testing.T) {
 	for operator := Above; operator <= AtMost; operator++ {
-		q := Question{Aggregate: Count, Test: Comparison{operator, 2}}
+		q := Question{Aggregate: Count, Test: Comparison{Operator: operator, Limit: 2}}
 		for lo := 0.0; lo <= 4; lo++ {
 			for hi := lo; hi <= 4; hi++ {
 				want := interval.Interval{Lo: 1, Hi: 0}

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"halden.example/bracket/api"
@@ -126,7 +127,7 @@ func (c *Catalog) resolve(text string, skipOutOfService bool, pause Pause) (*Que
 // bytes estimates the memory that a question holds beyond its selection.
 func (q *Question) bytes() int {
 	const perLimit, perPart = 16, 320
-	total := len(q.Key) + perLimit*len(q.Limits)
+	total := len(q.Key) + perLimit*len(q.Limits) + q.bytesOfNumbers()
 	for _, part := range q.Parts {
 		total += perPart + part.Question.bytes()
 	}
@@ -153,7 +154,11 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 	}
 	unit := units[0]
 	if st.isCombination() {
-		base = c.selected(combinationKey(st.operands, sums), pause, func(m *meter) (*selection, error) { return c.combination(st.operands, sums, m) })
+		operands := slices.Clone(st.operands)
+		for i := 0; i < len(operands) && st.isScaled(); i++ {
+			operands[i].factor = 1 // Constants that add up to zero do not cancel a sensor's own numbers.
+		}
+		base = c.selected(combinationKey(operands, sums), pause, func(m *meter) (*selection, error) { return c.combination(operands, sums, m) })
 		if base.err != nil {
 			return nil, nil, base.err
 		}
@@ -164,24 +169,26 @@ func (c *Catalog) question(st *statement, skipOutOfService bool, pause Pause) (q
 			return nil, nil, err
 		}
 	}
-	q, err = c.questionOf(base.selection, st, unit, &meter{pause: pause})
+	q, err = c.questionOf(base.selection, sums, st, unit, &meter{pause: pause})
 	return q, base, err
 }
 
-func (c *Catalog) questionOf(sel *selection, st *statement, unit string, m *meter) (*Question, error) {
-	q := sel.question(&st.operands[0], st.decision, unit)
+// questionOf also takes each operand's own selection, in sums.
+func (c *Catalog) questionOf(sel *selection, sums []*selection, st *statement, unit string, m *meter) (_ *Question, err error) {
+	q := sel.question(&st.operands[0], st.decision.constant(), unit)
 	q.InventoryVersion, q.site, q.inventory = c.Version, c.site, c.inventory
-	var err error
-	switch {
-	case c.slices != nil:
-		err = c.joinParts(q, sel, st, unit, m)
-	case q.Under != nil:
-		err = c.sensorColumns.countOutside(q, m)
+	if q.describeNumbers(st); c.slices != nil {
+		err = c.joinParts(q, sel, sums, st, unit, m)
+	} else {
+		err = c.applyNumbers(q, st, sums, m)
 	}
-	if err == nil && q.Aggregate.Ranks() {
+	if err != nil {
+		return nil, err
+	}
+	if q.Aggregate.Ranks() {
 		q.findRankLimits(sel)
 	}
-	return q, err
+	return q, c.limitGroups(q, st.decision, m)
 }
 
 func (c *Catalog) selection(s *selector, m *meter) (*selection, error) {

@@ -101,7 +101,7 @@ func TestSelectors(t *testing.T) {
 
 func TestQuestionCarriesTestAndDecision(t *testing.T) {
 	q := mustResolve(t, siteCatalog(t), `count(load <= 7.5) > 2`)
-	if q.Aggregate != Count || q.Test != (Comparison{AtMost, 7.5}) || *q.Decision != (Comparison{Above, 2}) || q.Unit != CountUnit {
+	if q.Aggregate != Count || q.Test != (Comparison{Operator: AtMost, Limit: 7.5}) || *q.Decision != (Comparison{Operator: Above, Limit: 2}) || q.Unit != CountUnit {
 		t.Errorf("got %+v", q)
 	}
 }

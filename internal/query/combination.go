@@ -15,8 +15,10 @@ import (
 // maxOperands is the number of bits in an element of Weights.masks.
 const maxOperands = 8
 
-// Weights says what each sensor of a combination is multiplied by. No member's is zero.
+// Weights says what each sensor is multiplied by.
 type Weights struct {
+	// own takes the place of the rest, unless it is nil. Without it, no member's weight is zero.
+	own *ownWeights
 	// masks has, for each sensor from first on, a bit for each sum that it is in.
 	first  int32
 	masks  []uint8
@@ -28,16 +30,28 @@ func (w *Weights) Of(sensor int32) float64 {
 	if w == nil {
 		return 1
 	}
-	return w.byMask[w.masks[sensor-w.first]]
+	return w.of(sensor)
 }
+
+// of is apart from Of so that the usual case is inlined.
+func (w *Weights) of(sensor int32) float64 {
+	switch {
+	case w.own == nil:
+		return w.constant(sensor)
+	case w.own.divides:
+		return 1 / *w.own.by.of(sensor)
+	}
+	return *w.own.by.of(sensor)
+}
+
+func (w *Weights) constant(sensor int32) float64 { return w.byMask[w.masks[sensor-w.first]] }
 
 // Apply scales an interval of the sensor's. Question.Total allows for its rounding.
 func (w *Weights) Apply(sensor int32, v interval.Interval) interval.Interval {
-	weight := w.Of(sensor)
-	if weight < 0 {
-		v.Lo, v.Hi = v.Hi, v.Lo
+	if w.own != nil {
+		return w.own.apply(sensor, v)
 	}
-	return interval.Interval{Lo: weight * v.Lo, Hi: weight * v.Hi}
+	return product(v, w.constant(sensor))
 }
 
 func combinationKey(operands []operand, parts []*selection) (key string) {
@@ -51,7 +65,7 @@ func combinationKey(operands []operand, parts []*selection) (key string) {
 func combinedUnit(operands []operand, units []string) (unit string, _ error) {
 	found := false
 	for i, other := range units {
-		if operands[i].scaled {
+		if operands[i].scaled || operands[i].scaling.number != "" {
 			continue
 		}
 		if found && other != unit {

@@ -14,7 +14,9 @@ import (
 type DecimalSum struct {
 	// byWeight holds the two ends of the terms that have each weight.
 	byWeight map[float64][2]decimals
-	terms    int64
+	// own is nil unless the sensors have their own weights.
+	own   *fractions
+	terms int64
 	// joined holds the two ends of other sums that have been added.
 	joined [2]big.Rat
 	// exact is nil until the ends of this aggregate have been worked out.
@@ -73,6 +75,9 @@ func (s *DecimalSum) Result(a Aggregate, decision *Comparison) interval.Interval
 // onItsSide moves the float that is nearest to an exact value off the limit, unless that is equal to it. c may be nil.
 func (c *Comparison) onItsSide(nearest float64, exact *big.Rat) float64 {
 	if c != nil && nearest == c.Limit {
+		if c.exact != nil {
+			return c.beside(nearest, exact)
+		}
 		if side := exact.Cmp(decimalOf(nearest)); side != 0 {
 			return math.Nextafter(nearest, math.Inf(side))
 		}
@@ -84,6 +89,9 @@ func (s *DecimalSum) workOut(a Aggregate) {
 	s.aggregate = a
 	for end := range s.exact {
 		exact := new(big.Rat).Set(&s.joined[end])
+		if s.own != nil {
+			exact.Add(exact, s.own.total(end))
+		}
 		for weight, ends := range s.byWeight {
 			total := ends[end].total()
 			if weight != 1 {
@@ -100,18 +108,33 @@ func (s *DecimalSum) workOut(a Aggregate) {
 }
 
 func decimalOf(v float64) *big.Rat {
-	d := decimals{}
-	d.add(v)
-	return d.total()
+	digits, power := digitsOf(v)
+	whole := big.NewInt(digits)
+	if power < 0 {
+		return new(big.Rat).SetFrac(whole, powerOfTen(-power))
+	}
+	return new(big.Rat).SetInt(whole.Mul(whole, powerOfTen(power)))
 }
 
 // decimals holds, for each power of ten, how many times it has been added.
 type decimals map[int]*big.Int
 
 func (d decimals) add(v float64) {
-	if v == 0 {
-		return
+	if v != 0 {
+		digits, power := digitsOf(v)
+		d.addTimes(power, big.NewInt(digits))
 	}
+}
+
+func (d decimals) addTimes(power int, times *big.Int) {
+	if d[power] == nil {
+		d[power] = new(big.Int)
+	}
+	d[power].Add(d[power], times)
+}
+
+// digitsOf writes a float's shortest decimal as digits times ten to a power.
+func digitsOf(v float64) (int64, int) {
 	var room [32]byte
 	mantissa, exponent, _ := bytes.Cut(strconv.AppendFloat(room[:0], math.Abs(v), 'e', -1, 64), []byte("e"))
 	power, err := strconv.Atoi(string(exponent))
@@ -127,10 +150,7 @@ func (d decimals) add(v float64) {
 	if v < 0 {
 		digits = -digits
 	}
-	if power++; d[power] == nil {
-		d[power] = new(big.Int)
-	}
-	d[power].Add(d[power], big.NewInt(digits))
+	return digits, power + 1
 }
 
 // total adds in whole numbers of the lowest power, since each sum of fractions costs a division.

@@ -37,9 +37,9 @@ func TestVerdictsOnSumsOfDecimalsAreExact(t *testing.T) {
 			terms, hundredths = append(terms, interval.Point(float64(reading)/100)), hundredths+reading
 		}
 		off, operator := random.IntN(3)-1, Operator(random.IntN(4))
-		q := &Question{Aggregate: Sum, Decision: &Comparison{operator, float64(hundredths+off) / 100}}
+		q := &Question{Aggregate: Sum, Decision: &Comparison{Operator: operator, Limit: float64(hundredths+off) / 100}}
 		got, settled := settleSum(q, terms, api.Accuracy{})
-		if want := (Comparison{operator, float64(off)}).Decide(interval.Point(0)); !settled || q.Decision.Decide(got) != want {
+		if want := (Comparison{Operator: operator, Limit: float64(off)}).Decide(interval.Point(0)); !settled || q.Decision.Decide(got) != want {
 			t.Fatalf("the sum of %v, %v: got %v, want %s", terms, q.Decision, got, want)
 		}
 	}
@@ -48,7 +48,7 @@ func TestVerdictsOnSumsOfDecimalsAreExact(t *testing.T) {
 func TestVerdictSeesADifferenceThatNoFloatHolds(t *testing.T) {
 	terms := []interval.Interval{interval.Point(0.1), interval.Point(0.5), interval.Point(3e-30)}
 	for a, limit := range map[Aggregate]float64{Sum: 0.6, Avg: 0.2} {
-		q := &Question{Aggregate: a, Decision: &Comparison{Above, limit}}
+		q := &Question{Aggregate: a, Decision: &Comparison{Operator: Above, Limit: limit}}
 		if got, _ := settleSum(q, terms, api.Accuracy{}); q.Decision.Decide(got) != api.Yes {
 			t.Errorf("%v: got %v", a, got)
 		}

@@ -18,6 +18,8 @@ const (
 	CodeUnknownLabel    = "unknown_label"
 	CodeNoMatch         = "no_match"
 	CodeMixedUnits      = "mixed_units"
+	CodeMissingNumber   = "missing_number"
+	CodeMixedNumbers    = "mixed_numbers"
 	CodeTooManyGroups   = "too_many_groups"
 	CodeSelectorTooSlow = "selector_too_slow"
 	CodeBadAccuracy     = "bad_accuracy"

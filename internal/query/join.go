@@ -29,16 +29,21 @@ func (c *Catalog) joinedSelection(s *selector, m *meter) (*selection, error) {
 
 func (c *Catalog) joinedCombination(operands []operand, sums []*selection, m *meter) (*selection, error) {
 	sel, err := c.join(tooManyCombinedGroups, func(slice *Catalog) (*selection, error) {
-		own := make([]*selection, len(sums))
-		for i, sum := range sums {
-			own[i] = sum.parts[slice.partition].selection
-		}
+		own := sharesOf(sums, slice.partition)
 		return slice.cache.remember(combinationKey(operands, own), func() (*selection, error) { return slice.combination(operands, own, m) })
 	})
 	if err == nil {
 		sel.key = combinationKey(operands, sums)
 	}
 	return sel, err
+}
+
+func sharesOf(joined []*selection, partition uint64) []*selection {
+	own := make([]*selection, len(joined))
+	for i, sel := range joined {
+		own[i] = sel.parts[partition].selection
+	}
+	return own
 }
 
 // remember leaves a slice's selection where the partition's node, or a later version, will look for it. A nil cache keeps nothing.
@@ -92,21 +97,24 @@ func (c *Catalog) join(tooManyGroups func() error, find func(slice *Catalog) (*s
 }
 
 // joinParts gives the question of a joined selection its parts, and its limits from theirs.
-func (c *Catalog) joinParts(q *Question, sel *selection, st *statement, unit string, m *meter) error {
+func (c *Catalog) joinParts(q *Question, sel *selection, sums []*selection, st *statement, unit string, m *meter) error {
 	limits := make([]joinedLimits, len(q.Sets))
 	for partition, part := range sel.parts {
 		if len(part.sets) == 0 {
 			continue
 		}
-		own, err := c.slices[partition].questionOf(part.selection, st, unit, m)
+		own, err := c.slices[partition].questionOf(part.selection, sharesOf(sums, uint64(partition)), st, unit, m)
 		if err != nil {
 			return err
 		}
 		q.Parts = append(q.Parts, Part{uint64(partition), own, part.groups})
 		for i, group := range part.groups {
-			if q.Aggregate == Avg {
+			switch {
+			case own.sums != nil:
+				limits[group].add(Sum, own.sums[i])
+			case q.Aggregate == Avg:
 				limits[group].add(Sum, part.limits[i].sum)
-			} else {
+			default:
 				limits[group].add(q.Aggregate, own.Limits[i])
 			}
 		}

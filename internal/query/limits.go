@@ -73,18 +73,19 @@ func (l *setLimits) aggregate(a Aggregate, test Comparison) interval.Interval {
 	}
 }
 
-// countOutside finds the limits of a count outside a range. That needs both of each sensor's limits together, so it visits them all.
-func (f *sensorColumns) countOutside(q *Question, m *meter) error {
+// limitsOneByOne finds the limits of a question that needs more of each sensor than one of its limits, and so visits them all.
+func (c *Catalog) limitsOneByOne(q *Question, m *meter) error {
 	for i, set := range q.Sets {
 		if err := m.spend(len(set.Members)); err != nil {
 			return err
 		}
-		var count interval.Interval
+		var all joinedLimits
 		for _, sensor := range set.Members {
-			term := q.Term(f.limits(sensor))
-			count.Lo, count.Hi = count.Lo+term.Lo, count.Hi+term.Hi
+			all.add(q.Aggregate, q.TermOf(sensor, c.sensorColumns.limits(sensor)))
 		}
-		q.Limits[i] = count
+		if q.Limits[i] = q.Total(all.raw, all.magnitude, all.terms); q.Aggregate == Avg {
+			q.sums = append(q.sums, Total(Sum, all.raw, all.magnitude, q.roundings(all.terms)))
+		}
 	}
 	return nil
 }

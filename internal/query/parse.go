@@ -30,7 +30,7 @@ func (o Operator) String() string { return operatorNames[o] }
 type statement struct {
 	operands []operand
 	by       []string
-	decision *Comparison
+	decision *written
 }
 
 // operand is one aggregate. Only a combination has several, or a factor other than 1.
@@ -39,8 +39,9 @@ type operand struct {
 	rank      Rank
 	quantity  string
 	matchers  []matcher
-	test      Comparison
-	under     *Comparison
+	scaling   scaling
+	test      written
+	under     *written
 	// scaled says that a factor was written.
 	factor float64
 	scaled bool
@@ -188,6 +189,7 @@ func (p *parser) readSelector() {
 	if p.accept("{") {
 		p.readMatchers()
 	}
+	p.readScaling()
 }
 
 // readMatchers reads what follows an opening brace.
@@ -247,18 +249,18 @@ func (p *parser) readOtherSide() {
 	if p.test.Operator >= Below {
 		p.test, *p.under = *p.under, p.test
 	}
-	if p.test.Operator >= Below || p.under.Operator < Below || p.under.Cut() >= p.test.Cut() {
+	if p.test.Operator >= Below || p.under.Operator < Below || p.under.number+p.test.number == "" && p.under.Cut() >= p.test.Cut() {
 		p.failAt(at, "the two comparisons must leave a range between them, as in count(voltage < 207 or > 253)")
 	}
 }
 
-func (p *parser) comparison() *Comparison {
+func (p *parser) comparison() *written {
 	for _, o := range [...]Operator{AtLeast, Above, AtMost, Below} {
 		if p.accept(o.String()) {
 			if strings.EqualFold(p.peekWord(), Sum.String()) {
 				p.failAt(p.mark(), compareByDifference)
 			}
-			return &Comparison{Operator: o, Limit: p.number()}
+			return p.readLimit(o)
 		}
 	}
 	return nil

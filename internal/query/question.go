@@ -40,6 +40,8 @@ const (
 type Comparison struct {
 	Operator Operator
 	Limit    float64
+	// exact is nil unless no float stands for the limit. The other two then give each float the verdict that it would.
+	exact *exactLimit
 }
 
 // Holds reports whether v passes.
@@ -91,9 +93,13 @@ type Question struct {
 	Test Comparison
 	// Under is nil unless a count is of the sensors outside a range. It is then the test of the low side, and Test that of the high.
 	Under *Comparison
-	// Weights is nil unless sums are added, subtracted or scaled.
+	// Thresholds is nil unless a count's test depends on each sensor's own numbers. It then takes the place of Test and Under.
+	Thresholds *Thresholds
+	// Weights is nil unless sums are added, subtracted or scaled, or each reading has its own factor. Like Thresholds, it is left to any Parts.
 	Weights *Weights
-	// Decision is nil unless the query compares its aggregate with a limit.
+	// Scaling is empty unless readings have their own factors, and is equal for questions in which they have the same.
+	Scaling string
+	// Decision is nil unless the query compares its aggregate with a limit. A group may have its own, which In gives.
 	Decision         *Comparison
 	Unit             string
 	InventoryVersion uint64
@@ -109,6 +115,11 @@ type Question struct {
 	skippedIDs []string
 	// Parts is nil unless the question is of the whole of a split site. It then has one for each partition that has any of its sensors, in order.
 	Parts []Part
+
+	// Each of these has one entry for each set, or is nil. sums is that of the limits, where the sensors have their own weights.
+	bySet       []*Question
+	groupLimits []groupLimit
+	sums        []interval.Interval
 
 	site      *inventory.Site
 	inventory *inventory.Inventory

@@ -83,12 +83,23 @@ func (q *Question) Place(n int) rank.Place {
 
 // AtRank is the question's value among some numbers, which are negated if it descends.
 // A value that is within rounding of a decision's limit is worked out exactly, and put on its own side.
-func (q *Question) AtRank(numbers rank.Lists) float64 {
+func (q *Question) AtRank(numbers rank.Lists) float64 { return q.atRank(numbers, 0) }
+
+// RankBounds is AtRank for the lower and the upper ends of some terms.
+func (q *Question) RankBounds(lows, highs rank.Lists) interval.Interval {
+	return interval.Interval{Lo: q.atRank(lows, -1), Hi: q.atRank(highs, 1)}
+}
+
+// atRank goes in a direction past the limit if the side cannot be told, as it cannot between two terms that a factor has rounded.
+func (q *Question) atRank(numbers rank.Lists, direction float64) float64 {
 	place := q.Place(numbers.Len())
 	around := place.Around(numbers)
 	v, d := place.Between(around), q.Decision
-	if d == nil || around.Lo == around.Hi || math.Abs(v-d.Limit) > sumSlack(math.Abs(around.Lo)+math.Abs(around.Hi), 2+productRoundings) {
+	slack := sumSlack(math.Abs(around.Lo)+math.Abs(around.Hi), 2+productRoundings)
+	if d == nil || around.Lo == around.Hi || math.Abs(v-d.Limit) > slack {
 		return v
+	} else if q.Scaling != "" {
+		return d.Limit + direction*2*slack
 	}
 	exact := place.Exactly(decimalOf(around.Lo), decimalOf(around.Hi))
 	v, _ = exact.Float64()
@@ -99,7 +110,11 @@ func (q *Question) AtRank(numbers rank.Lists) float64 {
 func (q *Question) findRankLimits(sel *selection) {
 	q.limitEnds = make([]rank.Ends, len(q.Sets))
 	for i, own := range sel.limits {
-		q.limitEnds[i] = rank.Ends{Lows: own.lows.steps(), Highs: own.highs.steps()}
+		if q.Weights != nil {
+			q.limitEnds[i] = q.weightedLimits(q.Sets[i].Members)
+		} else {
+			q.limitEnds[i] = rank.Ends{Lows: own.lows.steps(), Highs: own.highs.steps()}
+		}
 	}
 	for _, part := range q.Parts {
 		for i, group := range part.Groups {
@@ -109,6 +124,15 @@ func (q *Question) findRankLimits(sel *selection) {
 	for i, ends := range q.limitEnds {
 		q.Limits[i] = q.rankOf(ends)
 	}
+}
+
+func (q *Question) weightedLimits(members []int32) rank.Ends {
+	lows, highs := make([]float64, len(members)), make([]float64, len(members))
+	for i, sensor := range members {
+		term := q.TermOf(sensor, q.inventory.Numbers(sensor).Limits)
+		lows[i], highs[i] = term.Lo, term.Hi
+	}
+	return rank.Ends{Lows: rank.Of(lows), Highs: rank.Of(highs)}
 }
 
 func (t tally) steps() rank.Steps {
@@ -125,14 +149,14 @@ func (q *Question) rankOf(ends rank.Ends) interval.Interval {
 		index := n - 1 - q.Place(n).Index
 		return interval.Interval{Lo: lows.At(index), Hi: highs.At(index)}
 	}
-	return interval.Interval{Lo: q.AtRank(lows), Hi: q.AtRank(highs)}
+	return q.RankBounds(lows, highs)
 }
 
 // stretchEnds replaces the declared limits of some sensors with their stretched ones.
 func (q *Question) stretchEnds(ends rank.Ends, some []Stretch) rank.Ends {
 	var was, is [2][]float64
 	for _, x := range some {
-		declared, stretched := q.inventory.Numbers(x.Sensor).Limits, x.Limits
+		declared, stretched := q.TermOf(x.Sensor, q.inventory.Numbers(x.Sensor).Limits), q.TermOf(x.Sensor, x.Limits)
 		was, is = [2][]float64{append(was[0], declared.Lo), append(was[1], declared.Hi)}, [2][]float64{append(is[0], stretched.Lo), append(is[1], stretched.Hi)}
 	}
 	return rank.Ends{Lows: ends.Lows.Without(rank.Of(was[0])).Join(rank.Of(is[0])), Highs: ends.Highs.Without(rank.Of(was[1])).Join(rank.Of(is[1]))}

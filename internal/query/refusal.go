@@ -176,10 +176,7 @@ func (q *Question) stretchPart(part Part, stretched *Stretched, limits []interva
 func (q *Question) stretch(declared, widened interval.Interval, members int, some []Stretch) interval.Interval {
 	for _, x := range some {
 		sensor := x.Sensor
-		was, is := q.Term(q.inventory.Numbers(sensor).Limits), q.Term(x.Limits)
-		if q.Weights != nil {
-			was, is = q.Weights.Apply(sensor, was), q.Weights.Apply(sensor, is)
-		}
+		was, is := q.TermOf(sensor, q.inventory.Numbers(sensor).Limits), q.TermOf(sensor, x.Limits)
 		switch q.Aggregate {
 		case Count:
 			widened = interval.Interval{Lo: widened.Lo + is.Lo - was.Lo, Hi: widened.Hi + is.Hi - was.Hi}

@@ -167,7 +167,7 @@ func (s *sliceSelector) groupOf(sensor int32) string {
 // question takes time in proportion to the number of sets, not of sensors. It leaves the limits of a joined selection to joinParts.
 func (sel *selection) question(st *operand, decision *Comparison, unit string) *Question {
 	q := &Question{
-		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Rank: st.rank, Test: st.test, Under: st.under, Decision: decision, Weights: sel.weights,
+		Key: st.aggregate.String() + "(" + sel.key, Aggregate: st.aggregate, Rank: st.rank, Test: st.test.Comparison, Under: st.under.constant(), Decision: decision, Weights: sel.weights,
 		Unit: unit, Grouped: sel.grouped, Sets: sel.sets, Limits: make([]interval.Interval, len(sel.sets)),
 		Skipped: sel.skipped, skippedIDs: sel.skippedIDs,
 	}
@@ -180,7 +180,7 @@ func (sel *selection) question(st *operand, decision *Comparison, unit string) *
 	}
 	q.Key += st.rank.key() + ")"
 	for i := range sel.limits {
-		q.Limits[i] = sel.limits[i].aggregate(st.aggregate, st.test)
+		q.Limits[i] = sel.limits[i].aggregate(st.aggregate, q.Test)
 	}
 	return q
 }

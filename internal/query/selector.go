@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -52,11 +53,18 @@ func findQuantity(site *inventory.Site, name string) (string, error) {
 	if site.Size() == 0 {
 		return "", mistake(CodeUnknownQuantity, "unknown quantity %.80q: the inventory is empty", name)
 	}
-	return "", mistake(CodeUnknownQuantity, "unknown quantity %.80q%s", name, hint(name, site.Quantities().Values(mostCompared)))
+	advice := hint(name, site.Quantities().Values(mostCompared))
+	if at := strings.LastIndex(name, "/"); at > 0 && site.Quantities().Has(name[:at]) {
+		advice = "; " + divideWithSpaces
+	} else if site.Column(inventory.NumberMark+name) != nil {
+		advice = "; that is a number, which goes after the quantity, as in sum(load * share)"
+	}
+	return "", mistake(CodeUnknownQuantity, "unknown quantity %.80q%s", name, advice)
 }
 
+// findLabel takes a number as a label, unless there is a label of that name.
 func findLabel(site *inventory.Site, name string) (*inventory.SiteColumn, error) {
-	if column := site.Column(name); column != nil {
+	if column := cmp.Or(site.Column(name), site.Column(inventory.NumberMark+name)); column != nil {
 		return column, nil
 	}
 	return nil, mistake(CodeUnknownLabel, "unknown label %.80q%s", name, hint(name, append(site.LabelNames(), "id", "station")))

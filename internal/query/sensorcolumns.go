@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/inventory"
@@ -14,6 +15,8 @@ type sensorColumns struct {
 	// outOfService is nil if no sensor is.
 	outOfService bitSet
 	bitmaps      bitmaps
+	// numbers has, by name, a func() *number for each that has been asked about.
+	numbers sync.Map
 }
 
 // ranking gives each sensor the index of its limit among the distinct ones, which are ascending.

@@ -64,9 +64,13 @@ func (q *Question) Show(reply *api.Reply, names []string) {
 }
 
 // Past is a sensor's value as a count compares it, and how far that surely is beyond the threshold. It is negative if it may fall short.
-func (q *Question) Past(_ int32, have interval.Interval) (value interval.Interval, past float64) {
+func (q *Question) Past(sensor int32, have interval.Interval) (value interval.Interval, past float64) {
 	past = math.Inf(-1)
-	for _, test := range q.Tests() {
+	tests := q.Tests()
+	if q.Thresholds != nil {
+		have, tests = q.Thresholds.asWritten(sensor, have, make([]Comparison, 0, 2))
+	}
+	for _, test := range tests {
 		if test.Operator >= Below {
 			past = max(past, test.Limit-have.Hi)
 		} else {

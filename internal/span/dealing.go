@@ -16,10 +16,10 @@ import (
 const nearlyAll = 20
 
 // strictest returns the waiter that needs the narrowest width of a total, and that width.
-func (r *round) strictest(t *tally.Total, batches int) (strictest *Query, target float64) {
+func (r *round) strictest(group int, t *tally.Total, batches int) (strictest *Query, target float64) {
 	target = math.Inf(1)
 	for _, q := range r.waiters {
-		if width := q.goal().Target(r.Arithmetic, t, batches); width < target {
+		if width := q.goal().In(group).Target(r.Arithmetic, t, batches); width < target {
 			strictest, target = q, width
 		}
 	}
@@ -59,11 +59,11 @@ func (r *round) dealGroup(now clock.Time, i int) (spend float64) {
 	g, batch := &r.groups[i], time.Millisecond
 	t := &g.total
 	r.eachLive(i, func(report *deal.Group, _ *deal.Target) { batch = max(batch, report.Batch) })
-	payer, target := r.strictest(t, tally.Batches(r.replyBy.Sub(now), batch+repeatAfter, g.plans))
+	payer, target := r.strictest(i, t, tally.Batches(r.replyBy.Sub(now), batch+repeatAfter, g.plans))
 	target = t.Unstraddled(r.Arithmetic, target)
 	if t.Blockers > 0 {
 		hoped := t.BoundsWithin(r.Arithmetic, target)
-		blocked := slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.goal().MetBy(q.Question.Trim(hoped, q.Request.Accuracy)) })
+		blocked := slices.ContainsFunc(r.waiters, func(q *Query) bool { return !q.goal().In(i).MetBy(q.Question.Trim(hoped, q.Request.Accuracy)) })
 		r.markBlocked(i, blocked)
 	}
 	if g.plans > 0 && now < g.holdUntil && (t.Coming > 0 || r.any((*share).behind)) {
@@ -206,7 +206,7 @@ func (r *round) shareDemand() {
 		t, wanted := &r.groups[i].total, math.Inf(1)
 		for _, q := range r.waiters {
 			if !q.noted {
-				wanted = min(wanted, q.goal().Wanted(r.Arithmetic, t))
+				wanted = min(wanted, q.goal().In(i).Wanted(r.Arithmetic, t))
 			}
 		}
 		for _, p := range r.lane.places[i] {

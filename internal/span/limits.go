@@ -76,7 +76,7 @@ func (l *limits) decimals(group int) []string {
 	if g.Decimals == nil {
 		var sum query.DecimalSum
 		for m := range l.Question.MembersAtLimits(group, l.stretched) {
-			sum.Add(m.Limits, l.Question.Weights.Of(m.Sensor))
+			sum.AddSensor(l.Question.Weights, m.Sensor, m.Limits)
 		}
 		g.Decimals = sum.Ends()
 	}

@@ -18,10 +18,10 @@ type ranking struct {
 }
 
 // goals has those of the waiters, once each.
-func (r *round) goals() (goals []tally.Goal) {
+func (r *round) goals(group int) (goals []tally.Goal) {
 	for _, q := range r.waiters {
-		if !slices.Contains(goals, q.goal()) {
-			goals = append(goals, q.goal())
+		if !slices.Contains(goals, q.goal().In(group)) {
+			goals = append(goals, q.goal().In(group))
 		}
 	}
 	return goals
@@ -29,7 +29,7 @@ func (r *round) goals() (goals []tally.Goal) {
 
 // dealRanks is dealGroup for a question that ranks. A quantile is brought into focus before it is aimed at.
 func (r *round) dealRanks(now clock.Time, i int) {
-	g, goals := &r.groups[i], r.goals()
+	g, goals := &r.groups[i], r.goals(i)
 	t, next := &g.total, g.ranking.Ranking
 	blocked := t.Blockers > 0 && slices.ContainsFunc(goals, func(goal tally.Goal) bool { return !goal.Expects(r.Arithmetic, t) })
 	if t.Blockers > 0 {
@@ -43,7 +43,7 @@ func (r *round) dealRanks(now clock.Time, i int) {
 		next.Focus = focus
 	}
 	if next.Aim = (tally.Aim{}); !blurred {
-		next.Aim = r.aimAt(now, g)
+		next.Aim = r.aimAt(now, i)
 	}
 	if was := &g.ranking; next.Aim.Guesses() || blurred && (was.Batch == 0 || next.Focus != was.Focus) || next.InTheWay != was.InTheWay ||
 		!slices.Equal(next.Aim.Windows, was.Aim.Standing()) {
@@ -52,10 +52,10 @@ func (r *round) dealRanks(now clock.Time, i int) {
 }
 
 // aimAt is what all the waiters need of a group. The first that needs anything pays.
-func (r *round) aimAt(now clock.Time, g *group) (aim tally.Aim) {
-	outlook, probed := tally.Sure, 1
-	for i := range r.shares {
-		if report := r.shares[i].report; report != nil {
+func (r *round) aimAt(now clock.Time, i int) (aim tally.Aim) {
+	g, outlook, probed := &r.groups[i], tally.Sure, 1
+	for k := range r.shares {
+		if report := r.shares[k].report; report != nil {
 			probed += report.Probed
 		}
 	}
@@ -66,7 +66,7 @@ func (r *round) aimAt(now clock.Time, g *group) (aim tally.Aim) {
 	}
 	for _, q := range r.waiters {
 		wasEmpty := aim.IsEmpty()
-		if q.goal().Extend(&aim, &g.total, outlook); wasEmpty && !aim.IsEmpty() {
+		if q.goal().In(i).Extend(&aim, &g.total, outlook); wasEmpty && !aim.IsEmpty() {
 			r.charge(q)
 		}
 	}
@@ -105,7 +105,7 @@ func (r *round) tell(i int, next deal.Ranking) {
 // sharpen asks for a quantile's exact bounds, which a refusal needs.
 func (r *round) sharpen(i int) {
 	if g := &r.groups[i]; r.Ranked && !g.ranking.Exact {
-		if focus, needed := tally.Refocus(r.goals(), &g.total, true); needed {
+		if focus, needed := tally.Refocus(r.goals(i), &g.total, true); needed {
 			r.tell(i, deal.Ranking{Aim: tally.Aim{Windows: g.ranking.Aim.Standing()}, Focus: focus, Exact: true, InTheWay: g.ranking.InTheWay})
 		}
 	}

@@ -17,7 +17,7 @@ func (r *round) withholds(q *Query, group int) bool {
 
 func (r *round) meetsGroup(q *Query, i int) bool {
 	g := &r.groups[i]
-	return q.goal().MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i) && !q.goal().ListIsLoose(&g.total, false)
+	return q.goal().In(i).MetBy(q.goal().Bounds(r.Arithmetic, i, &g.total, g.decimals)) && !r.withholds(q, i) && !q.goal().ListIsLoose(&g.total, false)
 }
 
 // meets reports whether a waiter can be answered. Each partition is heard first, or given up, since it may know of a reading outside the limits.

@@ -252,7 +252,7 @@ func (r *round) nextInstant(now clock.Time, gathered bool) (next clock.Time, mov
 	for i := 0; i < len(r.groups) && later > 0 && !moves; i++ {
 		if t := &r.groups[i].total; t.Spent > 0 {
 			// Where only the instant is in the way, a later one is also tried before a refusal.
-			_, target := r.strictest(t, 1)
+			_, target := r.strictest(i, t, 1)
 			moves = t.SpentWidth(r.Arithmetic) > target || t.Spent == t.Blockers && gathered
 		}
 	}

@@ -23,16 +23,16 @@ func ArithmeticOf(q *query.Question) Arithmetic {
 
 // Term is what a sensor with this interval gives to the question.
 func (a Arithmetic) Term(sensor int32, v interval.Interval) interval.Interval {
-	if weights := a.Question.Weights; weights != nil {
-		return weights.Apply(sensor, v)
-	}
-	return a.Mirror(a.Question.Term(v))
+	return a.Mirror(a.Question.TermOf(sensor, v))
 }
 
 // Terms turns the intervals of some sensors into their terms.
 func (a Arithmetic) Terms(sensors []int32, v []interval.Interval) {
+	if weights := a.Question.Weights; weights != nil {
+		weights.ApplyAll(sensors, v)
+	}
 	switch q := a.Question; {
-	case q.Weights != nil || q.Aggregate == query.Count:
+	case q.Aggregate == query.Count:
 		for i, sensor := range sensors {
 			v[i] = a.Term(sensor, v[i])
 		}

@@ -17,6 +17,9 @@ type Goal struct {
 	Accuracy api.Accuracy
 }
 
+// In is the goal for one set, whose decision may have its own limit. The methods that are not told a set need that.
+func (g Goal) In(set int) Goal { return Goal{g.Question.In(set), g.Accuracy} }
+
 // MetBy reports whether an interval answers the query.
 func (g Goal) MetBy(v interval.Interval) bool { return g.Question.Settles(v, g.Accuracy) }
 
@@ -140,18 +143,18 @@ func (g Goal) Wanted(a Arithmetic, t *Total) float64 {
 
 // NeedsDecimals reports whether a set's sum, which has these bounds, must be worked out without rounding.
 func (g Goal) NeedsDecimals(set int, t *Total, bounds interval.Interval) bool {
-	return g.Question.NeedsDecimals(bounds, t.Magnitude, t.Sensors, g.Accuracy) || g.Question.Swamped(set, t.Magnitude, t.Sensors)
+	return g.Question.In(set).NeedsDecimals(bounds, t.Magnitude, t.Sensors, g.Accuracy) || g.Question.Swamped(set, t.Magnitude, t.Sensors)
 }
 
 // Bounds is a set's interval as the query would be told it. decimals may be nil.
 func (g Goal) Bounds(a Arithmetic, set int, t *Total, decimals *query.DecimalSum) interval.Interval {
 	if a.Ranked {
-		return a.Mirror(g.ranked(t.Order, known))
+		return a.Mirror(g.In(set).ranked(t.Order, known))
 	}
 	proven := t.Bounds(a)
 	if decimals != nil && g.NeedsDecimals(set, t, proven) {
 		// The decimals were read later, when the doubt about the instant may have grown.
-		return proven.Meet(decimals.Result(g.Question.Aggregate, g.Question.Decision))
+		return proven.Meet(decimals.Result(g.Question.Aggregate, g.Question.In(set).Decision))
 	}
 	return proven
 }
@@ -169,5 +172,5 @@ func Batches(left, each time.Duration, sent int) int {
 
 // VerdictByLimits reports whether the physical limits alone would give a set its verdict.
 func (g Goal) VerdictByLimits(set int) bool {
-	return g.Question.Decision != nil && g.MetBy(g.Question.Limits[set])
+	return g.Question.Decision != nil && g.In(set).MetBy(g.Question.Limits[set])
 }

@@ -29,7 +29,8 @@ func (a Arithmetic) Contender(sensor int32, id string, have interval.Interval) C
 }
 
 func (a Arithmetic) contenderAt(id string, term interval.Interval) Contender {
-	return Contender{id, term, a.Mirror(term), -term.Hi}
+	value := a.Question.Outward(a.Mirror(term))
+	return Contender{id, term, value, -a.Mirror(value).Hi}
 }
 
 // BestFirst is the order of a list.

@@ -104,7 +104,7 @@ func (o *Order) ends(lows, highs Classes) rank.Lists {
 
 // ranked bounds the question's value among the terms of some classes.
 func (g Goal) ranked(o *Order, of Classes) interval.Interval {
-	return interval.Interval{Lo: g.Question.AtRank(o.ends(of, 0)), Hi: g.Question.AtRank(o.ends(0, of))}
+	return g.Question.RankBounds(o.ends(of, 0), o.ends(0, of))
 }
 
 // leaders visits those of some classes.
@@ -178,8 +178,8 @@ func (g Goal) best(o *Order, of Classes) []api.Listed {
 	accuracy, listed := api.Within(g.allows(g.ranked(o, of))), make([]api.Listed, len(all))
 	for i, c := range all {
 		// Only the end that plays no part in the order gives way to rounding.
-		if g.Question.Trim(c.Term, accuracy) != c.Term {
-			c.Value = ArithmeticOf(g.Question).Mirror(query.Narrowed(c.Term.Negate(), accuracy.Value).Negate())
+		if a := ArithmeticOf(g.Question); g.Question.Trim(c.Value, accuracy) != c.Value {
+			c.Value = a.Mirror(query.Narrowed(a.Mirror(c.Value).Negate(), accuracy.Value).Negate())
 		}
 		listed[i] = c.Listed()
 	}

@@ -14,9 +14,10 @@ func (g Goal) NewReply() *api.Reply {
 // AddGroup puts the bounds of the question's next set in a reply. A set that is withheld is refused, with no verdict.
 // Once the query is over, bounds that only rounding has made too wide are trimmed.
 func (g Goal) AddGroup(reply *api.Reply, set int, bounds interval.Interval, over, withheld bool) {
-	if over && !withheld {
+	if g = g.In(set); over && !withheld {
 		bounds = g.Question.Trim(bounds, g.Accuracy)
 	}
+	bounds = g.outward(bounds)
 	q, span := g.Question, bounds
 	if set > 0 {
 		span = interval.Interval{Lo: reply.Low, Hi: reply.High}.Hull(bounds)
@@ -36,6 +37,15 @@ func (g Goal) AddGroup(reply *api.Reply, set int, bounds interval.Interval, over
 		reply.Verdict = result.Verdict
 	}
 	reply.Low, reply.High, reply.Sensors = span.Lo, span.Hi, reply.Sensors+result.Sensors
+}
+
+// outward allows for the rounding of each sensor's own factor, unless that would change the outcome.
+func (g Goal) outward(bounds interval.Interval) interval.Interval {
+	told, d := g.Question.Outward(bounds), g.Question.Decision
+	if told != bounds && (g.MetBy(told) != g.MetBy(bounds) || d != nil && d.Decide(told) != d.Decide(bounds)) {
+		return bounds
+	}
+	return told
 }
 
 // Looseness is the width of all a reply's groups together.

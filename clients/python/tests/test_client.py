@@ -12,7 +12,18 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from bracket import Answer, Client, Explanation, Group, Interval, Refusal, RefusedGroup, RequestError
+from bracket import (
+    Answer,
+    Client,
+    Explanation,
+    Group,
+    Interval,
+    Listed,
+    Reachable,
+    Refusal,
+    RefusedGroup,
+    RequestError,
+)
 
 from .fake import Fake
 
@@ -53,6 +64,24 @@ class ClientTest(unittest.TestCase):
         ):
             self.assertEqual(self.answer().explain, [one] * 100)
         self.assertGreater(pauses.call_count, 100)
+
+    def test_lists_have_values_and_labels(self) -> None:
+        self.fakes[0].reply["listed"] = [
+            {"id": "t1", "low": 1, "high": 2, "labels": {"feeder": "17"}, "newer": 1}
+        ]
+        self.assertEqual(self.answer().listed, [Listed("t1", 1, 2, labels={"feeder": "17"})])
+
+    def test_a_refused_group_has_its_reachable_part(self) -> None:
+        group = {"status": "refusal", "verdict": "unknown", "low": 0, "high": 2, "sensors": 4}
+        part = {"sensors": 3, "low": 1, "high": 2}
+        groups = [
+            group | {"value": word, "reachable": part | {"verdict": word}} for word in ("no", "unknown")
+        ]
+        self.fakes[0].reply |= {"status": "refusal", "reason": "unreachable", "groups": groups}
+        for word, verdict in ("no", False), ("unknown", None):
+            self.assertEqual(
+                self.refusal().groups[word], RefusedGroup(Interval(0, 2), 4, Reachable(3, 1, 2, verdict))
+            )
 
     @never_silent
     def test_slow_replies_are_not_hedged_and_a_question_keeps_its_server(self) -> None:

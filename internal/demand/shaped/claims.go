@@ -53,7 +53,7 @@ func (c *claimants) enter(d *demand, weight float64) {
 func (c *claims) marks(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
 	for _, d := range c.on(sensor, query.Count) {
 		if d != nil {
-			near, rest := d.thresholds.near(now, state, period)
+			near, rest := d.thresholds.marksFor(now, sensor, state, period)
 			marks, price = merged(marks, near), price+rest
 		}
 	}

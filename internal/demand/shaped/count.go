@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"halden.example/bracket/internal/clock"
-	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/wire"
 )
@@ -32,6 +32,8 @@ const (
 // thresholds is the counts that are asked of one set: the thresholds seen so far, and where new ones tend to fall.
 type thresholds struct {
 	novelty
+	// own is nil unless each sensor's thresholds are these times a number of its own.
+	own  *query.OwnTest
 	seen []threshold
 	// places is where those are, and prices what they cost at pricedAt. Contacts come in bursts, and each reads dozens.
 	places   []float64
@@ -143,12 +145,11 @@ func (t *thresholds) reprice(now clock.Time) {
 }
 
 // near returns the thresholds near a sensor, and a price on width for those that are not listed.
-func (t *thresholds) near(now clock.Time, sensor *evidence.Sensor, period time.Duration) (marks []wire.Mark, price float64) {
-	near := sensor.Latest
+func (t *thresholds) near(now clock.Time, near interval.Interval, cost float64, period time.Duration) (marks []wire.Mark, price float64) {
 	low, _ := t.find(near.Lo)
 	high, _ := t.find(near.Hi)
 	foreseen, price := t.foresee(now, near, period)
-	level := math.Log(sensor.Cost) / math.Log(costRatio)
+	level := math.Log(cost) / math.Log(costRatio)
 	below := min(int(level), costLevels-2)
 	between, seconds := float32(min(1, level-float64(below))), period.Seconds()
 	t.reprice(now)

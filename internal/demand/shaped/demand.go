@@ -32,7 +32,7 @@ type demand struct {
 	key
 	// members is nil from when the demand has ended until it is asked again.
 	members []int32
-	// weights scales the members of a combination of sums.
+	// weights scales the members of a combination of sums, or those that have their own factors.
 	weights *query.Weights
 	period  time.Duration
 	// width and deadline are the strictest of the latest episodes.

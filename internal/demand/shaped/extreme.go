@@ -1,6 +1,7 @@
 package shaped
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -56,7 +57,10 @@ func (l *lowestTwo) without(sensor int32) float64 {
 	return l.first
 }
 
-func (d *demand) oriented(v interval.Interval) interval.Interval {
+func (d *demand) oriented(sensor int32, v interval.Interval) interval.Interval {
+	if d.weights != nil {
+		v = d.weights.Apply(sensor, v)
+	}
 	if d.kind == query.Max {
 		return v.Negate()
 	}
@@ -64,12 +68,12 @@ func (d *demand) oriented(v interval.Interval) interval.Interval {
 }
 
 // guess is where the sensor most likely is, or +Inf if it was never read.
-func (d *demand) guess(state *evidence.Sensor) float64 {
+func (d *demand) guess(sensor int32, state *evidence.Sensor) float64 {
 	v, ok := state.Guess()
 	if !ok {
 		return math.Inf(1)
 	}
-	return d.oriented(interval.Point(v)).Lo
+	return d.oriented(sensor, interval.Point(v)).Lo
 }
 
 func (p *Policy) surveyCut(from, to int) (visits int) {
@@ -79,11 +83,11 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 		if blocks(state) {
 			continue
 		}
-		guess := s.guess(state)
+		guess := s.guess(sensor, state)
 		s.low.guesses.add(sensor, guess)
 		// Its ceiling is above its guess, so most sensors need no closer look.
 		if promise := p.store.Expected(state); guess < s.low.ceilings.second && promise.Live() {
-			s.low.ceilings.add(sensor, s.oriented(promise.At(max(state.LatestSample, promise.Start))).Hi)
+			s.low.ceilings.add(sensor, s.oriented(sensor, promise.At(max(state.LatestSample, promise.Start))).Hi)
 		}
 	}
 	return to - from
@@ -94,7 +98,7 @@ func (p *Policy) surveyCut(from, to int) (visits int) {
 func (p *Policy) settleCut(now clock.Time) (moved bool) {
 	s, c := &p.pass, &p.pass.low
 	if lowest := c.guesses.sensor; lowest >= 0 {
-		c.volatility = shape.Volatility(&p.store.Sensors[lowest].Profile)
+		c.volatility = shape.Volatility(&p.store.Sensors[lowest].Profile) * math.Abs(s.weights.Of(lowest))
 		if s.undercut && s.lowest < c.guesses.first {
 			c.guesses.add(elsewhere, s.lowest)
 			c.ceilings.add(elsewhere, s.lowest+(1-cutShare)*s.width)
@@ -108,15 +112,16 @@ func (p *Policy) settleCut(now clock.Time) (moved bool) {
 }
 
 // nearness is how much a min may matter to a sensor, against the others that it serves.
-func (d *demand) nearness(state *evidence.Sensor) float64 {
-	lead := d.guess(state) - d.cut.guesses.first
+func (d *demand) nearness(sensor int32, state *evidence.Sensor) float64 {
+	scale := math.Abs(d.weights.Of(sensor))
+	lead := d.guess(sensor, state) - d.cut.guesses.first
 	if d.ranks {
-		lead = math.Abs(d.guess(state) - d.level.at)
+		lead = math.Abs(d.guess(sensor, state) - d.level.at)
 	}
 	if !(lead < math.MaxFloat32) {
-		lead = state.Limits.Width()
+		lead = state.Limits.Width() * scale
 	}
-	return 1 / (max(lead, 0) + d.width + d.cut.volatility + tiny)
+	return scale / (max(lead, 0) + d.width + d.cut.volatility + tiny)
 }
 
 // told is what a min lately told a sensor that is neither its lowest nor its witness.
@@ -130,7 +135,10 @@ type told struct {
 // extreme tells a sensor where the min stands without it.
 func (d *demand) extreme(now clock.Time, sensor int32, state *evidence.Sensor, period time.Duration) wire.Extreme {
 	if d.ranks {
-		return d.rankTerms(now, d.guess(state), period)
+		return d.rankTerms(now, sensor, d.guess(sensor, state), period)
+	}
+	if d.weights != nil {
+		return d.without(now, sensor, period)
 	}
 	t := &d.told
 	if now >= t.until || period != t.period {
@@ -142,24 +150,27 @@ func (d *demand) extreme(now clock.Time, sensor int32, state *evidence.Sensor, p
 	return t.Extreme
 }
 
-func (d *demand) withoutCut(now clock.Time, period time.Duration, volatility float64) wire.Extreme {
+// withoutCut is in the sensor's own units. It also returns what one of those is in the question's.
+func (d *demand) withoutCut(now clock.Time, sensor int32, period time.Duration, volatility float64) (_ wire.Extreme, scale float64) {
+	weight := cmp.Or(d.weights.Of(sensor), 1) // An edit may have made it zero since the last pass.
+	scale = math.Abs(weight)
 	return wire.Extreme{
-		Max: d.kind == query.Max, Accuracy: wire.Shorten(d.width, -1, d.width/10),
-		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(volatility),
-	}
+		Max: (d.kind == query.Max) != (weight < 0), Accuracy: wire.Shorten(d.width/scale, -1, d.width/scale/10),
+		Rate: wire.Coarse(min(1, d.rate(now)*period.Seconds())), Volatility: wire.Coarse(volatility / scale),
+	}, scale
 }
 
 func (d *demand) without(now clock.Time, sensor int32, period time.Duration) wire.Extreme {
-	e := d.withoutCut(now, period, d.cut.volatility)
-	switch level, ceiling := d.cut.guesses.without(sensor), d.cut.ceilings.without(sensor); {
+	e, scale := d.withoutCut(now, sensor, period, d.cut.volatility)
+	switch width, level, ceiling := d.width/scale, d.cut.guesses.without(sensor)/scale, d.cut.ceilings.without(sensor)/scale; {
 	case len(d.members) == 1:
 		e.Cut, e.Vacant = math.MaxFloat32, true
 	case math.IsInf(level, 1):
 		e.Cut = math.Inf(-1)
-	case ceiling <= level+d.width:
-		e.Cut = wire.Shorten(ceiling-d.width, 1, d.width/2)
+	case ceiling <= level+width:
+		e.Cut = wire.Shorten(ceiling-width, 1, width/2)
 	default:
-		e.Cut, e.Vacant = wire.Shorten(level-cutShare*d.width, 1, d.width/2), true
+		e.Cut, e.Vacant = wire.Shorten(level-cutShare*width, 1, width/2), true
 	}
 	return e
 }

@@ -64,10 +64,10 @@ func (d *demand) standsAt(now clock.Time, at float64) {
 }
 
 // rankTerms is what the question asks of a sensor that is most likely at guess.
-func (d *demand) rankTerms(now clock.Time, guess float64, period time.Duration) wire.Extreme {
-	e := d.withoutCut(now, period, d.width+d.level.volatility)
+func (d *demand) rankTerms(now clock.Time, sensor int32, guess float64, period time.Duration) wire.Extreme {
+	e, scale := d.withoutCut(now, sensor, period, d.width+d.level.volatility)
 	if d.level.marks > 0 {
-		e.Volatility = wire.Coarse(d.level.volatility)
+		e.Volatility = wire.Coarse(d.level.volatility / scale)
 	}
 	at, share := d.level.at, quantileShare
 	switch {
@@ -79,6 +79,6 @@ func (d *demand) rankTerms(now clock.Time, guess float64, period time.Duration) 
 	case guess < at:
 		at, e.Max = -at, !e.Max
 	}
-	e.Cut = wire.Shorten(at-share*d.width, 1, d.width/10)
+	e.Cut = wire.Shorten((at-share*d.width)/scale, 1, d.width/scale/10)
 	return e
 }

@@ -11,6 +11,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/interval"
 	"halden.example/bracket/internal/query"
 	"halden.example/bracket/internal/sparse"
 	"halden.example/bracket/internal/wire"
@@ -50,16 +51,17 @@ type Policy struct {
 
 // key names a demand.
 type key struct {
-	set   string
-	kind  query.Aggregate
-	width int
+	// form is empty unless the question uses each sensor's own numbers.
+	set, form string
+	kind      query.Aggregate
+	width     int
 	// ranks says that a min or a max stands for a question with this rank.
 	ranks bool
 	rank  query.Rank
 }
 
 func keyOf(q *query.Question, set *query.Set, width float64) key {
-	k := key{set: set.Key, kind: kindOf(q.Aggregate), ranks: q.Aggregate.Ranks(), rank: q.Rank}
+	k := key{set: set.Key, form: q.Scaling, kind: kindOf(q.Aggregate), ranks: q.Aggregate.Ranks(), rank: q.Rank}
 	if k.kind != query.Count {
 		k.width = int(math.Round(math.Log(max(width, tiny)) / math.Log(widthStep)))
 	}
@@ -80,9 +82,23 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 	if !(width < math.MaxFloat32) || len(set.Members) == 0 {
 		return
 	}
-	d := p.admit(now, keyOf(q, set, width), set.Members)
-	if d == nil {
+	if q.Aggregate != query.Count {
+		p.note(now, keyOf(q, set, width), asked)
 		return
+	}
+	eachTest(q, set, func(k key, test query.Comparison, own *query.OwnTest) {
+		if d := p.note(now, k, asked); d != nil {
+			p.thresholdsOf(now, d, own, test.Limit).asked(now, test)
+		}
+	})
+}
+
+// note returns the demand that it has entered a query in, or nil if there is no room for that.
+func (p *Policy) note(now clock.Time, k key, asked *evidence.Asked) *demand {
+	q, width := asked.Question, asked.Width
+	d := p.admit(k, q.Sets[asked.Set].Members)
+	if d == nil {
+		return nil
 	}
 	d.undercut, d.lowest = asked.Undercut, asked.Lowest
 	if d.weights = q.Weights; d.asked(now, max(width, 0), asked.Deadline) {
@@ -92,20 +108,32 @@ func (p *Policy) Asked(now clock.Time, asked *evidence.Asked) {
 	if d.ranks {
 		d.standsAt(now, asked.Lowest)
 	}
-	if d.kind == query.Count {
-		for _, test := range q.Tests() {
-			d.thresholds.asked(now, test)
+	return d
+}
+
+// thresholdsOf returns those of a count that has just been asked with a limit. Its first pass will include the other members' limits.
+func (p *Policy) thresholdsOf(now clock.Time, d *demand, own *query.OwnTest, limit float64) *thresholds {
+	if first := d.members[0]; d.thresholds == nil {
+		d.thresholds = &thresholds{own: own, pricedAt: now, novelty: novelty{born: now, limits: p.store.Sensors[first].Limits, period: d.period}}
+		if own != nil {
+			d.thresholds.limits = interval.Point(limit)
+			d.thresholds.include(first, p.store.Sensors[first].Limits)
 		}
 	}
+	d.thresholds.own = own
+	return d.thresholds
 }
 
 // Probed notes what slack was worth to a count. A sum's price comes from its members' profiles instead.
 func (p *Policy) Probed(_ clock.Time, q *query.Question, set *query.Set, dearest float64) {
-	if d := p.demands[keyOf(q, set, 0)]; d != nil && d.kind == query.Count {
-		for _, test := range q.Tests() {
+	if q.Aggregate != query.Count {
+		return
+	}
+	eachTest(q, set, func(k key, test query.Comparison, _ *query.OwnTest) {
+		if d := p.demands[k]; d != nil {
 			d.thresholds.probed(test, dearest)
 		}
-	}
+	})
 }
 
 // Terms sums up all that is asked of one sensor.

@@ -2,6 +2,7 @@ package shaped
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 
 	"halden.example/bracket/internal/clock"
@@ -72,24 +73,36 @@ type pass struct {
 func (p *Policy) behind() bool { return p.late > 200*time.Millisecond }
 
 // admit returns the demand with a key, or nil if that would take more memory than the policy may hold.
-func (p *Policy) admit(now clock.Time, k key, members []int32) *demand {
+func (p *Policy) admit(k key, members []int32) *demand {
 	d := p.demands[k]
 	if d != nil && d.members != nil {
-		return d
-	} else if p.held+len(members)+demandSize > p.room() {
+		if &d.members[0] == &members[0] || slices.Equal(d.members, members) {
+			d.members = members
+			return d
+		}
+		p.setAside(d)
+		d = nil
+	}
+	if p.held+len(members)+demandSize > p.room() {
 		return nil
 	}
 	if d == nil {
 		first := &p.store.Sensors[members[0]]
 		d = &demand{key: k, period: p.store.SampleGroups[first.SampleGroup].Period, due: clock.Never, passed: -clock.Never, cut: noCut()}
-		if k.kind == query.Count {
-			d.thresholds = &thresholds{pricedAt: now, novelty: novelty{born: now, limits: first.Limits, period: d.period}}
-		}
 		p.demands[k], p.held = d, p.held+demandSize
 		heap.Push(&p.dueQueue, d)
 	}
 	d.members, p.held = members, p.held+len(members)
 	return d
+}
+
+// setAside leaves a demand to fade, under a key that no question has. An edit of labels has given its set other members.
+func (p *Policy) setAside(d *demand) {
+	delete(p.demands, d.key)
+	for d.set += " before"; p.demands[d.key] != nil; {
+		d.set += "'"
+	}
+	p.demands[d.key] = d
 }
 
 func (p *Policy) room() int { return mostHeld*len(p.accounts) + leastHeld }
@@ -237,10 +250,10 @@ func (p *Policy) charge(now clock.Time, from, to int) (visits int) {
 		case query.Sum:
 			visits += p.chargeSum(from+i, state, a)
 		case query.Count:
-			s.thresholds.limits = s.thresholds.limits.Hull(state.Limits)
+			s.thresholds.include(sensor, state.Limits)
 			p.claim(sensor, s.demand, s.expected)
 		default:
-			p.claim(sensor, s.demand, s.expected*s.nearness(state))
+			p.claim(sensor, s.demand, s.expected*s.nearness(sensor, state))
 		}
 	}
 	return visits + to - from

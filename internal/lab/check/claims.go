@@ -23,7 +23,7 @@ func (h hearing) admit(t *trial) *instantSearch {
 		return nil
 	}
 	for i := range in.claims {
-		if flaw := cmp.Or(in.flaw(&in.claims[i]), h.rankingFlaw(in, h.tracks[i], &in.claims[i])); flaw != "" {
+		if flaw := cmp.Or(in.flaw(&in.claims[i], h.decisionFor(in, h.tracks[i])), h.rankingFlaw(in, h.tracks[i], &in.claims[i])); flaw != "" {
 			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
 		}
 	}
@@ -31,6 +31,10 @@ func (h hearing) admit(t *trial) *instantSearch {
 		h.offences.add(t, stale, "it rests on a sample that is %v old, despite sampled_after", age)
 	}
 	if flaw := in.listFlaw(); flaw != "" {
+		h.offences.add(t, wrong, "%s", flaw)
+	}
+	var flaw string
+	if in.listings, flaw = h.listings(t); flaw != "" {
 		h.offences.add(t, wrong, "%s", flaw)
 	}
 	if flaw := in.blameFlaw(); flaw != "" {
@@ -46,8 +50,8 @@ func (h hearing) admit(t *trial) *instantSearch {
 }
 
 // flaw says how one group's claim contradicts itself or the request, if it does.
-func (in *instantSearch) flaw(claim *api.Group) string {
-	s, decision := claimed(claim), in.question.decision
+func (in *instantSearch) flaw(claim *api.Group, decision comparison) string {
+	s := claimed(claim)
 	switch {
 	case !(span{in.Reply.Low, in.Reply.High}).covers(s, 0):
 		return "lies outside the reply's interval"

@@ -59,7 +59,7 @@ func (j *judge) inForce(q *question, skipOutOfService bool, groups []group) peri
 			return a.value == b.value && slices.Equal(a.weights, b.weights) && slices.EqualFunc(a.sensors, b.sensors, func(x, y int32) bool {
 				row := j.Inventory.List()[x]
 				row.Cost, row.Latency = other.List()[y].Cost, other.List()[y].Latency // These have no bearing on the truth.
-				return row == other.List()[y]
+				return row == other.List()[y] && q.sameNumbers(j.Inventory, x, other, y)
 			})
 		})
 	}

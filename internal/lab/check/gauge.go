@@ -88,7 +88,7 @@ func easiestFirst(operator string, limits []float64) []float64 {
 }
 
 func (c *counter) rank(v float64) int {
-	return sort.Search(len(c.limits), func(i int) bool { return !comparison{c.operator, c.limits[i]}.holds(v) })
+	return sort.Search(len(c.limits), func(i int) bool { return !comparison{operator: c.operator, limit: c.limits[i]}.holds(v) })
 }
 
 func (c *counter) add(rank int, n int32) {
@@ -111,7 +111,7 @@ func (c *counter) update(_ int, old, samples []float64) {
 }
 
 func (c *counter) read(test comparison) (value, doubt float64) {
-	harder := comparison{c.operator[:1] + "=", test.limit}
+	harder := comparison{operator: c.operator[:1] + "=", limit: test.limit}
 	place := sort.Search(len(c.limits), func(i int) bool { return harder.holds(c.limits[i]) })
 	passing := c.sensors
 	for at := place + 1; at > 0; at -= at & -at {

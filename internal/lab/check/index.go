@@ -24,6 +24,7 @@ type group struct {
 	sensors []int32
 	// weights runs parallel to sensors, if sums are added up or scaled.
 	weights []float64
+	own     ownTerms
 }
 
 func newIndex(v *inventory.Inventory) *index {
@@ -100,10 +101,15 @@ func (x *index) groupOf(sensor int32, by string) string {
 func (x *index) groups(q *question, skipOutOfService bool) []group {
 	var sensors []int32
 	var weights map[int32]float64
-	if q.weighted() {
+	var exact map[int32]*big.Rat
+	switch {
+	case q.hasOwnTerms():
+		exact = x.weighExactly(q, skipOutOfService)
+		sensors = slices.Sorted(maps.Keys(exact))
+	case q.weighted():
 		weights = x.weigh(q, skipOutOfService)
 		sensors = slices.Sorted(maps.Keys(weights))
-	} else {
+	default:
 		sensors = x.matching(&q.operands[0], skipOutOfService)
 	}
 	byValue := map[string]group{}
@@ -115,6 +121,8 @@ func (x *index) groups(q *question, skipOutOfService bool) []group {
 		g := byValue[value]
 		if g.value, g.sensors = value, append(g.sensors, sensor); weights != nil {
 			g.weights = append(g.weights, weights[sensor])
+		} else if exact != nil {
+			g.addOwn(x, q, sensor, exact[sensor])
 		}
 		byValue[value] = g
 	}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -28,6 +30,9 @@ type operand struct {
 	factor   float64
 	quantity string
 	matchers []matcher
+	// number, unless it is empty, is each sensor's own factor or divisor.
+	number  string
+	divides bool
 }
 
 func (q *question) weighted() bool { return len(q.operands) > 1 || q.operands[0].factor != 1 }
@@ -43,9 +48,15 @@ type matcher struct {
 type comparison struct {
 	operator string
 	limit    float64
+	// number, unless it is empty, multiplies the limit. exact is nil until that has been done for some sensor.
+	number string
+	exact  *big.Rat
 }
 
 func (c comparison) holds(v float64) bool {
+	if c.exact != nil && v == c.limit {
+		return c.holdsExactly(decimal(v))
+	}
 	switch c.operator {
 	case ">":
 		return v > c.limit
@@ -75,12 +86,13 @@ const (
 	quotedPattern     = `"(?:[^"\\]|\\.)*"`
 	numberPattern     = `([-+]?[\d.]+(?:[eE][-+]?\d+)?)`
 	byPattern         = `(?:by\s*\(([^)]+)\)\s*)?`
-	comparisonPattern = `(?:([<>]=?)\s*([^\s)]+)\s*)?`
+	comparisonPattern = `(?:([<>]=?)\s*([^\s)*]+(?:\s*\*\s*[^\s)]+)?)\s*)?`
+	scalingPattern    = `(?:([*/])\s*(\w+)\s*)?`
 )
 
 var (
 	operandPattern = regexp.MustCompile(`^\s*([-+]?)\s*(?:` + numberPattern + `\s*\*\s*)?(count|sum|avg|min|max|topk|bottomk|quantile)\s*` + byPattern +
-		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + comparisonPattern + `(?:or\s*` + comparisonPattern + `)?\)\s*` +
+		`\(\s*(` + namePattern + `)\s*(?:\{((?:[^"}]|` + quotedPattern + `)*)\}\s*)?` + scalingPattern + comparisonPattern + `(?:or\s*` + comparisonPattern + `)?\)\s*` +
 		byPattern + `(?:\*\s*` + numberPattern + `\s*)?` + byPattern)
 	rankPattern     = regexp.MustCompile(`^(\s*(?:topk|bottomk|quantile)\s*` + byPattern + `\()\s*` + numberPattern + `\s*,`)
 	decisionPattern = regexp.MustCompile(`^` + comparisonPattern + `$`)
@@ -108,19 +120,22 @@ func parse(text string) (*question, error) {
 	}
 	var err error
 	q.decision, err = parseComparison(m[1], m[2])
+	q.selector += q.decision.number
 	return q, err
 }
 
 // addOperand takes a match of operandPattern.
 func (q *question) addOperand(m []string) error {
-	o := operand{quantity: m[5]}
+	o := operand{quantity: m[5], number: m[8], divides: m[7] == "/"}
+	q.selector += m[7] + m[8]
+	m = slices.Delete(slices.Clone(m), 7, 9)
 	var bad [4]error
 	if o.factor, bad[0] = strconv.ParseFloat(cmp.Or(m[2]+m[12], "1"), 64); m[1] == "-" {
 		o.factor = -o.factor
 	}
 	o.matchers, bad[1] = parseMatchers(m[6])
 	q.test, bad[2] = parseComparison(m[7], m[8])
-	if q.otherSide, bad[3] = parseComparison(m[9], m[10]); m[9] != "" {
+	if q.otherSide, bad[3] = parseComparison(m[9], m[10]); m[9]+o.number+q.test.number != "" {
 		q.selector += fmt.Sprint(q.test, q.otherSide)
 	}
 	q.operands, q.selector = append(q.operands, o), q.selector+fmt.Sprint(" ", o.factor, m[5], "{", m[6], "}")
@@ -135,8 +150,8 @@ func parseComparison(operator, limit string) (comparison, error) {
 	if operator == "" {
 		return comparison{}, nil
 	}
-	value, err := strconv.ParseFloat(limit, 64)
-	return comparison{operator, value}, err
+	value, number, err := parseLimit(limit)
+	return comparison{operator: operator, limit: value, number: number}, err
 }
 
 func parseMatchers(text string) ([]matcher, error) {

@@ -94,9 +94,9 @@ func (r *ranker) replacing(old, others []float64) (value, doubt float64) {
 	return lower + (upper-lower)*r.share, allowance * (math.Abs(lower) + math.Abs(upper))
 }
 
-func (r *ranker) exactly() *big.Rat {
-	all := r.inOrder()
-	lower, upper := decimal(all[r.index]), decimal(all[min(r.index+1, len(all)-1)])
+func (r *ranker) exactly(all []*big.Rat) *big.Rat {
+	slices.SortFunc(all, (*big.Rat).Cmp)
+	lower, upper := all[r.index], new(big.Rat).Set(all[min(r.index+1, len(all)-1)])
 	return lower.Add(lower, upper.Mul(upper.Sub(upper, lower), r.past))
 }
 

@@ -27,7 +27,7 @@ type track struct {
 	limits    []span
 	values    []float64
 	gauge     gauge
-	// term is nil unless the question is a sum of something other than the values. It is what a sensor in a span adds.
+	// term is nil unless the question is of something other than the values. It is what a sensor in a span adds.
 	term func(place int, v span) span
 	// spoiled is the places of the sensors that ever read badly or out of range.
 	spoiled []int32
@@ -67,6 +67,8 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 func termOf(q *question, g group) func(int, span) span {
 	passes := func(v float64) bool { return q.test.holds(v) || q.otherSide.holds(v) }
 	switch {
+	case g.own.tests != nil:
+		return g.ownCount
 	case g.weights != nil:
 		return func(place int, v span) span {
 			a, b := g.weights[place]*v.low, g.weights[place]*v.high

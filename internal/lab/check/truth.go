@@ -38,6 +38,7 @@ type instantSearch struct {
 	// claims run parallel to the tracks.
 	claims    []api.Group
 	explained []int32
+	listings  []listing
 	best      standing
 	bestAt    time.Duration
 	// found is the truth, or the silent sensors' bound, or the yardstick, that the reply then failed against.
@@ -161,7 +162,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		other, _ := h.lower.tracks[i].gauge.read(test)
 		if exact := (span{truth, truth}); !claimed(&in.claims[i]).covers(exact.either(span{other, other}), doubt) {
 			return nothingHolds, objection{t.name(), exact}
-		} else if h.skew == 0 && !t.bears(in.claims[i].Verdict, in.question.decision, truth, doubt) {
+		} else if h.skew == 0 && !t.bears(in.claims[i].Verdict, h.decisionFor(in, t), truth, doubt) {
 			return nothingHolds, objection{t.name() + ", which gives the other verdict,", exact}
 		}
 		if best, found := h.outranked(in, i, nil); found {
@@ -181,6 +182,14 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		older := in.Request.SampledAfter == "now" && truth.TakenAt(truth.SampleAt(now, spec.Period), spec.Period) < in.Sent-h.ClockError
 		if older && (e.Low > spec.Limits.Lo || e.High < spec.Limits.Hi) {
 			return nothingHolds, objection{e.Sensor + ", which had taken no new sample,", at(now)}
+		}
+	}
+	for i := range in.listings {
+		l := &in.listings[i]
+		if truth, holds := l.holdsAt(h.judge, now); !holds {
+			if _, held := l.holdsAt(h.judge, now-h.skew); !held {
+				return nothingHolds, objection{l.ID, span{truth, truth}}
+			}
 		}
 	}
 	silent := h.outOfReach(h.faults.silence(in.trial))
@@ -208,7 +217,7 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 	}
 	for i, places := range h.outOfReach(h.faults.hindrance(in.trial)) {
 		if claim := &in.claims[i]; claim.Status != api.Answer {
-			if yardstick := h.tracks[i].withUnknown(h.unreadable(in, h.tracks[i], places), test); !in.justifies(yardstick, claimed(claim)) {
+			if yardstick := h.tracks[i].withUnknown(h.unreadable(in, h.tracks[i], places), test); !in.justifies(h.decisionFor(in, h.tracks[i]), yardstick, claimed(claim)) {
 				return holdsSilent, objection{h.tracks[i].name(), yardstick}
 			}
 		}

@@ -3,6 +3,7 @@ package check
 import (
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 
 	"halden.example/bracket/api"
@@ -19,23 +20,33 @@ func (t *track) bears(verdict api.Verdict, decision comparison, truth, doubt flo
 	if decision.operator == "" || verdict == api.Unknown || math.Abs(truth-decision.limit) > 2*doubt {
 		return true // It follows from the bounds.
 	}
-	holds := decision.holds(truth)
+	return decision.holdsExactly(t.exactly(truth)) == (verdict == api.Yes)
+}
+
+// exactly is the aggregate now, which with rounding is truth.
+func (t *track) exactly(truth float64) *big.Rat {
+	if t.aggregate == "count" || t.weights == nil && (t.aggregate == "min" || t.aggregate == "max") {
+		return decimal(truth)
+	}
+	terms := make([]*big.Rat, len(t.values))
+	for place, v := range t.values {
+		terms[place] = t.exactTerm(place, v)
+	}
 	if r, ranks := t.gauge.(*ranker); ranks {
-		holds = comparison{decision.operator, 0}.holds(float64(r.exactly().Cmp(decimal(decision.limit))))
+		return r.exactly(terms)
 	}
-	if t.aggregate == "sum" || t.aggregate == "avg" {
-		sum := new(big.Rat)
-		for i, v := range t.values {
-			term := decimal(v)
-			if t.weights != nil {
-				term.Mul(term, decimal(t.weights[i]))
-			}
-			sum.Add(sum, term)
-		}
-		if t.aggregate == "avg" {
-			sum.Quo(sum, big.NewRat(int64(len(t.values)), 1))
-		}
-		holds = comparison{decision.operator, 0}.holds(float64(sum.Cmp(decimal(decision.limit))))
+	switch t.aggregate {
+	case "min":
+		return slices.MinFunc(terms, (*big.Rat).Cmp)
+	case "max":
+		return slices.MaxFunc(terms, (*big.Rat).Cmp)
 	}
-	return holds == (verdict == api.Yes)
+	sum := new(big.Rat)
+	for _, term := range terms {
+		sum.Add(sum, term)
+	}
+	if t.aggregate == "avg" {
+		sum.Quo(sum, big.NewRat(int64(len(terms)), 1))
+	}
+	return sum
 }

@@ -61,8 +61,9 @@ func (t *track) extremeWithUnknown(places []bound, truth float64) span {
 	neutral := -pick(math.Inf(1), math.Inf(-1))
 	unknown, known := span{neutral, neutral}, truth
 	for _, b := range places {
+		b.span = t.termWithin(b)
 		unknown = span{pick(unknown.low, b.low), pick(unknown.high, b.high)}
-		if t.values[b.place] == truth {
+		if t.adds(int(b.place), t.values[b.place]) == truth {
 			known = neutral
 		}
 	}
@@ -71,7 +72,7 @@ func (t *track) extremeWithUnknown(places []bound, truth float64) span {
 			if len(places) > 0 && int(places[0].place) == i {
 				places = places[1:]
 			} else {
-				known = pick(known, v)
+				known = pick(known, t.adds(i, v))
 			}
 		}
 	}
@@ -79,8 +80,8 @@ func (t *track) extremeWithUnknown(places []bound, truth float64) span {
 }
 
 // justifies reports whether a refusal is good, given the yardstick.
-func (in *instantSearch) justifies(yardstick, refusal span) bool {
-	if decision := in.question.decision; decision.operator != "" {
+func (in *instantSearch) justifies(decision comparison, yardstick, refusal span) bool {
+	if decision.operator != "" {
 		return decision.verdict(yardstick.low, yardstick.high) == string(api.Unknown)
 	}
 	accuracy := in.Request.Accuracy

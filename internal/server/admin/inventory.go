@@ -109,8 +109,14 @@ func (a *Admin) mark(ctx context.Context, call *rpc.Call, reason string) (Change
 			return nil, nil
 		}
 		// Tried here first, because an entry that cannot be applied stops every server.
-		if _, err := state.Site.WithOutOfService(call.Name, reason); err != nil {
+		next, err := state.Site.WithOutOfService(call.Name, reason)
+		if err != nil {
 			return nil, rpc.Mistake("bad_reason", "%v", err)
+		}
+		if reason == "" { // Only a sensor that comes back can add to those that a question needs the numbers of.
+			if err := a.checkNumbersKept(state, next); err != nil {
+				return nil, err
+			}
 		}
 		edit := state.NewEdit(call.Caller, []inventory.Edit{inventory.MarkOf(call.Name)})
 		return &registry.Change{Mark: &registry.Mark{Sensor: call.Name, Reason: reason}, Edit: edit}, nil

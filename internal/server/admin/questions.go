@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -37,7 +38,8 @@ func (a *Admin) putQuestion(ctx context.Context, call *rpc.Call) (any, error) {
 		if err := state.CheckQuestions(change); err != nil {
 			return nil, rpc.Mistake("bad_question", "%v", err)
 		}
-		return change, a.checkGroupsInAll(state, &wanted)
+		// The inventory may have changed since the question was checked.
+		return change, cmp.Or(a.numberMistakesIn(state.Site).of(&wanted), a.checkGroupsInAll(state, &wanted))
 	})
 }
 

@@ -38,6 +38,8 @@ type replacement struct {
 	ifVersion int
 	csv       io.Reader
 	read      func(io.Reader) (*inventory.Inventory, error)
+	// next is the sensors as they were last compared with the stored ones.
+	next *inventory.Site
 }
 
 func (r *replacement) parameters() rpc.Parameters {
@@ -45,6 +47,7 @@ func (r *replacement) parameters() rpc.Parameters {
 }
 
 func (r *replacement) compare(old, next *inventory.Site) {
+	r.next = next
 	r.Sensors, r.Changes, r.NewNumericLabels = next.Size(), old.ChangesTo(next), sheet.NewNumericLabels(old, next)
 }
 
@@ -113,7 +116,11 @@ func (a *Admin) changeInventory(ctx context.Context, call *rpc.Call, r *replacem
 		if r.ifVersion != anyVersion && uint64(r.ifVersion) != state.InventoryVersion {
 			return nil, rpc.Conflict("the inventory is at version %d, not %d; nothing was changed", state.InventoryVersion, r.ifVersion)
 		}
-		return plan(state)
+		change, err := plan(state)
+		if err == nil && !r.Changes.Empty() {
+			err = a.checkNumbersKept(state, r.next)
+		}
+		return change, err
 	}
 	if r.DryRun {
 		select {

@@ -108,6 +108,9 @@ func (e *editor) edit(now time.Duration, last *inventory.Inventory) (*inventory.
 			sensors, labels["zone"] = append(sensors, r.Sensor), append(labels["zone"], r.zone)
 		}
 	}
+	if numbered(e.site.Inventory) {
+		addNumbers(sensors, labels)
+	}
 	next, err := inventory.New(sensors, labels)
 	if err != nil {
 		return nil, err

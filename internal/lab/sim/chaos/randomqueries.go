@@ -35,7 +35,10 @@ func (d dice) question(v *inventory.Inventory) api.Request {
 		// No sum of whole numbers, rounded outward, can straddle this limit.
 		request.Query, request.Accuracy = request.Query+comparison(level+0.0137), api.Accuracy{}
 	}
-	return ranked(request, aggregate, sample+int(level-sensor.Limits.Lo))
+	if request = ranked(request, aggregate, sample+int(level-sensor.Limits.Lo)); numbered(v) {
+		return d.withNumbers(request)
+	}
+	return request
 }
 
 // ranked turns half of the mins, maxes and averages into questions that rank. It draws nothing, so a seed keeps its site and its faults.

@@ -55,6 +55,11 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if hasNumbers(seed) {
+		if err := site.giveNumbers(); err != nil {
+			return nil, err
+		}
+	}
 	anyStop := seed >= AnyStopSeeds
 	if seed >= LateReadSeeds && (!anyStop || d.IntN(3) == 0) {
 		d.readLate(&site, healed)

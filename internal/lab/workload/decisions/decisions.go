@@ -47,7 +47,7 @@ func rewrite(w *workload.Workload, random *rand.Rand) ([]workload.Query, error) 
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", q.Query, err)
 		}
-		if question.Decision != nil || question.Grouped || question.Weights != nil {
+		if question.Decision != nil || question.Grouped || question.Weights != nil || question.Thresholds != nil {
 			continue
 		}
 		key := script{q.Client, q.Query}
