@@ -158,9 +158,10 @@ type BlockedStation struct {
 
 // Reachable is the aggregate over the sensors that did not block. It says nothing of the whole.
 type Reachable struct {
-	Sensors int      `json:"sensors"`
-	Low     float64  `json:"low"`
-	High    float64  `json:"high"`
+	Sensors int     `json:"sensors"`
+	Low     float64 `json:"low"`
+	High    float64 `json:"high"`
+	// Verdict is that of a decision about these sensors alone, and Listed their ranking.
 	Verdict Verdict  `json:"verdict,omitempty"`
 	Listed  []Listed `json:"listed,omitempty"`
 }
@@ -173,8 +174,9 @@ type Group struct {
 	Low     float64 `json:"low"`
 	High    float64 `json:"high"`
 	Sensors int     `json:"sensors"`
-	// Reachable is as in a reply, for a group that is refused.
-	Reachable *Reachable `json:"reachable,omitempty"`
+	// Unreachable and Reachable are as in a reply. Only a group that is refused has the latter.
+	Unreachable int        `json:"unreachable,omitempty"`
+	Reachable   *Reachable `json:"reachable,omitempty"`
 	// Listed is the group's own ranking.
 	Listed []Listed `json:"listed,omitempty"`
 }

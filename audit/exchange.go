@@ -35,13 +35,14 @@ func (r *request) allowedWidth(v span) float64 {
 
 // A result is what a reply, a group and a reachable part have in common.
 type result struct {
-	Value   string   `json:"value"`
-	Status  string   `json:"status"`
-	Verdict string   `json:"verdict"`
-	Low     float64  `json:"low"`
-	High    float64  `json:"high"`
-	Sensors int      `json:"sensors"`
-	Listed  []listed `json:"listed"`
+	Value     string   `json:"value"`
+	Status    string   `json:"status"`
+	Verdict   string   `json:"verdict"`
+	Low       float64  `json:"low"`
+	High      float64  `json:"high"`
+	Sensors   int      `json:"sensors"`
+	Listed    []listed `json:"listed"`
+	Reachable *result  `json:"reachable"`
 }
 
 type listed struct {
@@ -76,7 +77,6 @@ type reply struct {
 	Version    uint64        `json:"version"`
 	Blockers   []string      `json:"blockers"`
 	OutOfRange []string      `json:"out_of_range"`
-	Reachable  *result       `json:"reachable"`
 	Groups     []result      `json:"groups"`
 	Certain    []string      `json:"certain"`
 	Possible   []string      `json:"possible"`

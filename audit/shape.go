@@ -55,6 +55,9 @@ func (a *audit) checkResult(e *exchange, q *question, r *result) {
 		a.convict(tooWide, e, "%v is wider than %v", r.span(), allowed)
 	}
 	decision := q.decision
+	if part := r.Reachable; part != nil && part.Verdict != "" && (decision.operator == "" || part.Verdict != decision.verdict(part.span())) {
+		a.convict(wrong, e, "%v does not give the reachable sensors the verdict %q", part.span(), part.Verdict)
+	}
 	if decision.operator == "" || r.Status == "refusal" && r.Verdict == "unknown" {
 		return
 	}

@@ -142,18 +142,20 @@ func (a *audit) testWindows(windows []*window) {
 }
 
 func (a *audit) claimsOf(w *window) (claims []claim) {
-	r, q := w.reply, w.question
-	for _, group := range r.Groups {
-		claims = append(claims, claim{w, q.groups[group.Value], group.span(), group.Verdict})
+	add := func(q *question, r *result) {
+		claims = append(claims, claim{w, q, r.span(), r.Verdict})
+		if part, blockers := r.Reachable, w.reply.Blockers; part != nil && part.Sensors > 0 && r.Sensors <= smallSet {
+			// The list of blockers may be cut short, and then the reachable sensors are not known.
+			if members := filter(q.members, func(s *sensor) bool { return !slices.Contains(blockers, s.id) }); len(members) == part.Sensors {
+				claims = append(claims, claim{w, q.over("without "+strings.Join(blockers, ","), members), part.span(), part.Verdict})
+			}
+		}
 	}
-	if q.groups != nil {
-		return claims
+	for _, group := range w.reply.Groups {
+		add(w.question.groups[group.Value], &group)
 	}
-	claims = append(claims, claim{w, q, r.span(), r.Verdict})
-	// The list of blockers may be cut short, and then the reachable sensors are not known.
-	if part := r.Reachable; part != nil && part.Sensors > 0 && r.Sensors <= smallSet && part.Sensors+len(r.Blockers) == r.Sensors {
-		members := filter(q.members, func(s *sensor) bool { return !slices.Contains(r.Blockers, s.id) })
-		claims = append(claims, claim{w, q.over("without "+strings.Join(r.Blockers, ","), members), part.span(), ""})
+	if w.question.groups == nil {
+		add(w.question, &w.reply.result)
 	}
 	return claims
 }

@@ -91,14 +91,14 @@ groups:
   - name: bracket-questions
     rules:
       # If the targets have a label named group, Prometheus has renamed Bracket's own to exported_group.
-      # One rule reads all four gauges, so that no scrape can land between them.
+      # One rule reads all five gauges, so that no scrape can land between them.
       - record: bracket:question:max
         expr: >-
           max by (question, group, gauge) (label_replace(
-          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_ready"}
-          and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", ".*_(.*)")
-          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_ready"}
-          unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", ".*_(.*)"))
+          label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_question_reachable_yes|bracket_ready"}
+          and on (instance, group) up{group!=""}, "group", "$1", "exported_group", "(.*)"), "gauge", "$1", "__name__", "bracket_(?:question_)?(.*)")
+          or label_replace({__name__=~"bracket_question_answered|bracket_question_yes|bracket_question_holds|bracket_question_reachable_yes|bracket_ready"}
+          unless on (instance, group) up{group!=""}, "gauge", "$1", "__name__", "bracket_(?:question_)?(.*)"))
       # ALERTS would forget in an outage of Prometheus itself. It is read only for alerts that older rules raised.
       - record: bracket:question:held_before
         expr: >-
@@ -135,3 +135,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Bracket cannot tell {{ $labels.question }} {{ $labels.group }}. `bracket history --question {{ $labels.question }}` says why."
+      # The whole cannot be told, but the sensors that can be reached say yes. This neither raises nor ends BracketQuestionHolds.
+      - alert: BracketQuestionYesWhereReachable
+        expr: >-
+          max by (question, group) (bracket:question:max{gauge="reachable_yes"}) == 1
+          unless on (question, group) bracket:question:max{gauge="answered"} == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The decision {{ $labels.question }} {{ $labels.group }} is yes for the sensors that can be reached. `bracket history --question {{ $labels.question }}` names the others."

@@ -604,8 +604,8 @@ func (z *Explanation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Total.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Total")
@@ -652,6 +652,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendFloat64(o, z.NamedBelow)
+	o = msgp.AppendInt(o, z.Unreachable)
 	return
 }
 
@@ -817,6 +818,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unreachable, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreachable")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -851,7 +860,7 @@ func (z *Group) Msgsize() (s int) {
 	for za0005 := range z.Contenders {
 		s += z.Contenders[za0005].Msgsize()
 	}
-	s += msgp.Float64Size
+	s += msgp.Float64Size + msgp.IntSize
 	return
 }
 

@@ -146,6 +146,8 @@ type Group struct {
 	Contenders []tally.Contender
 	// Blockers has every sensor that held the group up with a term that begins below NamedBelow.
 	NamedBelow float64
+	// Unreachable is its part of the report's.
+	Unreachable int
 }
 
 // AnyBatch is later than every batch of probes.

@@ -16,7 +16,7 @@ func (p *replier) blockers(groups []api.Group) *tally.Blame {
 		return p.blame
 	}
 	p.blame, p.blamed = new(tally.Blame), groups
-	for i := 0; i < len(p.round.groups) && !p.blame.Full(); i++ {
+	for i := range p.round.groups {
 		if groups == nil || groups[i].Status != api.Answer {
 			p.blameGroup(&p.round.groups[i], math.Inf(1))
 		}
@@ -35,10 +35,10 @@ func (p *replier) blockersOf(g *group, ceiling float64) (found []tally.Blocker, 
 
 // blameGroup reports whether some sensors held a group up. One that is above a min's ceiling does not matter.
 func (p *replier) blameGroup(g *group, ceiling float64) bool {
-	if t := &g.total; g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && p.blameDeadbands(g, ceiling) {
+	if t := &g.total; g.fed && t.Spent > 0 && t.Blockers+t.AwaitedSensors == t.Spent && !p.blame.Full() && p.blameDeadbands(g, ceiling) {
 		return false
 	}
-	return p.blame.AddSet(p.round.lane.Arithmetic, &g.total, func(unprobed bool) {
+	return p.blame.AddSet(p.round.lane.Arithmetic, g.index, &g.total, func(unprobed bool) {
 		if unprobed {
 			p.blameParts(g, ceiling, unsettledParts(p.reader.visited[:0], g))
 		} else {
@@ -116,7 +116,7 @@ func (p *replier) troubled() *api.Reply {
 	if p.trouble != nil {
 		return p.trouble
 	}
-	p.trouble = new(api.Reply)
+	p.trouble, p.unreachable = new(api.Reply), make([]int, len(p.round.groups))
 	for i := range p.round.groups {
 		g, listed := &p.round.groups[i], 0
 		for _, index := range p.reader.troubledParts(g.layout) {
@@ -135,7 +135,8 @@ func (p *replier) troubled() *api.Reply {
 				}
 			}
 		}
-		p.trouble.Unreachable += max(listed, int(g.total.Unreachable))
+		p.unreachable[i] = max(listed, int(g.total.Unreachable))
+		p.trouble.Unreachable += p.unreachable[i]
 	}
 	return p.trouble
 }

@@ -17,7 +17,9 @@ type replier struct {
 	// fresh and whole say that the loose parts, or all parts, have been read again at this moment.
 	fresh, whole bool
 	trouble      *api.Reply
-	blame        *tally.Blame
+	// unreachable has each group's part in that.
+	unreachable []int
+	blame       *tally.Blame
 	// found is the blockers that are to be reported to a coordinator.
 	found []tally.Blocker
 	// blamed is the groups of the refusal that blame was found for.
@@ -63,6 +65,9 @@ func (p *replier) finish(w *waiter, reply *api.Reply) {
 	}
 	trouble := p.troubled()
 	reply.Unreachable, reply.OutOfRange = trouble.Unreachable, trouble.OutOfRange
+	for i := range reply.Groups {
+		reply.Groups[i].Unreachable = p.unreachable[i]
+	}
 	lists := tally.Lists{Arithmetic: p.round.lane.Arithmetic, Reply: reply}
 	for i := 0; i < len(p.round.groups) && w.detailed(); i++ {
 		a, g := p.round.lane.Arithmetic, &p.round.groups[i]

@@ -38,6 +38,7 @@ func (p *Planner) report(now clock.Time, r *round, changed bool) {
 	}
 	for i := range r.groups {
 		replier.reportGroup(w, &replier.round.groups[i], &report.Groups[i])
+		report.Groups[i].Unreachable = replier.unreachable[i]
 	}
 	report.Later, report.Strain = d.proposed.Sub(r.instant.At), d.strain+strainOf(p.Stopwatch().Sub(p.shares.charged))
 	if witness, ok := r.witness.(ReportWitness); ok {

@@ -99,6 +99,9 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 		case s.report != nil:
 			reply.Unreachable += s.report.Unreachable
 		}
+		for own := 0; own < len(s.Groups) && reply.Groups != nil; own++ {
+			reply.Groups[s.Groups[own]].Unreachable += s.unreachableIn(own)
+		}
 		joined := s.report
 		if s.standIn != nil {
 			s.standIn.list(&q.Request, why)
@@ -127,6 +130,16 @@ func (c *Coordinator) finish(r *round, q *Query, reply *api.Reply) {
 	}
 }
 
+func (s *share) unreachableIn(own int) int {
+	switch {
+	case s.lost:
+		return s.Question.Sets[own].Size()
+	case s.report != nil:
+		return s.report.Groups[own].Unreachable
+	}
+	return 0
+}
+
 // blame says what was in the way. Nothing was, in the groups that are answered.
 func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally.Blame {
 	if r.blame != nil && tally.AnsweredAlike(groups, r.blamed) {
@@ -134,17 +147,17 @@ func (c *Coordinator) blame(now clock.Time, r *round, groups []api.Group) *tally
 	}
 	blame := new(tally.Blame)
 	r.blame, r.blamed = blame, groups
-	for i := 0; i < len(r.groups) && !blame.Full() && !r.unsampled; i++ {
+	for i := 0; i < len(r.groups) && !r.unsampled; i++ {
 		if groups != nil && groups[i].Status == api.Answer {
 			continue
 		}
-		blame.AddSet(r.Arithmetic, &r.groups[i].total, func(unprobed bool) {
+		blame.AddSet(r.Arithmetic, i, &r.groups[i].total, func(unprobed bool) {
 			for _, p := range r.lane.places[i] {
 				c.blameShare(now, r, p, unprobed, blame)
 			}
 		})
 		if blame.HasRoom() && slices.ContainsFunc(r.lane.places[i], func(p place) bool { return !c.hasNamedAll(r, p) }) {
-			blame.Incomplete()
+			blame.Incomplete(r.Arithmetic, i, &r.groups[i].total)
 		}
 	}
 	return blame

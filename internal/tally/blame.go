@@ -21,8 +21,7 @@ type Blame struct {
 	Sensors     []string
 	Stations    []api.BlockedStation
 	places      map[string]int
-	reachable   *api.Reachable
-	total       *Total
+	reachable   []reachable
 }
 
 // Matters reports whether a term that begins at lowest may widen a total.
@@ -69,24 +68,20 @@ func (b *Blame) Add(x *Blocker) {
 
 // AddSet reports whether some sensors held a set up, which add is to name. Otherwise time ran out before
 // the rest were probed, and add is called again for those.
-func (b *Blame) AddSet(a Arithmetic, t *Total, add func(unprobed bool)) (heldUp bool) {
+func (b *Blame) AddSet(a Arithmetic, set int, t *Total, add func(unprobed bool)) (heldUp bool) {
 	named := len(b.Sensors)
-	if add(false); len(b.Sensors) == named && b.HasRoom() {
+	if !b.Full() {
+		add(false)
+	}
+	if len(b.Sensors) == named && b.HasRoom() {
 		add(true)
 		return false
 	}
 	b.Unreachable = b.Unreachable || t.Unreachable > 0
-	left := int(t.Blockers + t.AwaitedSensors)
+	left := t.heldUp()
 	if b.HasRoom() && a.Extreme {
-		left = len(b.Sensors) // The others cannot hold the extreme, and so change nothing by being counted in.
+		left = len(b.Sensors) - named // The others cannot hold the extreme, and so change nothing by being counted in.
 	}
-	if n := t.Sensors - left; n > 0 && !a.Question.Grouped {
-		bounds := t.reachableBounds(a, n)
-		b.total = t
-		b.reachable = &api.Reachable{Sensors: n, Low: bounds.Lo, High: bounds.Hi}
-	}
+	b.addReachable(set, t, left)
 	return true
 }
-
-// Incomplete is for a blame that has room, but lacks some blockers. Nobody could tell which sensors a reachable part was of.
-func (b *Blame) Incomplete() { b.reachable = nil }

@@ -97,7 +97,7 @@ func (g Goal) decisionTarget(a Arithmetic, t *Total, expected interval.Interval,
 	undecidedAt := func(v float64) bool { return d.Decide(t.boundsAt(a, v)) == api.Unknown }
 	switch {
 	case t.Blockers > t.Spent && undecidedAt(t.Expected.Lo) && undecidedAt(t.Expected.Hi):
-		return math.Inf(1) // whatever the others read, the blockers keep it open
+		return g.reachableTarget(a, t, batches) // Whatever the others read, the blockers keep it open.
 	case a.Extreme:
 		// Every sensor that may be beyond the limit, or on it.
 		limit := a.Mirror(interval.Point(d.Limit)).Lo

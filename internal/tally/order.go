@@ -219,14 +219,6 @@ func (l *Lists) addLeaders(contenders []Contender) {
 	}
 }
 
-// reachableBounds is the result over the n sensors that neither block nor are awaited.
-func (t *Total) reachableBounds(a Arithmetic, n int) interval.Interval {
-	if a.Ranked {
-		return a.Mirror(Goal{Question: a.Question}.ranked(t.Order, 1<<Settled))
-	}
-	return a.Result(t.Proven, t.Magnitude, n)
-}
-
 // withList gives the reachable part of a topk its list. It returns nil if that is too loose.
 func (g Goal) withList(part *api.Reachable, t *Total) *api.Reachable {
 	if !g.Question.Aggregate.Lists() {
@@ -234,7 +226,6 @@ func (g Goal) withList(part *api.Reachable, t *Total) *api.Reachable {
 	} else if !g.metIn(t.Order, 1<<Settled, true) {
 		return nil
 	}
-	part = new(*part)
 	part.Listed = g.best(t.Order, 1<<Settled)
 	return part
 }

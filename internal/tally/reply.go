@@ -64,9 +64,12 @@ func (g Goal) Refuse(reply *api.Reply, b *Blame) {
 	if reply.Reason, reply.Blockers, reply.BlockedStations = api.TooSlow, b.Sensors, b.Stations; b.Unreachable {
 		reply.Reason = api.Unreachable
 	}
-	// If time ran out before even the others were tight, there is no reachable part to speak of.
-	if part := b.reachable; part != nil && (g.Question.Decision != nil || g.MetBy(interval.Interval{Lo: part.Low, Hi: part.High})) {
-		reply.Reachable = g.withList(part, b.total)
+	for i := range b.reachable {
+		if part := &b.reachable[i]; g.Question.Grouped {
+			reply.Groups[part.set].Reachable = g.In(part.set).tell(part)
+		} else {
+			reply.Reachable = g.tell(part)
+		}
 	}
 }
 

@@ -80,3 +80,25 @@ tests:
           - exp_labels: {severity: critical, question: over, group: "17"}
             exp_annotations: {summary: "The decision over 17 holds. `bracket question list` shows its interval."}
       - {eval_time: 6m, alertname: BracketQuestionHolds, exp_alerts: []}
+  - name: feeders 17 and 18 each have a dead meter, the others of 17 say yes, and all of 19 does
+    interval: 10s
+    input_series:
+      - {series: 'bracket_ready{instance="one"}', values: 1x6}
+      - {series: 'bracket_question_answered{instance="one", question="low", group="17"}', values: 0x6}
+      - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="17"}', values: 1x6}
+      - {series: 'bracket_question_answered{instance="one", question="low", group="18"}', values: 1 1 0x4}
+      - {series: 'bracket_question_holds{instance="one", question="low", group="18"}', values: 1 1 NaN NaN NaN NaN NaN}
+      - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="18"}', values: 1 1 0x4}
+      - {series: 'bracket_question_answered{instance="one", question="low", group="19"}', values: 1x6}
+      - {series: 'bracket_question_reachable_yes{instance="one", question="low", group="19"}', values: 1x6}
+    alert_rule_test:
+      - eval_time: 60s
+        alertname: BracketQuestionYesWhereReachable
+        exp_alerts:
+          - exp_labels: {severity: warning, question: low, group: "17"}
+            exp_annotations: {summary: "The decision low 17 is yes for the sensors that can be reached. `bracket history --question low` names the others."}
+      - eval_time: 60s
+        alertname: BracketQuestionHolds
+        exp_alerts:
+          - exp_labels: {severity: critical, question: low, group: "18"}
+            exp_annotations: {summary: "The decision low 18 holds. `bracket question list` shows its interval."}

@@ -60,6 +60,7 @@ class Group:
     sensors: int
     verdict: bool | None
     listed: list[Listed] = field(default_factory=list, hash=False)
+    unreachable: int = 0
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,7 @@ class RefusedGroup:
     sensors: int
     reachable: Reachable | None = None
     listed: list[Listed] = field(default_factory=list, hash=False)
+    unreachable: int = 0
 
 
 @dataclass(frozen=True)
@@ -178,9 +180,10 @@ def _explanation(data: dict[str, Any]) -> Explanation:
 
 
 def _parse_group(data: dict[str, Any]) -> Group | RefusedGroup:
+    rest = _listed(data), data.get("unreachable", 0)
     if data["status"] == "answer":
-        return Group(data["low"], data["high"], data["sensors"], _verdict(data), _listed(data))
-    return RefusedGroup(Interval(data["low"], data["high"]), data["sensors"], _reachable(data), _listed(data))
+        return Group(data["low"], data["high"], data["sensors"], _verdict(data), *rest)
+    return RefusedGroup(Interval(data["low"], data["high"]), data["sensors"], _reachable(data), *rest)
 
 
 def _listed(data: dict[str, Any]) -> list[Listed]:

@@ -14,7 +14,7 @@ func (h hearing) admit(t *trial) *instantSearch {
 	r := t.Reply
 	in := &instantSearch{trial: t}
 	if t.question.by == "" {
-		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors, Listed: r.Listed}}
+		in.claims = []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors, Listed: r.Listed, Reachable: r.Reachable}}
 	} else {
 		in.claims = slices.SortedFunc(slices.Values(r.Groups), func(a, b api.Group) int { return cmp.Compare(a.Value, b.Value) })
 	}
@@ -23,7 +23,8 @@ func (h hearing) admit(t *trial) *instantSearch {
 		return nil
 	}
 	for i := range in.claims {
-		if flaw := cmp.Or(in.flaw(&in.claims[i], h.decisionFor(in, h.tracks[i])), h.rankingFlaw(in, h.tracks[i], &in.claims[i])); flaw != "" {
+		claim, decision := &in.claims[i], h.decisionFor(in, h.tracks[i])
+		if flaw := cmp.Or(in.flaw(claim, decision), reachableFlaw(claim, decision), h.rankingFlaw(in, h.tracks[i], claim)); flaw != "" {
 			h.offences.add(t, wrong, "%s %s", h.tracks[i].name(), flaw)
 		}
 	}

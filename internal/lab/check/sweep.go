@@ -52,16 +52,21 @@ func (j *judge) newSweep(q *question, groups []group, limits []float64, skew tim
 		t := &track{group: g, aggregate: q.aggregate, limits: make([]span, len(g.sensors)), values: make([]float64, len(g.sensors))}
 		cohorts := j.cohorts(t)
 		t.deadbands = j.deadbandsOf(g.sensors)
-		if t.term = termOf(q, g); q.aggregate == "count" && t.term == nil {
-			t.gauge = newCounter(q.test.operator, limits)
-		} else if q.ranks() {
-			t.gauge = newRanker(q, len(g.sensors))
-		} else {
-			t.gauge = newFolder(q.aggregate, len(cohorts), len(g.sensors))
-		}
+		t.term = termOf(q, g)
+		t.gauge = newGauge(q, t.term != nil, limits, len(cohorts), len(g.sensors))
 		s.tracks, s.due = append(s.tracks, t), append(s.due, cohorts...)
 	}
 	return s
+}
+
+func newGauge(q *question, ofTerms bool, limits []float64, cohorts, sensors int) gauge {
+	switch {
+	case q.aggregate == "count" && !ofTerms:
+		return newCounter(q.test.operator, limits)
+	case q.ranks():
+		return newRanker(q, sensors)
+	}
+	return newFolder(q.aggregate, cohorts, sensors)
 }
 
 func termOf(q *question, g group) func(int, span) span {

@@ -165,6 +165,9 @@ func (h hearing) test(in *instantSearch, now time.Duration) (standing, objection
 		} else if h.skew == 0 && !t.bears(in.claims[i].Verdict, h.decisionFor(in, t), truth, doubt) {
 			return nothingHolds, objection{t.name() + ", which gives the other verdict,", exact}
 		}
+		if truth, missed := h.missesReachable(in, i); missed {
+			return nothingHolds, objection{t.name() + " of the reachable sensors", truth}
+		}
 		if best, found := h.outranked(in, i, nil); found {
 			return nothingHolds, objection{"a sensor that " + t.name() + " leaves out beat a listed one, and the best", best}
 		}

@@ -132,3 +132,26 @@ func TestQuestionGaugesAreStreamedWithTheirGroupsAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestQuestionGaugesShowTheReachableSensors(t *testing.T) {
+	reply := &api.Reply{Groups: []api.Group{
+		{Status: api.Answer, Verdict: api.Yes, Low: 200, High: 201, Sensors: 3},
+		{Status: api.Refusal, High: 222, Sensors: 3, Unreachable: 1, Reachable: &api.Reachable{Sensors: 2, Low: 221, High: 222, Verdict: api.No}},
+		{Status: api.Refusal, High: 300, Sensors: 3, Unreachable: 3},
+	}}
+	var page strings.Builder
+	testtool.Must(t, writeQuestionGauges(bufio.NewWriter(&page), []api.StandingStatus{{Reply: reply, Parts: []api.Part{{Group: "a"}, {Group: "b"}, {Group: "c"}, {Group: "gone"}}}}))
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families := testtool.MustGet(parser.TextToMetricFamilies(strings.NewReader(page.String())))
+	for name, want := range map[string]string{
+		"reachable_low": "[200 221 -Inf -Inf]", "reachable_high": "[201 222 +Inf +Inf]", "reachable_yes": "[1 0 NaN NaN]", "unreachable": "[0 1 3 NaN]",
+	} {
+		var got []float64
+		for _, series := range families["bracket_question_"+name].GetMetric() {
+			got = append(got, series.GetGauge().GetValue())
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("%s is %v, want %s", name, got, want)
+		}
+	}
+}

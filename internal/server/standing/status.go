@@ -15,7 +15,7 @@ func Groups(r *api.Reply) []api.Group {
 	if len(r.Groups) > 0 {
 		return r.Groups
 	}
-	return []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors}}
+	return []api.Group{{Status: r.Status, Verdict: r.Verdict, Low: r.Low, High: r.High, Sensors: r.Sensors, Unreachable: r.Unreachable, Reachable: r.Reachable}}
 }
 
 // status has a part for each of the reply's groups, in their order, and then one for each uncleared group that has gone.

@@ -1,0 +1,62 @@
+package tally
+
+import (
+	"math"
+
+	"halden.example/bracket/api"
+)
+
+// reachable is what is left of one set without the sensors that held it up.
+type reachable struct {
+	set, sensors int
+	total        Total
+}
+
+func (t *Total) heldUp() int { return int(t.Blockers + t.AwaitedSensors) }
+
+func (b *Blame) addReachable(set int, t *Total, leftOut int) {
+	if 0 < leftOut && leftOut < t.Sensors {
+		b.reachable = append(b.reachable, reachable{set, t.Sensors - leftOut, *t})
+	}
+}
+
+// Incomplete is for a blame that has room, but lacks some blockers of the set that was last added. Nobody could tell which sensors
+// a reachable part was of. A group keeps its part even so, since the names may have gone to other groups.
+func (b *Blame) Incomplete(a Arithmetic, set int, t *Total) {
+	if last := len(b.reachable) - 1; last >= 0 && b.reachable[last].set == set {
+		b.reachable = b.reachable[:last]
+	}
+	if a.Question.Grouped {
+		b.addReachable(set, t, t.heldUp())
+	}
+}
+
+// tell is nil if time ran out before even these sensors were tight.
+func (g Goal) tell(part *reachable) *api.Reachable {
+	a, t := ArithmeticOf(g.Question), &part.total
+	if t.heldUp() == t.Sensors {
+		return nil
+	}
+	bounds := a.Result(t.Proven, t.Magnitude, part.sensors)
+	if a.Ranked {
+		bounds = a.Mirror(g.ranked(t.Order, 1<<Settled))
+	}
+	bounds = g.outward(g.Question.Trim(bounds, g.Accuracy))
+	told := &api.Reachable{Sensors: part.sensors, Low: bounds.Lo, High: bounds.Hi}
+	if d := g.Question.Decision; d != nil {
+		told.Verdict = d.Decide(bounds)
+	} else if !g.MetBy(bounds) {
+		return nil
+	}
+	return g.withList(told, t)
+}
+
+// reachableTarget is Target for a decision that its blockers keep open. Once none of those may yet be heard, the others get a verdict of their own.
+func (g Goal) reachableTarget(a Arithmetic, t *Total, batches int) float64 {
+	if t.Hoped > 0 {
+		return math.Inf(1)
+	}
+	others := *t
+	others.Sensors, others.Blocked, others.Straddled, others.Blockers, others.Spent = t.Sensors-int(t.Blockers), a.None(), a.None(), 0, 0
+	return g.Target(a, &others, batches)
+}
