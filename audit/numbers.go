@@ -110,8 +110,8 @@ func (a *audit) testListed(w *window, r *result) {
 		}
 		w.keepSamples(s, fmt.Sprint("the listed value ", said), func(t int64) bool {
 			truth, tolerance := w.question.weighted(s, a.required(s, t, w.silences)), 0.0
-			if w.question.scaled {
-				tolerance = 1e-12 * max(truth.high, -truth.low)
+			if w.question.scaled || w.question.lists() {
+				tolerance = 1e-12 * max(truth.high, -truth.low, min(said.width(), s.limits.width()))
 			}
 			return said.covers(truth, tolerance)
 		})

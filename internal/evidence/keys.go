@@ -49,20 +49,28 @@ func (c Cut) Straddled(keys []Key) (straddling uint32, truly bool) {
 	return straddling, truly
 }
 
-// EachAbove is Above where each key has its own cut.
-func EachAbove(keys []Key, cuts []Cut) (surely, maybe int) {
+// Cuts has one for each sensor, by a code that those with the same cut share. ByCode begins with the code First.
+type Cuts struct {
+	Codes  []int32
+	First  int32
+	ByCode []Cut
+}
+
+// Above is as for one cut. The keys are those of the first sensors.
+func (c *Cuts) Above(sensors []int32, keys []Key) (surely, maybe int) {
 	var counts uint64
-	for i, c := range cuts[:len(keys)] {
-		counts += uint64((Cut(keys[i]) + c) >> 31 & carries)
+	codes, first, byCode := c.Codes, c.First, c.ByCode
+	for i, sensor := range sensors[:len(keys)] {
+		counts += uint64((Cut(keys[i]) + byCode[codes[sensor]-first]) >> 31 & carries)
 	}
 	return int(counts >> 32), int(uint32(counts))
 }
 
-// EachStraddled is Straddled where each key has its own cut.
-func EachStraddled(keys []Key, cuts []Cut) (straddling uint32, truly bool) {
+// Straddled is as for one cut.
+func (c *Cuts) Straddled(sensors []int32, keys []Key) (straddling uint32, truly bool) {
 	var sums [32]Key
 	for i, k := range keys {
-		sums[i] = k + Key(cuts[i])
+		sums[i] = k + Key(c.ByCode[c.Codes[sensors[i]]-c.First])
 	}
 	return Cut(0).Straddled(sums[:len(keys)])
 }

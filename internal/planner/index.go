@@ -49,7 +49,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 	cut, lowerCut, countsBelow := evidence.CutAt(r.lane.Cut), evidence.Cut(0), q.Test.Operator >= query.Below
 	straddled := func(first int, own []evidence.Key) (memberMask, bool) {
 		if ownCuts != nil {
-			return ownCuts.straddled(first, own)
+			return ownCuts.straddled(g.members[first:], own)
 		}
 		return cut.Straddled(own)
 	}
@@ -71,7 +71,7 @@ func (rd *reader) count(now clock.Time, r *round, g *group, unread []int32) []in
 		if ownCuts == nil {
 			surely, maybe = cut.Above(own)
 		} else {
-			surely, maybe = ownCuts.count(g.layout, i, first, own)
+			surely, maybe = ownCuts.count(g.members[first:], own)
 		}
 		if q.Under != nil {
 			inside, maybeInside := lowerCut.Above(own)

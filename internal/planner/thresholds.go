@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
 	"halden.example/bracket/internal/query"
@@ -33,64 +35,50 @@ func (rd *reader) sides(a tally.Arithmetic, at evidence.Samples, members []int32
 	return sides
 }
 
-// ownCuts is each member's own thresholds, side by side as its key is in the index. A part's are drawn when it is first counted.
-type ownCuts struct {
-	*query.Thresholds
-	lower, upper []evidence.Cut
-	drawn        []bool
-}
+// ownCuts is a count's own thresholds, as the keys of an index are compared with them. Either side may be missing.
+type ownCuts struct{ lower, upper *evidence.Cuts }
 
-// cutsOf returns those of a count that has an index.
+// cutsOf keeps them for the question's next rounds, since every sensor may have another.
 func (l *layout) cutsOf(now clock.Time, q *query.Question) *ownCuts {
 	m := l.memories[q.Key]
 	if m == nil {
-		m = &memory{cuts: &ownCuts{Thresholds: q.Thresholds, drawn: make([]bool, len(l.parts))}}
-		if l.memories[q.Key] = m; m.cuts.HasLower {
-			m.cuts.lower = make([]evidence.Cut, len(l.members))
+		m = &memory{cuts: new(ownCuts)}
+		if l.memories[q.Key] = m; q.Thresholds.HasLower {
+			m.cuts.lower = drawCuts(q.Thresholds, func(c query.Cuts) float64 { return c.Lower })
 		}
-		if m.cuts.HasUpper || !m.cuts.HasLower {
-			m.cuts.upper = make([]evidence.Cut, len(l.members))
+		if q.Thresholds.HasUpper || !q.Thresholds.HasLower {
+			m.cuts.upper = drawCuts(q.Thresholds, func(c query.Cuts) float64 { return c.Upper })
 		}
 	}
 	m.used = now
 	return m.cuts
 }
 
-func (c *ownCuts) draw(l *layout, part *part) {
-	for i := part.first; i < part.end; i++ {
-		cuts := c.Of(l.members[i])
-		if c.lower != nil {
-			c.lower[i] = evidence.CutAt(cuts.Lower)
-		}
-		if c.upper != nil {
-			c.upper[i] = evidence.CutAt(cuts.Upper)
-		}
+func drawCuts(t *query.Thresholds, side func(query.Cuts) float64) *evidence.Cuts {
+	codes, first, byCode := t.Table()
+	cuts := &evidence.Cuts{Codes: codes, First: first, ByCode: make([]evidence.Cut, len(byCode))}
+	for i, c := range byCode {
+		cuts.ByCode[i] = evidence.CutAt(side(c))
 	}
+	return cuts
 }
 
 // count is how many of a part's keys surely pass, and how many may.
-func (c *ownCuts) count(l *layout, index, first int, keys []evidence.Key) (surely, maybe int) {
-	if !c.drawn[index] {
-		c.draw(l, &l.parts[index])
-		c.drawn[index] = true
-	}
+func (c *ownCuts) count(members []int32, keys []evidence.Key) (surely, maybe int) {
 	if c.upper != nil {
-		surely, maybe = evidence.EachAbove(keys, c.upper[first:])
+		surely, maybe = c.upper.Above(members, keys)
 	}
 	if c.lower != nil {
-		inside, maybeInside := evidence.EachAbove(keys, c.lower[first:])
+		inside, maybeInside := c.lower.Above(members, keys)
 		surely, maybe = surely+len(keys)-maybeInside, maybe+len(keys)-inside
 	}
 	return surely, maybe
 }
 
 // straddled is as for one cut. It cannot tell for a range.
-func (c *ownCuts) straddled(first int, keys []evidence.Key) (straddling memberMask, truly bool) {
-	switch {
-	case c.lower == nil:
-		return evidence.EachStraddled(keys, c.upper[first:])
-	case c.upper == nil:
-		return evidence.EachStraddled(keys, c.lower[first:])
+func (c *ownCuts) straddled(members []int32, keys []evidence.Key) (straddling memberMask, truly bool) {
+	if c.lower != nil && c.upper != nil {
+		return 0, false
 	}
-	return 0, false
+	return cmp.Or(c.lower, c.upper).Straddled(members, keys)
 }

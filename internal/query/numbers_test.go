@@ -164,3 +164,21 @@ func TestScaledBoundsLoseTheirNoiseOrRoundOutward(t *testing.T) {
 		t.Errorf("1 to 2, over 3, is %v", got)
 	}
 }
+
+// BenchmarkNewLimit resolves questions over 48,000 sensors that differ only in their limit.
+func BenchmarkNewLimit(b *testing.B) {
+	for _, different := range []int{12, 48_000} {
+		ratings := make([]string, 48_000)
+		for i := range ratings {
+			ratings[i] = fmt.Sprint(100 + i%different)
+		}
+		catalog := NewSiteCatalog(siteWith(map[string][]string{"number:rating": ratings}), 1, nil)
+		for _, form := range []string{"count(load > 1.%d)", "count(load > 1.%d * rating)", "count(load * rating > 1.%d)", "max(load / rating) > 1.%d", "quantile(0.%d, load / rating)"} {
+			b.Run(fmt.Sprint(different, " ", form), func(b *testing.B) {
+				for i := 0; b.Loop(); i++ {
+					testtool.MustGet(catalog.Resolve(fmt.Sprintf(form, i), false))
+				}
+			})
+		}
+	}
+}

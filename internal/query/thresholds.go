@@ -91,6 +91,11 @@ func (t *Thresholds) solve(sensor int32) (cuts Cuts, steps int) {
 // Of takes one of the question's members.
 func (t *Thresholds) Of(sensor int32) Cuts { return *t.cuts.of(sensor) }
 
+// Table gives each sensor's code, and the cuts of the codes from first on. Callers must not change either.
+func (t *Thresholds) Table() (codes []int32, first int32, byCode []Cuts) {
+	return t.cuts.codes, t.cuts.first, t.cuts.entries
+}
+
 // Term is [0,0], [0,1] or [1,1].
 func (t *Thresholds) Term(sensor int32, v interval.Interval) (term interval.Interval) {
 	cuts := t.cuts.of(sensor)

@@ -14,8 +14,8 @@ type listing struct {
 	*api.Listed
 	sensor int32
 	weight float64
-	// scaled says that the value has a factor, and so may have been rounded.
-	scaled bool
+	// rounded says that the value has a factor or must meet the accuracy, and so may err as bounds may.
+	rounded bool
 }
 
 // listings also says how the reply's lists contradict the request or the inventory, if they do.
@@ -26,7 +26,7 @@ func (h hearing) listings(t *trial) (all []listing, flaw string) {
 	}
 	for listed := range r.AllListed() {
 		sensor, known := h.Inventory.Find(listed.ID)
-		one, matches := listing{listed, sensor, 1, t.question.scaled()}, false
+		one, matches := listing{listed, sensor, 1, t.question.scaled() || t.question.lists()}, false
 		for i := 0; i < len(h.tracks) && known && !matches; i++ {
 			var place int
 			if place, matches = slices.BinarySearch(h.tracks[i].sensors, sensor); matches && h.tracks[i].weights != nil {
@@ -50,8 +50,8 @@ func (h hearing) listings(t *trial) (all []listing, flaw string) {
 func (l *listing) holdsAt(j *judge, at time.Duration) (truth float64, holds bool) {
 	spec, series := &j.Inventory.List()[l.sensor], &j.Truth[l.sensor]
 	truth, doubt := l.weight*span{spec.Limits.Lo, spec.Limits.Hi}.clamp(series.At(series.SampleAt(at, spec.Period))), 0.0
-	if l.scaled {
-		doubt = allowance * math.Abs(truth)
+	if l.rounded {
+		doubt = allowance * max(math.Abs(truth), min(l.High-l.Low, spec.Limits.Width()))
 	}
 	return truth, span{l.Low, l.High}.covers(span{truth, truth}, doubt)
 }
