@@ -770,11 +770,11 @@ func (z *Requests) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Vouches)))
 	for za0002 := range z.Vouches {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt32(o, z.Vouches[za0002].SampleGroup)
-		o = msgp.AppendUint64(o, z.Vouches[za0002].Seq)
-		o = msgp.AppendDuration(o, z.Vouches[za0002].Deadline)
+		o, err = z.Vouches[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vouches", za0002)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Snapshots)))
 	for za0003 := range z.Snapshots {
@@ -876,59 +876,25 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Vouches = make([]VouchRequest, zb0003)
 		}
 		for za0002 := range z.Vouches {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Vouches[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouches", za0002)
 				return
-			}
-			for zb0004 > 0 {
-				z.Vouches[za0002].SampleGroup, bts, err = msgp.ReadInt32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouches", za0002, "SampleGroup")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Vouches[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouches", za0002, "Seq")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Vouches[za0002].Deadline, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouches", za0002, "Deadline")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Snapshots")
 			return
 		}
-		if cap(z.Snapshots) >= int(zb0005) {
-			z.Snapshots = (z.Snapshots)[:zb0005]
+		if cap(z.Snapshots) >= int(zb0004) {
+			z.Snapshots = (z.Snapshots)[:zb0004]
 		} else {
-			z.Snapshots = make([]int32, zb0005)
+			z.Snapshots = make([]int32, zb0004)
 		}
 		for za0003 := range z.Snapshots {
 			z.Snapshots[za0003], bts, err = msgp.ReadInt32Bytes(bts)
@@ -940,16 +906,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Needs")
 			return
 		}
-		if cap(z.Needs) >= int(zb0006) {
-			z.Needs = (z.Needs)[:zb0006]
+		if cap(z.Needs) >= int(zb0005) {
+			z.Needs = (z.Needs)[:zb0005]
 		} else {
-			z.Needs = make([]Need, zb0006)
+			z.Needs = make([]Need, zb0005)
 		}
 		for za0004 := range z.Needs {
 			bts, err = z.Needs[za0004].UnmarshalMsg(bts)
@@ -961,31 +927,31 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Leases")
 			return
 		}
-		if cap(z.Leases) >= int(zb0007) {
-			z.Leases = (z.Leases)[:zb0007]
+		if cap(z.Leases) >= int(zb0006) {
+			z.Leases = (z.Leases)[:zb0006]
 		} else {
-			z.Leases = make([]Lease, zb0007)
+			z.Leases = make([]Lease, zb0006)
 		}
 		for za0005 := range z.Leases {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leases", za0005)
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				z.Leases[za0005].Station, bts, err = msgp.ReadInt32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leases", za0005, "Station")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Leases[za0005].Every, bts, err = msgp.ReadDurationBytes(bts)
@@ -993,7 +959,7 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leases", za0005, "Every")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Leases[za0005].Patience, bts, err = msgp.ReadDurationBytes(bts)
@@ -1001,10 +967,10 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leases", za0005, "Patience")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1016,31 +982,31 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Offers")
 			return
 		}
-		if cap(z.Offers) >= int(zb0009) {
-			z.Offers = (z.Offers)[:zb0009]
+		if cap(z.Offers) >= int(zb0008) {
+			z.Offers = (z.Offers)[:zb0008]
 		} else {
-			z.Offers = make([]Offer, zb0009)
+			z.Offers = make([]Offer, zb0008)
 		}
 		for za0006 := range z.Offers {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Offers", za0006)
 				return
 			}
-			for zb0010 > 0 {
+			for zb0009 > 0 {
 				z.Offers[za0006].Sensor, bts, err = msgp.ReadInt32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Offers", za0006, "Sensor")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				bts, err = z.Offers[za0006].Promise.UnmarshalMsg(bts)
@@ -1048,10 +1014,10 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Offers", za0006, "Promise")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1063,16 +1029,16 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Asked")
 			return
 		}
-		if cap(z.Asked) >= int(zb0011) {
-			z.Asked = (z.Asked)[:zb0011]
+		if cap(z.Asked) >= int(zb0010) {
+			z.Asked = (z.Asked)[:zb0010]
 		} else {
-			z.Asked = make([]Asked, zb0011)
+			z.Asked = make([]Asked, zb0010)
 		}
 		for za0007 := range z.Asked {
 			bts, err = z.Asked[za0007].UnmarshalMsg(bts)
@@ -1084,31 +1050,31 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0012 uint32
-		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Spent")
 			return
 		}
-		if cap(z.Spent) >= int(zb0012) {
-			z.Spent = (z.Spent)[:zb0012]
+		if cap(z.Spent) >= int(zb0011) {
+			z.Spent = (z.Spent)[:zb0011]
 		} else {
-			z.Spent = make([]Spent, zb0012)
+			z.Spent = make([]Spent, zb0011)
 		}
 		for za0008 := range z.Spent {
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spent", za0008)
 				return
 			}
-			for zb0013 > 0 {
+			for zb0012 > 0 {
 				z.Spent[za0008].Client, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Spent", za0008, "Client")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
 				z.Spent[za0008].Budget, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -1116,7 +1082,7 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Spent", za0008, "Budget")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
 				z.Spent[za0008].Cost, bts, err = msgp.ReadFloat64Bytes(bts)
@@ -1124,10 +1090,10 @@ func (z *Requests) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Spent", za0008, "Cost")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				for ; zb0013 > 0; zb0013-- {
+				for ; zb0012 > 0; zb0012-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1157,7 +1123,11 @@ func (z *Requests) Msgsize() (s int) {
 	for za0001 := range z.Probes {
 		s += z.Probes[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Vouches) * (26 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize)) + msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Vouches {
+		s += z.Vouches[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Snapshots) * (msgp.Int32Size)) + msgp.ArrayHeaderSize
 	for za0004 := range z.Needs {
 		s += z.Needs[za0004].Msgsize()
 	}
@@ -1239,13 +1209,14 @@ func (z Spent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z VouchRequest) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *VouchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt32(o, z.SampleGroup)
 	o = msgp.AppendUint64(o, z.Seq)
 	o = msgp.AppendDuration(o, z.Deadline)
+	o = msgp.AppendBool(o, z.LastCall)
 	return
 }
 
@@ -1282,6 +1253,14 @@ func (z *VouchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastCall, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastCall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1295,7 +1274,7 @@ func (z *VouchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z VouchRequest) Msgsize() (s int) {
-	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize
+func (z *VouchRequest) Msgsize() (s int) {
+	s = 1 + msgp.Int32Size + msgp.Uint64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }

@@ -5,6 +5,7 @@ import (
 
 	"halden.example/bracket/internal/clock"
 	"halden.example/bracket/internal/evidence"
+	"halden.example/bracket/internal/prospect"
 	"halden.example/bracket/internal/shape"
 	"halden.example/bracket/internal/wire"
 )
@@ -120,7 +121,10 @@ func (g *Gateway) sendProbe(now clock.Time, p evidence.ProbeRequest) {
 func (g *Gateway) AskVouch(now clock.Time, v evidence.VouchRequest) {
 	g.needs[v.SampleGroup].deadlines.note(now, v.Deadline)
 	if station := g.store.SampleGroups[v.SampleGroup].Station; g.Holds(station) {
-		g.orderFor(station).VouchNow = true
+		order := g.orderFor(station)
+		if order.VouchNow = true; v.LastCall {
+			order.Patience = prospect.NoPatience
+		}
 	}
 }
 

@@ -75,6 +75,7 @@ func (g *Gateway) compareClocks(now, arrived clock.Time, l *link, up *wire.Up) {
 	reading, told := tripOf(up, arrived)
 	if told {
 		g.readings.keep(l, reading)
+		g.neighbour.hear(l, reading)
 	}
 	t := &g.time
 	if t.alone && g.follower {

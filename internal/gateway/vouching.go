@@ -103,7 +103,7 @@ func (n *vouchNeed) stride(now clock.Time, period time.Duration, price float32) 
 	return best
 }
 
-// renewLease puts the standing order for vouches on an order that is going out anyway.
+// renewLease puts the standing order for vouches on an order that is going out anyway. A last call keeps its own patience.
 func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 	s := &g.store.Stations[station]
 	var every, deadline time.Duration
@@ -116,7 +116,7 @@ func (g *Gateway) renewLease(now clock.Time, station int32, order *wire.Order) {
 			deadline = needed
 		}
 	}
-	lease := evidence.Lease{Station: station, Every: every, Patience: prospect.PatienceFor(cmp.Or(deadline, usualDeadline))}
+	lease := evidence.Lease{Station: station, Every: every, Patience: cmp.Or(order.Patience, prospect.PatienceFor(cmp.Or(deadline, usualDeadline)))}
 	order.VouchEvery, order.VouchFor, order.Patience = lease.Every, lease.Lasts(), lease.Patience
 	g.store.NoteLease(now, lease)
 	g.requests.Leases = append(g.requests.Leases, lease)

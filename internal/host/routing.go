@@ -103,7 +103,7 @@ func (h *Host) LinkDown(link uint64) {
 // FromField takes a field process's message, which reached this machine at the given time.
 func (h *Host) FromField(arrived clock.Time, link uint64, up *wire.Up) {
 	if up.Partition != wire.SitePartition {
-		if h.site.Status().Alone {
+		if h.site.Status().Overhears {
 			h.Offer(wire.SitePartition, func(n *node.Node, now clock.Time) { n.Overhear(now, min(arrived, now), link, up) })
 		}
 		if up.Ping {

@@ -22,7 +22,10 @@ func (r *Runner) NextStatus() <-chan struct{} { return r.published.Load().replac
 
 func (r *Runner) publishTurn(now clock.Time) {
 	status := r.Node.Status(now, r.Status())
-	status.Answering = status.Answering && r.host.hasCaughtUp(now) && r.host.holds.Load() == 0
+	if r == r.host.site && status.Apart {
+		status.Vague = status.Vague || slices.ContainsFunc(r.host.Runners()[1:], func(r *Runner) bool { return r.Status().Vague })
+	}
+	status.Answering = status.Answering && !status.Vague && r.host.hasCaughtUp(now) && r.host.holds.Load() == 0
 	r.publish(status)
 	r.loop.StatusChanged(now)
 }

@@ -133,7 +133,7 @@ func (n *Node) takeCopy(from int, c *Copy) {
 		n.askForTheRest()
 	}
 	if c.Last {
-		n.stableRevision = max(n.stableRevision, c.Ledger)
+		n.stableRevision, n.copiedAt = max(n.stableRevision, c.Ledger), n.now
 		n.replica.Copied()
 	}
 }

@@ -24,11 +24,12 @@ type lead struct {
 	era, version, stableRevision uint64
 	ledger                       *breach.Ledger
 	clock                        clock.Testimony
+	neighbour                    clock.Reading
 	remoteWitness, leaving       bool
 }
 
 func (n *Node) lead() lead {
-	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.testimony, n.gateway.RemoteWitness(), n.leaving}
+	return lead{n.era, n.Grid.Version, n.stableRevision, n.ledger, n.testimony, n.neighbour(), n.gateway.RemoteWitness(), n.leaving}
 }
 
 type following struct {
@@ -86,6 +87,7 @@ func (n *Node) SetHighest(generation uint64) { n.gateway.SetHighest(generation) 
 func (n *Node) settleClock() (loss clock.Loss, found bool) {
 	was, last := n.borrowing, n.testimony
 	if n.borrowing = !n.isSite() && n.replica != nil && n.replica.Alone(); !n.borrowing {
+		n.hearNeighbour()
 		loss, found = n.witnesses.Settle(n.now)
 		n.testimony.Note(n.witnesses, loss)
 		return loss, found

@@ -95,6 +95,7 @@ type Node struct {
 	policy  demand.Policy
 
 	witnesses *clock.Witnesses
+	nearby    clock.Nearby
 	lostTime  time.Duration // as in Status
 	// checkForOthers is the time by which this server's other nodes want the clock checked, and checkForCaller that of CheckClockBy.
 	checkForOthers, checkForCaller clock.Time
@@ -123,6 +124,8 @@ type Node struct {
 	now, tickedAt, touchedAt, renewedAt, cleanups clock.Time
 	// awayAt is when this server was last paused or not ready, or Never once it has worked off what it missed.
 	awayAt clock.Time
+	// copiedAt is when it last finished copying a peer's evidence.
+	copiedAt clock.Time
 	// repriced is when the policy last worked.
 	repriced clock.Time
 	// fieldDue is when a field that has not joined this generation is no longer waited for.
@@ -143,6 +146,7 @@ func New(now clock.Time, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, newPolicy: maker, tickedAt: now, touchedAt: -clock.Never, renewedAt: now, cleanups: now, lost: map[string]bool{}}
 	n.witnesses, n.checkForOthers, n.checkForCaller = clock.NewWitnesses(), -clock.Never, -clock.Never
+	n.copiedAt = -clock.Never
 	n.gateway = gateway.New(config.Self, config.Machine, &n.requests, n.witnesses, outputs{n})
 	n.ledger, n.fromLog = &breach.Ledger{}, &breach.Ledger{}
 	n.planner = planner.New(planner.Config{Out: outputs{n}, Requests: &n.requests, NeedsNoCheck: n.gateway.NeedsNoCheck, Stretched: n.Stretched, Stopwatch: config.Stopwatch, Piece: config.Piece, Witness: config.Witness}, config.Grid.Catalog)
@@ -305,6 +309,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 	n.gateway.SetAlone(r.Alone())
 	n.copy(checked)
 	n.planner.SetClockChecked(checked)
+	n.planner.SetApart(n.apart())
 	instant, touchedAt := confirmed, n.touchedAt
 	if n.awaitsField() || n.awaitsLedger() {
 		instant = evidence.Instant{At: -clock.Never}
@@ -327,6 +332,7 @@ func (n *Node) Tick(now clock.Time) (behind bool) {
 		}
 	}
 	r.Beat(now)
+	n.askNeighbour()
 	return behind
 }
 

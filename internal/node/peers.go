@@ -61,7 +61,7 @@ func (n *Node) settle(paused bool) {
 	case n.awayAt == clock.Never:
 	case confirmed <= n.awayAt:
 		n.replica.Confirm()
-	case !n.behind:
+	case !n.behind && !n.vague(n.now):
 		n.awayAt = clock.Never
 	}
 }

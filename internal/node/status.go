@@ -19,6 +19,10 @@ type Status struct {
 	// These are what the node's methods of the same names gave.
 	Ready, Answering, ConfirmsInventory, Removed bool
 	BarrierAt                                    clock.Time
+	// Apart says that the servers are far from each other. Vague says that this one is just back, and knows less than the others.
+	Apart, Vague bool
+	// Overhears says that the node wants to know the time in the messages to other partitions.
+	Overhears bool
 	// MajorityAt is when a majority of the servers last answered this one, which need not have caught up.
 	MajorityAt clock.Time
 	// Lost adds up the proven stops of this server's clock, each as an hour at most.
@@ -37,9 +41,10 @@ func (n *Node) Status(now clock.Time, last *Status) *Status {
 	s := &Status{
 		At: now, Catalog: n.Grid.Site, Stretched: n.Stretched(), Ready: n.Ready(now), Answering: n.Answering(now),
 		ConfirmsInventory: n.ConfirmsInventory(now), Removed: n.Removed(), BarrierAt: n.BarrierAt(), MajorityAt: -clock.Never, Lost: n.lostTime,
-		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(),
+		Watch: n.testimony.Watch(), Readings: n.gateway.Readings(), Apart: n.apart(), Vague: n.vague(now),
 		Alone: n.replica != nil && n.replica.Alone(), WantedCheck: n.wantedCheck(), Excursions: n.Excursions(), lead: n.lead(),
 	}
+	s.Overhears = s.Alone || n.gateway.SeeksNeighbour(now)
 	if n.replica != nil && n.replica.InTouch(now, outOfTouch) {
 		s.MajorityAt = now
 	} else if last != nil {

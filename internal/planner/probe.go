@@ -73,8 +73,9 @@ func (pr *Prober) copiesFor(sensor int32, left time.Duration) uint8 {
 // askVouch asks a station for a vouch in time for a round. Its reply also shows that it is there, and how its sensors are.
 func (pr *Prober) askVouch(now clock.Time, r *round, part *part) {
 	pr.spend(probeWork)
-	view := pr.store.View(part.sampleGroup, r.instant)
-	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: pr.store.Stations[part.station].Seq, Deadline: r.outlook().VouchDeadline(view.Began)}
+	var s prospect.Setting
+	s.Set(pr.store, now, r.outlook(), part.sampleGroup)
+	request := evidence.VouchRequest{SampleGroup: part.sampleGroup, Seq: s.Station.Seq, Deadline: s.VouchDeadline(s.View.Began), LastCall: s.LastCallIsDue()}
 	if pr.Underway.NoteVouch(max(now, pr.tickedAt), request) {
 		pr.requests.Vouches = append(pr.requests.Vouches, request)
 	}

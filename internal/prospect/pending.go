@@ -49,6 +49,9 @@ func (p *Pending) NoteProbe(at clock.Time, r evidence.ProbeRequest) (isNew bool)
 func (p *Pending) NoteVouch(at clock.Time, r evidence.VouchRequest) (isNew bool) {
 	station := p.store.SampleGroups[r.SampleGroup].Station
 	state, patience := &p.store.Stations[station], PatienceFor(r.Deadline)
+	if r.LastCall {
+		patience = NoPatience
+	}
 	owes := state.OwedSince != clock.Never
 	if !state.Synced || state.Seq > r.Seq || owes && at.Sub(state.AskedAt) < askAgainAfter && state.Patience <= patience {
 		return false

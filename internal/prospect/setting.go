@@ -35,6 +35,9 @@ type Round struct {
 	Rereads bool
 	// Resent says that some query came with part of its deadline spent.
 	Resent bool
+	// Apart says that the servers are far from each other. Evidence that is on its way is waited for until Overtime after ReplyBy.
+	Apart    bool
+	Overtime time.Duration
 }
 
 // DeadlineClass is the same for deadlines that are close enough to be planned for together.
@@ -47,7 +50,8 @@ func LastMoment(deadline time.Duration) time.Duration { return min(deadline/20, 
 // A query that another server has failed to answer has less than its deadline.
 func (r Round) VouchDeadline(began clock.Time) time.Duration {
 	deadline := max(r.Deadline, leastVouchDeadline)
-	if r.Deadline < leastVouchDeadline && !r.Resent {
+	// Among servers that stand apart, most rounds are short of time. They make last calls, and do not hurry every vouch.
+	if r.Apart || r.Deadline < leastVouchDeadline && !r.Resent {
 		return deadline
 	}
 	// Each new figure costs a station's link a new lease, so a few milliseconds of doubt about a clock must not change it.

@@ -13,7 +13,8 @@ const maxBarriers = 256
 type barriers struct {
 	open      []*barrier
 	requested bool
-	confirmed clock.Time
+	// The latest began at openedAt, and the latest that has passed at confirmed.
+	openedAt, confirmed clock.Time
 }
 
 // barrier is what each server held at some time after at.
@@ -39,6 +40,9 @@ func (r *Replica) Confirmed() clock.Time {
 	return r.confirmed
 }
 
+// LastBarrier is when the latest began.
+func (r *Replica) LastBarrier() clock.Time { return r.openedAt }
+
 // openBarrier reports whether the peers should answer at once.
 func (r *Replica) openBarrier(now clock.Time) bool {
 	wanted := !r.live || len(r.lists) > 1 && r.settling == nil
@@ -58,7 +62,7 @@ func (r *Replica) openBarrier(now clock.Time) bool {
 		odd := true
 		r.open = slices.DeleteFunc(r.open, func(*barrier) bool { odd = !odd; return odd })
 	}
-	r.open, r.requested = append(r.open, b), false
+	r.open, r.requested, r.openedAt = append(r.open, b), false, now
 	return true
 }
 

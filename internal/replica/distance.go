@@ -34,12 +34,14 @@ func (t *trips) note(now clock.Time, trip time.Duration) {
 
 // measureDistance must follow the beats that have been received.
 func (r *Replica) measureDistance(now clock.Time) {
+	r.nearestTrip = unknownTrip
 	r.trip = time.Duration(math.MaxUint64 - byMajority(r.lists, func(server int) uint64 {
 		trip := unknownTrip
 		if p := r.peer(server); server == r.self.Server {
 			trip = 0
 		} else if p != nil && p.heardWithin(now, tripMemory) {
 			trip = min(p.trips.newer, p.trips.older)
+			r.nearestTrip = min(r.nearestTrip, trip)
 		}
 		return math.MaxUint64 - uint64(trip)
 	}))
@@ -58,3 +60,26 @@ func (r *Replica) measureDistance(now clock.Time) {
 
 // Distant reports whether another server would serve the field much more quickly.
 func (r *Replica) Distant() bool { return r.distant }
+
+// Trip is the quickest round trip to a majority of late, or zero if none has been heard.
+func (r *Replica) Trip() time.Duration { return knownTrip(r.trip) }
+
+// NearestTrip is the same for any one peer.
+func (r *Replica) NearestTrip() time.Duration { return knownTrip(r.nearestTrip) }
+
+// ReadingWithin is the last round trip with the first peer that is so near. In place of a process, it names that start of the peer.
+func (r *Replica) ReadingWithin(now clock.Time, trip time.Duration) (reading clock.Reading, found bool) {
+	for _, p := range r.peers {
+		if p.heardWithin(now, tripMemory) && min(p.trips.newer, p.trips.older) < trip {
+			return clock.Reading{Process: p.Start<<8 | uint64(p.Server), Trip: p.lastTrip}, true
+		}
+	}
+	return reading, false
+}
+
+func knownTrip(trip time.Duration) time.Duration {
+	if trip >= unknownTrip {
+		return 0
+	}
+	return trip
+}

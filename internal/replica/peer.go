@@ -28,6 +28,8 @@ type peer struct {
 	clock                       clock.Witness
 
 	trips trips
+	// lastTrip is the latest round trip that has ended.
+	lastTrip clock.Trip
 
 	sentAt clock.Time
 	// told is the replica's news at the last beat, and owed says that the peer wants another.

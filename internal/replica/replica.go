@@ -54,9 +54,9 @@ type Replica struct {
 	joining
 	inventories
 	witnesses *clock.Witnesses
-	// trip is the round trip to a majority.
-	trip    time.Duration
-	distant bool
+	// trip is the round trip to a majority, and nearestTrip that to the nearest peer.
+	trip, nearestTrip time.Duration
+	distant           bool
 	// news counts the changes that peers should hear of at once.
 	news uint64
 }
@@ -68,7 +68,7 @@ func New(m Members, inventory uint64, witnesses *clock.Witnesses, out Outputs) *
 		out: out, cluster: m.Cluster, group: m.Group, generation: m.Generation, self: m.Self, live: m.Founder, trip: unknownTrip,
 		witnesses:   witnesses,
 		members:     members{lists: []List{m.Founders}},
-		barriers:    barriers{confirmed: -clock.Never},
+		barriers:    barriers{openedAt: -clock.Never, confirmed: -clock.Never},
 		inventories: inventories{built: inventory, wanted: inventory, using: inventory, followAt: clock.Never},
 	}
 	r.Configure(m)
@@ -118,7 +118,8 @@ func (r *Replica) Receive(now, arrived clock.Time, b *Beat) {
 		p.owed = true
 		return
 	}
-	r.witnesses.Hear(&p.clock, clock.Trip{Sent: b.Echo, Heard: b.Sent.Add(-b.Held), Spoke: b.Sent, Back: arrived}, true)
+	p.lastTrip = clock.Trip{Sent: b.Echo, Heard: b.Sent.Add(-b.Held), Spoke: b.Sent, Back: arrived}
+	r.witnesses.Hear(&p.clock, p.lastTrip, true)
 	if b.Echo > p.echoed {
 		p.echoed, p.answeredAt = b.Echo, now
 		p.trips.note(now, max(0, arrived.Sub(b.Echo)-b.Held))

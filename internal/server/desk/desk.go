@@ -119,7 +119,7 @@ func (d *Desk) advanceAndUnlock(now clock.Time, q *Query) {
 	var ask node.Ask
 	next := q.startAt
 	if q.stage == awaitsTurn && now >= next {
-		if ask, q.stage, q.hadTurn = q.ask(now, sooner), awaitsEngine, true; ask.Left <= 0 {
+		if ask, q.stage, q.hadTurn = q.ask(now, sooner, d.host.Status().Apart), awaitsEngine, true; ask.Left <= 0 {
 			q.stage = declined
 		}
 	}
@@ -191,7 +191,9 @@ func (d *Desk) Reply(ticket uint64, reply *api.Reply) {
 	switch q := d.unsettled[ticket]; {
 	case q == nil:
 	case reply != nil && !WasShed(reply):
-		q.reply = reply
+		if q.reply = reply; reply.Reason == api.TooSlow && d.host.Status().Vague {
+			reply.Reason = api.NoQuorum // Its caller would take it as final, while another server could answer.
+		}
 		d.settleAndUnlock(q)
 		return
 	case q.stage == awaitsEngine:

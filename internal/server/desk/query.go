@@ -96,11 +96,14 @@ func (q *Query) LateAt(ready clock.Time) bool {
 // TooLateToEncode reports whether a large reply no longer fits. Encoding is about a third of its work.
 func (q *Query) TooLateToEncode(now clock.Time) bool { return q.Due().Sub(now) < q.times.Work/3 }
 
-// ask has overtime only for a caller that takes an interim refusal, since any other's reply would risk being late.
-func (q *Query) ask(now clock.Time, sooner time.Duration) node.Ask {
+// ask has overtime for a caller that takes an interim refusal. Any other's reply would risk being late,
+// so it gets a little, and only where the servers stand apart, and the evidence takes longer to come.
+func (q *Query) ask(now clock.Time, sooner time.Duration, apart bool) node.Ask {
 	ask := node.Ask{Request: q.Request, Left: q.FirstSent().Add(q.times.Engine - sooner).Sub(now), Client: q.Owner, Priority: q.Rank, Budget: q.Budget}
 	if q.Interim != nil {
 		ask.Left, ask.Overtime = timetable.BeginInOvertime(ask.Left, q.times.Overtime())
+	} else if apart {
+		ask.Overtime = q.times.SafeOvertime()
 	}
 	return ask
 }

@@ -53,6 +53,12 @@ func ToResolve(request *api.Request) time.Duration {
 // Overtime is how long after Engine an answer can still replace the refusal that the engine has left.
 func (t Timetable) Overtime() time.Duration { return (t.GiveUp - t.Engine) * 5 / 6 }
 
+// SafeOvertime is the part of that which still leaves safeWayBack, for a caller that holds no interim refusal.
+func (t Timetable) SafeOvertime() time.Duration {
+	const safeWayBack = 20 * time.Millisecond
+	return max(0, min(t.Overtime(), t.Deadline-t.Engine-t.Work-safeWayBack))
+}
+
 // BeginInOvertime gives the engine a query's overtime at once if little else is left.
 // A second try may come this late, and still find its evidence there.
 func BeginInOvertime(left, overtime time.Duration) (newLeft, newOvertime time.Duration) {
