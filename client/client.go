@@ -93,7 +93,7 @@ func New(config Config) (*Client, error) {
 		return &streamer{ctx: ctx, caller: c.streams, server: s}
 	})
 	for _, s := range slices.Concat(c.streamed.servers, c.single.servers) {
-		s.near = near[s.url]
+		s.near, s.far = near[s.url], len(near) > 0 && !near[s.url]
 		c.monitors.Go(func() { s.monitor(ctx) })
 	}
 	return c, nil

@@ -2,6 +2,8 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"halden.example/bracket/api"
 )
@@ -35,4 +37,29 @@ func TestNearServerMustBeListed(t *testing.T) {
 	if _, err := New(Config{Servers: []string{"127.0.0.1:1"}, Near: []string{"127.0.0.1:2"}}); err == nil {
 		t.Error("a near server that is not in the list was accepted")
 	}
+}
+
+// distantCarrier replies a round trip after it is asked.
+type distantCarrier struct {
+	carrier
+	trip time.Duration
+}
+
+func (c distantCarrier) ask(request []byte, deadline time.Time, done func([]byte, error)) {
+	time.AfterFunc(c.trip, func() { c.carrier.ask(request, deadline, done) })
+}
+
+func TestCentreThatIsLostAtTheLastMomentIsCoveredByAFarServer(t *testing.T) {
+	const trip = 20 * time.Millisecond
+	p := newPool([]string{"a", "b", "c"}, func(*server) carrier { return cannedCarrier("") })
+	far := p.servers[2]
+	p.servers[0].near, p.servers[1].near, far.far = true, true, true
+	far.carrier = distantCarrier{cannedCarrier(`{"status":"refusal","reason":"overloaded","low":0,"high":9}`), trip}
+	far.trips.note(trip)
+	synctest.Test(t, func(t *testing.T) {
+		reply, err := newRace(p, aQuestion, time.Now().Add(200*time.Millisecond)).run(t.Context())
+		if err != nil || reply == nil || reply.High != 9 {
+			t.Errorf("got %+v, %v", reply, err)
+		}
+	})
 }

@@ -86,10 +86,12 @@ func (r *race) run(ctx context.Context) (*api.Reply, error) {
 			}
 		case <-changed.signal:
 		case <-closing.C:
-			if overdue <= margin || r.interim.Load() != nil {
+			switch hasInterim := r.interim.Load() != nil; {
+			case overdue <= margin || hasInterim && overdue <= r.overdue():
 				return r.lastLook()
+			case !hasInterim:
+				r.askAnother()
 			}
-			r.askAnother()
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -133,6 +135,10 @@ func (r *race) overdueAt() time.Duration {
 	if r.askedAnother || r.best != nil {
 		return 0
 	}
+	// A server in another centre must be asked sooner, but not before the interim refusal should have come.
+	if another := r.another(); another >= 0 && r.pool.servers[another].far && r.interim.Load() == nil {
+		return r.overdue() + min(r.pool.servers[another].trips.roundTrip(), r.allowed/5)
+	}
 	return r.overdue()
 }
 
@@ -143,12 +149,20 @@ func (r *race) overdue() time.Duration { return api.WayBack(r.allowed) * 4 / 5 }
 // Another refuses at once, with true bounds.
 func (r *race) askAnother() {
 	r.askedAnother = true
+	if another := r.another(); another >= 0 && len(r.outcomes) == 0 {
+		r.send(another)
+	}
+}
+
+// another is a ready server that has not been asked, or -1. A far one comes first, since the near ones may all be lost together.
+func (r *race) another() (choice int) {
+	choice = -1
 	for i, s := range r.pool.servers {
-		if len(r.outcomes) == 0 && r.standing[i] == untried && s.health() == ready {
-			r.send(i)
-			return
+		if r.standing[i] == untried && s.health() == ready && (choice < 0 || s.far && !r.pool.servers[choice].far) {
+			choice = i
 		}
 	}
+	return choice
 }
 
 // lastLook takes outcomes that came while this goroutine was not running.
@@ -179,7 +193,8 @@ func (r *race) advance() health {
 		i := (r.first + offset) % len(r.standing)
 		s := r.pool.servers[i]
 		h := s.health()
-		if h != ready { // Only a health check will tell when that changes.
+		// Only a health check will tell when a server is ready again. And a far one must be connected and timed before it is needed.
+		if h != ready || s.far && s.trips.roundTrip() == 0 {
 			s.wake.raise()
 		}
 		// One refusal is enough, so only a query that has none goes to a server that is not ready.

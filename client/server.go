@@ -41,15 +41,16 @@ type carrier interface {
 // server is what the client knows about one server.
 // While another is better, a sick server is tried again by health checks alone, so finding out never risks a query.
 type server struct {
-	url     string
-	near    bool
-	carrier carrier
-	state   atomic.Int32
-	fault   atomic.Pointer[error] // why it last failed
-	owed    atomic.Int64          // queries sent and not yet finished
-	heard   atomic.Uint64         // rises whenever something arrives
-	wake    signal                // starts the monitor, which sleeps while nobody uses the client
-	pool    *pool
+	url string
+	// Both are false unless the caller has named its near servers.
+	near, far bool
+	carrier   carrier
+	state     atomic.Int32
+	fault     atomic.Pointer[error] // why it last failed
+	owed      atomic.Int64          // queries sent and not yet finished
+	heard     atomic.Uint64         // rises whenever something arrives
+	wake      signal                // starts the monitor, which sleeps while nobody uses the client
+	pool      *pool
 
 	fullUntil atomic.Int64 // a clock.Time
 

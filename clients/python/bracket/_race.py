@@ -2,6 +2,7 @@
 
 import queue
 import time
+from collections.abc import Sequence
 from typing import Any
 
 from . import _threads
@@ -15,13 +16,19 @@ QUIET_SPELL = 0.01
 LEAST_LEAD = 0.005
 # A spare request leaves its server about this long, which is enough to refuse from the evidence.
 SPARE_TIME = 0.15
+# One to another centre leaves this long before it must, since the race looks only once in each quiet spell.
+FAR_LEAD = 0.018
 
 
 class Race:
     """Keeps one request running on the healthiest server to be had."""
 
-    def __init__(self, servers: list[Server], request: dict[str, Any], deadline: float) -> None:
+    def __init__(
+        self, servers: list[Server], request: dict[str, Any], deadline: float, far: Sequence[Server] = ()
+    ) -> None:
         self._servers = servers
+        # These stand in other centres. The list is emptied once one has had a spare request.
+        self._far = far
         self._request = request
         self._allowed = deadline
         self._deadline = time.monotonic() + deadline
@@ -48,6 +55,7 @@ class Race:
                 if self._left() <= self._margin(holder):
                     break
                 self._failed.clear()
+                self._cover_centre()
                 for server in self._running:
                     if not self._cover(server):  # a check would take the connection that is open
                         server.check()
@@ -69,7 +77,8 @@ class Race:
     def _advance(self) -> None:
         """Sends the query to a server that is healthier than any that has it, if there is one."""
         for server in self._servers:
-            if server.health != Health.READY:
+            # A far one must be connected and timed before it is needed.
+            if server.health != Health.READY or (server in self._far and not server.round_trip()):
                 server.check()
         to_beat = min([Health.UNREADY if self._refusals else Health.DOWN] + [s.health for s in self._running])
         used = self._running | self._failed | self._overloaded
@@ -89,6 +98,15 @@ class Race:
             _threads.start(lambda: self._keep_spare(self._ask(server)))
             return True
         return False
+
+    def _cover_centre(self) -> None:
+        """Asks a far server in time for its refusal, in case this centre is lost too late to seem silent."""
+        far = next((server for server in self._far if server.health == Health.READY), None)
+        if far is None or self._refusals or not self._running.isdisjoint(self._far):
+            return
+        if self._left() < self._least_margin() + min(far.round_trip() + FAR_LEAD, self._allowed / 4):
+            self._far = []
+            _threads.start(lambda: self._keep_spare(self._ask(far)))
 
     def _keep_spare(self, outcome: Answer | Refusal | RequestError | None) -> None:
         if isinstance(outcome, (Answer, Refusal)):

@@ -97,7 +97,8 @@ class Client:
             self._process = os.getpid()
         servers = sorted(self._servers, key=lambda server: server.rank_for(str(query)), reverse=True)
         servers.sort(key=lambda server: server.address not in self._near)
-        return Race(servers, request, deadline_ms / 1000).run()
+        far = [server for server in servers if self._near and server.address not in self._near]
+        return Race(servers, request, deadline_ms / 1000, far).run()
 
     def watch(
         self, query: str, *, every_ms: int = 1000, deadline_ms: int = 1000, **options: Any

@@ -106,6 +106,15 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.answer().version, 0)
         self.assertRaises(ValueError, Client, addresses[0], near=addresses[1])
 
+    def test_far_server_covers_a_centre_that_never_seems_silent(self) -> None:
+        addresses = [fake.address for fake in self.fakes]
+        self.client = Client(addresses, near=addresses[0])
+        self.addCleanup(self.client.close)
+        self.fakes[0].delay = 2
+        self.client.query("count(t > 1)", accuracy=0, deadline_ms=1000)
+        time.sleep(0.2)
+        self.assertEqual([r["spent_ms"] > 700 for fake in self.fakes[1:] for r in fake.requests], [True])
+
     def test_sends_token_and_zero_accuracy(self) -> None:
         self.answer()
         request = self.fakes[0].requests[0]
