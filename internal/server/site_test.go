@@ -186,7 +186,7 @@ func (s *site) startFieldWith(c float64) (stop func()) {
 	sensors, err := sheet.Read(strings.NewReader(sensorsCSV))
 	testtool.Must(s.t, err)
 	truth := []workload.Series{{Values: []float64{1}}, {Values: []float64{2}}, {Values: []float64{c}}}
-	process, err := live.New([]sim.Config{{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}}, func() *fieldlink.Links { return s.dialField("field") }, time.Now(), "")
+	process, err := live.New([]sim.Config{{Inventory: sensors, Truth: truth, Servers: len(s.configs), Seed: 1}}, func(int) *fieldlink.Links { return s.dialField("field") }, time.Now(), "")
 	testtool.Must(s.t, err)
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(s.t.Context())

@@ -33,7 +33,7 @@ func (s *System) startField() (err error) {
 		"simulate", "--server", strings.Join(list(s.config.Servers, s.ports.field), ","),
 		"--processes", fmt.Sprint(max(1, min(s.config.FieldProcesses, len(s.config.Inventory.Stations)))),
 		"--listen", s.FieldAddress(), "--start-on-stdin",
-	}, s.config.WorkloadFlags...)
+	}, append(s.centreFlags(), s.config.WorkloadFlags...)...)
 	if s.config.Record {
 		args = append(args, "--record", s.Record())
 	}

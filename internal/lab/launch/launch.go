@@ -4,9 +4,11 @@ package launch
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"halden.example/bracket/client"
 	"halden.example/bracket/internal/cluster"
 	"halden.example/bracket/internal/inventory"
+	"halden.example/bracket/internal/lab/distance"
 	"halden.example/bracket/internal/lab/workload"
 )
 
@@ -34,8 +37,7 @@ type Config struct {
 	WorkloadFlags []string
 	Faults        []workload.Fault
 	Servers       int
-	// Centres is empty, or has one name for each server.
-	Centres []string
+	Centres       distance.Centres
 	// Partitions is about how many the sensors are divided into. With zero, the servers choose.
 	Partitions int
 	// FieldProcesses share the stations. There are never more of them than stations.
@@ -64,6 +66,7 @@ type System struct {
 	controls  *http.Server
 	zero      time.Time
 	exits     exits
+	toRelays  *json.Encoder
 
 	// ctx ends with Stop.
 	ctx    context.Context
@@ -93,8 +96,8 @@ func (c *Config) validate() error {
 	if c.Servers < 1 || c.Servers > cluster.MaxServers {
 		return fmt.Errorf("--servers must be from 1 to %d, not %d", cluster.MaxServers, c.Servers)
 	}
-	if len(c.Centres) != 0 && len(c.Centres) != c.Servers {
-		return fmt.Errorf("--centres must have one name for each of the %d servers, not %d", c.Servers, len(c.Centres))
+	if err := c.Centres.Check(c.Servers, math.MaxInt64); err != nil {
+		return err
 	}
 	if c.Partitions < 0 || c.Partitions > inventory.MaxPartitions {
 		return fmt.Errorf("--partitions must be from 1 to %d, not %d", inventory.MaxPartitions, c.Partitions)
@@ -124,7 +127,7 @@ func (s *System) start(ctx context.Context) error {
 	if s.client, err = client.New(client.Config{Servers: s.URLs()}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.startServers(), s.startField()); err != nil {
+	if err := errors.Join(s.startRelays(), s.startServers(), s.startField()); err != nil {
 		return err
 	}
 	if err := s.await(ctx, "the servers", s.serversReady); err != nil {
@@ -153,6 +156,7 @@ func (s *System) start(ctx context.Context) error {
 		return err
 	}
 	s.scheduleFaults()
+	s.tasks.Go(s.loseCentre)
 	if err := s.await(ctx, "the field", func(ctx context.Context) bool { return s.totals(ctx) != nil }); err != nil {
 		return err
 	}

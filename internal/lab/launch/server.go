@@ -56,7 +56,7 @@ func (v *server) disk() string { return v.system.path("%s", v.name()) }
 
 func (v *server) start() (err error) {
 	s := v.system
-	peers := list(s.config.Servers, func(n int) string { return fmt.Sprintf("%d=%s", n, s.ports.peer(n)) })
+	peers := list(s.config.Servers, func(n int) string { return fmt.Sprintf("%d=%s", n, s.peerAddress(v.number, n)) })
 	args := []string{
 		"server", "--id", strconv.Itoa(v.number), "--http", s.ports.http(v.number), "--field", s.ports.field(v.number),
 		"--peers", strings.Join(peers, ","), "--data", v.disk(), "--inventory", s.inventoryPath(), "--sandbox", s.ControlsURL(),
@@ -67,8 +67,8 @@ func (v *server) start() (err error) {
 	if s.config.Partitions > 0 {
 		args = append(args, "--partition-size", strconv.Itoa(max(1, s.config.Inventory.Len()/s.config.Partitions)))
 	}
-	if len(s.config.Centres) > 0 {
-		args = append(args, "--centre", s.config.Centres[v.number-1])
+	if centres := s.config.Centres.OfServer; len(centres) > 0 {
+		args = append(args, "--centre", centres[v.number-1])
 	}
 	v.process, err = s.exits.spawn(s.config.Data, v.name(), mostThreads, exec.Command(s.config.Program, args...))
 	if err == nil && v.givesWay {

@@ -27,6 +27,9 @@ const (
 	Blackout Kind = "blackout"
 	// Drain asks a server to stop, as a rolling restart does.
 	Drain Kind = "drain"
+	// LoseCentre silently cuts off the centre that holds Fault.Server. Its servers still hear each other, and no connection closes.
+	// It comes from a flag, and never from a workload's file.
+	LoseCentre Kind = "lose centre"
 )
 
 // InField reports whether the fault strikes sensors or stations.

@@ -12,5 +12,6 @@ type Commands struct {
 	Simulate simulateCommand `cmd:"" help:"Run simulated stations and sensors against real servers."`
 	Generate generateCommand `cmd:"" help:"Write a workload folder."`
 	Replay   replayCommand   `cmd:"" help:"Play a workload against one or more servers in virtual time, and print its field cost."`
+	Relays   relaysCommand   `cmd:"" hidden:"" help:"Play the distance between centres. 'bench' starts it."`
 	Witness  witnessCommand  `cmd:"" hidden:"" help:"Note when this machine freezes. 'bench' and 'load' start it."`
 }

@@ -21,16 +21,12 @@ type replayCommand struct {
 	Processes    int           `help:"Number of field processes. The default is 1 for a lone server, and otherwise 20." placeholder:"N"`
 	Partitions   int           `help:"About how many partitions to divide the sensors into." default:"1" placeholder:"N"`
 	Centres      []string      `help:"Control centre of each server, in order, such as north,north,south,south,west." placeholder:"NAME"`
-	RoundTrip    time.Duration `help:"Round trip that is added between any two centres, such as 10ms."`
-	Near         bool          `help:"Have field processes and client libraries prefer the servers of their own centre."`
-	LoseCentre   string        `help:"Centre to cut off silently from the other centres, the field and the callers." placeholder:"NAME"`
-	LoseAt       time.Duration `help:"When that centre is cut off." default:"40s"`
-	LoseFor      time.Duration `help:"How long that centre stays cut off." default:"15s"`
-	Plain        bool          `help:"Call as a script with no client library would, as bench --plain does."`
-	SensorLoss   float64       `help:"Share of the datagrams to lose, for sensors whose source is sensor://, such as 0.05." placeholder:"SHARE"`
-	ServerFaults bool          `help:"Play the faults of servers. Without them, their times are still reported on." default:"true" negatable:""`
-	Trace        bool          `help:"Print every fault and reply on standard error."`
-	CPUProfile   string        `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
+	distanceFlags
+	Plain        bool    `help:"Call as a script with no client library would, as bench --plain does."`
+	SensorLoss   float64 `help:"Share of the datagrams to lose, for sensors whose source is sensor://, such as 0.05." placeholder:"SHARE"`
+	ServerFaults bool    `help:"Play the faults of servers. Without them, their times are still reported on." default:"true" negatable:""`
+	Trace        bool    `help:"Print every fault and reply on standard error."`
+	CPUProfile   string  `help:"File to write a CPU profile to." name:"cpuprofile" type:"path" placeholder:"FILE"`
 }
 
 func (c *replayCommand) Run(ctx context.Context) (err error) {
@@ -52,7 +48,7 @@ func (c *replayCommand) Run(ctx context.Context) (err error) {
 	options := replay.Options{
 		Policy: c.Policy, Seed: c.Seed, Until: c.Until, ExplainEvery: c.ExplainEvery, Unchecked: !c.Check, SensorLoss: c.SensorLoss,
 		Servers: c.Servers, Processes: c.Processes, Partitions: c.Partitions, SpareServers: !c.ServerFaults, Plain: c.Plain,
-		Centres: replay.Centres{OfServer: c.Centres, RoundTrip: c.RoundTrip, Near: c.Near, Lost: c.LoseCentre, LostAt: c.LoseAt, LostFor: c.LoseFor},
+		Centres: c.between(c.Centres),
 	}
 	if c.Trace {
 		options.Trace = os.Stderr

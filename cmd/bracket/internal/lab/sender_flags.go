@@ -35,18 +35,26 @@ type senderFlags struct {
 
 // send makes one sender's share of a run, and saves it if asked to.
 func (f *senderFlags) send(ctx context.Context, servers client.Config, load bench.Load, share part) (*bench.Recording, error) {
-	library, err := client.New(servers)
-	if err != nil {
-		return nil, err
-	}
-	defer library.Close()
-	load.Caller, load.Servers, load.Whole, load.Progress = library, len(servers.Servers), f.Save != "", os.Stderr
-	if f.Plain {
-		library.Close() // It has only checked the addresses.
-		if load.Caller, err = bench.NewPlain(library.Servers(), servers.Token, servers.CAFile, load.Queries); err != nil {
+	return f.sendFrom(ctx, []client.Config{servers}, load, share)
+}
+
+// sendFrom is send for callers that stand near several centres.
+func (f *senderFlags) sendFrom(ctx context.Context, places []client.Config, load bench.Load, share part) (_ *bench.Recording, err error) {
+	callers := make(bench.ByCentre, len(places))
+	for i, servers := range places {
+		library, err := client.New(servers)
+		if err != nil {
 			return nil, err
 		}
+		defer library.Close()
+		if callers[i] = library; f.Plain {
+			library.Close() // It has only checked the addresses.
+			if callers[i], err = bench.NewPlain(library.Servers(), servers.Token, servers.CAFile, load.Queries); err != nil {
+				return nil, err
+			}
+		}
 	}
+	load.Caller, load.Servers, load.Whole, load.Progress = callers, len(places[0].Servers), f.Save != "", os.Stderr
 	if load.Program, err = os.Executable(); err != nil {
 		return nil, err
 	}

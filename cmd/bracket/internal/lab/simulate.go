@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,7 @@ import (
 	"halden.example/bracket/cmd/bracket/internal/cli"
 	"halden.example/bracket/internal/creds"
 	"halden.example/bracket/internal/fieldlink"
+	"halden.example/bracket/internal/lab/distance"
 	"halden.example/bracket/internal/lab/sim"
 	"halden.example/bracket/internal/lab/sim/live"
 	"halden.example/bracket/internal/memory"
@@ -35,6 +37,18 @@ type simulateCommand struct {
 	Listen       string `help:"Address for GET /field. On loopback it also serves POST /cut." placeholder:"HOST:PORT"`
 	Record       string `help:"File in which to note every acknowledged report." type:"path" placeholder:"FILE"`
 	Totals       string `help:"File in which to note the running cost each second, for 'judge --totals'." type:"path" placeholder:"FILE"`
+	// With these, bench has the processes stand near each centre in turn, and dial through its relays.
+	ViaCentres []string `hidden:""`
+	ViaNear    bool     `hidden:""`
+}
+
+// uplink is the servers as one of the processes reaches them.
+func (c *simulateCommand) uplink(process int) *cli.UplinkFlags {
+	uplink := c.UplinkFlags
+	if centres := (distance.Centres{OfServer: c.ViaCentres, Near: c.ViaNear}); len(c.ViaCentres) == len(c.Server) {
+		uplink.Server, uplink.Near = centres.From(process%(slices.Max(centres.Numbers())+1), c.Server)
+	}
+	return &uplink
 }
 
 func (c *simulateCommand) Run(ctx context.Context) error {
@@ -53,7 +67,7 @@ func (c *simulateCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	process, err := live.New(configs, func() *fieldlink.Links { return c.Dial(ctx, identity) }, start, c.Record)
+	process, err := live.New(configs, func(process int) *fieldlink.Links { return c.uplink(process).Dial(ctx, identity) }, start, c.Record)
 	if err != nil {
 		return err
 	}
@@ -115,7 +129,7 @@ func (c *simulateCommand) load() ([]sim.Config, error) {
 		share := part{c.Part.index + i*c.Part.of, c.Processes * c.Part.of}
 		configs[i] = sim.Config{
 			Inventory: w.Inventory, Truth: truth, Faults: faults, Hosts: share.hosts,
-			Servers: len(c.Server), Near: c.NearLinks(), Seed: c.Seed<<32 + uint64(share.index),
+			Servers: len(c.Server), Near: c.uplink(i).NearLinks(), Seed: c.Seed<<32 + uint64(share.index),
 		}
 	}
 	return configs, errors.Join(errTruth, errFaults)

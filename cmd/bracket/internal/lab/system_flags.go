@@ -14,7 +14,7 @@ import (
 // systemFlags describe the processes that up and bench start.
 type systemFlags struct {
 	Servers        int      `help:"Number of servers." default:"3"`
-	Centres        []string `help:"The centre of each server, as in a,b,c,a,b. It guides where partitions are placed, and adds no delay." placeholder:"NAME"`
+	Centres        []string `help:"The centre of each server, as in a,b,c,a,b. It guides where partitions are placed." placeholder:"NAME"`
 	Partitions     int      `help:"About how many partitions to divide the sensors into. By default, the servers choose." placeholder:"N"`
 	FieldProcesses int      `help:"Number of simulated field processes, each with its own links." default:"20"`
 	Data           string   `help:"Folder for the servers' disks and all logs. By default a temporary one, removed at the end." type:"path" placeholder:"DIR"`
@@ -23,7 +23,7 @@ type systemFlags struct {
 	StartAt        int64    `help:"The workload's time zero. By default, when all is ready." placeholder:"UNIX_MS"`
 }
 
-func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Workload, record bool) (*launch.System, error) {
+func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Workload, apart distanceFlags, record bool) (*launch.System, error) {
 	faults, errFaults := w.Faults()
 	program, errProgram := os.Executable()
 	if err := errors.Join(errFaults, errProgram); err != nil {
@@ -31,7 +31,7 @@ func (f *systemFlags) start(ctx context.Context, grid gridFlags, w *workload.Wor
 	}
 	config := launch.Config{
 		Program: program, Inventory: w.Inventory, Faults: faults,
-		WorkloadFlags: grid.arguments(), Centres: f.Centres, Partitions: f.Partitions,
+		WorkloadFlags: grid.arguments(), Centres: apart.between(f.Centres), Partitions: f.Partitions,
 		Servers: f.Servers, FieldProcesses: f.FieldProcesses, Port: f.Port, Data: f.Data, Policy: f.Policy, Record: record, Log: os.Stderr,
 	}
 	if f.StartAt != 0 {

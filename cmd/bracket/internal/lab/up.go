@@ -21,7 +21,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	system, err := c.start(ctx, c.gridFlags, w, c.Record)
+	system, err := c.start(ctx, c.gridFlags, w, distanceFlags{}, c.Record)
 	if errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {

@@ -25,7 +25,8 @@ const (
 // race is one query's tour of the servers. It keeps a request running on the healthiest to be had.
 type race struct {
 	*call
-	first int
+	// It stands near a centre, and begins with the server of index first.
+	centre, first int
 	// running holds the start of each server that has the query. refused says that it has replied without evidence.
 	running []*life
 	refused []bool
@@ -45,15 +46,29 @@ func (w *World) Ask(request api.Request) uint64 {
 		return c.number
 	}
 	r := &race{call: c, running: make([]*life, len(w.servers)), refused: make([]bool, len(w.servers)), shed: make([]bool, len(w.servers)), best: api.NoServerReply()}
+	r.centre = w.Centres.ofCaller(c.client.Name)
 	for range w.servers {
-		if w.turn = (w.turn + 1) % len(w.servers); w.servers[w.turn].health == ready {
+		if w.turn = (w.turn + 1) % len(w.servers); w.servers[w.turn].health[r.centre] == ready {
 			break
 		}
 	}
 	r.first, w.races = w.turn, append(w.races, r)
 	w.after(c.deadline()-min(max(c.deadline()/25, 2*step), checkEvery), func() { w.finish(c, tightest(cmp.Or(r.interim, r.best), r.best)) })
+	if w.Centres.Near {
+		w.after(c.deadline()-api.WayBack(c.deadline())*4/5-min(w.Centres.RoundTrip, c.deadline()/5), func() { w.askFarServer(r) })
+	}
 	w.advance(r)
 	return c.number
+}
+
+// askFarServer covers a centre that has sent no interim refusal, and was lost too lately to seem silent.
+func (w *World) askFarServer(r *race) {
+	for i := 0; i < len(w.servers) && !r.done && r.interim == nil && r.best.Reason == api.NoServer; i++ {
+		if s := w.servers[i]; s.life != nil && r.running[i] == nil && s.health[r.centre] == ready && w.Centres.ofMachine(s.number) != r.centre {
+			w.try(r, s)
+			return
+		}
+	}
 }
 
 func (w *World) advance(r *race) {
@@ -63,15 +78,18 @@ func (w *World) advance(r *race) {
 		switch i := s.number - 1; {
 		case s.life == nil || r.shed[i]:
 		case r.running[i] == s.life:
-			holder = min(holder, s.health)
-		case s.health != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
-		case choice == nil || s.health < choice.health || s.health == choice.health && w.Centres.prefers(r.client.Name, s.number, choice.number):
+			holder = min(holder, s.health[r.centre])
+		case s.health[r.centre] != ready && (r.refused[i] || r.best.Reason != api.NoServer): // One refusal is enough.
+		case choice == nil || s.health[r.centre] < choice.health[r.centre] || s.health[r.centre] == choice.health[r.centre] && w.Centres.prefers(r.client.Name, s.number, choice.number):
 			choice = s
 		}
 	}
-	if r.done || choice == nil || choice.health >= holder {
-		return
+	if !r.done && choice != nil && choice.health[r.centre] < holder {
+		w.try(r, choice)
 	}
+}
+
+func (w *World) try(r *race, choice *server) {
 	r.running[choice.number-1] = choice.life
 	choice.life.ask(r.call, func(reply *api.Reply) { r.interim = reply }, func(reply *api.Reply) {
 		i, shed := choice.number-1, desk.WasShed(reply)
@@ -81,7 +99,7 @@ func (w *World) advance(r *race) {
 		}
 		r.running[i], r.refused[i], r.shed[i], r.best = nil, true, shed, tightest(reply, r.best)
 		if !shed {
-			choice.health = unready
+			choice.health[r.centre] = unready
 		}
 		w.advance(r)
 	})
@@ -91,25 +109,32 @@ func (w *World) advance(r *race) {
 func (w *World) checkHealth() {
 	due, changed := w.Now()%checkEvery == 0, false
 	for _, s := range w.servers {
-		was := s.health
-		switch {
-		case s.life == nil:
-			s.health = down
-		case !s.audible() && w.Now()-s.heardAt >= silentAfter+3*w.Centres.RoundTrip:
-			s.health = silent
-		case !s.audible() || !due:
-		case s.life.Node.Answering(s.now()) && !s.life.draining:
-			s.health = ready
-		default:
-			s.health = unready
+		for centre, was := range s.health {
+			s.health[centre] = s.judge(was, due, w.Centres.toServer(centre, s.number))
+			changed = changed || s.health[centre] != was
 		}
-		changed = changed || s.health != was
 	}
 	if due {
 		w.races = slices.DeleteFunc(w.races, func(r *race) bool { return r.done })
 	}
 	for i := 0; changed && i < len(w.races); i++ {
 		w.advance(w.races[i])
+	}
+}
+
+// judge is the server's health to the callers that are so far away. due says that they check it now.
+func (s *server) judge(was health, due bool, way time.Duration) health {
+	switch {
+	case s.life == nil:
+		return down
+	case !s.audible() && s.world.Now()-(s.heardAt+way) >= silentAfter+3*(2*way):
+		return silent
+	case !s.audible() || !due:
+		return was
+	case s.life.Node.Answering(s.now()) && !s.life.draining:
+		return ready
+	default:
+		return unready
 	}
 }
 

@@ -1,16 +1,12 @@
 package chaos
 
 import (
-	"hash/crc32"
 	"slices"
 	"strconv"
 	"time"
 
-	"halden.example/bracket/internal/lab/workload"
+	"halden.example/bracket/internal/lab/distance"
 )
-
-// LoseCentre silently cuts off the centre that holds Fault.Server. Its servers still hear each other, and no connection closes.
-const LoseCentre workload.Kind = "lose centre"
 
 // Centres says where the servers are. With the zero value, all machines and callers stand side by side.
 // Field machines are near each centre in turn, and a caller is near the one that its name picks.
@@ -23,7 +19,12 @@ type Centres struct {
 	Near bool
 }
 
-func (c Centres) count() int { return slices.Max(c.OfServer) + 1 }
+func (c Centres) count() int {
+	if c.OfServer == nil {
+		return 1
+	}
+	return slices.Max(c.OfServer) + 1
+}
 
 func (c Centres) ofMachine(number int) int {
 	if number > 0 {
@@ -32,9 +33,7 @@ func (c Centres) ofMachine(number int) int {
 	return (-1 - number) % c.count()
 }
 
-func (c Centres) ofCaller(name string) int {
-	return int(crc32.ChecksumIEEE([]byte(name)) % uint32(c.count()))
-}
+func (c Centres) ofCaller(name string) int { return distance.OfCaller(name, c.count()) }
 
 // nearLinks is what a field machine has been told of its servers.
 func (c Centres) nearLinks(machine int) (links []int) {
@@ -67,7 +66,11 @@ func (c Centres) along(r route) time.Duration {
 
 // fromCaller is what distance adds to a query, and again to its reply.
 func (c Centres) fromCaller(name string, server int) time.Duration {
-	if c.OfServer == nil || c.ofCaller(name) == c.ofMachine(server) {
+	return c.toServer(c.ofCaller(name), server)
+}
+
+func (c Centres) toServer(centre, server int) time.Duration {
+	if c.OfServer == nil || centre == c.ofMachine(server) {
 		return 0
 	}
 	return c.RoundTrip / 2
@@ -107,4 +110,13 @@ func (s *server) cross(c *call, arrive func()) {
 	default:
 		arrive()
 	}
+}
+
+// inTurn deals servers among so many centres.
+func inTurn(servers, centres int, roundTrip time.Duration) Centres {
+	c := Centres{RoundTrip: roundTrip}
+	for server := range servers {
+		c.OfServer = append(c.OfServer, server%centres)
+	}
+	return c
 }

@@ -125,7 +125,7 @@ func (w *World) strike(f workload.Fault, s *server) (mend func()) {
 		return func() { s.suspend(-1) }
 	case workload.Isolate, Partition:
 		return w.sever(w.routesOf(s, f.Kind))
-	case LoseCentre:
+	case workload.LoseCentre:
 		return w.loseCentre(w.Centres.ofMachine(s.number))
 	case OneWay:
 		other := 1 + (s.number+w.random.IntN(len(w.servers)-1))%len(w.servers)

@@ -55,13 +55,12 @@ func (site *Site) divide(healed time.Duration) (faults []workload.Fault) {
 	} else {
 		site.Split = d.regrouped(inventory.SiteOf(site.Inventory))
 	}
-	centres := oneOf(d, 3, site.Servers+site.Spares)
-	for server := range site.Servers + site.Spares {
-		site.Centres.OfServer = append(site.Centres.OfServer, server%centres)
+	count := oneOf(d, 3, site.Servers+site.Spares)
+	if centres := inTurn(site.Servers+site.Spares, count, oneOf(d, 0, 0, 10*time.Millisecond)); site.Centres.OfServer == nil {
+		site.Centres = centres
 	}
-	site.Centres.RoundTrip = oneOf(d, 0, 0, 10*time.Millisecond)
 	for range d.IntN(6) {
-		draw(oneOf(d, Regroup, Regroup, Stall, Stall, LoseCentre))
+		draw(oneOf(d, Regroup, Regroup, Stall, Stall, workload.LoseCentre))
 	}
 	return faults
 }

@@ -21,7 +21,8 @@ type server struct {
 	wallError, bootError time.Duration
 	// member says that callers know of it.
 	member bool
-	health health
+	// health is what the callers near each centre know of it.
+	health []health
 	// life is nil while the process is dead.
 	life *life
 	// killed, paused, suspended and cutOff count the faults that hold it so. Callers could last hear it at heardAt.

@@ -32,6 +32,8 @@ const (
 	LoneSeeds = 5_000_000_000
 	// From AnyStopSeeds on, any one machine's clock stands still as messages come and go, and some routes are slow.
 	AnyStopSeeds = 9_000_000_000
+	// From CentreSeeds on, those stops strike servers in three distant centres, each with its own part of the field.
+	CentreSeeds = 30_000_000_000
 	// EditSeeds may be added to any of those. Every column of the inventory is then edited while queries wait.
 	EditSeeds = 500_000_000
 	// PartitionSeeds may be added to all of those. The same trial then has several partitions, and their faults too.
@@ -64,9 +66,13 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if seed >= LateReadSeeds && (!anyStop || d.IntN(3) == 0) {
 		d.readLate(&site, healed)
 	}
-	if anyStop {
+	switch {
+	case seed >= CentreSeeds:
+		site.Centres = inTurn(site.Servers+site.Spares, 3, d.between(10*time.Millisecond, 40*time.Millisecond))
+		site.Centres.Near = true
+	case anyStop:
 		site.Servers, site.SharedMachine = oneOf(d, 1, site.Servers, site.Servers), seed%5 < 2
-	} else if seed >= LoneSeeds {
+	case seed >= LoneSeeds:
 		site.Servers, site.Spares = 1, 0
 	}
 	site.Seed, site.Seams, site.Trace, site.Piece = seed, seams, trace, pieceFor(seed)
@@ -88,6 +94,9 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 	if anyStop {
 		if w.Stops, w.detours = d.stops(&site, healed), d.detours(&site); w.Stops.Machine < 0 || site.SharedMachine {
 			exam, end = exam+w.Stops.Total, end+w.Stops.Total
+		}
+		if seed >= CentreSeeds {
+			w.Weather, w.detours = Calm, nil // Otherwise no field process would be near.
 		}
 		w.tracef("stops %+v, detours %v", w.Stops, w.detours)
 	} else if seed >= StandstillSeeds {
@@ -144,7 +153,9 @@ func Trial(seed uint64, seams Seams, trace io.Writer) (*check.Result, error) {
 		return tickets
 	}
 	ask(healed, d.between(10*time.Millisecond, 200*time.Millisecond), d.harden)
-	w.Weather, w.detours = Calm, nil
+	if w.Weather, w.detours = Calm, nil; seed >= CentreSeeds {
+		w.Centres.RoundTrip = 0 // Like a detour, it can leave no instant at which the samples of quick sensors are all known.
+	}
 	ask(exam, time.Second/2, d.harden)
 	demands := ask(exam+examFor, 50*time.Millisecond, func(r api.Request) api.Request {
 		r.DeadlineMs, r.Explain = int(examDeadline.Milliseconds()), true

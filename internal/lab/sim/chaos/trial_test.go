@@ -56,6 +56,11 @@ func TestPromisesHoldWhicheverClockStopsAtAnyEvent(t *testing.T) {
 	runTrials(t, AnyStopSeeds+*firstSeed, *seeds/2)
 }
 
+func TestPromisesHoldWhileClocksStopInDistantCentres(t *testing.T) {
+	runTrials(t, CentreSeeds+*firstSeed, *seeds/10)
+	runTrials(t, PartitionSeeds+CentreSeeds+*firstSeed, *seeds/30)
+}
+
 func runTrials(t *testing.T, first, count uint64) {
 	var trace io.Writer
 	if count == 1 {

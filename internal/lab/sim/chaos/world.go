@@ -126,7 +126,7 @@ func NewWorld(site Site) *World {
 		w.Weather, w.floor = Calm, floor{acknowledged: make([]report, len(site.Truth)), used: make([]report, len(site.Truth))}
 	}
 	for n := 1; n <= site.Servers+site.Spares; n++ {
-		w.servers = append(w.servers, &server{world: w, number: n, disk: disk.NewMemory(), killed: 1, member: n <= site.Servers})
+		w.servers = append(w.servers, &server{world: w, number: n, disk: disk.NewMemory(), killed: 1, member: n <= site.Servers, health: make([]health, site.Centres.count())})
 	}
 	for _, s := range w.servers[:site.Servers] {
 		s.revive()

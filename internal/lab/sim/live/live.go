@@ -30,7 +30,7 @@ type Part struct {
 
 // New makes a field process for each configuration, with the links that dial gives it. The workload begins at start.
 // Unless recordPath is empty, acknowledged reports are noted in that file.
-func New(configs []sim.Config, dial func() *fieldlink.Links, start time.Time, recordPath string) (*Part, error) {
+func New(configs []sim.Config, dial func(process int) *fieldlink.Links, start time.Time, recordPath string) (*Part, error) {
 	p := &Part{inventory: configs[0].Inventory, start: clock.FromWall(start)}
 	var acknowledged func(record.Report)
 	if recordPath != "" {
@@ -40,8 +40,8 @@ func New(configs []sim.Config, dial func() *fieldlink.Links, start time.Time, re
 		}
 		acknowledged = p.record.Add
 	}
-	for _, c := range configs {
-		links := dial()
+	for i, c := range configs {
+		links := dial(i)
 		c.Uplink, c.Acknowledged, c.Unsized = links, acknowledged, true
 		c.Seed ^= rand.Uint64() // A process that is started again must not have the same key.
 		p.processes = append(p.processes, &process{now: p.now, links: links, wake: make(chan struct{}, 1), field: sim.NewField(p.now(), c)})

@@ -64,7 +64,7 @@ func TestProcessMetersAndRecordsOverARealLink(t *testing.T) {
 	busy := sim.Config{Inventory: v, Truth: []workload.Series{{Values: []float64{5}}}, Servers: 1}
 	idle := busy
 	idle.Hosts = func(int) bool { return false }
-	dial := func() *fieldlink.Links { return fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil) }
+	dial := func(int) *fieldlink.Links { return fieldlink.Dial(ctx, []string{listener.Addr().String()}, nil) }
 	p := testtool.MustGet(New([]sim.Config{idle, busy}, dial, time.Now(), path))
 	ended := make(chan error)
 	go func() { ended <- p.Run(ctx) }()

@@ -52,3 +52,22 @@ func TestMistakenCentresAreExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestLossAndReturnOfADistantCentreRefuseLittle(t *testing.T) {
+	const from, until = 8 * time.Second, 14 * time.Second
+	w := testtool.MustGet(workload.Builtin(1, workload.Options{Scale: 0.05, Duration: until + 2*time.Second, QPS: 400}))
+	c := Centres{OfServer: []string{"a", "b", "c"}, RoundTrip: 20 * time.Millisecond, Near: true, Lost: "a", LostAt: from, LostFor: until - from}
+	for _, run := range []struct {
+		Options
+		most int
+	}{{Options{}, 3}, {Options{Plain: true, Partitions: 2}, 5}} {
+		run.Servers, run.Centres = 3, c
+		result, refusals := testtool.MustGet(Run(t.Context(), w, run.Options)), 0
+		for _, n := range result.ServerFaults[0].Refusals {
+			refusals += n
+		}
+		if refusals > run.most || result.Verdict.Broken() > 0 {
+			t.Errorf("%+v: %d refusals, and %s", run, refusals, result.Verdict)
+		}
+	}
+}

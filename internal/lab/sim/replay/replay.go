@@ -84,17 +84,17 @@ func Run(ctx context.Context, w *workload.Workload, o Options) (*Result, error) 
 	} else if site.Servers > 1 {
 		site.Processes = cmp.Or(o.Processes, spreadProcesses)
 	}
-	if err := o.Centres.check(site.Servers, queries[len(queries)-1].At); err != nil {
+	if err := o.Centres.Check(site.Servers, queries[len(queries)-1].At); err != nil {
 		return nil, err
 	}
 	if o.Partitions > 1 {
 		site.Split = inventory.SiteOf(w.Inventory).Split(w.Inventory.Len() / o.Partitions)
 	}
-	site.Centres = o.Centres.numbered()
+	site.Centres = numbered(o.Centres)
 	site.Processes = min(site.Processes, len(w.Inventory.Stations))
 	result, world := &Result{}, chaos.NewWorld(site)
 	var struck []workload.Fault
-	for _, f := range slices.Concat(faults, o.Faults, o.Centres.faults()) {
+	for _, f := range slices.Concat(faults, o.Faults, lossOf(o.Centres)) {
 		if !f.Kind.InField() && site.Servers > 1 && f.At < queries[len(queries)-1].At {
 			if f.Server > site.Servers {
 				return nil, fmt.Errorf("a fault strikes server %d of %d", f.Server, site.Servers)
